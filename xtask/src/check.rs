@@ -1,10 +1,13 @@
 //! `cargo xtask test`: everything that a change must pass. It stops at the first step that fails.
 
-use std::{process::Command, time::Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 
-use crate::shell::{self, cargo};
+use crate::{
+    shell::{self, cargo},
+    tools,
+};
 
 /// Each step's name, and what cargo is told. The quick ones come first.
 const STEPS: [(&str, &str); 5] = [
@@ -18,8 +21,7 @@ const STEPS: [(&str, &str); 5] = [
 
 pub fn run() -> Result<()> {
     let started = Instant::now();
-    install_if_missing("fmt", "rustfmt")?;
-    install_if_missing("clippy", "clippy")?;
+    tools::install_missing()?;
     for (index, (name, arguments)) in STEPS.into_iter().enumerate() {
         let (number, count, elapsed_s) = (index + 1, STEPS.len(), started.elapsed().as_secs());
         eprintln!("\n[{number}/{count}, {elapsed_s} s in] {name}: cargo {arguments}");
@@ -28,13 +30,4 @@ pub fn run() -> Result<()> {
     }
     eprintln!("\nAll {} steps passed in {} s.", STEPS.len(), started.elapsed().as_secs());
     Ok(())
-}
-
-fn install_if_missing(subcommand: &str, component: &str) -> Result<()> {
-    if cargo(subcommand).arg("--version").output().is_ok_and(|output| output.status.success()) {
-        return Ok(());
-    }
-    eprintln!("Installing {component}, which this toolchain lacks.");
-    shell::run(Command::new("rustup").args(["component", "add", component]))
-        .with_context(|| format!("install {component} the way you installed Rust, then try again"))
 }

@@ -6,6 +6,7 @@ mod demo;
 mod fuzz;
 mod mutants;
 mod shell;
+mod tools;
 
 use std::process::ExitCode;
 

@@ -109,7 +109,7 @@ pub fn run_to_end(command: &mut Command) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn is_root() -> bool {
+fn is_root() -> bool {
     rustix::process::geteuid().is_root()
 }
 

@@ -8,7 +8,6 @@
 //! Invariant: their answers are checked by the model that checks Driftwood's.
 
 mod history;
-mod packages;
 mod phones;
 mod postgres;
 mod redis;

@@ -19,7 +19,7 @@ use tokio_postgres::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Answer, Batch, Edit, Rival, packages::install};
+use super::{Answer, Batch, Edit, Rival};
 use crate::{
     compare::{
         dial::Dialer,
@@ -51,10 +51,10 @@ impl Rival for Postgres {
 
     fn deploy(stage: &Stage) -> anyhow::Result<Servers> {
         if newest_programs().is_err() {
-            install("postgresql")?;
+            driftwood_packages::install("postgresql")?;
         }
         if !Path::new(PGBOUNCER).exists() {
-            install("pgbouncer")?;
+            driftwood_packages::install("pgbouncer")?;
         }
         let mut servers = Servers::new(stage)?;
         servers.leave_root_for(USER)?;

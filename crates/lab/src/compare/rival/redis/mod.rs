@@ -9,7 +9,7 @@ use redis::{
 use rustix::process::Signal;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Answer, Batch, Edit, Rival, packages::install};
+use super::{Answer, Batch, Edit, Rival};
 use crate::{
     compare::{
         dial::Dialer,
@@ -32,7 +32,7 @@ impl Rival for Redis {
 
     fn deploy(stage: &Stage) -> anyhow::Result<Servers> {
         if !Path::new(PROGRAM).exists() {
-            install("redis-server")?;
+            driftwood_packages::install("redis-server")?;
         }
         let mut servers = Servers::new(stage)?;
         fs::write(servers.path("redis.conf"), include_str!("redis.conf"))?;

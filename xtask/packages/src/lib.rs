@@ -1,0 +1,40 @@
+//! Installing Debian's packages, for `cargo xtask test` and for the lab's comparisons.
+
+use std::{
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use anyhow::{Context, Result, ensure};
+
+const INSTALL: [&str; 6] =
+    ["apt-get", "install", "--yes", "--no-install-recommends", "-o", "DPkg::Lock::Timeout=300"];
+
+/// Installs the package `name`, through `sudo` unless this is root.
+///
+/// Debian starts a server's own service on installing it. That is undone, since nobody asked for it.
+pub fn install(name: &str) -> Result<()> {
+    eprintln!("Installing the package {name}.");
+    let install = [&INSTALL[..], &[name]].concat();
+    // A fresh machine may have no list of packages yet.
+    let installed = as_root(&install).or_else(|_| {
+        as_root(&["apt-get", "update"])?;
+        as_root(&install)
+    });
+    installed.with_context(|| format!("install what Debian calls {name}, then try again"))?;
+    if Path::new("/etc/init.d").join(name).exists() {
+        as_root(&["invoke-rc.d", name, "stop"])?;
+        as_root(&["update-rc.d", name, "disable"])?;
+    }
+    Ok(())
+}
+
+fn as_root(words: &[&str]) -> Result<()> {
+    let is_root = Command::new("id").arg("-u").output()?.stdout == b"0\n";
+    let mut command = Command::new(if is_root { "env" } else { "sudo" });
+    command.arg("DEBIAN_FRONTEND=noninteractive").args(words).stdin(Stdio::null());
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?} failed: {said}");
+    Ok(())
+}

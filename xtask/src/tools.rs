@@ -1,0 +1,43 @@
+//! The programs that the tests run. What a machine lacks is installed, since no test is ever skipped.
+
+use std::{env, process::Command};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::shell::{self, cargo};
+
+/// Each program, and the Debian package that has it.
+const PROGRAMS: &[(&str, &str)] = &[
+    // For the SDKs. Maven fetches Kotlin itself.
+    ("python3", "python3"),
+    ("java", "default-jdk-headless"),
+    ("mvn", "maven"),
+    ("mcs", "mono-mcs"),
+    ("mono", "mono-runtime"),
+];
+
+/// Each of cargo's subcommands, and the component of the toolchain that has it.
+const COMPONENTS: &[(&str, &str)] = &[("fmt", "rustfmt"), ("clippy", "clippy")];
+
+pub fn install_missing() -> Result<()> {
+    for (subcommand, component) in COMPONENTS.iter().filter(|(it, _)| !has_subcommand(it)) {
+        eprintln!("Installing {component}, for cargo {subcommand}.");
+        shell::run(Command::new("rustup").args(["component", "add", component])).with_context(
+            || format!("install {component} the way you installed Rust, then try again"),
+        )?;
+    }
+    for (program, package) in PROGRAMS.iter().filter(|(it, _)| !is_on_path(it)) {
+        driftwood_packages::install(package).with_context(|| format!("the tests run {program}"))?;
+        ensure!(is_on_path(program), "{package} is installed, but {program} is not on the PATH");
+    }
+    Ok(())
+}
+
+fn has_subcommand(subcommand: &str) -> bool {
+    cargo(subcommand).arg("--version").output().is_ok_and(|output| output.status.success())
+}
+
+fn is_on_path(program: &str) -> bool {
+    let path = env::var_os("PATH").unwrap_or_default();
+    env::split_paths(&path).any(|folder| folder.join(program).is_file())
+}
