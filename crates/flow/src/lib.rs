@@ -15,6 +15,7 @@ mod tally_kind;
 pub mod typed;
 mod value;
 mod view;
+mod why;
 
 pub use app::{
     App, AppError, Column, Concurrent, Definition, Draft, Grant, Limits, Merge, Relation,
@@ -23,10 +24,11 @@ pub use app::{
 pub use expr::{BinaryOp, Expr, Function, TypeError, UnaryOp};
 pub use holder::Holder;
 pub use inputs::{Author, Catalog, Edit, EditError};
-pub use plan::{Aggregate, Plan, TooLarge};
+pub use plan::{Aggregate, Outline, OutlineNode, Plan, TooLarge};
 pub use read::{Changes, Rows, Step};
 pub use replica::Replica;
 pub use sql::SqlError;
 pub use tally_kind::{Combine, TallyKind, TallyOp, TallyOpError};
 pub use value::{Blob, Key, Real, Row, Type, Value};
 pub use view::{Content, Derivation, Support, ViewShape, ViewState, ViewStateError};
+pub use why::{Reason, Trail, Why};

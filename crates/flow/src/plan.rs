@@ -4,6 +4,7 @@ mod build;
 mod display;
 mod grouping;
 mod keys;
+mod outline;
 mod size;
 mod typing;
 
@@ -11,8 +12,11 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use serde::Serialize;
 
-pub use self::size::TooLarge;
 pub(crate) use self::{grouping::Measure, keys::Keys};
+pub use self::{
+    outline::{Outline, OutlineNode},
+    size::TooLarge,
+};
 use crate::{App, Expr, RelationId};
 
 /// How a relation is derived. Every plan denotes a *set* of rows.

@@ -8,11 +8,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use driftwood_lattice::{DotSet, Level, table::Transition};
 
 use crate::{
-    App, Author, Catalog, Definition, Edit, EditError, Key, RelationId, Row, Rows, Step, ViewState,
+    App, Author, Catalog, Definition, Edit, EditError, Key, Plan, RelationId, Row, Rows, Step,
+    ViewState,
     graph::{Batch, PASS_CHANGES_MAX},
     inputs::{
         Observer,
-        tallies::{PREFETCH_MAX, Tallies},
+        tallies::{PREFETCH_MAX, Tallies, Tally},
         visible,
     },
     read::{Sorted, Watches},
@@ -172,6 +173,17 @@ impl Replica {
             }
             None => read_table(self.app(), &self.catalog, &self.derived.table_lens, relation),
         }
+    }
+
+    /// How many rows have entered or left `plan`, a part of some view, since it was first
+    /// maintained. None if it is not computed by itself, as inside a gate or a product.
+    pub fn changes_of(&self, plan: &Plan) -> Option<u64> {
+        self.derived.maintained.iter().find_map(|views| views.changes_of(plan))
+    }
+
+    /// The sum of a tally's levels, wrapping. For a counter, all that has been added to it.
+    pub fn volume(&self, tally: RelationId) -> Option<u64> {
+        self.derived.tallies.get(tally).map(Tally::volume)
     }
 
     /// Includes `relation` in [`Step::changes`] from now on, and maintains it if it is a view.

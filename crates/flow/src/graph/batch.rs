@@ -47,6 +47,10 @@ impl<T: Clone + Eq> Batch<T> {
         self.0.iter().map(|(tuple, sign)| (tuple, *sign))
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -18,19 +18,23 @@ pub(crate) struct Compiler<'a, T> {
     app: &'a App,
     tallies: &'a mut Tallies,
     graph: Graph<T>,
-    compiled: HashMap<Arc<Plan>, NodeId>,
 }
 
 impl<'a, T: Tuple> Compiler<'a, T> {
     pub fn new(app: &'a App, tallies: &'a mut Tallies) -> Self {
-        let graph = Graph { nodes: Vec::new(), outputs: Vec::new() };
-        Self { app, tallies, graph, compiled: HashMap::default() }
+        let graph = Graph {
+            nodes: Vec::new(),
+            outputs: Vec::new(),
+            changes: Vec::new(),
+            compiled: HashMap::default(),
+        };
+        Self { app, tallies, graph }
     }
 
     /// Declares that the changes of `plan` will be fed from outside.
     pub fn source(&mut self, plan: Arc<Plan>) -> NodeId {
         let source = self.push(Node::Source);
-        self.compiled.insert(plan, source);
+        self.graph.compiled.insert(plan, source);
         source
     }
 
@@ -39,9 +43,9 @@ impl<'a, T: Tuple> Compiler<'a, T> {
     }
 
     fn shared(&mut self, plan: &Arc<Plan>, compile: impl FnOnce(&mut Self) -> NodeId) -> NodeId {
-        self.compiled.get(plan).copied().unwrap_or_else(|| {
+        self.graph.compiled.get(plan).copied().unwrap_or_else(|| {
             let node = compile(self);
-            self.compiled.insert(plan.clone(), node);
+            self.graph.compiled.insert(plan.clone(), node);
             node
         })
     }
@@ -72,6 +76,7 @@ impl<'a, T: Tuple> Compiler<'a, T> {
     fn push(&mut self, node: Node<T>) -> NodeId {
         self.graph.nodes.push(node);
         self.graph.outputs.push(Batch::default());
+        self.graph.changes.push(0);
         NodeId(self.graph.nodes.len() - 1)
     }
 }

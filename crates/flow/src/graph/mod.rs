@@ -9,13 +9,16 @@ mod compile;
 mod dense_map;
 mod index;
 
+use std::sync::Arc;
+
 pub(crate) use batch::{Batch, Sign};
 pub(crate) use compile::Compiler;
 pub(crate) use dense_map::DenseMap;
+use foldhash::HashMap;
 pub(crate) use index::{Bag, Index};
 
 use crate::{
-    Row,
+    Plan, Row,
     inputs::tallies::{Rise, Tallies},
 };
 
@@ -27,6 +30,10 @@ pub(crate) struct Graph<T> {
     nodes: Vec<Node<T>>,
     /// What each node has put out in the current pass.
     outputs: Vec<Batch<T>>,
+    /// How many changes each node has put out in all passes.
+    changes: Vec<u64>,
+    /// The node that gives the rows of each plan.
+    compiled: HashMap<Arc<Plan>, NodeId>,
 }
 
 /// A node, by its place in its graph.
@@ -90,7 +97,15 @@ impl<T: Tuple> Graph<T> {
         for (place, sink) in sinks.iter().enumerate() {
             take(place, &self.outputs[sink.0], tallies);
         }
-        self.outputs.iter_mut().for_each(Batch::clear);
+        for (output, changes) in self.outputs.iter_mut().zip(&mut self.changes) {
+            *changes += output.len() as u64;
+            output.clear();
+        }
+    }
+
+    /// How many changes of `plan` have passed, if it has a node of its own.
+    pub fn changes_of(&self, plan: &Plan) -> Option<u64> {
+        self.compiled.get(plan).map(|node| self.changes[node.0])
     }
 }
 

@@ -154,6 +154,12 @@ impl Tally {
         self.present
     }
 
+    /// The sum of all levels, wrapping.
+    pub fn volume(&self) -> u64 {
+        let levels = self.slots.keys().map(|key| self.level(&key));
+        levels.fold(0, |sum, level| sum.wrapping_add(level.up).wrapping_add(level.down))
+    }
+
     /// The keys with their levels, in order, from the one with which `start` begins.
     pub fn levels_from(&self, start: &[Value]) -> impl Iterator<Item = (&Key, Level)> + use<'_> {
         let key = Key::new(start.iter().take(self.key_len).cloned());

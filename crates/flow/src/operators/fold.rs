@@ -3,7 +3,7 @@
 //! Invariant: a group's row depends on which rows are in it, never on the order in which they
 //! came and went. Cost: constant for each change, or logarithmic with a minimum or a maximum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 
@@ -50,6 +50,16 @@ impl Fold {
             fold.touched.insert(Key::new([]), None);
         }
         fold
+    }
+
+    /// The aggregates of one group.
+    pub fn summarise(aggregates: &[Aggregate], members: &BTreeSet<Row>) -> Vec<Value> {
+        let summarise = |&aggregate| {
+            let mut accumulator = Accumulator::default();
+            members.iter().for_each(|row| accumulator.apply(aggregate, row, Sign::Added));
+            accumulator.value(aggregate)
+        };
+        aggregates.iter().map(summarise).collect()
     }
 
     fn row(&self, key: &Key) -> Option<Row> {

@@ -10,6 +10,11 @@ impl Plan {
         self.draw(Some(app)).lines.join("\n")
     }
 
+    /// This operator's line alone.
+    pub(super) fn label(&self, app: &App) -> String {
+        self.draw(Some(app)).lines.swap_remove(0)
+    }
+
     /// The name, or the formula, of each of its columns.
     pub(crate) fn column_names(&self, app: &App) -> Vec<String> {
         self.draw(Some(app)).names

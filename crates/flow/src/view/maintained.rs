@@ -69,6 +69,11 @@ impl Maintained {
         Some(Rows::product(factors.map(|(.., output)| Sorted::Output(output)).collect(), layout))
     }
 
+    /// How many changes of `plan` have passed, if it is computed here by itself.
+    pub fn changes_of(&self, plan: &Plan) -> Option<u64> {
+        self.graph.changes_of(plan)
+    }
+
     /// Stops computing `view`.
     pub fn forget(&mut self, view: RelationId) {
         self.layouts.remove(&view);

@@ -13,3 +13,4 @@ mod reads;
 mod scene;
 mod shrunk;
 mod starting_late;
+mod why;

@@ -15,6 +15,7 @@ mod reached;
 mod reads;
 mod schema;
 mod site;
+mod why;
 mod world;
 
 pub use history::History;

@@ -15,6 +15,7 @@ use super::{
     holders::Follower,
     model::{Inputs, Operations},
     reads::{Checker, Mirrors},
+    why::check_why,
 };
 
 /// A replica of the inputs.
@@ -121,6 +122,8 @@ impl Site {
             if self.maintained.contains(&relation) {
                 checker
                     .check(relation, &self.replica.read(relation), &expected, &self.mirrors)
+                    .with_context(|| format!("{name} on the replica"))?;
+                check_why(&self.replica, relation, &expected, checker.reached)
                     .with_context(|| format!("{name} on the replica"))?;
                 if self.mirrors.begin(relation, &expected) {
                     self.replica.watch(relation);

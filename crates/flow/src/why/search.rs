@@ -1,0 +1,205 @@
+//! The walk down a plan, which hands each operator's inputs the values that are wanted of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::fact::{Fact, Path};
+use crate::{
+    Aggregate, BinaryOp, Expr, Key, Plan, RelationId, Replica, Row, Value, operators::Fold,
+};
+
+/// The rows that one question may look at: enough to scan a large table twice, in about 20 ms.
+const ROWS_MAX: usize = 100_000;
+
+/// The values that some columns must have, by position.
+pub(super) type Wanted = BTreeMap<usize, Value>;
+
+pub(super) struct Search<'a> {
+    replica: &'a Replica,
+    rows_left: usize,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(replica: &'a Replica) -> Self {
+        Self { replica, rows_left: ROWS_MAX }
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.rows_left == 0
+    }
+
+    /// The paths to the rows of `plan` that have the `wanted` values, and those that break off.
+    pub fn paths(&mut self, plan: &'a Plan, wanted: &Wanted) -> Vec<Path<'a>> {
+        let mut paths = match plan {
+            _ if self.is_spent() => vec![],
+            Plan::Scan(variable) => self.scan(*variable, wanted),
+            Plan::Map { input, columns } => {
+                let paths = self.paths(input, &passed_down(wanted, |at| columns[at].as_column()));
+                paths.into_iter().map(|path| path.map(|row| Expr::eval_row(columns, row))).collect()
+            }
+            Plan::Filter { input, condition } => {
+                let paths = self.paths(input, wanted);
+                paths.into_iter().map(|path| path.test(plan, condition)).collect()
+            }
+            Plan::Product { left, right } => self.join(plan, [left, right], &[], wanted),
+            Plan::Join { left, right, on, condition } => {
+                let paths = self.join(plan, [left, right], on, wanted);
+                let test = |path: Path<'a>| condition.iter().fold(path, |it, c| it.test(plan, c));
+                paths.into_iter().map(test).collect()
+            }
+            Plan::Union { left, right } => {
+                [left, right].into_iter().flat_map(|side| self.paths(side, wanted)).collect()
+            }
+            Plan::Intersect { left, right } => {
+                let paths = self.paths(left, wanted);
+                let same = |row: &Row| row.iter().cloned().enumerate().collect();
+                self.continue_each(paths, right, same, |row, _| row.clone())
+            }
+            Plan::Fold { input, group, aggregates } => {
+                let paths = self.paths(input, &passed_down(wanted, |at| group.get(at).copied()));
+                fold(plan, paths, group, aggregates)
+            }
+            Plan::Lookup { input, tally, key } => {
+                let width = input.width(self.replica.app());
+                let paths =
+                    self.paths(input, &passed_down(wanted, |at| (at < width).then_some(at)));
+                paths.into_iter().map(|path| self.look_up(path, *tally, key)).collect()
+            }
+        };
+        // A value that is computed could not be passed down, so rows without it are dropped here.
+        let found_any = !paths.is_empty();
+        paths.retain(|path| path.row.as_ref().is_none_or(|row| has(row, wanted)));
+        if found_any && paths.is_empty() {
+            paths.push(Path::broken(Fact::NoneGives(plan, wanted.clone())));
+        }
+        paths
+    }
+
+    fn scan(&mut self, variable: RelationId, wanted: &Wanted) -> Vec<Path<'a>> {
+        let prefix: Vec<_> = (0..).map_while(|column| wanted.get(&column).cloned()).collect();
+        let rows = self.replica.read(variable).with_prefix(&prefix);
+        let rows = rows.take_while(|_| self.spend()).filter(|row| has(row, wanted));
+        let mut paths: Vec<_> =
+            rows.map(|row| Path::to(row.clone(), Fact::Has(variable, row))).collect();
+        if paths.is_empty() && self.spend() {
+            paths.push(Path::broken(Fact::Lacks(variable, wanted.clone())));
+        }
+        paths
+    }
+
+    /// Starts on the side of which something is wanted, and looks up each row's partners.
+    fn join(
+        &mut self,
+        plan: &'a Plan,
+        sides: [&'a Plan; 2],
+        on: &'a [(Expr, Expr)],
+        wanted: &Wanted,
+    ) -> Vec<Path<'a>> {
+        let width = sides[0].width(self.replica.app());
+        let of_left = passed_down(wanted, |at| (at < width).then_some(at));
+        let of_right = passed_down(wanted, |at| at.checked_sub(width));
+        let starts_left = !of_left.is_empty() || of_right.is_empty();
+        let (first, second, of_first, of_second) = match starts_left {
+            true => (sides[0], sides[1], of_left, of_right),
+            false => (sides[1], sides[0], of_right, of_left),
+        };
+        let partners = |row: &Row| {
+            let mut wanted = of_second.clone();
+            for (left, right) in on {
+                let (known, sought) = if starts_left { (left, right) } else { (right, left) };
+                if let Some(column) = sought.as_column() {
+                    wanted.entry(column).or_insert_with(|| known.eval(row));
+                }
+            }
+            wanted
+        };
+        let side_by_side = |first: &Row, second: &Row| match starts_left {
+            true => Row::concat(first, second),
+            false => Row::concat(second, first),
+        };
+        let paths = self.paths(first, &of_first);
+        let paths = self.continue_each(paths, second, partners, side_by_side);
+        // That finds partners only by plain columns, and takes null for equal to null.
+        let equalities: Vec<_> = on.iter().map(|pair| equality(pair, width)).collect();
+        paths.into_iter().map(|path| path.require(plan, &equalities)).collect()
+    }
+
+    /// Carries each path on through `next`, of which `wanted_by` says what the path's row needs.
+    fn continue_each(
+        &mut self,
+        paths: Vec<Path<'a>>,
+        next: &'a Plan,
+        wanted_by: impl Fn(&Row) -> Wanted,
+        combine: impl Fn(&Row, &Row) -> Row,
+    ) -> Vec<Path<'a>> {
+        let mut longer = Vec::new();
+        for path in paths {
+            match path.row.as_ref().map(&wanted_by) {
+                Some(wanted) => {
+                    let ends = self.paths(next, &wanted);
+                    longer.extend(ends.into_iter().map(|end| path.followed_by(end, &combine)));
+                }
+                None => longer.push(path),
+            }
+        }
+        longer
+    }
+
+    fn look_up(&self, path: Path<'a>, tally: RelationId, key: &[Expr]) -> Path<'a> {
+        let Some(key) = path.row.as_ref().map(|row| Expr::eval_key(key, row)) else { return path };
+        let kind = self.replica.app()[tally].tally_kind().expect("only tallies are looked up");
+        let value = kind.value(self.replica.level(tally, &key));
+        let end = Path::to(Row::new([value.clone()]), Fact::Reads(tally, key, value));
+        path.followed_by(end, |row, value| Row::concat(row, value))
+    }
+
+    fn spend(&mut self) -> bool {
+        self.rows_left = self.rows_left.saturating_sub(1);
+        !self.is_spent()
+    }
+}
+
+/// One path for each group that has a member, and then the paths that nearly made another group.
+fn fold<'a>(
+    plan: &'a Plan,
+    paths: Vec<Path<'a>>,
+    group: &[usize],
+    aggregates: &[Aggregate],
+) -> Vec<Path<'a>> {
+    let mut groups = BTreeMap::<Option<Key>, Vec<Path>>::new();
+    if group.is_empty() {
+        groups.insert(Some(Key::new([])), Vec::new());
+    }
+    for path in paths {
+        let key = |row: &Row| Key::new(group.iter().map(|&column| row[column].clone()));
+        let key = if group.is_empty() { Some(Key::new([])) } else { path.row.as_ref().map(key) };
+        groups.entry(key).or_default().push(path);
+    }
+    let summarise = |(key, paths): (Option<Key>, Vec<Path<'a>>)| {
+        let members: BTreeSet<_> =
+            paths.iter().filter(|path| path.holds()).flat_map(|path| path.row.clone()).collect();
+        match key.filter(|key| key.is_empty() || !members.is_empty()) {
+            Some(key) => {
+                let row = Row::concat(&key, &Fold::summarise(aggregates, &members));
+                let fact = Fact::Sums { plan, row: row.clone(), members: members.len(), paths };
+                vec![Path::to(row, fact)]
+            }
+            None => paths.into_iter().map(|path| Path { row: None, ..path }).collect(),
+        }
+    };
+    groups.into_iter().flat_map(summarise).collect()
+}
+
+/// What is wanted of an input, given which of its columns each column of the output is.
+fn passed_down(wanted: &Wanted, source: impl Fn(usize) -> Option<usize>) -> Wanted {
+    wanted.iter().filter_map(|(at, value)| Some((source(*at)?, value.clone()))).collect()
+}
+
+fn has(row: &[Value], wanted: &Wanted) -> bool {
+    wanted.iter().all(|(column, value)| row[*column] == *value)
+}
+
+/// A join's pair, as a test of the joined row.
+fn equality((left, right): &(Expr, Expr), left_width: usize) -> Expr {
+    let right = right.substitute(&|column| Expr::Column(left_width + column));
+    Expr::binary(BinaryOp::Eq, left.clone(), right)
+}
