@@ -19,9 +19,6 @@ pub struct Options {
     /// The application's SQL file.
     #[arg(value_name = "APP.sql")]
     app: PathBuf,
-    /// Also show each view's plan.
-    #[arg(long)]
-    explain: bool,
     /// Print JSON.
     #[arg(long)]
     json: bool,
@@ -45,11 +42,9 @@ pub fn run(options: &Options) -> Result<()> {
     {
         let mut json =
             json!({ "name": name, "kind": kind, "columns": columns, "key_len": key_len });
-        if let Definition::View(plan) = &relation.definition {
-            let (received, plan) = (received(&app, id), plan.explain(&app));
-            sections.push(format!("A holder of {name} receives:\n  - {}", received.join("\n  - ")));
-            sections.extend(options.explain.then(|| format!("The plan of {name}:\n{plan}")));
-            (json["holder_receives"], json["plan"]) = (json!(received), json!(plan));
+        if let Definition::View(_) = &relation.definition {
+            sections.push(receipt(&app, id));
+            json["holder_receives"] = json!(received(&app, id));
             views += 1;
         }
         json_relations.push(json);
@@ -75,6 +70,12 @@ pub fn load(path: &Path) -> Result<App> {
     let name = path.display().to_string();
     let sql = fs::read_to_string(path).with_context(|| format!("cannot read {name}"))?;
     Ok(App::from_sql(&sql).map_err(|mistake| mistake.in_file(name))?)
+}
+
+/// What a holder of `view` receives, as a paragraph.
+pub fn receipt(app: &App, view: RelationId) -> String {
+    let parts = received(app, view).join("\n  - ");
+    format!("A holder of {} receives:\n  - {parts}", app[view].name)
 }
 
 fn received(app: &App, view: RelationId) -> Vec<String> {

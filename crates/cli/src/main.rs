@@ -4,6 +4,7 @@ mod answer;
 mod check;
 mod cluster;
 mod device;
+mod explain;
 mod operator;
 mod table;
 mod text;
@@ -33,6 +34,8 @@ struct Arguments {
 enum Command {
     /// Check an application's SQL file, and describe it.
     Check(check::Options),
+    /// Show a view's graph, and which part of it runs on devices.
+    Explain(explain::Options),
     /// Run an edge: alone, or as one of a cluster.
     Serve(driftwood_edge::ServeOptions),
     /// Run a cluster on this machine, or make the files of one for many.
@@ -49,6 +52,7 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match Arguments::parse().command {
         Command::Check(options) => check::run(&options),
+        Command::Explain(options) => explain::run(&options),
         Command::Serve(options) => serve(&options),
         Command::Cluster(command) => command.run(),
         Command::Token(options) => options.run(),

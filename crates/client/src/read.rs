@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use crate::{
     Client, Error,
-    api::{Condition, ErrorCode, JsonKey, Page, ReadRequest, ThresholdRequest},
+    api::{Condition, ErrorCode, JsonKey, Page, ReadRequest, ThresholdRequest, Why, WhyRequest},
     endpoint::SILENCE_MAX,
 };
 
@@ -32,6 +32,16 @@ impl Client {
             Some(self.read(&request).inspect(|page| {
                 next = page.next.clone().map(|after| ReadRequest { after: Some(after), ..request });
             }))
+        })
+    }
+
+    /// Why `view` has rows that start with `key`, or has none. The caller must be allowed to read
+    /// the view's inputs too.
+    pub fn why(&mut self, view: &str, key: JsonKey) -> Result<Why, Error> {
+        self.retrying(|client| {
+            let token = client.tokens.for_read(&client.endpoint)?;
+            let request = WhyRequest { view: view.into(), key: key.clone(), token };
+            client.endpoint.post("/v1/why", &request)
         })
     }
 

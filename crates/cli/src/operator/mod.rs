@@ -9,6 +9,7 @@ pub mod schema;
 mod status;
 mod wait;
 mod watch;
+mod why;
 mod write;
 
 use connection::Connection;
@@ -23,6 +24,8 @@ pub enum Command {
     Write(write::Options),
     /// Read a key, a page, or every row.
     Read(read::Options),
+    /// Say why a row is in a view, or is not.
+    Why(why::Options),
     /// Wait until a key meets a condition that then stays true.
     Wait(wait::Options),
     /// Print each change of a variable or view, until interrupted.
@@ -38,6 +41,7 @@ impl Command {
             Self::Schema(connection) => schema::run(&connection),
             Self::Write(options) => write::run(options),
             Self::Read(options) => read::run(options),
+            Self::Why(options) => why::run(&options),
             Self::Wait(options) => wait::run(&options),
             Self::Watch(options) => watch::run(options),
             Self::Digest(options) => digest::run(&options),

@@ -23,6 +23,9 @@ pub struct Options {
     /// Only this key, with commas between its columns. Its first columns will do.
     #[arg(allow_negative_numbers = true)]
     key: Option<String>,
+    /// Only rows that match each word: a test such as `cap>=100`, or part of any column.
+    #[arg(long, value_name = "WORDS")]
+    search: Option<String>,
     /// The most rows to print.
     #[arg(long, value_name = "ROWS", default_value_t = PAGE_ROWS)]
     limit: u32,
@@ -39,14 +42,19 @@ pub struct Options {
     connection: Connection,
 }
 
-pub fn run(Options { name, key, limit, after, all, stale, connection }: Options) -> Result<()> {
+pub fn run(
+    Options { name, key, search, limit, after, all, stale, connection }: Options,
+) -> Result<()> {
     let (mut client, as_json) = (connection.client()?, connection.access.json);
     let relation = schema::find(&mut client, &name)?;
     let key = parse_key(&relation, key.as_deref());
     let limit = Some(if all { ALL_PAGE_ROWS } else { limit });
-    let request = ReadRequest { relation: name, key, after, limit, token: None, stale };
+    let request = ReadRequest { relation: name, key, search, after, limit, token: None, stale };
     if !all {
-        let page = client.read(&request)?;
+        // A search may pass over many rows before it finds one.
+        let is_passed_over = |page: &Page| page.rows.is_empty() && page.next.is_some();
+        let page = client.pages(request).find(|page| !page.as_ref().is_ok_and(is_passed_over));
+        let page = page.expect("the last page has no next")?;
         return Answer::new(page_text(&relation, &page), json!(page)).print(as_json);
     }
     for page in client.pages(request) {

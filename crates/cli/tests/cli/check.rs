@@ -5,10 +5,8 @@ use crate::harness::{Desk, PINECREST, assert_says};
 #[test]
 fn check_shows_that_phones_receive_caps_though_the_view_has_none() {
     let desk = Desk::new(PINECREST);
-    let text = desk.run("check app.sql --explain");
-    for part in
-        ["campaigns.cap)", "rounded down", "10,000,000", "Scan contracts", "3 variables and 1 view"]
-    {
+    let text = desk.run("check app.sql");
+    for part in ["campaigns.cap)", "rounded down", "10,000,000", "3 variables and 1 view"] {
         assert_says(&text, part);
     }
     let json = desk.json("check app.sql");

@@ -4,6 +4,7 @@ mod check;
 mod cluster;
 mod demo;
 mod device;
+mod explain;
 mod failover;
 mod harness;
 mod operator;

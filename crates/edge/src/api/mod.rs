@@ -4,6 +4,7 @@
 //! order. `BYTEA` is standard base64.
 
 mod error;
+mod explain;
 mod read;
 mod schema;
 mod status;
@@ -11,6 +12,7 @@ mod values;
 mod write;
 
 pub use error::{ErrorBody, ErrorCode, ErrorDetail};
+pub use explain::{Graph, GraphNode, Reason, Trail, Why, WhyRequest};
 pub use read::{
     Change, Condition, Digest, Digests, Page, ReadRequest, ReadScope, ReadTokenReply,
     ReadTokenRequest, ThresholdRequest, split_event_id,
@@ -19,7 +21,7 @@ pub use schema::{ColumnSchema, RelationKind, RelationSchema, Schema};
 pub use status::{EdgeStatus, Health, LedgerStatus, Traffic};
 pub(crate) use values::whole_key_from_json;
 pub use values::{JsonKey, JsonRow, key_from_json, row_to_json, value_from_text, value_to_json};
-pub(crate) use values::{columns_from_json, row_from_json};
+pub(crate) use values::{columns_from_json, row_from_json, value_from_json};
 pub use write::{
     CommitRequest, Durability, Operation, PrepareReply, PrepareRequest, WriteReply, WriteRequest,
 };

@@ -112,7 +112,7 @@ impl RelationSchema {
 }
 
 impl RelationKind {
-    fn of(relation: &Relation) -> Self {
+    pub(super) fn of(relation: &Relation) -> Self {
         match relation.definition {
             Definition::Table(_) => Self::Table,
             Definition::Tally(TallyKind::Counter) => Self::Counter,

@@ -81,7 +81,8 @@ pub fn key_from_json(relation: &Relation, json: &[Json]) -> Result<Key, String> 
     values.collect::<Result<Vec<_>, _>>().map(Key::new)
 }
 
-fn value_from_json(column: &Column, json: &Json) -> Result<Value, String> {
+/// A value for `column`.
+pub(crate) fn value_from_json(column: &Column, json: &Json) -> Result<Value, String> {
     let (value, expected) = match column.ty {
         _ if json.is_null() && column.nullable => return Ok(Value::Null),
         Type::Bool => (json.as_bool().map(Value::from), "true or false"),

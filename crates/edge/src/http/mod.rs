@@ -8,10 +8,12 @@ mod auth;
 mod body;
 mod changes;
 mod device;
+mod explain;
 mod inspect;
 mod listener;
 mod read;
 mod seal;
+mod search;
 mod threshold;
 mod turnstile;
 mod visitor;
@@ -86,6 +88,8 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(read::read_token))
         .routes(routes!(threshold::threshold))
         .routes(routes!(changes::changes))
+        .routes(routes!(explain::why))
+        .routes(routes!(explain::graph))
         .routes(routes!(inspect::schema))
         .routes(routes!(inspect::digests))
         .routes(routes!(inspect::status))

@@ -16,6 +16,7 @@ use serde::Deserialize;
 use super::{
     Service, Shared,
     body::{self, Charged, SMALL_BYTES},
+    search::Search,
 };
 use crate::{
     api::{
@@ -31,11 +32,14 @@ const ROWS_MAX: u32 = 100_000;
 const SCOPES_MAX: usize = 64;
 /// A page ends early once its rows weigh this much.
 const PAGE_BYTES: usize = 4 << 20;
+/// And once a search has passed over this many rows, which takes a few milliseconds.
+const PASSED_OVER_MAX: usize = 20_000;
 
 /// Which rows to pick.
 pub(super) struct Selection {
     pub relation: RelationId,
     pub prefix: Key,
+    pub search: Search,
     pub after: Option<Key>,
     pub limit: usize,
     /// The client's token, for which the new one must stand too.
@@ -72,6 +76,8 @@ struct ReadQuery {
     /// One column of the key, without quotes. Repeat it for each further column.
     #[serde(default)]
     key: Vec<String>,
+    /// Only rows that match each of these words: a test such as `cap>=100`, or part of any column.
+    search: Option<String>,
     /// The `next` of the page before.
     after: Option<String>,
     /// The most rows to give: 1,000 unless set.
@@ -99,14 +105,14 @@ pub(super) async fn read_by_url(
     RawQuery(query): RawQuery,
 ) -> Result<Response, Failure> {
     let relation = body::name(name)?;
-    let ReadQuery { key, after, limit, token, stale } = body::query(query)?;
+    let ReadQuery { key, search, after, limit, token, stale } = body::query(query)?;
     let mut columns = service.app[service.find(&relation)?].columns.iter();
     let typed = |text: String| match columns.next() {
         Some(column) => value_from_text(column.ty, &text),
         None => text.into(),
     };
     let key = key.into_iter().map(typed).collect();
-    service.read(&caller, ReadRequest { relation, key, after, limit, token, stale }).await
+    service.read(&caller, ReadRequest { relation, key, search, after, limit, token, stale }).await
 }
 
 /// Get a read token
@@ -157,7 +163,7 @@ impl Service {
         Ok(Some(token))
     }
 
-    fn scope(
+    pub(super) fn scope(
         &self,
         caller: &Caller,
         name: &str,
@@ -175,8 +181,11 @@ impl Service {
         }
         let after =
             request.after.map(|text| self.decode_next(relation, &prefix, &text)).transpose()?;
+        let search = Search::parse(&self.app[relation], &request.search.unwrap_or_default());
+        let search = search.map_err(Failure::invalid)?;
         let reached = self.reach(request.token).await?;
-        let selection = Selection { relation, prefix, after, limit: limit as usize, reached };
+        let selection =
+            Selection { relation, prefix, search, after, limit: limit as usize, reached };
         let picked = self.inbox.read(move |committed| {
             committed.check_stale(request.stale)?;
             Ok(selection.pick(committed))
@@ -216,7 +225,7 @@ impl Selection {
     /// A page ends between two keys, so the next needs only the last key: a row may be large, or
     /// change meanwhile. A product's rows are not in the order of their keys, so it needs the row.
     pub fn pick(&self, committed: &mut Committed) -> Picked {
-        let Self { relation, prefix, after, limit, reached } = self;
+        let Self { relation, prefix, search, after, limit, reached } = self;
         let token = committed.read_token(reached.as_ref(), *relation, prefix);
         let (all, schema) =
             (committed.replica().read(*relation), &committed.replica().app()[*relation]);
@@ -228,16 +237,21 @@ impl Selection {
             ),
         };
         let (mut rows, mut weight, mut next) = (Vec::<Row>::new(), 0, None);
-        for row in candidates {
-            if let Some(place) = rows.last().map(|last| &last[..place_len])
-                && (rows.len() >= *limit || weight >= PAGE_BYTES)
+        let mut last = None::<Row>;
+        for (seen, row) in candidates.enumerate() {
+            let is_full = rows.len() >= *limit || weight >= PAGE_BYTES;
+            if let Some(place) = last.as_ref().map(|last| &last[..place_len])
+                && (is_full || seen - rows.len() >= PASSED_OVER_MAX)
                 && !row.starts_with(place)
             {
                 next = Some(Key::new(place.iter().cloned()));
                 break;
             }
-            weight += weight_bytes(&row);
-            rows.push(row);
+            if search.matches(&row) {
+                weight += weight_bytes(&row);
+                rows.push(row.clone());
+            }
+            last = Some(row);
         }
         Picked {
             relation: *relation,

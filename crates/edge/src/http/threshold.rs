@@ -41,7 +41,14 @@ pub(super) async fn threshold(
         return Err(Failure::invalid(format!("timeout_ms must be from 1 to {TIMEOUT_MAX_MS}")));
     }
     let prefix = whole_key_from_json(&service.app[relation], &key).map_err(Failure::invalid)?;
-    let selection = Selection { relation, prefix, after: None, limit: 1, reached: None };
+    let selection = Selection {
+        relation,
+        prefix,
+        search: Default::default(),
+        after: None,
+        limit: 1,
+        reached: None,
+    };
 
     let reached = service.inbox.wait(move |committed| {
         let value = kind.value(committed.replica().level(relation, &selection.prefix));

@@ -3,6 +3,7 @@
 mod access;
 mod attacks;
 mod disks;
+mod explaining;
 mod harness;
 mod links;
 mod operating;

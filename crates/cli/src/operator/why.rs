@@ -1,0 +1,54 @@
+//! `driftwood why`.
+
+use anyhow::Result;
+use driftwood_client::api::{Trail, Why};
+use serde_json::json;
+
+use super::{Connection, rows::parse_key, schema};
+use crate::{answer::Answer, text::counted};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The view.
+    view: String,
+    /// The row's key, with commas between its columns. Its first columns will do.
+    #[arg(allow_negative_numbers = true)]
+    key: Option<String>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run(Options { view, key, connection }: &Options) -> Result<()> {
+    let mut client = connection.client()?;
+    let relation = schema::find(&mut client, view)?;
+    let why = client.why(view, parse_key(&relation, key.as_deref()))?;
+    let subject = key.as_ref().map_or("A row".into(), |key| format!("Row {key}"));
+    let verb = if why.showing { "is" } else { "is not" };
+    let text = format!("{subject} {verb} in {view} at edge {}.{}", client.seat(), reasons(&why));
+    Answer::new(text, json!(why)).print(connection.access.json)
+}
+
+fn reasons(why: &Why) -> String {
+    let mut text: String = why.trails.iter().map(|it| format!("\n{}", trail(it, 1))).collect();
+    if why.trails_left_out > 0 {
+        text += &format!("\n\nLeft out: {} more.", counted(why.trails_left_out, "way"));
+    }
+    if why.cut_short {
+        text += "\n\nToo many rows bear on this to look at them all. Give more of the key.";
+    }
+    text
+}
+
+fn trail(shown: &Trail, depth: usize) -> String {
+    let mut text = String::new();
+    for reason in &shown.reasons {
+        let mark = if reason.holds { '✓' } else { '✗' };
+        text += &format!("\n{}{mark} {}", "  ".repeat(depth), reason.text);
+        for example in &reason.examples {
+            let is_in = example.reasons.iter().all(|reason| reason.holds);
+            let heading = if is_in { "one of them:" } else { "not among them:" };
+            text += &format!("\n{}{heading}{}", "  ".repeat(depth + 1), trail(example, depth + 2));
+        }
+    }
+    text
+}

@@ -1,0 +1,80 @@
+//! Routes that show how views are derived.
+
+use axum::{Extension, Json, body::Body, extract::State};
+use driftwood_flow::{Outline, OutlineNode, Replica, TallyKind};
+use driftwood_protocol::{Caller, Refusal};
+
+use super::{Shared, auth::require_operator, body::SMALL_BYTES};
+use crate::{
+    api::{Graph, Trail, Why, WhyRequest},
+    failure::Failure,
+};
+
+const TRAILS_MAX: usize = 10;
+
+/// Why a view has a row, or lacks it
+///
+/// The answer shows the view's inputs, so the caller must be allowed to read those too.
+#[utoipa::path(
+    post, path = "/v1/why", tag = "read", request_body = WhyRequest,
+    responses((status = OK, description = "The reasons", body = Why)),
+)]
+pub(super) async fn why(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Json<Why>, Failure> {
+    let (WhyRequest { view, key, token }, _charge) =
+        service.receive_json(body, SMALL_BYTES).await?;
+    let (view, key) = service.scope(&caller, &view, &key)?;
+    service.reach(token).await?;
+    let why = service.inbox.read(move |committed| {
+        committed.check_stale(false)?;
+        let (replica, app) = (committed.replica(), committed.replica().app());
+        let mut inputs = app.variables_of(view).into_iter();
+        if let Some(hidden) = inputs.find(|input| !app.may_read(&caller.role, *input)) {
+            return Err(Refusal::MayNotRead(app[hidden].name.clone()).into());
+        }
+        let why = replica.why(view, &key, TRAILS_MAX);
+        Ok(Why {
+            showing: replica.read(view).with_prefix(&key).next().is_some(),
+            trails: why.trails.into_iter().map(|it| Trail::new(it, Some(&app[view]))).collect(),
+            trails_left_out: why.trails_left_out,
+            cut_short: why.cut_short,
+        })
+    });
+    why.await.map(Json)
+}
+
+/// The dataflow graph, with what has passed through it
+///
+/// Needs the role `operator`.
+#[utoipa::path(
+    get, path = "/v1/graph", tag = "operate",
+    responses((status = OK, description = "The graph", body = Graph)),
+)]
+pub(super) async fn graph(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<Graph>, Failure> {
+    require_operator(&caller)?;
+    let graph = service.inbox.read(|committed| {
+        let (replica, app) = (committed.replica(), committed.replica().app());
+        let outline = Outline::of(app, app.relations().map(|(id, _)| id));
+        let mut graph = Graph::new(app, &outline);
+        for (shown, node) in graph.nodes.iter_mut().zip(&outline.nodes) {
+            shown.rows = node.relation.map(|id| replica.read(id).len());
+            shown.activity = activity(replica, node);
+        }
+        Ok(graph)
+    });
+    graph.await.map(Json)
+}
+
+fn activity(replica: &Replica, node: &OutlineNode) -> Option<u64> {
+    match node.relation.and_then(|id| Some((id, replica.app()[id].tally_kind()?))) {
+        // Their levels are the values offered, whose growth is no rate.
+        Some((_, TallyKind::Max | TallyKind::Min)) | None => replica.changes_of(&node.plan),
+        Some((tally, _)) => replica.volume(tally),
+    }
+}
