@@ -40,6 +40,9 @@ pub fn announce(run: &Run, start: Start) {
         let spares_two = fault.edges.len() + 2 <= run.plan.edges();
         let edges = if spares_two { fault.edges.clone() } else { (0..run.plan.edges()).collect() };
         let span = start.plus(fault.at_s)..start.plus(end_s(&run.plan, fault)) + HEAL_MAX;
+        if fault.kind != FaultKind::PacketDelay {
+            run.model.interrupt(span.clone());
+        }
         run.model.disturb(Disturbance { edges, span });
     }
 }

@@ -4,11 +4,15 @@
 //! a home edge and a *stop* share one download, made by that edge's *scout*. A phone's stop is at
 //! or before its true time, so its list is never newer than it should be.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Context;
 use driftwood_edge::api::{Durability, Health, ReadRequest};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde_json::Value as Json;
 
 use super::{
@@ -25,30 +29,46 @@ const STOP_GAP_SHARE: f64 = 0.01;
 /// At least this many of the phones that sync during the load are real.
 pub const REAL_PHONES: usize = 100;
 const WRITE_ROWS_MAX: usize = 2000;
-const OPEN_SYNCS_MAX: usize = 256;
-const START_MAX: Duration = Duration::from_secs(120);
+const SCOUTS_AT_ONCE: usize = 128;
+/// An upload mostly waits for two commits, so many must be open to keep the edges busy.
+const VISITS_PER_EDGE: usize = 16;
+const VISITS_AT_ONCE: std::ops::Range<usize> = 256..2048;
+/// A thousand edges on one machine take minutes to start, and to merge the catalog.
+const PATIENCE: Duration = Duration::from_secs(600);
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 /// Plays the history, and gives every phone as it is when the load starts.
 pub async fn play(run: &Arc<Run>, real_phones: usize) -> anyhow::Result<Vec<Phone>> {
+    let began = Instant::now();
     await_edges(run).await?;
     let mut editor = Editor::load_catalog(run).await?;
     let (stops, mut phones) = enrol(run, real_phones)?;
-    let mut scouts = BTreeMap::new();
-    let count = stops.len();
-    for (done, (offline_s, visitors)) in stops.into_iter().rev().enumerate() {
-        if done % count.div_ceil(5) == 0 {
-            eprintln!("history: {:.1} hours before the load", offline_s as f64 / 3600.0);
+    phones.reserve_exact(stops.values().map(Vec::len).sum());
+    let at_once =
+        (VISITS_PER_EDGE * run.plan.edges()).clamp(VISITS_AT_ONCE.start, VISITS_AT_ONCE.end);
+    let (mut scouts, mut report_at) = (BTreeMap::new(), began);
+    for (offline_s, visitors) in stops.into_iter().rev() {
+        if Instant::now() >= report_at {
+            let (hours, done, all) =
+                (offline_s as f64 / 3600.0, phones.len(), run.plan.phone_count());
+            let taken_s = began.elapsed().as_secs();
+            eprintln!(
+                "history: {taken_s} s, {hours:.1} hours before the load, {done} of {all} phones"
+            );
+            report_at = Instant::now() + PROGRESS_EVERY;
         }
         editor.play_until(-(offline_s as f64)).await?;
         let views = send_scouts(run, &mut scouts, &visitors, &editor.read_token).await?;
         let visits = visitors.into_iter().map(|phone| visit(run.clone(), phone, views.clone()));
-        phones.extend(concurrently(OPEN_SYNCS_MAX, visits).await?);
+        phones.extend(concurrently(at_once, visits).await?);
     }
+    run.spares.clear();
     editor.play_until(0.0).await?;
     // The tool numbers each row the first time that it sees it, under a lock. Left to the load's
     // first replies, that would stall every phone for half a second.
     let last_scout = Phone::light(run, run.plan.phone_count() + run.plan.edges() as PhoneId, 0);
-    scout_edge(run.clone(), 0, last_scout, editor.read_token).await?;
+    await_edits(run, 0..run.plan.edges(), &editor.read_token).await?;
+    scout_edge(run.clone(), 0, last_scout).await?;
     settle::await_agreement(run).await?.context("the edges do not agree after the history")?;
     run.model.agreed();
     Ok(phones)
@@ -63,7 +83,7 @@ pub async fn await_edges(run: &Run) -> anyhow::Result<()> {
             }
         }
     };
-    tokio::time::timeout(START_MAX, all_ready).await.context("the edges did not become ready")
+    tokio::time::timeout(PATIENCE, all_ready).await.context("the edges did not become ready")
 }
 
 /// Phones by their stops, in seconds before the load.
@@ -177,32 +197,41 @@ async fn send_scouts(
         let recruit = || Phone::light(run, run.plan.phone_count() + home as PhoneId, home);
         going.entry(home).or_insert_with(|| scouts.remove(&home).unwrap_or_else(recruit));
     }
-    let trips = going
-        .into_iter()
-        .map(|(edge, scout)| scout_edge(run.clone(), edge, scout, read_token.to_owned()));
+    await_edits(run, going.keys().copied().collect::<Vec<_>>(), read_token).await?;
+    let trips = going.into_iter().map(|(edge, scout)| scout_edge(run.clone(), edge, scout));
     let mut views = BTreeMap::new();
-    for (edge, mut scout) in concurrently(OPEN_SYNCS_MAX, trips).await? {
+    for (edge, mut scout) in concurrently(SCOUTS_AT_ONCE, trips).await? {
         views.extend(scout.view_mut().map(|view| (edge, view.clone())));
         scouts.insert(edge, scout);
     }
     Ok(Arc::new(views))
 }
 
+/// Waits until each of these edges has the edits that `token` stands for.
+async fn await_edits(
+    run: &Run,
+    edges: impl IntoIterator<Item = usize>,
+    token: &str,
+) -> anyhow::Result<()> {
+    let (relation, limit, token) = ("contracts".into(), Some(1), Some(token.to_owned()));
+    let request = &ReadRequest { relation, limit, token, ..ReadRequest::default() };
+    let await_edge = |edge| async move {
+        let caught_up = async {
+            while run.operator.read(edge, request).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let caught_up = tokio::time::timeout(PATIENCE, caught_up).await;
+        caught_up.with_context(|| format!("edge {edge} does not get the history's edits"))
+    };
+    try_join_all(edges.into_iter().map(await_edge)).await.map(drop)
+}
+
 async fn scout_edge(
     run: Arc<Run>,
     edge: usize,
     mut scout: Phone,
-    token: String,
 ) -> anyhow::Result<(usize, Phone)> {
-    let (relation, limit, token) = ("contracts".into(), Some(1), Some(token));
-    let request = ReadRequest { relation, limit, token, ..ReadRequest::default() };
-    let caught_up = async {
-        while run.operator.read(edge, &request).await.is_err() {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    let caught_up = tokio::time::timeout(settle::AGREE_MAX, caught_up).await;
-    caught_up.with_context(|| format!("edge {edge} does not get the history's edits"))?;
     let sync = PlannedSync::empty(scout.id(), 0, edge);
     finished(scout.sync(&run, &sync, Errand::before(None)).await?)?;
     Ok((edge, scout))

@@ -21,6 +21,7 @@ use hyper::{
     header,
 };
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -43,6 +44,13 @@ pub struct Connection {
     host: String,
     silence: Duration,
     _driver: AbortOnDropHandle<hyper::Result<()>>,
+}
+
+/// Open connections that wait for their next call.
+pub struct Spares {
+    /// By edge.
+    idle: Vec<Mutex<Vec<Connection>>>,
+    per_edge_max: usize,
 }
 
 /// What to send.
@@ -133,6 +141,29 @@ impl Https {
     }
 }
 
+impl Spares {
+    pub fn new(edges: usize, per_edge_max: usize) -> Self {
+        Self { idle: std::iter::repeat_with(Mutex::default).take(edges).collect(), per_edge_max }
+    }
+
+    /// One that the edge has not closed.
+    pub fn take(&self, edge: usize) -> Option<Connection> {
+        std::iter::from_fn(|| self.idle[edge].lock().pop()).find(|it| !it.sender.is_closed())
+    }
+
+    /// Keeps it, if there is room.
+    pub fn keep(&self, edge: usize, connection: Connection) {
+        let mut idle = self.idle[edge].lock();
+        idle.push(connection);
+        idle.truncate(self.per_edge_max);
+    }
+
+    /// Closes them all.
+    pub fn clear(&self) {
+        self.idle.iter().for_each(|idle| idle.lock().clear());
+    }
+}
+
 impl Connection {
     /// The whole body of a successful answer.
     pub async fn call(&mut self, call: Call<'_>) -> Result<Bytes, CallError> {
@@ -161,11 +192,6 @@ impl Connection {
         } else {
             Err(self.refusal(response).await.unwrap_or_else(|error| error))
         }
-    }
-
-    /// Whether the edge has closed it.
-    pub fn is_closed(&self) -> bool {
-        self.sender.is_closed()
     }
 
     async fn refusal(&self, response: Response<Incoming>) -> Result<CallError, CallError> {

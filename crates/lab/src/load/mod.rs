@@ -3,8 +3,11 @@
 //! A run has three phases, a file each: `history`, `play` and `settle`. They share a `Run`.
 //! `docs/lab.md` says what is checked and how each figure is measured.
 
+mod census;
 pub mod cluster;
 mod faults;
+mod gate;
+mod gossip;
 pub(crate) mod history;
 pub(crate) mod https;
 pub mod model;
@@ -18,12 +21,13 @@ pub(crate) mod score;
 pub(crate) mod settle;
 pub(crate) mod watch;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::{
+    census::Census,
     cluster::{Cores, Scratch},
     run::Run,
     sabotage::Sabotage,
@@ -48,6 +52,14 @@ pub struct Options {
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
 
+    /// Plays the load F times slower: the same phones, draws and faults, at stretched times.
+    #[arg(long, value_name = "F", value_parser = fraction, default_value = "1")]
+    stretch: f64,
+
+    /// How long to measure the edges at rest, after they have settled.
+    #[arg(long, value_name = "SECONDS", default_value = "10")]
+    idle: u64,
+
     /// Ends the output with one line of JSON.
     #[arg(long)]
     json: bool,
@@ -55,6 +67,10 @@ pub struct Options {
     /// Where to keep the edges' and phones' folders during the run. It must be on a real disk.
     #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
     dir: PathBuf,
+
+    /// Allows a --dir that is in memory, where fsync is free. The report says so.
+    #[arg(long)]
+    allow_tmpfs: bool,
 
     /// Plants an error, to show that the checks find it.
     #[arg(long, value_name = "KIND")]
@@ -66,20 +82,22 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let workload = Workload::read(&options.file);
     let workload = workload.with_context(|| format!("in {}", options.file.display()))?;
     let overrides = Overrides { edges: options.edges, scale: options.scale, seed: options.seed };
-    let plan = Plan::new(&workload, overrides)?;
+    let plan = Plan::new(&workload, overrides)?.stretched(options.stretch)?;
     raise_file_limit()?;
     let cores = Cores::split(plan.edges())?;
     cores.pin_tool()?;
 
     // Declared before the runtime, so that the folders go only after everything that uses them.
-    let scratch = Arc::new(Scratch::create(&options.dir)?);
+    let create = if options.allow_tmpfs { Scratch::create_anywhere } else { Scratch::create };
+    let scratch = Arc::new(create(&options.dir)?);
     let runtime = tokio::runtime::Runtime::new()?;
     let report = runtime.block_on(async {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let blank = Census::blank();
         let run = Arc::new(Run::start(plan, scratch.clone(), cores, options.sabotage)?);
         tokio::select! {
-            report = phases(&run) => report,
+            report = phases(&run, blank, Duration::from_secs(options.idle)) => report,
             error = run.keep_time() => Err(error),
             _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
             _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
@@ -94,12 +112,25 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn phases(run: &Arc<Run>) -> anyhow::Result<report::Report> {
+async fn phases(run: &Arc<Run>, blank: Census, idle: Duration) -> anyhow::Result<report::Report> {
     let phones = history::play(run, history::REAL_PHONES).await?;
-    let watch = watch::Watch::start(run).await?;
+    let mut watch = watch::Watch::start(run).await?;
+    let before_load = Census::take(run, &watch.gossip).await?;
     let played = play::load(run, phones).await?;
-    let settled = settle::settle(run, played.phones, played.last_write_at, &watch).await?;
-    Ok(report::Report::new(run, played.start, played.healed_at, &settled, &watch))
+    let (after_load, settled) = tokio::try_join!(
+        Census::take(run, &watch.gossip),
+        settle::settle(run, played.phones, played.last_write_at, &watch)
+    )?;
+    watch.stop().await;
+    let mut phases =
+        vec![("history", before_load.since(&blank)), ("load", after_load.since(&before_load))];
+    if !idle.is_zero() {
+        let before_rest = Census::take(run, &watch.gossip).await?;
+        tokio::time::sleep(idle).await;
+        phases.push(("idle", Census::take(run, &watch.gossip).await?.since(&before_rest)));
+    }
+    run.cluster.check_alive()?;
+    Ok(report::Report::new(run, played.start, played.healed_at, &settled, &watch, phases))
 }
 
 /// Each open sync has a socket, and an overloaded cluster leaves many open.

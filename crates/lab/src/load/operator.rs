@@ -5,12 +5,11 @@ use std::{sync::Arc, time::Duration};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use driftwood_edge::api::{Durability, JsonRow, Page, ReadRequest, WriteReply};
 use hyper::body::Incoming;
-use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value as Json, json};
 
 use super::{
-    https::{Call, CallError, Connection, Https, broken},
+    https::{Call, CallError, Connection, Https, Spares, broken},
     model::{List, Model, Tables, Wrong, by_id},
 };
 use crate::workload::{Campaign, CampaignId, Change, PayloadId, Plan};
@@ -25,13 +24,12 @@ const PAGE_ROWS: u32 = 10_000;
 pub struct Operator {
     https: Arc<Https>,
     token: String,
-    /// By edge.
-    idle: Vec<Mutex<Vec<Connection>>>,
+    idle: Spares,
 }
 
 impl Operator {
     pub fn new(https: Arc<Https>, token: String, edges: usize) -> Self {
-        Self { https, token, idle: std::iter::repeat_with(Mutex::default).take(edges).collect() }
+        Self { https, token, idle: Spares::new(edges, IDLE_MAX) }
     }
 
     pub async fn get<T: DeserializeOwned>(&self, edge: usize, path: &str) -> Result<T, CallError> {
@@ -89,16 +87,12 @@ impl Operator {
     }
 
     async fn call<T: DeserializeOwned>(&self, edge: usize, call: Call<'_>) -> Result<T, CallError> {
-        let open = std::iter::from_fn(|| self.idle[edge].lock().pop()).find(|c| !c.is_closed());
-        let mut connection = match open {
+        let mut connection = match self.idle.take(edge) {
             Some(connection) => connection,
             None => self.https.connect(edge, SILENCE, &Arc::default()).await?,
         };
         let body = connection.call(call).await?;
-        let mut idle = self.idle[edge].lock();
-        idle.push(connection);
-        idle.truncate(IDLE_MAX);
-        drop(idle);
+        self.idle.keep(edge, connection);
         serde_json::from_slice(&body).map_err(broken)
     }
 }

@@ -2,6 +2,8 @@
 //! the system is, and its wait counts from then.
 
 use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -17,10 +19,12 @@ use super::{
     run::Run,
     score::by_cause,
 };
-use crate::workload::PlannedEdit;
+use crate::workload::{PlannedEdit, PlannedSync};
 
 /// About this many light phones are kept for a last sync, beside all the real ones.
 const LIGHT_PHONES_KEPT: u32 = 400;
+/// Beyond this many, syncs that are due start late. Each holds its batch.
+const OPEN_SYNCS_MAX: usize = 20_000;
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 /// After the load's end, open syncs are given up only when none has finished for this long.
 const STALL_MAX: Duration = Duration::from_secs(60);
@@ -42,29 +46,69 @@ pub struct Start {
     pub at: Instant,
     /// The CPU time that the edges had used by then.
     pub cpu_s: f64,
+    /// How many real seconds each second of the plan takes.
+    pub stretch: f64,
 }
 
 impl Start {
+    /// When a time of the plan comes.
     pub fn plus(self, seconds: f64) -> Instant {
-        self.at + Duration::from_secs_f64(seconds.max(0.0))
+        self.at + Duration::from_secs_f64(self.stretch * seconds.max(0.0))
+    }
+}
+
+/// The phones that are between syncs. Each costs its own size, and 16 bytes.
+#[derive(Default)]
+struct Agenda {
+    /// A phone's place is empty while it syncs, and after its last sync.
+    phones: Vec<Option<Phone>>,
+    turns: BinaryHeap<Reverse<Turn>>,
+}
+
+/// A phone's next sync.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    /// When it can begin, from the start of the load.
+    after_us: u64,
+    place: u32,
+    /// Its place among the phone's syncs.
+    sync: u32,
+}
+
+impl Agenda {
+    /// Enters `sync`, which cannot begin before `free_after` the start.
+    fn enter(&mut self, run: &Run, place: u32, sync: &PlannedSync, free_after: Duration) {
+        let lead_s = self.phones[place as usize].as_ref().map_or(0.0, Phone::lead_s);
+        let after_s = (run.plan.stretch() * sync.due_s - lead_s).max(free_after.as_secs_f64());
+        let turn = Turn { after_us: (1e6 * after_s) as u64, place, sync: sync.number - 1 };
+        self.turns.push(Reverse(turn));
+    }
+}
+
+impl Turn {
+    fn begins_at(self, start: Start) -> Instant {
+        start.at + Duration::from_micros(self.after_us)
     }
 }
 
 /// Plays the load, and waits for the syncs that are still open at its end.
 pub async fn load(run: &Arc<Run>, phones: Vec<Phone>) -> anyhow::Result<Played> {
-    let mut due = Vec::new();
-    for phone in phones {
+    let mut agenda = Agenda { phones: phones.into_iter().map(Some).collect(), ..Agenda::default() };
+    for place in 0..agenda.phones.len() {
+        let Some(phone) = &agenda.phones[place] else { continue };
         let planned = run.plan.phone(phone.id());
         run.score.totals().cohorts[planned.cohort].due += planned.syncs.len() as u64;
-        due.extend(planned.syncs.first().map(|first| (first.due_s - phone.lead_s(), phone)));
+        if let Some(first) = planned.syncs.first() {
+            agenda.enter(run, place as u32, first, Duration::ZERO);
+        }
     }
-    due.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
 
-    let start = Start { cpu_s: run.cluster.cpu_s(), at: Instant::now() };
+    let (cpu_s, stretch) = (run.cluster.cpu_s(), run.plan.stretch());
+    let start = Start { cpu_s, stretch, at: Instant::now() };
     faults::announce(run, start);
     let work = async {
         let (phones, edits) =
-            (start_phones(run.clone(), start, due), start_edits(run.clone(), start));
+            (start_phones(run.clone(), start, agenda), start_edits(run.clone(), start));
         let faults = tokio::spawn(faults::play(run.clone(), start));
         let (phones, edits) = (tokio::spawn(phones), tokio::spawn(edits));
         tokio::try_join!(async { phones.await? }, async { Ok(edits.await?) }, async {
@@ -83,38 +127,54 @@ pub async fn load(run: &Arc<Run>, phones: Vec<Phone>) -> anyhow::Result<Played> 
 async fn start_phones(
     run: Arc<Run>,
     start: Start,
-    due: Vec<(f64, Phone)>,
+    mut agenda: Agenda,
 ) -> anyhow::Result<(Vec<Phone>, Instant)> {
-    let (mut lives, mut kept) = (JoinSet::new(), Vec::new());
-    for (due_s, phone) in due {
-        sleep_until(start.plus(due_s).into()).await;
-        lives.spawn(live(run.clone(), start, phone));
-        while let Some(ended) = lives.try_join_next() {
-            kept.extend(ended??);
+    let (mut open, mut kept) = (JoinSet::new(), Vec::new());
+    let kept_every = run.plan.phone_count().div_ceil(LIGHT_PHONES_KEPT);
+    loop {
+        let next = agenda.turns.peek().filter(|_| open.len() < OPEN_SYNCS_MAX).map(|turn| turn.0);
+        let next_at = next.map(|turn| turn.begins_at(start));
+        if let Some(turn) = next.filter(|_| next_at <= Some(Instant::now())) {
+            agenda.turns.pop();
+            let phone = agenda.phones[turn.place as usize].take().expect("it has one turn");
+            open.spawn(take_turn(run.clone(), start, turn, phone));
+            continue;
+        }
+        let ended = tokio::select! {
+            Some(ended) = open.join_next() => ended??,
+            () = sleep_until(next_at.unwrap_or(start.at).into()), if next.is_some() => continue,
+            else => return Ok((kept, Instant::now())),
+        };
+        match ended {
+            Some((place, phone, Some(sync))) => {
+                agenda.phones[place as usize] = Some(phone);
+                agenda.enter(&run, place, &sync, start.at.elapsed());
+            }
+            Some((_, phone, None)) if phone.is_real() || phone.id().is_multiple_of(kept_every) => {
+                kept.push(phone);
+            }
+            _ => {}
         }
     }
-    while let Some(ended) = lives.join_next().await {
-        kept.extend(ended??);
-    }
-    Ok((kept, Instant::now()))
 }
 
-/// One phone's syncs, each queued behind the one before.
-async fn live(run: Arc<Run>, start: Start, mut phone: Phone) -> anyhow::Result<Option<Phone>> {
+/// Gives the phone back with its place and its next sync, unless it cannot go on.
+async fn take_turn(
+    run: Arc<Run>,
+    start: Start,
+    turn: Turn,
+    mut phone: Phone,
+) -> anyhow::Result<Option<(u32, Phone, Option<PlannedSync>)>> {
     let planned = run.plan.phone(phone.id());
-    for (index, sync) in planned.syncs.iter().enumerate() {
-        let (wake_at, due_at) = (start.plus(sync.due_s - phone.lead_s()), start.plus(sync.due_s));
-        if Instant::now() < wake_at {
-            sleep_until(wake_at.into()).await;
-        }
-        let errand = Errand { due_at, ..Errand::before(planned.syncs.get(index + 1)) };
-        // Boxed, so that a phone is small while it waits.
-        let syncing = Box::pin(phone.sync(&run, sync, errand));
-        let Outcome::Finished(at, meter) = syncing.await? else { return Ok(None) };
-        run.score.totals().cohorts[planned.cohort].finish(at - due_at, &meter);
-    }
-    let is_sampled = phone.id().is_multiple_of(run.plan.phone_count().div_ceil(LIGHT_PHONES_KEPT));
-    Ok((phone.is_real() || is_sampled).then_some(phone))
+    let (sync, next) =
+        (planned.syncs[turn.sync as usize], planned.syncs.get(turn.sync as usize + 1));
+    let due_at = start.plus(sync.due_s);
+    let errand = Errand { due_at: due_at.max(turn.begins_at(start)), ..Errand::before(next) };
+    let Outcome::Finished(at, meter) = phone.sync(&run, &sync, errand).await? else {
+        return Ok(None);
+    };
+    run.score.totals().cohorts[planned.cohort].finish(at - due_at, &meter);
+    Ok(Some((turn.place, phone, next.copied())))
 }
 
 /// Gives the time when the last edit ended.
@@ -164,9 +224,11 @@ async fn show_progress(run: &Run, start: Start) -> std::convert::Infallible {
         let p99_ms = waits.and_then(|waits| waits.quantile_ms(0.99)).unwrap_or(0.0);
         let (retries, wrong) = (by_cause(&totals.retries), totals.wrong_answers);
         eprintln!(
-            "load: {:>3.0} s, {finished} of {due} syncs, {rate:.0}/s, p99 {p99_ms:.0} ms, \
-             {wrong} wrong, retries: {retries}",
+            "load: {:>3.0} of {:.0} s, {finished} of {due} syncs, {rate:.0}/s, p99 {p99_ms:.0} ms, \
+             {wrong} wrong, retries: {retries}{}",
             start.at.elapsed().as_secs_f64(),
+            start.stretch * run.plan.duration_s(),
+            if totals.tool_is_the_limit() { "; THE TOOL IS BEHIND" } else { "" },
         );
         if finished > finished_before {
             (finished_before, moved_at) = (finished, moved_at.max(Instant::now()));

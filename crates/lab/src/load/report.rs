@@ -1,13 +1,19 @@
 //! The report: a summary for people, and the same figures as JSON.
 
-use std::{collections::BTreeMap, fmt, time::Instant};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    time::{Duration, Instant},
+};
 
 use serde::Serialize;
 
 use super::{
+    census::Phase,
+    cluster::Usage,
     play::Start,
     run::Run,
-    score::{CohortScore, Waits, by_cause},
+    score::{CohortScore, Totals, Waits, by_cause},
     settle::Settled,
     watch::Watch,
 };
@@ -23,6 +29,8 @@ pub struct Report {
     seed: u64,
     edges: usize,
     edge_cores: usize,
+    stretch: f64,
+    disks_in_memory: bool,
     phones: u32,
     real_phones: u64,
     syncs_due: u64,
@@ -38,23 +46,43 @@ pub struct Report {
     first_answer_s: BTreeMap<FaultKind, f64>,
     edge_cpu_s: f64,
     syncs_per_cpu_s: Option<f64>,
-    caps_reached: u64,
+    caps_reached: usize,
     caps_edited: usize,
     cap_lag_p50_ms: Option<f64>,
     cap_lag_p99_ms: Option<f64>,
+    /// Of those that began while no edge was stopped or cut off, or recovering from that.
+    cap_lag_calm_p99_ms: Option<f64>,
     impressions_past_cap: u64,
+    removals_timed: usize,
+    removal_lag_p50_ms: Option<f64>,
+    removal_lag_p99_ms: Option<f64>,
+    removal_lag_calm_p99_ms: Option<f64>,
     agree_s: Option<f64>,
     /// From the last fault's end, even if syncs went on after it.
     agree_after_faults_s: Option<f64>,
     edge_rss_max_mb: Option<f64>,
+    edge_disk_max_mb: f64,
     gossip_bytes_per_edge_s: f64,
+    gossip_bytes_max_edge_s: f64,
+    idle_gossip_bytes_per_edge_s: Option<f64>,
     ledger_bytes_per_phone: Option<f64>,
     edits_accepted: u64,
     edits_refused: u64,
     edits_unanswered: u64,
     edit_wait_p99_ms: Option<f64>,
     cohorts: BTreeMap<String, CohortReport>,
+    phases: BTreeMap<&'static str, Phase>,
+    tool: ToolReport,
     findings: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct ToolReport {
+    /// All its CPU time during the load, real phones and watching included.
+    cpu_ms_per_sync: Option<f64>,
+    rss_max_mb: f64,
+    held_back_p99_ms: Option<f64>,
+    was_the_limit: bool,
 }
 
 #[derive(Serialize)]
@@ -75,10 +103,12 @@ impl Report {
         healed_at: Option<Instant>,
         settled: &Settled,
         watch: &Watch,
+        phases: Vec<(&'static str, Phase)>,
     ) -> Self {
         let caps = run.model.cap_lags(start.at, &run.cluster.running());
-        let mut lags = Waits::default();
-        caps.lags.iter().for_each(|&lag| lags.record(lag));
+        let removals = run.model.removal_lags(start.at, &run.cluster.running());
+        let gossip = watch.gossip.busiest(start.stretch * run.plan.duration_s());
+        let phases = BTreeMap::from_iter(phases);
         let ledger_bytes_per_phone = ledger_bytes_per_phone(run);
         let totals = run.score.totals();
         let (syncs_due, syncs_finished) = (totals.syncs_due(), totals.syncs_finished());
@@ -92,6 +122,8 @@ impl Report {
             seed: run.plan.seed(),
             edges: run.plan.edges(),
             edge_cores: run.cores.for_edges(),
+            stretch: start.stretch,
+            disks_in_memory: run.scratch.is_in_memory(),
             phones: run.plan.phone_count(),
             real_phones: totals.real_phones,
             syncs_due,
@@ -106,10 +138,15 @@ impl Report {
             first_answer_s: totals.faults.first_answer_s.clone(),
             edge_cpu_s,
             syncs_per_cpu_s: ratio(syncs_finished, edge_cpu_s),
-            caps_reached: lags.count(),
+            caps_reached: caps.lags.len(),
             caps_edited: caps.edited,
-            cap_lag_p50_ms: lags.quantile_ms(0.5),
-            cap_lag_p99_ms: lags.quantile_ms(0.99),
+            cap_lag_p50_ms: quantile_ms(&caps.lags, 0.5),
+            cap_lag_p99_ms: quantile_ms(&caps.lags, 0.99),
+            cap_lag_calm_p99_ms: quantile_ms(&caps.calm_lags, 0.99),
+            removals_timed: removals.lags.len(),
+            removal_lag_p50_ms: quantile_ms(&removals.lags, 0.5),
+            removal_lag_p99_ms: quantile_ms(&removals.lags, 0.99),
+            removal_lag_calm_p99_ms: quantile_ms(&removals.calm_lags, 0.99),
             impressions_past_cap: caps.impressions_past,
             agree_s: settled.agree_after.map(|after| after.as_secs_f64()),
             agree_after_faults_s: settled
@@ -117,14 +154,31 @@ impl Report {
                 .zip(healed_at)
                 .map(|(end, start)| (end - start).as_secs_f64()),
             edge_rss_max_mb: rss_bytes.map(|bytes| bytes as f64 / 1e6),
-            gossip_bytes_per_edge_s: watch.gossip_bytes_per_edge_s(run.plan.duration_s()),
+            edge_disk_max_mb: run.cluster.measure_disks() as f64 / 1e6,
+            gossip_bytes_per_edge_s: gossip.mean,
+            gossip_bytes_max_edge_s: gossip.max,
+            idle_gossip_bytes_per_edge_s: phases.get("idle").map(|it| it.gossip_bytes_per_s.mean),
             ledger_bytes_per_phone,
             edits_accepted: totals.edits.waits.count(),
             edits_refused: totals.edits.refused,
             edits_unanswered: totals.edits.unanswered,
             edit_wait_p99_ms: totals.edits.waits.quantile_ms(0.99),
             cohorts: cohorts.map(|((name, _), score)| (name, CohortReport::new(score))).collect(),
+            tool: ToolReport::new(&totals, phases.get("load")),
+            phases,
             findings: totals.findings.clone(),
+        }
+    }
+}
+
+impl ToolReport {
+    fn new(totals: &Totals, load: Option<&Phase>) -> Self {
+        let cpu_ms = load.map(|load| (1000.0 * load.tool_cpu_s) as u64);
+        Self {
+            cpu_ms_per_sync: cpu_ms.and_then(|ms| ratio(ms, totals.syncs_finished() as f64)),
+            rss_max_mb: Usage::of(std::process::id()).rss_peak_bytes as f64 / 1e6,
+            held_back_p99_ms: totals.held_back.quantile_ms(0.99),
+            was_the_limit: totals.tool_is_the_limit(),
         }
     }
 }
@@ -156,6 +210,12 @@ fn ledger_bytes_per_phone(run: &Run) -> Option<f64> {
     ratio(bytes, marks.min((wrote.count() * keepers) as u64) as f64)
 }
 
+fn quantile_ms(durations: &[Duration], quantile: f64) -> Option<f64> {
+    let mut waits = Waits::default();
+    durations.iter().for_each(|&duration| waits.record(duration));
+    waits.quantile_ms(quantile)
+}
+
 fn ratio(total: u64, over: f64) -> Option<f64> {
     (over > 0.0).then(|| total as f64 / over)
 }
@@ -170,10 +230,21 @@ impl fmt::Display for Report {
         let Self { seed, edges, edge_cores, phones, real_phones, .. } = self;
         writeln!(
             f,
-            "\nSeed {seed}, {edges} edges on {edge_cores} cores, {phones} phones ({real_phones} real)\n"
+            "\nSeed {seed}, {edges} edges on {edge_cores} cores, {phones} phones ({real_phones} real)"
         )?;
+        if self.stretch != 1.0 {
+            writeln!(
+                f,
+                "Time was stretched {} times, so every rate is that much lower",
+                self.stretch
+            )?;
+        }
+        if self.disks_in_memory {
+            writeln!(f, "The disks were in memory, where fsync is free")?;
+        }
+        writeln!(f)?;
         let row = |f: &mut fmt::Formatter<'_>, name: &str, cells: [String; 7]| {
-            writeln!(f, "{name:<12}{}", cells.map(|cell| format!("{cell:>12}")).concat())
+            writeln!(f, "{name:<12}{}", cells.map(|cell| format!("{cell:>14}")).concat())
         };
         let head = ["due", "finished", "p50 ms", "p99 ms", "max ms", "bytes down", "bytes up"];
         row(f, "cohort", head.map(String::from))?;
@@ -181,11 +252,27 @@ impl fmt::Display for Report {
             row(f, name, cohort.cells())?;
         }
         writeln!(f)?;
+        row(f, "mean/max", Phase::HEAD.map(String::from))?;
+        for name in ["history", "load", "idle"] {
+            self.phases.get(name).map_or(Ok(()), |phase| row(f, name, phase.cells()))?;
+        }
+        writeln!(f)?;
         for (name, figures) in self.lines() {
             writeln!(f, "{name:<20}{figures}")?;
         }
         self.findings.iter().try_for_each(|finding| writeln!(f, "\n{finding}"))?;
         write!(f, "\n{}", self.verdict())
+    }
+}
+
+impl fmt::Display for ToolReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (cpu_ms, held_ms) = (shown(self.cpu_ms_per_sync, 2), shown(self.held_back_p99_ms, 0));
+        write!(f, "{cpu_ms} ms of CPU a sync, {:.0} MB, p99 {held_ms} ms late", self.rss_max_mb)?;
+        if self.was_the_limit {
+            write!(f, ". IT WAS THE LIMIT: give it more cores, or use --stretch")?;
+        }
+        Ok(())
     }
 }
 
@@ -204,19 +291,28 @@ impl CohortReport {
 }
 
 impl Report {
-    fn lines(&self) -> [(&'static str, String); 12] {
+    fn lines(&self) -> [(&'static str, String); 15] {
         let Self { edge_cpu_s, caps_reached, impressions_past_cap, wrong_answers, .. } = self;
         let Self { edits_accepted, edits_refused, edits_unanswered, backward_reads, .. } = self;
         let count = |count: Option<u64>| shown(count.map(|count| count as f64), 0);
-        let (p50, p99) = (shown(self.cap_lag_p50_ms, 0), shown(self.cap_lag_p99_ms, 0));
+        let lags = |figures: [Option<f64>; 3], count: &usize| {
+            let [p50, p99, calm] = figures.map(|figure| shown(figure, 0));
+            format!("p50 {p50} ms, p99 {p99} ms ({calm} away from faults), over {count}")
+        };
+        let caps = [self.cap_lag_p50_ms, self.cap_lag_p99_ms, self.cap_lag_calm_p99_ms];
+        let removals =
+            [self.removal_lag_p50_ms, self.removal_lag_p99_ms, self.removal_lag_calm_p99_ms];
+        let (gossip, most) = (self.gossip_bytes_per_edge_s, self.gossip_bytes_max_edge_s);
         [
             ("syncs per CPU-s", format!("{} ({edge_cpu_s:.1} s)", shown(self.syncs_per_cpu_s, 0))),
             ("retries", by_cause(&self.retries)),
-            ("cap lag", format!("p50 {p50} ms, p99 {p99} ms, over {caps_reached} caps")),
+            ("cap lag", lags(caps, caps_reached)),
+            ("removal lag", lags(removals, &self.removals_timed)),
             ("past the cap", format!("{impressions_past_cap} impressions")),
             ("time to agree", format!("{} s", shown(self.agree_s, 2))),
             ("edge memory", format!("{} MB at most", shown(self.edge_rss_max_mb, 0))),
-            ("gossip", format!("{:.0} bytes/s to an edge", self.gossip_bytes_per_edge_s)),
+            ("edge disk", format!("{:.0} MB at most", self.edge_disk_max_mb)),
+            ("gossip", format!("{gossip:.0} bytes/s to an edge, {most:.0} at most")),
             ("ledger", format!("{} bytes a phone", shown(self.ledger_bytes_per_phone, 1))),
             (
                 "edits",
@@ -225,6 +321,7 @@ impl Report {
                 ),
             ),
             ("faults", self.faults()),
+            ("the tool", self.tool.to_string()),
             ("answers", format!("{wrong_answers} wrong, {backward_reads} backward")),
             ("impressions", format!("{} lost, {} doubled", count(self.lost), count(self.doubled))),
         ]

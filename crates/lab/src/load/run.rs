@@ -5,11 +5,12 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Context;
 use driftwood_edge::cluster::{OPERATOR_ROLE, TokenSigner};
 use driftwood_flow::{App, RelationId};
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
     cluster::{APP_SQL, Cluster, Cores, Scratch, Setup},
-    https::Https,
+    gate::Gate,
+    https::{Https, Spares},
     model::Model,
     operator::Operator,
     phone::{Facts, Shelf},
@@ -20,8 +21,12 @@ use crate::workload::Plan;
 
 /// Outlasts every run, skew and offline period.
 pub const TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+/// Over all edges.
+const SPARES_MAX: usize = 4096;
 /// The time between the model's snapshots.
 const TICK: Duration = Duration::from_millis(100);
+/// The time between two looks at the edges' processes and folders.
+const PATROL: Duration = Duration::from_secs(1);
 
 /// One run: what will be asked, of whom, and what has been answered.
 pub struct Run {
@@ -32,6 +37,9 @@ pub struct Run {
     pub scratch: Arc<Scratch>,
     pub cores: Cores,
     pub https: Arc<Https>,
+    /// Light phones upload their batches of the history over these, to spare the handshakes.
+    pub spares: Spares,
+    pub gate: Gate,
     pub operator: Operator,
     pub signer: TokenSigner,
     pub app: Pinecrest,
@@ -69,6 +77,8 @@ impl Run {
             model: Model::new(plan.clone()),
             score: Score::new(&plan),
             operator: Operator::new(https.clone(), token, plan.edges()),
+            spares: Spares::new(plan.edges(), SPARES_MAX.div_ceil(plan.edges())),
+            gate: Gate::new(plan.edges()),
             app: Pinecrest::compile()?,
             facts: Facts::default(),
             shelf: Shelf::default(),
@@ -83,19 +93,38 @@ impl Run {
         })
     }
 
-    /// Keeps the model's snapshots fresh. Returns only if an edge stops by itself.
+    /// Keeps the model's snapshots fresh, the gate turning, and an eye on the edges.
+    /// Returns only if an edge stops by itself.
     pub async fn keep_time(self: &Arc<Self>) -> anyhow::Error {
-        loop {
-            let run = self.clone();
-            let tick = tokio::task::spawn_blocking(move || {
-                run.model.tick();
-                run.cluster.check_alive()
-            });
-            let (ticked, ()) = tokio::join!(tick, tokio::time::sleep(TICK));
-            if let Err(error) = ticked.map_err(anyhow::Error::from).flatten() {
-                return error;
-            }
+        let tick = self.every(TICK, |run| Ok(_ = run.model.tick()));
+        let patrol = self.every(PATROL, |run| {
+            run.cluster.measure_disks();
+            run.cluster.check_alive()
+        });
+        tokio::select! {
+            error = tick => error.unwrap_or_else(Into::into),
+            error = patrol => error.unwrap_or_else(Into::into),
+            never = self.gate.keep_turning() => match never {},
         }
+    }
+
+    /// Does a chore on a thread of its own, again and again, until it fails.
+    fn every(
+        self: &Arc<Self>,
+        period: Duration,
+        chore: fn(&Self) -> anyhow::Result<()>,
+    ) -> AbortOnDropHandle<anyhow::Error> {
+        let run = self.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                let run = run.clone();
+                let chore = tokio::task::spawn_blocking(move || chore(&run));
+                let (done, ()) = tokio::join!(chore, tokio::time::sleep(period));
+                if let Err(error) = done.map_err(anyhow::Error::from).flatten() {
+                    return error;
+                }
+            }
+        }))
     }
 }
 

@@ -10,6 +10,7 @@ use crate::workload::{FaultKind, Plan};
 
 /// The most findings that are kept in words. All are counted.
 const FINDINGS_MAX: usize = 20;
+const HELD_BACK_MAX_MS: f64 = 50.0;
 
 /// The tallies of a run, shared by all its tasks.
 pub struct Score(Mutex<Totals>);
@@ -19,6 +20,8 @@ pub struct Totals {
     pub cohorts: Vec<CohortScore>,
     pub edits: EditScore,
     pub real_phones: u64,
+    /// How long the tool itself made each attempt of a light phone wait, during the load.
+    pub held_back: Waits,
     pub faults: FaultScore,
     pub wrong_answers: u64,
     pub backward_reads: u64,
@@ -95,6 +98,11 @@ impl Totals {
 
     pub fn syncs_finished(&self) -> u64 {
         self.cohorts.iter().map(|cohort| cohort.waits.count()).sum()
+    }
+
+    /// Whether the slowest waits owe much to the tool.
+    pub fn tool_is_the_limit(&self) -> bool {
+        self.held_back.quantile_ms(0.99) > Some(HELD_BACK_MAX_MS)
     }
 
     fn note(&mut self, finding: String) {

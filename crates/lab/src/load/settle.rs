@@ -7,6 +7,7 @@ use std::{
 
 use driftwood_edge::api::{Digests, EdgeStatus};
 use futures_util::future::join_all;
+use rand::seq::IndexedRandom;
 
 use super::{
     history::concurrently,
@@ -23,6 +24,8 @@ pub const AGREE_MAX: Duration = Duration::from_secs(60);
 /// An open real phone holds the whole view in memory.
 const LAST_SYNCS_AT_ONCE: usize = 16;
 const POLL_EVERY: Duration = Duration::from_millis(50);
+/// A large cluster is polled whole only once this many of its edges, drawn anew each time, agree.
+const SAMPLE_EDGES: usize = 24;
 
 /// How the run ended.
 #[derive(Default)]
@@ -86,10 +89,13 @@ pub async fn await_agreement(run: &Run) -> anyhow::Result<Option<Agreement>> {
     let mut short = None;
     while Instant::now() < deadline {
         let drained = short.is_some() && nothing_in_transit(run).await;
-        if let Some(digests) = common_digests(run).await {
+        let edges = run.cluster.running();
+        if sample_agrees(run, &edges).await
+            && let Some(digests) = common_digests(run, &edges).await
+        {
             let (at, cpu_s) = (Instant::now(), run.cluster.cpu_s());
             let tables = read_tables(run).await?;
-            if common_digests(run).await == Some(digests) {
+            if common_digests(run, &edges).await == Some(digests) {
                 if drained || run.model.miscount(&tables.counts).lost == 0 {
                     return Ok(Some(Agreement { at, cpu_s, tables }));
                 }
@@ -101,8 +107,13 @@ pub async fn await_agreement(run: &Run) -> anyhow::Result<Option<Agreement>> {
     Ok(short)
 }
 
-async fn common_digests(run: &Run) -> Option<Digests> {
-    let polls = run.cluster.running().into_iter().map(|edge| run.operator.get(edge, "/v1/digests"));
+async fn sample_agrees(run: &Run, edges: &[usize]) -> bool {
+    let sample = Vec::from_iter(edges.sample(&mut rand::rng(), SAMPLE_EDGES).copied());
+    edges.len() <= 2 * SAMPLE_EDGES || common_digests(run, &sample).await.is_some()
+}
+
+async fn common_digests(run: &Run, edges: &[usize]) -> Option<Digests> {
+    let polls = edges.iter().map(|&edge| run.operator.get(edge, "/v1/digests"));
     let digests: Vec<Digests> = join_all(polls).await.into_iter().collect::<Result<_, _>>().ok()?;
     digests.iter().all(|other| *other == digests[0]).then(|| digests.into_iter().next())?
 }

@@ -1,18 +1,15 @@
 //! Watching each edge while the load runs: its change stream, its counters and its gossip.
 
-use std::{
-    collections::BTreeMap,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use driftwood_edge::api::{Change, EdgeStatus, ReadRequest};
+use driftwood_edge::api::{Change, ReadRequest};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::{
+    gossip::Gossip,
     https::{CallError, broken},
     model::{List, Wrong},
     operator::{parse_ad, parse_count},
@@ -25,13 +22,14 @@ const POLL_EVERY: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How many campaigns' counters are read, in turn.
 const COUNTERS: usize = 4;
-const MINUTE: Duration = Duration::from_secs(60);
+/// A change stream begins with the whole list, which is 9 MB of JSON.
+const SNAPSHOTS_AT_ONCE: usize = 64;
 
 /// The watchers of every edge. They stop when this is dropped.
 pub struct Watch {
     edges: Vec<Arc<Mutex<Seen>>>,
-    start: Instant,
-    _tasks: JoinSet<()>,
+    pub gossip: Arc<Gossip>,
+    tasks: JoinSet<()>,
 }
 
 /// What one edge has shown.
@@ -40,28 +38,27 @@ struct Seen {
     list: List,
     /// Whether the stream has delivered the whole list.
     is_current: bool,
-    /// The gossip that it received in each second since the watch started.
-    gossip_bytes: Vec<u64>,
 }
 
 impl Watch {
     /// Returns once every edge's change stream is current.
     pub async fn start(run: &Arc<Run>) -> anyhow::Result<Self> {
-        let seen =
-            || Seen { list: List::empty(&run.plan), is_current: false, gossip_bytes: vec![] };
+        let seen = || Seen { list: List::empty(&run.plan), is_current: false };
         let edges: Vec<_> = (0..run.plan.edges()).map(|_| Arc::new(Mutex::new(seen()))).collect();
         let mut tasks = JoinSet::new();
-        for (edge, seen) in edges.iter().enumerate() {
-            tasks.spawn(follow(run.clone(), edge, seen.clone()));
+        for (first, some) in (0..).step_by(SNAPSHOTS_AT_ONCE).zip(edges.chunks(SNAPSHOTS_AT_ONCE)) {
+            for (edge, seen) in (first..).zip(some) {
+                tasks.spawn(follow(run.clone(), edge, seen.clone()));
+            }
+            let all_current = wait_until(|| some.iter().all(|seen| seen.lock().is_current)).await;
+            all_current.context("an edge's change stream does not start")?;
         }
-        let all_current = wait_until(|| edges.iter().all(|seen| seen.lock().is_current)).await;
-        all_current.context("an edge's change stream does not start")?;
-        let (start, counters) = (Instant::now(), busy_campaigns(run));
-        for (edge, seen) in edges.iter().enumerate() {
+        let (gossip, counters) = (Arc::new(Gossip::new(edges.len())), busy_campaigns(run));
+        for edge in 0..edges.len() {
             tasks.spawn(read_counters(run.clone(), edge, counters.clone()));
-            tasks.spawn(meter_gossip(run.clone(), edge, seen.clone(), start));
+            tasks.spawn(gossip.clone().follow(run.clone(), edge));
         }
-        Ok(Self { edges, start, _tasks: tasks })
+        Ok(Self { edges, gossip, tasks })
     }
 
     /// Each edge's change stream must add up to the final list.
@@ -75,16 +72,9 @@ impl Watch {
         }
     }
 
-    /// Gossip received, in bytes a second, averaged over the edges in the busiest minute of the
-    /// load (or over all of a shorter one).
-    pub fn gossip_bytes_per_edge_s(&self, duration_s: f64) -> f64 {
-        let mut by_second = vec![0; self.start.elapsed().as_secs() as usize + 1];
-        for seen in &self.edges {
-            by_second.iter_mut().zip(&seen.lock().gossip_bytes).for_each(|(sum, n)| *sum += n);
-        }
-        let span_s = (duration_s.min(MINUTE.as_secs_f64()) as usize).clamp(1, by_second.len());
-        let busiest = by_second.windows(span_s).map(|span| span.iter().sum::<u64>()).max();
-        busiest.unwrap_or(0) as f64 / (span_s * self.edges.len()) as f64
+    /// Stops asking the edges anything.
+    pub async fn stop(&mut self) {
+        self.tasks.shutdown().await;
     }
 }
 
@@ -191,6 +181,7 @@ fn change(run: &Run, list: &mut List, data: &[u8]) -> Result<Vec<CampaignId>, Wr
 /// An edge's counter must lie between what is settled and what was sent, and never fall.
 async fn read_counters(run: Arc<Run>, edge: usize, campaigns: Vec<CampaignId>) {
     let mut highest = BTreeMap::new();
+    tokio::time::sleep(POLL_EVERY.mul_f64(edge as f64 / run.plan.edges() as f64)).await;
     for &campaign in campaigns.iter().cycle() {
         tokio::time::sleep(POLL_EVERY).await;
         let (relation, key) = ("impressions".into(), vec![campaign.into()]);
@@ -206,23 +197,5 @@ async fn read_counters(run: Arc<Run>, edge: usize, campaigns: Vec<CampaignId>) {
             Ok(count) => run.score.backward(reader, format!("count {campaign}: {before}, {count}")),
             Err(wrong) => run.score.wrong(reader, wrong),
         }
-    }
-}
-
-async fn meter_gossip(run: Arc<Run>, edge: usize, seen: Arc<Mutex<Seen>>, start: Instant) {
-    let mut before = None;
-    loop {
-        if let Ok(status) = run.operator.get::<EdgeStatus>(edge, "/v1/status").await {
-            // Batches are counted once they are whole, so this can run a little ahead, then stall.
-            let total = status.received.wire_bytes.saturating_sub(status.received.batch_bytes);
-            let (uptime_s, counted) = before.unwrap_or((0, total));
-            let counted = if status.uptime_s < uptime_s { 0 } else { counted };
-            before = Some((status.uptime_s, total.max(counted)));
-            let by_second = &mut seen.lock().gossip_bytes;
-            let second = start.elapsed().as_secs() as usize;
-            by_second.resize(second + 1, 0);
-            by_second[second] += total.saturating_sub(counted);
-        }
-        tokio::time::sleep(2 * POLL_EVERY).await;
     }
 }

@@ -1,11 +1,11 @@
 //! When each fault strikes, and whom.
 
-use rand::seq::index;
+use rand::seq::{SliceRandom, index};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Workload,
-    draws::{draws, share_rounded_up},
+    draws::{Draws, draws, share_rounded_up},
 };
 
 /// One occurrence of a fault.
@@ -123,9 +123,26 @@ pub(super) fn plan(workload: &Workload) -> Vec<PlannedFault> {
             edges.sort_unstable();
             edges.dedup();
             let (kind, for_s, amount) = (fault.kind, fault.for_s, fault.amount());
-            planned.push(PlannedFault { kind, at_s, for_s, edges, amount });
+            let sides = deal(&mut draws, edges, fault.sides);
+            planned.extend(sides.map(|edges| PlannedFault { kind, at_s, for_s, edges, amount }));
         }
     }
     planned.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     planned
+}
+
+/// Deals the edges at random into up to `sides` groups of about one size, each in order.
+fn deal(
+    draws: &mut Draws,
+    mut edges: Vec<usize>,
+    sides: usize,
+) -> impl Iterator<Item = Vec<usize>> {
+    if sides > 1 {
+        edges.shuffle(draws);
+    }
+    (0..sides.min(edges.len())).map(move |side| {
+        let mut side = Vec::from_iter(edges.iter().copied().skip(side).step_by(sides));
+        side.sort_unstable();
+        side
+    })
 }

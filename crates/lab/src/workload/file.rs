@@ -138,6 +138,7 @@ pub(super) struct Fault {
     pub every_s: f64,
     pub on: Vec<usize>,
     pub share: f64,
+    pub sides: usize,
     pub amount: Option<f64>,
 }
 
@@ -266,6 +267,9 @@ impl Fault {
         table.amounts([("at_s", self.at_s), ("for_s", self.for_s), ("every_s", self.every_s)])?;
         table.shares([("share", self.share)])?;
         table.require("on", self.share > 0.0 || !self.on.is_empty(), "at least one edge")?;
+        let sides_max = if self.kind == FaultKind::Partition { 32 } else { 1 };
+        let has_sides = (1..=sides_max).contains(&self.sides);
+        table.require("sides", has_sides, "from 1 to 32, and left out except for a partition")?;
         let amount = self.amount();
         match self.kind {
             FaultKind::ClockSkew => table.require("amount", amount.is_finite(), "a number"),
@@ -390,6 +394,7 @@ impl Default for Fault {
             every_s: 0.0,
             on: vec![0],
             share: 0.0,
+            sides: 1,
             amount: None,
         }
     }

@@ -26,6 +26,7 @@ pub struct Plan {
     cohorts: Vec<Range<PhoneId>>,
     /// Every payload, end to end.
     payloads: Vec<u8>,
+    stretch: f64,
 }
 
 /// What the command line may change about a workload.
@@ -51,12 +52,24 @@ impl Plan {
 
         let uncapped = Timeline::draw(&workload, &|_| 1);
         let traffic = Traffic::new(uncapped.ranks.clone(), workload.traffic.campaign_skew);
-        let mut plan = Self { workload, timeline: uncapped, traffic, cohorts, payloads: vec![] };
+        let (payloads, stretch) = (Vec::new(), 1.0);
+        let mut plan = Self { workload, timeline: uncapped, traffic, cohorts, payloads, stretch };
         let caps = plan.first_caps();
         plan.timeline = Timeline::draw(&plan.workload, &|id| caps[id as usize]);
         plan.payloads = vec![0; plan.payload_count() * plan.workload.catalog.payload_bytes];
         draws(plan.seed(), "payloads", 0).fill_bytes(&mut plan.payloads);
         Ok(plan)
+    }
+
+    /// The same plan, to be played so many times slower. No draw changes.
+    pub fn stretched(self, stretch: f64) -> Result<Self, WorkloadError> {
+        let error = WorkloadError::Value { key: "--stretch".into(), expected: "from 0.01 to 1000" };
+        (0.01..=1000.0).contains(&stretch).then_some(Self { stretch, ..self }).ok_or(error)
+    }
+
+    /// How many real seconds each second of the load takes. All times here are before stretching.
+    pub fn stretch(&self) -> f64 {
+        self.stretch
     }
 
     fn first_caps(&self) -> Vec<u64> {

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 fn command(workload: &str, dir: &TempDir) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_driftwood-lab"));
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/lab").join(workload);
-    command.arg("load").arg(file).arg("--json").arg("--dir").arg(dir.path());
+    command.arg("load").arg(file).args(["--json", "--idle", "1"]).arg("--dir").arg(dir.path());
     command
 }
 
@@ -64,6 +64,7 @@ fn a_small_run_passes_and_measures_everything() {
         assert_eq!(report[zero], 0, "{zero}");
     }
     let figures = "syncs_per_cpu_s cap_lag_p99_ms agree_s edge_rss_max_mb gossip_bytes_per_edge_s \
+                   edge_disk_max_mb removal_lag_p99_ms phases/load/pss_mb/max tool/cpu_ms_per_sync \
                    cohorts/returns/wait_p50_ms cohorts/returns/wait_p99_ms \
                    cohorts/installs/bytes_down_mean cohorts/returns/bytes_up_mean";
     for figure in figures.split(' ') {

@@ -4,10 +4,11 @@ use std::io;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-/// A split of the machine. Each edge is pinned to one core; with too few, edges share them.
+/// A split of the machine. Each edge is pinned to one core. With too few, edges share them all.
 #[derive(Clone, Debug)]
 pub struct Cores {
     edges: Vec<usize>,
+    are_shared: bool,
     tool: Vec<usize>,
 }
 
@@ -20,8 +21,9 @@ impl Cores {
         let first = rand::random_range(0..tool.len());
         tool.rotate_left(first);
         let for_edges = edges.min(tool.len() * 3 / 4);
+        let are_shared = for_edges < edges;
         let edges = if for_edges == 0 { tool.clone() } else { tool.drain(..for_edges).collect() };
-        Ok(Self { edges, tool })
+        Ok(Self { edges, are_shared, tool })
     }
 
     /// How many cores the edges have between them.
@@ -32,6 +34,11 @@ impl Cores {
     /// Keeps this thread, and those that it starts, off the edges' cores.
     pub fn pin_tool(&self) -> io::Result<()> {
         pin(&self.tool)
+    }
+
+    /// Where an edge may run. Forty edges pinned to one core would queue there while others idle.
+    pub(super) fn allowed(&self, edge: usize) -> &[usize] {
+        if self.are_shared { &self.edges } else { &self.edges[edge..=edge] }
     }
 
     pub(crate) fn of_edge(&self, edge: usize) -> usize {

@@ -7,6 +7,7 @@ mod cores;
 mod faults;
 mod process;
 mod scratch;
+mod usage;
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
@@ -18,8 +19,9 @@ use self::faults::InForce;
 pub use self::{
     cores::Cores,
     faults::{Backup, Fault, Injected},
-    process::{EdgeOptions, Usage, serve},
+    process::{EdgeOptions, serve},
     scratch::Scratch,
+    usage::{Footprint, Usage},
 };
 use crate::{
     fault::{Machine, State},
@@ -60,6 +62,7 @@ struct Seat {
     machine: Machine,
     /// What this seat's earlier processes used.
     earlier: Usage,
+    disk_peak_bytes: u64,
 }
 
 impl Setup {
@@ -94,7 +97,7 @@ impl Cluster {
             if setup.faults.contains(&FaultKind::PowerLoss) {
                 machine.expect_power_loss();
             }
-            Ok(Mutex::new(Seat { machine, earlier: Usage::default() }))
+            Ok(Mutex::new(Seat { machine, earlier: Usage::default(), disk_peak_bytes: 0 }))
         };
         let seats = (0..setup.edges).map(seat).collect::<std::io::Result<_>>()?;
         let cluster = Self { seats, in_force: Mutex::default(), setup, folder, scratch, cores };
@@ -125,6 +128,22 @@ impl Cluster {
     /// What each seat has used since the cluster started.
     pub fn usage(&self) -> impl Iterator<Item = Usage> {
         self.seats.iter().map(|seat| seat.lock().usage())
+    }
+
+    /// The memory and disk that an edge takes now.
+    pub fn footprint(&self, edge: usize) -> Footprint {
+        let process_id = self.seats[edge].lock().machine.process().map(|process| process.id());
+        Footprint::of(process_id, &self.data_path(edge))
+    }
+
+    /// Looks at every edge's folder, and gives the most that any has been seen to take.
+    pub fn measure_disks(&self) -> u64 {
+        let measure = |(edge, seat): (usize, &Mutex<Seat>)| {
+            let (bytes, mut seat) = (usage::disk_bytes(&self.data_path(edge)), seat.lock());
+            seat.disk_peak_bytes = seat.disk_peak_bytes.max(bytes);
+            seat.disk_peak_bytes
+        };
+        self.seats.iter().enumerate().map(measure).max().unwrap_or(0)
     }
 
     /// The CPU time of all edges since the cluster started.

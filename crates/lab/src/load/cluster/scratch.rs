@@ -14,19 +14,29 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    /// Makes the folders, the first inside `parent`.
+    /// Makes the folders, the first inside `parent`, which must be on a real disk.
     pub fn create(parent: &Path) -> anyhow::Result<Self> {
+        let scratch = Self::create_anywhere(parent)?;
+        anyhow::ensure!(
+            !scratch.is_in_memory(),
+            "{} is in memory, where fsync is free; name a folder on a disk with --dir",
+            parent.display()
+        );
+        Ok(scratch)
+    }
+
+    /// The same, even if `parent` is in memory.
+    pub fn create_anywhere(parent: &Path) -> anyhow::Result<Self> {
         let inside = |parent: &Path| {
             let made = TempDir::with_prefix_in("driftwood-load-", parent);
             made.with_context(|| format!("cannot make a folder in {}", parent.display()))
         };
-        let disk = inside(parent)?;
-        anyhow::ensure!(
-            rustix::fs::statfs(disk.path())?.f_type != TMPFS_MAGIC,
-            "{} is in memory, where fsync is free; name a folder on a disk with --dir",
-            parent.display()
-        );
-        Ok(Self { disk, witnesses: inside(Path::new("/dev/shm"))? })
+        Ok(Self { disk: inside(parent)?, witnesses: inside(Path::new("/dev/shm"))? })
+    }
+
+    /// Whether the disk is only a tmpfs.
+    pub fn is_in_memory(&self) -> bool {
+        rustix::fs::statfs(self.disk.path()).is_ok_and(|disk| disk.f_type == TMPFS_MAGIC)
     }
 
     /// A path on the disk.

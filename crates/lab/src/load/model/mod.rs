@@ -34,7 +34,7 @@ pub use self::{
     tables::{Miscount, Tables},
 };
 use self::{
-    cap_lag::CapWatch,
+    cap_lag::{CapWatch, Cause},
     edit_log::{EditLog, Window},
     horizon::{Horizon, STALENESS_MAX},
 };
@@ -153,6 +153,7 @@ impl Model {
 
     /// Call before sending these edits to `edge` as one request.
     pub fn send_edits(&self, edge: usize, changes: &[Change]) -> Vec<SentEdit> {
+        self.time_removals(changes);
         let now = Instant::now();
         let horizon = self.past.lock().horizon.at(Via::Edges(&[edge]), now);
         let named = |&change: &Change| match change {
@@ -194,7 +195,7 @@ impl Model {
             let before = self.sent[campaign as usize].fetch_add(count, SeqCst);
             let cap = latest.caps[campaign as usize];
             if before < cap && cap <= before + count {
-                self.caps.lock().reach(campaign, cap, self.floor().0.at);
+                self.caps.lock().begin(campaign, Cause::Cap, cap, self.floor().0.at);
             }
         }
     }

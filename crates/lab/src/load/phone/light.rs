@@ -104,7 +104,11 @@ impl Light {
         let Self { home, disk, open, .. } = self;
         let sync = open.as_mut().expect("a sync has begun");
         let token = token(run, id, *home);
-        let mut connection = run.https.connect(attempt.edge, SILENCE, attempt.meter).await?;
+        let only_uploads = sync.download.is_none();
+        let mut connection = match only_uploads.then(|| run.spares.take(attempt.edge)).flatten() {
+            Some(spare) => spare,
+            None => run.https.connect(attempt.edge, SILENCE, attempt.meter).await?,
+        };
         let mut deliveries = disk.outbox.deliveries();
         let fetched = loop {
             let request = sync.request(run, *home, &disk.outbox, &mut deliveries);
@@ -124,13 +128,16 @@ impl Light {
                 _ => None,
             };
             // With a resend ahead, the list does not yet reflect the phone's own impressions.
-            if deliveries.is_empty() && (fetched.is_some() || sync.download.is_none()) {
+            if deliveries.is_empty() && (fetched.is_some() || only_uploads) {
                 break fetched;
             }
             if deliveries.is_empty() && reply.catching_up {
                 return Err(Setback::CATCHING_UP);
             }
         };
+        if only_uploads {
+            run.spares.keep(attempt.edge, connection);
+        }
         if !disk.outbox.is_safe() {
             return Err(Setback::NOT_SAFE);
         }

@@ -139,10 +139,11 @@ impl Phone {
         if Instant::now() < errand.due_at {
             tokio::time::sleep_until(errand.due_at.into()).await;
         }
+        let pass = self.pass(run, sync, errand.due_at).await;
         run.model.send_impressions(&own);
 
         let (meter, mut edges) = (Arc::default(), Vec::new());
-        let got = self.retry(run, sync, &meter, &mut edges).await?;
+        let got = self.retry(run, sync, pass, &meter, &mut edges).await?;
         let Some(got) = got else { return Ok(Outcome::Abandoned) };
         let finished_at = Instant::now();
         let last_edge = edges[edges.len() - 1];
@@ -164,6 +165,19 @@ impl Phone {
         Ok(Outcome::Finished(finished_at, meter))
     }
 
+    /// Waits at the gate, for an attempt that is due. The history bounds its own syncs.
+    async fn pass<'a>(&self, run: &'a Run, sync: &PlannedSync, due_at: Instant) -> Pass<'a> {
+        if sync.number == 0 {
+            return None;
+        }
+        let pass = run.gate.enter().await;
+        // A real phone may be late because of its own disk.
+        if !self.is_real() {
+            run.score.totals().held_back.record(due_at.elapsed());
+        }
+        Some(pass)
+    }
+
     /// The edges on which a batch depends: those `tried`, and its ledger's keepers.
     fn via<'a>(&self, run: &Run, tried: &'a mut Vec<usize>) -> Via<'a> {
         // A real phone chooses its ledger for itself.
@@ -174,10 +188,11 @@ impl Phone {
     }
 
     /// `None` if the sync is abandoned. Notes each edge that it tries.
-    async fn retry(
+    async fn retry<'a>(
         &mut self,
-        run: &Arc<Run>,
+        run: &'a Arc<Run>,
         sync: &PlannedSync,
+        mut pass: Pass<'a>,
         meter: &Arc<Meter>,
         tried: &mut Vec<usize>,
     ) -> anyhow::Result<Option<Fetched>> {
@@ -189,6 +204,7 @@ impl Phone {
                 Kind::Light(light) => light.attempt(run, self.id, &attempt).await,
                 Kind::Real(real) => real.attempt(run, &attempt).await,
             };
+            drop(pass);
             match result {
                 Ok(fetched) => return Ok(Some(fetched)),
                 Err(Setback::Tool(error)) => return Err(error),
@@ -209,9 +225,13 @@ impl Phone {
             }
             let edges = run.plan.edges();
             attempt.edge = (attempt.edge + rand::random_range(1..edges.max(2))) % edges;
+            pass = self.pass(run, sync, Instant::now()).await;
         }
     }
 }
+
+/// Leave to hold a connection, if that takes any.
+type Pass<'a> = Option<tokio::sync::SemaphorePermit<'a>>;
 
 /// The list that a sync brought, and all that it must reflect; `None` if it asked for none.
 type Fetched = Option<(List, Floor)>;

@@ -1,0 +1,71 @@
+//! What a process and its folder use, as the kernel tells it.
+
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
+
+/// What an edge has cost.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// User and system time of all its threads.
+    pub cpu_s: f64,
+    /// The most memory that it ever had resident.
+    pub rss_peak_bytes: u64,
+}
+
+/// What an edge takes now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Footprint {
+    /// Resident memory.
+    pub rss_bytes: u64,
+    /// The same, with each shared page divided among the processes that share it.
+    pub pss_bytes: u64,
+    /// The blocks of its folder's files.
+    pub disk_bytes: u64,
+}
+
+impl Usage {
+    /// The cost of this process and the one that took its place.
+    pub(super) fn then(self, next: Self) -> Self {
+        let rss_peak_bytes = self.rss_peak_bytes.max(next.rss_peak_bytes);
+        Self { cpu_s: self.cpu_s + next.cpu_s, rss_peak_bytes }
+    }
+
+    /// Nothing, if the process is gone.
+    pub(crate) fn of(process_id: u32) -> Self {
+        let stat = read(process_id, "stat");
+        // Fields 14 and 15. The second, the name, may hold spaces.
+        let after_name = stat.rsplit_once(')').map_or("", |(_, rest)| rest).split_whitespace();
+        let ticks: u64 = after_name.skip(11).take(2).flat_map(str::parse::<u64>).sum();
+        Self {
+            cpu_s: ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
+            rss_peak_bytes: bytes(&read(process_id, "status"), "VmHWM:"),
+        }
+    }
+}
+
+impl Footprint {
+    /// It costs a walk of the process's page tables.
+    pub(super) fn of(process_id: Option<u32>, folder: &Path) -> Self {
+        let memory = process_id.map(|id| read(id, "smaps_rollup")).unwrap_or_default();
+        let (rss_bytes, pss_bytes) = (bytes(&memory, "Rss:"), bytes(&memory, "Pss:"));
+        Self { rss_bytes, pss_bytes, disk_bytes: disk_bytes(folder) }
+    }
+}
+
+/// The blocks of a folder's files. One that goes meanwhile counts as empty.
+pub(super) fn disk_bytes(folder: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(inner) if inner.is_dir() => disk_bytes(&entry.path()),
+        file => file.map_or(0, |file| 512 * file.blocks()),
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
+
+fn read(process_id: u32, file: &str) -> String {
+    fs::read_to_string(format!("/proc/{process_id}/{file}")).unwrap_or_default()
+}
+
+/// From a line such as `Rss: 12 kB`.
+fn bytes(lines: &str, name: &str) -> u64 {
+    let line = lines.lines().find_map(|line| line.strip_prefix(name));
+    1024 * line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(0)
+}

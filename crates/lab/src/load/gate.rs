@@ -1,0 +1,55 @@
+//! Lets phones connect only as fast as the tool gets through its own work.
+//!
+//! A tool that is short of CPU would otherwise open connections that it cannot read in time, give
+//! up on them as silent, retry them, and run out of files. Phones wait here instead. Their waits
+//! still count from when they were due, and the report says that the tool was the limit.
+
+use std::{convert::Infallible, time::Duration};
+
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// Each may hold a reply of 2 MB.
+const CONNECTIONS_MAX: usize = 4096;
+/// An edge's pipe, its change stream, and the operator's connections to it.
+const FILES_PER_EDGE: usize = 6;
+/// For real phones' folders, and the tool's own few.
+const FILES_RESERVED: usize = 1024;
+const CONNECTIONS_MIN: usize = 64;
+
+const BEAT: Duration = Duration::from_millis(2);
+/// More than a core can serve in a beat. So a tool that keeps its beat holds nobody back.
+const TURNS_PER_CORE: usize = 8;
+
+/// The way to the edges.
+pub struct Gate {
+    connections: Semaphore,
+    turns: Semaphore,
+}
+
+impl Gate {
+    /// A gate that leaves enough files for watching this many edges.
+    pub fn new(edges: usize) -> Self {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        let spare = files.saturating_sub(FILES_RESERVED + FILES_PER_EDGE * edges);
+        let connections = Semaphore::new(spare.clamp(CONNECTIONS_MIN, CONNECTIONS_MAX));
+        Self { connections, turns: Semaphore::new(0) }
+    }
+
+    /// Waits in line. Keep the pass for as long as the connection.
+    pub async fn enter(&self) -> SemaphorePermit<'_> {
+        let pass = self.connections.acquire().await.expect("the gate is never closed");
+        self.turns.acquire().await.expect("the gate is never closed").forget();
+        pass
+    }
+
+    /// Hands out turns. Each beat waits behind the tool's other tasks, so it slows as they pile up.
+    pub async fn keep_turning(&self) -> Infallible {
+        let ration = TURNS_PER_CORE * tokio::runtime::Handle::current().metrics().num_workers();
+        loop {
+            self.turns.add_permits(ration.saturating_sub(self.turns.available_permits()));
+            tokio::time::sleep(BEAT).await;
+            _ = tokio::spawn(tokio::task::yield_now()).await;
+        }
+    }
+}
