@@ -69,6 +69,11 @@ impl Metrics {
         self.request_seconds.get_or_create(&route).observe(wait.as_secs_f64());
     }
 
+    /// How many requests to `route` have succeeded.
+    pub fn answered(&self, route: &str) -> u64 {
+        self.requests.get_or_create(&Outcome { route: route.to_owned(), status: 200 }).get()
+    }
+
     /// The OpenMetrics text of a scrape.
     pub fn render(&self, status: &EdgeStatus, rows: &[(String, u64)]) -> String {
         let mut registry = Registry::with_prefix("driftwood");

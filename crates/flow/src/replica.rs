@@ -9,7 +9,7 @@ use driftwood_lattice::{DotSet, Level, table::Transition};
 
 use crate::{
     App, Author, Catalog, Definition, Edit, EditError, Key, Plan, RelationId, Row, Rows, Step,
-    ViewState,
+    TallyKind, ViewState,
     graph::{Batch, PASS_CHANGES_MAX},
     inputs::{
         Observer,
@@ -181,9 +181,12 @@ impl Replica {
         self.derived.maintained.iter().find_map(|views| views.changes_of(plan))
     }
 
-    /// The sum of a tally's levels, wrapping. For a counter, all that has been added to it.
+    /// All that has been added to a counter, or the changes of a set or a flag, wrapping.
+    /// None for any other relation: the levels of a maximum count nothing.
     pub fn volume(&self, tally: RelationId) -> Option<u64> {
-        self.derived.tallies.get(tally).map(Tally::volume)
+        let kind = self.app()[tally].tally_kind()?;
+        let counts = !matches!(kind, TallyKind::Max | TallyKind::Min);
+        self.derived.tallies.get(tally).filter(|_| counts).map(Tally::volume)
     }
 
     /// Includes `relation` in [`Step::changes`] from now on, and maintains it if it is a view.

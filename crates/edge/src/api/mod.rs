@@ -3,6 +3,7 @@
 //! A row is an object with a member for each column. A key is an array of the key's columns, in
 //! order. `BYTEA` is standard base64.
 
+mod cluster;
 mod error;
 mod explain;
 mod read;
@@ -11,6 +12,7 @@ mod status;
 mod values;
 mod write;
 
+pub use cluster::{ClusterStatus, EdgeReport, LedgerReport};
 pub use error::{ErrorBody, ErrorCode, ErrorDetail};
 pub use explain::{Graph, GraphNode, Reason, Trail, Why, WhyRequest};
 pub use read::{
@@ -18,7 +20,7 @@ pub use read::{
     ReadTokenRequest, ThresholdRequest, split_event_id,
 };
 pub use schema::{ColumnSchema, RelationKind, RelationSchema, Schema};
-pub use status::{EdgeStatus, Health, LedgerStatus, Traffic};
+pub use status::{EdgeStatus, Health, LedgerStatus, Progress, Traffic};
 pub(crate) use values::whole_key_from_json;
 pub use values::{JsonKey, JsonRow, key_from_json, row_to_json, value_from_text, value_to_json};
 pub(crate) use values::{columns_from_json, row_from_json, value_from_json};

@@ -133,7 +133,7 @@ pub struct Digests {
 }
 
 /// Edges that show the same rows give the same digest.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct Digest {
     /// The variable's or view's name.
     pub name: String,

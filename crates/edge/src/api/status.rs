@@ -39,6 +39,10 @@ pub struct EdgeStatus {
     pub unsafe_batches: usize,
     /// Edits that are on no other edge's disk yet.
     pub unsafe_edits: usize,
+    /// How much it has merged, to compare with other edges.
+    pub progress: Progress,
+    /// The devices' syncs that it has answered.
+    pub syncs: u64,
     /// What it has received from other edges.
     pub received: Traffic,
     /// What it has sent them.
@@ -64,6 +68,15 @@ pub struct LedgerStatus {
     pub awaited: Vec<u16>,
     /// All its keepers' disks were lost. Its totals survive, but nothing written to it is safe.
     pub destroyed: bool,
+}
+
+/// Totals that only grow, since the cluster began. An edge that has lower ones than another lags.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    /// Edits of tables, counted by the column.
+    pub edits: u64,
+    /// All that was added to counters, and the changes of sets and flags.
+    pub updates: u64,
 }
 
 /// Bytes between edges, in one direction.

@@ -1,7 +1,7 @@
 //! Routes that show how views are derived.
 
 use axum::{Extension, Json, body::Body, extract::State};
-use driftwood_flow::{Outline, OutlineNode, Replica, TallyKind};
+use driftwood_flow::Outline;
 use driftwood_protocol::{Caller, Refusal};
 
 use super::{Shared, auth::require_operator, body::SMALL_BYTES};
@@ -64,17 +64,10 @@ pub(super) async fn graph(
         let mut graph = Graph::new(app, &outline);
         for (shown, node) in graph.nodes.iter_mut().zip(&outline.nodes) {
             shown.rows = node.relation.map(|id| replica.read(id).len());
-            shown.activity = activity(replica, node);
+            let volume = node.relation.and_then(|id| replica.volume(id));
+            shown.activity = volume.or_else(|| replica.changes_of(&node.plan));
         }
         Ok(graph)
     });
     graph.await.map(Json)
-}
-
-fn activity(replica: &Replica, node: &OutlineNode) -> Option<u64> {
-    match node.relation.and_then(|id| Some((id, replica.app()[id].tally_kind()?))) {
-        // Their levels are the values offered, whose growth is no rate.
-        Some((_, TallyKind::Max | TallyKind::Min)) | None => replica.changes_of(&node.plan),
-        Some((tally, _)) => replica.volume(tally),
-    }
 }

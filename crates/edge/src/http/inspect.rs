@@ -6,12 +6,13 @@ use axum::{
     http::header::CONTENT_TYPE,
     response::IntoResponse,
 };
+use driftwood_flow::Replica;
 use driftwood_protocol::{Caller, EdgeId, Status};
 use serde::Deserialize;
 
 use super::{Service, Shared, auth::require_operator, body};
 use crate::{
-    api::{Digest, Digests, EdgeStatus, Health, LedgerStatus, Schema, Traffic},
+    api::{Digest, Digests, EdgeStatus, Health, LedgerStatus, Progress, Schema, Traffic},
     failure::Failure,
 };
 
@@ -130,9 +131,10 @@ pub(super) async fn openapi() -> impl IntoResponse {
 impl Service {
     async fn status(&self, caller: &Caller) -> Result<EdgeStatus, Failure> {
         require_operator(caller)?;
-        let core =
-            self.inbox.read(|committed| Ok((committed.status(), committed.disk_failure.cloned())));
-        let (core, disk_failure): (Status, _) = core.await?;
+        let core = self.inbox.read(|committed| {
+            Ok((committed.status(), progress(committed.replica()), committed.disk_failure.cloned()))
+        });
+        let (core, progress, disk_failure): (Status, _, _) = core.await?;
         let seats = |edges: &[EdgeId]| edges.iter().map(|edge| edge.0).collect();
         let links = |answers| {
             core.links.iter().filter(|link| link.1 == answers).map(|link| link.0.0).collect()
@@ -160,6 +162,8 @@ impl Service {
             carried_batches: core.carried_batches,
             unsafe_batches: core.unsafe_batches,
             unsafe_edits: core.unsafe_edits,
+            progress,
+            syncs: self.metrics.answered("/v1/device/sync"),
             // Batches first: they are counted after their wire bytes, and must not pass them.
             received: Traffic {
                 batch_bytes: batches.received.get(),
@@ -168,5 +172,14 @@ impl Service {
             sent: Traffic { batch_bytes: batches.sent.get(), wire_bytes: wire.sent.get() },
             events: core.events.iter().map(|(name, count)| (name.to_string(), *count)).collect(),
         })
+    }
+}
+
+fn progress(replica: &Replica) -> Progress {
+    let volumes = replica.app().relations().filter_map(|(id, _)| replica.volume(id));
+    let runs = replica.catalog().seen().runs().map(|run| run.last - run.first + 1);
+    Progress {
+        edits: runs.fold(0, u64::saturating_add),
+        updates: volumes.fold(0, u64::saturating_add),
     }
 }

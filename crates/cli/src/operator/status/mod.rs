@@ -8,10 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
 
-use self::survey::Survey;
 use super::connection::Access;
 use crate::{answer::Answer, text::seconds};
 
@@ -36,14 +36,13 @@ pub fn run(Options { wait, all, access }: &Options) -> Result<()> {
     let survey = loop {
         progress.reset();
         let survey =
-            Survey::take(&profile, &progress).inspect_err(|_| progress.finish_and_clear())?;
-        if survey.shortfall().is_none() || started.elapsed() >= *wait {
+            survey::take(&profile, &progress).inspect_err(|_| progress.finish_and_clear())?;
+        if survey.ok || started.elapsed() >= *wait {
             break survey;
         }
         thread::sleep(PAUSE);
     };
     progress.finish_and_clear();
-    let mut answer = Answer::new(report::text(&survey, *all), report::json(&survey));
-    answer.shortfall = survey.shortfall();
-    answer.conclude(access.json)
+    Answer::new(report::text(&survey, *all), json!(survey)).print(access.json)?;
+    survey.shortfall.map_or(Ok(()), |shortfall| Err(anyhow!(shortfall)))
 }

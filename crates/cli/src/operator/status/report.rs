@@ -1,11 +1,10 @@
-//! A survey, for people and for programs.
+//! A survey, for people.
 
 use std::time::Duration;
 
+use driftwood_client::api::{ClusterStatus, EdgeReport, LedgerReport};
 use indicatif::{HumanCount, HumanDuration};
-use serde_json::{Value as Json, json};
 
-use super::survey::{Edge, Ledger, Survey};
 use crate::{operator::digest::digests_table, table::table, text::counted};
 
 /// A cluster of more edges shows only what is in trouble, and only this much of it.
@@ -14,9 +13,9 @@ const ROWS_MAX: usize = 30;
 /// A row of a table, and whether it tells of trouble.
 type Line = (Vec<String>, bool);
 
-pub fn text(survey: &Survey, shows_all: bool) -> String {
+pub fn text(survey: &ClusterStatus, shows_all: bool) -> String {
     let shows_all = shows_all || survey.edges.len() <= ROWS_MAX;
-    let edges = survey.edges.iter().map(|edge| edge_line(survey, edge)).collect();
+    let edges = survey.edges.iter().map(edge_line).collect();
     let ledgers = survey.ledgers.iter().map(|(id, ledger)| ledger_line(*id, ledger)).collect();
     let sections = [
         abridged(
@@ -25,33 +24,16 @@ pub fn text(survey: &Survey, shows_all: bool) -> String {
             shows_all,
         ),
         abridged(&["ledger", "keepers", "writers", "unfolded", "state"], ledgers, shows_all),
-        (!survey.majority.is_empty()).then(|| digests_table(&survey.majority)),
+        (!survey.digests.is_empty()).then(|| digests_table(&survey.digests)),
         Some(summary(survey)),
     ];
     Vec::from_iter(sections.into_iter().flatten()).join("\n\n")
 }
 
-pub fn json(survey: &Survey) -> Json {
-    let edge = |edge: &Edge| {
-        let (status, digests) = edge.answer.as_ref().ok().map(|(a, b)| (a, b)).unzip();
-        json!({
-            "edge": edge.seat, "url": edge.url, "trouble": edge.trouble(),
-            "differs_in": survey.differences(edge), "status": status, "digests": digests,
-        })
-    };
-    json!({
-        "ok": survey.shortfall().is_none(),
-        "agree": survey.all_agree(),
-        "edges": Vec::from_iter(survey.edges.iter().map(edge)),
-        "ledgers": survey.ledgers,
-        "digests": survey.majority,
-    })
-}
-
-fn summary(survey: &Survey) -> String {
-    let answering = || survey.edges.iter().filter(|edge| edge.answer.is_ok());
-    let agreeing = answering().filter(|edge| survey.differences(edge).is_empty()).count();
-    match (survey.shortfall(), survey.edges.len()) {
+fn summary(survey: &ClusterStatus) -> String {
+    let answering = || survey.edges.iter().filter(|edge| edge.status.is_some());
+    let agreeing = answering().filter(|edge| edge.differs_in.is_empty()).count();
+    match (&survey.shortfall, survey.edges.len()) {
         (None, 1) => "The one edge is well.".into(),
         (None, count) => {
             format!("All {} agree, and every ledger is whole.", counted(count, "edge"))
@@ -66,12 +48,13 @@ fn summary(survey: &Survey) -> String {
     }
 }
 
-fn edge_line(survey: &Survey, edge: &Edge) -> Line {
-    let (trouble, differences) = (edge.trouble(), Vec::from_iter(survey.differences(edge)));
+fn edge_line(edge: &EdgeReport) -> Line {
+    let (trouble, differences) =
+        (edge.trouble.clone(), Vec::from_iter(edge.differs_in.iter().cloned()));
     let is_troubled = trouble.is_some() || !differences.is_empty();
-    let figures = match &edge.answer {
-        Err(_) => ["-"; 4].map(String::from),
-        Ok((status, _)) => [
+    let figures = match &edge.status {
+        None => ["-"; 4].map(String::from),
+        Some(status) => [
             format!("{:#}", HumanDuration(Duration::from_secs(status.uptime_s))),
             format!("{}/{}", status.linked.len(), status.linked.len() + status.silent.len()),
             (status.unsafe_batches + status.unsafe_edits).to_string(),
@@ -82,27 +65,19 @@ fn edge_line(survey: &Survey, edge: &Edge) -> Line {
             },
         ],
     };
-    let cells = [edge.seat.to_string(), edge.url.clone()].into_iter().chain(figures);
+    let cells = [edge.edge.to_string(), edge.url.clone()].into_iter().chain(figures);
     (cells.chain([trouble.unwrap_or_else(|| "ready".into())]).collect(), is_troubled)
 }
 
-fn ledger_line(id: u16, ledger: &Ledger) -> Line {
-    let troubles = [
-        ("silent", &ledger.silent),
-        ("recovering", &ledger.recovering),
-        ("destroyed", &ledger.destroyed),
-    ];
-    let troubles = troubles.into_iter().filter(|(_, keepers)| !keepers.is_empty());
-    let troubles =
-        Vec::from_iter(troubles.map(|(word, keepers)| format!("{word}: {}", seats(keepers))));
+fn ledger_line(id: u16, ledger: &LedgerReport) -> Line {
     let cells = vec![
         id.to_string(),
         seats(&ledger.keepers),
         HumanCount(ledger.writers as u64).to_string(),
         HumanCount(ledger.unfolded_batches as u64).to_string(),
-        if ledger.is_whole() { "whole".into() } else { troubles.join("; ") },
+        ledger.trouble.clone().unwrap_or_else(|| "whole".into()),
     ];
-    (cells, !ledger.is_whole())
+    (cells, ledger.trouble.is_some())
 }
 
 fn seats<'a>(seats: impl IntoIterator<Item = &'a u16>) -> String {

@@ -1,0 +1,163 @@
+//! How the whole cluster is doing: what follows from what each edge says of itself.
+//!
+//! `driftwood status` and the console both show this, so they never disagree on what is wrong.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Digest, EdgeStatus};
+
+/// Every edge and ledger. The edges were not all asked at one moment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    /// Whether all is well.
+    pub ok: bool,
+    /// If not, the gravest thing that is wrong, and what to do.
+    pub shortfall: Option<String>,
+    /// Whether every edge is known to show the same rows.
+    pub agree: bool,
+    /// By seat.
+    pub edges: Vec<EdgeReport>,
+    /// By number.
+    pub ledgers: BTreeMap<u16, LedgerReport>,
+    /// The digests that most edges gave.
+    pub digests: Vec<Digest>,
+}
+
+/// What came of asking one edge.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EdgeReport {
+    /// Its seat.
+    pub edge: u16,
+    /// Where it was asked.
+    pub url: String,
+    /// What is wrong with it, apart from its rows.
+    pub trouble: Option<String>,
+    /// The variables and views in which it differs from most edges.
+    pub differs_in: BTreeSet<String>,
+    /// What it said, if it answered.
+    pub status: Option<EdgeStatus>,
+    /// Its digests, likewise.
+    pub digests: Option<Vec<Digest>>,
+}
+
+/// A ledger, as those of its keepers that answer describe it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LedgerReport {
+    /// Its keepers.
+    pub keepers: BTreeSet<u16>,
+    /// Keepers that did not answer, or do not answer another keeper.
+    pub silent: BTreeSet<u16>,
+    /// Keepers that are still recovering its state from the others.
+    pub recovering: BTreeSet<u16>,
+    /// The keepers that say that all its disks were lost.
+    pub destroyed: BTreeSet<u16>,
+    /// How many writers have a folded mark.
+    pub writers: usize,
+    /// Batches that some keeper may still lack.
+    pub unfolded_batches: usize,
+    /// What is wrong with it, if it is not whole.
+    pub trouble: Option<String>,
+}
+
+impl EdgeReport {
+    /// The report on an edge that gave `answer`. The error says why it gave none.
+    pub fn new(edge: u16, url: String, answer: Result<(EdgeStatus, Vec<Digest>), String>) -> Self {
+        let trouble = match &answer {
+            Err(error) => Some(error.clone()),
+            Ok((EdgeStatus { disk_error: Some(error), .. }, _)) => {
+                Some(format!("disk failing: {error}"))
+            }
+            Ok((status, _)) => (!status.caught_up).then(|| "catching up".into()),
+        };
+        let (status, digests) = answer.ok().unzip();
+        Self { edge, url, trouble, differs_in: BTreeSet::new(), status, digests }
+    }
+}
+
+impl ClusterStatus {
+    /// Compares the reports on all edges.
+    pub fn new(mut edges: Vec<EdgeReport>) -> Self {
+        let digests = majority(&edges);
+        for edge in &mut edges {
+            let Some(own) = &edge.digests else { continue };
+            let is_shared = |digest: &&Digest| own.contains(digest) && digests.contains(digest);
+            let unshared = own.iter().chain(&digests).filter(|digest| !is_shared(digest));
+            edge.differs_in = unshared.map(|digest| digest.name.clone()).collect();
+        }
+        let agrees = |edge: &EdgeReport| edge.status.is_some() && edge.differs_in.is_empty();
+        let agree = !digests.is_empty() && edges.iter().all(agrees);
+        let ledgers = ledgers(&edges);
+        let mut status = Self { ok: false, shortfall: None, agree, edges, ledgers, digests };
+        status.shortfall = status.gravest_trouble();
+        status.ok = status.shortfall.is_none();
+        status
+    }
+
+    fn gravest_trouble(&self) -> Option<String> {
+        let text = if self.ledgers.values().any(|ledger| !ledger.destroyed.is_empty()) {
+            "a ledger has lost all its disks; restore one from a backup, or stop its keepers"
+        } else if self.edges.iter().any(|edge| edge.status.is_none()) {
+            "not every edge answers; start those that are down"
+        } else if self.edges.iter().any(|edge| edge.trouble.is_some()) {
+            "not every edge is well; see their logs, or wait if they have only just started"
+        } else if self.ledgers.values().any(|ledger| ledger.trouble.is_some()) {
+            "not every ledger is whole; check the network between its keepers, or wait a minute"
+        } else if self.digests.is_empty() {
+            "this role may read nothing, so there is nothing to compare; GRANT it SELECT"
+        } else if !self.agree {
+            "the edges differ, as they do while writes spread; they agree within a minute of the last"
+        } else {
+            return None;
+        };
+        Some(text.into())
+    }
+}
+
+impl LedgerReport {
+    fn describe_trouble(&self) -> Option<String> {
+        let kinds = [
+            ("silent", &self.silent),
+            ("recovering", &self.recovering),
+            ("destroyed", &self.destroyed),
+        ];
+        let describe = |(word, keepers): (&str, &BTreeSet<u16>)| {
+            let seats = Vec::from_iter(keepers.iter().map(u16::to_string));
+            (!seats.is_empty()).then(|| format!("{word}: {}", seats.join(", ")))
+        };
+        kinds.into_iter().filter_map(describe).reduce(|all, next| format!("{all}; {next}"))
+    }
+}
+
+/// A tie goes to the lowest seat.
+fn majority(edges: &[EdgeReport]) -> Vec<Digest> {
+    let all = || edges.iter().filter_map(|edge| edge.digests.as_ref());
+    let mut votes = BTreeMap::<_, usize>::new();
+    all().for_each(|digests| *votes.entry(digests).or_default() += 1);
+    all().min_by_key(|digests| Reverse(votes[digests])).cloned().unwrap_or_default()
+}
+
+fn ledgers(edges: &[EdgeReport]) -> BTreeMap<u16, LedgerReport> {
+    let answers = || edges.iter().filter_map(|edge| edge.status.as_ref());
+    let answering = BTreeSet::from_iter(answers().map(|status| status.edge));
+    let mut ledgers = BTreeMap::<u16, LedgerReport>::new();
+    for status in answers() {
+        for kept in &status.ledgers {
+            let ledger = ledgers.entry(kept.ledger).or_default();
+            ledger.keepers.extend(kept.mates.iter().chain([&status.edge]));
+            ledger.silent.extend(kept.mates.iter().filter(|mate| !answering.contains(mate)));
+            ledger.silent.extend(&kept.silent);
+            ledger.recovering.extend((!kept.awaited.is_empty()).then_some(status.edge));
+            ledger.destroyed.extend(kept.destroyed.then_some(status.edge));
+            ledger.writers = ledger.writers.max(kept.writers);
+            ledger.unfolded_batches = ledger.unfolded_batches.max(kept.unfolded_batches);
+        }
+    }
+    ledgers.values_mut().for_each(|ledger| ledger.trouble = ledger.describe_trouble());
+    ledgers
+}
