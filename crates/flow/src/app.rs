@@ -2,25 +2,32 @@
 
 mod draft;
 mod error;
+mod identity;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
+use driftwood_lattice::table::Heading;
 pub use driftwood_lattice::table::Merge;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-pub use self::{draft::Draft, error::AppError};
+pub(crate) use self::identity::digest;
+pub use self::{
+    draft::Draft,
+    error::AppError,
+    identity::{ByRelation, RelationId},
+};
 use crate::{Plan, TallyKind, Type, Value};
 
-/// A checked application. Immutable, and the same on every replica.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+/// A checked application. Immutable.
+#[derive(Clone, Debug, Default)]
 pub struct App {
-    pub(crate) relations: Vec<Relation>,
-    pub(crate) grants: Vec<Grant>,
+    relations: Vec<(RelationId, Relation)>,
+    places: ByRelation<usize>,
+    grants: Vec<Grant>,
 }
-
-/// A variable or a view, by its place in the application.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RelationId(pub u16);
 
 /// A variable or a view.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -33,6 +40,9 @@ pub struct Relation {
     pub key_len: usize,
     /// Where its rows come from.
     pub definition: Definition,
+    /// The ids of the columns after the key.
+    #[serde(skip)]
+    pub(crate) heading: Heading,
 }
 
 /// Where a relation's rows come from.
@@ -124,7 +134,7 @@ impl Column {
 impl App {
     /// Every variable and view, in the order of declaration, but each after all that it reads.
     pub fn relations(&self) -> impl ExactSizeIterator<Item = (RelationId, &Relation)> {
-        self.relations.iter().enumerate().map(|(i, relation)| (RelationId(i as u16), relation))
+        self.relations.iter().map(|(id, relation)| (*id, relation))
     }
 
     /// The relation with this name.
@@ -133,8 +143,9 @@ impl App {
     }
 
     /// The relation with this id. Index instead, if the id is known to be this application's.
+    #[inline]
     pub fn get(&self, id: RelationId) -> Option<&Relation> {
-        self.relations.get(usize::from(id.0))
+        self.places.get(id).map(|&place| &self.relations[place].1)
     }
 
     /// The variables that `relation` is derived from: just itself, if it is one.
@@ -170,10 +181,16 @@ impl App {
         })
     }
 
-    /// Identifies what the data means: the relations, but not the grants, comments or spacing.
+    /// Identifies what the data means: the relations, but not their order, the grants, comments or spacing.
     pub fn fingerprint(&self) -> u64 {
-        let bytes = postcard::to_stdvec(&self.relations).expect("relations serialize");
-        xxhash_rust::xxh3::xxh3_64(&bytes)
+        digest(&BTreeMap::from_iter(self.relations()))
+    }
+
+    fn push(&mut self, relation: Relation) -> RelationId {
+        let id = relation.id();
+        self.places.get_or_insert_with(id, || self.relations.len());
+        self.relations.push((id, relation));
+        id
     }
 
     fn rights(&self, role: &str, relation: RelationId) -> impl Iterator<Item = Right> {
@@ -182,15 +199,28 @@ impl App {
     }
 }
 
+impl PartialEq for App {
+    fn eq(&self, other: &Self) -> bool {
+        self.relations == other.relations && self.grants == other.grants
+    }
+}
+
+impl Eq for App {}
+
 impl std::ops::Index<RelationId> for App {
     type Output = Relation;
 
     fn index(&self, id: RelationId) -> &Relation {
-        &self.relations[usize::from(id.0)]
+        self.get(id).expect("the relation is this application's")
     }
 }
 
 impl Relation {
+    fn new(name: &str, columns: Vec<Column>, key_len: usize, definition: Definition) -> Self {
+        let heading = columns.iter().skip(key_len).map(Column::id).collect();
+        Self { name: name.into(), columns, key_len, definition, heading }
+    }
+
     /// The position of the column with this name.
     pub fn column(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)

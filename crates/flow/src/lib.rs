@@ -18,8 +18,8 @@ mod view;
 mod why;
 
 pub use app::{
-    App, AppError, Column, Concurrent, Definition, Draft, Grant, Limits, Merge, Relation,
-    RelationId, Right,
+    App, AppError, ByRelation, Column, Concurrent, Definition, Draft, Grant, Limits, Merge,
+    Relation, RelationId, Right,
 };
 pub use expr::{BinaryOp, Expr, Function, TypeError, UnaryOp};
 pub use holder::Holder;

@@ -64,7 +64,7 @@ struct Derived {
     app: Arc<App>,
     tallies: Tallies,
     /// How many rows each table shows, by relation.
-    table_lens: Vec<u64>,
+    table_lens: BTreeMap<RelationId, u64>,
     /// Changes of the table being merged that have not yet been passed on.
     table_changes: Batch<Row>,
     maintained: Vec<Maintained>,
@@ -84,10 +84,9 @@ impl Replica {
 
     /// An empty replica that maintains no view until one is watched.
     pub fn inputs_only(app: Arc<App>) -> Self {
-        let table_lens = vec![0; app.relations().len()];
         let derived = Derived {
             tallies: Tallies::new(&app),
-            table_lens,
+            table_lens: BTreeMap::new(),
             table_changes: Batch::default(),
             maintained: Vec::new(),
             publications: BTreeMap::new(),
@@ -238,7 +237,7 @@ impl Derived {
     }
 
     fn pass_on_table_changes(&mut self, table: RelationId) {
-        let len = &mut self.table_lens[usize::from(table.0)];
+        let len = self.table_lens.entry(table).or_default();
         *len = self.table_changes.iter().fold(*len, |len, (_, sign)| sign.applied_to(len));
         self.watches.rows_changed(table, 0, &self.table_changes);
         for views in &mut self.maintained {
@@ -250,8 +249,8 @@ impl Derived {
 
 impl Observer for Derived {
     fn transition(&mut self, table: RelationId, transition: &Transition<Row>) {
-        let Definition::Table(concurrent) = self.app[table].definition else { return };
-        visible::push_changes(transition, concurrent, &mut self.table_changes);
+        let Some(relation) = self.app.get(table) else { return };
+        visible::push_changes(transition, relation, &mut self.table_changes);
         if self.table_changes.is_full() {
             self.pass_on_table_changes(table);
         }
@@ -274,9 +273,13 @@ fn is_view(app: &App, relation: RelationId) -> bool {
     matches!(app[relation].definition, Definition::View(_))
 }
 
-fn read_table<'a>(app: &App, catalog: &'a Catalog, lens: &[u64], id: RelationId) -> Rows<'a> {
-    let Definition::Table(concurrent) = app[id].definition else { unreachable!("not a table") };
-    let table =
-        Sorted::Table { table: catalog.table(id), concurrent, len: lens[usize::from(id.0)] };
-    Rows::of_variable(table, app[id].columns.len())
+fn read_table<'a>(
+    app: &'a App,
+    catalog: &'a Catalog,
+    lens: &BTreeMap<RelationId, u64>,
+    id: RelationId,
+) -> Rows<'a> {
+    let (relation, len) = (&app[id], lens.get(&id).copied().unwrap_or(0));
+    let table = Sorted::Table { table: catalog.table(id), relation, len };
+    Rows::of_variable(table, relation.columns.len())
 }

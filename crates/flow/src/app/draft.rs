@@ -2,7 +2,7 @@
 //!
 //! Invariant: after each call the draft is a valid application. A call that fails changes nothing.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use super::{
     App, AppError, Column, Concurrent, Definition, Grant, Limits, Merge, Relation, RelationId,
@@ -25,10 +25,12 @@ pub struct Draft {
 /// What is wrong, and what to do about it.
 type Fault = (&'static str, &'static str);
 
+const SAME_ID: Fault = ("has by rare chance the same id as another", "give it another name");
+
 impl App {
     /// Starts an application with nothing in it.
     pub fn draft() -> Draft {
-        Draft { app: Self { relations: Vec::new(), grants: Vec::new() }, plans_size: 0 }
+        Draft { app: Self::default(), plans_size: 0 }
     }
 }
 
@@ -45,7 +47,7 @@ impl Draft {
             return Err(refuse(name, ("has a key longer than its row", "shorten the key")));
         }
         let definition = Definition::Table(concurrent);
-        self.add(Relation { name: name.into(), columns, key_len, definition })
+        self.add(Relation::new(name, columns, key_len, definition))
     }
 
     /// Declares a tally. Its columns are the key and then, unless `kind` is a set, the value.
@@ -57,7 +59,7 @@ impl Draft {
     ) -> Result<RelationId, AppError> {
         let key_len = columns.len().saturating_sub(usize::from(!kind.is_set()));
         let definition = Definition::Tally(kind);
-        self.add(Relation { name: name.into(), columns, key_len, definition })
+        self.add(Relation::new(name, columns, key_len, definition))
     }
 
     /// Declares a view, and optimises its plan. The plan may scan earlier views.
@@ -91,12 +93,7 @@ impl Draft {
             named.map(|(index, (name, domain))| view_column(index, name.as_ref(), domain));
         let columns = columns.collect::<Result<_, _>>()?;
         let key_len = Keys::of(&plan, &self.app).key_len();
-        self.add(Relation {
-            name: name.into(),
-            columns,
-            key_len,
-            definition: Definition::View(plan),
-        })
+        self.add(Relation::new(name, columns, key_len, Definition::View(plan)))
     }
 
     /// Gives `role` a right. Limits mean nothing for a table, and are not kept.
@@ -152,18 +149,21 @@ impl Draft {
     }
 
     fn add(&mut self, relation: Relation) -> Result<RelationId, AppError> {
-        let id = self.app.relations.len();
-        TooLarge::RELATIONS.check(id + 1)?;
+        TooLarge::RELATIONS.check(self.app.relations.len() + 1)?;
         TooLarge::COLUMNS.check(relation.columns.len())?;
         let name = &relation.name;
         let fault = name_fault(name, self.app.find(name).is_some())
-            .or(relation.columns.is_empty().then_some(("has no columns", "give it at least one")));
+            .or(relation.columns.is_empty().then_some(("has no columns", "give it at least one")))
+            .or(self.app.get(relation.id()).map(|_| SAME_ID));
         if let Some(fault) = fault {
             return Err(refuse(name, fault));
         }
+        let mut ids = BTreeSet::new();
         for (index, column) in relation.columns.iter().enumerate() {
             let is_taken = relation.column(&column.name) != Some(index);
-            let fault = name_fault(&column.name, is_taken).or(column_fault(&relation, index));
+            let fault = name_fault(&column.name, is_taken)
+                .or(column_fault(&relation, index))
+                .or((!ids.insert(column.id())).then_some(SAME_ID));
             if let Some((problem, advice)) = fault {
                 return Err(AppError::Column { index, name: column.name.clone(), problem, advice });
             }
@@ -173,8 +173,7 @@ impl Draft {
             TooLarge::ALL_VIEWS.check(plans_size)?;
             self.plans_size = plans_size;
         }
-        self.app.relations.push(relation);
-        Ok(RelationId(id as u16))
+        Ok(self.app.push(relation))
     }
 }
 

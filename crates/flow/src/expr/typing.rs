@@ -19,7 +19,7 @@ pub enum TypeError {
     #[error("there is no column {0}")]
     NoColumn(usize),
     #[error("there is no relation {0}")]
-    NoRelation(u16),
+    NoRelation(u32),
     #[error("{operator} mixes {left} with {right}")]
     Mixed { operator: &'static str, left: Type, right: Type },
     #[error("{operator} needs {needs}, not {found}")]

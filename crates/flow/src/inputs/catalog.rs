@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 
 use driftwood_lattice::{
     Dot, DotSet, Lattice,
-    table::{Cell, Record, Table, Transition},
+    table::{Cell, ColumnId, Record, Table, Transition},
 };
 use serde::{Deserialize, Serialize};
 
-use super::edit::{EditError, check_row, check_update, table_named};
+use super::edit::{EditError, check_key, check_update, table_named};
 use crate::{App, Key, Relation, RelationId, Row, Value};
 
 /// The state of every table, or a delta of it.
@@ -52,8 +52,9 @@ impl Catalog {
             self.tables.values().flat_map(|table| support.iter().map(move |&dot| (table, dot)));
         let rows = places.filter_map(|(table, dot)| Some((table, dot, table.incarnation(dot)?)));
         rows.flat_map(|(table, presence, incarnation)| {
-            let cells = incarnation.row().iter().enumerate().skip(table.key_len().unwrap_or(0));
-            cells.map(move |(column, value)| (table.dot_of(presence, incarnation, column), value))
+            let cells =
+                incarnation.columns().zip(&incarnation.row()[table.key_len().unwrap_or(0)..]);
+            cells.map(move |(column, value)| (incarnation.dot_of(presence, column), value))
         })
     }
 
@@ -96,15 +97,24 @@ impl Lattice for Catalog {
 
 fn check_table(relation: &Relation, table: &Table<Row>) -> Result<(), EditError> {
     let mismatch = || EditError::OtherDefinition { table: relation.name.clone() };
+    let check_value = |id: ColumnId, value: &Value| {
+        let place = relation.heading.columns().iter().position(|&each| each == id);
+        check_update(relation, relation.key_len + place.ok_or_else(mismatch)?, value)
+    };
     let check_cell = |cell: &Cell<Value>| {
-        let column = check_update(relation, cell.column(), cell.value())?;
+        let column = check_value(cell.column(), cell.value())?;
         if column.merge == cell.rule() { Ok(()) } else { Err(mismatch()) }
     };
     if table.key_len().is_some_and(|key_len| key_len != relation.key_len) {
         return Err(mismatch());
     }
     for (_, incarnation) in table.incarnations() {
-        check_row(relation, incarnation.row())?;
+        let (key, rest) = incarnation.row().split_at(relation.key_len);
+        check_key(relation, key)?;
+        incarnation
+            .columns()
+            .zip(rest)
+            .try_for_each(|(id, value)| check_value(id, value).map(drop))?;
         incarnation.updates().try_for_each(|cell| check_cell(&cell))?;
     }
     table.waiting().try_for_each(check_cell)
@@ -122,8 +132,7 @@ impl Record for Row {
         Key::new(values.iter().cloned())
     }
 
-    fn with_value(&self, column: usize, value: &Value) -> Self {
-        let pick = |(place, old)| Value::clone(if place == column { value } else { old });
-        Self::new(self.iter().enumerate().map(pick))
+    fn from_values(values: Vec<Value>) -> Self {
+        Self::new(values)
     }
 }

@@ -4,7 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use driftwood_lattice::{Actor, DotSet, table::Draft};
+use driftwood_lattice::{
+    Actor, DotSet,
+    table::{ColumnRule, Draft},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{App, Catalog, Column, Definition, Key, Relation, RelationId, Row, Type, Value};
@@ -74,13 +77,14 @@ impl Edit {
         match self {
             Self::Insert { row, .. } => {
                 check_row(relation, row)?;
-                draft.insert(row.clone());
+                draft.insert(&relation.heading, row.clone());
             }
             Self::Update { key, columns, .. } => {
                 check_key(relation, key)?;
                 for (place, value) in columns {
-                    let rule = check_update(relation, *place, value)?.merge;
-                    if !draft.update(key, *place, value, rule) {
+                    let Column { merge, default, .. } = check_update(relation, *place, value)?;
+                    let id = relation.heading.columns()[place - relation.key_len];
+                    if !draft.update(key, &ColumnRule { id, merge: *merge, default }, value) {
                         let key = Row::new(key.iter().cloned());
                         return Err(EditError::NoSuchRow { table: relation.name.clone(), key });
                     }
@@ -137,7 +141,7 @@ pub(super) fn table_named(app: &App, id: RelationId) -> Result<&Relation, EditEr
     }
 }
 
-pub(super) fn check_row(relation: &Relation, row: &[Value]) -> Result<(), EditError> {
+fn check_row(relation: &Relation, row: &[Value]) -> Result<(), EditError> {
     let (expected, found) = (relation.columns.len(), row.len());
     if expected != found {
         return Err(EditError::WrongWidth { table: relation.name.clone(), expected, found });
@@ -164,7 +168,7 @@ pub(super) fn check_update<'a>(
     }
 }
 
-fn check_key(relation: &Relation, key: &[Value]) -> Result<(), EditError> {
+pub(super) fn check_key(relation: &Relation, key: &[Value]) -> Result<(), EditError> {
     let bad_key = || EditError::BadKey { table: relation.name.clone() };
     relation.accepts_key(key).then_some(()).ok_or_else(bad_key)
 }

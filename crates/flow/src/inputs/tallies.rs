@@ -12,13 +12,13 @@ use driftwood_lattice::{Lattice, Level, PackedMap};
 
 use super::slots::Slots;
 use crate::{
-    App, Key, RelationId, Row, TallyKind, Value,
+    App, ByRelation, Key, RelationId, Row, TallyKind, Value,
     graph::{Batch, DenseMap},
 };
 
 /// Every tally of an application, by relation.
 pub(crate) struct Tallies {
-    tallies: Vec<Option<Tally>>,
+    tallies: ByRelation<Tally>,
     /// Each key once, with the level that it had just before its alarm rang.
     rung: Vec<(RelationId, Key, Level)>,
 }
@@ -52,17 +52,24 @@ const RUNG: u64 = u64::MAX;
 
 impl Tallies {
     pub fn new(app: &App) -> Self {
-        let tallies = app.relations().map(|(_, relation)| {
-            relation.tally_kind().map(|kind| Tally {
+        let mut tallies = Self { tallies: ByRelation::default(), rung: Vec::new() };
+        tallies.declare(app);
+        tallies
+    }
+
+    /// Adds the tallies of `app` that are not here yet.
+    pub fn declare(&mut self, app: &App) {
+        for (id, relation) in app.relations() {
+            let Some(kind) = relation.tally_kind() else { continue };
+            self.tallies.get_or_insert_with(id, || Tally {
                 kind,
                 key_len: relation.key_len,
                 slots: Slots::new(NEVER),
                 downs: DenseMap::default(),
                 order: OnceLock::new(),
                 present: 0,
-            })
-        });
-        Self { tallies: tallies.collect(), rung: Vec::new() }
+            });
+        }
     }
 
     /// Raises a key to at least `level`. Ignores what is no tally, or no key of it.
@@ -122,7 +129,7 @@ impl Tallies {
     /// The rises to report. Everyone who has set an alarm must be shown them.
     pub fn take_rises(&mut self) -> Vec<Rise> {
         let report = |(id, key, before): (RelationId, Key, Level)| {
-            let tally = self.tallies[usize::from(id.0)].as_mut()?;
+            let tally = self.tallies.get_mut(id)?;
             tally.slots.get_mut(&key)?.alarm = tally.slots.unset_alarm();
             Some(Rise { tally: id, after: tally.level(&key), key, before })
         };
@@ -139,12 +146,12 @@ impl Tallies {
 
     #[inline]
     pub fn get(&self, id: RelationId) -> Option<&Tally> {
-        self.tallies.get(usize::from(id.0))?.as_ref()
+        self.tallies.get(id)
     }
 
     #[inline]
     fn get_mut(&mut self, id: RelationId) -> Option<&mut Tally> {
-        self.tallies.get_mut(usize::from(id.0))?.as_mut()
+        self.tallies.get_mut(id)
     }
 }
 

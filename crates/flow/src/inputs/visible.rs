@@ -1,15 +1,35 @@
-//! Which of a key's concurrent incarnations a table shows.
+//! Which of a key's concurrent incarnations a table shows, and with which columns.
 //!
 //! Invariant: the visible rows are a set. Cost: a key's incarnations, nearly always one.
 
 use driftwood_lattice::table::{Incarnation, Record, Table, Transition};
 
-use crate::{Concurrent, Row, Value, graph::Batch};
+use crate::{Column, Concurrent, Definition, Relation, Row, Value, graph::Batch};
+
+impl Relation {
+    /// A stored row of this table, whichever file it was written under: each column in this file's
+    /// place, with its default if the row has never had it.
+    pub fn row_of(&self, incarnation: &Incarnation<Row>) -> Row {
+        let stored = incarnation.row();
+        if stored.len() == self.columns.len() && *incarnation.heading() == self.heading {
+            return stored.clone();
+        }
+        let value = |(column, &id): (&Column, _)| {
+            incarnation.value(self.key_len, id).unwrap_or(&column.default).clone()
+        };
+        let rest = self.columns[self.key_len..].iter().zip(self.heading.columns()).map(value);
+        Row::concat(&stored[..self.key_len], &Vec::from_iter(rest))
+    }
+
+    pub(crate) fn picks_one(&self) -> bool {
+        self.definition == Definition::Table(Concurrent::PickOne)
+    }
+}
 
 /// The visible rows of `table`, in order, from the key with which `start` begins.
 pub(crate) fn rows_from<'a>(
     table: &'a Table<Row>,
-    concurrent: Concurrent,
+    relation: &'a Relation,
     start: &[Value],
 ) -> impl Iterator<Item = Row> + use<'a> {
     let key_len = table.key_len().unwrap_or(0).min(start.len());
@@ -20,38 +40,37 @@ pub(crate) fn rows_from<'a>(
         if rows.is_empty() {
             let (key, _) = *incarnations.peek()?;
             while let Some((_, incarnation)) = incarnations.next_if(|(next, _)| *next == key) {
-                if concurrent == Concurrent::PickOne {
+                if relation.picks_one() {
                     rows.clear();
                 }
-                rows.push(incarnation.row());
+                rows.push(relation.row_of(incarnation));
             }
             rows.sort_by(|a, b| b.cmp(a));
             rows.dedup();
         }
-        rows.pop().cloned()
+        rows.pop()
     })
 }
 
 /// Adds to `batch` what `transition` does to the visible rows.
 pub(crate) fn push_changes(
     transition: &Transition<Row>,
-    concurrent: Concurrent,
+    relation: &Relation,
     batch: &mut Batch<Row>,
 ) {
-    let before = transition.before.map(Incarnation::row);
-    let after = transition.after.map(Incarnation::row);
-    let Some(row) = before.or(after) else { return };
-    let rivals = || transition.table.rivals(transition.presence, row);
-    let (before, after) = match concurrent {
-        Concurrent::PickOne => match rivals().last() {
-            Some((rival, _)) if rival > transition.presence => return,
-            Some((_, rival)) => (before.or(Some(rival.row())), after.or(Some(rival.row()))),
-            None => (before, after),
-        },
-        Concurrent::KeepAll => {
-            let alone = |row: &&Row| rivals().all(|(_, rival)| rival.row() != *row);
-            (before.filter(alone), after.filter(alone))
+    let Some(changed) = transition.before.or(transition.after) else { return };
+    let row_of = |incarnation| relation.row_of(incarnation);
+    let (before, after) = (transition.before.map(row_of), transition.after.map(row_of));
+    let rivals = || transition.table.rivals(transition.presence, changed.row());
+    if !relation.picks_one() {
+        let alone = |row: &Row| rivals().all(|(_, rival)| row_of(rival) != *row);
+        return batch.replace(before.filter(alone), after.filter(alone));
+    }
+    match rivals().last() {
+        Some((rival, _)) if rival > transition.presence => {}
+        Some((_, rival)) => {
+            batch.replace(before.or(Some(row_of(rival))), after.or(Some(row_of(rival))))
         }
-    };
-    batch.replace(before.cloned(), after.cloned());
+        None => batch.replace(before, after),
+    }
 }

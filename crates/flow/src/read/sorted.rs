@@ -3,7 +3,7 @@
 use driftwood_lattice::table::Table;
 
 use crate::{
-    Concurrent, Row, Value,
+    Relation, Row, Value,
     inputs::{tallies::Tally, visible},
     view::output::Output,
 };
@@ -14,7 +14,7 @@ pub(super) type RowIter<'a> = Box<dyn Iterator<Item = Row> + Send + 'a>;
 /// A set of rows that can be read in order from any point, at logarithmic cost.
 #[derive(Clone, Copy)]
 pub(crate) enum Sorted<'a> {
-    Table { table: &'a Table<Row>, concurrent: Concurrent, len: u64 },
+    Table { table: &'a Table<Row>, relation: &'a Relation, len: u64 },
     Tally(&'a Tally),
     Output(&'a Output),
 }
@@ -49,8 +49,8 @@ impl<'a> Sorted<'a> {
     /// The rows from `start` on, perhaps after a few lesser ones that have its key.
     fn near(self, start: &[Value]) -> RowIter<'a> {
         match self {
-            Self::Table { table, concurrent, .. } => {
-                Box::new(visible::rows_from(table, concurrent, start))
+            Self::Table { table, relation, .. } => {
+                Box::new(visible::rows_from(table, relation, start))
             }
             Self::Tally(tally) => Box::new(tally.rows_from(start)),
             Self::Output(output) => Box::new(output.rows_from(start)),

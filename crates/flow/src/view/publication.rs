@@ -20,7 +20,7 @@ use super::{
     cut::Cut,
 };
 use crate::{
-    App, Catalog, Concurrent, Definition, Derivation, Plan, RelationId, Row, Value, ViewState,
+    App, Catalog, Derivation, Plan, Relation, RelationId, Row, Value, ViewState,
     graph::{Compiler, Graph, NodeId, Sign},
     inputs::tallies::{Rise, Tallies},
 };
@@ -39,7 +39,7 @@ pub(crate) struct Publication {
 struct Scan {
     source: NodeId,
     columns: BTreeSet<usize>,
-    picks_one: bool,
+    relation: Relation,
 }
 
 /// The parts of the next delta.
@@ -58,8 +58,7 @@ impl Publication {
         let mut compiler = Compiler::new(app, tallies);
         let scan = |(table, columns)| {
             let source = compiler.source(Arc::new(Plan::Scan(table)));
-            let picks_one = app[table].definition == Definition::Table(Concurrent::PickOne);
-            (table, Scan { source, columns, picks_one })
+            (table, Scan { source, columns, relation: app[table].clone() })
         };
         let mut publication = Self {
             scans: cut.columns_read(app).into_iter().map(scan).collect(),
@@ -82,13 +81,13 @@ impl Publication {
     ) {
         let Some(scan) = self.scans.get(&table) else { return };
         let Transition { presence, before, after, .. } = *transition;
-        if let (true, None, Some(born)) = (scan.picks_one, before, after) {
+        if let (true, None, Some(born)) = (scan.relation.picks_one(), before, after) {
             let rivals = transition.table.rivals(presence, born.row());
             self.delta
                 .shadows
                 .extend(rivals.map(|(rival, _)| (rival.min(presence), rival.max(presence))));
         }
-        let derive = |incarnation| scan.derive(transition, incarnation);
+        let derive = |incarnation| scan.derive(presence, incarnation);
         let source = self.graph.source(scan.source);
         source.replace(before.map(derive), after.map(derive));
         if source.is_full() {
@@ -154,14 +153,15 @@ impl Publication {
 
 impl Scan {
     /// Columns that the view does not read are blanked, so that an update of one changes nothing.
-    fn derive(&self, transition: &Transition<Row>, incarnation: &Incarnation<Row>) -> Derivation {
-        let Transition { table, presence, .. } = *transition;
-        let cells = self.columns.iter().map(|&column| table.dot_of(presence, incarnation, column));
+    fn derive(&self, presence: Dot, incarnation: &Incarnation<Row>) -> Derivation {
+        let Relation { key_len, heading, .. } = &self.relation;
+        let ids = self.columns.range(key_len..).map(|column| heading.columns()[column - key_len]);
+        let cells = ids.map(|id| incarnation.dot_of(presence, id));
         let blanked = |(column, value): (usize, &Value)| {
             if self.columns.contains(&column) { value.clone() } else { Value::Null }
         };
-        let row = match incarnation.row() {
-            row if row.len() == self.columns.len() => row.clone(),
+        let row = match self.relation.row_of(incarnation) {
+            row if row.len() == self.columns.len() => row,
             row => Row::new(row.iter().enumerate().map(blanked)),
         };
         Derivation { row, support: cells.chain([presence]).collect() }

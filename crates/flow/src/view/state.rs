@@ -161,12 +161,12 @@ fn drop_dead(
 }
 
 #[derive(Serialize, Deserialize)]
-struct Packed<D, B> {
+struct Packed<D, K> {
     actors: ActorTable,
     carriers: Vec<Vec<(Row, Vec<PackedDot>)>>,
     shadows: Vec<(PackedDot, PackedDot)>,
     dead: D,
-    bounds: B,
+    bounds: BTreeMap<RelationId, Vec<(K, Level)>>,
 }
 
 impl Serialize for ViewState {
@@ -178,8 +178,11 @@ impl Serialize for ViewState {
         let carriers =
             self.carriers.iter().map(|all| all.iter().map(&mut pack).collect()).collect();
         let shadows = self.shadows.iter().map(|&(a, b)| (actors.pack(a), actors.pack(b))).collect();
-        Packed { actors, carriers, shadows, dead: &self.dead, bounds: &self.bounds }
-            .serialize(serializer)
+        let mut bounds = BTreeMap::<_, Vec<_>>::new();
+        for ((tally, key), level) in &self.bounds {
+            bounds.entry(*tally).or_default().push((key, *level));
+        }
+        Packed { actors, carriers, shadows, dead: &self.dead, bounds }.serialize(serializer)
     }
 }
 
@@ -192,11 +195,14 @@ impl<'de> Deserialize<'de> for ViewState {
         };
         let carriers = carriers.into_iter().map(|all| all.into_iter().map(derivation).collect());
         let shadows = shadows.into_iter().map(|(loser, winner)| Ok((dot(loser)?, dot(winner)?)));
+        let bounds = bounds.into_iter().flat_map(|(tally, levels)| {
+            levels.into_iter().map(move |(key, level)| ((tally, key), level))
+        });
         Ok(Self::from_parts(
             carriers.collect::<Result<_, D::Error>>()?,
             dead,
             shadows.collect::<Result<_, D::Error>>()?,
-            bounds,
+            bounds.collect(),
         ))
     }
 }

@@ -29,7 +29,11 @@ fn a_plan_that_is_not_well_typed_is_refused_and_changes_nothing() {
             TypeError::Mixed { operator: "=", left: Type::Int, right: Type::Real },
         ),
         (
-            Plan::Lookup { input: input.clone(), tally: RelationId(0), key: vec![Expr::Column(0)] },
+            Plan::Lookup {
+                input: input.clone(),
+                tally: before.find("prices").unwrap(),
+                key: vec![Expr::Column(0)],
+            },
             TypeError::NotTally("prices".into()),
         ),
     ];
@@ -46,7 +50,8 @@ fn a_view_as_written_keeps_its_plan() {
         Arc::new(Plan::Filter { input: scan.clone(), condition: Expr::Literal(true.into()) });
     let written = draft.view_as_written("written", &["id", "price"], &plan).unwrap();
     let optimised = draft.view("optimised", &["id", "price"], &plan).unwrap();
-    assert_eq!(plan.to_string(), "Filter [true]\n└─ Scan @0");
+    let prices = draft.app().find("prices").unwrap();
+    assert_eq!(plan.to_string(), format!("Filter [true]\n└─ Scan @{}", prices.0));
     assert_eq!(draft.app()[written].definition, Definition::View(plan));
     assert_eq!(draft.app()[optimised].definition, Definition::View(scan));
 }

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::ColumnId;
 use crate::Dot;
 
 /// A write of one column of one incarnation.
@@ -12,6 +13,17 @@ use crate::Dot;
 pub struct Cell<V> {
     pub(super) stamp: Stamp,
     pub(super) value: V,
+}
+
+/// What a writer knows of a column that it updates.
+#[derive(Debug)]
+pub struct ColumnRule<'a, V> {
+    /// The column.
+    pub id: ColumnId,
+    /// How its edits merge.
+    pub merge: Merge,
+    /// What a row shows that was inserted without it.
+    pub default: &'a V,
 }
 
 /// How edits of one column of a table merge.
@@ -29,7 +41,7 @@ pub enum Merge {
 /// All that there is to a write but its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Stamp {
-    pub column: usize,
+    pub column: ColumnId,
     pub rank: Rank,
     pub dot: Dot,
 }
@@ -44,8 +56,8 @@ pub(super) enum Rank {
 }
 
 impl<V: Ord> Cell<V> {
-    /// The position of the column.
-    pub fn column(&self) -> usize {
+    /// The column.
+    pub fn column(&self) -> ColumnId {
         self.stamp.column
     }
 

@@ -3,7 +3,7 @@
 //! Invariant: each edit sees the table with the draft's earlier edits merged in.
 //! Cost: logarithmic for each edit.
 
-use super::{Incarnation, Merge, Record, Table};
+use super::{Cell, ColumnRule, Heading, Incarnation, Merge, Record, Table};
 use crate::{Actor, Dot, DotRun};
 
 /// A delta being written against a [`Table`].
@@ -24,30 +24,47 @@ impl<R: Record> Table<R> {
 
 impl<R: Record> Draft<'_, R> {
     /// Writes a whole row, in place of any that have its key.
-    pub fn insert(&mut self, row: R) {
+    ///
+    /// # Panics
+    /// Unless the row is a key and then a value for each column of `heading`.
+    pub fn insert(&mut self, heading: &Heading, row: R) {
+        assert_eq!(row.values().len(), self.delta.key_len + heading.columns().len());
         self.kill(&self.delta.key_of(&row));
         let presence = self.mint();
-        self.minted.last += row.values().len().saturating_sub(self.delta.key_len) as u64;
-        self.delta.merging(|_| {}).add_incarnation(presence, &Incarnation::new(row));
+        self.minted.last = heading.minted(presence).last;
+        self.delta.merging(|_| {}).add_incarnation(presence, &Incarnation::new(row, heading, &[]));
     }
 
-    /// Writes one column after the key, and says whether there was such a row and column.
-    pub fn update(&mut self, key: &R::Key, column: usize, value: &R::Value, rule: Merge) -> bool {
-        let mut found = false;
-        for (presence, incarnation) in self.seen(key) {
-            let Some(shown) = incarnation.cell(presence, self.delta.key_len, column) else {
-                continue;
-            };
-            let cell = shown.successor(self.mint(), value.clone(), rule);
+    /// Writes one column after the key, and says whether there was such a row.
+    pub fn update(
+        &mut self,
+        key: &R::Key,
+        column: &ColumnRule<R::Value>,
+        value: &R::Value,
+    ) -> bool {
+        let seen = self.seen(key);
+        for (presence, incarnation) in &seen {
+            let (stamp, heading) = (incarnation.stamp(*presence, column.id), incarnation.heading());
+            let shown = incarnation.value(self.delta.key_len, column.id).unwrap_or(column.default);
+            let shown = Cell { stamp, value: shown.clone() };
+            let mut cell = shown.successor(self.mint(), value.clone(), column.merge);
             let mut merging = self.delta.merging(|_| {});
+            if heading.place(column.id).is_none() {
+                // A merge knows no default, so the contest with it is settled here.
+                cell.value = match column.merge {
+                    Merge::LastWriter => cell.value,
+                    Merge::Max => cell.value.max(column.default.clone()),
+                    Merge::Min => cell.value.min(column.default.clone()),
+                };
+                merging.add_deaths(heading.lack(*presence, column.id));
+            }
             // Even an offer that loses here travels: what beats it may yet be lost with this disk.
-            merging.add_cell(presence, &cell);
+            merging.add_cell(*presence, &cell);
             if cell.beats(&shown) {
                 merging.add_deaths(shown.stamp.dot.into());
             }
-            found = true;
         }
-        found
+        !seen.is_empty()
     }
 
     /// Removes the rows that have this key, if any do.
@@ -74,10 +91,9 @@ impl<R: Record> Draft<'_, R> {
     }
 
     fn kill(&mut self, key: &R::Key) {
-        let key_len = self.delta.key_len;
         for (presence, incarnation) in self.seen(key) {
             let mut merging = self.delta.merging(|_| {});
-            incarnation.dots(presence, key_len).for_each(|run| merging.add_deaths(run));
+            incarnation.dots(presence).for_each(|run| merging.add_deaths(run));
         }
     }
 
@@ -86,7 +102,7 @@ impl<R: Record> Draft<'_, R> {
         let updated = |(presence, incarnation): (Dot, &Incarnation<R>)| {
             let mut incarnation = incarnation.clone();
             for cell in self.delta.waiting.get(&presence).into_iter().flatten() {
-                incarnation.offer(presence, self.delta.key_len, cell);
+                incarnation.offer(presence, cell);
             }
             (presence, incarnation)
         };

@@ -62,7 +62,7 @@ impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
         self.bury(run);
         while let Some((presence, incarnation)) = pop_within(&mut self.table.live, run) {
             self.table.by_key.remove(&(self.table.key_of(&incarnation.row), presence));
-            incarnation.dots(presence, self.table.key_len).for_each(|run| self.bury(run));
+            incarnation.dots(presence).for_each(|run| self.bury(run));
             self.announce(presence, Some(&incarnation), None);
         }
         while let Some((_, cells)) = pop_within(&mut self.table.waiting, run) {
@@ -72,16 +72,17 @@ impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
 
     pub fn add_incarnation(&mut self, presence: Dot, incarnation: &Incarnation<R>) {
         if self.table.dead.contains(presence) {
-            incarnation.dots(presence, self.table.key_len).for_each(|run| self.bury(run));
+            incarnation.dots(presence).for_each(|run| self.bury(run));
         } else if self.table.live.get(&presence).is_some() {
             incarnation.updates().for_each(|cell| self.add_cell(presence, &cell));
         } else {
             let mut incarnation = incarnation.clone();
             for cell in self.table.waiting.remove(&presence).unwrap_or_default() {
-                if let Some(loser) = incarnation.offer(presence, self.table.key_len, &cell) {
+                if let Some(loser) = incarnation.offer(presence, &cell) {
                     self.bury(loser.into());
                 }
             }
+            incarnation.share_heading(&mut self.table.headings);
             self.table.by_key.get_or_insert((self.table.key_of(&incarnation.row), presence), ());
             self.table.live.get_or_insert(presence, incarnation.clone());
             self.announce(presence, None, Some(&incarnation));
@@ -91,7 +92,7 @@ impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
     pub fn add_cell(&mut self, presence: Dot, cell: &Cell<R::Value>) {
         let loser = if let Some(incarnation) = self.table.live.get_mut(&presence) {
             let before = incarnation.clone();
-            let loser = incarnation.offer(presence, self.table.key_len, cell);
+            let loser = incarnation.offer(presence, cell);
             if loser.is_some_and(|loser| loser != cell.stamp.dot) {
                 let after = incarnation.clone();
                 self.announce(presence, Some(&before), Some(&after));

@@ -2,7 +2,8 @@
 //!
 //! An insert makes a new [`Incarnation`] of a key, named by its *presence* dot. Updates compete for
 //! the cells of one incarnation. A delete kills the incarnations that it saw, so an add wins over
-//! a concurrent remove, and an update is not an add.
+//! a concurrent remove, and an update is not an add. A table has no fixed columns: each row
+//! carries the [`Heading`] of its insert, and an update may name any column.
 //!
 //! Invariant: every dot goes from unborn to alive to dead, never back, and the set of edits merged
 //! determines the state, in whatever order they came. `dead` is the causal context turned inside
@@ -10,17 +11,18 @@
 //! Cost: a merge is logarithmic in the table for each item of the delta.
 //!
 //! ```
-//! use driftwood_lattice::{Actor, Lattice, table::{Merge, Table}};
+//! use driftwood_lattice::{Actor, Lattice, table::{ColumnId, ColumnRule, Merge, Table}};
 //!
 //! let mut here = Table::<Vec<i64>>::default();
 //! let mut draft = here.draft(1, Actor(1), 0);
-//! draft.insert(vec![7, 0, 0]);
+//! draft.insert(&[ColumnId(1)].into_iter().collect(), vec![7, 0]);
 //! here.merge(&draft.finish());
 //!
-//! // Two writers change different columns of row 7 at once. Both changes stand.
+//! // Two writers change different columns of row 7 at once, one of them new. Both changes stand.
+//! let column = |id| ColumnRule { id: ColumnId(id), merge: Merge::LastWriter, default: &0 };
 //! let (mut first, mut second) = (here.draft(1, Actor(2), 0), here.draft(1, Actor(3), 0));
-//! first.update(&vec![7], 1, &10, Merge::LastWriter);
-//! second.update(&vec![7], 2, &20, Merge::LastWriter);
+//! first.update(&vec![7], &column(1), &10);
+//! second.update(&vec![7], &column(2), &20);
 //! for delta in [first.finish(), second.finish()] {
 //!     here.merge(&delta);
 //! }
@@ -30,14 +32,17 @@
 mod cell;
 mod draft;
 mod encoding;
+mod heading;
 mod incarnation;
 mod merging;
 
 use std::fmt::Debug;
 
-pub use cell::{Cell, Merge};
+pub use cell::{Cell, ColumnRule, Merge};
 pub use draft::Draft;
+pub use heading::{ColumnId, Heading};
 pub use incarnation::Incarnation;
+use incarnation::Stamps;
 pub use merging::{Merged, Transition};
 
 use crate::{Actor, Dot, DotSet, Lattice, PackedMap};
@@ -54,6 +59,8 @@ pub struct Table<R: Record> {
     by_key: PackedMap<(R::Key, Dot), ()>,
     /// Arrives with the first row.
     key_len: usize,
+    /// For rows to share.
+    headings: Vec<Stamps>,
 }
 
 /// A row, as a table needs it: values by position, those of the key first.
@@ -69,8 +76,8 @@ pub trait Record: Clone + Debug + Eq {
     /// The key made of these values.
     fn key(values: &[Self::Value]) -> Self::Key;
 
-    /// This row with one value replaced.
-    fn with_value(&self, column: usize, value: &Self::Value) -> Self;
+    /// The row of these values.
+    fn from_values(values: Vec<Self::Value>) -> Self;
 }
 
 const FIRST_DOT: Dot = Dot { actor: Actor(0), seq: 0 };
@@ -84,6 +91,7 @@ impl<R: Record> Table<R> {
             dead: DotSet::new(),
             by_key: PackedMap::new(),
             key_len: 0,
+            headings: Vec::new(),
         }
     }
 
@@ -127,11 +135,6 @@ impl<R: Record> Table<R> {
     /// How many leading columns are the key, if there is a row to tell.
     pub fn key_len(&self) -> Option<usize> {
         (!self.live.is_empty()).then_some(self.key_len)
-    }
-
-    /// The dot of the write that `column` shows. For a column of the key, that is `presence`.
-    pub fn dot_of(&self, presence: Dot, incarnation: &Incarnation<R>, column: usize) -> Dot {
-        incarnation.stamp(presence, self.key_len, column).dot
     }
 
     /// The delta that brings up to date a peer which has merged the edits that minted `seen`.
@@ -203,9 +206,7 @@ impl<V: Clone + Debug + Ord> Record for Vec<V> {
         values.to_vec()
     }
 
-    fn with_value(&self, column: usize, value: &V) -> Self {
-        let mut row = self.clone();
-        row[column] = value.clone();
-        row
+    fn from_values(values: Vec<V>) -> Self {
+        values
     }
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use driftwood_lattice::{
     Actor, DotSet, Lattice,
-    table::{Draft, Merge, Table},
+    table::{ColumnId, ColumnRule, Draft, Heading, Merge, Table},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
 
@@ -14,6 +14,17 @@ use crate::history::{Choice, trials};
 const RULES: [Merge; 4] = [Merge::LastWriter, Merge::LastWriter, Merge::Max, Merge::Min];
 
 type Row = Vec<u8>;
+
+/// What a column shows in a row that was inserted without it.
+const DEFAULT: u8 = 3;
+
+fn heading(columns: impl IntoIterator<Item = u32>) -> Heading {
+    columns.into_iter().map(ColumnId).collect()
+}
+
+fn rule(column: usize) -> ColumnRule<'static, u8> {
+    ColumnRule { id: ColumnId(column as u32), merge: RULES[column - 1], default: &DEFAULT }
+}
 
 /// A replica, and the dots of the edits that it has merged. Also a delta, with its own dots.
 #[derive(Clone, Default)]
@@ -32,13 +43,13 @@ impl Site {
     }
 
     fn insert(&mut self, actor: u64, value: u8) -> Self {
-        self.write(actor, |draft| draft.insert(vec![0, value, value, value, value]))
+        self.write(actor, |draft| {
+            draft.insert(&heading(1..=4), vec![0, value, value, value, value])
+        })
     }
 
     fn update(&mut self, actor: u64, column: usize, value: u8) -> Self {
-        self.write(actor, |draft| {
-            assert!(draft.update(&vec![0], column, &value, RULES[column - 1]))
-        })
+        self.write(actor, |draft| assert!(draft.update(&vec![0], &rule(column), &value)))
     }
 
     fn delete(&mut self, actor: u64) -> Self {
@@ -72,9 +83,10 @@ fn healed(first: &Site, second: &Site) -> Vec<Row> {
 fn edit(draft: &mut Draft<Row>, Choice { kind, key, inner_key, number, .. }: Choice) {
     let column = 1 + usize::from(kind + inner_key) % RULES.len();
     match kind {
-        0 => draft.insert(vec![key, number, number, number, number]),
+        0 if inner_key == 0 => draft.insert(&heading([2]), vec![key, number]),
+        0 => draft.insert(&heading(1..=4), vec![key, number, number, number, number]),
         1 if number < 3 => draft.delete(&vec![key]),
-        _ => _ = draft.update(&vec![key], column, &number, RULES[column - 1]),
+        _ => _ = draft.update(&vec![key], &rule(column), &number),
     }
 }
 
@@ -234,6 +246,31 @@ fn an_update_that_overtakes_its_insert_waits_unseen() {
 }
 
 #[test]
+fn columns_that_a_row_was_inserted_without_merge_as_if_it_had_their_defaults() {
+    let mut first = Site::default();
+    first.write(9, |draft| draft.insert(&heading([2]), vec![0, 5]));
+    let mut second = first.clone();
+    first.update(1, 4, 9);
+    second.update(2, 3, 9);
+    second.update(2, 1, 7);
+    assert_eq!(healed(&first, &second), [[0, 5, 7, 9, DEFAULT]]);
+}
+
+#[test]
+fn filling_a_new_column_of_many_rows_leaves_one_run_of_deaths() {
+    let mut site = Site::default();
+    site.write(1, |draft| (0..100).for_each(|key| draft.insert(&heading([2]), vec![key, 5])));
+    let lack = |site: &Site| {
+        let (presence, row) = site.table.get(&vec![7]).next().unwrap();
+        row.dot_of(presence, ColumnId(1))
+    };
+    let before = lack(&site);
+    site.write(1, |draft| (0..100).for_each(|key| _ = draft.update(&vec![key], &rule(1), &6)));
+    assert!(site.table.dead().contains(before) && lack(&site) != before);
+    assert_eq!(site.table.dead().runs().len(), 1);
+}
+
+#[test]
 fn a_long_history_of_one_writer_leaves_one_run_of_deaths() {
     let mut site = Site::default();
     for _ in 0..1_000 {
@@ -251,9 +288,11 @@ fn deltas_keep_their_bytes() {
     let mut site = Site::default();
     let bytes = |delta: Site| postcard::to_stdvec(&delta.table).unwrap();
     let actor = [1, 7, 0, 0, 0, 0, 0, 0, 0];
-    let insert = [&actor[..], &[1, 0], &[1, 0, 1, 5, 0, 5, 5, 5, 5, 0], &[0]].concat();
+    let insert =
+        [&actor[..], &[1, 0], &[1, 4, 1, 2, 3, 4], &[1, 0, 1, 0, 5, 0, 5, 5, 5, 5, 0], &[0]]
+            .concat();
     assert_eq!(bytes(site.insert(7, 5)), insert);
     let update =
-        [&actor[..], &[0], &actor, &[1, 2, 0], &[0], &[1, 0, 1, 1, 0, 1, 0, 6, 9]].concat();
+        [&actor[..], &[0], &actor, &[1, 2, 0], &[0, 0], &[1, 0, 1, 1, 0, 1, 0, 6, 9]].concat();
     assert_eq!(bytes(site.update(7, 1, 9)), update);
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use driftwood_flow::{App, Author, Catalog, Edit, RelationId, Value};
+use driftwood_flow::{App, Author, Catalog, Edit, Value};
 use driftwood_lattice::Level;
 use driftwood_protocol::{
     OpenError,
@@ -11,12 +11,11 @@ use driftwood_protocol::{
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::world::{self, Cost, Edge, Phone, delete, insert, update};
+use crate::{
+    network::{ADS, CAMPAIGNS, CONTRACTS, IMPRESSIONS},
+    world::{self, Cost, Edge, Phone, delete, insert, update},
+};
 
-const CONTRACTS: RelationId = RelationId(0);
-const CAMPAIGNS: RelationId = RelationId(1);
-const IMPRESSIONS: RelationId = RelationId(2);
-const ADS: RelationId = RelationId(3);
 const ACTIVE: usize = 1;
 const CAP: usize = 2;
 const PAYLOAD_BYTES: usize = 1000;
@@ -32,7 +31,7 @@ impl Scene {
     fn new() -> Self {
         let app = world::pinecrest();
         let mut scene = Self { edge: Edge::new(&app, 1), app, author: Author::new(1) };
-        scene.edit(&[0_i64, 1].map(|id| insert(CONTRACTS, [id.into(), (id == 0).into()])));
+        scene.edit(&[0_i64, 1].map(|id| insert(*CONTRACTS, [id.into(), (id == 0).into()])));
         scene.edit(&(0..50).map(|id| campaign(id, id % 2)).collect::<Vec<_>>());
         scene
     }
@@ -42,22 +41,22 @@ impl Scene {
     }
 
     fn set_caps(&mut self, cap: i64) {
-        self.edit(&(0..50).map(|id| update(CAMPAIGNS, id, CAP, cap)).collect::<Vec<_>>());
+        self.edit(&(0..50).map(|id| update(*CAMPAIGNS, id, CAP, cap)).collect::<Vec<_>>());
     }
 
     fn switch(&mut self, contract: i64, on: bool) {
-        self.edit(&[update(CONTRACTS, contract, ACTIVE, on)]);
+        self.edit(&[update(*CONTRACTS, contract, ACTIVE, on)]);
     }
 
     fn synced_phone(&mut self) -> Phone {
-        let mut phone = Phone::new(&self.app, ADS);
+        let mut phone = Phone::new(&self.app, *ADS);
         self.sync(&mut phone);
         phone
     }
 
     fn sync(&mut self, phone: &mut Phone) -> Cost {
         let cost = phone.sync(&mut self.edge);
-        assert_eq!(phone.rows(), self.edge.rows(ADS));
+        assert_eq!(phone.rows(), self.edge.rows(*ADS));
         cost
     }
 
@@ -71,7 +70,7 @@ impl Scene {
 
 fn campaign(id: i64, contract: i64) -> Edit {
     let payload = Value::from(&[id as u8; PAYLOAD_BYTES][..]);
-    insert(CAMPAIGNS, [id.into(), contract.into(), 100_i64.into(), payload])
+    insert(*CAMPAIGNS, [id.into(), contract.into(), 100_i64.into(), payload])
 }
 
 fn count(up: u64) -> Level {
@@ -110,7 +109,7 @@ fn an_unchanged_sync_is_tiny_at_any_edge_and_writes_nothing_at_the_same_one() {
     let mut scene = Scene::new();
     let mut mate = scene.mate();
     for edge in [&mut scene.edge, &mut mate] {
-        (0..50_i64).for_each(|id| edge.raise(IMPRESSIONS, id.into(), count(60)));
+        (0..50_i64).for_each(|id| edge.raise(*IMPRESSIONS, id.into(), count(60)));
     }
     let mut phone = scene.synced_phone();
     let disk = phone.disk.clone();
@@ -123,7 +122,7 @@ fn an_unchanged_sync_is_tiny_at_any_edge_and_writes_nothing_at_the_same_one() {
 fn a_sync_stays_small_however_many_edges_have_edited() {
     let mut scene = Scene::new();
     for id in 100..400_i64 {
-        let edits = [insert(CONTRACTS, [id.into(), true.into()]), campaign(id, id)];
+        let edits = [insert(*CONTRACTS, [id.into(), true.into()]), campaign(id, id)];
         scene.edge.edit(&mut Author::new(id as u128), &edits);
     }
     let (mut phone, mut mate) = (scene.synced_phone(), scene.mate());
@@ -131,7 +130,7 @@ fn a_sync_stays_small_however_many_edges_have_edited() {
         assert!(cost.requests == 1 && cost.down_bytes + cost.up_bytes < 100, "{cost:?}");
     }
     for cap in 200..500 {
-        scene.edit(&[update(CAMPAIGNS, 0, CAP, cap)]);
+        scene.edit(&[update(*CAMPAIGNS, 0, CAP, cap)]);
     }
     let mut stranger = phone.reopened();
     let cost = scene.sync(&mut phone);
@@ -145,7 +144,7 @@ fn a_sync_stays_small_however_many_edges_have_edited() {
 fn replies_share_their_bytes_and_a_removed_payload_is_not_sent_again() {
     let mut scene = Scene::new();
     scene.edit(&(50..500).map(|id| campaign(id, 0)).collect::<Vec<_>>());
-    let request = Phone::new(&scene.app, ADS).request();
+    let request = Phone::new(&scene.app, *ADS).request();
     let [one, other] = [(); 2].map(|()| scene.edge.publisher.answer(&request));
     let own = one.iter().filter(|chunk| other.iter().all(|its| its.as_ptr() != chunk.as_ptr()));
     assert!(own.map(Bytes::len).sum::<usize>() < one.concat().len() / 10);
@@ -153,7 +152,7 @@ fn replies_share_their_bytes_and_a_removed_payload_is_not_sent_again() {
     let has_payload =
         |piece: &[u8]| piece.windows(PAYLOAD_BYTES).any(|w| w == [250; PAYLOAD_BYTES]);
     assert!(has_payload(&one.concat()));
-    scene.edit(&[delete(CAMPAIGNS, 250)]);
+    scene.edit(&[delete(*CAMPAIGNS, 250)]);
     assert!(!has_payload(&scene.edge.answer(&request)));
 }
 
@@ -166,12 +165,12 @@ fn a_phone_gets_every_death_however_far_back_it_is() {
         if id % 97 == 0 {
             phones.push(scene.synced_phone());
         }
-        scene.edit(&[update(CAMPAIGNS, id, CAP, 7_i64)]);
+        scene.edit(&[update(*CAMPAIGNS, id, CAP, 7_i64)]);
     }
-    let state = scene.edge.replica.publish(ADS);
+    let state = scene.edge.replica.publish(*ADS);
     for mut phone in phones {
         scene.sync(&mut phone);
-        assert_eq!(phone.views.holder().state(ADS).dead(), state.dead());
+        assert_eq!(phone.views.holder().state(*ADS).dead(), state.dead());
     }
 }
 
@@ -179,11 +178,11 @@ fn a_phone_gets_every_death_however_far_back_it_is() {
 fn an_edge_that_is_behind_does_no_harm_and_costs_nothing_later() {
     let mut scene = Scene::new();
     let mut behind = scene.mate();
-    scene.edit(&[delete(CAMPAIGNS, 0), campaign(50, 0)]);
+    scene.edit(&[delete(*CAMPAIGNS, 0), campaign(50, 0)]);
     let mut phone = scene.synced_phone();
     phone.sync(&mut behind);
     phone.sync(&mut Edge::new(&scene.app, 3));
-    assert_eq!(phone.rows(), scene.edge.rows(ADS));
+    assert_eq!(phone.rows(), scene.edge.rows(*ADS));
     assert!(scene.sync(&mut phone).down_bytes < 100);
 }
 
@@ -192,7 +191,7 @@ fn a_row_that_neither_edge_could_derive_arrives_once_they_meet() {
     let mut scene = Scene::new();
     let mut mate = scene.mate();
     let mut phone = scene.synced_phone();
-    scene.edit(&[insert(CONTRACTS, [7_i64.into(), true.into()])]);
+    scene.edit(&[insert(*CONTRACTS, [7_i64.into(), true.into()])]);
     let added = mate.edit(&mut Author::new(2), &[campaign(70, 7)]);
     scene.sync(&mut phone);
     phone.sync(&mut mate);
@@ -205,35 +204,35 @@ fn a_row_that_neither_edge_could_derive_arrives_once_they_meet() {
 fn a_download_resumes_at_another_edge_after_the_phone_restarts() {
     let mut scene = Scene::new();
     let mut mate = scene.mate();
-    let mut phone = Phone::new(&scene.app, ADS).in_pieces_of(2000);
+    let mut phone = Phone::new(&scene.app, *ADS).in_pieces_of(2000);
     let mut cost = Cost::default();
     while phone.ask(&mut scene.edge, &mut cost) == Progress::More {
         assert!(phone.rows().is_empty());
         std::mem::swap(&mut scene.edge, &mut mate);
         phone = phone.reopened();
     }
-    assert_eq!(phone.rows(), scene.edge.rows(ADS));
+    assert_eq!(phone.rows(), scene.edge.rows(*ADS));
     assert!(cost.requests > 10 && cost.down_bytes < 28 * PAYLOAD_BYTES, "{cost:?}");
 }
 
 #[test]
 fn a_download_ends_although_every_row_changes_between_any_two_pieces() {
     let mut scene = Scene::new();
-    let mut phone = Phone::new(&scene.app, ADS).in_pieces_of(1);
+    let mut phone = Phone::new(&scene.app, *ADS).in_pieces_of(1);
     let mut cost = Cost::default();
     while phone.ask(&mut scene.edge, &mut cost) == Progress::More {
         assert!(cost.requests < 1000);
         scene.set_caps(100 + cost.requests as i64);
     }
-    assert_eq!(phone.rows(), scene.edge.rows(ADS));
+    assert_eq!(phone.rows(), scene.edge.rows(*ADS));
 }
 
 #[test]
 fn a_capped_row_never_shows_whichever_pieces_it_and_its_bound_fall_in() {
     for pieces_before in 1..25 {
         let mut scene = Scene::new();
-        (0..50_i64).for_each(|id| scene.edge.raise(IMPRESSIONS, id.into(), count(100)));
-        let mut phone = Phone::new(&scene.app, ADS).in_pieces_of(1);
+        (0..50_i64).for_each(|id| scene.edge.raise(*IMPRESSIONS, id.into(), count(100)));
+        let mut phone = Phone::new(&scene.app, *ADS).in_pieces_of(1);
         (0..pieces_before).for_each(|_| _ = phone.ask(&mut scene.edge, &mut Cost::default()));
         scene.switch(1, true);
         phone.sync(&mut scene.edge);
@@ -246,7 +245,7 @@ fn a_value_outside_the_view_is_not_given_to_whoever_names_it() {
     let mut scene = Scene::new();
     scene.synced_phone();
     scene.switch(0, false);
-    let mut course = Course::new(ADS, Cursor::default());
+    let mut course = Course::new(*ADS, Cursor::default());
     let mut values = 0;
     let mut guesses: Vec<_> = scene.edge.replica.catalog().seen().iter().collect();
     for expected in [Next::Continue, Next::Apply] {
@@ -280,11 +279,11 @@ fn an_edge_forgets_the_bounds_of_rows_that_are_long_gone() {
     let mut scene = Scene::new();
     let mut phone = scene.synced_phone();
     for ids in (1..=200).map(|batch| batch * 100..batch * 100 + 100) {
-        ids.clone().for_each(|id: i64| scene.edge.raise(IMPRESSIONS, id.into(), count(100)));
+        ids.clone().for_each(|id: i64| scene.edge.raise(*IMPRESSIONS, id.into(), count(100)));
         scene.edit(&ids.clone().map(|id| campaign(id, 0)).collect::<Vec<_>>());
-        scene.edit(&ids.map(|id| delete(CAMPAIGNS, id)).collect::<Vec<_>>());
+        scene.edit(&ids.map(|id| delete(*CAMPAIGNS, id)).collect::<Vec<_>>());
     }
-    assert!(scene.synced_phone().views.holder().state(ADS).bounds().len() < 7000);
+    assert!(scene.synced_phone().views.holder().state(*ADS).bounds().len() < 7000);
     scene.sync(&mut phone);
 }
 
@@ -293,9 +292,9 @@ fn a_damaged_piece_never_panics_and_a_refused_one_changes_nothing() {
     let mut scene = Scene::new();
     let phone = scene.synced_phone();
     scene.set_caps(40);
-    scene.edge.raise(IMPRESSIONS, 2_i64.into(), count(50));
+    scene.edge.raise(*IMPRESSIONS, 2_i64.into(), count(50));
     let short_payload = Value::from(&[7; 40][..]);
-    scene.edit(&[insert(CAMPAIGNS, [99_i64.into(), 0_i64.into(), 9_i64.into(), short_payload])]);
+    scene.edit(&[insert(*CAMPAIGNS, [99_i64.into(), 0_i64.into(), 9_i64.into(), short_payload])]);
     let request = phone.request();
     let piece = scene.edge.answer(&request);
     let mut random = StdRng::seed_from_u64(1);
@@ -310,7 +309,7 @@ fn a_damaged_piece_never_panics_and_a_refused_one_changes_nothing() {
         if copy.views.receive(&mut copy.disk, &request, damaged.clone()).is_err() {
             assert_eq!((&copy.disk, copy.request()), (&phone.disk, phone.request()));
             assert_eq!(copy.receive(&request, piece.clone()), Progress::Done);
-            assert_eq!(copy.rows(), scene.edge.rows(ADS));
+            assert_eq!(copy.rows(), scene.edge.rows(*ADS));
         } else {
             assert_eq!(damaged.len(), piece.len());
             copy.views.holder_mut().step();
@@ -327,8 +326,10 @@ fn a_damaged_request_never_panics_the_edge() {
     scene.edge.restart(3);
     assert_eq!(phone.ask(&mut scene.edge, &mut Cost::default()), Progress::More);
     let request = postcard::to_stdvec(&phone.request()).unwrap();
-    // The first byte is the relation, which the edge has checked.
-    for (place, byte) in (1..request.len()).flat_map(|place| (0..=255).map(move |b| (place, b))) {
+    // The first bytes are the relation, which the edge has checked.
+    let first = postcard::to_stdvec(&*ADS).unwrap().len();
+    for (place, byte) in (first..request.len()).flat_map(|place| (0..=255).map(move |b| (place, b)))
+    {
         let mut bytes = request.clone();
         bytes[place] = byte;
         if let Ok(request) = postcard::from_bytes(&bytes) {

@@ -41,7 +41,7 @@ fn a_phone_holds_only_whole_states_and_ends_equal_to_the_edges() {
     let app = Arc::new(App::from_sql(APP).unwrap());
     let seeds = std::env::var("HISTORIES").map_or(600, |count| count.parse().unwrap());
     for seed in 0..seeds {
-        let relation = RelationId((seed % app.relations().len() as u64) as u16);
+        let (relation, _) = app.relations().nth(seed as usize % app.relations().len()).unwrap();
         let mut history = History::new(&app, relation, seed);
         (0..STEPS).for_each(|_| history.step());
         history.settle();

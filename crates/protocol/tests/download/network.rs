@@ -1,16 +1,22 @@
 //! Pinecrest's edges, and a history drawn as `workloads/README.md` says for `storm.toml`.
 
+use std::sync::LazyLock;
+
 use driftwood_flow::{Author, Edit, RelationId, Value};
 use driftwood_lattice::Level;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::world::{self, Edge, delete, insert, update};
 
-pub const CONTRACTS: RelationId = RelationId(0);
-pub const CAMPAIGNS: RelationId = RelationId(1);
-pub const IMPRESSIONS: RelationId = RelationId(2);
-pub const ADS: RelationId = RelationId(3);
+pub static CONTRACTS: LazyLock<RelationId> = LazyLock::new(|| id("contracts"));
+pub static CAMPAIGNS: LazyLock<RelationId> = LazyLock::new(|| id("campaigns"));
+pub static IMPRESSIONS: LazyLock<RelationId> = LazyLock::new(|| id("impressions"));
+pub static ADS: LazyLock<RelationId> = LazyLock::new(|| id("ads"));
 pub const EDITS_PER_HOUR: usize = 500;
+
+fn id(name: &str) -> RelationId {
+    world::pinecrest().find(name).unwrap()
+}
 
 /// Edges that hear of each edit at once, and what the operators know.
 pub struct Network {
@@ -71,7 +77,7 @@ impl Network {
             let (_, cap, count) = &mut self.terms[id as usize];
             *count += *cap as u64 * self.random.random_range(1..=4) / 4;
             let level = Level { up: *count, down: 0 };
-            self.edges.iter_mut().for_each(|edge| edge.raise(IMPRESSIONS, id.into(), level));
+            self.edges.iter_mut().for_each(|edge| edge.raise(*IMPRESSIONS, id.into(), level));
         }
     }
 
@@ -81,7 +87,7 @@ impl Network {
             let id = self.pick_campaign();
             self.terms[id as usize].2 += 1;
             let level = Level { up: self.terms[id as usize].2, down: 0 };
-            self.edges.iter_mut().for_each(|edge| edge.raise(IMPRESSIONS, id.into(), level));
+            self.edges.iter_mut().for_each(|edge| edge.raise(*IMPRESSIONS, id.into(), level));
         }
     }
 
@@ -92,7 +98,7 @@ impl Network {
 
     fn draw_edit(&mut self) -> Edit {
         match self.random.random_range(0..100) {
-            0..15 => delete(CAMPAIGNS, turn(&mut self.campaigns, true, &mut self.random)),
+            0..15 => delete(*CAMPAIGNS, turn(&mut self.campaigns, true, &mut self.random)),
             15..20 if !self.campaigns[0].is_empty() => {
                 let id = turn(&mut self.campaigns, false, &mut self.random);
                 self.insert_campaign(id)
@@ -102,12 +108,12 @@ impl Network {
             65..85 => self.change_cap(|cap| (cap / 2).max(1)),
             85..95 => {
                 let was_on = self.random.random();
-                update(CONTRACTS, turn(&mut self.contracts, was_on, &mut self.random), 1, !was_on)
+                update(*CONTRACTS, turn(&mut self.contracts, was_on, &mut self.random), 1, !was_on)
             }
             _ => {
                 let (id, contract) = (self.pick_campaign(), self.draw_contract());
                 self.terms[id as usize].0 = contract;
-                update(CAMPAIGNS, id, 1, contract)
+                update(*CAMPAIGNS, id, 1, contract)
             }
         }
     }
@@ -115,7 +121,7 @@ impl Network {
     fn contract(&mut self, id: i64) -> Edit {
         let active = self.random.random_bool(0.8);
         self.contracts[usize::from(active)].push(id);
-        insert(CONTRACTS, [id.into(), active.into()])
+        insert(*CONTRACTS, [id.into(), active.into()])
     }
 
     fn add(&mut self) -> Edit {
@@ -131,14 +137,14 @@ impl Network {
     fn insert_campaign(&mut self, id: i64) -> Edit {
         let (contract, cap, _) = self.terms[id as usize];
         let payload = [(); 200].map(|()| self.random.random());
-        insert(CAMPAIGNS, [id.into(), contract.into(), cap.into(), Value::from(&payload[..])])
+        insert(*CAMPAIGNS, [id.into(), contract.into(), cap.into(), Value::from(&payload[..])])
     }
 
     fn change_cap(&mut self, change: fn(i64) -> i64) -> Edit {
         let id = self.pick_campaign();
         let cap = &mut self.terms[id as usize].1;
         *cap = change(*cap);
-        update(CAMPAIGNS, id, 2, *cap)
+        update(*CAMPAIGNS, id, 2, *cap)
     }
 
     fn pick_campaign(&mut self) -> i64 {

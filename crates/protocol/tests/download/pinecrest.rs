@@ -15,7 +15,7 @@ use crate::{
 #[test]
 fn a_return_costs_little_more_than_the_payloads_that_entered_the_list() {
     let mut network = Network::new(101, 1);
-    let mut phone = Phone::new(network.edges[0].replica.app(), ADS);
+    let mut phone = Phone::new(network.edges[0].replica.app(), *ADS);
     let install = measure("install", &mut phone, &mut network.edges[0]);
 
     network.play(72 * EDITS_PER_HOUR);
@@ -55,13 +55,13 @@ fn a_phone_away_for_up_to_a_month_downloads_less_than_an_install() {
     let app = network.edges[0].replica.app().clone();
     let mut phones = Vec::new();
     for days in [16, 7, 4, 3] {
-        phones.push(Phone::new(&app, ADS));
+        phones.push(Phone::new(&app, *ADS));
         phones.last_mut().unwrap().sync(&mut network.edges[0]);
         network.play(days * 24 * EDITS_PER_HOUR / SHARE);
         network.count_impressions(50);
     }
     network.edges[2].restart(9);
-    let install = Phone::new(&app, ADS).sync(&mut network.edges[0]);
+    let install = Phone::new(&app, *ADS).sync(&mut network.edges[0]);
     for phone in phones {
         let costs =
             network.edges.each_mut().map(|edge| measure("away", &mut phone.reopened(), edge));
@@ -77,8 +77,8 @@ fn a_phone_away_for_up_to_a_month_downloads_less_than_an_install() {
 fn a_phone_that_holds_the_inputs_derives_the_same_list() {
     let mut network = Network::new(103, 1);
     let app = network.edges[0].replica.app().clone();
-    let inputs = [CONTRACTS, CAMPAIGNS, IMPRESSIONS];
-    let mut phones = [Phone::new(&app, ADS), Phone::deriving(&app, ADS, &inputs)];
+    let inputs = [*CONTRACTS, *CAMPAIGNS, *IMPRESSIONS];
+    let mut phones = [Phone::new(&app, *ADS), Phone::deriving(&app, *ADS, &inputs)];
     for (name, edits, impressions) in
         [("install", 0, 100_000), ("return", 72 * EDITS_PER_HOUR, 100_000), ("small", 120, 20_000)]
     {
@@ -95,14 +95,14 @@ fn a_phone_that_holds_the_inputs_derives_the_same_list() {
 #[test]
 fn a_phone_follows_bulk_edits_and_the_largest_contract() {
     let mut network = Network::new(104, 1);
-    let mut phone = Phone::new(network.edges[0].replica.app(), ADS);
+    let mut phone = Phone::new(network.edges[0].replica.app(), *ADS);
     let ids = || network.campaigns().iter().copied().step_by(4);
-    let toggle = |on: bool| vec![update(CONTRACTS, 0, 1, on)];
+    let toggle = |on: bool| vec![update(*CONTRACTS, 0, 1, on)];
     let changes = [
-        ("10,000 caps", ids().map(|id| update(CAMPAIGNS, id, 2, 5000_i64)).collect()),
+        ("10,000 caps", ids().map(|id| update(*CAMPAIGNS, id, 2, 5000_i64)).collect()),
         ("largest contract on", toggle(true)),
         ("largest contract off", toggle(false)),
-        ("10,000 removals", ids().map(|id| delete(CAMPAIGNS, id)).collect()),
+        ("10,000 removals", ids().map(|id| delete(*CAMPAIGNS, id)).collect()),
     ];
     let (edge, author) = (&mut network.edges[0], &mut network.authors[0]);
     phone.sync(edge);
@@ -136,7 +136,7 @@ fn measure(name: &str, phone: &mut Phone, edge: &mut Edge) -> Cost {
             }
         }
     }
-    assert_eq!(phone.rows(), edge.rows(ADS));
+    assert_eq!(phone.rows(), edge.rows(*ADS));
     println!("{name}: {cost:?}, build {building:?}, decode {decoding:?}, merge {merging:?}");
     cost
 }

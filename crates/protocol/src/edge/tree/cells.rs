@@ -2,8 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use driftwood_flow::{App, Combine, RelationId, TallyKind, Value};
-use driftwood_lattice::Lane;
+use driftwood_flow::{App, ByRelation, Combine, TallyKind, Value};
 use foldhash::{SharedSeed, fast::SeedableRandomState};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +22,7 @@ pub(in crate::edge) struct Cells {
     app: Arc<App>,
     /// For each lane of each tally, the slot plus one of each small integer key. A batch names its
     /// cells in order, so these reads run through a little memory, where hashing would jump about.
-    small_slots: Vec<Vector<Slot>>,
+    small_slots: ByRelation<[Vector<Slot>; 2]>,
     other_slots: HashMap<Cell, Slot, SeedableRandomState>,
     cells: Vec<Cell>,
     fingerprints: Vec<u64>,
@@ -43,9 +42,8 @@ impl Cells {
     /// Devices choose keys, so `seed` must be one that they cannot guess.
     pub fn new(app: Arc<App>, seed: u64) -> Self {
         let hasher = SeedableRandomState::with_seed(seed, SharedSeed::global_fixed());
-        let lanes = 2 * app.relations().len();
         Self {
-            small_slots: vec![Vector::default(); lanes],
+            small_slots: ByRelation::default(),
             other_slots: HashMap::with_hasher(hasher),
             cells: Vec::new(),
             fingerprints: Vec::new(),
@@ -72,9 +70,10 @@ impl Cells {
 
     pub fn find(&self, cell: &Cell) -> Option<Slot> {
         match *cell.key {
-            [Value::Int(key @ 0..SMALL_KEYS)] => {
-                self.small_slots.get(lane(cell.tally, cell.lane))?.get(key as Slot).checked_sub(1)
-            }
+            [Value::Int(key @ 0..SMALL_KEYS)] => self.small_slots.get(cell.tally)?
+                [cell.lane as usize]
+                .get(key as Slot)
+                .checked_sub(1),
             _ => self.other_slots.get(cell).copied(),
         }
     }
@@ -91,8 +90,8 @@ impl Cells {
             slots.extend(keys.iter().map(|&key| {
                 let small = (0..SMALL_KEYS)
                     .contains(&key)
-                    .then(|| self.small_slots[lane(tally, which)].get(key as Slot));
-                match small {
+                    .then(|| Some(self.small_slots.get(tally)?[which as usize].get(key as Slot)));
+                match small.flatten() {
                     Some(slot @ 1..) => slot - 1,
                     _ => self.slot(Cell { tally, lane: which, key: key.into() }, combine),
                 }
@@ -107,7 +106,8 @@ impl Cells {
             let slot = self.cells.len() as Slot;
             match *cell.key {
                 [Value::Int(key @ 0..SMALL_KEYS)] => {
-                    *self.small_slots[lane(cell.tally, cell.lane)].entry(key as Slot) = slot + 1;
+                    let lanes = self.small_slots.get_or_insert_with(cell.tally, Default::default);
+                    *lanes[cell.lane as usize].entry(key as Slot) = slot + 1;
                 }
                 _ => _ = self.other_slots.insert(cell.clone(), slot),
             }
@@ -154,10 +154,6 @@ impl Cells {
     }
 }
 
-fn lane(tally: RelationId, lane: Lane) -> usize {
-    2 * usize::from(tally.0) + lane as usize
-}
-
 impl Entries {
     pub fn is_empty(&self) -> bool {
         self.values.is_empty()
@@ -166,6 +162,8 @@ impl Entries {
 
 #[cfg(test)]
 mod tests {
+    use driftwood_lattice::Lane;
+
     use super::*;
 
     #[test]

@@ -1,0 +1,48 @@
+//! Which columns a row was inserted with, so that writers may disagree on what columns there are.
+//!
+//! Invariant: a column that a row has never had shows under a dot of its own, which every replica
+//! works out alike, nobody mints, and the column's first update kills.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Actor, Dot, DotRun};
+
+/// Names a column, wherever it stands in a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ColumnId(pub u32);
+
+/// The columns that follow the key, in one writer's order. Clones share them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Heading(Arc<[ColumnId]>);
+
+impl Heading {
+    /// The columns.
+    pub fn columns(&self) -> &[ColumnId] {
+        &self.0
+    }
+
+    pub(super) fn place(&self, column: ColumnId) -> Option<usize> {
+        self.0.iter().position(|&each| each == column)
+    }
+
+    /// The dots that an insert mints: the presence, and then one for each column.
+    pub(super) fn minted(&self, presence: Dot) -> DotRun {
+        DotRun { last: presence.seq.saturating_add(self.0.len() as u64), ..presence.into() }
+    }
+
+    /// The dots that stand for the lack of `column`. Only the first is used, but there are as many
+    /// as the insert minted, so that the deaths of neighbouring rows join in one run.
+    pub(super) fn lack(&self, presence: Dot, column: ColumnId) -> DotRun {
+        let actor = Actor(xxh3_64_with_seed(&column.0.to_le_bytes(), presence.actor.0));
+        DotRun { actor, ..self.minted(presence) }
+    }
+}
+
+impl FromIterator<ColumnId> for Heading {
+    fn from_iter<I: IntoIterator<Item = ColumnId>>(columns: I) -> Self {
+        Self(columns.into_iter().collect())
+    }
+}
