@@ -147,6 +147,12 @@ impl Replica {
         self.derived.tallies.level(tally, key)
     }
 
+    /// A rise of one key by less than this changes no view, unless a table changes too.
+    #[inline]
+    pub fn headroom(&self, tally: RelationId, key: &Key) -> u64 {
+        self.derived.tallies.headroom(tally, key)
+    }
+
     /// Finishes everything merged and raised since the last step, and reports it as one update.
     pub fn step(&mut self) -> Step {
         self.derived.pass_on_rises();

@@ -3,10 +3,10 @@
 //! Each distinct cell is named once, and each update is the position of its cell, in as few bits as
 //! that takes. A typical return is 5,000 updates of 2,200 cells, in 10 KB.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Combine, RelationId};
+use driftwood_flow::{App, Combine, RelationId, TallyKind};
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ pub struct Updates {
     head: Head,
     /// For each update, the position of its cell.
     positions: Vec<u16>,
+    /// For each cell, how many of its updates have the amount 1.
+    ones: Vec<u16>,
 }
 
 /// What is encoded in front of the positions.
@@ -66,7 +68,17 @@ impl Updates {
             run.head.cells.push(cell);
         }
         run.positions.iter_mut().for_each(|position| *position = ranks[usize::from(*position)]);
-        run
+        Self::new(run.head, run.positions).expect("each position is that of a cell")
+    }
+
+    /// `None` if a position is beyond the cells.
+    fn new(head: Head, positions: Vec<u16>) -> Option<Self> {
+        let mut ones = vec![0_u16; head.cells.len()];
+        for &position in &positions {
+            *ones.get_mut(usize::from(position))? += 1;
+        }
+        head.others().for_each(|(at, _)| ones[usize::from(positions[at])] -= 1);
+        Some(Self { head, positions, ones })
     }
 
     /// The updates, in order.
@@ -128,10 +140,34 @@ impl Updates {
         }
     }
 
-    /// What some of the updates come to for each cell, given how each cell's amounts combine.
-    pub(crate) fn totals(&self, range: Range<usize>, combines: &[Combine]) -> Vec<u64> {
-        let mut totals = vec![0; combines.len()];
-        self.each(range, |at, amount| totals[at] = combines[at].apply(totals[at], amount));
+    /// Some of the updates, in no order: how many for each cell have the amount 1, and each of the
+    /// others as its cell's position and its amount. For the whole run that costs nothing.
+    pub(crate) fn tally(
+        &self,
+        range: Range<usize>,
+    ) -> (Cow<'_, [u16]>, impl Iterator<Item = (usize, u64)>) {
+        let mut ones = Cow::from(&self.ones);
+        for outside in [0..range.start, range.end..self.len()] {
+            self.each(outside, |at, amount| ones.to_mut()[at] -= u16::from(amount == 1));
+        }
+        let others = self.head.others().filter(move |(at, _)| range.contains(at));
+        (ones, others.map(|(at, amount)| (self.positions[at].into(), amount)))
+    }
+
+    /// What some of the updates come to for each cell. So many cells combine in this way, then so
+    /// many in that.
+    pub(crate) fn totals(&self, range: Range<usize>, combines: &[(usize, Combine)]) -> Vec<u64> {
+        let (ones, others) = self.tally(range);
+        let (mut totals, mut ends) = (Vec::with_capacity(ones.len()), Vec::new());
+        for &(count, combine) in combines {
+            let most = if combine == Combine::Sum { u16::MAX } else { 1 };
+            totals.extend(ones[totals.len()..][..count].iter().map(|&n| u64::from(n.min(most))));
+            ends.push(totals.len());
+        }
+        for (at, amount) in others {
+            let (_, combine) = combines[ends.partition_point(|&end| end <= at)];
+            totals[at] = combine.apply(totals[at], amount);
+        }
         totals
     }
 
@@ -162,20 +198,36 @@ impl Updates {
             head.amounts.iter().map(|&(ones, _)| usize::from(ones) + 1).sum();
         if head.span.seq > Self::COUNT_MAX as u64
             || cells.max(amounts_reach) > count
+            || head.amounts.iter().any(|&(_, amount)| amount == 1)
             || packed.len() != (count * width).div_ceil(8)
         {
             return Err(WireError::Malformed);
         }
-        let padded = [packed, &[0; 4]].concat();
-        let position = |bit: usize| {
-            let word = u32::from_le_bytes(padded[bit / 8..][..4].try_into().expect("four bytes"));
-            (word >> (bit % 8) & ((1 << width) - 1)) as u16
-        };
-        let positions = Vec::from_iter((0..count).map(|at| position(at * width)));
-        match positions.iter().copied().max() {
-            Some(last) if usize::from(last) >= cells => Err(WireError::Malformed),
-            _ => Ok(Self { head, positions }),
+        Self::new(head, unpack_bits(packed, width, count)).ok_or(WireError::Malformed)
+    }
+
+    /// How much some of the updates use of each group's limit, given the kind of its tally: their sum,
+    /// or their number. `None` unless each amount `suits` the group with that number.
+    pub(crate) fn spent(
+        &self,
+        range: Range<usize>,
+        kinds: &[TallyKind],
+        suits: impl Fn(usize, u64) -> bool,
+    ) -> Option<Vec<u64>> {
+        let (ones, others) = self.tally(range);
+        let (mut spent, mut ends) = (Vec::new(), Vec::new());
+        for (number, group) in self.cells().groups().iter().enumerate() {
+            let first = ends.last().copied().unwrap_or(0);
+            let count: u64 = ones[first..][..group.len()].iter().map(|&n| u64::from(n)).sum();
+            spent.push((count == 0 || suits(number, 1)).then_some(count)?);
+            ends.push(first + group.len());
         }
+        for (at, amount) in others {
+            let group = ends.partition_point(|&end| end <= at);
+            let cost = if kinds[group].combine() == Combine::Sum { amount } else { 1 };
+            spent[group] = suits(group, amount).then(|| spent[group].saturating_add(cost))?;
+        }
+        Some(spent)
     }
 
     /// Refuses updates that do not suit `app`, or that go beyond what `role` may write.
@@ -183,20 +235,8 @@ impl Updates {
         let groups = self.cells().groups();
         let kinds: Option<Vec<_>> = groups.iter().map(|group| group.kind(app)).collect();
         let kinds = kinds.ok_or(Refusal::UnknownCell)?;
-        let mut group_of = Vec::new();
-        for (number, group) in groups.iter().enumerate() {
-            group_of.resize(group_of.len() + group.len(), number as u16);
-        }
-        let (mut spent, mut suits) = (vec![0_u64; groups.len()], true);
-        self.each(0..self.len(), |at, amount| {
-            let group = usize::from(group_of[at]);
-            suits &= kinds[group].accepts(groups[group].lane, amount);
-            let cost = if kinds[group].combine() == Combine::Sum { amount } else { 1 };
-            spent[group] = spent[group].saturating_add(cost);
-        });
-        if !suits {
-            return Err(Refusal::UnknownCell);
-        }
+        let suits = |group: usize, amount| kinds[group].accepts(groups[group].lane, amount);
+        let spent = self.spent(0..self.len(), &kinds, suits).ok_or(Refusal::UnknownCell)?;
         // Keys are counted for each lane, so a PN-counter's key is not counted twice.
         let mut used = BTreeMap::<RelationId, (u64, [u64; 2])>::new();
         for (group, spent) in groups.iter().zip(spent) {
@@ -213,7 +253,33 @@ impl Updates {
     }
 }
 
+/// The first `count` numbers of `width` bits, at most 16. Eight of them are a whole number of bytes.
+fn unpack_bits(packed: &[u8], width: usize, count: usize) -> Vec<u16> {
+    let padded = [packed, &[0; 24]].concat();
+    let mut numbers = vec![[0; 8]; count.div_ceil(8)];
+    for (eight, start) in numbers.iter_mut().zip((0..).step_by(width)) {
+        let bytes: &[u8; 24] = padded[start..].first_chunk().expect("it is padded");
+        for (four, bit) in eight.chunks_mut(4).zip([0, 4 * width.min(16)]) {
+            let word = u64::from_le_bytes(*bytes[bit / 8..].first_chunk().expect("it is padded"));
+            for (number, at) in four.iter_mut().zip(0..) {
+                *number = (word >> (bit % 8 + at * width) & ((1 << width) - 1)) as u16;
+            }
+        }
+    }
+    let mut numbers = numbers.into_flattened();
+    numbers.truncate(count);
+    numbers
+}
+
 impl Head {
+    /// Each update whose amount is not 1: its place in the run, and its amount.
+    fn others(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.amounts.iter().scan(0, |next, &(ones, amount)| {
+            *next += usize::from(ones) + 1;
+            Some((*next - 1, amount))
+        })
+    }
+
     /// How many bits a position takes: never none, so that a few bytes cannot become many updates.
     fn width(&self) -> usize {
         self.cells.len().max(2).next_power_of_two().trailing_zeros() as usize
@@ -227,6 +293,16 @@ mod tests {
 
     use super::*;
     use crate::Cell;
+
+    #[test]
+    fn positions_of_every_width_read_back() {
+        for cells in (0..16).map(|bits| (1 << bits) + 1) {
+            let cell = |key: i64| Cell { tally: RelationId(0), lane: Lane::Up, key: key.into() };
+            let written = (0..cells).rev().map(|key| Update { cell: cell(key), amount: 1 });
+            let run = Updates::pack(&Vec::from_iter(written));
+            assert_eq!(Updates::decode(&run.encode()), Ok(run));
+        }
+    }
 
     #[test]
     fn any_part_of_a_run_reads_back_as_it_was_written() {
@@ -248,6 +324,14 @@ mod tests {
                 read.push(Update { cell: cells[at].clone(), amount })
             });
             assert_eq!(read, written[start..end]);
+            for combine in [Combine::Sum, Combine::Max] {
+                let total = |cell: &Cell| {
+                    let own = read.iter().filter(|update| update.cell == *cell);
+                    own.fold(0, |total, update| combine.apply(total, update.amount))
+                };
+                let totals = run.totals(start..end, &[(cells.len(), combine)]);
+                assert_eq!(totals, Vec::from_iter(cells.iter().map(total)));
+            }
 
             let base = Mark { seq: 5, chain: rng.random() };
             for count in [end, count] {

@@ -51,6 +51,12 @@ impl Slots {
         }
     }
 
+    /// The slot of `key`, or one whose alarm is no higher than it would be.
+    #[inline]
+    pub fn get_or_default(&self, key: &Key) -> Slot {
+        self.get(key).copied().unwrap_or(Slot { up: 0, alarm: self.absent_alarm })
+    }
+
     #[inline]
     pub fn get_mut(&mut self, key: &Key) -> Option<&mut Slot> {
         match small(key) {

@@ -104,6 +104,13 @@ impl Tallies {
         self.get(id).map(|tally| tally.level(key)).unwrap_or_default()
     }
 
+    /// How far `key` is from its alarm.
+    #[inline]
+    pub fn headroom(&self, id: RelationId, key: &Key) -> u64 {
+        let slot = self.get(id).map(|tally| tally.slots.get_or_default(key));
+        slot.filter(|slot| slot.alarm != RUNG).map_or(0, |slot| slot.alarm.saturating_sub(slot.up))
+    }
+
     /// Asks to hear when `key` reaches `count`.
     pub fn set_alarm(&mut self, id: RelationId, key: &Key, count: u64) {
         debug_assert!(self.rung.is_empty(), "rises are passed on before anything else");

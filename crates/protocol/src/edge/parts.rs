@@ -1,8 +1,8 @@
 //! An edge's data, and how counts get from its ledgers into its views.
 //!
 //! In a storm each batch touches thousands of totals, and the next touches many of the same. So only
-//! what a client waits for is shown at once: its own batch, in the views that devices are sent. The
-//! rest is shown a few times a second, and whenever a reader asks.
+//! what a client waits for is shown at once: its own batch, where that changes what devices are sent.
+//! The rest is shown a few times a second, with each edit, and whenever a reader asks.
 
 use driftwood_lattice::Level;
 
@@ -48,7 +48,10 @@ impl Parts {
 
     /// Runs new edits and totals through the replicas' views.
     pub fn step(&mut self, now: Millis) -> Option<Output> {
-        let shows_all = self.show_at <= now || self.waiting_cells() <= self.prompt_cells;
+        // An edit can set an alarm that some device's unshown batch has passed already.
+        let shows_all = self.show_at <= now
+            || self.waiting_cells() <= self.prompt_cells
+            || self.edits.safe.is_edited();
         if shows_all {
             self.show_at = now + SHOW_MS;
             self.ledgers.show_all(&mut self.tree);

@@ -57,6 +57,22 @@ impl Publisher {
         self.replica.raise_all(levels);
     }
 
+    /// A rise of one key by less than this changes nothing that is published, until the next edit.
+    #[inline]
+    pub fn headroom(&self, tally: RelationId, key: &Key) -> u64 {
+        self.replica.headroom(tally, key)
+    }
+
+    /// Whether edits have been merged since the last step.
+    pub fn is_edited(&self) -> bool {
+        self.edited
+    }
+
+    /// Whether `relation` is published yet.
+    pub fn publishes(&self, relation: RelationId) -> bool {
+        self.feeds.contains_key(&relation)
+    }
+
     /// The edits that have been merged.
     pub fn catalog(&self) -> &Catalog {
         self.replica.catalog()
@@ -120,7 +136,7 @@ impl Publisher {
     }
 
     fn publish(&mut self, relation: RelationId) {
-        if !self.feeds.contains_key(&relation) {
+        if !self.publishes(relation) {
             self.step();
             let feed = Feed::new(&self.replica.publish(relation), self.replica.catalog(), 0);
             self.feeds.insert(relation, feed);

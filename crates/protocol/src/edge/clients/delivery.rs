@@ -1,7 +1,7 @@
 //! One client's batch, from its arrival until there is something to tell the client.
 
 use crate::{
-    EdgeId, Millis, Receipt, Standing, Updates,
+    Cell, EdgeId, Millis, Receipt, Standing, Updates,
     batch::{Batch, BatchId},
     edge::{Io, Parts, ledger::Ledgers, tuning::DETOUR_MS},
 };
@@ -21,11 +21,31 @@ struct Inquiry {
     asked: Option<(EdgeId, Millis)>,
 }
 
+/// What must reflect a batch by the time its client is answered.
+#[derive(Clone, Copy)]
+pub(super) enum Reflection {
+    /// Every count that it changes.
+    Counts,
+    /// Only the relations that are published to devices. The client has no other batch under way.
+    Published,
+}
+
 impl Delivery {
-    pub fn start(batch: Batch, updates: &Updates, parts: &mut Parts, io: &mut Io) -> Self {
+    pub fn start(
+        batch: Batch,
+        updates: &Updates,
+        reflection: Reflection,
+        parts: &mut Parts,
+        io: &mut Io,
+    ) -> Self {
         let id = batch.id;
         let forked = parts.ledgers.take(&batch, updates, None, &mut parts.tree, io);
-        parts.ledgers.reflect(id.ledger, updates, &mut parts.tree);
+        let Parts { edits, ledgers, tree, .. } = parts;
+        let headroom = |cell: &Cell| edits.safe.headroom(cell.tally, &cell.key);
+        match reflection {
+            Reflection::Counts => drop(ledgers.reflect(id.ledger, updates, tree)),
+            Reflection::Published => ledgers.reflect_beyond(id, updates, headroom, tree),
+        }
         let inquiry = (!parts.ledgers.keeps(id.ledger)).then(|| {
             let untried = parts.ledgers.keepers_to_try(id.ledger, io).into_iter().rev().collect();
             Inquiry { batch, untried, asked: None }

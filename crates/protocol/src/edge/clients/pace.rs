@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use driftwood_flow::{App, Combine, Limits, RelationId, TallyKind};
+use driftwood_flow::{App, Limits, RelationId, TallyKind};
 
 use crate::{
     Caller, Millis, Refusal, Updates, WriterId,
@@ -132,26 +132,25 @@ fn usage(
     counted: usize,
     tree: &Tree,
 ) -> Result<BTreeMap<RelationId, Limits>, Refusal> {
-    // For each cell: the number of its updates, their sum, and the greatest.
-    let mut steps = vec![(0, 0_u64, 0); updates.cells().len()];
-    updates.each(counted..updates.len(), |position, amount| {
-        let (count, sum, greatest) = &mut steps[position];
-        (*count, *sum, *greatest) = (*count + 1, sum.saturating_add(amount), amount.max(*greatest));
-    });
-    let (mut steps, mut usage) = (steps.into_iter(), BTreeMap::new());
-    for group in updates.cells().groups() {
-        let kind = group.kind(app).ok_or(Refusal::UnknownCell)?;
-        let used = usage.entry(group.tally).or_insert(Limits { amount: 0, keys: 0 });
-        for (cell, (count, sum, greatest)) in group.cells().zip(&mut steps) {
-            if kind == TallyKind::Set
-                && greatest.saturating_sub(tree.total(&cell)) > LENGTH_JUMP_MAX
-            {
+    let (groups, range) = (updates.cells().groups(), counted..updates.len());
+    let kinds: Option<Vec<_>> = groups.iter().map(|group| group.kind(app)).collect();
+    let kinds = kinds.ok_or(Refusal::UnknownCell)?;
+    if kinds.contains(&TallyKind::Set) {
+        let cells = Vec::from_iter(updates.cells().iter());
+        for (cell, length) in updates.tally(range.clone()).1.map(|(at, n)| (&cells[at], n)) {
+            let is_set = app[cell.tally].tally_kind() == Some(TallyKind::Set);
+            if is_set && length.saturating_sub(tree.total(cell)) > LENGTH_JUMP_MAX {
                 return Err(Refusal::AheadOfEdge(app[cell.tally].name.clone()));
             }
-            let amount = if kind.combine() == Combine::Sum { sum } else { count };
-            used.amount = used.amount.saturating_add(amount);
-            used.keys += u64::from(tree.cells.find(&cell).is_none());
         }
+    }
+    let mut usage = BTreeMap::new();
+    for (group, spent) in
+        groups.iter().zip(updates.spent(range, &kinds, |_, _| true).unwrap_or_default())
+    {
+        let used = usage.entry(group.tally).or_insert(Limits { amount: 0, keys: 0 });
+        used.amount = used.amount.saturating_add(spent);
+        used.keys += group.cells().filter(|cell| tree.cells.find(cell).is_none()).count() as u64;
     }
     Ok(usage)
 }

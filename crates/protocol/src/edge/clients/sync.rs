@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use driftwood_flow::App;
 
 use super::{
-    delivery::Delivery,
+    delivery::{Delivery, Reflection},
     pace::{Debtor, Pace, Price},
 };
 use crate::{
@@ -52,7 +52,13 @@ impl OpenSync {
         let debtor = Debtor::of(caller);
         let admitted = pace.admit(debtor, prices.iter().map(|price| price.now_ms).sum(), io.now);
         admitted.inspect_err(|_| io.note("uploads_delayed"))?;
-        let start = |(batch, updates)| Delivery::start(batch, &updates, parts, io);
+        // Batches that each stay short of an alarm may reach it together. With no download, more follow.
+        let is_sole = batches.len() == 1 && !request.downloads.is_empty();
+        let reflection = if is_sole { Reflection::Published } else { Reflection::Counts };
+        if request.downloads.iter().any(|it| !parts.edits.safe.publishes(it.relation)) {
+            parts.refresh();
+        }
+        let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, parts, io);
         Ok(Self {
             deliveries: batches.into_iter().map(start).collect(),
             prices,

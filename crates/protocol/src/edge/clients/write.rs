@@ -10,7 +10,7 @@ use driftwood_flow::{Edit, Key, RelationId, TallyOp};
 use driftwood_lattice::{DotSet, Lane, Lattice, Level};
 
 use super::{
-    delivery::Delivery,
+    delivery::{Delivery, Reflection},
     pace::{self, Debtor, Pace},
     reach,
 };
@@ -151,7 +151,9 @@ impl OpenWrite {
         if let Some((edit, bytes)) = edit.zip(stamp.edit) {
             parts.edits.commit(edit, &bytes, io.disk);
         }
-        let delivery = stamp.batch.map(|batch| Delivery::start(batch, &updates, parts, io));
+        let delivery = stamp
+            .batch
+            .map(|batch| Delivery::start(batch, &updates, Reflection::Counts, parts, io));
         let batches_before = if delivery.is_some() { parts.ledgers.progress().0 } else { 0 };
         Ok(Self { delivery, wanted, dots, seen: stamp.seen, levels: stamp.levels, batches_before })
     }

@@ -91,7 +91,7 @@ impl Book {
             digests.map(|(at, mine)| ask.digests.get(at) != Some(&mine)).collect();
         let marks = self.folded_marks.iter().filter(|&(&writer, _)| differs[bucket(writer)]);
         let mut marks: BTreeMap<_, _> = marks.map(|(&writer, &mark)| (writer, mark)).collect();
-        let mut totals = self.folded_totals.clone();
+        let mut totals = self.folded_totals.to_vector();
         for (&writer, wanted) in ask.at_least.iter().filter(|&(&w, _)| differs[bucket(w)]) {
             let mut mark = self.folded(writer).seq;
             for (id, _) in pile.of_writer(self.id, writer) {
@@ -99,7 +99,7 @@ impl Book {
                 if (id.after..last).contains(&mark)
                     && let Some(slice) = Slice::load(id, mark, last, cells, io.disk)
                 {
-                    slice.add_to(&mut totals, cells);
+                    slice.add_to(&mut totals);
                     marks.insert(writer, slice.end);
                     mark = last;
                 }
@@ -137,8 +137,9 @@ impl Book {
             io.note("ledgers_adopted");
             answer.marks.iter().for_each(|(&writer, &mark)| self.set_folded(writer, mark));
             // Theirs count all that ours do, so this replaces them.
+            let totals = self.folded_totals.settle();
             for (slot, theirs) in tree.cells.resolve(&answer.totals) {
-                *self.folded_totals.entry(slot) = theirs.max(self.folded_totals.get(slot));
+                *totals.entry(slot) = theirs.max(totals.get(slot));
             }
             self.checkpoint(&mut tree.cells, io.disk);
             // If a writer was cloned, the mate may have counted less than this keeper has shown.

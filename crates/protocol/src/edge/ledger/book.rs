@@ -4,7 +4,10 @@
 //! updates up to the folded marks, and every update between those and the *applied* marks is in a
 //! batch of the pile. Only the folded part is checkpointed; the rest is counted again on a start.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,14 +15,16 @@ use super::{
     adoption::Closing,
     past::Past,
     pile::Pile,
+    showing::Unshown,
     slice::{RecentSlices, Slice},
+    totals::Totals,
 };
 use crate::{
     EdgeId, LedgerId, Mark, Millis, OpenError, Standing, Storage, Updates, WriterId,
     batch::{Batch, BatchId},
     edge::{
         Io,
-        tree::{Cells, Entries, Slot, SlotSet, Tree, Vector},
+        tree::{Cells, Entries, Tree},
     },
     storage::Space,
     wire,
@@ -37,7 +42,7 @@ pub(super) struct Book {
     pub doubted: BTreeSet<EdgeId>,
     pub past: Past,
     pub folded_marks: BTreeMap<WriterId, Mark>,
-    pub folded_totals: Vector<u64>,
+    pub folded_totals: Totals,
     /// Moves on whenever the folded part changes.
     pub generation: u64,
     /// Writers whose folded marks here are known to be above some awaited mate's.
@@ -45,9 +50,8 @@ pub(super) struct Book {
     pub closing: BTreeMap<EdgeId, Closing>,
     /// Only the marks that are above the folded ones.
     pub applied_marks: BTreeMap<WriterId, Mark>,
-    pub applied_totals: Vector<u64>,
-    /// Where the applied totals are ahead of the tree.
-    unshown: SlotSet,
+    pub applied_totals: Totals,
+    pub unshown: Unshown,
     pub recent: RecentSlices,
     /// Batches that start above their writer's applied mark.
     early: BTreeSet<BatchId>,
@@ -92,8 +96,8 @@ impl Book {
             (Some(marks), Some(&writer), Ok(mark)) => marks.push((WriterId(writer), mark)),
             _ => marks = None,
         });
-        let mut folded_totals = Vector::default();
-        cells.resolve(&totals).for_each(|(slot, n)| *folded_totals.entry(slot) = n);
+        let mut folded_totals = Totals::default();
+        cells.resolve(&totals).for_each(|(slot, n)| *folded_totals.settle().entry(slot) = n);
         Ok(Self {
             id,
             mates,
@@ -106,8 +110,8 @@ impl Book {
             ahead: BTreeMap::new(),
             closing: BTreeMap::new(),
             applied_marks: BTreeMap::new(),
-            applied_totals: Vector::default(),
-            unshown: SlotSet::default(),
+            applied_totals: Totals::default(),
+            unshown: Unshown::default(),
             recent: RecentSlices::default(),
             early: BTreeSet::new(),
             unsaved: Unsaved::default(),
@@ -117,8 +121,8 @@ impl Book {
     /// Works out the applied part afresh, from the folded part and the pile.
     pub fn recount(&mut self, pile: &mut Pile, tree: &mut Tree, disk: &mut dyn Storage) {
         self.applied_marks.clear();
-        self.applied_totals = self.folded_totals.clone();
-        self.publish(self.applied_totals.iter(), tree);
+        self.applied_totals = Totals::followed(self.folded_totals.to_vector());
+        self.publish_all(tree);
         let counted_from = |id| pile.get(id).and_then(|held| held.counted_from);
         self.early = pile.of_ledger(self.id).filter(|&id| counted_from(id).is_none()).collect();
         let counted = pile.of_ledger(self.id).filter_map(|id| Some((counted_from(id)?, id)));
@@ -129,20 +133,6 @@ impl Book {
             self.apply_early(writer, pile, tree, disk);
         }
         self.show_all(tree);
-    }
-
-    /// Raises the tree to what has been counted for `slots`.
-    pub fn show(&self, slots: &[Slot], tree: &mut Tree) {
-        self.publish(slots.iter().map(|&slot| (slot, self.applied_totals.get(slot))), tree);
-    }
-
-    pub fn show_all(&mut self, tree: &mut Tree) {
-        let slots = self.unshown.take();
-        self.show(&slots, tree);
-    }
-
-    pub fn unshown_count(&self) -> usize {
-        self.unshown.len()
     }
 
     pub fn early_count(&self) -> usize {
@@ -189,8 +179,9 @@ impl Book {
         let slice = Slice::cut(batch, updates, mark.seq, batch.id.last, &mut tree.cells);
         let forked = slice.start != mark;
         if mark.seq < batch.id.last {
-            slice.add_to(&mut self.applied_totals, &tree.cells);
-            slice.slots.iter().for_each(|&slot| self.unshown.insert(slot));
+            let slice = Arc::new(slice);
+            self.applied_totals.add(slice.clone());
+            self.unshown.note(batch.id, mark.seq);
             self.applied_marks.insert(batch.id.writer, slice.end);
             self.recent.keep(batch.id, slice);
         }
@@ -247,10 +238,10 @@ impl Book {
             );
             let Some((id, _)) = next else { break };
             if mark < id.last {
-                let load = || Slice::load(id, mark, id.last, cells, io.disk);
+                let load = || Slice::load(id, mark, id.last, cells, io.disk).map(Arc::new);
                 let Some(slice) = self.recent.take(id, mark).or_else(load) else { break };
-                slice.add_to(&mut self.folded_totals, cells);
                 self.set_folded(writer, slice.end);
+                self.folded_totals.add(slice);
             }
             pile.remove(id);
             spent.push(id);
@@ -276,7 +267,8 @@ impl Book {
     /// Writes the folded part, and erases the batches that have gone into it.
     pub fn checkpoint(&mut self, cells: &mut Cells, disk: &mut dyn Storage) {
         let ledger = self.id.0.to_be_bytes();
-        let totals = cells.entries(|slot, _| self.folded_totals.get(slot));
+        let totals = self.folded_totals.settle();
+        let totals = cells.entries(|slot, _| totals.get(slot));
         let record = Record { awaited: self.awaited.clone(), past: self.past, totals };
         disk.put(&Space::Ledgers.key(&[&ledger]), &wire::encode(&record));
         let Unsaved { writers, batches, .. } = std::mem::take(&mut self.unsaved);

@@ -14,7 +14,9 @@ mod exchange;
 mod inventory;
 mod past;
 mod pile;
+mod showing;
 mod slice;
+mod totals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,7 +30,7 @@ use pile::Pile;
 use super::{
     Io,
     links::Links,
-    tree::{Slot, Tree},
+    tree::Tree,
     tuning::{DETOUR_MS, RETRY_MS},
 };
 use crate::{
@@ -146,25 +148,6 @@ impl Ledgers {
             self.fold(id.ledger, id.writer, tree, io);
         }
         forked
-    }
-
-    /// Raises the tree at once for the cells of a client's batch, and returns their slots.
-    ///
-    /// Mates' batches wait for [`Self::show_all`], by when many of them have touched the same cells.
-    pub fn reflect(&self, ledger: LedgerId, updates: &Updates, tree: &mut Tree) -> Vec<Slot> {
-        let Some(book) = self.books.get(&ledger) else { return Vec::new() };
-        let slots = tree.cells.slots(updates.cells()).unwrap_or_default();
-        book.show(&slots, tree);
-        slots
-    }
-
-    pub fn show_all(&mut self, tree: &mut Tree) {
-        self.books.values_mut().for_each(|book| book.show_all(tree));
-    }
-
-    /// How many cells have counts that the tree does not show yet.
-    pub fn unshown_count(&self) -> usize {
-        self.books.values().map(Book::unshown_count).sum()
     }
 
     /// The first keeper to get a batch sends it to its mates. The others only ask about it.

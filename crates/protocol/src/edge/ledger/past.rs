@@ -11,10 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::book::Book;
-use crate::edge::{
-    Io,
-    tree::{Slot, Tree},
-};
+use crate::edge::{Io, tree::Tree};
 
 /// Whether a book goes back to the beginning of its ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +31,7 @@ impl Book {
         if self.past == Past::Known {
             return false;
         }
-        let is_short = tree.exceeds(self.id.into(), &self.applied_totals);
+        let is_short = tree.exceeds(self.id.into(), self.applied_totals.settle());
         if is_short && self.past == Past::Unknown {
             // A mate may have found its past, and published, since it last answered.
             self.await_mates();
@@ -45,19 +42,13 @@ impl Book {
 
     pub(super) fn set_past(&mut self, past: Past, tree: &mut Tree, io: &mut Io) {
         if std::mem::replace(&mut self.past, past) != past {
-            self.publish(self.applied_totals.iter(), tree);
+            self.publish_all(tree);
             self.checkpoint(&mut tree.cells, io.disk);
         }
     }
 
     pub(super) fn is_publishing(&self) -> bool {
         self.past != Past::Unknown
-    }
-
-    pub(super) fn publish(&self, totals: impl Iterator<Item = (Slot, u64)>, tree: &mut Tree) {
-        if self.is_publishing() {
-            tree.count(self.id.into(), totals);
-        }
     }
 
     /// Whether its past is missing, and no mate has it either.

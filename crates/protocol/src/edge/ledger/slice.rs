@@ -1,6 +1,8 @@
 //! What some of a batch's updates come to.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
+
+use driftwood_flow::Combine;
 
 use super::pile::Pile;
 use crate::{
@@ -15,14 +17,16 @@ pub(super) struct Slice {
     pub end: Mark,
     pub slots: Vec<Slot>,
     amounts: Vec<u64>,
+    /// How the cells combine: so many in this way, then so many in that.
+    combines: Vec<(usize, Combine)>,
 }
 
 /// The slices that were counted lately. Most are folded within a second, and need not be read and
 /// summed again for that.
 #[derive(Default)]
 pub(super) struct RecentSlices {
-    newer: BTreeMap<BatchId, Slice>,
-    older: BTreeMap<BatchId, Slice>,
+    newer: BTreeMap<BatchId, Arc<Slice>>,
+    older: BTreeMap<BatchId, Arc<Slice>>,
     newer_cells: usize,
     turn_at: Millis,
 }
@@ -34,10 +38,15 @@ impl Slice {
         let [start, end] = [from, to].map(|count| updates.mark_after(batch.base(), count));
         // Only a faulty edge passes on cells that the application lacks. Every keeper skips them.
         let Some(slots) = cells.slots(updates.cells()) else {
-            return Self { start, end, slots: Vec::new(), amounts: Vec::new() };
+            let (slots, amounts, combines) = Default::default();
+            return Self { start, end, slots, amounts, combines };
         };
-        let combines = Vec::from_iter(slots.iter().map(|&slot| cells.combine(slot)));
-        Self { start, end, amounts: updates.totals(from..to, &combines), slots }
+        let mut first = 0;
+        let combines = Vec::from_iter(updates.cells().groups().iter().map(|group| {
+            first += group.len();
+            (group.len(), cells.combine(slots[first - group.len()]))
+        }));
+        Self { start, end, amounts: updates.totals(from..to, &combines), slots, combines }
     }
 
     pub fn load(
@@ -51,29 +60,44 @@ impl Slice {
         Some(Self::cut(&batch, &batch.updates().ok()?, after, last, cells))
     }
 
-    pub fn add_to(&self, totals: &mut Vector<u64>, cells: &Cells) {
-        for (&slot, &amount) in self.slots.iter().zip(&self.amounts) {
-            let total = totals.entry(slot);
-            *total = cells.combine(slot).apply(*total, amount);
+    pub fn add_to(&self, totals: &mut Vector<u64>) {
+        let mut first = 0;
+        for &(count, combine) in &self.combines {
+            for (&slot, &amount) in self.slots[first..][..count].iter().zip(&self.amounts[first..])
+            {
+                let total = totals.entry(slot);
+                *total = combine.apply(*total, amount);
+            }
+            first += count;
         }
+    }
+
+    /// What it comes to for each of its batch's cells, in their order.
+    pub fn amounts(&self) -> &[u64] {
+        &self.amounts
+    }
+
+    /// Its size in memory. Its own fields count as a few cells.
+    pub fn weight_cells(&self) -> usize {
+        self.slots.len() + 16
     }
 }
 
 impl RecentSlices {
     const TURN_MS: u64 = 1000;
-    /// About 12 MB. A slice's own size counts as a few cells.
-    const CELLS_MAX: usize = 1 << 20;
+    /// About 6 MB.
+    const CELLS_MAX: usize = 1 << 19;
 
-    pub fn keep(&mut self, id: BatchId, slice: Slice) {
+    pub fn keep(&mut self, id: BatchId, slice: Arc<Slice>) {
         if self.newer_cells < Self::CELLS_MAX {
-            self.newer_cells += slice.slots.len() + 16;
+            self.newer_cells += slice.weight_cells();
             self.newer.insert(id, slice);
         }
     }
 
     /// The slice of the batch that starts above `after`, if it is still here.
-    pub fn take(&mut self, id: BatchId, after: u64) -> Option<Slice> {
-        let newer = self.newer.remove(&id).inspect(|it| self.newer_cells -= it.slots.len() + 16);
+    pub fn take(&mut self, id: BatchId, after: u64) -> Option<Arc<Slice>> {
+        let newer = self.newer.remove(&id).inspect(|it| self.newer_cells -= it.weight_cells());
         newer.or_else(|| self.older.remove(&id)).filter(|slice| slice.start.seq == after)
     }
 
