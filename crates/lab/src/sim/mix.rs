@@ -26,6 +26,8 @@ pub(super) struct Mix {
     pub tuning: Tuning,
     /// Nothing fails and the sizes are the shipped ones, so the promises about time hold.
     pub is_calm: bool,
+    /// Keepers are away for long, and in the end one is gone for good.
+    pub has_absences: bool,
 }
 
 /// What the network does to each message. Shares run from 0 to 1.
@@ -59,6 +61,7 @@ impl Mix {
             download_piece_bytes: 1 << 20,
             tuning: Tuning::default(),
             is_calm: false,
+            has_absences: false,
         }
     }
 
@@ -66,6 +69,22 @@ impl Mix {
     pub fn calm(seed: u64) -> Self {
         let (weather, tuning) = (Weather::CALM, Tuning::default());
         Self { faults: Vec::new(), weather, tuning, is_calm: true, ..Self::draw(seed) }
+    }
+
+    /// Mates fold without an absent keeper at once, and mostly no phone keeps a third copy. What
+    /// they fold is on two disks, so only one may be bad at a time.
+    pub fn with_absences(seed: u64) -> Self {
+        let mix = Self::draw(seed);
+        let reserve_updates = if seed.is_multiple_of(4) { 3 } else { 0 };
+        Self {
+            edges: mix.edges.clamp(3, 7),
+            duration_ms: 2 * mix.duration_ms,
+            fault_gap_ms: 2 * mix.fault_gap_ms,
+            bad_disks: 1,
+            tuning: Tuning { unfolded_bytes: 0, reserve_updates, ..mix.tuning },
+            has_absences: true,
+            ..mix
+        }
     }
 
     pub fn draw(seed: u64) -> Self {
@@ -106,6 +125,7 @@ impl Mix {
                 piece_bytes: pick(rng, &[400, 1 << 20]),
                 log_bytes: pick(rng, &[100, 1000, 1 << 20]),
                 prompt_cells: pick(rng, &[0, 512]),
+                ..Tuning::default()
             },
             ..Self::quiet(edges)
         }

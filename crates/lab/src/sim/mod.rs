@@ -3,6 +3,7 @@
 //! A seed fixes everything. It draws a `Mix` of faults, plays it against phones and operators,
 //! checks the invariants after every commit, then heals everything and demands agreement.
 
+mod absences;
 mod assurances;
 mod disk;
 mod edges;
@@ -45,6 +46,9 @@ pub struct Options {
     /// Inject no faults, and check instead that every sync is fresh.
     #[arg(long)]
     calm: bool,
+    /// Keep keepers away for long, or for good, so that their mates fold without them.
+    #[arg(long, conflicts_with = "calm")]
+    absences: bool,
     /// Print all of a failed history, and not only its end.
     #[arg(long)]
     trace: bool,
@@ -76,7 +80,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let summary = (options.first_seed..options.first_seed + options.seeds)
         .into_par_iter()
         .progress_with(ProgressBar::new(options.seeds).with_style(style))
-        .map(|seed| play(seed, if options.calm { Mix::calm(seed) } else { Mix::draw(seed) }))
+        .map(|seed| play(seed, options.mix(seed)))
         .reduce(Summary::default, Summary::plus);
     for (failure, lines) in &summary.stories {
         let skipped = if options.trace { 0 } else { lines.len().saturating_sub(LINES_SHOWN) };
@@ -100,6 +104,16 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
             anyhow::bail!("replay the first failure with --first-seed {seed} --seeds 1 --trace")
         }
         None => Ok(()),
+    }
+}
+
+impl Options {
+    fn mix(&self, seed: u64) -> Mix {
+        match () {
+            () if self.calm => Mix::calm(seed),
+            () if self.absences => Mix::with_absences(seed),
+            () => Mix::draw(seed),
+        }
     }
 }
 

@@ -39,6 +39,12 @@ impl Network {
 }
 
 impl World {
+    pub fn isolate(&mut self, edge: EdgeId) -> Vec<Route> {
+        let routes = Vec::from_iter(self.layout.edges().flat_map(|it| [(it, edge), (edge, it)]));
+        self.network.cut(&routes);
+        routes
+    }
+
     pub fn transmit(&mut self, route: Route, message: &Bytes) {
         let is_on_time = if let Some(held) = self.network.held.get_mut(&route) {
             held.push(message.clone());

@@ -101,7 +101,10 @@ impl World {
         let status = edge.status(self.now);
         let mut ledgers = status.ledgers.iter().filter(|ledger| !lost.contains(&ledger.id));
         let is_waiting = status.catching_up
-            || ledgers.any(|ledger| !ledger.awaited.is_empty() || ledger.destroyed);
+            || ledgers.any(|ledger| {
+                let is_short = ledger.partner.is_some() || !ledger.behind.is_empty();
+                is_short || !ledger.awaited.is_empty() || ledger.destroyed
+            });
         ensure!(!is_waiting && status.unsafe_batches + status.unsafe_edits == 0, "{status:?}");
         ensure!(!status.events.contains_key("messages_malformed"), "{status:?}");
         ensure!(
@@ -123,6 +126,11 @@ impl World {
         let with_gap =
             Ledgers::from_iter(ledgers.filter(|it| it.early_batches > 0).map(|it| it.id));
         let has_lost_a_disk = self.record.disks_lost > 0;
+        for ledger in self.layout.ledgers().filter(|ledger| !lost.contains(ledger)) {
+            let books = statuses.iter().flat_map(|it| &it.ledgers).filter(|it| it.id == ledger);
+            let writers = BTreeSet::from_iter(books.map(|it| it.writers));
+            ensure!(writers.len() == 1, "the keepers of ledger {ledger} differ: {statuses:?}");
+        }
         ensure!(with_gap.is_empty() || has_lost_a_disk, "a batch is missing, though no disk is");
         for (edge, status) in edges.iter().zip(&statuses) {
             let mut kept = status.ledgers.iter().filter(|it| !lost.contains(&it.id));

@@ -51,6 +51,8 @@ pub(super) enum Event {
     /// Some client does something.
     Act,
     Strike,
+    /// Some edge goes away for long.
+    Absence,
     Undo(Undo),
 }
 
@@ -90,7 +92,14 @@ impl World {
         self.install_phones()?;
         self.after(0, Event::Act);
         self.after(1000, Event::Strike);
+        if self.mix.has_absences {
+            self.after(2000, Event::Absence);
+        }
         self.run_for(self.mix.duration_ms)?;
+        if std::mem::take(&mut self.mix.has_absences) && self.heal_and_judge()? > 0 {
+            self.run_for(5000)?;
+            self.outlast_a_keeper()?;
+        }
         self.heal_and_judge()
     }
 
@@ -113,6 +122,8 @@ impl World {
             Event::GiveUp(id) => self.conclude(id, None)?,
             Event::Undo(undo) => self.undo(undo),
             Event::Act | Event::Strike if self.now >= self.mix.duration_ms => {}
+            Event::Absence if self.mix.has_absences => self.start_absence()?,
+            Event::Absence => {}
             Event::Act => {
                 self.again(self.mix.action_gap_ms, event);
                 let phone = self.rng.random_range(0..self.phones.len());

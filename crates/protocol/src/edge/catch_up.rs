@@ -171,7 +171,7 @@ pub(super) fn answer(from: EdgeId, ask: &Ask, lineage: u64, parts: &mut Parts, i
             lineage,
             edits: parts.edits.missing(&ask.seen, io),
             totals: parts.tree.differences(&ask.totals),
-            ledgers: parts.ledgers.answer(&ask.ledgers, &mut parts.tree, io),
+            ledgers: parts.ledgers.answer(from, &ask.ledgers, &mut parts.tree, io),
         };
         io.links.send_totals(from, Message::Answer(answer));
     }

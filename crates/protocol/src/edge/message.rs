@@ -5,7 +5,7 @@ use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ledger::{FoldedAnswer, FoldedAsk, Holding, Offered},
+    ledger::{FoldedAnswer, FoldedAsk, Holding, Offered, Word},
     links::Session,
     tree::{Buckets, Entries, Node, Report, Watch},
 };
@@ -35,6 +35,8 @@ pub(super) enum Message {
     Offer(Session, Vec<Offered>),
     /// The answer to an offer, with its session.
     Have(Session, Vec<Holding>),
+    /// About folding without a silent keeper.
+    Pact(crate::LedgerId, Word),
 
     /// Totals that have changed.
     Report(Report),

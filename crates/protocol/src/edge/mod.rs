@@ -120,7 +120,7 @@ impl Edge {
         let mut tree = Tree::open(&app, &layout, id, tuning, secret, disk)?;
         let neighbours = Neighbours::new(&layout, &tree.shape, id);
         let io = &mut Io { now, disk, links: &mut links, counts: &mut counts };
-        let ledgers = Ledgers::open(id, layout, vouched, &mut tree, io)?;
+        let ledgers = Ledgers::open(id, layout, vouched, tuning, &mut tree, io)?;
         let parts = Parts::new(edits, ledgers, tree, tuning, now);
         Ok(Self {
             identity,
@@ -203,6 +203,7 @@ impl Edge {
             Message::Unlogged => self.catch_up.request(from),
             Message::Offer(session, offers) => ledgers.on_offer(from, session, offers, tree, io),
             Message::Have(session, holdings) => ledgers.on_have(from, session, holdings, tree, io),
+            Message::Pact(ledger, word) => ledgers.on_word(from, ledger, word, tree, io),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),
             Message::Compare(theirs) => {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))

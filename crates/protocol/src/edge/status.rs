@@ -40,12 +40,20 @@ pub struct LedgerStatus {
     pub writers: usize,
     /// Batches that some keeper may still lack.
     pub unfolded_batches: usize,
+    /// About how much room they take.
+    pub unfolded_bytes: usize,
     /// Those of them that are not counted, because their writer's batch before them has not come.
     pub early_batches: usize,
     /// The mates that do not answer.
     pub silent: Vec<EdgeId>,
     /// The mates whose state this keeper has yet to cover since its disk came into doubt.
     pub awaited: Vec<EdgeId>,
+    /// The mate with which this keeper has a pact to fold without the third.
+    pub partner: Option<EdgeId>,
+    /// Whether that pact is in force, so that batches cannot pile up.
+    pub is_bound: bool,
+    /// The mates that lack something that was folded without them.
+    pub behind: Vec<EdgeId>,
     /// All its disks were lost: other edges have totals from it that no keeper can account for.
     pub destroyed: bool,
 }

@@ -12,11 +12,22 @@ pub struct Tuning {
     pub log_bytes: usize,
     /// Up to this many changed totals are shown at once. More wait a moment, to be shown together.
     pub prompt_cells: usize,
+    /// While a keeper is silent, its mates let this much pile up before they fold without it.
+    pub unfolded_bytes: usize,
+    /// A device then keeps this many of its updates, as their third copy.
+    pub reserve_updates: u64,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { fan_out: 7, piece_bytes: 1 << 20, log_bytes: 2 << 20, prompt_cells: 512 }
+        Self {
+            fan_out: 7,
+            piece_bytes: 1 << 20,
+            log_bytes: 2 << 20,
+            prompt_cells: 512,
+            unfolded_bytes: 4 << 20,
+            reserve_updates: 1 << 16,
+        }
     }
 }
 

@@ -22,6 +22,12 @@ pub enum Rule {
     AwaitUnfolded,
     AdoptOnlyCovering,
     AskAgainAfterDoubt,
+    PledgeOnlyWhole,
+    VouchOnlyBound,
+    InheritPact,
+    VoidPledges,
+    AwaitParting,
+    NoEvidenceForThird,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -33,6 +39,15 @@ pub struct Keeper {
     pub pile: u8,
     /// The other two keepers, the next seat first.
     pub mates: [Mate; 2],
+    /// With which of its mates.
+    pub pact: Option<(usize, Stage)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Stage {
+    Pledged,
+    Bound,
+    Ending,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -41,6 +56,8 @@ pub struct Mate {
     pub counted: u8,
     pub cover: Cover,
     pub is_doubted: bool,
+    /// The pledge in the answer that is closing.
+    pub pledge: Option<Stage>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -49,6 +66,8 @@ pub enum Cover {
     Covered,
     Awaited,
     Closing(Marks),
+    /// Closing, though not in doubt.
+    Pursued(Marks),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +76,7 @@ pub struct FoldedAnswer {
     total: u16,
     applied: Marks,
     is_in_doubt: bool,
+    pub pledge: Option<Stage>,
 }
 
 /// The total of the updates up to `marks`. Each adds a power of four of its own.
@@ -69,9 +89,53 @@ pub fn covers(marks: Marks, others: Marks) -> bool {
     marks[0] >= others[0] && marks[1] >= others[1]
 }
 
+pub fn join(marks: Marks, others: Marks) -> Marks {
+    [0, 1].map(|at| marks[at].max(others[at]))
+}
+
 impl Keeper {
     pub fn is_in_doubt(&self) -> bool {
-        self.mates.iter().any(|mate| mate.cover != Cover::Covered)
+        self.mates.iter().any(|mate| matches!(mate.cover, Cover::Awaited | Cover::Closing(_)))
+    }
+
+    /// `Book::gives_evidence_to`.
+    pub fn gives_evidence_to(&self, mate: usize, ledger: &Ledger) -> bool {
+        let is_third = self.pact.is_some_and(|(partner, _)| partner != mate);
+        !(self.is_in_doubt() || is_third && ledger.has(Rule::NoEvidenceForThird))
+    }
+
+    /// `Book::set_pact`.
+    pub fn set_pact(&mut self, pact: Option<(usize, Stage)>) {
+        self.pact = pact;
+        self.void_pledges();
+    }
+
+    /// `Book::void_pledges`.
+    pub fn void_pledges(&mut self) {
+        for mate in self.mates.iter_mut().filter(|mate| mate.pledge.is_some()) {
+            let is_awaited = matches!(mate.cover, Cover::Closing(_));
+            (mate.cover, mate.pledge) =
+                (if is_awaited { Cover::Awaited } else { Cover::Covered }, None);
+        }
+    }
+
+    /// `Book::on_covered`.
+    fn on_covered(&mut self, mate: usize, ledger: &Ledger) {
+        self.mates[mate].cover = Cover::Covered;
+        let is_pledged = self.pact == Some((mate, Stage::Pledged));
+        let vouches = |stage| stage == Stage::Bound || !ledger.has(Rule::VouchOnlyBound);
+        match self.mates[mate].pledge.take() {
+            Some(stage) if vouches(stage) && (is_pledged || self.pact.is_none()) => {
+                self.mates.iter_mut().for_each(|it| (it.cover, it.pledge) = (Cover::Covered, None));
+                if is_pledged || ledger.has(Rule::InheritPact) {
+                    self.set_pact(Some((mate, Stage::Bound)));
+                }
+            }
+            Some(_) if is_pledged && !self.is_in_doubt() => {
+                self.set_pact(Some((mate, Stage::Bound)))
+            }
+            _ => {}
+        }
     }
 
     /// The batches that it holds, by where they start, with their bits.
@@ -94,9 +158,11 @@ impl Keeper {
     /// `Book::close`, then `Book::fold`: both follow every event.
     pub fn settle(&mut self, ledger: &Ledger) {
         let applied = self.applied(ledger);
-        for mate in &mut self.mates {
-            if matches!(mate.cover, Cover::Closing(marks) if covers(applied, marks)) {
-                mate.cover = Cover::Covered;
+        for mate in [0, 1] {
+            if let Cover::Closing(marks) | Cover::Pursued(marks) = self.mates[mate].cover
+                && covers(applied, marks)
+            {
+                self.on_covered(mate, ledger);
             }
         }
         if self.is_in_doubt() {
@@ -108,7 +174,9 @@ impl Keeper {
         while let Some((bit, batch)) = self.held(ledger).find(|&(bit, batch)| {
             let counted_by = self.mates.iter().filter(|mate| mate.counted & bit != 0).count();
             let mark = self.folded[batch.writer];
-            batch.last <= mark || batch.after <= mark && counted_by >= needed
+            let has_partners_word =
+                matches!(self.pact, Some((it, Stage::Bound)) if self.mates[it].counted & bit != 0);
+            batch.last <= mark || batch.after <= mark && (counted_by >= needed || has_partners_word)
         }) {
             advance(&mut self.folded, &mut self.total, batch.writer, batch.last);
             self.pile &= !bit;
@@ -117,7 +185,7 @@ impl Keeper {
     }
 
     /// `Book::answer`.
-    pub fn answer(&self, at_least: Marks, ledger: &Ledger) -> FoldedAnswer {
+    pub fn answer(&self, asker: usize, at_least: Marks, ledger: &Ledger) -> FoldedAnswer {
         let (mut marks, mut total) = (self.folded, self.total);
         for (_, Batch { writer, after, last }) in self.held(ledger) {
             if after <= marks[writer] {
@@ -126,35 +194,48 @@ impl Keeper {
         }
         let applied = self.applied(ledger);
         let applied = [0, 1].map(|at| if applied[at] > self.folded[at] { applied[at] } else { 0 });
-        FoldedAnswer { marks, total, applied, is_in_doubt: self.is_in_doubt() }
+        let is_whole = !self.is_in_doubt() || !ledger.has(Rule::PledgeOnlyWhole);
+        let pact =
+            self.pact.filter(|&(to, stage)| to == asker && stage != Stage::Ending && is_whole);
+        let pledge = pact.map(|(_, stage)| stage);
+        FoldedAnswer { marks, total, applied, is_in_doubt: self.is_in_doubt(), pledge }
     }
 
     /// `Book::adopt`.
     pub fn adopt(&mut self, mate: usize, answer: FoldedAnswer, ledger: &Ledger) {
-        if self.mates[mate].cover == Cover::Covered {
+        let is_awaited = matches!(self.mates[mate].cover, Cover::Awaited | Cover::Closing(_));
+        if !is_awaited && !ledger.pacts {
             return;
         }
         if !covers(self.applied(ledger), answer.marks) {
             if !covers(answer.marks, self.folded) && ledger.has(Rule::AdoptOnlyCovering) {
                 return;
             }
-            self.folded = [0, 1].map(|at| answer.marks[at].max(self.folded[at]));
+            self.folded = join(self.folded, answer.marks);
             self.total = answer.total.max(self.total);
         }
         if answer.is_in_doubt
+            && is_awaited
             && ledger.has(Rule::AskAgainAfterDoubt)
             && !std::mem::replace(&mut self.mates[mate].is_doubted, true)
         {
-            self.mates[1 - mate].cover = Cover::Awaited;
+            (self.mates[1 - mate].cover, self.mates[1 - mate].pledge) = (Cover::Awaited, None);
         }
         let unfolded = if ledger.has(Rule::AwaitUnfolded) { answer.applied } else { [0, 0] };
-        self.mates[mate].cover = Cover::Closing(unfolded);
+        if is_awaited {
+            (self.mates[mate].cover, self.mates[mate].pledge) =
+                (Cover::Closing(unfolded), answer.pledge);
+        } else if answer.pledge.is_some() && self.pact == Some((mate, Stage::Pledged)) {
+            (self.mates[mate].cover, self.mates[mate].pledge) =
+                (Cover::Pursued(unfolded), answer.pledge);
+        }
     }
 
     /// `Ledgers::open`: only the disk is left.
     pub fn start_again(&mut self, vouched: bool) {
+        self.pact = self.pact.filter(|_| vouched);
         for mate in &mut self.mates {
-            let is_covered = vouched && mate.cover == Cover::Covered;
+            let is_covered = vouched && matches!(mate.cover, Cover::Covered | Cover::Pursued(_));
             let cover = if is_covered { Cover::Covered } else { Cover::Awaited };
             *mate = Mate { cover, ..Mate::default() };
         }

@@ -7,7 +7,7 @@ mod keeper;
 mod model;
 
 use keeper::{Batch, Rule};
-use model::{EXACT, Ledger, WHOLE};
+use model::{EXACT, JOINED, Ledger, WHOLE};
 use stateright::{Checker, Model};
 
 const fn batch(writer: usize, after: u8, last: u8) -> Batch {
@@ -59,6 +59,36 @@ fn batches_that_overlap_are_counted_once() {
 #[test]
 fn keepers_that_folded_different_writers_recover() {
     holds(Ledger::new(TWO_WRITERS, 1));
+}
+
+fn with_pacts(batches: &'static [Batch], faults: u8) -> Ledger {
+    Ledger { pacts: true, ..Ledger::new(batches, faults) }
+}
+
+#[test]
+fn a_batch_that_any_pair_may_fold_outlives_two_faults() {
+    holds(with_pacts(ONE_BATCH, 2));
+}
+
+#[test]
+fn a_batch_that_any_pair_may_fold_outlives_late_answers() {
+    holds(Ledger { delays: true, ..with_pacts(ONE_BATCH, 0) });
+}
+
+#[test]
+fn pairs_that_fold_different_writers_can_merge() {
+    holds(with_pacts(TWO_WRITERS, 0));
+}
+
+#[test]
+fn each_rule_of_a_pact_is_needed() {
+    breaks(JOINED, Rule::AwaitParting, with_pacts(ONE_BATCH, 0));
+    breaks(JOINED, Rule::VoidPledges, Ledger { delays: true, ..with_pacts(ONE_BATCH, 0) });
+    for rule in
+        [Rule::PledgeOnlyWhole, Rule::VouchOnlyBound, Rule::InheritPact, Rule::NoEvidenceForThird]
+    {
+        breaks(JOINED, rule, with_pacts(ONE_BATCH, 1));
+    }
 }
 
 #[test]

@@ -5,10 +5,13 @@
 
 use stateright::{Model, Property};
 
-use crate::keeper::{Batch, Cover, FoldedAnswer, Keeper, Marks, Rule, covers, worth};
+use crate::keeper::{Batch, Cover, FoldedAnswer, Keeper, Marks, Rule, Stage, covers, join, worth};
 
 /// Some keeper always is whole, so this is also "nothing is lost".
 pub const WHOLE: &str = "a keeper that is whole has counted all that was ever folded";
+/// With pacts, a keeper may be left behind, so this takes the place of [`WHOLE`].
+pub const JOINED: &str = "a bound keeper, and any two whole ones, have counted all that was folded";
+pub const MERGES: &str = "of any two folded states, some keeper has counted both";
 pub const EXACT: &str = "folded totals are exactly the updates up to the folded marks";
 
 #[derive(Debug)]
@@ -18,6 +21,8 @@ pub struct Ledger {
     /// Kills, power losses, wipes and old disks, in all.
     pub faults: u8,
     pub delays: bool,
+    /// Any two keepers may make a pact at any time. One disk at a time may then be bad.
+    pub pacts: bool,
     pub without: Option<Rule>,
 }
 
@@ -54,6 +59,10 @@ pub enum Step {
     },
     /// The delayed answer arrives. It may do so again.
     Arrive,
+    /// The keeper pledges itself, or begins to end its pact, whatever the reason.
+    Pact(Link, Stage),
+    /// The keeper's parting arrives, and perhaps the answer.
+    Part(Link, bool),
     Restart {
         keeper: usize,
         vouched: bool,
@@ -79,7 +88,7 @@ impl Answer {
 
 impl Ledger {
     pub fn new(batches: &'static [Batch], faults: u8) -> Self {
-        Self { batches, faults, delays: false, without: None }
+        Self { batches, faults, delays: false, pacts: false, without: None }
     }
 
     pub fn has(&self, rule: Rule) -> bool {
@@ -95,9 +104,11 @@ impl Ledger {
         let (asker, mate) = (&state.keepers[link.0], &state.keepers[seat(link)]);
         let applied = mate.applied(self);
         let counted = asker.held(self).filter(|(_, batch)| batch.last <= applied[batch.writer]);
+        let counted = counted.filter(|_| mate.gives_evidence_to(reverse(link).1, self));
         let mut answers = Vec::from_iter(counted.map(|(bit, _)| Answer::Have(link, bit)));
-        if asker.mates[link.1].cover != Cover::Covered {
-            let folded = |at_least| Answer::Folded(link, mate.answer(at_least, self));
+        if self.pacts || asker.mates[link.1].cover != Cover::Covered {
+            let folded =
+                |at_least| Answer::Folded(link, mate.answer(reverse(link).1, at_least, self));
             answers.extend([[0, 0], asker.folded].map(folded));
         }
         answers.dedup();
@@ -106,10 +117,45 @@ impl Ledger {
 
     fn faults(&self, state: &State, keeper: usize, steps: &mut Vec<Step>) {
         steps.extend([true, false].map(|vouched| Step::Restart { keeper, vouched }));
-        if (0..3).any(|other| other != keeper && !state.is_damaged[other]) {
+        let whole = (0..3).filter(|&other| other != keeper && !state.is_damaged[other]).count();
+        if whole > usize::from(self.pacts) {
             let [first, second] = state.released;
             let disks = (0..=first).flat_map(|first| (0..=second).map(move |it| [first, it]));
             steps.extend(disks.map(|folded| Step::LoseDisk(keeper, folded)));
+        }
+    }
+
+    fn pact_steps(&self, state: &State, seat: usize, steps: &mut Vec<Step>) {
+        let keeper = &state.keepers[seat];
+        match keeper.pact {
+            None if keeper.is_in_doubt() && self.has(Rule::PledgeOnlyWhole) => {}
+            None => steps.extend([0, 1].map(|mate| Step::Pact((seat, mate), Stage::Pledged))),
+            Some((mate, Stage::Ending)) => {
+                steps.extend([true, false].map(|it| Step::Part((seat, mate), it)))
+            }
+            Some((mate, _)) => steps.push(Step::Pact((seat, mate), Stage::Ending)),
+        }
+    }
+
+    /// `Book::set_pact`. The new ticket also voids a pledge that is on its way.
+    fn set_pact(&self, state: &mut State, keeper: usize, pact: Option<(usize, Stage)>) {
+        state.keepers[keeper].set_pact(pact);
+        if self.has(Rule::VoidPledges) {
+            state.delayed.take_if(
+                |it| matches!(it, Answer::Folded(on, it) if on.0 == keeper && it.pledge.is_some()),
+            );
+        }
+    }
+
+    /// `Word::Parting` and `Word::Parted`.
+    fn part(&self, state: &mut State, link: Link, is_answered: bool) {
+        let (mate, back) = reverse(link);
+        if self.has(Rule::AwaitParting) {
+            let end = |(to, stage)| (to, if to == back { Stage::Ending } else { stage });
+            self.set_pact(state, mate, state.keepers[mate].pact.map(end));
+        }
+        if is_answered {
+            self.set_pact(state, link.0, None);
         }
     }
 
@@ -121,6 +167,7 @@ impl Ledger {
         if self.has(Rule::ForgetOldSession) {
             state.keepers[keeper].mates[mate].counted = 0;
         }
+        self.set_pact(state, keeper, state.keepers[keeper].pact);
         if self.has(Rule::EchoSession) {
             state.delayed.take_if(|it| matches!(it, Answer::Have(on, _) if *on == link));
         }
@@ -162,10 +209,12 @@ impl Ledger {
         for (seat, keeper) in state.keepers.iter_mut().enumerate() {
             keeper.settle(self);
             state.is_damaged[seat] &= keeper.is_in_doubt();
-            state.released = [0, 1].map(|at| keeper.folded[at].max(state.released[at]));
+            state.released = join(state.released, keeper.folded);
             for (mate, is_stale) in state.is_stale[seat].iter_mut().enumerate() {
                 let is_on_its_way = state.delayed.is_some_and(|it| it.link() == (seat, mate));
-                *is_stale &= keeper.mates[mate].counted != 0 || is_on_its_way;
+                *is_stale &= keeper.mates[mate].counted != 0
+                    || is_on_its_way
+                    || keeper.mates[mate].pledge.is_some();
             }
         }
     }
@@ -189,6 +238,9 @@ impl Model for Ledger {
                 steps.push(Step::Ask { answer, is_delayed: false });
                 steps.extend(self.delays.then_some(Step::Ask { answer, is_delayed: true }));
             }
+            if self.pacts {
+                self.pact_steps(state, seat, steps);
+            }
             // The keepers are alike, so the first fault need only strike the first.
             if state.faults < self.faults && (state.faults > 0 || seat == 0) {
                 self.faults(state, seat, steps);
@@ -206,6 +258,10 @@ impl Model for Ledger {
                 self.receive(&mut next, state.delayed?);
                 next.delayed.take_if(|answer| matches!(answer, Answer::Folded(..)));
             }
+            Step::Pact((keeper, mate), stage) => {
+                self.set_pact(&mut next, keeper, Some((mate, stage)))
+            }
+            Step::Part(link, is_answered) => self.part(&mut next, link, is_answered),
             Step::Restart { keeper, vouched } => self.restart(&mut next, keeper, vouched),
             Step::LoseDisk(keeper, folded) => {
                 next.keepers[keeper] = Keeper { folded, total: worth(folded), ..Keeper::default() };
@@ -219,10 +275,28 @@ impl Model for Ledger {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(WHOLE, |ledger, state: &State| {
+            Property::always(WHOLE, |ledger: &Self, state: &State| {
                 let has_all =
                     |seat: usize| covers(state.keepers[seat].applied(ledger), state.released);
-                (0..3).all(|seat| state.is_damaged[seat] || has_all(seat))
+                ledger.pacts || (0..3).all(|seat| state.is_damaged[seat] || has_all(seat))
+            }),
+            Property::always(JOINED, |ledger, state: &State| {
+                let applied = state.keepers.map(|keeper| keeper.applied(ledger));
+                (0..3).all(|seat| {
+                    let next = (seat + 1) % 3;
+                    let is_bound = matches!(state.keepers[seat].pact, Some((_, Stage::Bound)));
+                    let is_excused = state.is_damaged[seat] || state.is_damaged[next];
+                    (!is_bound || covers(applied[seat], state.released))
+                        && (is_excused
+                            || covers(join(applied[seat], applied[next]), state.released))
+                })
+            }),
+            Property::always(MERGES, |ledger, state: &State| {
+                (0..3).all(|seat| {
+                    let both =
+                        join(state.keepers[seat].folded, state.keepers[(seat + 1) % 3].folded);
+                    state.keepers.iter().any(|keeper| covers(keeper.applied(ledger), both))
+                })
             }),
             Property::always(EXACT, |_, state: &State| {
                 state.keepers.iter().all(|keeper| keeper.total == worth(keeper.folded))

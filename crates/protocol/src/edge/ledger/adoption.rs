@@ -11,29 +11,37 @@
 //! A mate that is in doubt itself may have folded something on the word of this keeper's lost
 //! disk, *after* the other mate answered, and then lost it. So the other is asked once more.
 //!
+//! A keeper covers a mate in the same way to make a [pact](super::pact), or to catch up after one.
+//!
 //! Cost: the marks in the buckets that differ, and the totals once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{book::Book, past::Past, pile::Pile, slice::Slice};
+use super::{
+    book::Book,
+    marks::Marks,
+    pact::{Pact, Pledge},
+    past::Past,
+    pile::Pile,
+    slice::Slice,
+};
 use crate::{
     EdgeId, LedgerId, Mark, Millis, WriterId,
-    cell::mix,
     edge::{
         Io,
         tree::{Cells, Entries, Tree},
     },
 };
 
-const BUCKET_BITS: u32 = 10;
 /// After which a mate is asked again: it may have lost the batches that it spoke of.
 const CLOSING_MS: u64 = 5000;
 
 /// What a mate had counted but not folded when it answered. Its batches are on their way.
 pub(super) struct Closing {
     marks: Vec<(WriterId, u64)>,
+    pub pledge: Option<Pledge>,
     expires: Millis,
 }
 
@@ -41,6 +49,7 @@ pub(super) struct Closing {
 pub(in crate::edge) struct FoldedAsk {
     pub(super) ledger: LedgerId,
     generation: u64,
+    ticket: u64,
     digests: Vec<u64>,
     at_least: BTreeMap<WriterId, Mark>,
 }
@@ -50,6 +59,10 @@ pub(in crate::edge) struct FoldedAnswer {
     pub(super) ledger: LedgerId,
     /// Of the asker's state, to which the buckets are relative.
     generation: u64,
+    ticket: u64,
+    pledge: Option<Pledge>,
+    /// The keepers that may lack some of it.
+    behind: BTreeSet<EdgeId>,
     differs: Vec<bool>,
     /// All the marks in the buckets that differ.
     marks: BTreeMap<WriterId, Mark>,
@@ -61,38 +74,28 @@ pub(in crate::edge) struct FoldedAnswer {
     past: Past,
 }
 
-fn bucket(writer: WriterId) -> usize {
-    (u128::from_be_bytes(writer.0) >> (128 - BUCKET_BITS)) as usize
-}
-
 impl Book {
-    fn digests(&self) -> Vec<u64> {
-        let mut digests = vec![0; 1 << BUCKET_BITS];
-        for (&writer, mark) in &self.folded_marks {
-            digests[bucket(writer)] ^= mix(u128::from_be_bytes(writer.0) as u64, mark.seq);
-        }
-        digests
-    }
-
     pub(super) fn ask(&self) -> FoldedAsk {
         let (ledger, generation) = (self.id, self.generation);
-        FoldedAsk { ledger, generation, digests: self.digests(), at_least: self.ahead.clone() }
+        let (digests, at_least) = (self.folded_marks.digests(), self.ahead.clone());
+        FoldedAsk { ledger, generation, ticket: self.talks.ticket, digests, at_least }
     }
 
     pub(super) fn answer(
         &self,
+        asker: EdgeId,
         ask: &FoldedAsk,
         pile: &Pile,
         cells: &mut Cells,
         io: &mut Io,
     ) -> FoldedAnswer {
-        let digests = self.digests().into_iter().enumerate();
+        let digests = self.folded_marks.digests().into_iter().enumerate();
         let differs: Vec<_> =
             digests.map(|(at, mine)| ask.digests.get(at) != Some(&mine)).collect();
-        let marks = self.folded_marks.iter().filter(|&(&writer, _)| differs[bucket(writer)]);
-        let mut marks: BTreeMap<_, _> = marks.map(|(&writer, &mark)| (writer, mark)).collect();
+        let marks = self.folded_marks.iter().filter(|&(writer, _)| differs[Marks::bucket(writer)]);
+        let mut marks = BTreeMap::from_iter(marks);
         let mut totals = self.folded_totals.to_vector();
-        for (&writer, wanted) in ask.at_least.iter().filter(|&(&w, _)| differs[bucket(w)]) {
+        for (&writer, wanted) in ask.at_least.iter().filter(|&(&w, _)| differs[Marks::bucket(w)]) {
             let mut mark = self.folded(writer).seq;
             for (id, _) in pile.of_writer(self.id, writer) {
                 let last = id.last.min(wanted.seq);
@@ -106,9 +109,19 @@ impl Book {
             }
         }
         let totals = cells.entries(|slot, _| if marks.is_empty() { 0 } else { totals.get(slot) });
-        let (generation, applied) = (ask.generation, self.applied_marks.clone());
-        let (ledger, is_in_doubt, past) = (self.id, !self.awaited.is_empty(), self.past);
-        FoldedAnswer { ledger, generation, differs, marks, totals, applied, is_in_doubt, past }
+        FoldedAnswer {
+            ledger: self.id,
+            generation: ask.generation,
+            ticket: ask.ticket,
+            pledge: self.pledge_to(asker),
+            behind: self.behind.clone(),
+            differs,
+            marks,
+            totals,
+            applied: self.applied_marks.clone(),
+            is_in_doubt: !self.awaited.is_empty(),
+            past: self.past,
+        }
     }
 
     /// Takes in a mate's answer.
@@ -120,22 +133,26 @@ impl Book {
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        if answer.generation != self.generation || !self.awaited.contains(&mate) {
+        let is_void = answer.pledge.is_some() && answer.ticket != self.talks.ticket;
+        if answer.generation != self.generation || is_void || !self.must_cover(mate) {
             return;
         }
         if answer.marks.iter().any(|(&writer, mark)| mark.seq > self.applied(writer).seq) {
-            let ahead = self.folded_marks.iter().filter(|&(&writer, mine)| {
-                answer.differs.get(bucket(writer)) != Some(&false)
+            let ahead = self.folded_marks.iter().filter(|&(writer, mine)| {
+                answer.differs.get(Marks::bucket(writer)) != Some(&false)
                     && answer.marks.get(&writer).is_none_or(|theirs| theirs.seq < mine.seq)
             });
-            let mut ahead = ahead.map(|(&writer, &mark)| (writer, mark)).peekable();
-            if ahead.peek().is_some() {
+            let ahead = Vec::from_iter(ahead);
+            if !ahead.is_empty() {
                 io.note("ledgers_ahead_of_mate");
                 self.ahead.extend(ahead);
                 return;
             }
             io.note("ledgers_adopted");
             answer.marks.iter().for_each(|(&writer, &mark)| self.set_folded(writer, mark));
+            self.leave_behind(
+                self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)),
+            );
             // Theirs count all that ours do, so this replaces them.
             let totals = self.folded_totals.settle();
             for (slot, theirs) in tree.cells.resolve(&answer.totals) {
@@ -150,40 +167,52 @@ impl Book {
         if answer.past == Past::Known {
             self.set_past(Past::Known, tree, io);
         }
-        if answer.is_in_doubt && self.doubted.insert(mate) {
+        if answer.is_in_doubt && !self.awaited.is_empty() && self.doubted.insert(mate) {
             self.await_mates();
         }
         let marks = answer.applied.iter().map(|(&writer, mark)| (writer, mark.seq)).collect();
-        self.closing.insert(mate, Closing { marks, expires: io.now + CLOSING_MS });
+        let (pledge, expires) = (answer.pledge, io.now + CLOSING_MS);
+        self.closing.insert(mate, Closing { marks, pledge, expires });
     }
 
     /// Has every mate asked afresh. Answers that are on their way no longer count.
     pub(super) fn await_mates(&mut self) {
         self.awaited.extend(&self.mates);
         self.closing.clear();
+        self.loosen_pact();
         self.generation += 1;
     }
 
-    /// Stops awaiting the mates that are now covered, and says whether there were any.
+    /// Finishes with the mates that are now covered, and says whether there were any.
     pub(super) fn close(&mut self, cells: &mut Cells, io: &mut Io) -> bool {
-        let awaited = self.awaited.len();
-        for (mate, mut closing) in std::mem::take(&mut self.closing) {
+        let mut has_covered = false;
+        // One at a time, since each may void the other's pledge.
+        for mate in Vec::from_iter(self.closing.keys().copied()) {
+            let Some(mut closing) = self.closing.remove(&mate) else { continue };
             let is_counted = |&mut (writer, seq): &mut _| self.applied(writer).seq >= seq;
             while closing.marks.pop_if(is_counted).is_some() {}
             if closing.marks.is_empty() {
-                self.awaited.remove(&mate);
+                self.on_covered(mate, closing.pledge, io);
+                has_covered = true;
             } else if io.now < closing.expires {
                 self.closing.insert(mate, closing);
             }
         }
-        if self.awaited.len() < awaited {
+        if has_covered {
             self.checkpoint(cells, io.disk);
         }
-        self.awaited.len() < awaited
+        has_covered
     }
 
-    /// The awaited mates that have not given a usable answer lately.
+    fn must_cover(&self, mate: EdgeId) -> bool {
+        self.awaited.contains(&mate)
+            || self.talks.pursued.contains(&mate)
+            || self.pact == Pact::Pledged(mate)
+    }
+
+    /// The mates to cover that have not given a usable answer lately.
     pub(super) fn to_ask(&self) -> impl Iterator<Item = EdgeId> {
-        self.awaited.iter().copied().filter(|mate| !self.closing.contains_key(mate))
+        let is_due = |&mate: &EdgeId| self.must_cover(mate) && !self.closing.contains_key(&mate);
+        self.mates.iter().copied().filter(is_due)
     }
 }

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     adoption::Closing,
+    marks::Marks,
+    pact::{Pact, Talks},
     past::Past,
     pile::Pile,
     showing::Unshown,
@@ -41,7 +43,11 @@ pub(super) struct Book {
     /// The mates that have answered, in this run, while in doubt themselves.
     pub doubted: BTreeSet<EdgeId>,
     pub past: Past,
-    pub folded_marks: BTreeMap<WriterId, Mark>,
+    pub pact: Pact,
+    /// The mates that may lack some of the folded part, because it was folded without them.
+    pub behind: BTreeSet<EdgeId>,
+    pub talks: Talks,
+    pub folded_marks: Marks,
     pub folded_totals: Totals,
     /// Moves on whenever the folded part changes.
     pub generation: u64,
@@ -63,6 +69,8 @@ pub(super) struct Book {
 pub(super) struct Record {
     awaited: BTreeSet<EdgeId>,
     past: Past,
+    pact: Pact,
+    behind: BTreeSet<EdgeId>,
     pub totals: Entries,
 }
 
@@ -80,20 +88,20 @@ impl Book {
         id: LedgerId,
         mates: Vec<EdgeId>,
         cells: &mut Cells,
-        disk: &mut dyn Storage,
+        io: &mut Io,
     ) -> Result<Self, OpenError> {
         let damaged = || OpenError::Damaged("ledger");
-        let record = disk.get(&Space::Ledgers.key(&[&id.0.to_be_bytes()]));
+        let record = io.disk.get(&Space::Ledgers.key(&[&id.0.to_be_bytes()]));
         let record =
             record.map(|record| wire::decode(&record)).transpose().map_err(|_| damaged())?;
-        let Record { awaited, past, totals } = record.unwrap_or_default();
-        let mut marks = Some(Vec::new());
-        disk.scan(&Space::Marks.key(&[&id.0.to_be_bytes()]), &mut |key, mark| match (
+        let Record { awaited, past, pact, behind, totals } = record.unwrap_or_default();
+        let mut marks = Some(Marks::default());
+        io.disk.scan(&Space::Marks.key(&[&id.0.to_be_bytes()]), &mut |key, mark| match (
             &mut marks,
             key.last_chunk(),
             wire::decode::<Mark>(mark),
         ) {
-            (Some(marks), Some(&writer), Ok(mark)) => marks.push((WriterId(writer), mark)),
+            (Some(marks), Some(&writer), Ok(mark)) => marks.set(WriterId(writer), mark),
             _ => marks = None,
         });
         let mut folded_totals = Totals::default();
@@ -104,7 +112,10 @@ impl Book {
             awaited,
             doubted: BTreeSet::new(),
             past,
-            folded_marks: BTreeMap::from_iter(marks.ok_or_else(damaged)?),
+            pact,
+            behind,
+            talks: Talks::new(io),
+            folded_marks: marks.ok_or_else(damaged)?,
             folded_totals,
             generation: 0,
             ahead: BTreeMap::new(),
@@ -140,15 +151,18 @@ impl Book {
     }
 
     pub fn folded(&self, writer: WriterId) -> Mark {
-        self.folded_marks.get(&writer).copied().unwrap_or_default()
+        self.folded_marks.get(writer)
     }
 
     pub fn applied(&self, writer: WriterId) -> Mark {
         self.applied_marks.get(&writer).copied().unwrap_or_else(|| self.folded(writer))
     }
 
-    pub fn standing(&self, writer: WriterId, forked: bool) -> Standing {
-        Standing { applied: self.applied(writer), folded: self.folded(writer).seq, forked }
+    /// While a mate is behind, a writer is the third copy of its last `reserve` updates.
+    pub fn standing(&self, writer: WriterId, forked: bool, reserve: u64) -> Standing {
+        let kept = if self.behind.is_empty() { 0 } else { reserve };
+        let folded = self.folded(writer).seq.saturating_sub(kept);
+        Standing { applied: self.applied(writer), folded, forked }
     }
 
     /// Counts the part of a batch that is above its writer's mark, now or once the gap below it
@@ -218,8 +232,8 @@ impl Book {
         }
     }
 
-    /// Folds, in order, the writer's batches that every mate has counted. Returns those that the
-    /// pile no longer needs.
+    /// Folds, in order, the writer's batches that every mate has counted, or the partner in a
+    /// [pact](super::pact). Returns those that the pile no longer needs.
     pub fn fold(
         &mut self,
         writer: WriterId,
@@ -228,12 +242,15 @@ impl Book {
         io: &mut Io,
     ) -> Vec<BatchId> {
         let mut spent = Vec::new();
-        while self.awaited.is_empty() && self.past == Past::Known {
+        let partner = self.sole_witness();
+        while self.awaited.is_empty() && self.past == Past::Known && self.talks.pursued.is_empty() {
             let mark = self.folded(writer).seq;
             let next = pile.of_writer(self.id, writer).take_while(|(id, _)| id.after <= mark).find(
                 |(id, held)| {
                     let is_next = held.counted_from.is_some_and(|from| from <= mark);
-                    id.last <= mark || is_next && held.counted_by.len() == self.mates.len()
+                    let is_counted = held.counted_by.len() == self.mates.len()
+                        || partner.is_some_and(|partner| held.counted_by.contains(&partner));
+                    id.last <= mark || is_next && is_counted
                 },
             );
             let Some((id, _)) = next else { break };
@@ -242,6 +259,10 @@ impl Book {
                 let Some(slice) = self.recent.take(id, mark).or_else(load) else { break };
                 self.set_folded(writer, slice.end);
                 self.folded_totals.add(slice);
+                if let Some(partner) = partner {
+                    io.note("batches_folded_at_two");
+                    self.leave_behind(self.mates.iter().copied().find(|&mate| mate != partner));
+                }
             }
             pile.remove(id);
             spent.push(id);
@@ -252,7 +273,7 @@ impl Book {
     }
 
     pub fn set_folded(&mut self, writer: WriterId, mark: Mark) {
-        self.folded_marks.insert(writer, mark);
+        self.folded_marks.set(writer, mark);
         self.unsaved.writers.insert(writer);
         self.generation += 1;
         if self.applied(writer).seq <= mark.seq {
@@ -269,7 +290,8 @@ impl Book {
         let ledger = self.id.0.to_be_bytes();
         let totals = self.folded_totals.settle();
         let totals = cells.entries(|slot, _| totals.get(slot));
-        let record = Record { awaited: self.awaited.clone(), past: self.past, totals };
+        let (awaited, behind) = (self.awaited.clone(), self.behind.clone());
+        let record = Record { awaited, past: self.past, pact: self.pact, behind, totals };
         disk.put(&Space::Ledgers.key(&[&ledger]), &wire::encode(&record));
         let Unsaved { writers, batches, .. } = std::mem::take(&mut self.unsaved);
         for writer in writers {

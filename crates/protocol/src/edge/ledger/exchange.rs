@@ -38,6 +38,10 @@ pub(in crate::edge) struct Holding {
     on_disk: bool,
     /// From a keeper.
     standing: Option<Standing>,
+    /// How far the asker may take the writer to be folded. A device may be told less.
+    folded: u64,
+    /// The asker may fold on the strength of this answer.
+    is_evidence: bool,
     is_destroyed: bool,
     /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
     totals: Option<Entries>,
@@ -106,7 +110,13 @@ impl Ledgers {
         let standing = self.standing(id, forked);
         let is_counted = standing.is_some_and(|standing| standing.applied.seq >= id.last);
         let on_disk = is_counted || self.pile.get(id).is_some();
-        Some(Holding { id, on_disk, standing, is_destroyed: self.is_destroyed(id.ledger), totals })
+        let book = self.books.get(&id.ledger);
+        // A mate that was left behind would take the truth as a sign that its disk has gone back.
+        let folded =
+            book.filter(|it| !it.behind.contains(&from)).map_or(0, |it| it.folded(id.writer).seq);
+        let is_evidence = is_counted && book.is_some_and(|book| book.gives_evidence_to(from));
+        let is_destroyed = self.is_destroyed(id.ledger);
+        Some(Holding { id, on_disk, standing, folded, is_evidence, is_destroyed, totals })
     }
 
     pub fn on_have(
@@ -117,14 +127,15 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        for Holding { id, on_disk, standing, is_destroyed, totals } in holdings {
+        for holding in holdings {
+            let Holding { id, on_disk, standing, is_destroyed, ref totals, .. } = holding;
             if on_disk {
                 self.pile.confirm_copy(id);
             }
             let Some(standing) = standing else { continue };
             self.served_until.insert(id.ledger, io.now + DETOUR_MS);
             if let Some(totals) = totals {
-                tree.hear(tree.shape.nearest(self.me, id.ledger), &totals, io.disk);
+                tree.hear(tree.shape.nearest(self.me, id.ledger), totals, io.disk);
                 self.answers.push((id, standing));
             }
             if !self.keeps(id.ledger) {
@@ -132,24 +143,18 @@ impl Ledgers {
                     true => self.destroyed.insert(id.ledger),
                     false => self.destroyed.remove(&id.ledger),
                 };
-                self.on_keepers_word(from, id, on_disk, standing, io);
+                self.on_keepers_word(from, &holding, io);
             } else if session == io.links.session(from) {
-                self.on_mates_word(from, id, on_disk, standing, tree, io);
+                self.on_mates_word(from, &holding, tree, io);
             } else {
                 io.note("answers_outdated");
             }
         }
     }
 
-    fn on_keepers_word(
-        &mut self,
-        keeper: EdgeId,
-        id: BatchId,
-        on_disk: bool,
-        standing: Standing,
-        io: &mut Io,
-    ) {
-        if standing.folded < id.last {
+    fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, io: &mut Io) {
+        let &Holding { id, on_disk, folded, .. } = holding;
+        if folded < id.last {
             if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
                 self.ask_keeper(id, keeper, errand, io.now + 2 * pause_ms);
             }
@@ -159,24 +164,18 @@ impl Ledgers {
         }
     }
 
-    fn on_mates_word(
-        &mut self,
-        mate: EdgeId,
-        id: BatchId,
-        on_disk: bool,
-        standing: Standing,
-        tree: &mut Tree,
-        io: &mut Io,
-    ) {
+    fn on_mates_word(&mut self, mate: EdgeId, holding: &Holding, tree: &mut Tree, io: &mut Io) {
+        let &Holding { id, on_disk, folded, is_evidence, .. } = holding;
         let Some(book) = self.books.get_mut(&id.ledger).filter(|b| b.mates.contains(&mate)) else {
             return;
         };
         // A mate folds only what this keeper has counted, so this disk has gone back unnoticed.
-        if standing.folded > book.applied(id.writer).seq && book.awaited.insert(mate) {
+        if folded > book.applied(id.writer).seq && book.awaited.insert(mate) {
             io.note("ledgers_found_behind");
+            book.loosen_pact();
             book.checkpoint(&mut tree.cells, io.disk);
         }
-        if standing.applied.seq < id.last {
+        if !is_evidence {
             if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
                 self.couriers.entry(mate).or_default().plan(id, errand, io.now + pause_ms);
             }

@@ -3,6 +3,7 @@
 //! Any edge takes any batch, and puts it in its [`pile`]. A keeper counts it in its [`book`] at
 //! once; any other edge carries it to a keeper. Whoever holds a batch keeps asking about it
 //! ([`exchange`]) until it is *folded*: counted by all three keepers. Only then is it dropped.
+//! While one keeper is silent, the other two may make a [`pact`], and fold without it.
 //!
 //! Invariant: a keeper folds only on its own evidence, which is each mate's answer, in the
 //! current session, to a question about that very batch.
@@ -12,6 +13,8 @@ mod book;
 mod courier;
 mod exchange;
 mod inventory;
+mod marks;
+mod pact;
 mod past;
 mod pile;
 mod showing;
@@ -25,10 +28,12 @@ use book::Book;
 use courier::{Courier, Errand};
 pub(super) use exchange::{Holding, Offered};
 pub use inventory::stored_updates;
+use pact::Pact;
+pub(super) use pact::Word;
 use pile::Pile;
 
 use super::{
-    Io,
+    Io, Tuning,
     links::Links,
     tree::Tree,
     tuning::{DETOUR_MS, RETRY_MS},
@@ -44,6 +49,7 @@ const SETTLE_MS: u64 = 150;
 pub(super) struct Ledgers {
     me: EdgeId,
     layout: Layout,
+    tuning: Tuning,
     books: BTreeMap<LedgerId, Book>,
     pile: Pile,
     couriers: BTreeMap<EdgeId, Courier>,
@@ -63,6 +69,7 @@ impl Ledgers {
         me: EdgeId,
         layout: Layout,
         vouched: bool,
+        tuning: Tuning,
         tree: &mut Tree,
         io: &mut Io,
     ) -> Result<Self, OpenError> {
@@ -70,9 +77,10 @@ impl Ledgers {
         let mut books = BTreeMap::new();
         for ledger in layout.ledgers_of(me) {
             let mates = layout.keepers(ledger).iter().copied().filter(|&edge| edge != me).collect();
-            let mut book = Book::open(ledger, mates, &mut tree.cells, io.disk)?;
+            let mut book = Book::open(ledger, mates, &mut tree.cells, io)?;
             book.recount(&mut pile, tree, io.disk);
             if !vouched {
+                book.pact = Pact::None;
                 book.await_mates();
                 book.checkpoint(&mut tree.cells, io.disk);
             }
@@ -81,6 +89,7 @@ impl Ledgers {
         let mut ledgers = Self {
             me,
             layout,
+            tuning,
             books,
             pile,
             couriers: BTreeMap::new(),
@@ -210,7 +219,8 @@ impl Ledgers {
 
     /// A peer has started again, perhaps without its disk: forgets what it said, and asks afresh.
     pub fn on_new_session(&mut self, peer: EdgeId, now: Millis) {
-        for book in self.books.values().filter(|book| book.mates.contains(&peer)) {
+        for book in self.books.values_mut().filter(|book| book.mates.contains(&peer)) {
+            book.void_pledges();
             for id in Vec::from_iter(self.pile.of_ledger(book.id)) {
                 if let Some(held) = self.pile.get_mut(id) {
                     held.counted_by.retain(|&mate| mate != peer);
@@ -235,7 +245,8 @@ impl Ledgers {
     }
 
     pub fn standing(&self, id: BatchId, forked: bool) -> Option<Standing> {
-        self.books.get(&id.ledger).map(|book| book.standing(id.writer, forked))
+        let reserve = self.tuning.reserve_updates;
+        self.books.get(&id.ledger).map(|book| book.standing(id.writer, forked, reserve))
     }
 
     pub fn take_answers(&mut self) -> Vec<(BatchId, Standing)> {
@@ -255,9 +266,15 @@ impl Ledgers {
             .collect()
     }
 
-    pub fn answer(&self, asks: &[FoldedAsk], tree: &mut Tree, io: &mut Io) -> Vec<FoldedAnswer> {
+    pub fn answer(
+        &self,
+        asker: EdgeId,
+        asks: &[FoldedAsk],
+        tree: &mut Tree,
+        io: &mut Io,
+    ) -> Vec<FoldedAnswer> {
         let asked = asks.iter().filter_map(|ask| Some((self.books.get(&ask.ledger)?, ask)));
-        asked.map(|(book, ask)| book.answer(ask, &self.pile, &mut tree.cells, io)).collect()
+        asked.map(|(book, ask)| book.answer(asker, ask, &self.pile, &mut tree.cells, io)).collect()
     }
 
     pub fn adopt(&mut self, mate: EdgeId, answer: &FoldedAnswer, tree: &mut Tree, io: &mut Io) {
@@ -266,11 +283,27 @@ impl Ledgers {
         }
     }
 
-    /// Folds what was held up while a book awaited its mates, or did not know its past.
+    pub fn on_word(
+        &mut self,
+        mate: EdgeId,
+        ledger: LedgerId,
+        word: Word,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        if let Some(book) = self.books.get_mut(&ledger).filter(|book| book.mates.contains(&mate)) {
+            book.on_word(mate, word, &mut tree.cells, io);
+        }
+    }
+
+    /// Folds what was held up while a book awaited its mates, its past or a pact.
     fn close_books(&mut self, catching_up: bool, tree: &mut Tree, io: &mut Io) {
         let closed = self.books.values_mut().filter_map(|book| {
             let is_traced = !catching_up && book.trace_past(tree, io);
-            (book.close(&mut tree.cells, io) || is_traced).then_some(book.id)
+            let is_closed = book.close(&mut tree.cells, io);
+            let is_full = self.pile.weight_bytes(book.id) > self.tuning.unfolded_bytes;
+            let is_freed = book.mind_pact(is_full, &mut tree.cells, io);
+            (is_traced || is_closed || is_freed).then_some(book.id)
         });
         let batches = closed.flat_map(|ledger| self.pile.of_ledger(ledger));
         for (ledger, writer) in BTreeSet::from_iter(batches.map(|id| (id.ledger, id.writer))) {
@@ -291,9 +324,13 @@ impl Ledgers {
             mates: book.mates.to_vec(),
             writers: book.folded_marks.len(),
             unfolded_batches: self.pile.of_ledger(book.id).count(),
+            unfolded_bytes: self.pile.weight_bytes(book.id),
             early_batches: book.early_count(),
             silent: book.mates.iter().copied().filter(|&mate| !links.is_alive(mate, now)).collect(),
             awaited: book.awaited.iter().copied().collect(),
+            partner: book.pact.partner(),
+            is_bound: matches!(book.pact, Pact::Bound(_)),
+            behind: book.behind.iter().copied().collect(),
             destroyed: book.is_destroyed(),
         };
         self.books.values().map(status).collect()

@@ -14,6 +14,9 @@ use crate::{
     wire,
 };
 
+/// What a batch weighs beside its size, so that a budget of bytes also bounds their number.
+const OVERHEAD_BYTES: usize = 2048;
+
 #[derive(Default)]
 pub(super) struct Pile {
     held: BTreeMap<BatchId, Held>,
@@ -22,6 +25,8 @@ pub(super) struct Pile {
     lone: BTreeMap<u64, (BatchId, Millis)>,
     /// How many batches have been lone in this run.
     taken: u64,
+    /// For each ledger, the sum of its batches' weights.
+    weights_bytes: BTreeMap<LedgerId, usize>,
 }
 
 #[derive(Default)]
@@ -37,6 +42,7 @@ pub(super) struct Held {
     pub asking: Option<EdgeId>,
     /// How often the answer has been "not yet".
     pub waits: u8,
+    weight_bytes: usize,
 }
 
 /// What is stored in front of a batch's updates.
@@ -57,7 +63,7 @@ impl Pile {
             wire::decode_front::<Header>(record),
         ) {
             (Some(id), Ok((Header { is_copy, counted_from, .. }, _))) => {
-                pile.index(id, counted_from, (!is_copy).then_some(now));
+                pile.index(id, record.len(), counted_from, (!is_copy).then_some(now));
             }
             _ => result = Err(OpenError::Damaged("list of batches")),
         });
@@ -72,7 +78,7 @@ impl Pile {
         stand_in_at: Option<Millis>,
         disk: &mut dyn Storage,
     ) {
-        self.index(batch.id, counted_from, stand_in_at);
+        self.index(batch.id, batch.body.len(), counted_from, stand_in_at);
         self.store(batch, disk);
     }
 
@@ -88,13 +94,21 @@ impl Pile {
         disk.put(&key(batch.id), &wire::encode(&(header, &batch.body)));
     }
 
-    fn index(&mut self, id: BatchId, counted_from: Option<u64>, stand_in_at: Option<Millis>) {
+    fn index(
+        &mut self,
+        id: BatchId,
+        bytes: usize,
+        counted_from: Option<u64>,
+        stand_in_at: Option<Millis>,
+    ) {
         let place = stand_in_at.map(|at| {
             self.lone.insert(self.taken, (id, at));
             self.taken += 1;
             self.taken - 1
         });
-        self.held.insert(id, Held { place, counted_from, ..Held::default() });
+        let weight_bytes = bytes + OVERHEAD_BYTES;
+        *self.weights_bytes.entry(id.ledger).or_default() += weight_bytes;
+        self.held.insert(id, Held { place, counted_from, weight_bytes, ..Held::default() });
     }
 
     pub fn load(id: BatchId, disk: &mut dyn Storage) -> Option<Batch> {
@@ -105,7 +119,9 @@ impl Pile {
     /// Lets go of a folded batch. It stays on disk until [`Self::erase`].
     pub fn remove(&mut self, id: BatchId) -> Option<Held> {
         self.confirm_copy(id);
-        self.held.remove(&id)
+        let held = self.held.remove(&id)?;
+        *self.weights_bytes.entry(id.ledger).or_default() -= held.weight_bytes;
+        Some(held)
     }
 
     pub fn erase(id: BatchId, disk: &mut dyn Storage) {
@@ -122,6 +138,11 @@ impl Pile {
 
     pub fn len(&self) -> usize {
         self.held.len()
+    }
+
+    /// About how much room a ledger's batches take.
+    pub fn weight_bytes(&self, ledger: LedgerId) -> usize {
+        self.weights_bytes.get(&ledger).copied().unwrap_or(0)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = BatchId> {

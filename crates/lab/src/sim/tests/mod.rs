@@ -1,9 +1,13 @@
 //! A fixed set of seeds, every seed that ever failed, and the histories that random search misses.
 
+mod pacts;
+
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use driftwood_flow::{Edit, Row, TallyOp, Value};
-use driftwood_protocol::{Caller, Durability, EdgeId, Refusal, Request, Response, Status, Write};
+use driftwood_protocol::{
+    Caller, Durability, EdgeId, Refusal, Request, Response, Status, Tuning, Write,
+};
 use rayon::prelude::*;
 use strum::VariantArray;
 
@@ -69,6 +73,18 @@ fn without_faults_a_sync_reflects_its_own_batch_and_all_that_is_five_seconds_old
 }
 
 #[test]
+fn two_keepers_fold_without_an_absent_third_and_lose_nothing() {
+    let histories = (0..120).into_par_iter().map(|seed| play(seed, Mix::with_absences(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    for path in
+        ["batches_folded_at_two", "keepers_left_behind", "keepers_vouched_for", "piles_drained"]
+    {
+        assert!(summary.paths.contains_key(path), "no history reached {path}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let story = || {
         let mut world = World::new(7, Mix::draw(7));
@@ -80,7 +96,11 @@ fn a_seed_replays_exactly() {
 
 /// A cluster that has settled, whose phones all have ledger 0 as their home.
 fn settled(edges: u16) -> Result<World> {
-    let mut world = World::new(1, Mix::quiet(edges));
+    settled_with(edges, Tuning::default())
+}
+
+fn settled_with(edges: u16, tuning: Tuning) -> Result<World> {
+    let mut world = World::new(1, Mix { tuning, ..Mix::quiet(edges) });
     world.install_phones()?;
     for number in 0..world.phones.len() {
         world.run_for(3000)?;
@@ -99,12 +119,6 @@ impl World {
 
     fn wipe(&mut self, edge: EdgeId) {
         self.replace_disk(edge, Default::default());
-    }
-
-    fn isolate(&mut self, edge: EdgeId) -> Vec<Route> {
-        let routes = Vec::from_iter(self.layout.edges().flat_map(|it| [(it, edge), (edge, it)]));
-        self.network.cut(&routes);
-        routes
     }
 
     fn hold(&mut self, route: Route) {
