@@ -8,6 +8,9 @@ use crate::shell::{self, cargo};
 
 /// Each program, and the Debian package that has it.
 const PROGRAMS: &[(&str, &str)] = &[
+    // For the console.
+    ("chromium", "chromium"),
+    ("chromedriver", "chromium-driver"),
     // For the SDKs. Maven fetches Kotlin itself.
     ("python3", "python3"),
     ("java", "default-jdk-headless"),

@@ -151,6 +151,7 @@ fn how_to_connect(app: &Path, folder: &ClusterFolder, processes: &Processes) -> 
          Keys, data and logs are in {cluster}. In another terminal:\n\n  \
          export DRIFTWOOD_PROFILE={profile}\n  \
          {driftwood} status --wait 10\n  \
+         {driftwood} console\n  \
          {driftwood} schema\n\n  \
          TOKEN=$({driftwood} token me --role operator --cluster {cluster})\n  \
          curl --cacert {ca} -H \"Authorization: Bearer $TOKEN\" {first}/v1/digests\n\n\

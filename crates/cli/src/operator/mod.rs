@@ -2,6 +2,7 @@
 
 mod bulk;
 mod connection;
+mod console;
 mod digest;
 mod read;
 mod rows;
@@ -18,6 +19,8 @@ use connection::Connection;
 pub enum Command {
     /// Show each edge and ledger, and whether all agree. Fails unless all is well.
     Status(status::Options),
+    /// Print a link to the web console.
+    Console(Connection),
     /// List the variables and views that the profile may use.
     Schema(Connection),
     /// Write once, singly or in bulk, whatever happens to the edge.
@@ -38,6 +41,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Status(options) => status::run(&options),
+            Self::Console(connection) => console::run(&connection),
             Self::Schema(connection) => schema::run(&connection),
             Self::Write(options) => write::run(options),
             Self::Read(options) => read::run(options),

@@ -1,7 +1,9 @@
 //! The built `driftwood` command, driven as a user drives it, against real edge processes.
 
+mod browser;
 mod check;
 mod cluster;
+mod console;
 mod demo;
 mod device;
 mod explain;

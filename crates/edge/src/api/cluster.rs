@@ -29,6 +29,15 @@ pub struct ClusterStatus {
     pub digests: Vec<Digest>,
 }
 
+/// The cluster, as one edge found it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Survey {
+    /// When it began to ask, in milliseconds since its process started.
+    pub taken_ms: u64,
+    /// What it found.
+    pub cluster: ClusterStatus,
+}
+
 /// What came of asking one edge.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct EdgeReport {

@@ -12,7 +12,7 @@ mod status;
 mod values;
 mod write;
 
-pub use cluster::{ClusterStatus, EdgeReport, LedgerReport};
+pub use cluster::{ClusterStatus, EdgeReport, LedgerReport, Survey};
 pub use error::{ErrorBody, ErrorCode, ErrorDetail};
 pub use explain::{Graph, GraphNode, Reason, Trail, Why, WhyRequest};
 pub use read::{

@@ -1,12 +1,13 @@
 //! The HTTPS API. Handlers check and convert; the core's thread does the rest.
 //!
-//! Closed by default: every route but the two probes lies behind [`auth::require_token`], and the
+//! Closed by default: every route but the two probes and the console's files lies behind [`auth::require_token`], and the
 //! OpenAPI document is made from the same table as the router.
 
 mod appointments;
 mod auth;
 mod body;
 mod changes;
+mod console;
 mod device;
 mod explain;
 mod inspect;
@@ -14,6 +15,7 @@ mod listener;
 mod read;
 mod seal;
 mod search;
+mod survey;
 mod threshold;
 mod turnstile;
 mod visitor;
@@ -33,6 +35,7 @@ use driftwood_flow::{App, RelationId};
 use driftwood_protocol::{Caller, EdgeId, Refusal};
 pub(crate) use listener::accept_clients;
 pub(crate) use seal::Seal;
+pub(crate) use survey::Surveyor;
 use tokio_util::sync::CancellationToken;
 pub(crate) use turnstile::Turnstile;
 use utoipa::openapi::{
@@ -65,6 +68,7 @@ pub(crate) struct Service {
     pub buffers: Budget,
     pub turnstile: Turnstile,
     pub appointments: Appointments,
+    pub surveyor: Surveyor,
     pub network: Arc<dyn Network>,
     pub metrics: Arc<Metrics>,
     pub started: Instant,
@@ -93,6 +97,7 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(inspect::schema))
         .routes(routes!(inspect::digests))
         .routes(routes!(inspect::status))
+        .routes(routes!(survey::cluster))
         .routes(routes!(inspect::metrics))
         .routes(routes!(inspect::openapi))
 }
@@ -102,6 +107,7 @@ fn router(service: Arc<Service>) -> Router {
     Router::from(closed_routes())
         .route_layer(from_fn_with_state(service.clone(), auth::require_token))
         .merge(open_routes())
+        .merge(console::routes())
         .fallback(refuse(ErrorCode::NotFound, "no such route; /v1/openapi.json lists them"))
         .method_not_allowed_fallback(refuse(
             ErrorCode::MethodNotAllowed,

@@ -1,0 +1,114 @@
+//! Headless Chromium, driven as a person would: by what the page says.
+
+use std::{
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use driftwood_edge::cluster::Addresses;
+use fantoccini::{Client, ClientBuilder, Locator, error::CmdError};
+use hyper_util::client::legacy::connect::HttpConnector;
+use serde_json::{Value as Json, json};
+use tokio::runtime::{self, Runtime};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Browser {
+    runtime: Runtime,
+    client: Client,
+    driver: Child,
+}
+
+impl Browser {
+    pub fn open(url: &str) -> Self {
+        let address = Addresses::loopback(1).unwrap().remove(0).client;
+        let port = format!("--port={}", address.rsplit_once(':').unwrap().1);
+        let driver = Command::new("chromedriver").arg(port).stdout(Stdio::null()).spawn();
+        let driver = driver.expect("`cargo xtask test` installs chromedriver");
+        let runtime = runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let mut builder = ClientBuilder::new(HttpConnector::new());
+        builder.capabilities(serde_json::from_value(capabilities()).unwrap());
+        let client = patiently(|| runtime.block_on(builder.connect(&format!("http://{address}"))));
+        runtime.block_on(client.goto(url)).unwrap();
+        Self { runtime, client, driver }
+    }
+
+    /// Waits until the text of what `selector` finds has `part` in it.
+    #[track_caller]
+    pub fn sees(&self, selector: &str, part: &str) {
+        patiently(|| {
+            let text = self.evaluate(&format!("document.querySelector('{selector}')?.innerText"));
+            text.as_str().is_some_and(|text| text.contains(part)).then_some(()).ok_or(text)
+        });
+    }
+
+    pub fn count(&self, selector: &str) -> u64 {
+        self.evaluate(&format!("document.querySelectorAll('{selector}').length")).as_u64().unwrap()
+    }
+
+    #[track_caller]
+    pub fn click(&self, selector: &str) {
+        self.until_done(async || self.client.find(Locator::Css(selector)).await?.click().await);
+    }
+
+    /// Replaces the text of a field. A line's end submits it.
+    #[track_caller]
+    pub fn types(&self, selector: &str, text: &str) {
+        self.until_done(async || {
+            let field = self.client.find(Locator::Css(selector)).await?;
+            field.clear().await?;
+            field.send_keys(text).await
+        });
+    }
+
+    pub fn evaluate(&self, expression: &str) -> Json {
+        self.runtime.block_on(self.client.execute(&format!("return {expression}"), vec![])).unwrap()
+    }
+
+    /// Saves a picture, if `CONSOLE_PICTURES` names a folder for it.
+    pub fn picture(&self, name: &str) {
+        if let Ok(folder) = std::env::var("CONSOLE_PICTURES") {
+            let picture = self.runtime.block_on(self.client.screenshot()).unwrap();
+            std::fs::write(format!("{folder}/{name}.png"), picture).unwrap();
+        }
+    }
+
+    /// A page that updates itself may replace an element between finding and using it.
+    #[track_caller]
+    fn until_done(&self, action: impl AsyncFn() -> Result<(), CmdError>) {
+        patiently(|| self.runtime.block_on(action()));
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        _ = self.runtime.block_on(self.client.clone().close());
+        _ = self.driver.kill();
+        _ = self.driver.wait();
+    }
+}
+
+fn capabilities() -> Json {
+    let mut arguments = vec![
+        "--headless",
+        "--disable-gpu",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--window-size=1360,1100",
+    ];
+    // Chromium's sandbox does not start as root.
+    arguments.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+    json!({ "acceptInsecureCerts": true, "goog:chromeOptions": { "args": arguments } })
+}
+
+#[track_caller]
+fn patiently<T, E: std::fmt::Debug>(attempt: impl Fn() -> Result<T, E>) -> T {
+    let started = Instant::now();
+    loop {
+        match attempt() {
+            Ok(outcome) => return outcome,
+            Err(last) => assert!(started.elapsed() < PATIENCE, "it never came about: {last:?}"),
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}

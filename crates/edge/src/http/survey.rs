@@ -1,0 +1,143 @@
+//! The whole cluster's status from one edge, which asks the others for a client that cannot.
+//!
+//! Cost: a connection and two requests for each edge, only while someone asks, and at most
+//! [`EDGES_PER_S`] of them a second, however many ask.
+
+use std::{
+    error::Error,
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Extension,
+    extract::State,
+    http::{
+        HeaderMap, HeaderValue, Request,
+        header::{AUTHORIZATION, CONTENT_TYPE, HOST},
+    },
+    response::IntoResponse,
+};
+use bytes::Bytes;
+use driftwood_protocol::{Caller, EdgeId};
+use futures_util::{StreamExt, stream};
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use serde::de::DeserializeOwned;
+use tokio::{net::TcpStream, sync::Mutex, time::timeout};
+use tokio_rustls::TlsConnector;
+
+use super::{Shared, auth::require_operator};
+use crate::{
+    api::{ClusterStatus, Digest, Digests, EdgeReport, EdgeStatus, ErrorBody, Survey},
+    failure::Failure,
+    tls,
+};
+
+const EDGES_PER_S: f64 = 200.0;
+const PERIOD_MIN: Duration = Duration::from_millis(900);
+/// Silent edges each hold a place until their time is up.
+const EDGES_AT_ONCE: usize = 200;
+const EDGE_TIME_MAX: Duration = Duration::from_secs(3);
+const REPLY_BYTES_MAX: usize = 1 << 20;
+
+type Trouble = Box<dyn Error + Send + Sync>;
+
+/// Asks the other edges, and remembers what they said.
+pub(crate) struct Surveyor {
+    connector: TlsConnector,
+    /// Each edge's address for clients.
+    addresses: Vec<String>,
+    /// The last survey as JSON, and until when it will do.
+    last: Mutex<Option<(Instant, Bytes)>>,
+}
+
+/// How every edge and ledger is doing
+///
+/// Needs the role `operator`. This edge asks the others, with the caller's token. The answer may
+/// be a second old, or five at 1,000 edges.
+#[utoipa::path(
+    get, path = "/v1/cluster", tag = "operate",
+    responses((status = OK, description = "The survey", body = Survey)),
+)]
+pub(super) async fn cluster(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, Failure> {
+    require_operator(&caller)?;
+    let json = service.surveyor.survey(&headers[AUTHORIZATION], service.started).await;
+    Ok(([(CONTENT_TYPE, "application/json")], json))
+}
+
+impl Surveyor {
+    pub fn new(connector: TlsConnector, addresses: Vec<String>) -> Self {
+        Self { connector, addresses, last: Mutex::default() }
+    }
+
+    async fn survey(&self, authorization: &HeaderValue, started: Instant) -> Bytes {
+        let mut last = self.last.lock().await;
+        if let Some((_, json)) = last.as_ref().filter(|(until, _)| Instant::now() < *until) {
+            return json.clone();
+        }
+        let began = Instant::now();
+        let edges = (0..).map(EdgeId).zip(&self.addresses);
+        let asks = Vec::from_iter(edges.map(|(seat, at)| self.report(seat, at, authorization)));
+        let mut reports: Vec<_> =
+            stream::iter(asks).buffer_unordered(EDGES_AT_ONCE).collect().await;
+        reports.sort_by_key(|report| report.edge);
+        let period = Duration::from_secs_f64(reports.len() as f64 / EDGES_PER_S).max(PERIOD_MIN);
+        let taken_ms = (began - started).as_millis() as u64;
+        let survey = Survey { taken_ms, cluster: ClusterStatus::new(reports) };
+        let json = serde_json::to_vec(&survey).expect("a survey is plain data");
+        last.insert((began + period, json.into())).1.clone()
+    }
+
+    async fn report(&self, seat: EdgeId, address: &str, token: &HeaderValue) -> EdgeReport {
+        let answer = match timeout(EDGE_TIME_MAX, self.ask(seat, address, token)).await {
+            Ok(answer) => answer.map_err(|trouble| match trouble.downcast::<std::io::Error>() {
+                Ok(error) => format!("down: {}", error.kind()),
+                Err(trouble) => format!("failing: {trouble}"),
+            }),
+            Err(_) => Err(format!("down: no answer in {} s", EDGE_TIME_MAX.as_secs())),
+        };
+        EdgeReport::new(seat.0, format!("https://{address}"), answer)
+    }
+
+    /// The token goes only to a holder of this cluster's certificate for `seat`.
+    async fn ask(
+        &self,
+        seat: EdgeId,
+        address: &str,
+        authorization: &HeaderValue,
+    ) -> Result<(EdgeStatus, Vec<Digest>), Trouble> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let stream = self.connector.connect(tls::server_name(seat), socket).await?;
+        let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        let requests = async move {
+            let status = get(&mut sender, address, "/v1/status", authorization).await?;
+            let digests: Digests =
+                get(&mut sender, address, "/v1/digests?stale=true", authorization).await?;
+            Ok((status, digests.relations))
+        };
+        // The connection ends when the sender is dropped, and a request fails if it ends sooner.
+        tokio::join!(requests, connection).0
+    }
+}
+
+async fn get<Reply: DeserializeOwned>(
+    sender: &mut SendRequest<Empty<Bytes>>,
+    address: &str,
+    path: &str,
+    authorization: &HeaderValue,
+) -> Result<Reply, Trouble> {
+    let request = Request::get(path).header(HOST, address).header(AUTHORIZATION, authorization);
+    sender.ready().await?;
+    let (head, body) = sender.send_request(request.body(Empty::new())?).await?.into_parts();
+    let body = Limited::new(body, REPLY_BYTES_MAX).collect().await?.to_bytes();
+    if head.status.is_success() {
+        return Ok(serde_json::from_slice(&body)?);
+    }
+    Err(serde_json::from_slice::<ErrorBody>(&body)?.error.message.into())
+}
