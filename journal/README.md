@@ -17,6 +17,7 @@ design" is the document that the project began from. Entries say which of its ch
 
 **The server**
 - [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [full-disk](full-disk.md)
+- [console](console.md): watching a thousand edges from one
 
 **Speed**
 - [baseline](baseline.md), [comparing](comparing.md): what we measure against

@@ -46,7 +46,8 @@ export function clusterPage(poller) {
     tiles,
     card("Edges, by ledger", h(".legend", legend), map),
     card("Edges", filter, edges),
-    h(".pair", card("Ledgers", null, ledgers), card("Do replicas agree?", null, agreement)),
+    card("Ledgers", null, ledgers),
+    card("Do replicas agree?", null, agreement),
   ];
 }
 

@@ -35,7 +35,7 @@ export function dataPage(poller, relation) {
 
   const title = [relation.name, h("span.kind", relation.kind.replace("_", " "))];
   const list = card(title, search, rows, h("footer", summary, h("", back, onward)));
-  return [why ? h(".pair.uneven", list, why.element) : list];
+  return [why ? h(".pair", list, why.element) : list];
 }
 
 function hint({ columns }) {

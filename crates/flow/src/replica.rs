@@ -16,7 +16,7 @@ use crate::{
         tallies::{PREFETCH_MAX, Tallies, Tally},
         visible,
     },
-    read::{Sorted, Watches},
+    read::{Census, Sorted, Watches},
     view::{
         maintained::{Listener, Maintained},
         publication::Publication,
@@ -63,8 +63,8 @@ pub struct Replica {
 struct Derived {
     app: Arc<App>,
     tallies: Tallies,
-    /// How many rows each table shows, by relation.
-    table_lens: BTreeMap<RelationId, u64>,
+    /// Of the rows that each table shows, by relation.
+    censuses: BTreeMap<RelationId, Census>,
     /// Changes of the table being merged that have not yet been passed on.
     table_changes: Batch<Row>,
     maintained: Vec<Maintained>,
@@ -86,7 +86,7 @@ impl Replica {
     pub fn inputs_only(app: Arc<App>) -> Self {
         let derived = Derived {
             tallies: Tallies::new(&app),
-            table_lens: BTreeMap::new(),
+            censuses: BTreeMap::new(),
             table_changes: Batch::default(),
             maintained: Vec::new(),
             publications: BTreeMap::new(),
@@ -176,7 +176,7 @@ impl Replica {
             None if is_view(self.app(), relation) => {
                 self.derived.read_view(relation).expect("a view is watched before it is read")
             }
-            None => read_table(self.app(), &self.catalog, &self.derived.table_lens, relation),
+            None => read_table(self.app(), &self.catalog, &self.derived.censuses, relation),
         }
     }
 
@@ -216,8 +216,8 @@ impl Replica {
     }
 
     fn maintain(&mut self, views: &[RelationId]) {
-        let Derived { app, tallies, table_lens, maintained, .. } = &mut self.derived;
-        let rows_of = |table| read_table(app, &self.catalog, table_lens, table);
+        let Derived { app, tallies, censuses, maintained, .. } = &mut self.derived;
+        let rows_of = |table| read_table(app, &self.catalog, censuses, table);
         maintained.push(Maintained::of_variables(app, views, tallies, rows_of));
     }
 }
@@ -243,8 +243,8 @@ impl Derived {
     }
 
     fn pass_on_table_changes(&mut self, table: RelationId) {
-        let len = self.table_lens.entry(table).or_default();
-        *len = self.table_changes.iter().fold(*len, |len, (_, sign)| sign.applied_to(len));
+        let census = self.censuses.entry(table).or_default();
+        self.table_changes.iter().for_each(|(row, sign)| census.apply(row, sign));
         self.watches.rows_changed(table, 0, &self.table_changes);
         for views in &mut self.maintained {
             views.table_changed(table, &self.table_changes, &mut self.tallies, &mut self.watches);
@@ -282,10 +282,10 @@ fn is_view(app: &App, relation: RelationId) -> bool {
 fn read_table<'a>(
     app: &'a App,
     catalog: &'a Catalog,
-    lens: &BTreeMap<RelationId, u64>,
+    censuses: &'a BTreeMap<RelationId, Census>,
     id: RelationId,
 ) -> Rows<'a> {
-    let (relation, len) = (&app[id], lens.get(&id).copied().unwrap_or(0));
-    let table = Sorted::Table { table: catalog.table(id), relation, len };
+    let (relation, census) = (&app[id], censuses.get(&id));
+    let table = Sorted::Table { table: catalog.table(id), relation, census };
     Rows::of_variable(table, relation.columns.len())
 }

@@ -14,6 +14,7 @@ use super::slots::Slots;
 use crate::{
     App, ByRelation, Key, RelationId, Row, TallyKind, Value,
     graph::{Batch, DenseMap},
+    read::hash_row,
 };
 
 /// Every tally of an application, by relation.
@@ -172,6 +173,16 @@ impl Tally {
     pub fn volume(&self) -> u64 {
         let levels = self.slots.keys().map(|key| self.level(&key));
         levels.fold(0, |sum, level| sum.wrapping_add(level.up).wrapping_add(level.down))
+    }
+
+    /// The sum of its rows' hashes. Levels rise too often for that to be kept.
+    pub fn hash(&self) -> u64 {
+        let hash = |key: Key| {
+            let level = Some(self.level(&key)).filter(|level| self.kind.is_present(*level))?;
+            let value = (!self.kind.is_set()).then(|| self.kind.value(level));
+            Some(hash_row(key.iter().chain(&value)))
+        };
+        self.slots.keys().filter_map(hash).fold(0, u64::wrapping_add)
     }
 
     /// The keys with their levels, in order, from the one with which `start` begins.

@@ -1,11 +1,13 @@
 //! What readers see: the rows of a relation, and how they have changed.
 
+mod census;
 mod changes;
 mod product;
 mod rows;
 mod sorted;
 mod watches;
 
+pub(crate) use census::{Census, hash_row};
 pub use changes::{Changes, Step};
 pub use rows::Rows;
 pub(crate) use sorted::Sorted;

@@ -89,16 +89,13 @@ impl<'a> Rows<'a> {
         (key.len() <= self.layout.width()).then_some(rows).into_iter().flatten()
     }
 
-    /// A hash of them all, for telling whether two replicas agree. Reads each factor once.
+    /// A hash of them all, for telling whether two replicas agree. A tally is read each time,
+    /// and a table or a view only the first time.
     pub fn digest(&self) -> u64 {
-        let (mut hasher, mut bytes) = (Xxh3Default::new(), Vec::new());
+        let mut hasher = Xxh3Default::new();
         for factor in self.factors.iter().filter(|_| !self.is_empty()) {
             hasher.update(&factor.len().to_le_bytes());
-            for row in factor.iter() {
-                bytes.clear();
-                postcard::to_io(&row, &mut bytes).expect("rows serialize");
-                hasher.update(&bytes);
-            }
+            hasher.update(&factor.hash().to_le_bytes());
         }
         hasher.digest()
     }

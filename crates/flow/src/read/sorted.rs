@@ -2,6 +2,7 @@
 
 use driftwood_lattice::table::Table;
 
+use super::Census;
 use crate::{
     Relation, Row, Value,
     inputs::{tallies::Tally, visible},
@@ -14,7 +15,12 @@ pub(super) type RowIter<'a> = Box<dyn Iterator<Item = Row> + Send + 'a>;
 /// A set of rows that can be read in order from any point, at logarithmic cost.
 #[derive(Clone, Copy)]
 pub(crate) enum Sorted<'a> {
-    Table { table: &'a Table<Row>, relation: &'a Relation, len: u64 },
+    /// It has no census until it has had a row.
+    Table {
+        table: &'a Table<Row>,
+        relation: &'a Relation,
+        census: Option<&'a Census>,
+    },
     Tally(&'a Tally),
     Output(&'a Output),
 }
@@ -22,9 +28,18 @@ pub(crate) enum Sorted<'a> {
 impl<'a> Sorted<'a> {
     pub(super) fn len(self) -> u64 {
         match self {
-            Self::Table { len, .. } => len,
+            Self::Table { census, .. } => census.map_or(0, Census::len),
             Self::Tally(tally) => tally.len(),
-            Self::Output(output) => output.len(),
+            Self::Output(output) => output.census().len(),
+        }
+    }
+
+    /// The sum of the rows' hashes.
+    pub(super) fn hash(self) -> u64 {
+        match self {
+            Self::Table { census, .. } => census.map_or(0, |census| census.hash(|| self.iter())),
+            Self::Tally(tally) => tally.hash(),
+            Self::Output(output) => output.census().hash(|| self.iter()),
         }
     }
 

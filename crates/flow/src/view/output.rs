@@ -9,6 +9,7 @@
 use crate::{
     Row, Value,
     graph::{Bag, Batch, Sign},
+    read::Census,
 };
 
 /// What a view shows.
@@ -18,16 +19,17 @@ pub(crate) struct Output {
     rows: Bag<(Value, Row)>,
     /// How many leading columns identify a row, if versions of one row may meet here.
     key_len: Option<usize>,
-    shown: u64,
+    /// Of the rows shown.
+    census: Census,
 }
 
 impl Output {
     pub fn new(key_len: Option<usize>) -> Self {
-        Self { rows: Bag::default(), key_len, shown: 0 }
+        Self { rows: Bag::default(), key_len, census: Census::default() }
     }
 
-    pub fn len(&self) -> u64 {
-        self.shown
+    pub fn census(&self) -> &Census {
+        &self.census
     }
 
     /// Takes in changes, and adds to `shown` what they do to the rows shown.
@@ -36,17 +38,17 @@ impl Output {
             if !self.rows.apply(&entry(row.clone()), sign) {
                 continue;
             }
-            match self.greatest_rival(row) {
-                None => {
-                    self.shown = sign.applied_to(self.shown);
-                    shown.push(row.clone(), sign);
-                }
-                Some(rival) if rival > row => {}
-                Some(rival) if sign == Sign::Added => {
-                    shown.replace(Some(rival.clone()), Some(row.clone()))
-                }
-                Some(rival) => shown.replace(Some(row.clone()), Some(rival.clone())),
+            let rival = self.greatest_rival(row).cloned();
+            if rival.as_ref().is_some_and(|rival| rival > row) {
+                continue;
             }
+            let (before, after) = match sign {
+                Sign::Added => (rival, Some(row.clone())),
+                Sign::Removed => (Some(row.clone()), rival),
+            };
+            before.iter().for_each(|row| self.census.apply(row, Sign::Removed));
+            after.iter().for_each(|row| self.census.apply(row, Sign::Added));
+            shown.replace(before, after);
         }
     }
 
