@@ -24,6 +24,9 @@ pub struct Config {
     pub disk_bytes_max: Option<u64>,
     /// How a sync deals with edges that fail.
     pub retry: Retry,
+    /// Called whenever a [`Listener`](crate::Listener) may have something new, on the thread that
+    /// made the change, with no lock held. It lets an event loop sleep between polls.
+    pub on_change: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
 /// How a sync deals with edges that fail. Every wait is jittered, so devices do not act in step.
@@ -58,6 +61,7 @@ impl Config {
             store: StoreOptions::default(),
             disk_bytes_max: None,
             retry: Retry::default(),
+            on_change: None,
         }
     }
 }

@@ -4,7 +4,7 @@
 //! write waits at most for another's commit, or for a downloaded piece to be applied.
 
 use std::path::Path;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, TryLockError};
 use std::time::{Duration, Instant};
 
 use driftwood_flow::RelationId;
@@ -25,7 +25,7 @@ const LOG_KIB: u32 = 1024;
 /// A replica in a folder.
 ///
 /// Clones share it, on any thread. The folder is unlocked when the last clone, [`Listener`] and
-/// [`BackgroundSync`] have been dropped. There is nothing to flush.
+/// [`BackgroundSync`] have been dropped, or at [`close`](Self::close). There is nothing to flush.
 ///
 /// [`Listener`]: crate::Listener
 /// [`BackgroundSync`]: crate::BackgroundSync
@@ -37,6 +37,7 @@ struct Shared {
     state: Mutex<State>,
     /// Notified after each transaction.
     changed: Condvar,
+    on_change: Option<Arc<dyn Fn() + Send + Sync>>,
     network: Network,
 }
 
@@ -52,7 +53,15 @@ impl Device {
             store.limit_size(bytes)?;
         }
         let state = Mutex::new(State::open(config.app.clone(), store, token)?);
-        Ok(Self(Arc::new(Shared { app: config.app, state, changed: Condvar::new(), network })))
+        let Config { app, on_change, .. } = config;
+        Ok(Self(Arc::new(Shared { app, state, changed: Condvar::new(), on_change, network })))
+    }
+
+    /// Unlocks the folder now, whatever clones and syncs are left. From then on their calls and
+    /// waits fail with [`Error::Closed`]. It does not wait for the network.
+    pub fn close(&self) {
+        self.state().close();
+        self.announce_change();
     }
 
     /// The application.
@@ -75,7 +84,7 @@ impl Device {
     /// every listener is reset.
     pub fn unsubscribe(&self, name: &str) -> Result<(), Error> {
         let outcome = self.state().unsubscribe(self.relation(name)?);
-        self.0.changed.notify_all();
+        self.announce_change();
         outcome
     }
 
@@ -138,6 +147,20 @@ impl Device {
         lock(&self.0.state)
     }
 
+    /// `None` if another thread has it.
+    pub(crate) fn try_state(&self) -> Option<MutexGuard<'_, State>> {
+        match self.0.state.try_lock() {
+            Ok(state) => Some(state),
+            Err(TryLockError::Poisoned(poisoned)) => Some(poisoned.into_inner()),
+            Err(TryLockError::WouldBlock) => None,
+        }
+    }
+
+    fn announce_change(&self) {
+        self.0.changed.notify_all();
+        self.0.on_change.iter().for_each(|on_change| on_change());
+    }
+
     pub(crate) fn transact<T>(
         &self,
         call: impl FnOnce(&mut Core, &mut dyn Storage) -> Result<T, DeviceError>,
@@ -151,7 +174,7 @@ impl Device {
         call: impl FnOnce(&mut Core, &mut dyn Storage) -> Result<T, DeviceError>,
     ) -> Result<T, Error> {
         let outcome = self.state().transact(commit, call);
-        self.0.changed.notify_all();
+        self.announce_change();
         outcome
     }
 

@@ -23,6 +23,9 @@ pub enum Error {
     /// The disk is full, damaged or in use.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// [`close`](crate::Device::close) has been called.
+    #[error("this device has been closed; open it again")]
+    Closed,
     /// A setting cannot be used.
     #[error("{0}")]
     Config(String),

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use driftwood_flow::RelationId;
 
+use crate::state::State;
 use crate::{Changes, Device, Error, Row};
 
 /// How many events may wait for one listener.
@@ -61,15 +62,23 @@ impl Device {
 impl Listener {
     /// The next event, or `None` if there is none within `timeout`.
     pub fn next(&mut self, timeout: Duration) -> Result<Option<Event>, Error> {
-        self.device.wait(timeout, |state| {
-            state.core()?;
-            if let Some(changes) = state.queues.changes(self.id) {
-                return Ok(changes.pop_front().map(Event::Changed));
-            }
-            let rows = self.device.held(state, &self.name)?.iter().collect();
-            *state.queues.changes(self.id) = Some(VecDeque::new());
-            Ok(Some(Event::Reset(rows)))
-        })
+        self.device.wait(timeout, |state| self.take(state))
+    }
+
+    /// The next event, or `None` if there is none or another thread is using the device. A game's
+    /// loop can call this each frame: it does not even wait for a download that is being merged.
+    pub fn try_next(&mut self) -> Result<Option<Event>, Error> {
+        self.device.try_state().map_or(Ok(None), |mut state| self.take(&mut state))
+    }
+
+    fn take(&self, state: &mut State) -> Result<Option<Event>, Error> {
+        state.core()?;
+        if let Some(changes) = state.queues.changes(self.id) {
+            return Ok(changes.pop_front().map(Event::Changed));
+        }
+        let rows = self.device.held(state, &self.name)?.iter().collect();
+        *state.queues.changes(self.id) = Some(VecDeque::new());
+        Ok(Some(Event::Reset(rows)))
     }
 }
 

@@ -22,7 +22,8 @@ pub(crate) type Commit = fn(&mut Store) -> Result<(), StoreError>;
 
 pub(crate) struct State {
     app: Arc<App>,
-    store: Store,
+    /// `None` once the device is closed.
+    store: Option<Store>,
     core: Option<Box<Core>>,
     pub(crate) token: Token,
     pub(crate) queues: Queues,
@@ -30,7 +31,8 @@ pub(crate) struct State {
 
 impl State {
     pub(crate) fn open(app: Arc<App>, store: Store, token: Token) -> Result<Self, Error> {
-        let mut state = Self { app, store, core: None, token, queues: Queues::default() };
+        let (store, queues) = (Some(store), Queues::default());
+        let mut state = Self { app, store, core: None, token, queues };
         state.core()?;
         Ok(state)
     }
@@ -48,8 +50,8 @@ impl State {
         call: impl FnOnce(&mut Core, &mut dyn Storage) -> Result<T, DeviceError>,
     ) -> Result<T, Error> {
         let mut core = self.take_core()?;
-        let outcome = call(&mut core, &mut self.store);
-        commit(&mut self.store)?;
+        let outcome = call(&mut core, self.store()?);
+        commit(self.store()?)?;
         self.queues.publish(core.take_changes());
         self.core = Some(core);
         Ok(outcome?)
@@ -58,21 +60,29 @@ impl State {
     /// Forgets a subscription, and loads the rest again.
     pub(crate) fn unsubscribe(&mut self, relation: RelationId) -> Result<(), Error> {
         if self.core()?.subscribed().any(|held| held == relation) {
-            self.take_core()?.unsubscribe(&mut self.store, relation);
-            self.store.commit()?;
+            self.take_core()?.unsubscribe(self.store()?, relation);
+            self.store()?.commit()?;
         }
         self.core().map(drop)
     }
 
     /// Gives back the room that a large download took: the next write may be days away.
     pub(crate) fn trim_disk(&mut self) {
-        if let Err(error) = self.store.trim(SPARE_KIB) {
+        if let Ok(Err(error)) = self.store().map(|store| store.trim(SPARE_KIB)) {
             tracing::debug!(%error, "cannot trim the database");
         }
     }
 
     pub(crate) fn limit_disk(&mut self, bytes: u64) -> Result<(), Error> {
-        Ok(self.store.limit_size(bytes)?)
+        Ok(self.store()?.limit_size(bytes)?)
+    }
+
+    pub(crate) fn close(&mut self) {
+        (self.core, self.store) = (None, None);
+    }
+
+    fn store(&mut self) -> Result<&mut Store, Error> {
+        self.store.as_mut().ok_or(Error::Closed)
     }
 
     fn take_core(&mut self) -> Result<Box<Core>, Error> {
@@ -80,11 +90,12 @@ impl State {
     }
 
     fn load(&mut self) -> Result<Box<Core>, Error> {
+        let store = self.store.as_mut().ok_or(Error::Closed)?;
         // A panic may have left a transaction open.
-        self.store.roll_back();
-        let start = self.store.start();
-        let core = Core::open(self.app.clone(), &self.token.identity, start, &mut self.store);
-        match self.store.commit() {
+        store.roll_back();
+        let start = store.start();
+        let core = Core::open(self.app.clone(), &self.token.identity, start, store);
+        match store.commit() {
             // A full disk must not keep a device from reading, or from delivering what it has.
             Ok(()) | Err(StoreError::Full) => {}
             Err(error) => return Err(error.into()),

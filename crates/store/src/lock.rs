@@ -4,6 +4,9 @@ use std::fs::{File, TryLockError};
 use std::ops::Deref;
 use std::path::Path;
 
+#[cfg(unix)]
+use rustix::fs::{FlockOperation, flock};
+
 use crate::StoreError;
 
 /// An open file, exclusively locked.
@@ -14,7 +17,7 @@ impl LockedFile {
     pub(crate) fn open(path: &Path) -> Result<Option<Self>, StoreError> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
         let file = file.map_err(StoreError::at(path))?;
-        match file.try_lock() {
+        match try_lock(&file) {
             Ok(()) => Ok(Some(Self(file))),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(cause)) => Err(StoreError::at(path)(cause)),
@@ -33,6 +36,21 @@ impl Deref for LockedFile {
 impl Drop for LockedFile {
     fn drop(&mut self) {
         // Closing is not enough: a child that another thread has just forked shares the lock.
-        let _ = self.0.unlock();
+        #[cfg(unix)]
+        let _ = flock(&self.0, FlockOperation::Unlock);
     }
+}
+
+/// The standard library's locks fail on Android, as unsupported.
+#[cfg(unix)]
+fn try_lock(file: &File) -> Result<(), TryLockError> {
+    flock(file, FlockOperation::NonBlockingLockExclusive).map_err(|cause| match cause {
+        rustix::io::Errno::WOULDBLOCK => TryLockError::WouldBlock,
+        cause => TryLockError::Error(cause.into()),
+    })
+}
+
+#[cfg(not(unix))]
+fn try_lock(file: &File) -> Result<(), TryLockError> {
+    file.try_lock()
 }

@@ -1,6 +1,7 @@
 //! A thread that keeps a device synced.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use crate::{Device, Error, SyncReport};
 #[must_use = "dropping this stops the syncing"]
 pub struct BackgroundSync {
     signal: Arc<Signal>,
+    syncs_begun: Arc<AtomicU64>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -39,13 +41,15 @@ impl Device {
         mut on_sync: impl FnMut(Result<SyncReport, Error>) + Send + 'static,
     ) -> BackgroundSync {
         let (device, signal) = (self.clone(), Arc::new(Signal::default()));
-        let handle = signal.clone();
+        let (handle, syncs_begun) = (signal.clone(), Arc::new(AtomicU64::new(0)));
+        let begun = syncs_begun.clone();
         let thread = thread::spawn(move || {
             let fresh = || Backoff::new(interval, device.network().retry.offline_interval_max);
             let mut backoff = fresh();
             loop {
+                begun.fetch_add(1, Ordering::SeqCst);
                 let outcome = device.sync_until_stopped(&signal, &mut |_| {});
-                if signal.is_stopped() {
+                if signal.is_stopped() || matches!(outcome, Err(Error::Closed)) {
                     return;
                 }
                 // An edge that answers still takes writes and serves views, even if it is cut off.
@@ -58,14 +62,23 @@ impl Device {
                 }
             }
         });
-        BackgroundSync { signal: handle, thread: Some(thread) }
+        BackgroundSync { signal: handle, syncs_begun, thread: Some(thread) }
     }
 }
 
 impl BackgroundSync {
     /// Starts the next sync without waiting for the interval.
-    pub fn wake(&self) {
+    ///
+    /// Returns which call of `on_sync`, from 1, will be the first for a sync that began after this.
+    pub fn wake(&self) -> u64 {
+        let next = self.syncs_begun.load(Ordering::SeqCst) + 1;
         self.signal.raise(Call::Wake);
+        next
+    }
+
+    /// The same as dropping it, but does not wait for the request in flight.
+    pub fn stop(mut self) {
+        self.thread = None;
     }
 }
 

@@ -1,5 +1,6 @@
 //! The library against real edges: sockets, TLS and disks.
 
+mod closing;
 mod cluster;
 mod disk;
 mod listening;
