@@ -5,6 +5,7 @@ mod check;
 mod demo;
 mod fuzz;
 mod mutants;
+mod sdk;
 mod shell;
 mod tools;
 
@@ -34,6 +35,8 @@ enum Chore {
         /// From xtask/mutants.toml. Without any, all of them.
         names: Vec<String>,
     },
+    /// Build the SDKs for C, Unity, Kotlin, Python and Swift, in target/sdk.
+    Sdk,
     /// Check format, lints, tests, doc examples and documentation.
     Test,
 }
@@ -45,6 +48,7 @@ fn main() -> ExitCode {
         Chore::FuzzApi(options) => api::run(&options),
         Chore::Golden => fuzz::rewrite_seeds(),
         Chore::Mutants { names } => mutants::run(&names),
+        Chore::Sdk => sdk::run(),
         Chore::Test => check::run(),
     };
     // Returning the error would print a backtrace of this program under the real failure.

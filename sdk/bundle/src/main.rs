@@ -1,0 +1,14 @@
+//! `bundle LIBRARY OUT`, which `cargo xtask sdk` runs: rewrites the header, and writes every SDK.
+
+use std::{env, fs, path::PathBuf};
+
+use anyhow::{Result, bail};
+use driftwood_sdk_bundle::{Language, header, header_path};
+
+fn main() -> Result<()> {
+    let [library, out] = &Vec::from_iter(env::args_os().skip(1).map(PathBuf::from))[..] else {
+        bail!("give the native library, and a folder for the SDKs");
+    };
+    fs::write(header_path(), header()?)?;
+    Language::ALL.iter().try_for_each(|it| it.bundle(library, &out.join(it.folder())))
+}

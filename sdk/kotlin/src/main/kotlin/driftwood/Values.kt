@@ -1,0 +1,74 @@
+package driftwood
+
+/** One row. Its values are `Boolean`, `Long`, `Double`, `String`, `ByteArray` or null. */
+class Row internal constructor(val columns: List<String>, internal val values: List<NativeValue>) {
+    operator fun get(place: Int): Any? = values[place].toPlain()
+
+    operator fun get(column: String): Any? {
+        require(column in columns) { "there is no column $column, only $columns" }
+        return get(columns.indexOf(column))
+    }
+
+    fun boolean(column: String) = get(column) as Boolean
+
+    fun long(column: String) = get(column) as Long
+
+    fun double(column: String) = get(column) as Double
+
+    fun string(column: String) = get(column) as String
+
+    fun bytes(column: String) = get(column) as ByteArray
+
+    override fun equals(other: Any?) = other is Row && toArray().contentDeepEquals(other.toArray())
+
+    override fun hashCode() = toArray().contentDeepHashCode()
+
+    override fun toString() = toArray().contentDeepToString()
+
+    private fun toArray() = Array(values.size) { get(it) }
+}
+
+/** What one write or download did. If it is a reset, forget all rows first. Then remove, then add. */
+data class Change(val isReset: Boolean, val removed: List<Row>, val added: List<Row>)
+
+/** One of several writes for [Device.write]. */
+class Write private constructor(operation: NativeOperation, variable: String, key: Any, number: Long = 1) {
+    internal val native = NativeWrite(operation, variable, toKey(key), number)
+
+    companion object {
+        fun add(variable: String, key: Any, amount: Long = 1) = Write(NativeOperation.ADD, variable, key, amount)
+
+        fun insert(variable: String, key: Any) = Write(NativeOperation.INSERT, variable, key)
+
+        fun remove(variable: String, key: Any) = Write(NativeOperation.REMOVE, variable, key)
+
+        fun offer(variable: String, key: Any, number: Long) = Write(NativeOperation.OFFER, variable, key, number)
+    }
+}
+
+internal fun toKey(key: Any): List<NativeValue> = (key as? List<*> ?: listOf(key)).map(::toNative)
+
+internal fun NativeRows.toRows() = values.map { Row(columns, it) }
+
+internal fun NativeChange.toChange() = Change(isReset, removed.toRows(), added.toRows())
+
+internal fun NativeValue.toPlain(): Any? =
+    when (this) {
+        is NativeValue.Null -> null
+        is NativeValue.Bool -> v1
+        is NativeValue.Integer -> v1
+        is NativeValue.Real -> v1
+        is NativeValue.Text -> v1
+        is NativeValue.Bytes -> v1
+    }
+
+private fun toNative(value: Any?): NativeValue =
+    when (value) {
+        is Boolean -> NativeValue.Bool(value)
+        is Int -> NativeValue.Integer(value.toLong())
+        is Long -> NativeValue.Integer(value)
+        is Double -> NativeValue.Real(value)
+        is String -> NativeValue.Text(value)
+        is ByteArray -> NativeValue.Bytes(value)
+        else -> throw IllegalArgumentException("$value cannot be part of a key")
+    }

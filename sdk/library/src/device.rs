@@ -1,0 +1,146 @@
+//! The handle that an application holds. A call may wait for the disk, but never for the network.
+
+use std::sync::Arc;
+
+use driftwood::Row;
+
+use crate::{
+    Listener, Options, Rows, SyncWatch, Value, Write, bell::Bell, error::Result, sync::Syncer,
+    values,
+};
+
+/// A replica in a folder. Any thread may use it.
+#[derive(uniffi::Object)]
+pub struct Device {
+    device: driftwood::Device,
+    syncer: Syncer,
+    changed: Arc<Bell>,
+}
+
+/// How far a device's writes have come, over the life of its folder.
+#[derive(uniffi::Record)]
+#[repr(C)]
+pub struct Status {
+    /// How many writes are on this device's disk, or have been.
+    pub saved: u64,
+    /// How many of those are on two edges' disks. Writes become safe in order.
+    pub safe: u64,
+    /// When a sync last ended safe and current, in Unix time. Zero if none has.
+    pub last_sync_ms: u64,
+    /// How many writers the device has taken. If it rises at each launch, the witness is being lost.
+    pub writers: u64,
+    /// How many of them a clone used too. Above zero, a backup has reached the witness.
+    pub forks: u64,
+}
+
+#[uniffi::export]
+impl Device {
+    /// Opens the device in its folder, or makes a new one there.
+    #[uniffi::constructor]
+    pub fn new(options: Options) -> Result<Self> {
+        let (mut config, changed) = (options.config()?, Arc::new(Bell::default()));
+        let bell = changed.clone();
+        config.on_change = Some(Arc::new(move || bell.ring()));
+        let device = driftwood::Device::open(&options.folder, config)?;
+        Ok(Self { syncer: Syncer::new(device.clone(), options.sync_interval()), device, changed })
+    }
+
+    /// Stops syncing, and unlocks the folder. Later calls fail, and so do waits that are under way.
+    pub fn shut_down(&self) {
+        self.syncer.stop();
+        self.device.close();
+    }
+
+    /// Holds the variable or view `name` from now on, across launches too. Syncs fill it.
+    pub fn subscribe(&self, name: &str) -> Result<()> {
+        if !self.device.subscriptions()?.iter().any(|held| held == name) {
+            self.device.subscribe(name)?;
+            self.syncer.hurry();
+        }
+        Ok(())
+    }
+
+    /// Stops holding `name`, and forgets what was downloaded of it. The device's writes stay.
+    pub fn unsubscribe(&self, name: &str) -> Result<()> {
+        Ok(self.device.unsubscribe(name)?)
+    }
+
+    /// Saves all of `writes` in one commit, or none. Returns how many the device has ever saved.
+    pub fn write(&self, writes: &[Write]) -> Result<u64> {
+        Ok(self.device.write(&Vec::from_iter(writes.iter().map(Into::into)))?.0)
+    }
+
+    /// The rows of `name` that start with `key`, in order: up to `limit` of them, from the first
+    /// or from the one that follows the row `after`.
+    #[uniffi::method(default(key = [], after = None, limit = None))]
+    pub fn rows(
+        &self,
+        name: &str,
+        key: &[Value],
+        after: Option<Vec<Value>>,
+        limit: Option<u32>,
+    ) -> Result<Rows> {
+        let (key, limit) = (values::key(key), limit.map_or(usize::MAX, |limit| limit as usize));
+        let rows: Vec<Row> = self.device.read(name, |rows| match after {
+            Some(row) => rows.after_with_prefix(&values::key(&row), &key).take(limit).collect(),
+            None => rows.with_prefix(&key).take(limit).collect(),
+        })?;
+        Ok(Rows::new(&self.columns(name), rows))
+    }
+
+    /// How many rows `name` has.
+    pub fn count(&self, name: &str) -> Result<u64> {
+        Ok(self.device.read(name, |rows| rows.len())?)
+    }
+
+    /// What this device knows of one key of a variable that it may write, subscribed or not.
+    pub fn value(&self, variable: &str, key: &[Value]) -> Result<Value> {
+        Ok(Value::from(&self.device.value(variable, values::key(key))?))
+    }
+
+    /// The changes of `name`. The first is a reset.
+    pub fn listen(&self, name: &str) -> Result<Listener> {
+        Ok(Listener::new(self.device.listen(name)?, self.columns(name), self.changed.clone()))
+    }
+
+    /// Asks for a sync, and returns at once. The watch's first outcome covers every earlier write.
+    pub fn sync(&self) -> SyncWatch {
+        self.syncer.ask()
+    }
+
+    /// The outcomes of the syncs that end from now on.
+    pub fn watch_syncs(&self) -> SyncWatch {
+        self.syncer.watch()
+    }
+
+    /// How far the writes have come.
+    pub fn status(&self) -> Result<Status> {
+        let driftwood::Status { saved, safe, last_sync_ms, writers, forks, .. } =
+            self.device.status()?;
+        Ok(Status { saved, safe, last_sync_ms: last_sync_ms.unwrap_or(0), writers, forks })
+    }
+
+    /// Replaces the token, until the device is closed. The new one must name the same subject.
+    pub fn set_token(&self, token: &str) -> Result<()> {
+        Ok(self.device.set_token(token)?)
+    }
+
+    /// Replaces the edges' URLs, until the device is closed.
+    pub fn set_edges(&self, edges: Vec<String>) -> Result<()> {
+        Ok(self.device.set_edges(edges)?)
+    }
+}
+
+impl Device {
+    fn columns(&self, name: &str) -> Vec<String> {
+        let app = self.device.app();
+        let columns = app.find(name).into_iter().flat_map(|id| &app[id].columns);
+        columns.map(|column| column.name.clone()).collect()
+    }
+}
+
+impl Drop for Device {
+    fn drop(&mut self) {
+        self.shut_down();
+    }
+}

@@ -1,0 +1,24 @@
+//! The native library under every SDK: [`driftwood::Device`], in terms that any language has.
+//!
+//! UniFFI gives it to Kotlin, Python and Swift, and [`c`] gives it to C and C#.
+//!
+//! Invariant: only the sync thread touches the network, and no application's code runs on it.
+//! Applications fetch their events, so each language delivers them on a thread of its own choice.
+
+mod bell;
+pub mod c;
+mod device;
+mod error;
+mod listener;
+mod options;
+mod sync;
+mod values;
+
+pub use device::{Device, Status};
+pub use error::DriftwoodError;
+pub use listener::{Change, Listener};
+pub use options::Options;
+pub use sync::{SyncReport, SyncWatch};
+pub use values::{Operation, Rows, Value, Write};
+
+uniffi::setup_scaffolding!();

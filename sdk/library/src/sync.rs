@@ -1,0 +1,147 @@
+//! The one thread that syncs, and how applications hear from it.
+//!
+//! Invariant: syncs are numbered as they begin, and one covers all the writes of those before it. So
+//! only the latest outcome is kept, and any number of requests share a sync: nothing queues.
+
+use std::{sync::Arc, time::Duration};
+
+use driftwood::{BackgroundSync, Error};
+use parking_lot::Mutex;
+
+use crate::{bell::Bell, error::Result};
+
+/// How a sync ended, if any edge served it.
+#[derive(Clone, Copy, uniffi::Record)]
+#[repr(C)]
+pub struct SyncReport {
+    /// Every earlier write is on two edges' disks. If not, the edge has them, but is cut off.
+    pub safe: bool,
+    /// Every subscription is as current as the edge's. If not, the edge is catching up.
+    pub current: bool,
+    /// Bytes sent, with TLS and HTTP.
+    pub bytes_up: u64,
+    /// Bytes received, likewise.
+    pub bytes_down: u64,
+}
+
+/// The outcomes of a device's syncs. A slow reader is given only the latest.
+#[derive(uniffi::Object)]
+pub struct SyncWatch {
+    board: Arc<Board>,
+    /// The number of the first sync that is still of interest.
+    wanted: Mutex<u64>,
+}
+
+pub(crate) struct Syncer {
+    device: driftwood::Device,
+    interval: Option<Duration>,
+    /// Without an interval, it is started by the first request.
+    thread: Mutex<Option<BackgroundSync>>,
+    board: Arc<Board>,
+}
+
+#[derive(Default)]
+struct Board {
+    latest: Mutex<Latest>,
+    posted: Bell,
+}
+
+#[derive(Default)]
+struct Latest {
+    number: u64,
+    outcome: Option<Result<SyncReport>>,
+    is_closed: bool,
+}
+
+#[uniffi::export]
+impl SyncWatch {
+    /// The next sync's report or error, if it ends within `timeout_ms`.
+    pub fn poll(&self, timeout_ms: u32) -> Result<Option<SyncReport>> {
+        self.board.posted.wait(timeout_ms, || self.take())
+    }
+
+    /// The next sync's report or error.
+    pub async fn next(&self) -> Result<SyncReport> {
+        self.board.posted.until(|| self.take()).await
+    }
+}
+
+impl SyncWatch {
+    fn take(&self) -> Result<Option<SyncReport>> {
+        let (mut wanted, latest) = (self.wanted.lock(), self.board.latest.lock());
+        if latest.number < *wanted {
+            return if latest.is_closed { Err(Error::Closed.into()) } else { Ok(None) };
+        }
+        *wanted = latest.number + 1;
+        latest.outcome.clone().transpose()
+    }
+}
+
+impl Syncer {
+    pub fn new(device: driftwood::Device, interval: Option<Duration>) -> Self {
+        let syncer = Self { device, interval, thread: Mutex::new(None), board: Arc::default() };
+        syncer.hurry();
+        syncer
+    }
+
+    /// Has a sync begin as soon as it can, and watches from that one on.
+    pub fn ask(&self) -> SyncWatch {
+        let mut thread = self.thread.lock();
+        let number = match &*thread {
+            Some(running) => running.wake(),
+            None if self.board.latest.lock().is_closed => u64::MAX,
+            None => {
+                *thread = Some(self.start());
+                1
+            }
+        };
+        self.watch_from(number)
+    }
+
+    /// Brings the next sync forward, if the device syncs unasked.
+    pub fn hurry(&self) {
+        if self.interval.is_some() {
+            self.ask();
+        }
+    }
+
+    pub fn watch(&self) -> SyncWatch {
+        self.watch_from(self.board.latest.lock().number + 1)
+    }
+
+    /// Ends every watch. It does not wait for the request in flight.
+    pub fn stop(&self) {
+        self.board.latest.lock().is_closed = true;
+        if let Some(running) = self.thread.lock().take() {
+            running.stop();
+        }
+        self.board.posted.ring();
+    }
+
+    fn start(&self) -> BackgroundSync {
+        let board = self.board.clone();
+        self.device.sync_in_background(self.interval.unwrap_or(Duration::MAX), move |outcome| {
+            board.post(outcome.map(SyncReport::from).map_err(Into::into));
+        })
+    }
+
+    fn watch_from(&self, number: u64) -> SyncWatch {
+        SyncWatch { board: self.board.clone(), wanted: Mutex::new(number) }
+    }
+}
+
+impl Board {
+    fn post(&self, outcome: Result<SyncReport>) {
+        let mut latest = self.latest.lock();
+        (latest.number, latest.outcome) = (latest.number + 1, Some(outcome));
+        drop(latest);
+        self.posted.ring();
+    }
+}
+
+impl From<driftwood::SyncReport> for SyncReport {
+    fn from(report: driftwood::SyncReport) -> Self {
+        let driftwood::SyncReport { safe, current, bytes_up, bytes_down, .. } = report;
+        Self { safe, current, bytes_up, bytes_down }
+    }
+}

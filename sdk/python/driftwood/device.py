@@ -1,0 +1,138 @@
+"""The handle that an application holds."""
+
+import os
+
+from . import driftwood_sdk as native
+from .events import Change, Stream, Sync
+from .values import from_rows, from_value, to_key
+
+
+class Write:
+    """One of several writes for `Device.write`. A key is one value, or a tuple of them."""
+
+    def __init__(self, operation, variable, key, number=1):
+        self._native = native.Write(
+            operation=operation, variable=variable, key=to_key(key), number=number
+        )
+
+    @classmethod
+    def add(cls, variable, key, amount=1):
+        return cls(native.Operation.ADD, variable, key, amount)
+
+    @classmethod
+    def insert(cls, variable, key):
+        return cls(native.Operation.INSERT, variable, key)
+
+    @classmethod
+    def remove(cls, variable, key):
+        return cls(native.Operation.REMOVE, variable, key)
+
+    @classmethod
+    def offer(cls, variable, key, number):
+        return cls(native.Operation.OFFER, variable, key, number)
+
+
+class Device:
+    """A replica in a folder. Any thread may use it. No call waits for the network.
+
+    No backup may reach `witness_folder`. Times are in seconds, and a `sync_interval` of None syncs
+    only when asked.
+    """
+
+    def __init__(
+        self, folder, *, witness_folder, sql, edges, ca_pem, token,
+        sync_interval=30, patience=30, disk_bytes_max=None,
+    ):
+        options = native.Options(
+            folder=os.fspath(folder),
+            witness_folder=os.fspath(witness_folder),
+            sql=sql,
+            edges=list(edges),
+            ca_pem=ca_pem,
+            token=token,
+            sync_interval_ms=int(1000 * (sync_interval or 0)),
+            patience_ms=int(1000 * patience),
+            disk_bytes_max=disk_bytes_max or 0,
+        )
+        self._native = native.Device(options)
+
+    def close(self):
+        """Stops syncing, and unlocks the folder. There is nothing to flush."""
+        self._native.shut_down()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def subscribe(self, name):
+        """Holds a variable or view from now on, across launches too. Syncs fill it."""
+        self._native.subscribe(name)
+
+    def unsubscribe(self, name):
+        """Forgets what was downloaded of it. The device's writes stay."""
+        self._native.unsubscribe(name)
+
+    def write(self, *writes):
+        """Saves all in one commit, or none. Returns how many the device has ever saved."""
+        return self._native.write([write._native for write in writes])
+
+    def add(self, variable, key, amount=1):
+        """Adds to a counter. Like every write, it is on disk when it returns."""
+        return self.write(Write.add(variable, key, amount))
+
+    def insert(self, variable, key):
+        """Puts the key in a set, or raises its flag."""
+        return self.write(Write.insert(variable, key))
+
+    def remove(self, variable, key):
+        """Takes the key out of a set, if this device knows it to be there."""
+        return self.write(Write.remove(variable, key))
+
+    def offer(self, variable, key, number):
+        """Offers a number to a maximum or a minimum."""
+        return self.write(Write.offer(variable, key, number))
+
+    def rows(self, name, key=(), *, after=None, limit=None):
+        """The rows that start with `key` and follow the row `after`, in order, as named tuples."""
+        return from_rows(self._native.rows(name, to_key(key), after and to_key(after), limit))
+
+    def count(self, name):
+        """How many rows there are."""
+        return self._native.count(name)
+
+    def value(self, variable, key):
+        """What this device knows of one key of a variable that it may write."""
+        return from_value(self._native.value(variable, to_key(key)))
+
+    def changes(self, name):
+        """A Stream of each Change of a variable or view. The first is a reset."""
+        return Stream(
+            self._native.listen(name),
+            lambda it: Change(it.is_reset, from_rows(it.removed), from_rows(it.added)),
+        )
+
+    def sync(self):
+        """Asks for a Sync that covers every earlier write, and returns at once."""
+        return Sync(self._native.sync())
+
+    def syncs(self):
+        """A Stream of how each sync ends from now on: a SyncReport or a DriftwoodError."""
+        return Stream(
+            self._native.watch_syncs(),
+            lambda report: report,
+            lambda error: not isinstance(error, native.DriftwoodError.Closed),
+        )
+
+    def status(self):
+        """How far the writes have come."""
+        return self._native.status()
+
+    def set_token(self, token):
+        """Replaces the token, until the device is closed. It must name the same subject."""
+        self._native.set_token(token)
+
+    def set_edges(self, edges):
+        """Replaces the edges' URLs, until the device is closed."""
+        self._native.set_edges(list(edges))

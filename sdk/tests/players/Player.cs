@@ -1,0 +1,108 @@
+// Carries out the commands that player.rs lists. Each is a frame, and every event must come in one.
+
+using System;
+using System.Collections.Generic;
+using System.IO;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
+using Driftwood;
+
+static class Player
+{
+    static readonly object[] Tag = { true, -(1L << 62), 1.5, "é🎮", new byte[] { 0, 255 } };
+    static readonly HashSet<Row> mirror = new HashSet<Row>();
+    static Options options;
+    static Device device;
+    static Thread gameThread;
+    static Task<SyncReport> asked;
+    static string told = "nothing";
+
+    static void Main(string[] arguments)
+    {
+        gameThread = Thread.CurrentThread;
+        options = new Options
+        {
+            Folder = "device", WitnessFolder = "no-backup", Sql = File.ReadAllText("app.sql"), Edges = new[] { arguments[0] },
+            CaPem = File.ReadAllText("ca.pem"), Token = arguments[1], SyncInterval = TimeSpan.Zero, Patience = TimeSpan.FromMinutes(10),
+        };
+        for (string line; (line = Console.ReadLine()) != null;)
+        {
+            device?.Pump();
+            try { Console.WriteLine(Obey(line.Split(' '))); }
+            catch (DriftwoodException error) { Console.WriteLine(error.Kind); }
+        }
+    }
+
+    static object Obey(string[] words)
+    {
+        switch (words[0])
+        {
+            case "open": Open(); break;
+            case "close": device.Dispose(); Require(asked?.IsCompleted != false); break;
+            case "intrude": new Device(options); break;
+            case "add": return device.Add(words[1], int.Parse(words[2]));
+            case "token": device.SetToken(words[1]); break;
+            case "edge": device.SetEdges(words[1]); break;
+            case "ask": asked = device.SyncAsync(); break;
+            case "outcome": return asked.IsCompleted ? Show(asked.GetAwaiter().GetResult()) : "pending";
+            case "told": return told;
+            case "status": var status = device.GetStatus(); return $"{status.Saved} {status.Safe} {status.Writers}";
+            case "rows": return Show(Rows());
+            case "heard": return Show(mirror.OrderBy(row => row.Get<long>("id")));
+            case "kinds": Kinds(); break;
+            default: throw new ArgumentException(words[0]);
+        }
+        return "ok";
+    }
+
+    static void Open()
+    {
+        device = new Device(options);
+        device.Subscribe("ads");
+        device.Synced += report => Tell(Show(report));
+        device.SyncFailed += error => Tell(error.Kind.ToString());
+        device.Listen("ads", change =>
+        {
+            Require(Thread.CurrentThread == gameThread);
+            if (change.IsReset) mirror.Clear();
+            mirror.ExceptWith(change.Removed);
+            mirror.UnionWith(change.Added);
+        });
+    }
+
+    static void Tell(string outcome)
+    {
+        Require(Thread.CurrentThread == gameThread);
+        told = outcome;
+    }
+
+    static List<Row> Rows()
+    {
+        var rows = new List<Row>();
+        while ((ulong)rows.Count < device.Count("ads")) rows.AddRange(device.Rows("ads", after: rows.LastOrDefault(), limit: 50));
+        return rows;
+    }
+
+    static void Kinds()
+    {
+        device.Subscribe("tags");
+        device.Write(Write.Insert("tags", Tag), Write.Insert("online", 1), Write.Insert("online", 2));
+        device.Remove("online", 1);
+        device.Offer("best", 1, 42);
+        var tag = device.Rows("tags", true).Single();
+        Require(Enumerable.Range(0, 4).All(place => Tag[place].Equals(tag[place])) && ((byte[])tag[4]).SequenceEqual((byte[])Tag[4]));
+        Require(device.Rows("tags", false).Length == 0 && 42L.Equals(device.Value("best", 1)) && device.Value("best", 2) == null);
+        device.Unsubscribe("tags");
+    }
+
+    static string Show(SyncReport report) => report.Safe && report.Current ? "done" : "unfinished";
+
+    static string Show(IEnumerable<Row> rows) =>
+        string.Join(" ", rows.Select(row => $"{row[0]}:{string.Concat(row.Get<byte[]>("payload").Select(part => part.ToString("x2")))}"));
+
+    static void Require(bool holds)
+    {
+        if (!holds) throw new InvalidOperationException("The SDK broke a promise.");
+    }
+}

@@ -1,0 +1,91 @@
+// Carries out the commands that player.rs lists, with a main thread as on Android.
+
+import driftwood.*
+import java.io.File
+import kotlinx.coroutines.*
+
+private val TAG = listOf(true, -(1L shl 62), 1.5, "é🎮", byteArrayOf(0, -1))
+
+private fun show(rows: Collection<Row>) =
+    rows.joinToString(" ") { "${it.long("id")}:${it.bytes("payload").toHexString()}" }
+
+private fun show(outcome: Result<SyncReport>) =
+    outcome.fold({ if (it.safe && it.current) "done" else "unfinished" }, { it.javaClass.simpleName })
+
+private class Player(val options: Options, val scope: CoroutineScope) {
+    lateinit var device: Device
+    var collectors = listOf<Job>()
+    val mirror = mutableSetOf<Row>()
+    var told = "nothing"
+    var outcome = "pending"
+
+    suspend fun obey(words: List<String>): Any =
+        when (words[0]) {
+            "open" -> open()
+            "close" -> device.close().also { collectors.joinAll() }
+            "intrude" -> Device.open(options)
+            "add" -> device.add(words[1], words[2].toInt())
+            "token" -> device.setToken(words[1])
+            "edge" -> device.setEdges(listOf(words[1]))
+            "ask" -> ask()
+            "outcome" -> outcome
+            "told" -> told
+            "status" -> device.status().run { "$saved $safe $writers" }
+            "rows" -> rows()
+            "heard" -> show(mirror.sortedBy { it.long("id") })
+            "kinds" -> kinds()
+            else -> error(words)
+        }
+
+    suspend fun open() {
+        device = Device.open(options)
+        device.subscribe("ads")
+        collectors = listOf(
+            scope.launch { device.changes("ads").collect(::hear) },
+            scope.launch { device.syncs.collect { told = show(it) } },
+        )
+    }
+
+    fun hear(change: Change) {
+        if (change.isReset) mirror.clear()
+        mirror -= change.removed.toSet()
+        mirror += change.added
+    }
+
+    fun ask() {
+        outcome = "pending"
+        scope.launch { outcome = show(runCatching { device.sync() }) }
+    }
+
+    suspend fun rows(): String {
+        val rows = mutableListOf<Row>()
+        while (rows.size.toULong() < device.count("ads")) rows += device.rows("ads", after = rows.lastOrNull(), limit = 50)
+        return show(rows)
+    }
+
+    suspend fun kinds() {
+        device.subscribe("tags")
+        device.write(listOf(Write.insert("tags", TAG), Write.insert("online", 1), Write.insert("online", 2)))
+        device.remove("online", 1)
+        device.offer("best", 1, 42)
+        val tag = device.rows("tags", true).single()
+        check(Array(TAG.size) { tag[it] }.contentDeepEquals(TAG.toTypedArray()) && device.rows("tags", false).isEmpty())
+        check(device.value("best", 1) == 42L && device.value("best", 2) == null)
+        device.unsubscribe("tags")
+    }
+}
+
+fun main(arguments: Array<String>) = runBlocking {
+    val (sql, ca) = listOf("app.sql", "ca.pem").map { File(it).readText() }
+    val player = Player(Options("device", "no-backup", sql, listOf(arguments[0]), ca, arguments[1], 0u, 600_000u), this)
+    while (true) {
+        val line = withContext(Dispatchers.IO) { readlnOrNull() } ?: break
+        val answer = try {
+            player.obey(line.split(" "))
+        } catch (failure: DriftwoodException) {
+            show(Result.failure(failure))
+        }
+        println(if (answer == Unit) "ok" else answer)
+    }
+    coroutineContext.cancelChildren()
+}

@@ -1,0 +1,96 @@
+"""Carries out the commands that player.rs lists."""
+
+import sys
+from pathlib import Path
+
+from driftwood import Device, DriftwoodError, Write
+
+TAG = (True, -(2**62), 1.5, "é🎮", b"\x00\xff")
+
+
+def open_device():
+    return Device(
+        "device", witness_folder="no-backup", sql=Path("app.sql").read_text(), edges=[sys.argv[1]],
+        ca_pem=Path("ca.pem").read_text(), token=sys.argv[2], sync_interval=None, patience=600,
+    )
+
+
+def show(rows):
+    return " ".join(f"{row.id}:{row.payload.hex()}" for row in rows)
+
+
+def show_outcome(outcome):
+    if isinstance(outcome, DriftwoodError):
+        return type(outcome).__name__
+    return "done" if outcome.safe and outcome.current else "unfinished"
+
+
+class Player:
+    def open(self):
+        self.device = open_device()
+        self.device.subscribe("ads")
+        self.changes, self.syncs = self.device.changes("ads"), self.device.syncs()
+        self.mirror, self.last_sync = set(), "nothing"
+
+    def close(self):
+        self.device.close()
+        list(self.changes), list(self.syncs)  # Both must end.
+
+    def intrude(self):
+        open_device()
+
+    def add(self, variable, key):
+        return self.device.add(variable, int(key))
+
+    def token(self, token):
+        self.device.set_token(token)
+
+    def edge(self, url):
+        self.device.set_edges([url])
+
+    def ask(self):
+        self.asked = self.device.sync()
+
+    def outcome(self):
+        return show_outcome(self.asked.result()) if self.asked.done() else "pending"
+
+    def told(self):
+        while outcome := self.syncs.poll():
+            self.last_sync = show_outcome(outcome)
+        return self.last_sync
+
+    def status(self):
+        status = self.device.status()
+        return f"{status.saved} {status.safe} {status.writers}"
+
+    def rows(self):
+        rows = self.device.rows("ads", limit=50)
+        while len(rows) < self.device.count("ads"):
+            rows += self.device.rows("ads", after=rows[-1], limit=50)
+        return show(rows)
+
+    def heard(self):
+        while change := self.changes.poll():
+            kept = set() if change.is_reset else self.mirror - set(change.removed)
+            self.mirror = kept | set(change.added)
+        return show(sorted(self.mirror))
+
+    def kinds(self):
+        device = self.device
+        device.subscribe("tags")
+        device.write(Write.insert("tags", TAG), Write.insert("online", 1), Write.insert("online", 2))
+        device.remove("online", 1)
+        device.offer("best", 1, 42)
+        assert device.rows("tags", True) == [TAG] and device.rows("tags", False) == []
+        assert (device.value("best", 1), device.value("best", 2)) == (42, None)
+        device.unsubscribe("tags")
+
+
+player = Player()
+for line in sys.stdin:
+    command, *arguments = line.split()
+    try:
+        answer = getattr(player, command)(*arguments)
+    except DriftwoodError as error:
+        answer = show_outcome(error)
+    print("ok" if answer is None else answer, flush=True)

@@ -1,0 +1,137 @@
+using System;
+using static Driftwood.Native;
+
+namespace Driftwood
+{
+    /// <summary>
+    /// A replica in a folder, which works offline. No call waits for the network, and any thread may
+    /// read and write. A key is a long, int, bool, double, string or byte[], or an object[] of them.
+    /// </summary>
+    public sealed partial class Device : IDisposable
+    {
+        readonly Handle device;
+
+        /// <summary>Opens the device in its folder, or makes a new one there.</summary>
+        public Device(Options options)
+        {
+            using (var call = new Marshalling())
+            {
+                var native = new Native.Options
+                {
+                    Folder = call.Pin(options.Folder),
+                    WitnessFolder = call.Pin(options.WitnessFolder),
+                    Sql = call.Pin(options.Sql),
+                    Edges = call.PinTexts(options.Edges),
+                    EdgeCount = (IntPtr)options.Edges.Length,
+                    CaPem = call.Pin(options.CaPem),
+                    Token = call.Pin(options.Token),
+                    SyncIntervalMs = checked((uint)options.SyncInterval.TotalMilliseconds),
+                    PatienceMs = checked((uint)options.Patience.TotalMilliseconds),
+                    DiskBytesMax = options.DiskBytesMax,
+                };
+                Check(driftwood_open(ref native, out var opened));
+                device = new Handle(opened, driftwood_close);
+            }
+            WatchSyncs();
+        }
+
+        /// <summary>Stops syncing and listening, and unlocks the folder. There is nothing to flush.</summary>
+        public void Dispose()
+        {
+            device.Dispose();
+            EndEvents();
+        }
+
+        /// <summary>Holds a variable or view from now on, across launches too. Syncs fill it.</summary>
+        public void Subscribe(string name) => Call(call => driftwood_subscribe(device, call.Pin(name)));
+
+        /// <summary>Forgets what was downloaded of it. The device's writes stay.</summary>
+        public void Unsubscribe(string name) => Call(call => driftwood_unsubscribe(device, call.Pin(name)));
+
+        /// <summary>Saves all in one commit, or none. Returns how many the device has ever saved.</summary>
+        public ulong Write(params Write[] writes)
+        {
+            ulong saved = 0;
+            Call(call =>
+            {
+                var native = Array.ConvertAll(writes, write => new Native.Write
+                {
+                    Operation = write.Operation,
+                    Variable = call.Pin(write.Variable),
+                    Key = call.PinValues(write.Key),
+                    KeyLength = (IntPtr)write.Key.Length,
+                    Number = write.Number,
+                });
+                return driftwood_write(device, call.Pin(native), (IntPtr)native.Length, out saved);
+            });
+            return saved;
+        }
+
+        /// <summary>Adds to a counter. Like every write, it is on disk when it returns.</summary>
+        public ulong Add(string variable, object key, long amount = 1) => Write(Driftwood.Write.Add(variable, key, amount));
+
+        /// <summary>Puts the key in a set, or raises its flag.</summary>
+        public ulong Insert(string variable, object key) => Write(Driftwood.Write.Insert(variable, key));
+
+        /// <summary>Takes the key out of a set, if this device knows it to be there.</summary>
+        public ulong Remove(string variable, object key) => Write(Driftwood.Write.Remove(variable, key));
+
+        /// <summary>Offers a number to a maximum or a minimum.</summary>
+        public ulong Offer(string variable, object key, long number) => Write(Driftwood.Write.Offer(variable, key, number));
+
+        /// <summary>The rows that start with the key and follow the row, in order. A limit of zero is none.</summary>
+        public Row[] Rows(string name, object key = null, Row after = null, uint limit = 0)
+        {
+            object[] start = key == null ? new object[0] : Marshalling.Parts(key), last = after?.Values ?? new object[0];
+            var rows = new Native.Rows();
+            Call(call =>
+            {
+                var query = new Query
+                {
+                    Key = call.PinValues(start),
+                    KeyLength = (IntPtr)start.Length,
+                    After = call.PinValues(last),
+                    AfterLength = (IntPtr)last.Length,
+                    Limit = limit,
+                };
+                return driftwood_rows(device, call.Pin(name), ref query, out rows);
+            });
+            return Marshalling.Take(ref rows);
+        }
+
+        /// <summary>How many rows there are.</summary>
+        public ulong Count(string name)
+        {
+            ulong count = 0;
+            Call(call => driftwood_count(device, call.Pin(name), out count));
+            return count;
+        }
+
+        /// <summary>What this device knows of one key of a variable that it may write.</summary>
+        public object Value(string variable, object key)
+        {
+            var parts = Marshalling.Parts(key);
+            var value = new Native.Value();
+            Call(call => driftwood_value(device, call.Pin(variable), call.PinValues(parts), (IntPtr)parts.Length, out value));
+            return Marshalling.FromNative(value);
+        }
+
+        /// <summary>How far the writes have come.</summary>
+        public Status GetStatus()
+        {
+            Check(driftwood_status(device, out var status));
+            return status;
+        }
+
+        /// <summary>Replaces the token, until the device is disposed. It must name the same subject.</summary>
+        public void SetToken(string token) => Call(call => driftwood_set_token(device, call.Pin(token)));
+
+        /// <summary>Replaces the edges' URLs, until the device is disposed.</summary>
+        public void SetEdges(params string[] edges) => Call(call => driftwood_set_edges(device, call.PinTexts(edges), (IntPtr)edges.Length));
+
+        static void Call(Func<Marshalling, int> body)
+        {
+            using (var call = new Marshalling()) Check(body(call));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+using System;
+using System.Collections;
+using System.Collections.Generic;
+
+namespace Driftwood
+{
+    /// <summary>What a device is told when it opens.</summary>
+    public sealed class Options
+    {
+        /// <summary>Where the device keeps its data. Backups may reach it.</summary>
+        public string Folder;
+        /// <summary>Where it keeps its witness. No backup may reach this: see docs/sdk.md.</summary>
+        public string WitnessFolder;
+        /// <summary>The text of the application's SQL file.</summary>
+        public string Sql;
+        /// <summary>The edges' URLs, the nearest first.</summary>
+        public string[] Edges = { };
+        /// <summary>The certificate of the cluster's CA, in PEM. No other is trusted.</summary>
+        public string CaPem;
+        /// <summary>An expired one is good for everything but syncing.</summary>
+        public string Token;
+        /// <summary>How often to sync unasked, and less often while offline. Zero is never.</summary>
+        public TimeSpan SyncInterval = TimeSpan.FromSeconds(30);
+        /// <summary>For how long one sync tries edge after edge.</summary>
+        public TimeSpan Patience = TimeSpan.FromSeconds(30);
+        /// <summary>Writes and downloads fail rather than grow the database beyond this. Zero is no limit.</summary>
+        public ulong DiskBytesMax;
+    }
+
+    /// <summary>One row. Its values are bool, long, double, string, byte[] or null.</summary>
+    public sealed class Row : IEquatable<Row>
+    {
+        readonly string[] columns;
+        internal readonly object[] Values;
+
+        internal Row(string[] columns, object[] values)
+        {
+            this.columns = columns;
+            Values = values;
+        }
+
+        public IReadOnlyList<string> Columns => columns;
+
+        public object this[int place] => Values[place];
+
+        public T Get<T>(string column)
+        {
+            var place = Array.IndexOf(columns, column);
+            if (place < 0) throw new ArgumentException($"There is no column {column}, only {string.Join(", ", columns)}.");
+            return (T)Values[place];
+        }
+
+        public bool Equals(Row other) => StructuralComparisons.StructuralEqualityComparer.Equals(Values, other?.Values);
+
+        public override bool Equals(object other) => Equals(other as Row);
+
+        public override int GetHashCode() => StructuralComparisons.StructuralEqualityComparer.GetHashCode(Values);
+    }
+
+    /// <summary>What one write or download did. If it is a reset, forget all rows first. Then remove, then add.</summary>
+    public sealed class Change
+    {
+        public bool IsReset { get; internal set; }
+        public IReadOnlyList<Row> Removed { get; internal set; }
+        public IReadOnlyList<Row> Added { get; internal set; }
+    }
+
+    /// <summary>One of several writes for <see cref="Device.Write"/>.</summary>
+    public sealed class Write
+    {
+        internal readonly Native.Operation Operation;
+        internal readonly string Variable;
+        internal readonly object[] Key;
+        internal readonly long Number;
+
+        Write(Native.Operation operation, string variable, object key, long number = 1)
+        {
+            Operation = operation;
+            Variable = variable;
+            Key = Marshalling.Parts(key);
+            Number = number;
+        }
+
+        public static Write Add(string variable, object key, long amount = 1) => new Write(Native.Operation.Add, variable, key, amount);
+
+        public static Write Insert(string variable, object key) => new Write(Native.Operation.Insert, variable, key);
+
+        public static Write Remove(string variable, object key) => new Write(Native.Operation.Remove, variable, key);
+
+        public static Write Offer(string variable, object key, long number) => new Write(Native.Operation.Offer, variable, key, number);
+    }
+
+    /// <summary>How a sync ended, if any edge served it.</summary>
+    public sealed class SyncReport
+    {
+        /// <summary>Every earlier write is on two edges' disks. If not, the edge has them, but is cut off.</summary>
+        public bool Safe { get; internal set; }
+        /// <summary>Every subscription is as current as the edge's. If not, the edge is catching up.</summary>
+        public bool Current { get; internal set; }
+        public ulong BytesUp { get; internal set; }
+        public ulong BytesDown { get; internal set; }
+    }
+
+    /// <summary>How far a device's writes have come. driftwood.h explains each field.</summary>
+    public struct Status
+    {
+        public ulong Saved, Safe, LastSyncMs, Writers, Forks;
+    }
+
+    /// <summary>What to do about a failure. docs/sdk.md explains each.</summary>
+    public enum ErrorKind
+    {
+        Invalid = 2, Forbidden, OverLimit, DiskFull, Locked, Storage, Unauthorized, Refused, Unavailable, Closed, Internal,
+    }
+
+    /// <summary>A call or a sync failed. No failure costs a write that was saved.</summary>
+    public sealed class DriftwoodException : Exception
+    {
+        public ErrorKind Kind { get; }
+
+        internal DriftwoodException(ErrorKind kind, string message) : base(message)
+        {
+            Kind = kind;
+        }
+    }
+}
