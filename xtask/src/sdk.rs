@@ -1,7 +1,10 @@
 //! `cargo xtask sdk`: builds the native library for size, and every SDK around it, in `target/sdk`.
 
 use std::{
-    env::consts::{DLL_PREFIX, DLL_SUFFIX},
+    env::{
+        self,
+        consts::{DLL_PREFIX, DLL_SUFFIX},
+    },
     fs,
 };
 
@@ -9,8 +12,14 @@ use anyhow::Result;
 
 use crate::shell::{self, cargo, target};
 
+/// Leaves out the parts of SQLite that a device never uses.
+const SQLITE_UNUSED: &str = "-USQLITE_ENABLE_FTS3 -USQLITE_ENABLE_FTS3_PARENTHESIS \
+    -USQLITE_ENABLE_FTS5 -USQLITE_ENABLE_RTREE -USQLITE_ENABLE_STAT4 -DSQLITE_OMIT_JSON";
+
 pub fn run() -> Result<()> {
-    shell::run(&mut cargo("build --profile small --package driftwood-sdk"))?;
+    let sqlite = format!("{} {SQLITE_UNUSED}", env::var("LIBSQLITE3_FLAGS").unwrap_or_default());
+    let mut build = cargo("build --profile small --package driftwood-sdk");
+    shell::run(build.env("LIBSQLITE3_FLAGS", sqlite.trim()))?;
     let library = target()?.join(format!("small/{DLL_PREFIX}driftwood_sdk{DLL_SUFFIX}"));
     let out = target()?.join("sdk");
     _ = fs::remove_dir_all(&out);
