@@ -20,6 +20,7 @@ mod links;
 mod metrics;
 pub mod network;
 mod options;
+mod process;
 mod server;
 mod socket;
 mod tls;

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use prometheus_client::{
     encoding::{EncodeLabelSet, text::encode},
     metrics::{
-        counter::Counter,
+        counter::{ConstCounter, Counter},
         family::Family,
         gauge::{ConstGauge, Gauge},
         histogram::{Histogram, exponential_buckets},
@@ -134,6 +134,12 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
         ("unsafe_edits", "Edits on no other edge's disk", status.unsafe_edits),
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
+    }
+    if let Some(process) = status.process {
+        let cpu_s = ConstCounter::new(process.cpu_ms as f64 / 1e3);
+        registry.register("cpu_seconds", "User and system time of the process", cpu_s);
+        let memory_bytes = ConstGauge::new(process.memory_bytes.cast_signed());
+        registry.register("memory_bytes", "Resident memory of the process", memory_bytes);
     }
     let events = Family::<[(&str, String); 1], Counter>::default();
     for (name, count) in &status.events {

@@ -13,6 +13,9 @@ struct Lab {
 /// Each command is a module of the library, with its own `Options` and `run`.
 #[derive(Subcommand)]
 enum Command {
+    /// Plays one machine's share of a workload against a running cluster; checks the histories.
+    #[command(subcommand)]
+    Attach(driftwood_lab::load::attached::Step),
     /// Records real edges and phones under faults, and checks the record against each promise.
     Audit(driftwood_lab::audit::Options),
     /// Runs one phone of an audit.
@@ -39,6 +42,7 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     driftwood_lab::fault::enter()?;
     match Lab::parse().command {
+        Command::Attach(step) => driftwood_lab::load::attached::run(&step),
         Command::Audit(options) => driftwood_lab::audit::run(&options),
         Command::AuditPhone(options) => driftwood_lab::audit::serve_phone(&options),
         Command::Flow(options) => driftwood_lab::flow::run(&options),

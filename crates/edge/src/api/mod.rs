@@ -20,7 +20,7 @@ pub use read::{
     ReadTokenRequest, ThresholdRequest, split_event_id,
 };
 pub use schema::{ColumnSchema, RelationKind, RelationSchema, Schema};
-pub use status::{EdgeStatus, Health, LedgerStatus, Progress, Traffic};
+pub use status::{EdgeStatus, Health, LedgerStatus, ProcessCost, Progress, Traffic};
 pub(crate) use values::whole_key_from_json;
 pub use values::{JsonKey, JsonRow, key_from_json, row_to_json, value_from_text, value_to_json};
 pub(crate) use values::{columns_from_json, row_from_json, value_from_json};

@@ -23,6 +23,8 @@ pub struct EdgeStatus {
     pub version: String,
     /// How long the process has run.
     pub uptime_s: u64,
+    /// What the process has cost, where the system tells.
+    pub process: Option<ProcessCost>,
     /// Whether it answers reads that do not allow stale data.
     pub caught_up: bool,
     /// Why the last commit failed, if it did.
@@ -77,6 +79,17 @@ pub struct Progress {
     pub edits: u64,
     /// All that was added to counters, and the changes of sets and flags.
     pub updates: u64,
+}
+
+/// What an edge's process has cost since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProcessCost {
+    /// The user and system time of all its threads.
+    pub cpu_ms: u64,
+    /// Its resident memory.
+    pub memory_bytes: u64,
+    /// The most that it has ever had resident.
+    pub memory_peak_bytes: u64,
 }
 
 /// Bytes between edges, in one direction.

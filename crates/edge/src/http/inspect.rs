@@ -154,6 +154,7 @@ impl Service {
             edge: self.seat.0,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime_s: self.started.elapsed().as_secs(),
+            process: crate::process::cost(),
             caught_up: !core.catching_up,
             disk_error: disk_failure.map(|failure| failure.detail.message),
             linked: links(true),

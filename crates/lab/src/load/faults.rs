@@ -21,7 +21,7 @@ use super::{
 use crate::workload::{FaultKind, Plan, PlannedFault};
 
 /// After a fault, answers must be fresh again within this time.
-const HEAL_MAX: Duration = Duration::from_secs(15);
+pub const HEAL_MAX: Duration = Duration::from_secs(15);
 const PROBE_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]

@@ -149,8 +149,13 @@ pub struct Editor<'a> {
 }
 
 impl<'a> Editor<'a> {
+    /// For a cluster that has the catalog.
+    pub fn new(run: &'a Run) -> Self {
+        Self { run, played: 0, read_token: String::new() }
+    }
+
     pub async fn load_catalog(run: &'a Run) -> anyhow::Result<Self> {
-        let mut editor = Self { run, played: 0, read_token: String::new() };
+        let mut editor = Self::new(run);
         let contracts = (0..).zip(run.plan.contracts());
         let contracts =
             contracts.map(|(id, &on)| (Change::SetActive(id, on), new_contract(id, on)));

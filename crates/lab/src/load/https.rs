@@ -126,7 +126,8 @@ impl Https {
         let host = self.addresses[edge].clone();
         let socket = within(silence, TcpStream::connect(&host)).await?;
         socket.set_nodelay(true).map_err(broken)?;
-        let name = ServerName::from(socket.peer_addr().map_err(broken)?.ip());
+        let name = host.rsplit_once(':').map_or(&*host, |(name, _)| name.trim_matches(['[', ']']));
+        let name = ServerName::try_from(name.to_owned()).map_err(broken)?;
         let (down, up) = (meter.clone(), meter.clone());
         let socket = InspectWriter::new(socket, move |sent: &[u8]| {
             up.up.fetch_add(sent.len() as u64, Relaxed);

@@ -3,6 +3,7 @@
 //! A run has three phases, a file each: `history`, `play` and `settle`. They share a `Run`.
 //! `docs/lab.md` says what is checked and how each figure is measured.
 
+pub mod attached;
 mod census;
 pub mod cluster;
 mod faults;

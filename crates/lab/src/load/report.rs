@@ -86,7 +86,7 @@ struct ToolReport {
 }
 
 #[derive(Serialize)]
-struct CohortReport {
+pub struct CohortReport {
     syncs_due: u64,
     syncs_finished: u64,
     wait_p50_ms: Option<f64>,
@@ -184,7 +184,7 @@ impl ToolReport {
 }
 
 impl CohortReport {
-    fn new(score: &CohortScore) -> Self {
+    pub fn new(score: &CohortScore) -> Self {
         Self {
             syncs_due: score.due,
             syncs_finished: score.waits.count(),
@@ -210,13 +210,13 @@ fn ledger_bytes_per_phone(run: &Run) -> Option<f64> {
     ratio(bytes, marks.min((wrote.count() * keepers) as u64) as f64)
 }
 
-fn quantile_ms(durations: &[Duration], quantile: f64) -> Option<f64> {
+pub fn quantile_ms(durations: &[Duration], quantile: f64) -> Option<f64> {
     let mut waits = Waits::default();
     durations.iter().for_each(|&duration| waits.record(duration));
     waits.quantile_ms(quantile)
 }
 
-fn ratio(total: u64, over: f64) -> Option<f64> {
+pub fn ratio(total: u64, over: f64) -> Option<f64> {
     (over > 0.0).then(|| total as f64 / over)
 }
 
@@ -243,15 +243,7 @@ impl fmt::Display for Report {
             writeln!(f, "The disks were in memory, where fsync is free")?;
         }
         writeln!(f)?;
-        let row = |f: &mut fmt::Formatter<'_>, name: &str, cells: [String; 7]| {
-            writeln!(f, "{name:<12}{}", cells.map(|cell| format!("{cell:>14}")).concat())
-        };
-        let head = ["due", "finished", "p50 ms", "p99 ms", "max ms", "bytes down", "bytes up"];
-        row(f, "cohort", head.map(String::from))?;
-        for (name, cohort) in &self.cohorts {
-            row(f, name, cohort.cells())?;
-        }
-        writeln!(f)?;
+        CohortReport::table(f, &self.cohorts)?;
         row(f, "mean/max", Phase::HEAD.map(String::from))?;
         for name in ["history", "load", "idle"] {
             self.phases.get(name).map_or(Ok(()), |phase| row(f, name, phase.cells()))?;
@@ -276,7 +268,18 @@ impl fmt::Display for ToolReport {
     }
 }
 
+fn row(f: &mut fmt::Formatter<'_>, name: &str, cells: [String; 7]) -> fmt::Result {
+    writeln!(f, "{name:<12}{}", cells.map(|cell| format!("{cell:>14}")).concat())
+}
+
 impl CohortReport {
+    pub fn table(f: &mut fmt::Formatter<'_>, cohorts: &BTreeMap<String, Self>) -> fmt::Result {
+        let head = ["due", "finished", "p50 ms", "p99 ms", "max ms", "bytes down", "bytes up"];
+        row(f, "cohort", head.map(String::from))?;
+        cohorts.iter().try_for_each(|(name, cohort)| row(f, name, cohort.cells()))?;
+        writeln!(f)
+    }
+
     fn cells(&self) -> [String; 7] {
         [
             self.syncs_due.to_string(),

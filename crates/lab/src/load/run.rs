@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
-use driftwood_edge::cluster::{OPERATOR_ROLE, TokenSigner};
+use driftwood_edge::cluster::{ClusterFolder, OPERATOR_ROLE, TokenSigner};
 use driftwood_flow::{App, RelationId};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -66,10 +66,32 @@ impl Run {
         cores: Cores,
         sabotage: Option<Sabotage>,
     ) -> anyhow::Result<Self> {
-        let plan = Arc::new(plan);
         let faults = plan.faults().iter().map(|fault| fault.kind).collect();
         let setup = Setup { faults, ..Setup::new(plan.edges(), APP_SQL) };
         let cluster = Cluster::start(setup, scratch.clone(), cores.clone())?;
+        Self::on(cluster, plan, scratch, cores, sabotage)
+    }
+
+    /// Uses the edges that `folder` describes, which somebody else runs.
+    pub fn attach(
+        plan: Plan,
+        folder: ClusterFolder,
+        scratch: Arc<Scratch>,
+        sabotage: Option<Sabotage>,
+    ) -> anyhow::Result<Self> {
+        let cores = Cores::split(0)?;
+        let cluster = Cluster::attach(folder, scratch.clone(), cores.clone());
+        Self::on(cluster, plan, scratch, cores, sabotage)
+    }
+
+    fn on(
+        cluster: Cluster,
+        plan: Plan,
+        scratch: Arc<Scratch>,
+        cores: Cores,
+        sabotage: Option<Sabotage>,
+    ) -> anyhow::Result<Self> {
+        let plan = Arc::new(plan);
         let https = Arc::new(Https::new(cluster.folder())?);
         let signer = cluster.folder().signer()?;
         let token = signer.mint("operator", OPERATOR_ROLE, 0, TOKEN_LIFETIME);

@@ -76,6 +76,13 @@ impl Score {
         totals.note(format!("wrong answer: {reader}: {what}"));
     }
 
+    /// Counts wrong answers that were found elsewhere, some of them in words.
+    pub fn add(&self, wrong_answers: u64, findings: &[String]) {
+        let mut totals = self.totals();
+        totals.wrong_answers += wrong_answers;
+        findings.iter().for_each(|finding| totals.note(finding.clone()));
+    }
+
     /// Counts a fault that could not be injected.
     pub fn skipped(&self, fault: impl Display, why: impl Display) {
         let mut totals = self.totals();
@@ -114,7 +121,7 @@ impl Totals {
 }
 
 /// Such as "3 connection, 1 silence".
-pub fn by_cause(retries: &BTreeMap<&str, u64>) -> String {
+pub fn by_cause(retries: &BTreeMap<impl Display, impl Display>) -> String {
     let causes = retries.iter().map(|(cause, count)| format!("{count} {cause}"));
     causes.reduce(|all, next| format!("{all}, {next}")).unwrap_or("none".into())
 }

@@ -94,7 +94,7 @@ pub async fn await_agreement(run: &Run) -> anyhow::Result<Option<Agreement>> {
             && let Some(digests) = common_digests(run, &edges).await
         {
             let (at, cpu_s) = (Instant::now(), run.cluster.cpu_s());
-            let tables = read_tables(run).await?;
+            let tables = read_tables(run, edges[0]).await?;
             if common_digests(run, &edges).await == Some(digests) {
                 if drained || run.model.miscount(&tables.counts).lost == 0 {
                     return Ok(Some(Agreement { at, cpu_s, tables }));
@@ -126,8 +126,8 @@ async fn nothing_in_transit(run: &Run) -> bool {
     join_all(polls).await.into_iter().all(|status| status.is_ok_and(is_drained))
 }
 
-async fn read_tables(run: &Run) -> anyhow::Result<Tables> {
-    let edge = run.cluster.running()[0];
+/// Every row of every base variable, at one edge.
+pub async fn read_tables(run: &Run, edge: usize) -> anyhow::Result<Tables> {
     let rows = |relation| run.operator.rows(edge, relation);
     let (campaigns, contracts, impressions) =
         tokio::try_join!(rows("campaigns"), rows("contracts"), rows("impressions"))?;

@@ -33,22 +33,32 @@ pub struct Watch {
 }
 
 /// What one edge has shown.
-struct Seen {
+pub struct Seen {
     /// Its list, according to its change stream.
-    list: List,
+    pub list: List,
     /// Whether the stream has delivered the whole list.
     is_current: bool,
+}
+
+impl Seen {
+    pub fn new(run: &Run) -> Self {
+        Self { list: List::empty(&run.plan), is_current: false }
+    }
 }
 
 impl Watch {
     /// Returns once every edge's change stream is current.
     pub async fn start(run: &Arc<Run>) -> anyhow::Result<Self> {
-        let seen = || Seen { list: List::empty(&run.plan), is_current: false };
+        let seen = || Seen::new(run);
         let edges: Vec<_> = (0..run.plan.edges()).map(|_| Arc::new(Mutex::new(seen()))).collect();
         let mut tasks = JoinSet::new();
         for (first, some) in (0..).step_by(SNAPSHOTS_AT_ONCE).zip(edges.chunks(SNAPSHOTS_AT_ONCE)) {
             for (edge, seen) in (first..).zip(some) {
-                tasks.spawn(follow(run.clone(), edge, seen.clone()));
+                let shared = run.clone();
+                let note = move |_: &List, dropped: &[CampaignId]| {
+                    dropped.iter().for_each(|&campaign| shared.model.dropped(edge, campaign));
+                };
+                tasks.spawn(follow(run.clone(), edge, seen.clone(), note));
             }
             let all_current = wait_until(|| some.iter().all(|seen| seen.lock().is_current)).await;
             all_current.context("an edge's change stream does not start")?;
@@ -78,7 +88,8 @@ impl Watch {
     }
 }
 
-async fn wait_until(holds: impl Fn() -> bool) -> Option<()> {
+/// `None` if it does not hold within [`AGREE_MAX`].
+pub async fn wait_until(holds: impl Fn() -> bool) -> Option<()> {
     let waiting = async {
         while !holds() {
             tokio::time::sleep(RETRY_AFTER).await;
@@ -88,15 +99,21 @@ async fn wait_until(holds: impl Fn() -> bool) -> Option<()> {
 }
 
 /// Campaigns drawn as impressions are, so most likely hot ones.
-fn busy_campaigns(run: &Run) -> Vec<CampaignId> {
+pub fn busy_campaigns(run: &Run) -> Vec<CampaignId> {
     let syncs = run.plan.phones().flat_map(|phone| phone.syncs);
     syncs.flat_map(|sync| run.plan.batch(&sync)).take(COUNTERS).collect()
 }
 
 /// Follows the edge's list, starting afresh whenever the stream breaks.
-async fn follow(run: Arc<Run>, edge: usize, seen: Arc<Mutex<Seen>>) {
+/// Tells `note` each new list, and the campaigns that have left it.
+pub async fn follow(
+    run: Arc<Run>,
+    edge: usize,
+    seen: Arc<Mutex<Seen>>,
+    note: impl Fn(&List, &[CampaignId]),
+) {
     loop {
-        if let Ok(Err(wrong)) = follow_once(&run, edge, &seen).await {
+        if let Ok(Err(wrong)) = follow_once(&run, edge, &seen, &note).await {
             run.score.wrong(format_args!("the change stream of edge {edge}"), wrong);
         }
         tokio::time::sleep(RETRY_AFTER).await;
@@ -107,6 +124,7 @@ async fn follow_once(
     run: &Run,
     edge: usize,
     seen: &Mutex<Seen>,
+    note: &impl Fn(&List, &[CampaignId]),
 ) -> Result<Result<(), Wrong>, CallError> {
     let (_connection, mut body) = run.operator.follow(edge, "/v1/relations/ads/changes").await?;
     // After a reset, the list is built aside until it is current.
@@ -119,7 +137,7 @@ async fn follow_once(
             if let Some(name) = line.strip_prefix(b"event:") {
                 event = String::from_utf8_lossy(name).trim().to_owned();
             } else if let Some(data) = line.strip_prefix(b"data:")
-                && let Err(wrong) = apply(run, edge, &mut seen.lock(), &mut rebuilt, &event, data)
+                && let Err(wrong) = apply(run, &mut seen.lock(), &mut rebuilt, &event, data, note)
             {
                 return Ok(Err(wrong));
             }
@@ -131,11 +149,11 @@ async fn follow_once(
 
 fn apply(
     run: &Run,
-    edge: usize,
     seen: &mut Seen,
     rebuilt: &mut Option<List>,
     event: &str,
     data: &[u8],
+    note: &impl Fn(&List, &[CampaignId]),
 ) -> Result<(), Wrong> {
     let left: Vec<_> = match (event, rebuilt.as_mut()) {
         ("reset", _) => {
@@ -153,7 +171,7 @@ fn apply(
         _ => return Ok(()),
     };
     let dropped = left.into_iter().filter(|&campaign| seen.list.get(campaign).is_none());
-    dropped.for_each(|campaign| run.model.dropped(edge, campaign));
+    note(&seen.list, &Vec::from_iter(dropped));
     Ok(())
 }
 
@@ -184,12 +202,9 @@ async fn read_counters(run: Arc<Run>, edge: usize, campaigns: Vec<CampaignId>) {
     tokio::time::sleep(POLL_EVERY.mul_f64(edge as f64 / run.plan.edges() as f64)).await;
     for &campaign in campaigns.iter().cycle() {
         tokio::time::sleep(POLL_EVERY).await;
-        let (relation, key) = ("impressions".into(), vec![campaign.into()]);
         let floor = run.model.floor_at(edge);
-        let request = ReadRequest { relation, key, ..ReadRequest::default() };
-        let Ok(page) = run.operator.read(edge, &request).await else { continue };
-        let row = page.rows.first().map_or(Ok((campaign, 0)), |row| parse_count(&run.model, row));
-        let check = |(_, count)| run.model.check_count(campaign, count, &floor).map(|()| count);
+        let Ok(row) = read_count(&run, edge, campaign).await else { continue };
+        let check = |count| run.model.check_count(campaign, count, &floor).map(|()| count);
         let reader = format_args!("the operator, at edge {edge}");
         let before = highest.entry(campaign).or_insert(0);
         match row.and_then(check) {
@@ -198,4 +213,16 @@ async fn read_counters(run: Arc<Run>, edge: usize, campaigns: Vec<CampaignId>) {
             Err(wrong) => run.score.wrong(reader, wrong),
         }
     }
+}
+
+/// One campaign's counter, at one edge.
+pub async fn read_count(
+    run: &Run,
+    edge: usize,
+    campaign: CampaignId,
+) -> Result<Result<u64, Wrong>, CallError> {
+    let (relation, key) = ("impressions".into(), vec![campaign.into()]);
+    let request = ReadRequest { relation, key, ..ReadRequest::default() };
+    let page = run.operator.read(edge, &request).await?;
+    Ok(page.rows.first().map_or(Ok(0), |row| Ok(parse_count(&run.model, row)?.1)))
 }

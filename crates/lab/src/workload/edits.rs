@@ -8,6 +8,7 @@ use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom, index},
 };
+use serde::{Deserialize, Serialize};
 
 use super::{
     Workload,
@@ -26,7 +27,7 @@ pub type PayloadId = u32;
 const CAP_MAX: u64 = 1 << 50;
 
 /// A campaign's columns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Campaign {
     /// The contract that it belongs to.
     pub contract: ContractId,

@@ -4,6 +4,7 @@
 
 use rand::RngExt;
 use rand_distr::StandardNormal;
+use serde::{Deserialize, Serialize};
 
 use super::{
     Workload,
@@ -30,7 +31,7 @@ pub struct PlannedPhone {
 }
 
 /// One sync. [`super::Plan::batch`] gives its impressions.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PlannedSync {
     /// Whose it is.
     pub phone: PhoneId,

@@ -164,7 +164,8 @@ impl Plan {
         self.traffic.draw(draws, sync.due_s, sync.impressions as usize, distinct)
     }
 
-    fn cohort_of(&self, phone: PhoneId) -> usize {
+    /// The place in the file of a phone's cohort.
+    pub fn cohort_of(&self, phone: PhoneId) -> usize {
         self.cohorts.partition_point(|phones| phones.end <= phone)
     }
 }

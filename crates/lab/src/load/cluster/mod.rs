@@ -107,6 +107,12 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// A cluster that somebody else runs, so none of its processes is ours.
+    pub fn attach(folder: ClusterFolder, scratch: Arc<Scratch>, cores: Cores) -> Self {
+        let setup = Setup::new(0, APP_SQL);
+        Self { seats: Vec::new(), in_force: Mutex::default(), setup, folder, scratch, cores }
+    }
+
     /// The edges that no fault has stopped.
     pub fn running(&self) -> Vec<usize> {
         let runs = |&edge: &usize| self.seats[edge].lock().machine.state() == State::Running;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use super::{
-    Model,
+    Model, clock,
     edit_log::{EditLog, Window},
     horizon::STALENESS_MAX,
 };
@@ -59,7 +59,7 @@ struct Departure {
 
 impl CapWatch {
     pub fn begin(&mut self, campaign: CampaignId, cause: Cause, count: u64, settled_at: Instant) {
-        let (at, dropped_by) = (Instant::now(), BTreeSet::new());
+        let (at, dropped_by) = (clock::now(), BTreeSet::new());
         let departure = Departure { count, at, settled_at, dropped_by, last_drop: (at, count) };
         self.departures.entry((campaign, cause)).or_default().push(departure);
     }
@@ -81,7 +81,7 @@ impl Model {
         let both = caps.departures.range_mut((campaign, Cause::Cap)..=(campaign, Cause::Removal));
         for departure in both.filter_map(|(_, all)| all.last_mut()) {
             if departure.dropped_by.insert(edge as u16) {
-                departure.last_drop = (Instant::now(), self.sent(campaign));
+                departure.last_drop = (clock::now(), self.sent(campaign));
             }
         }
     }
@@ -116,7 +116,7 @@ impl Model {
                 let Departure { at, settled_at, dropped_by, .. } = departure;
                 let by_all = edges.iter().all(|&edge| dropped_by.contains(&(edge as u16)));
                 let (end, sent) =
-                    if by_all { departure.last_drop } else { (Instant::now(), self.sent(id)) };
+                    if by_all { departure.last_drop } else { (clock::now(), self.sent(id)) };
                 let window = Window { settled_at: *settled_at, answered_at: end, seen: None };
                 if is_sole_cause(&edits, id, cause, *at, window) {
                     found.lags.push(end - *at);
@@ -140,7 +140,7 @@ fn is_sole_cause(log: &EditLog, id: CampaignId, cause: Cause, at: Instant, windo
         Cause::Removal => {
             let (before, after) = (
                 Window { answered_at: at, ..window },
-                Window { settled_at: Instant::now(), ..window },
+                Window { settled_at: clock::now(), ..window },
             );
             unsettled == [Change::Remove(id)]
                 && !log.is_contested(id, before)

@@ -7,6 +7,7 @@
 
 use std::time::Instant;
 
+use super::clock;
 use crate::workload::{Campaign, CampaignId, Change, ContractId, PayloadId};
 
 /// Every edit of every row, each row's in the order sent.
@@ -79,7 +80,7 @@ impl Edit {
 
 impl Window {
     pub fn until_now(settled_at: Instant) -> Self {
-        Self { settled_at, answered_at: Instant::now(), seen: None }
+        Self { settled_at, answered_at: clock::now(), seen: None }
     }
 
     fn requires(self, edit: &Edit) -> bool {

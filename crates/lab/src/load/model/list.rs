@@ -4,7 +4,7 @@ use super::Wrong;
 use crate::workload::{CampaignId, PayloadId, Plan};
 
 /// For every campaign that ever exists, the payload that a list shows for it, if any.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct List(Vec<PayloadId>);
 
 const ABSENT: PayloadId = PayloadId::MAX;

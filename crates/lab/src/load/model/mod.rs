@@ -8,6 +8,7 @@
 //! campaigns that differ, usually a few dozen, are reasoned about.
 
 mod cap_lag;
+mod clock;
 mod edit_log;
 mod horizon;
 mod list;
@@ -28,6 +29,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::{
     cap_lag::CapLags,
+    clock::replay_at,
     edit_log::SentEdit,
     horizon::{Disturbance, Via},
     list::{Impressions, List, by_id},
@@ -109,7 +111,7 @@ impl Model {
 
     /// Takes a snapshot. The time between two is added to the allowance, so call it often.
     pub fn tick(&self) -> Instant {
-        self.release_impressions(|from| from <= Instant::now());
+        self.release_impressions(|from| from <= clock::now());
         let counts = self.confirmed.iter().map(|count| count.load(SeqCst)).collect();
         let snapshot = Snapshot::take(&self.edits.read(), counts);
         let at = snapshot.at;
@@ -120,7 +122,7 @@ impl Model {
     /// Every edge has been seen to hold everything, so from now on every answer must reflect it.
     pub fn agreed(&self) {
         self.release_impressions(|_| true);
-        self.edits.write().release(Instant::now());
+        self.edits.write().release(clock::now());
         let at = self.tick();
         self.past.lock().horizon.agreed(at);
     }
@@ -132,12 +134,12 @@ impl Model {
 
     /// These edges have just lost their disks, and any edit that was on no other.
     pub fn lose_disks(&self, edges: &[usize]) {
-        self.edits.write().lose_disks(edges, Instant::now() - STALENESS_MAX);
+        self.edits.write().lose_disks(edges, clock::now() - STALENESS_MAX);
     }
 
     /// Whether a fault may hold up an update that these edges accept now.
     pub fn is_held_up(&self, via: Via<'_>) -> bool {
-        let now = Instant::now();
+        let now = clock::now();
         self.past.lock().horizon.counts_from(via, now) > now
     }
 
@@ -154,7 +156,7 @@ impl Model {
     /// Call before sending these edits to `edge` as one request.
     pub fn send_edits(&self, edge: usize, changes: &[Change]) -> Vec<SentEdit> {
         self.time_removals(changes);
-        let now = Instant::now();
+        let now = clock::now();
         let horizon = self.past.lock().horizon.at(Via::Edges(&[edge]), now);
         let named = |&change: &Change| match change {
             Change::Insert(id, row) => {
@@ -169,7 +171,7 @@ impl Model {
     /// The edits got an ok from `edge`.
     pub fn accept_edits(&self, edge: usize, edits: &[SentEdit]) {
         let mut log = self.edits.write();
-        let now = Instant::now();
+        let now = clock::now();
         let counts_from = self.past.lock().horizon.counts_from(Via::Edges(&[edge]), now);
         edits.iter().for_each(|&edit| log.accept(edit, now, counts_from));
     }
@@ -203,7 +205,7 @@ impl Model {
     /// Call once for each batch, when its phone has been told that it is safe. It depends on the
     /// edges to which it was sent, and on its ledger's keepers.
     pub fn confirm_impressions(&self, impressions: &Impressions, via: Via<'_>) {
-        let now = Instant::now();
+        let now = clock::now();
         let counts_from = self.past.lock().horizon.counts_from(via, now);
         if counts_from > now {
             let mut held_up = self.held_up.lock();
@@ -274,7 +276,7 @@ impl Floor {
 
 impl Past {
     fn floor(&self, via: Via<'_>) -> Floor {
-        Floor(self.last_by(self.horizon.at(via, Instant::now())).clone())
+        Floor(self.last_by(self.horizon.at(via, clock::now())).clone())
     }
 
     fn last_by(&self, horizon: Instant) -> &Arc<Snapshot> {
@@ -295,7 +297,7 @@ impl Past {
 
 impl Snapshot {
     fn take(edits: &EditLog, counts: Vec<u64>) -> Self {
-        let at = Instant::now();
+        let at = clock::now();
         let window = Window { settled_at: at, answered_at: at, seen: None };
         let (mut caps, mut unsure) = (Vec::with_capacity(counts.len()), Vec::new());
         let shown = |(id, &count): (CampaignId, &u64)| {

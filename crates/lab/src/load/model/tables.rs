@@ -2,11 +2,13 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Floor, List, Model, Wrong};
 use crate::workload::Campaign;
 
 /// The base variables as an edge shows them, each indexed by id.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tables {
     /// Each campaign's row, if it exists.
     pub campaigns: Vec<Option<Campaign>>,

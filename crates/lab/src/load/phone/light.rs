@@ -51,8 +51,8 @@ struct OpenSync {
     download: Option<Download>,
 }
 
-struct Download {
-    course: Course,
+pub(super) struct Download {
+    pub course: Course,
     /// The pieces so far, and the floor from before the first of them.
     staged: Option<(Merging, Floor)>,
 }
@@ -68,6 +68,10 @@ impl Light {
 
     pub fn view_mut(&mut self) -> &mut SavedView {
         &mut self.disk.view
+    }
+
+    pub fn outbox_mut(&mut self) -> &mut Outbox {
+        &mut self.disk.outbox
     }
 
     pub fn list(&self, run: &Run) -> List {
@@ -89,8 +93,7 @@ impl Light {
         self.disk.outbox.record(sync, batch.len());
         self.backup = errand.back_up.then(|| Box::new(self.disk.clone()));
         let cursor = self.disk.view.0.as_ref().map(|view| view.0.clone()).unwrap_or_default();
-        let download = Download { course: Course::new(run.app.ads, cursor), staged: None };
-        let download = errand.fetch.then_some(download);
+        let download = errand.fetch.then(|| Download::new(run, cursor));
         self.open = Some(Box::new(OpenSync { sync: *sync, batch, download }));
     }
 
@@ -178,8 +181,12 @@ impl OpenSync {
 }
 
 impl Download {
+    pub fn new(run: &Run, cursor: Cursor) -> Self {
+        Self { course: Course::new(run.app.ads, cursor), staged: None }
+    }
+
     /// Merges a piece. If that ends the download, saves the view and gives its list.
-    fn receive(
+    pub fn receive(
         &mut self,
         run: &Run,
         sync: &PlannedSync,

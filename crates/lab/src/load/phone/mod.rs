@@ -5,8 +5,10 @@
 
 mod facts;
 mod holding;
+mod lasting;
 mod light;
 mod outbox;
+mod process;
 mod real;
 
 use std::{
@@ -18,14 +20,20 @@ use std::{
 use driftwood_edge::api::ErrorCode;
 use driftwood_protocol::{EdgeId, LedgerId};
 
-pub use self::{facts::Facts, holding::Shelf, light::SavedView};
-use self::{light::Light, real::Real};
+pub use self::{
+    facts::Facts,
+    holding::Shelf,
+    lasting::{Installed, Synced},
+    light::SavedView,
+    process::serve as serve_process,
+};
+use self::{light::Light, process::Process, real::Real};
 use super::{
     https::{CallError, Meter},
     model::{Floor, Impressions, List, Via, Wrong},
     run::{Run, TOKEN_LIFETIME},
 };
-use crate::workload::{PhoneId, PlannedSync};
+use crate::workload::{CampaignId, PhoneId, PlannedSync};
 
 /// A phone gives up on an edge that says nothing for this long.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -42,6 +50,8 @@ pub struct Phone {
 enum Kind {
     Light(Light),
     Real(Box<Real>),
+    /// A real phone in a process of its own.
+    Process(Process),
 }
 
 /// When a phone got its list, and the time before which that list had every update.
@@ -95,7 +105,7 @@ impl Phone {
     }
 
     pub fn is_real(&self) -> bool {
-        matches!(self.kind, Kind::Real(_))
+        !matches!(self.kind, Kind::Light(_))
     }
 
     /// How long before a sync is due to call [`Self::sync`]. A real phone must first open its
@@ -114,6 +124,7 @@ impl Phone {
         match &self.kind {
             Kind::Light(light) => Ok(Ok(light.list(run))),
             Kind::Real(real) => real.list(run).await,
+            Kind::Process(process) => process.list(run).await,
         }
     }
 
@@ -132,18 +143,12 @@ impl Phone {
         };
         let batch = run.plan.batch(sync);
         let own = Impressions::of(&batch);
-        match &mut self.kind {
-            Kind::Light(light) => light.begin(run, sync, batch, errand),
-            Kind::Real(real) => real.begin(sync, batch, errand).await?,
-        }
-        if Instant::now() < errand.due_at {
-            tokio::time::sleep_until(errand.due_at.into()).await;
-        }
+        self.begin(run, sync, batch, errand).await?;
         let pass = self.pass(run, sync, errand.due_at).await;
         run.model.send_impressions(&own);
 
         let (meter, mut edges) = (Arc::default(), Vec::new());
-        let got = self.retry(run, sync, pass, &meter, &mut edges).await?;
+        let got = self.retry(run, sync, pass, &meter, |edge| edges.push(edge)).await?;
         let Some(got) = got else { return Ok(Outcome::Abandoned) };
         let finished_at = Instant::now();
         let last_edge = edges[edges.len() - 1];
@@ -163,6 +168,25 @@ impl Phone {
         }
         run.model.confirm_impressions(&own, via);
         Ok(Outcome::Finished(finished_at, meter))
+    }
+
+    /// Records the batch, and waits until the sync is due.
+    pub async fn begin(
+        &mut self,
+        run: &Run,
+        sync: &PlannedSync,
+        batch: Vec<CampaignId>,
+        errand: Errand,
+    ) -> anyhow::Result<()> {
+        match &mut self.kind {
+            Kind::Light(light) => light.begin(run, sync, batch, errand),
+            Kind::Real(real) => real.begin(sync, batch, errand).await?,
+            Kind::Process(process) => process.record(batch).await?,
+        }
+        if Instant::now() < errand.due_at {
+            tokio::time::sleep_until(errand.due_at.into()).await;
+        }
+        Ok(())
     }
 
     /// Waits at the gate, for an attempt that is due. The history bounds its own syncs.
@@ -194,15 +218,16 @@ impl Phone {
         sync: &PlannedSync,
         mut pass: Pass<'a>,
         meter: &Arc<Meter>,
-        tried: &mut Vec<usize>,
+        mut note: impl FnMut(usize),
     ) -> anyhow::Result<Option<Fetched>> {
         let mut attempt = Attempt { edge: sync.edge, lose_reply: sync.lose_reply, meter };
         let mut back_off = BACK_OFF_FIRST;
         loop {
-            tried.push(attempt.edge);
+            note(attempt.edge);
             let result = match &mut self.kind {
                 Kind::Light(light) => light.attempt(run, self.id, &attempt).await,
                 Kind::Real(real) => real.attempt(run, &attempt).await,
+                Kind::Process(process) => process.attempt(run, &attempt).await,
             };
             drop(pass);
             match result {

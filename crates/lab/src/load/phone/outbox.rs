@@ -5,6 +5,7 @@
 
 use driftwood_lattice::Lane;
 use driftwood_protocol::{Cell, LedgerId, Mark, Receipt, Update, Updates, Upload};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     load::{model::Wrong, run::Run},
@@ -12,14 +13,14 @@ use crate::{
 };
 
 /// The writers that have something unfolded, oldest first, and the one that is open.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Outbox {
     writers: Vec<Writer>,
     /// Whether the last writer takes new impressions.
     is_open: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Writer {
     nonce: u64,
     folded: Mark,

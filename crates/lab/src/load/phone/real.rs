@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Context;
-use driftwood::{Config, Device, Error, Value, Write};
+use driftwood::{Config, Device, Error, Row, Value, Write};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -133,13 +133,18 @@ impl From<Error> for Setback {
 }
 
 fn list(run: &Run, device: &Device) -> Result<Result<List, Wrong>, Error> {
-    let ad = |row: driftwood::Row| match &*row {
+    device.read("ads", |rows| list_of(run, rows.iter()))
+}
+
+/// The list that the library's rows of `ads` show.
+pub(super) fn list_of(run: &Run, rows: impl Iterator<Item = Row>) -> Result<List, Wrong> {
+    let ad = |row: Row| match &*row {
         [Value::Int(id), Value::Bytes(payload)] => {
             Ok((run.model.campaign(*id)?, run.model.payload(payload)?))
         }
         _ => Err(Wrong(format!("{row:?} is not an id and a payload"))),
     };
-    device.read("ads", |rows| List::of(&run.plan, rows.iter().map(ad)))
+    List::of(&run.plan, rows.map(ad))
 }
 
 fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {

@@ -1,0 +1,251 @@
+//! The report of a run on many machines. A key that `load` has too means the same here.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use serde::Serialize;
+
+use super::{
+    Event, Record,
+    costs::Costs,
+    counts::{Counted, Fate},
+    replay::Lags,
+    to_ms,
+};
+use crate::{
+    load::{
+        report::{CohortReport, quantile_ms, shown},
+        score::{CohortScore, by_cause},
+        settle::AGREE_MAX,
+    },
+    workload::FaultKind,
+};
+
+/// The figures of one run. `None` is one that was not measured.
+#[derive(Serialize)]
+pub struct Report {
+    pub passed: bool,
+    seed: u64,
+    edges: usize,
+    machines: usize,
+    duration_s: f64,
+    /// Those that finished a sync, as far as the histories show.
+    phones: usize,
+    real_phones: usize,
+    /// Those of destroyed machines are left out, unless they are known to have finished.
+    syncs_due: u64,
+    syncs_finished: u64,
+    /// Syncs that were open when the tool's process stopped, and that its successor finished.
+    syncs_resumed: u64,
+    retries: BTreeMap<String, u64>,
+    wrong_answers: u64,
+    backward_reads: u64,
+    impressions: u64,
+    lost: u64,
+    doubled: u64,
+    /// Batches that no history shows to be safe: counted, not counted, and either.
+    batches_in_doubt: [usize; 3],
+    /// The impressions of the last kind. An error could hide only among these.
+    impressions_in_doubt: u64,
+    /// How many machines each kind hit, summed over the faults.
+    faults_declared: BTreeMap<FaultKind, usize>,
+    caps_reached: usize,
+    cap_lag_p50_ms: Option<f64>,
+    cap_lag_p99_ms: Option<f64>,
+    cap_lag_calm_p99_ms: Option<f64>,
+    removal_lag_calm_p99_ms: Option<f64>,
+    impressions_past_cap: u64,
+    agree_s: Option<f64>,
+    agree_after_faults_s: Option<f64>,
+    edits_accepted: u64,
+    edits_refused: u64,
+    edits_unanswered: u64,
+    cohorts: BTreeMap<String, CohortReport>,
+    #[serde(flatten)]
+    costs: Costs,
+    findings: Vec<String>,
+}
+
+/// Sums over all histories.
+#[derive(Default)]
+struct Sums {
+    cohorts: Vec<CohortScore>,
+    phones: usize,
+    real_phones: usize,
+    resumed: u64,
+    retries: BTreeMap<String, u64>,
+    /// Writes that were sent, accepted and refused.
+    writes: [u64; 3],
+    last_write_ms: i64,
+    /// Each edge's last digests, and since when it has shown them.
+    digests: BTreeMap<usize, (u64, i64)>,
+}
+
+impl Report {
+    pub fn new(record: &Record, counted: &Counted, Lags { caps, removals }: &Lags) -> Self {
+        let (sums, plan) = (Sums::of(record), &record.plan);
+        let healed_ms = record.faults.iter().map(|fault| fault.until_ms).max();
+        let agreed_ms = sums.agreed_ms(&record.survivors());
+        let agreed_s = |since_ms: i64| Some((agreed_ms? - since_ms).max(0) as f64 / 1e3);
+        let agree_s = agreed_s(healed_ms.into_iter().fold(sums.last_write_ms, i64::max));
+        if agree_s.is_none_or(|after_s| after_s > AGREE_MAX.as_secs_f64()) {
+            record.score.wrong("the operator", "the edges' digests do not agree within a minute");
+        }
+        let syncs_due = sums.cohorts.iter().map(|cohort| cohort.due).sum();
+        let syncs_finished = sums.cohorts.iter().map(|cohort| cohort.waits.count()).sum();
+        let (totals, [sent, accepted, refused]) = (record.score.totals(), sums.writes);
+        let mut faults_declared = BTreeMap::new();
+        for fault in &record.faults {
+            *faults_declared.entry(fault.kind).or_default() += fault.machines.len();
+        }
+        let with_fate = |fate| counted.fates.values().filter(|&&it| it == fate).count();
+        let cohorts = plan.cohorts().zip(&sums.cohorts);
+        Self {
+            passed: totals.wrong_answers + totals.backward_reads == 0
+                && counted.miscount == Default::default()
+                && syncs_finished == syncs_due,
+            seed: plan.seed(),
+            edges: plan.edges(),
+            machines: record.machines.len(),
+            duration_s: record.terms.duration_s(plan),
+            phones: sums.phones,
+            real_phones: sums.real_phones,
+            syncs_due,
+            syncs_finished,
+            syncs_resumed: sums.resumed,
+            wrong_answers: totals.wrong_answers,
+            backward_reads: totals.backward_reads,
+            impressions: counted.confirmed,
+            lost: counted.miscount.lost,
+            doubled: counted.miscount.doubled,
+            batches_in_doubt: [Fate::Counted, Fate::Absent, Fate::Unknown].map(with_fate),
+            impressions_in_doubt: counted.unknown,
+            faults_declared,
+            caps_reached: caps.lags.len(),
+            cap_lag_p50_ms: quantile_ms(&caps.lags, 0.5),
+            cap_lag_p99_ms: quantile_ms(&caps.lags, 0.99),
+            cap_lag_calm_p99_ms: quantile_ms(&caps.calm_lags, 0.99),
+            removal_lag_calm_p99_ms: quantile_ms(&removals.calm_lags, 0.99),
+            impressions_past_cap: caps.impressions_past,
+            agree_s,
+            agree_after_faults_s: healed_ms.and_then(agreed_s),
+            edits_accepted: accepted,
+            edits_refused: refused,
+            edits_unanswered: sent - accepted - refused,
+            cohorts: cohorts.map(|((name, _), score)| (name, CohortReport::new(score))).collect(),
+            costs: Costs::of(record),
+            findings: totals.findings.clone(),
+            retries: sums.retries,
+        }
+    }
+}
+
+impl Sums {
+    fn of(record: &Record) -> Self {
+        let cohorts = vec![CohortScore::default(); record.plan.cohorts().count()];
+        let mut sums = Self { cohorts, ..Self::default() };
+        for part in &record.machines {
+            let cohort_of = |sync: u32| record.plan.cohort_of(part.share.syncs[sync as usize].phone);
+            let mut open = BTreeMap::new();
+            for &(at_ms, ref event) in part.events() {
+                match *event {
+                    Event::Sent { sync } => _ = open.insert(sync, false),
+                    Event::Resumed => open.values_mut().for_each(|resumed| *resumed = true),
+                    Event::Finished { sync, .. } => {
+                        let planned = &part.share.syncs[sync as usize];
+                        let wait_ms = (at_ms - to_ms(planned.due_s)).max(0).unsigned_abs();
+                        let cohort = &mut sums.cohorts[cohort_of(sync)];
+                        cohort.waits.record(Duration::from_millis(wait_ms));
+                        cohort.due += u64::from(!part.survived());
+                        sums.phones += usize::from(planned.number == 1);
+                        sums.resumed += u64::from(open.remove(&sync) == Some(true));
+                    }
+                    _ => {}
+                }
+                sums.add(at_ms, event);
+            }
+            for sync in (0..part.share.syncs.len() as u32).filter(|_| part.survived()) {
+                sums.cohorts[cohort_of(sync)].due += 1;
+            }
+            let Some(history) = &part.history else { continue };
+            sums.real_phones += history.header.real.len();
+            for (&cohort, [down, up]) in &history.bytes {
+                sums.cohorts[cohort].down_bytes += down;
+                sums.cohorts[cohort].up_bytes += up;
+            }
+        }
+        sums
+    }
+
+    /// Adds what is the same whichever machine saw it.
+    fn add(&mut self, at_ms: i64, event: &Event) {
+        match *event {
+            Event::Writing { .. } => self.writes[0] += 1,
+            Event::Written { accepted, .. } => self.writes[if accepted { 1 } else { 2 }] += 1,
+            Event::Digested { edge, hash } => _ = self.digests.insert(edge, (hash, at_ms)),
+            Event::Scored(ref scored) => {
+                for (cause, count) in &scored.retries {
+                    *self.retries.entry(cause.clone()).or_default() += count;
+                }
+            }
+            _ => {}
+        }
+        if matches!(event, Event::Finished { .. } | Event::Written { .. }) {
+            self.last_write_ms = self.last_write_ms.max(at_ms);
+        }
+    }
+
+    /// Since when all these edges have shown the same digests.
+    fn agreed_ms(&self, edges: &[usize]) -> Option<i64> {
+        let lasts = edges.iter().map(|edge| self.digests.get(edge).copied());
+        let join = |a: Option<(u64, i64)>, b| a.zip(b).filter(|(a, b): &(_, (_, _))| a.0 == b.0);
+        lasts.reduce(|a, b| join(a, b).map(|(a, b)| a.max(b)))?.map(|(_, since_ms)| since_ms)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, edges, machines, duration_s, phones, real_phones, .. } = self;
+        writeln!(
+            f,
+            "\nSeed {seed}, {edges} edges on {machines} machines for {duration_s} s, \
+             {phones} phones ({real_phones} real)\n"
+        )?;
+        CohortReport::table(f, &self.cohorts)?;
+        for (name, figures) in self.costs.lines().into_iter().chain(self.lines()) {
+            writeln!(f, "{name:<20}{figures}")?;
+        }
+        self.findings.iter().try_for_each(|finding| writeln!(f, "\n{finding}"))?;
+        match (self.passed, self.syncs_due - self.syncs_finished) {
+            (true, _) => write!(f, "\nPASSED"),
+            (false, 0) => write!(f, "\nFAILED"),
+            (false, stuck) => write!(f, "\nFAILED, and {stuck} syncs did not finish"),
+        }
+    }
+}
+
+impl Report {
+    fn lines(&self) -> [(&'static str, String); 9] {
+        let Self { caps_reached, wrong_answers, backward_reads, lost, doubled, .. } = self;
+        let Self { edits_accepted, edits_refused, edits_unanswered, impressions, .. } = self;
+        let [p50, p99, calm, removal] = [
+            self.cap_lag_p50_ms,
+            self.cap_lag_p99_ms,
+            self.cap_lag_calm_p99_ms,
+            self.removal_lag_calm_p99_ms,
+        ]
+        .map(|lag_ms| shown(lag_ms, 0));
+        let [agree, healed] = [self.agree_s, self.agree_after_faults_s].map(|it| shown(it, 2));
+        let ([counted, absent, either], slack) = (self.batches_in_doubt, self.impressions_in_doubt);
+        [
+            ("retries", format!("{}; {} syncs resumed", by_cause(&self.retries), self.syncs_resumed)),
+            ("cap lag", format!("p50 {p50} ms, p99 {p99} ms ({calm} away from faults), over {caps_reached}")),
+            ("removal lag", format!("p99 {removal} ms away from faults")),
+            ("time to agree", format!("{agree} s; {healed} s after the last fault")),
+            ("edits", format!("{edits_accepted} ok, {edits_refused} refused, {edits_unanswered} unanswered")),
+            ("faults declared", by_cause(&self.faults_declared)),
+            ("batches in doubt", format!("{counted} counted, {absent} not, {either} either ({slack} impressions)")),
+            ("answers", format!("{wrong_answers} wrong, {backward_reads} backward")),
+            ("impressions", format!("{lost} lost, {doubled} doubled, of {impressions}")),
+        ]
+    }
+}

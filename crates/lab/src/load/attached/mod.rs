@@ -1,0 +1,62 @@
+//! `driftwood-lab attach`: a workload played from many machines, against a cluster that is running.
+//!
+//! The machines never talk to each other. Each draws the whole plan from the seed, plays its
+//! `share`, and records what happened. Afterwards `check` replays all their `history` files through
+//! the model that `load` uses. `docs/lab.md` says what is checked.
+
+mod check;
+pub mod history;
+mod journal;
+mod machine;
+mod observe;
+mod play;
+mod prepare;
+mod share;
+
+use std::path::PathBuf;
+
+use self::{journal::Journal, machine::Machine};
+
+/// The steps of `driftwood-lab attach`, in order.
+#[derive(Debug, clap::Subcommand)]
+pub enum Step {
+    /// On every machine: loads the catalog, and installs this machine's phones.
+    Install(prepare::Options),
+    /// On every machine, once all have installed: makes the edits that the phones miss.
+    Age(Folder),
+    /// On every machine: plays its share, and leaves DIR/history and DIR/tables. After a crash,
+    /// run it again.
+    Play(play::Options),
+    /// Writes DIR/history as far as it goes now, as before destroying a machine.
+    Pack(Folder),
+    /// Anywhere: merges the machines' histories, and checks them.
+    Check(check::Options),
+    /// Runs one real phone.
+    #[command(hide = true)]
+    Phone,
+}
+
+/// The folder of one machine.
+#[derive(Debug, clap::Args)]
+pub struct Folder {
+    /// Where this machine keeps its record and its phones. It must be on a real disk.
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+}
+
+/// Takes one step.
+pub fn run(step: &Step) -> anyhow::Result<()> {
+    match step {
+        Step::Install(options) => block_on(prepare::install(options)),
+        Step::Age(Folder { dir }) => block_on(async { prepare::age(&Machine::open(dir)?).await }),
+        Step::Play(options) => block_on(play::play(options)),
+        Step::Pack(Folder { dir }) => Journal::pack(dir),
+        Step::Check(options) => check::check(options),
+        Step::Phone => super::phone::serve_process(),
+    }
+}
+
+fn block_on(step: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    super::raise_file_limit()?;
+    tokio::runtime::Runtime::new()?.block_on(step)
+}

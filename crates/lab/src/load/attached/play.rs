@@ -1,0 +1,291 @@
+//! Playing one machine's share. Open loop, as in `load`, but answers are only recorded.
+//!
+//! After a crash it goes on from its journal. A sync that was open is finished with the same
+//! stamps, one that fell due meanwhile starts late, and an edit that fell due is left out.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
+};
+
+use anyhow::Context;
+use driftwood_edge::api::{Durability, ErrorCode};
+use parking_lot::Mutex;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    task::JoinSet,
+    time::{sleep_until, timeout},
+};
+
+use super::{
+    Folder,
+    history::{self, Event, Try},
+    journal::{Entry, Journal},
+    machine::Machine,
+    observe::Observers,
+    prepare::persist,
+    share::first_list,
+};
+use crate::{
+    load::{
+        https::CallError,
+        model::List,
+        operator::{operation, parse_list},
+        phone::{Errand, Installed, Phone, SavedView, Synced},
+        settle::{AGREE_MAX, read_tables},
+    },
+    workload::{PhoneId, PlannedSync},
+};
+
+/// So many light phones are kept for a last sync, beside all the real ones.
+const LIGHT_PHONES_KEPT: usize = 8;
+/// A phone's task starts this long before its first sync, so that a real one has time to open.
+const LEAD_S: f64 = 3.0;
+
+/// The options of `driftwood-lab attach play`.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    folder: Folder,
+
+    /// When the load starts, in Unix seconds: the same on every machine. Not needed again after a
+    /// crash.
+    #[arg(long, value_name = "TIME")]
+    start: Option<f64>,
+
+    /// How long after the load's end to read the final state. SIGTERM or Ctrl-C does so at once.
+    #[arg(long, value_name = "S", default_value_t = 90.0)]
+    settle_s: f64,
+}
+
+/// What the tasks of a load share.
+pub struct Player {
+    pub machine: Machine,
+    pub journal: Journal,
+    view: SavedView,
+    before: Progress,
+    /// The phones that will sync once more.
+    kept: Mutex<Vec<Phone>>,
+}
+
+/// How far earlier processes came.
+#[derive(Default)]
+struct Progress {
+    is_resumed: bool,
+    has_ended: bool,
+    /// With the outboxes of light phones.
+    sent: BTreeMap<u32, Option<Vec<u8>>>,
+    finished: BTreeSet<u32>,
+}
+
+/// Plays what is left of the share, reads the final state, and packs the history.
+pub async fn play(options: &Options) -> anyhow::Result<()> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let player = Arc::new(Player::open(options)?);
+    if !player.before.has_ended {
+        let observers = Observers::start(&player);
+        let end = player.journal.at(player.machine.duration_s() + options.settle_s);
+        let load = async {
+            tokio::join!(player.clone().start_phones(), player.clone().start_writes());
+            println!("played");
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = load => {}
+            () = sleep_until(end.into()) => {}
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        player.end(&observers).await?;
+    }
+    Journal::pack(&player.machine.dir)?;
+    println!("ended");
+    Ok(())
+}
+
+impl Player {
+    fn open(options: &Options) -> anyhow::Result<Self> {
+        let machine = Machine::open(&options.folder.dir)?;
+        let installed: Installed = postcard::from_bytes(&fs::read(machine.view_path())?)?;
+        let view = installed.view(&machine.run)?;
+        let start_ms = options.start.map(|start_s| (1e3 * start_s) as i64);
+        let (journal, entries) = Journal::open(&machine.dir, start_ms, first_list(&machine.run.plan))?;
+        Ok(Self { machine, journal, view, before: Progress::of(entries), kept: Mutex::default() })
+    }
+
+    /// Returns once every phone has finished, or cannot go on.
+    async fn start_phones(self: Arc<Self>) {
+        let mut by_phone = BTreeMap::<_, Vec<u32>>::new();
+        for (index, sync) in (0..).zip(&self.machine.share.syncs) {
+            by_phone.entry(sync.phone).or_default().push(index);
+        }
+        let mut phones = Vec::from_iter(by_phone);
+        phones.sort_unstable_by_key(|(_, syncs)| syncs[0]);
+        let (mut lives, every) = (JoinSet::new(), phones.len().div_ceil(LIGHT_PHONES_KEPT));
+        for (place, (id, syncs)) in phones.into_iter().enumerate() {
+            sleep_until(self.journal.at(self.planned(syncs[0]).due_s - LEAD_S).into()).await;
+            let player = self.clone();
+            lives.spawn(async move {
+                match player.live(id, &syncs).await {
+                    Ok(phone) if phone.is_real() || place % every == 0 => {
+                        player.kept.lock().push(phone);
+                    }
+                    Ok(_) => {}
+                    Err(error) => player.wrong(format!("phone {id}"), format!("{error:#}")),
+                }
+            });
+            while lives.try_join_next().is_some() {}
+        }
+        lives.join_all().await;
+    }
+
+    /// One phone's syncs, each queued behind the one before.
+    async fn live(&self, id: PhoneId, syncs: &[u32]) -> anyhow::Result<Phone> {
+        let mut phone = self.phone(id, syncs)?;
+        for (place, &index) in syncs.iter().enumerate() {
+            if !self.before.finished.contains(&index) {
+                let next = syncs.get(place + 1).map(|&next| self.planned(next));
+                let due_s = self.planned(index).due_s;
+                sleep_until(self.journal.at(due_s - phone.lead_s()).into()).await;
+                let errand = Errand { due_at: self.journal.at(due_s), ..Errand::before(next) };
+                // Boxed, so that a phone is small while it waits.
+                Box::pin(self.sync(&mut phone, index, errand)).await?;
+            }
+        }
+        Ok(phone)
+    }
+
+    /// The phone as the journal left it.
+    fn phone(&self, id: PhoneId, syncs: &[u32]) -> anyhow::Result<Phone> {
+        let run = &self.machine.run;
+        if self.machine.header.real.contains(&id) {
+            let sent = syncs.iter().filter(|index| self.before.sent.contains_key(index));
+            let saved = sent.map(|&index| run.plan.batch(self.planned(index)).len() as u64).sum();
+            return self.machine.real_phone(id, saved);
+        }
+        let planned = run.plan.phone(id);
+        let mut phone = Phone::light(run, id, planned.home);
+        if let Some(view) = phone.view_mut().filter(|_| planned.history.is_some()) {
+            *view = self.view.clone();
+        }
+        let outbox = syncs.iter().rev().find_map(|index| self.before.sent.get(index)?.as_ref());
+        outbox.map_or(Ok(()), |outbox| phone.restore_outbox(outbox))?;
+        Ok(phone)
+    }
+
+    async fn sync(&self, phone: &mut Phone, index: u32, errand: Errand) -> anyhow::Result<()> {
+        let (run, mut sync) = (&self.machine.run, *self.planned(index));
+        let was_sent = self.before.sent.contains_key(&index);
+        if was_sent {
+            sync = PlannedSync::empty(sync.phone, u32::MAX, sync.edge);
+        }
+        phone.begin(run, &sync, run.plan.batch(&sync), errand).await?;
+        if !was_sent {
+            self.journal.note_sent(index, phone.outbox());
+            self.journal.sync().await?;
+        }
+        let Synced { list, tries, meter } = phone.finish(run, &sync).await?.context("it gave up")?;
+        let ago = |(edge, at, answered): (_, Instant, _)| {
+            Try { edge, ago_ms: at.elapsed().as_millis() as u32, answered }
+        };
+        let tries = tries.into_iter().map(ago).collect();
+        self.journal.note_list(&list, |list| Event::Finished { sync: index, tries, list });
+        let bytes = [meter.down.load(Relaxed), meter.up.load(Relaxed)];
+        self.journal.append(&Entry::Spent { cohort: run.plan.cohort_of(sync.phone), bytes });
+        Ok(())
+    }
+
+    async fn start_writes(self: Arc<Self>) {
+        let (mut open, resumed_at) = (JoinSet::new(), Instant::now());
+        for (index, write) in (0..).zip(&self.machine.share.writes) {
+            let due_at = self.journal.at(write[0].due_s);
+            if !(self.before.is_resumed && due_at < resumed_at) {
+                sleep_until(due_at.into()).await;
+                open.spawn(self.clone().write(index));
+            }
+        }
+        open.join_all().await;
+    }
+
+    async fn write(self: Arc<Self>, write: u32) -> anyhow::Result<()> {
+        let (run, edits) = (&self.machine.run, &self.machine.share.writes[write as usize]);
+        let operations = edits.iter().map(|edit| operation(&run.plan, edit.change)).collect();
+        self.journal.note(Event::Writing { write });
+        self.journal.sync().await?;
+        let accepted = match run.operator.write(edits[0].edge, operations, Durability::Saved).await {
+            Ok(_) => true,
+            Err(CallError::Refused { code: ErrorCode::Invalid, .. }) => false,
+            Err(unanswered) => return Err(unanswered.into()),
+        };
+        self.journal.note(Event::Written { write, accepted });
+        Ok(())
+    }
+
+    /// Reads each edge's tables. Its list, its stream and the phones must show what those give.
+    async fn end(&self, observers: &Observers) -> anyhow::Result<()> {
+        let (run, mut hashes, mut lists) = (&self.machine.run, Vec::new(), Vec::new());
+        for &edge in &self.machine.share.edges {
+            let read = async || {
+                anyhow::Ok((read_tables(run, edge).await?, run.operator.rows(edge, "ads").await?))
+            };
+            // An edge that gives nothing has no hash, which fails the check.
+            let Ok(Ok((tables, ads))) = timeout(AGREE_MAX, persist(read)).await else { continue };
+            let (list, shown) = (tables.list(), parse_list(&run.plan, &run.model, &ads));
+            if let Err(wrong) = shown.and_then(|shown| shown.check_equals(&list)) {
+                self.wrong(format!("the operator, at edge {edge}, at the end"), wrong);
+            }
+            if let Err(wrong) = observers.check_stream(edge, &list).await {
+                self.wrong(format!("the change stream of edge {edge}"), wrong);
+            }
+            if hashes.is_empty() {
+                history::save(&self.machine.dir.join("tables"), &tables)?;
+            }
+            hashes.push((edge, history::hash(&tables)));
+            lists.push((edge, list));
+        }
+        let phones = std::mem::take(&mut *self.kept.lock());
+        for (mut phone, (edge, list)) in phones.into_iter().zip(lists.iter().cycle()) {
+            let synced = timeout(AGREE_MAX, self.last_sync(&mut phone, *edge, list)).await;
+            if let Err(error) = synced.context("its sync did not finish").flatten() {
+                self.wrong(format!("{phone}, at the end"), error);
+            }
+        }
+        observers.note_score(self);
+        self.journal.note(Event::Ended { tables: hashes });
+        self.journal.sync().await
+    }
+
+    async fn last_sync(&self, phone: &mut Phone, edge: usize, list: &List) -> anyhow::Result<()> {
+        let (run, sync) = (&self.machine.run, PlannedSync::empty(phone.id(), u32::MAX, edge));
+        phone.begin(run, &sync, Vec::new(), Errand::before(None)).await?;
+        let synced = phone.finish(run, &sync).await?.context("it gave up")?;
+        Ok(synced.list.check_equals(list)?)
+    }
+
+    fn planned(&self, index: u32) -> &PlannedSync {
+        &self.machine.share.syncs[index as usize]
+    }
+
+    fn wrong(&self, reader: String, what: impl std::fmt::Display) {
+        self.machine.run.score.wrong(reader, what);
+    }
+}
+
+impl Progress {
+    fn of(entries: Vec<Entry>) -> Self {
+        let mut progress = Self { is_resumed: !entries.is_empty(), ..Self::default() };
+        for entry in entries {
+            let Entry::Event { event, outbox, .. } = entry else { continue };
+            match event {
+                Event::Sent { sync } => _ = progress.sent.insert(sync, outbox),
+                Event::Finished { sync, .. } => _ = progress.finished.insert(sync),
+                Event::Ended { .. } => progress.has_ended = true,
+                _ => {}
+            }
+        }
+        progress
+    }
+}
