@@ -5,7 +5,9 @@ use driftwood_protocol::download::{Field, Item};
 use crate::workload::CampaignId;
 
 /// One kind of error. It strikes every light phone's syncs during the load.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize,
+)]
 pub enum Sabotage {
     /// One bit is flipped in a few of the payloads.
     FlipPayload,

@@ -1,5 +1,6 @@
 //! The lab's tests.
 
+mod attached;
 mod audit;
 mod cluster_faults;
 mod compare;

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-pub use super::share::Terms;
+pub use super::share::{Terms, first_list};
 use crate::{
     load::model::{List, Tables},
     workload::{CampaignId, PayloadId, PhoneId},
@@ -85,7 +85,7 @@ pub struct Try {
 
 /// How a list differs from the one before: each campaign's distance from the last, and its payload.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Changes(pub Vec<(u32, Option<PayloadId>)>);
+pub struct Changes(Vec<(u32, Option<PayloadId>)>);
 
 /// What a machine and its edges used over a few seconds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,17 +159,24 @@ impl History {
 impl Changes {
     /// What turns `old` into `new`.
     pub(super) fn between(old: &List, new: &List) -> Self {
-        let mut last = 0;
-        let change = |id| (id - std::mem::replace(&mut last, id), new.get(id));
-        Self(old.differences(new).map(change).collect())
+        old.differences(new).map(|id| (id, new.get(id))).collect()
     }
 
     /// Each campaign, and what is now shown for it.
-    pub(super) fn iter(&self) -> impl Iterator<Item = (CampaignId, Option<PayloadId>)> {
+    pub fn iter(&self) -> impl Iterator<Item = (CampaignId, Option<PayloadId>)> {
         self.0.iter().scan(0, |id, &(distance, payload)| {
             *id += distance;
             Some((*id, payload))
         })
+    }
+}
+
+/// From campaigns in order.
+impl FromIterator<(CampaignId, Option<PayloadId>)> for Changes {
+    fn from_iter<I: IntoIterator<Item = (CampaignId, Option<PayloadId>)>>(changes: I) -> Self {
+        let mut last = 0;
+        let spaced = |(id, payload)| (id - std::mem::replace(&mut last, id), payload);
+        Self(changes.into_iter().map(spaced).collect())
     }
 }
 

@@ -64,7 +64,10 @@ impl Journal {
         file.set_len(whole_bytes)?;
         let recorded_ms = recorded_start_ms(&entries);
         let unix_ms = recorded_ms.or(start_ms).context("give the load's start, with --start")?;
-        ensure!(start_ms.is_none_or(|it| it == unix_ms), "this run has another start: leave it out");
+        ensure!(
+            start_ms.is_none_or(|it| it == unix_ms),
+            "this run has another start: leave it out"
+        );
 
         let mut last_ms = i64::MIN;
         for entry in &entries {

@@ -157,7 +157,8 @@ async fn sample(player: Arc<Player>) {
 impl EdgeSample {
     fn between(edge: usize, earlier: &EdgeStatus, now: &EdgeStatus) -> Self {
         let totals = |status: &EdgeStatus| {
-            let gossip_bytes = status.received.wire_bytes.saturating_sub(status.received.batch_bytes);
+            let gossip_bytes =
+                status.received.wire_bytes.saturating_sub(status.received.batch_bytes);
             [status.process.unwrap_or_default().cpu_ms, gossip_bytes / 1000]
         };
         let restarted = now.uptime_s < earlier.uptime_s;

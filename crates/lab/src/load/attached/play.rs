@@ -112,7 +112,8 @@ impl Player {
         let installed: Installed = postcard::from_bytes(&fs::read(machine.view_path())?)?;
         let view = installed.view(&machine.run)?;
         let start_ms = options.start.map(|start_s| (1e3 * start_s) as i64);
-        let (journal, entries) = Journal::open(&machine.dir, start_ms, first_list(&machine.run.plan))?;
+        let (journal, entries) =
+            Journal::open(&machine.dir, start_ms, first_list(&machine.run.plan))?;
         Ok(Self { machine, journal, view, before: Progress::of(entries), kept: Mutex::default() })
     }
 
@@ -187,9 +188,12 @@ impl Player {
             self.journal.note_sent(index, phone.outbox());
             self.journal.sync().await?;
         }
-        let Synced { list, tries, meter } = phone.finish(run, &sync).await?.context("it gave up")?;
-        let ago = |(edge, at, answered): (_, Instant, _)| {
-            Try { edge, ago_ms: at.elapsed().as_millis() as u32, answered }
+        let Synced { list, tries, meter } =
+            phone.finish(run, &sync).await?.context("it gave up")?;
+        let ago = |(edge, at, answered): (_, Instant, _)| Try {
+            edge,
+            ago_ms: at.elapsed().as_millis() as u32,
+            answered,
         };
         let tries = tries.into_iter().map(ago).collect();
         self.journal.note_list(&list, |list| Event::Finished { sync: index, tries, list });
@@ -215,7 +219,8 @@ impl Player {
         let operations = edits.iter().map(|edit| operation(&run.plan, edit.change)).collect();
         self.journal.note(Event::Writing { write });
         self.journal.sync().await?;
-        let accepted = match run.operator.write(edits[0].edge, operations, Durability::Saved).await {
+        let accepted = match run.operator.write(edits[0].edge, operations, Durability::Saved).await
+        {
             Ok(_) => true,
             Err(CallError::Refused { code: ErrorCode::Invalid, .. }) => false,
             Err(unanswered) => return Err(unanswered.into()),

@@ -129,12 +129,16 @@ pub async fn age(machine: &Machine) -> anyhow::Result<()> {
 
 impl Options {
     fn settle(&self) -> anyhow::Result<(Settings, Machine)> {
-        let Self { file, machine, scale, seed, stop_s, sabotage, folder: Folder { dir }, .. } = self;
+        let Self { file, machine, scale, seed, stop_s, sabotage, folder: Folder { dir }, .. } =
+            self;
         let workload = fs::read_to_string(file).with_context(|| format!("{}", file.display()))?;
         let folder = ClusterFolder::open(&self.cluster)?;
         let (cluster, edges) = (folder.file().id, folder.file().edges.len());
         let machines = self.machines.unwrap_or(edges);
-        ensure!(*machine < machines && machines <= edges, "every machine needs one of {edges} edges");
+        ensure!(
+            *machine < machines && machines <= edges,
+            "every machine needs one of {edges} edges"
+        );
         let (scale, seed, stop_s) = (*scale, *seed, *stop_s);
         let terms = Terms { workload, cluster, edges, machines, scale, seed, stop_s };
         let plan = terms.plan()?;
@@ -142,7 +146,8 @@ impl Options {
 
         let keepers = share.edges.iter().map(|&edge| (edge, keepers(&folder, edge))).collect();
         let header = Header { terms, machine: *machine, real: busiest(&share, self.real), keepers };
-        let settings = Settings { header, cluster: self.cluster.canonicalize()?, sabotage: *sabotage };
+        let settings =
+            Settings { header, cluster: self.cluster.canonicalize()?, sabotage: *sabotage };
         fs::create_dir_all(dir)?;
         let machine = Machine::new(dir, &settings, plan, share)?;
         Ok((settings, machine))

@@ -40,7 +40,8 @@ pub struct Share {
 }
 
 impl Terms {
-    pub(super) fn plan(&self) -> anyhow::Result<Plan> {
+    /// Draws the plan.
+    pub fn plan(&self) -> anyhow::Result<Plan> {
         let overrides = Overrides { edges: Some(self.edges), scale: self.scale, seed: self.seed };
         Ok(Plan::new(&Workload::parse(&self.workload)?, overrides)?)
     }

@@ -95,7 +95,8 @@ impl Installed {
         let id = run.plan.phone_count();
         let token = token(run, id, home_ledger(run, id, edge));
         let mut connection = run.https.connect(edge, 10 * SILENCE, &Arc::default()).await?;
-        let (mut installed, mut download) = (Self::default(), Download::new(run, Cursor::default()));
+        let (mut installed, mut download) =
+            (Self::default(), Download::new(run, Cursor::default()));
         loop {
             let (app, downloads) = (run.app.fingerprint, vec![download.course.request().clone()]);
             let request = SyncRequest { app, uploads: vec![], downloads, insists: false };

@@ -60,7 +60,8 @@ impl Costs {
                     first_syncs += u64::from(part.share.syncs[sync as usize].number == 1);
                 }
             }
-            by_machine.extend(part.history.as_ref().map(|_| (machine, MachineCost::of(part, &during))));
+            by_machine
+                .extend(part.history.as_ref().map(|_| (machine, MachineCost::of(part, &during))));
         }
         let (edge_cpu_s, [mean, max]) = (cpu_ms as f64 / 1e3, busiest(&gossip_kb, steps));
         Self {
@@ -80,7 +81,8 @@ impl Costs {
             all.sort_unstable();
             format!("median {}{unit}, highest {}{unit}", all[all.len() / 2], all[all.len() - 1])
         };
-        let [all, first] = [self.syncs_per_cpu_s, self.first_syncs_per_cpu_s].map(|it| shown(it, 0));
+        let [all, first] =
+            [self.syncs_per_cpu_s, self.first_syncs_per_cpu_s].map(|it| shown(it, 0));
         let (gossip, most) = (self.gossip_bytes_per_edge_s, self.gossip_bytes_max_edge_s);
         [
             ("machines' CPU", spread("%", |it| it.busy_mean_percent)),
@@ -99,7 +101,8 @@ impl MachineCost {
     /// Peaks of memory are over the whole run, and the rest over the samples `during` the load.
     fn of(part: &Part, during: &[(usize, &Sample)]) -> Self {
         let mean = |figure: fn(&Sample) -> u64| {
-            during.iter().map(|(_, sample)| figure(sample)).sum::<u64>() / during.len().max(1) as u64
+            during.iter().map(|(_, sample)| figure(sample)).sum::<u64>()
+                / during.len().max(1) as u64
         };
         let edges = samples(part).flat_map(|(_, sample)| &sample.edges);
         let cpu_ms = mean(|sample| sample.edges.iter().map(|edge| edge.cpu_ms).sum());

@@ -138,7 +138,8 @@ mod tests {
     /// Forty batches, of which the first thirty are counted.
     fn counted() -> (Vec<i64>, Vec<Impressions>) {
         let draws = &mut draws(1, "batches", 0);
-        let mut batch = || Vec::from_iter((0..100).map(|_| draws.random_range(0..CAMPAIGNS as u32)));
+        let mut batch =
+            || Vec::from_iter((0..100).map(|_| draws.random_range(0..CAMPAIGNS as u32)));
         let batches = Vec::from_iter((0..40).map(|_| batch()));
         let mut counts = vec![0; CAMPAIGNS];
         batches[..30].iter().flatten().for_each(|&id| counts[id as usize] += 1);

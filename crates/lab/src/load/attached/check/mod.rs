@@ -102,7 +102,8 @@ impl Record {
             let earlier = machines[history.header.machine].history.replace(history);
             ensure!(earlier.is_none(), "{} is its machine's second history", path.display());
         }
-        let (tables, clock_error_ms) = (history::load(&options.tables)?, options.clock_error_ms.into());
+        let (tables, clock_error_ms) =
+            (history::load(&options.tables)?, options.clock_error_ms.into());
         let (score, plan) = (Score::new(&plan), plan.into());
         Ok(Self { terms, plan, machines, faults, tables, clock_error_ms, score })
     }

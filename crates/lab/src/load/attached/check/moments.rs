@@ -83,4 +83,3 @@ pub fn moments(record: &Record, counted: &Counted) -> Vec<Moment> {
     moments.par_sort_by_key(|moment| moment.at_ms);
     moments
 }
-

@@ -113,7 +113,8 @@ impl<'a> Replay<'a> {
         replay_at(now);
         let (model, list) = (Model::new(plan.clone()), first_list(plan));
         let memory = |_| Memory { list: list.clone(), ..Memory::default() };
-        let (machines, streams) = (record.machines.iter().map(memory).collect(), record.terms.edges);
+        let (machines, streams) =
+            (record.machines.iter().map(memory).collect(), record.terms.edges);
         let streams = vec![list; streams];
         let mut replay = Self { record, model, start: now + LEAD, now, machines, streams };
 
@@ -126,7 +127,8 @@ impl<'a> Replay<'a> {
         replay.model.agreed();
 
         for fault in &record.faults {
-            let span = replay.time(fault.from_ms - record.clock_error_ms)..replay.time(fault.healed_ms());
+            let span =
+                replay.time(fault.from_ms - record.clock_error_ms)..replay.time(fault.healed_ms());
             replay.model.interrupt(span.clone());
             // An edge that is left alone can make nothing safe, so it is hit too.
             let (hit, all) = (fault.edges(&record.terms), record.terms.edges);
@@ -159,7 +161,9 @@ impl<'a> Replay<'a> {
                 let edits = &part.share.writes[write as usize];
                 let changes = Vec::from_iter(edits.iter().map(|edit| edit.change));
                 let floor = self.model.floor_at(edits[0].edge);
-                memory.writes.insert(write, (self.model.send_edits(edits[0].edge, &changes), floor));
+                memory
+                    .writes
+                    .insert(write, (self.model.send_edits(edits[0].edge, &changes), floor));
             }
             Step::Ask { event, edge } => {
                 let earlier = memory.floors.remove(&event);
@@ -189,7 +193,10 @@ impl<'a> Replay<'a> {
                 match self.model.check_count(campaign, count, &floor) {
                     Ok(()) if count >= *before => *before = count,
                     Ok(()) => {
-                        score.backward(operator(edge), format!("count {campaign}: {before}, {count}"));
+                        score.backward(
+                            operator(edge),
+                            format!("count {campaign}: {before}, {count}"),
+                        );
                     }
                     Err(wrong) => score.wrong(operator(edge), wrong),
                 }
@@ -254,7 +261,8 @@ impl<'a> Replay<'a> {
         if let Err(wrong) = model.check_list(&memory.list, &floor, must_show) {
             self.record.score.wrong(reader(), wrong);
         } else if let Some(LastList { place, settled_at, .. }) = last
-            && let Err(wrong) = model.check_forward(&memory.list_at(place), &memory.list, settled_at)
+            && let Err(wrong) =
+                model.check_forward(&memory.list_at(place), &memory.list, settled_at)
         {
             self.record.score.backward(reader(), wrong);
         }

@@ -144,7 +144,8 @@ impl Sums {
         let cohorts = vec![CohortScore::default(); record.plan.cohorts().count()];
         let mut sums = Self { cohorts, ..Self::default() };
         for part in &record.machines {
-            let cohort_of = |sync: u32| record.plan.cohort_of(part.share.syncs[sync as usize].phone);
+            let cohort_of =
+                |sync: u32| record.plan.cohort_of(part.share.syncs[sync as usize].phone);
             let mut open = BTreeMap::new();
             for &(at_ms, ref event) in part.events() {
                 match *event {
@@ -237,13 +238,29 @@ impl Report {
         let [agree, healed] = [self.agree_s, self.agree_after_faults_s].map(|it| shown(it, 2));
         let ([counted, absent, either], slack) = (self.batches_in_doubt, self.impressions_in_doubt);
         [
-            ("retries", format!("{}; {} syncs resumed", by_cause(&self.retries), self.syncs_resumed)),
-            ("cap lag", format!("p50 {p50} ms, p99 {p99} ms ({calm} away from faults), over {caps_reached}")),
+            (
+                "retries",
+                format!("{}; {} syncs resumed", by_cause(&self.retries), self.syncs_resumed),
+            ),
+            (
+                "cap lag",
+                format!(
+                    "p50 {p50} ms, p99 {p99} ms ({calm} away from faults), over {caps_reached}"
+                ),
+            ),
             ("removal lag", format!("p99 {removal} ms away from faults")),
             ("time to agree", format!("{agree} s; {healed} s after the last fault")),
-            ("edits", format!("{edits_accepted} ok, {edits_refused} refused, {edits_unanswered} unanswered")),
+            (
+                "edits",
+                format!(
+                    "{edits_accepted} ok, {edits_refused} refused, {edits_unanswered} unanswered"
+                ),
+            ),
             ("faults declared", by_cause(&self.faults_declared)),
-            ("batches in doubt", format!("{counted} counted, {absent} not, {either} either ({slack} impressions)")),
+            (
+                "batches in doubt",
+                format!("{counted} counted, {absent} not, {either} either ({slack} impressions)"),
+            ),
             ("answers", format!("{wrong_answers} wrong, {backward_reads} backward")),
             ("impressions", format!("{lost} lost, {doubled} doubled, of {impressions}")),
         ]

@@ -1,0 +1,301 @@
+//! `driftwood-lab attach`, with a process for each machine: honest histories pass, doctored ones fail.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{BufRead, BufReader},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::Arc,
+    thread::sleep,
+    time::{Duration, Instant, SystemTime},
+};
+
+use driftwood_client::{Client, Profile};
+use driftwood_lab::{
+    load::{
+        attached::history::{self, Changes, Event, History, first_list},
+        cluster::{APP_SQL, Cluster, Cores, Fault, Scratch, Setup},
+        model::Tables,
+    },
+    workload::FaultKind,
+};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use serde_json::Value as Json;
+
+const LAB: &str = env!("CARGO_BIN_EXE_driftwood-lab");
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A cluster, and machines that are ready to play against it.
+struct World {
+    cluster: Cluster,
+    scratch: Arc<Scratch>,
+    machines: usize,
+}
+
+/// A machine's tool and its phones, which are killed when this is dropped.
+struct Player(Child);
+
+impl World {
+    fn new(edges: usize, machines: usize, options: &[&str]) -> Self {
+        let scratch = Arc::new(Scratch::create(Path::new(env!("CARGO_TARGET_TMPDIR"))).unwrap());
+        let setup = Setup { program: LAB.into(), ..Setup::new(edges, APP_SQL) };
+        let cluster = Cluster::start(setup, scratch.clone(), Cores::split(edges).unwrap()).unwrap();
+        let world = Self { cluster, scratch, machines };
+        let workload = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/lab/small.toml");
+        world.on_all("install", |machine, command| {
+            command.arg(&workload).arg("--cluster").arg(world.cluster.folder().path());
+            command.args(["--machine", &machine.to_string(), "--machines", &machines.to_string()]);
+            command.args(["--real", "2"]).args(options);
+        });
+        world.on_all("age", |_, _| {});
+        world
+    }
+
+    fn on_all(&self, step: &str, options: impl Fn(usize, &mut Command)) {
+        let start = |machine| {
+            let mut command = self.command(step, machine);
+            options(machine, &mut command);
+            command.spawn().unwrap()
+        };
+        for mut process in Vec::from_iter((0..self.machines).map(start)) {
+            assert!(process.wait().unwrap().success(), "{step} failed");
+        }
+    }
+
+    fn command(&self, step: &str, machine: usize) -> Command {
+        let mut command = Command::new(LAB);
+        command.args(["attach", step, "--dir"]).arg(self.path(machine, ""));
+        command
+    }
+
+    fn path(&self, machine: usize, file: &str) -> PathBuf {
+        self.scratch.disk(&format!("machine-{machine}/{file}"))
+    }
+
+    fn start(&self) -> Vec<Player> {
+        let start = (now_s() + 1.0).to_string();
+        Vec::from_iter((0..self.machines).map(|machine| self.play(machine, &["--start", &start])))
+    }
+
+    fn play(&self, machine: usize, options: &[&str]) -> Player {
+        let mut command = self.command("play", machine);
+        command.args(["--settle-s", "600"]).args(options).process_group(0).stdout(Stdio::piped());
+        Player(command.spawn().unwrap())
+    }
+
+    /// Waits until all have played and the edges agree, and has each machine read the final state.
+    fn end(&self, mut players: Vec<Player>) {
+        let output = |player: &mut Player| BufReader::new(player.0.stdout.take().unwrap()).lines();
+        let mut outputs = Vec::from_iter(players.iter_mut().map(output));
+        outputs.iter_mut().for_each(|lines| assert_eq!(lines.next().unwrap().unwrap(), "played"));
+        let profile = Profile::load(&self.cluster.folder().operator_profile_path()).unwrap();
+        let settled = |edge| Client::only_at(&profile, edge).ok()?.digests(false).ok();
+        // Batches and edits that are on their way are shown by no edge, so agreement must last.
+        let mut rounds = Vec::new();
+        until(|| {
+            rounds.extend(self.cluster.running().into_iter().map(settled));
+            let last =
+                rounds.iter().rev().take_while(|it| it.is_some() && Some(*it) == rounds.last());
+            last.count() >= 20 * self.cluster.running().len()
+        });
+        for player in &players {
+            kill_process(Pid::from_child(&player.0), Signal::TERM).unwrap();
+        }
+        players.iter_mut().for_each(|player| assert!(player.0.wait().unwrap().success()));
+    }
+
+    /// The events of a machine so far.
+    fn events(&self, machine: usize) -> Vec<(i64, Event)> {
+        self.command("pack", machine).output().unwrap();
+        History::load(&self.path(machine, "history")).map_or(Vec::new(), |history| history.events)
+    }
+
+    /// The report on these machines' histories and the tables, after `doctor` has changed them.
+    fn check(
+        &self,
+        machines: &[usize],
+        options: &[&str],
+        doctor: impl FnOnce(&mut [History], &mut Tables),
+    ) -> Json {
+        let load = |&machine| History::load(&self.path(machine, "history")).unwrap();
+        let mut histories = Vec::from_iter(machines.iter().map(load));
+        let mut tables = history::load(&self.path(0, "tables")).unwrap();
+        doctor(&mut histories, &mut tables);
+        let mut command = Command::new(LAB);
+        history::save(&self.path(0, "doctored-tables"), &tables).unwrap();
+        command
+            .args(["attach", "check", "--json", "--tables"])
+            .arg(self.path(0, "doctored-tables"));
+        for (history, &machine) in histories.into_iter().zip(machines) {
+            history.save(&self.path(machine, "doctored")).unwrap();
+            command.arg(self.path(machine, "doctored"));
+        }
+        let output = command.args(options).output().unwrap();
+        eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+        let stdout = String::from_utf8(output.stdout).unwrap();
+        let report: Json = serde_json::from_str(stdout.lines().last().expect("a report")).unwrap();
+        assert_eq!(report["passed"], output.status.success());
+        report
+    }
+}
+
+impl Player {
+    fn signal(&self, signal: Signal) {
+        _ = kill_process_group(Pid::from_child(&self.0), signal);
+    }
+}
+
+impl Drop for Player {
+    fn drop(&mut self) {
+        if self.0.try_wait().is_ok_and(|status| status.is_none()) {
+            self.signal(Signal::KILL);
+            _ = self.0.wait();
+        }
+    }
+}
+
+fn now_s() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
+}
+
+fn until(mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never came to be");
+        sleep(Duration::from_millis(100));
+    }
+}
+
+fn count(events: &[(i64, Event)], is_it: fn(&Event) -> bool) -> usize {
+    events.iter().filter(|(_, event)| is_it(event)).count()
+}
+
+#[track_caller]
+fn assert_finds(report: &Json, finding: &str) {
+    assert_eq!(report["passed"], false);
+    assert!(report["findings"].to_string().contains(finding), "{report}");
+}
+
+fn hottest(tables: &Tables) -> usize {
+    (0..tables.counts.len()).max_by_key(|&id| tables.counts[id]).unwrap()
+}
+
+/// From the middle of the load on, every phone is shown the list of its start.
+fn go_back(history: &mut History) {
+    let (first, mut changed) = (first_list(&history.header.terms.plan().unwrap()), BTreeMap::new());
+    let middle_ms = 1500;
+    for (at_ms, event) in &mut history.events {
+        let (Event::Finished { list, .. } | Event::Streamed { list, .. }) = event else { continue };
+        if *at_ms < middle_ms {
+            changed.extend(list.iter().map(|(id, _)| (id, first.get(id))));
+        } else {
+            *list = Changes::from_iter(std::mem::take(&mut changed));
+        }
+    }
+}
+
+#[test]
+fn an_honest_run_passes_and_each_doctored_record_of_it_fails() {
+    let (world, all) = (World::new(4, 3, &[]), &[0, 1, 2]);
+    world.end(world.start());
+    let report = world.check(all, &[], |_, _| {});
+    assert_eq!(report["passed"], true, "{report}");
+    assert_eq!(report["real_phones"], 6);
+    for figure in ["/syncs_finished", "/cap_lag_p99_ms", "/cohorts/returns/bytes_down_mean"] {
+        assert!(report.pointer(figure).unwrap().as_f64() > Some(0.0), "{figure}");
+    }
+
+    let report = world.check(all, &[], |_, tables| {
+        let id = hottest(tables);
+        tables.counts[id] -= 2;
+        tables.counts[usize::from(id == 0)] += 1;
+    });
+    assert_eq!([&report["lost"], &report["doubled"]], [2, 1]);
+    assert_finds(&report, "did not end with the same tables");
+
+    let report = world.check(all, &[], |_, tables| {
+        tables.campaigns.iter_mut().flatten().for_each(|row| row.cap += 1);
+    });
+    assert_finds(&report, "the operator, at the end: campaign");
+
+    let report = world.check(all, &[], |histories, tables| {
+        let (campaign, last_ms) = (hottest(tables) as u32, histories[1].events.last().unwrap().0);
+        let stale = Event::Counted { edge: 1, campaign, count: 0, asked_ago_ms: 0 };
+        histories[1].events.push((last_ms + 6000, stale));
+    });
+    assert_finds(&report, "counts 0, not");
+
+    // With clocks so unsure no list is too old, but a phone's must still go forward.
+    let unsure = &["--clock-error-ms", "60000"];
+    let report = world.check(all, unsure, |histories, _| histories.iter_mut().for_each(go_back));
+    assert!(report["backward_reads"].as_u64() > Some(0), "{report}");
+
+    let report = world.check(all, &[], |histories, _| {
+        let is_digest = |(_, event): &(_, Event)| matches!(event, Event::Digested { .. });
+        histories[2].events.retain(|event| !is_digest(event));
+    });
+    assert_finds(&report, "do not agree");
+    assert_finds(&world.check(&[0, 1], &[], |_, _| {}), "machine 2: its history is missing");
+}
+
+#[test]
+fn phones_that_keep_their_old_lists_fail_the_check() {
+    let world = World::new(2, 2, &["--sabotage", "stale-list"]);
+    world.end(world.start());
+    let report = world.check(&[0, 1], &[], |histories, _| {
+        // What the machines found by themselves, at the end.
+        let is_theirs = |event: &Event| matches!(event, Event::Scored(_));
+        histories.iter_mut().for_each(|it| it.events.retain(|(_, event)| !is_theirs(event)));
+    });
+    assert_finds(&report, "sync 1, at");
+}
+
+#[test]
+fn a_machine_that_crashes_resumes_and_one_that_is_destroyed_hides_no_error() {
+    let world = World::new(5, 5, &[]);
+    let inject = |kind, edge| world.cluster.inject(&Fault::new(kind, [edge])).unwrap();
+    let (from_s, paused) = (now_s(), inject(FaultKind::Pause, 1));
+    let mut players = world.start();
+    until(|| {
+        players[1].signal(Signal::CONT);
+        sleep(Duration::from_millis(300));
+        players[1].signal(Signal::STOP);
+        let events = world.events(1);
+        count(&events, |event| matches!(event, Event::Sent { .. }))
+            > count(&events, |event| matches!(event, Event::Finished { .. })) + 5
+    });
+    drop(players.remove(1));
+    world.cluster.heal(paused).unwrap();
+    players.insert(1, world.play(1, &[]));
+
+    until(|| count(&world.events(4), |event| matches!(event, Event::Finished { .. })) > 10);
+    let destroyed_s = now_s();
+    drop(players.pop());
+    let _destroyed = inject(FaultKind::Destroy, 4);
+    let until_s = now_s();
+    world.end(players);
+
+    let faults = world.scratch.disk("faults.toml");
+    let destroy = format!("{{kind='destroy', machines=[4], from={destroyed_s}, over={until_s}}}");
+    let crash = format!("{{kind='kill', machines=[1], from={from_s}, until={until_s}}}");
+    let (options, survivors) = (&["--faults", faults.to_str().unwrap()], &[0, 1, 2, 3]);
+    fs::write(&faults, format!("fault = [{destroy}, {crash}]")).unwrap();
+    // With what was packed of the lost machine's history, and with none of it.
+    for machines in [&[0, 1, 2, 3, 4][..], survivors] {
+        let report = world.check(machines, options, |_, _| {});
+        assert_eq!(report["passed"], true, "{report}");
+        assert!(report["syncs_resumed"].as_u64() > Some(0));
+    }
+    let report = world.check(survivors, options, |_, tables| {
+        let id = hottest(tables);
+        tables.counts[id] += 1;
+    });
+    assert!(report["batches_in_doubt"][0].as_u64() > Some(10), "{report}");
+    // The counters seldom leave a batch's fate open, and only such a one can hide an impression.
+    assert!(report["doubled"] == 1 || report["batches_in_doubt"][2] != 0, "{report}");
+
+    fs::write(&faults, format!("fault = [{destroy}]")).unwrap();
+    assert_finds(&world.check(survivors, options, |_, _| {}), "no fault explains a restart");
+}
