@@ -7,7 +7,7 @@ use std::{
 
 use crate::{
     Error, Profile,
-    api::{Digests, EdgeStatus, Health, Schema},
+    api::{Charter, Digests, EdgeStatus, Health, Schema, Testimony},
     endpoint::Endpoint,
     tokens::Tokens,
 };
@@ -88,6 +88,21 @@ impl Client {
     /// How an edge is doing. Needs the role `operator`.
     pub fn status(&mut self) -> Result<EdgeStatus, Error> {
         self.retrying(|client| client.endpoint.get("/v1/status"))
+    }
+
+    /// The cluster's settings, as one edge knows them. Needs the role `operator`.
+    pub fn charter(&mut self) -> Result<Charter, Error> {
+        self.retrying(|client| client.endpoint.get("/v1/charter"))
+    }
+
+    /// Merges `charter` into one edge's, from where it spreads. Needs the role `administrator`.
+    pub fn amend(&mut self, charter: &Charter) -> Result<Testimony, Error> {
+        self.retrying(|client| client.endpoint.post("/v1/charter", charter))
+    }
+
+    /// Has the edge that is asked next stop gracefully. Needs the role `administrator`.
+    pub fn stop_edge(&mut self) -> Result<(), Error> {
+        self.endpoint.post("/v1/stop", &()).map(|_: Health| ())
     }
 
     /// Makes `attempt` at one edge after another. It must be harmless to repeat.

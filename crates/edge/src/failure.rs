@@ -54,6 +54,7 @@ impl From<Refusal> for Failure {
             Refusal::CatchingUp => ErrorCode::CatchingUp,
             Refusal::BehindToken | Refusal::IssuerSilent(_) => ErrorCode::Behind,
             Refusal::TooFast { .. } | Refusal::AheadOfEdge(_) => ErrorCode::SlowDown,
+            Refusal::Departed => ErrorCode::Unavailable,
             Refusal::Busy => ErrorCode::Overloaded,
         };
         let failure = Self::new(code, refusal.to_string());

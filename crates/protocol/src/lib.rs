@@ -6,6 +6,7 @@
 
 mod batch;
 mod cell;
+mod charter;
 pub mod device;
 pub mod download;
 mod edge;
@@ -18,11 +19,15 @@ mod wire;
 
 pub use batch::{Mark, Update, WriterId};
 pub use cell::Cell;
+pub use charter::{
+    Charter, Election, Goal, LedgerCopy, Newcomer, Progress, Residence, Roster, Steward,
+    StewardError, Testimony,
+};
 pub use edge::{
     Caller, Durability, Edge, LedgerStatus, Millis, Output, ReadToken, Request, RequestId,
     Response, Stamp, Status, Tuning, Write, stored_updates,
 };
-pub use layout::{EdgeId, Layout, LayoutError, LedgerId};
+pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
 pub use refusal::Refusal;
 pub use storage::{MemoryStorage, OpenError, Start, Storage};
 pub use sync::{Home, Receipt, Standing, SyncReply, SyncRequest, Upload};

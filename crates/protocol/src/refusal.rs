@@ -19,8 +19,8 @@ pub enum Refusal {
     /// A download names no relation of the application.
     #[error("this application has no such variable or view")]
     UnknownRelation,
-    /// An upload names no ledger of the cluster.
-    #[error("this cluster has no ledger {0}; use a token that was issued for this cluster")]
+    /// An upload names a ledger that the edge has not heard of, and it holds too many such.
+    #[error("this edge knows no ledger {0}; try another edge, or check the token's home")]
     UnknownLedger(LedgerId),
     /// The role may not read the relation of this name.
     #[error("this role may not read `{0}`; use another token, or GRANT SELECT in the SQL file")]
@@ -60,6 +60,9 @@ pub enum Refusal {
     /// The edge that issued a read token may have lost totals that it showed.
     #[error("edge {0} issued the read token and may since have lost data; read without the token")]
     IssuerReplaced(EdgeId),
+    /// The edge has retired, or another machine has its seat.
+    #[error("this edge has left its cluster; use another")]
+    Departed,
     /// Too many requests are waiting.
     #[error("this edge is busy; try again shortly, or at another edge")]
     Busy,

@@ -46,6 +46,8 @@ pub(crate) enum Space {
     Marks = 6,
     /// Totals heard from other edges.
     Tree = 7,
+    /// The cluster's charter.
+    Charter = 8,
     /// A device's identity and streams.
     Device = 16,
     /// A device's updates that are not folded yet.

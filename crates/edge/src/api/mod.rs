@@ -13,6 +13,7 @@ mod values;
 mod write;
 
 pub use cluster::{ClusterStatus, EdgeReport, LedgerReport, Survey};
+pub use driftwood_protocol::{Charter, Testimony};
 pub use error::{ErrorBody, ErrorCode, ErrorDetail};
 pub use explain::{Graph, GraphNode, Reason, Trail, Why, WhyRequest};
 pub use read::{

@@ -1,13 +1,15 @@
 //! `cluster.toml`: where each edge is, and which edges keep each ledger. It holds no secret.
+//!
+//! It is what an edge starts from. The charter on its disk, or its peers', may be newer.
 
 use std::{collections::BTreeSet, io};
 
-use driftwood_protocol::Layout;
+use driftwood_protocol::{Charter, EdgeId, Layout, Residence};
 use serde::{Deserialize, Serialize};
 
 use super::ports;
 
-/// The description of a cluster. Every edge needs the same `id` and `ledgers`.
+/// The description of a cluster. Every edge needs the same `id`. Only commands change the rest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
@@ -15,10 +17,41 @@ pub struct ClusterFile {
     pub id: u64,
     /// The Ed25519 public key that checks tokens, in URL-safe base64.
     pub token_key: String,
-    /// The keepers of each ledger, by seat.
-    pub ledgers: Layout,
     /// The edges. An edge's place in this list is its seat.
     pub edges: Vec<Addresses>,
+    /// The seats whose machine has been replaced, each with the tenure of the present one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tenures: Vec<(EdgeId, u64)>,
+    /// The keepers of each ledger, by seat.
+    #[serde(rename = "layout")]
+    pub ledgers: Layout,
+}
+
+impl ClusterFile {
+    /// The parts of the charter that the file holds.
+    pub fn charter(&self) -> Charter {
+        let residence = |(seat, at): (_, &Addresses)| (seat, at.residence(self.tenure(seat)));
+        let roster = (0..).map(EdgeId).zip(&self.edges).map(residence).collect();
+        Charter { roster, ..self.ledgers.clone().into() }
+    }
+
+    /// The tenure of the machine that holds `seat`.
+    pub fn tenure(&self, seat: EdgeId) -> u64 {
+        self.tenures.iter().find(|(edge, _)| *edge == seat).map_or(0, |&(_, tenure)| tenure)
+    }
+
+    /// The file with what `charter` says in place of what it said.
+    pub(super) fn under(&self, Charter { layout, roster, .. }: Charter) -> Self {
+        let addresses =
+            |it: &Residence| Addresses { client: it.client.clone(), peer: it.peer.clone() };
+        let tenures = roster.iter().map(|(seat, residence)| (seat, residence.tenure));
+        Self {
+            edges: roster.iter().map(|(_, residence)| addresses(residence)).collect(),
+            tenures: tenures.filter(|&(_, tenure)| tenure > 0).collect(),
+            ledgers: layout,
+            ..self.clone()
+        }
+    }
 }
 
 /// Where one edge is reached, each as `host:port`.
@@ -41,6 +74,11 @@ impl Addresses {
     /// The base of the edge's HTTP API.
     pub fn url(&self) -> String {
         format!("https://{}", self.client)
+    }
+
+    /// These addresses, as those of the machine with this tenure of its seat.
+    pub fn residence(&self, tenure: u64) -> Residence {
+        Residence { tenure, client: self.client.clone(), peer: self.peer.clone() }
     }
 
     /// The hosts that the edge's certificate must name.

@@ -9,16 +9,20 @@ use std::{
 };
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use driftwood_protocol::Layout;
+use driftwood_lattice::Lattice;
+use driftwood_protocol::{Charter, EdgeId, Layout};
 use serde::de::DeserializeOwned;
 
 use super::{
-    Addresses, ClusterFile, OPERATOR_ROLE, Profile, TokenSigner, TokenVerifier,
+    ADMINISTRATOR_ROLE, Addresses, ClusterFile, OPERATOR_ROLE, Profile, TokenSigner, TokenVerifier,
     certificates::Authority,
 };
 
 const CLUSTER_FILE: &str = "cluster.toml";
 const TOKEN_KEY: &str = "authority/token.key";
+const CA_KEY: &str = "authority/ca.key";
+/// Longer than any one command runs.
+const ADMINISTRATOR_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const OPERATOR_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// A folder with a cluster's description and some or all of its keys.
@@ -48,6 +52,16 @@ pub enum ClusterError {
 impl ClusterFolder {
     /// Makes the description and every key of a new cluster, with an edge at each of `edges`.
     pub fn create(path: &Path, edges: Vec<Addresses>) -> Result<Self, ClusterError> {
+        let layout = Layout::for_edges(edges.len().try_into().unwrap_or(u16::MAX));
+        Self::create_with(path, edges, layout)
+    }
+
+    /// As [`Self::create`], with the keepers that `layout` names.
+    pub fn create_with(
+        path: &Path,
+        edges: Vec<Addresses>,
+        layout: Layout,
+    ) -> Result<Self, ClusterError> {
         if Self::exists(path) {
             return Err(ClusterError::Exists(path.to_owned()));
         }
@@ -56,7 +70,8 @@ impl ClusterFolder {
             // TOML's integers are signed, and many JSON readers hold only 53 bits.
             id: rand::random_range(1..1 << 53),
             token_key: BASE64_URL_SAFE_NO_PAD.encode(token_key.public_key_raw()),
-            ledgers: Layout::for_edges(edges.len().try_into().unwrap_or(u16::MAX)),
+            ledgers: layout,
+            tenures: Vec::new(),
             edges,
         };
         let folder = Self::new(path, file)?;
@@ -65,9 +80,39 @@ impl ClusterFolder {
         let operator = folder.signer()?.mint("operator", OPERATOR_ROLE, 0, OPERATOR_LIFETIME);
         folder.profile(operator)?.save(&folder.operator_profile_path())?;
         // Last, so that a folder with this file is complete.
-        let text = toml::to_string(&folder.file).expect("the id fits TOML");
-        write_public(&path.join(CLUSTER_FILE), &text)?;
+        folder.save()?;
         Ok(folder)
+    }
+
+    /// Brings `cluster.toml` up to `charter`. It never goes back, whoever else writes it meanwhile.
+    pub fn record(&mut self, charter: &Charter) -> Result<(), ClusterError> {
+        let lock = fs::File::open(&self.path).and_then(|folder| folder.lock().map(|()| folder));
+        let _lock = lock.map_err(|error| ClusterError::Io(self.path.clone(), error))?;
+        let stored = Self::open(&self.path)?.file;
+        *self = Self::new(&self.path, stored.under(stored.charter().joined(charter)))?;
+        if self.file == stored { Ok(()) } else { self.save() }
+    }
+
+    /// Makes the keys of the machine that now holds `seat`, unless the folder has them.
+    /// Needs `authority/ca.key`, and the keys of any other seat.
+    pub fn issue(&self, seat: u16) -> Result<(), ClusterError> {
+        if crate::tls::is_issued(self, EdgeId(seat)) {
+            return Ok(());
+        }
+        let key = rcgen::KeyPair::from_pem(&read(&self.path.join(CA_KEY))?)?;
+        let known = (0..self.file.ledgers.edge_count()).find_map(|seat| self.seal_key(seat).ok());
+        let seal_key = known.map_or_else(|| self.seal_key(0), Ok)?;
+        self.write_edge_keys(seat, &Authority::with_key(self.file.id, key)?, &seal_key)
+    }
+
+    /// A profile that may change the charter, for one command. Needs `authority/token.key`.
+    pub fn administrator(&self) -> Result<Profile, ClusterError> {
+        self.profile(self.signer()?.mint(
+            "administrator",
+            ADMINISTRATOR_ROLE,
+            0,
+            ADMINISTRATOR_LIFETIME,
+        ))
     }
 
     /// Whether `path` holds a cluster.
@@ -148,9 +193,17 @@ impl ClusterFolder {
     fn new(path: &Path, file: ClusterFile) -> Result<Self, ClusterError> {
         let folder = Self { path: path.to_owned(), file };
         if usize::from(folder.file.ledgers.edge_count()) != folder.file.edges.len() {
-            return Err(folder.invalid("the ledgers' keepers must be exactly the edges listed"));
+            return Err(folder.invalid("the layout's members must be exactly the edges listed"));
         }
         Ok(folder)
+    }
+
+    /// By a rename, so that no reader finds half of it.
+    fn save(&self) -> Result<(), ClusterError> {
+        let text = toml::to_string(&self.file).map_err(|error| self.invalid(&error.to_string()))?;
+        let (draft, path) = (self.path.join("cluster.toml.new"), self.path.join(CLUSTER_FILE));
+        write_public(&draft, &text)?;
+        fs::rename(draft, &path).map_err(|error| ClusterError::Io(path, error))
     }
 
     fn invalid(&self, problem: &str) -> ClusterError {
@@ -165,15 +218,25 @@ impl ClusterFolder {
         let authority = Authority::generate(self.file.id)?;
         let ca = authority.credentials();
         write_public(&self.ca_path(), &ca.certificate)?;
-        write_secret(&self.path.join("authority/ca.key"), &ca.key)?;
+        write_secret(&self.path.join(CA_KEY), &ca.key)?;
         let seal_key = BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>());
-        for (seat, addresses) in (0..).zip(&self.file.edges) {
-            let edge = authority.issue(seat, addresses.hosts())?;
-            write_public(&self.certificate_path(seat), &edge.certificate)?;
-            write_secret(&self.key_path(seat), &edge.key)?;
-            write_secret(&self.seal_key_path(seat), &seal_key)?;
-        }
-        Ok(())
+        let mut seats = 0..self.file.ledgers.edge_count();
+        seats.try_for_each(|seat| self.write_edge_keys(seat, &authority, &seal_key))
+    }
+
+    fn write_edge_keys(
+        &self,
+        seat: u16,
+        authority: &Authority,
+        seal_key: &str,
+    ) -> Result<(), ClusterError> {
+        let addresses = self.file.edges.get(usize::from(seat));
+        let hosts = addresses.ok_or_else(|| self.invalid("it lacks the seat"))?.hosts();
+        let edge = authority.issue(seat, self.file.tenure(EdgeId(seat)), hosts)?;
+        write_secret(&self.key_path(seat), &edge.key)?;
+        write_secret(&self.seal_key_path(seat), seal_key)?;
+        // Last, so that a seat with a certificate has all its keys.
+        write_public(&self.certificate_path(seat), &edge.certificate)
     }
 }
 

@@ -21,4 +21,6 @@ pub use file::{Addresses, ClusterFile};
 pub(crate) use folder::read;
 pub use folder::{ClusterError, ClusterFolder};
 pub use profile::Profile;
-pub use token::{Claims, OPERATOR_ROLE, TokenError, TokenSigner, TokenVerifier};
+pub use token::{
+    ADMINISTRATOR_ROLE, Claims, OPERATOR_ROLE, TokenError, TokenSigner, TokenVerifier,
+};

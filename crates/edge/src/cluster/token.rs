@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 /// like any other role's.
 pub const OPERATOR_ROLE: &str = "operator";
 
+/// The role that may change the charter, and stop an edge. It has an operator's view too.
+pub const ADMINISTRATOR_ROLE: &str = "administrator";
+
 /// For clocks that differ.
 const LEEWAY_S: u64 = 60;
 

@@ -28,13 +28,14 @@ impl Committed<'_> {
 
     /// Whether the rows may be older than some that this edge has shown before.
     pub fn is_stale(&self) -> bool {
-        self.edge.is_catching_up()
+        self.edge.is_catching_up() || self.edge.is_retired()
     }
 
     /// [`Self::is_stale`], but an error if it is and the reader did not allow that.
     pub fn check_stale(&self, allowed: bool) -> Result<bool, Failure> {
         let is_stale = self.is_stale();
-        if is_stale && !allowed { Err(Refusal::CatchingUp.into()) } else { Ok(is_stale) }
+        let refusal = if self.edge.is_retired() { Refusal::Departed } else { Refusal::CatchingUp };
+        if is_stale && !allowed { Err(refusal.into()) } else { Ok(is_stale) }
     }
 
     /// A token for a read of `relation` under `key`, that also stands for the token `reached`.

@@ -110,7 +110,10 @@ impl Driver {
             let outputs = self.edge.flush(self.shell.now(), &mut self.shell.disk);
             self.shell.backlog.note_turn(began.elapsed());
             match self.shell.disk.commit() {
-                Ok(()) => self.shell.release(outputs),
+                Ok(()) => {
+                    self.shell.publish_charter(&self.edge)?;
+                    self.shell.release(outputs);
+                }
                 Err(error) => {
                     drop(self.edge);
                     self.shell.fail_requests(&error, first_request);

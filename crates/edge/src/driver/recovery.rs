@@ -11,8 +11,9 @@ use std::{
 };
 
 use driftwood_flow::App;
-use driftwood_protocol::{Edge, EdgeId, Layout, OpenError, RequestId, Storage};
+use driftwood_protocol::{Charter, Edge, EdgeId, OpenError, RequestId, Storage};
 use driftwood_store::StoreError;
+use tokio::sync::watch;
 
 use super::{
     Shell,
@@ -25,8 +26,10 @@ use crate::{ServeError, api::ErrorCode, failure::Failure};
 pub(crate) struct Identity {
     pub app: Arc<App>,
     pub cluster: u64,
-    pub layout: Layout,
+    /// At first what the cluster file says, and then the core's own.
+    pub charter: watch::Sender<Arc<Charter>>,
     pub seat: EdgeId,
+    pub tenure: u64,
 }
 
 /// Whether commits are failing, and when to try one again.
@@ -75,13 +78,28 @@ impl Shell {
     /// Opens the core, and leaves the disk frozen.
     pub(super) fn open_core(&mut self) -> Result<Edge, ServeError> {
         let (now, start) = (self.now(), self.disk.freeze());
-        let Identity { app, cluster, layout, seat } = &self.identity;
-        let edge = claim(&mut self.disk, *cluster).and_then(|()| {
-            Edge::open(app.clone(), layout.clone(), *seat, start, &mut self.disk, now)
-        });
+        let Identity { app, cluster, charter, seat, .. } = &self.identity;
+        let charter = Charter::clone(&charter.borrow());
+        let edge = claim(&mut self.disk, *cluster)
+            .and_then(|()| Edge::open(app.clone(), charter, *seat, start, &mut self.disk, now));
         // First, because a read that failed looks like damage to the core.
         self.disk.commit()?;
-        Ok(edge?)
+        let edge = edge?;
+        self.publish_charter(&edge)?;
+        Ok(edge)
+    }
+
+    /// Tells the rest of the shell if the charter has changed. Fails if it replaces this machine.
+    pub(super) fn publish_charter(&self, edge: &Edge) -> Result<(), ServeError> {
+        let Identity { charter, seat, tenure, .. } = &self.identity;
+        if Arc::ptr_eq(&charter.borrow(), edge.charter()) {
+            return Ok(());
+        }
+        if edge.charter().roster.tenure(*seat) != *tenure {
+            return Err(ServeError::Replaced(seat.0));
+        }
+        charter.send_replace(edge.charter().clone());
+        Ok(())
     }
 
     /// Answers every open request after a failed commit, whose group began with `first_lost`.

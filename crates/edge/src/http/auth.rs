@@ -10,7 +10,11 @@ use axum::{
 use driftwood_protocol::Caller;
 
 use super::{Shared, visitor::Visitor};
-use crate::{api::ErrorCode, cluster::OPERATOR_ROLE, failure::Failure};
+use crate::{
+    api::ErrorCode,
+    cluster::{ADMINISTRATOR_ROLE, OPERATOR_ROLE},
+    failure::Failure,
+};
 
 /// Lets a request through only with a good token, and adds its [`Caller`] and its claims to it.
 pub(super) async fn require_token(
@@ -27,7 +31,7 @@ pub(super) async fn require_token(
     let claims = visitor
         .verify(&service.verifier, token)
         .map_err(|error| unauthorized(&error.to_string()))?;
-    let is_trusted = claims.role == OPERATOR_ROLE || service.app.may_write_tables(&claims.role);
+    let is_trusted = is_operator(&claims.role) || service.app.may_write_tables(&claims.role);
     visitor.admit((!is_trusted).then_some(&claims.sub))?;
     let caller = Caller { subject: claims.sub.clone(), role: claims.role.clone() };
     request.extensions_mut().insert(caller);
@@ -35,8 +39,20 @@ pub(super) async fn require_token(
     Ok(next.run(request).await)
 }
 
+fn is_operator(role: &str) -> bool {
+    role == OPERATOR_ROLE || role == ADMINISTRATOR_ROLE
+}
+
+pub(super) fn require_administrator(caller: &Caller) -> Result<(), Failure> {
+    if caller.role == ADMINISTRATOR_ROLE {
+        return Ok(());
+    }
+    let message = format!("this route needs the role `{ADMINISTRATOR_ROLE}`");
+    Err(Failure::new(ErrorCode::Forbidden, message))
+}
+
 pub(super) fn require_operator(caller: &Caller) -> Result<(), Failure> {
-    if caller.role == OPERATOR_ROLE {
+    if is_operator(&caller.role) {
         return Ok(());
     }
     Err(Failure::new(ErrorCode::Forbidden, format!("this route needs the role `{OPERATOR_ROLE}`")))

@@ -3,6 +3,7 @@
 //! Closed by default: every route but the two probes and the console's files lies behind [`auth::require_token`], and the
 //! OpenAPI document is made from the same table as the router.
 
+mod administer;
 mod appointments;
 mod auth;
 mod body;
@@ -32,10 +33,11 @@ use axum::{
     response::Response,
 };
 use driftwood_flow::{App, RelationId};
-use driftwood_protocol::{Caller, EdgeId, Refusal};
+use driftwood_protocol::{Caller, Charter, EdgeId, Refusal};
 pub(crate) use listener::accept_clients;
 pub(crate) use seal::Seal;
 pub(crate) use survey::Surveyor;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 pub(crate) use turnstile::Turnstile;
 use utoipa::openapi::{
@@ -62,6 +64,8 @@ pub(crate) struct Service {
     pub app: Arc<App>,
     pub cluster: u64,
     pub seat: EdgeId,
+    /// As it is on the disk. It changes just after the commit that changes it.
+    pub charter: watch::Receiver<Arc<Charter>>,
     pub inbox: Inbox,
     pub verifier: TokenVerifier,
     pub seal: Seal,
@@ -99,6 +103,8 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(inspect::status))
         .routes(routes!(survey::cluster))
         .routes(routes!(inspect::metrics))
+        .routes(routes!(administer::charter, administer::amend))
+        .routes(routes!(administer::stop))
         .routes(routes!(inspect::openapi))
 }
 

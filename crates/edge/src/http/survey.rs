@@ -18,7 +18,7 @@ use axum::{
     response::IntoResponse,
 };
 use bytes::Bytes;
-use driftwood_protocol::{Caller, EdgeId};
+use driftwood_protocol::{Caller, Charter, EdgeId};
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::client::conn::http1::{self, SendRequest};
@@ -46,8 +46,6 @@ type Trouble = Box<dyn Error + Send + Sync>;
 /// Asks the other edges, and remembers what they said.
 pub(crate) struct Surveyor {
     connector: TlsConnector,
-    /// Each edge's address for clients.
-    addresses: Vec<String>,
     /// The last survey as JSON, and until when it will do.
     last: Mutex<Option<(Instant, Bytes)>>,
 }
@@ -66,23 +64,30 @@ pub(super) async fn cluster(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Failure> {
     require_operator(&caller)?;
-    let json = service.surveyor.survey(&headers[AUTHORIZATION], service.started).await;
+    let charter = service.charter.borrow().clone();
+    let json = service.surveyor.survey(&charter, &headers[AUTHORIZATION], service.started).await;
     Ok(([(CONTENT_TYPE, "application/json")], json))
 }
 
 impl Surveyor {
-    pub fn new(connector: TlsConnector, addresses: Vec<String>) -> Self {
-        Self { connector, addresses, last: Mutex::default() }
+    pub fn new(connector: TlsConnector) -> Self {
+        Self { connector, last: Mutex::default() }
     }
 
-    async fn survey(&self, authorization: &HeaderValue, started: Instant) -> Bytes {
+    async fn survey(
+        &self,
+        charter: &Charter,
+        authorization: &HeaderValue,
+        started: Instant,
+    ) -> Bytes {
         let mut last = self.last.lock().await;
         if let Some((_, json)) = last.as_ref().filter(|(until, _)| Instant::now() < *until) {
             return json.clone();
         }
         let began = Instant::now();
-        let edges = (0..).map(EdgeId).zip(&self.addresses);
-        let asks = Vec::from_iter(edges.map(|(seat, at)| self.report(seat, at, authorization)));
+        let edges = charter.roster.iter().filter(|&(seat, _)| !charter.layout.is_retired(seat));
+        let asks =
+            Vec::from_iter(edges.map(|(seat, at)| self.report(seat, &at.client, authorization)));
         let mut reports: Vec<_> =
             stream::iter(asks).buffer_unordered(EDGES_AT_ONCE).collect().await;
         reports.sort_by_key(|report| report.edge);
@@ -113,7 +118,7 @@ impl Surveyor {
     ) -> Result<(EdgeStatus, Vec<Digest>), Trouble> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let stream = self.connector.connect(tls::server_name(seat), socket).await?;
+        let stream = self.connector.connect(tls::server_name(seat, 0), socket).await?;
         let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
         let requests = async move {
             let status = get(&mut sender, address, "/v1/status", authorization).await?;

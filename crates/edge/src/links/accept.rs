@@ -11,8 +11,9 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{HEARTBEAT, Links, PATIENCE, frame::Header, hello::require};
+use super::{HEARTBEAT, Links, PATIENCE, REPLACED, directory, frame::Header, hello::require};
 use crate::{
+    budget::Share,
     door::Door,
     driver::Inbox,
     network,
@@ -22,44 +23,55 @@ use crate::{
 
 /// Receives from every edge that dials this one.
 pub(crate) async fn accept_links(listener: TcpListener, links: Arc<Links>, inbox: Inbox) {
-    // An edge may have a dead connection beside its live one, and strangers may hold some briefly.
-    let door = Door::new(2 * links.addresses.len() as u32 + 256);
+    // Only for handshakes: edges trust each other, and how many there are may change.
+    let door = Door::new(256);
     loop {
         let (stream, place) = door.admit(&listener).await;
         let (door, links, inbox) = (door.clone(), links.clone(), inbox.clone());
         tokio::spawn(async move {
-            if let Err(error) = serve(stream, &door, &links, &inbox).await {
+            if let Err(error) = serve(stream, place, &door, &links, &inbox).await {
                 tracing::debug!(%error, "a link from another edge ended");
             }
-            drop(place);
         });
     }
 }
 
-async fn serve(stream: TcpStream, door: &Door, links: &Links, inbox: &Inbox) -> io::Result<()> {
-    let (stream, from) = tokio::select! {
+async fn serve(
+    stream: TcpStream,
+    place: Share,
+    door: &Door,
+    links: &Links,
+    inbox: &Inbox,
+) -> io::Result<()> {
+    let (stream, from, tenure) = tokio::select! {
         identified = within(2 * PATIENCE, identify(stream, links)) => identified?,
         () = door.crowding() => {
             links.metrics.evicted_connections.inc();
             return Ok(());
         }
     };
+    drop(place);
     let (reader, writer) = tokio::io::split(stream);
     tokio::select! {
         outcome = receive(reader, from, links, inbox) => outcome,
-        outcome = send_heartbeats(writer) => outcome,
+        outcome = send_heartbeats(writer, || links.directory.is_replaced(from, tenure)) => outcome,
     }
 }
 
-async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Socket>, EdgeId)> {
+async fn identify(
+    stream: TcpStream,
+    links: &Links,
+) -> io::Result<(TlsStream<Socket>, EdgeId, u64)> {
     let mut stream = links.acceptor.accept(links.socket(network::stream(stream)?)).await?;
     let seat = links.hello.exchange(&mut stream).await?;
+    let residence = directory::hear_introduction(&mut stream).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let is_proven = certificate.is_some_and(|certificate| tls::vouches_for(certificate, seat));
+    let is_proven = certificate
+        .is_some_and(|certificate| tls::vouches_for(certificate, seat, residence.tenure));
     require(is_proven, "its certificate is for another seat")?;
-    let is_peer = seat != links.hello.seat && usize::from(seat.0) < links.addresses.len();
-    require(is_peer, "its seat is not that of another edge in cluster.toml")?;
-    Ok((stream, seat))
+    require(seat != links.hello.seat, "it has this edge's own seat")?;
+    links.directory.note(seat, &residence);
+    Ok((stream, seat, residence.tenure))
 }
 
 async fn receive(
@@ -83,10 +95,19 @@ async fn receive(
     }
 }
 
-async fn send_heartbeats(mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
-    loop {
+/// Until the sender is replaced. Its messages are of an earlier era by then, and do no harm.
+async fn send_heartbeats(
+    mut writer: impl AsyncWrite + Unpin,
+    is_replaced: impl Fn() -> bool,
+) -> io::Result<()> {
+    while !is_replaced() {
         sleep(HEARTBEAT).await;
         writer.write_u8(0).await?;
         writer.flush().await?;
     }
+    writer.write_u8(REPLACED).await?;
+    writer.flush().await?;
+    // Closing with its messages unread would reset the connection before it has read this.
+    sleep(HEARTBEAT).await;
+    Ok(())
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use driftwood_protocol::EdgeId;
+use driftwood_protocol::{EdgeId, Residence};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
     runtime::Handle,
@@ -13,8 +13,9 @@ use tokio::{
 use tokio_rustls::client::TlsStream;
 
 use super::{
-    HEARTBEAT, Links, PATIENCE,
+    HEARTBEAT, Links, PATIENCE, REPLACED,
     frame::{Header, Label},
+    hello::require,
 };
 use crate::{
     budget::{Budget, Share},
@@ -119,22 +120,25 @@ impl Dialler {
 
     /// Ends well only when the link has gone idle.
     async fn connect_and_send(&mut self, first: Queued) -> io::Result<()> {
-        let (reader, writer) = tokio::io::split(self.connect().await?);
+        let (links, to) = (self.links.clone(), self.to);
+        let residence = links.directory.find(to).ok_or(io::ErrorKind::NotFound)?;
+        let (reader, writer) = tokio::io::split(self.connect(&residence).await?);
         tracing::debug!(edge = self.to.0, "linked");
         tokio::select! {
             outcome = self.send_from(first, BufWriter::with_capacity(RECORD_BYTES, writer)) => outcome,
-            outcome = hear_heartbeats(reader) => outcome,
+            outcome = hear_heartbeats(reader, &links, to, residence.tenure) => outcome,
         }
     }
 
-    async fn connect(&self) -> io::Result<TlsStream<Socket>> {
-        let links = &self.links;
-        let address = links.addresses.get(usize::from(self.to.0)).ok_or(io::ErrorKind::NotFound)?;
+    async fn connect(&self, residence: &Residence) -> io::Result<TlsStream<Socket>> {
+        let (links, address) = (&self.links, &residence.peer);
         let socket =
             links.socket(within(CONNECT_LIMIT, links.network.dial(self.to, address)).await?);
         // The handshake proves the seat: it is the name that the certificate must have.
-        let mut stream = links.connector.connect(tls::server_name(self.to), socket).await?;
+        let mut stream =
+            links.connector.connect(tls::server_name(self.to, residence.tenure), socket).await?;
         links.hello.exchange(&mut stream).await?;
+        links.directory.introduce(&mut stream).await?;
         Ok(stream)
     }
 
@@ -168,9 +172,17 @@ impl Dialler {
     }
 }
 
-/// Fails when the other end closes or falls silent.
-async fn hear_heartbeats(mut reader: impl AsyncRead + Unpin) -> io::Result<()> {
+/// Fails when the other end closes or falls silent, or either end is replaced.
+async fn hear_heartbeats(
+    mut reader: impl AsyncRead + Unpin,
+    links: &Links,
+    to: EdgeId,
+    tenure: u64,
+) -> io::Result<()> {
     loop {
-        reader.read_u8().await?;
+        if reader.read_u8().await? == REPLACED {
+            links.directory.on_replaced();
+        }
+        require(!links.directory.is_replaced(to, tenure), "another machine has its seat")?;
     }
 }

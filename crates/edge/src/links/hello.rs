@@ -13,14 +13,12 @@ use crate::cluster::ClusterFile;
 pub(crate) struct Hello {
     pub seat: EdgeId,
     app: u64,
-    /// A hash of the cluster's id and its ledgers.
     cluster: u64,
 }
 
 impl Hello {
     pub fn new(seat: EdgeId, app: &App, file: &ClusterFile) -> Self {
-        let cluster = postcard::to_stdvec(&(file.id, &file.ledgers)).expect("a layout serializes");
-        Self { seat, app: app.fingerprint(), cluster: xxhash_rust::xxh3::xxh3_64(&cluster) }
+        Self { seat, app: app.fingerprint(), cluster: file.id }
     }
 
     /// Says hello, hears the other end's, and returns the seat that it claims.
@@ -37,7 +35,7 @@ impl Hello {
         require(version == PROTOCOL_VERSION, "it runs another version of Driftwood")?;
         let seat = EdgeId(stream.read_u16().await?);
         require(stream.read_u64().await? == self.app, "it runs another SQL file")?;
-        require(stream.read_u64().await? == self.cluster, "its cluster.toml has other ledgers")?;
+        require(stream.read_u64().await? == self.cluster, "it belongs to another cluster")?;
         Ok(seat)
     }
 }

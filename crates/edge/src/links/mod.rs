@@ -8,6 +8,7 @@
 
 mod accept;
 mod dial;
+mod directory;
 mod frame;
 mod hello;
 
@@ -15,6 +16,7 @@ use std::{sync::Arc, time::Duration};
 
 pub(crate) use accept::accept_links;
 pub(crate) use dial::{Letter, Outbox};
+pub(crate) use directory::Directory;
 pub(crate) use frame::Label;
 pub(crate) use hello::Hello;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -30,11 +32,13 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 /// A link that is silent or blocked for this long is closed.
 const PATIENCE: Duration = Duration::from_secs(4);
 
+/// In place of a heartbeat: "another machine has your seat".
+const REPLACED: u8 = 1;
+
 /// What all of one edge's links share.
 pub(crate) struct Links {
     pub hello: Hello,
-    /// Each seat's `host:port`.
-    pub addresses: Vec<String>,
+    pub directory: Directory,
     pub network: Arc<dyn Network>,
     pub acceptor: TlsAcceptor,
     pub connector: TlsConnector,

@@ -25,6 +25,11 @@ pub enum ServeError {
         /// How many edges the cluster has.
         count: usize,
     },
+    /// The seat has been given to another machine.
+    #[error(
+        "another machine has replaced edge {0}; keep this one stopped, or add it as a new edge"
+    )]
+    Replaced(u16),
     /// An address cannot be listened on.
     #[error(
         "cannot listen on {0}: {1}; free it, or choose another with --listen or --listen-peers"

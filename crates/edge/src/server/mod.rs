@@ -13,12 +13,16 @@ use std::{
 };
 
 use driftwood_flow::App;
-use driftwood_protocol::EdgeId;
+use driftwood_protocol::{Charter, EdgeId};
 use driftwood_store::{Options, Store};
 pub use error::ServeError;
 pub use process::serve;
 use seat::Seat;
-use tokio::runtime::{self, Runtime};
+use tokio::{
+    runtime::{self, Runtime},
+    sync::watch,
+    task::spawn_blocking,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -27,7 +31,7 @@ use crate::{
     cluster::{self, ClusterFolder},
     driver::{Driver, Identity, Inbox},
     http::{self, Appointments, Seal, Service, Surveyor, Turnstile},
-    links::{self, Hello, Links, Outbox},
+    links::{self, Directory, Hello, Links, Outbox},
     metrics::Metrics,
     network::Direct,
     tls::Tls,
@@ -43,6 +47,7 @@ pub struct Server {
     url: String,
     folder: ClusterFolder,
     service: Arc<Service>,
+    links: Arc<Links>,
     clients: tokio::task::JoinHandle<()>,
     /// Taken when it has been joined.
     core: Option<JoinHandle<Result<(), ServeError>>>,
@@ -64,20 +69,19 @@ impl Server {
         let (file, seat) = (folder.file(), EdgeId(options.edge));
         let tls = Tls::load(&folder, seat)?;
         let (inbox, events) = Inbox::new();
+        let (publisher, charter) = watch::channel(Arc::new(file.charter()));
         let service = Arc::new(Service {
             app: app.clone(),
             cluster: file.id,
             seat,
+            charter: charter.clone(),
             inbox,
             verifier: folder.verifier()?,
             turnstile: Turnstile::default(),
             seal: Seal::new(&folder.seal_key(seat.0)?, app.fingerprint()),
             buffers: Budget::new(http::BUFFERS_BYTES),
             appointments: Appointments::new(Instant::now()),
-            surveyor: Surveyor::new(
-                tls.dial_links.clone(),
-                file.edges.iter().map(|edge| edge.client.clone()).collect(),
-            ),
+            surveyor: Surveyor::new(tls.dial_links.clone()),
             network: options.network.clone().unwrap_or_else(|| Arc::new(Direct)),
             metrics: Metrics::new(),
             started: Instant::now(),
@@ -85,14 +89,15 @@ impl Server {
         });
         let links = Arc::new(Links {
             hello: Hello::new(seat, &app, file),
-            addresses: file.edges.iter().map(|edge| edge.peer.clone()).collect(),
+            directory: Directory::new(seat, charter.clone(), service.stopping.clone()),
             network: service.network.clone(),
             acceptor: tls.accept_links,
             connector: tls.dial_links,
             metrics: service.metrics.clone(),
         });
 
-        let identity = Identity { app, cluster: file.id, layout: file.ledgers.clone(), seat };
+        let tenure = file.tenure(seat);
+        let identity = Identity { app, cluster: file.id, charter: publisher, seat, tenure };
         let outbox = Outbox::new(links.clone(), runtime.handle().clone());
         let driver = Driver::open(
             identity,
@@ -109,12 +114,13 @@ impl Server {
         })?;
 
         if let Some(listener) = peers {
-            runtime.spawn(links::accept_links(listener, links, service.inbox.clone()));
+            runtime.spawn(links::accept_links(listener, links.clone(), service.inbox.clone()));
+            runtime.spawn(keep_file_current(folder.clone(), charter));
         }
         let clients = runtime.spawn(http::accept_clients(clients, tls.clients, service.clone()));
         tracing::info!(edge = seat.0, url, data = %data.display(), "serving");
         drop(entered);
-        Ok(Self { url, folder, service, clients, core: Some(core), runtime })
+        Ok(Self { url, folder, service, links, clients, core: Some(core), runtime })
     }
 
     /// The base of the edge's HTTP API.
@@ -140,7 +146,11 @@ impl Server {
             tracing::warn!("stopping with requests still open");
         }
         self.service.inbox.stop();
-        core.join().unwrap_or(Err(ServeError::Panicked))
+        core.join().unwrap_or(Err(ServeError::Panicked))?;
+        match self.links.directory.was_replaced() {
+            true => Err(ServeError::Replaced(self.service.seat.0)),
+            false => Ok(()),
+        }
     }
 }
 
@@ -148,6 +158,20 @@ impl Drop for Server {
     fn drop(&mut self) {
         if let Err(error) = self.finish() {
             tracing::error!(%error, "the edge had failed");
+        }
+    }
+}
+
+/// So that an edge that loses its disk still knows whom to catch up with.
+async fn keep_file_current(folder: ClusterFolder, mut charters: watch::Receiver<Arc<Charter>>) {
+    let mut era = folder.file().charter().era();
+    while charters.changed().await.is_ok() {
+        let (charter, mut folder) = (charters.borrow_and_update().clone(), folder.clone());
+        if std::mem::replace(&mut era, charter.era()) != era {
+            tracing::info!(version = charter.layout.version(), "the layout has changed");
+            if let Ok(Err(error)) = spawn_blocking(move || folder.record(&charter)).await {
+                tracing::warn!(%error, "cannot update cluster.toml; give this edge a current one");
+            }
         }
     }
 }

@@ -22,7 +22,7 @@ pub(super) struct Seat {
     pub data: PathBuf,
     pub url: String,
     pub clients: TcpListener,
-    /// None in a cluster of one.
+    /// None for an edge that runs without a cluster's folder.
     pub peers: Option<TcpListener>,
 }
 
@@ -41,7 +41,8 @@ impl Seat {
         let (seat, edges) = (options.edge, &folder.file().edges);
         let addresses = edges.get(usize::from(seat));
         let addresses = addresses.ok_or(ServeError::NoSuchSeat { seat, count: edges.len() })?;
-        let peers = (edges.len() > 1).then(|| listen(options.listen_peers, &addresses.peer));
+        let has_peer_port = addresses.peer != addresses.client;
+        let peers = has_peer_port.then(|| listen(options.listen_peers, &addresses.peer));
         Ok(Self {
             data: options.data.clone().unwrap_or_else(|| folder.data_path(seat)),
             url: addresses.url(),

@@ -68,6 +68,8 @@ fn link(
     let mut hello = vec![0; 19];
     stream.read_exact(&mut hello)?;
     hello[SEAT_LOW_BYTE] = 1;
+    // The first tenure, and no address.
+    hello.extend([0; 9]);
     tamper(&mut hello);
     stream.write_all(&hello)?;
     stream.read_exact(&mut [0])

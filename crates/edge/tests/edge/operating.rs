@@ -107,10 +107,10 @@ fn an_edge_alone_makes_its_keys_once_and_keeps_its_profile_current() {
 fn an_edge_that_cannot_start_says_why() {
     let cluster = Cluster::start(PINECREST, 1);
     std::fs::write(cluster.path("wrong.sql"), "\nCREATE TABLE t (id BIGIN PRIMARY KEY);").unwrap();
-    let base = || cluster.options(0);
+    let (base, any_port) = (|| cluster.options(0), "127.0.0.1:0".parse().ok());
     for (options, reason) in [
         (base(), "cannot listen"),
-        (ServeOptions { listen: "127.0.0.1:0".parse().ok(), ..base() }, "is in use"),
+        (ServeOptions { listen: any_port, listen_peers: any_port, ..base() }, "is in use"),
         (cluster.options(1), "no edge 1"),
         (ServeOptions { app: cluster.path("wrong.sql"), ..base() }, "line 2"),
         (ServeOptions { cluster: Some(cluster.path("nowhere")), ..base() }, "cluster.toml"),

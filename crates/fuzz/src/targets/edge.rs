@@ -14,8 +14,8 @@ use crate::{
     story::{EDGES, STORY},
 };
 
-/// Where a message says what kind it is: after the version and the sender's run.
-const KIND_OFFSET: usize = 9;
+/// Where a message says what kind it is: after the version, and the sender's run and era.
+const KIND_OFFSET: usize = 17;
 
 /// Requests from one hostile phone. Afterwards the edges must agree, and serve an honest one.
 pub fn sync(input: &[u8]) -> Option<()> {

@@ -101,6 +101,8 @@ pub fn links() -> Samples {
     let mut bytes = vec![0; HELLO_BYTES];
     // The low byte of the seat.
     bytes[2] = 1;
+    // An introduction: the first tenure, and no address.
+    bytes.extend([0; 9]);
     let heartbeat = &[][..];
     for message in [&STORY.traffic[0].2, heartbeat] {
         bytes.extend((message.len() as u32).to_be_bytes());

@@ -61,6 +61,11 @@ impl CatchUp {
         (question > moment).then_some(lineage)
     }
 
+    /// Forgets every question and answer: there are other edges to ask now, about other things.
+    pub fn begin_again(&mut self) {
+        *self = Self { questions: self.questions, ..Self::default() };
+    }
+
     pub fn on_round(&mut self, io: &Io) {
         let is_connected = io.links.alive(io.now).next().is_some();
         self.rounds = if is_connected { self.rounds.saturating_add(1) } else { 0 };
@@ -159,7 +164,8 @@ impl CatchUp {
 
 fn ask(peer: EdgeId, nonce: u64, parts: &mut Parts, io: &mut Io) {
     let (seen, totals) = (parts.edits.describe(), parts.tree.describe(peer));
-    io.send(peer, Message::Ask(Ask { nonce, seen, totals, ledgers: parts.ledgers.ask(peer) }));
+    let (charter_digest, ledgers) = (parts.amendments.digest, parts.ledgers.ask(peer));
+    io.send(peer, Message::Ask(Ask { nonce, charter_digest, seen, totals, ledgers }));
 }
 
 /// Edges that are catching up answer too, so that a cluster recovers from a total power cut.
@@ -169,6 +175,7 @@ pub(super) fn answer(from: EdgeId, ask: &Ask, lineage: u64, parts: &mut Parts, i
         let answer = Answer {
             nonce: ask.nonce,
             lineage,
+            charter: parts.amendments.unless(ask.charter_digest),
             edits: parts.edits.missing(&ask.seen, io),
             totals: parts.tree.differences(&ask.totals),
             ledgers: parts.ledgers.answer(from, &ask.ledgers, &mut parts.tree, io),

@@ -7,48 +7,60 @@ use driftwood_flow::{App, Author};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{EdgeId, Layout, Mark, OpenError, Start, Storage, WriterId, storage::Space, wire};
+use crate::{
+    Charter, EdgeId, LedgerId, Mark, OpenError, Start, Storage, WriterId, storage::Space, wire,
+};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Identity {
     app: u64,
-    layout: u64,
     pub seat: EdgeId,
+    /// Of the machine in the seat. A disk from an earlier one is an old disk, whatever its witness.
+    pub tenure: u64,
     lineage: u128,
     pub author: Author,
-    /// How far the edge's own writer has come.
-    pub mark: Mark,
-    lent_writers: u64,
+    pub stream: Stream,
+    writers: u64,
     /// Kept on disk, so that a start in the middle of catching up does not end it.
     pub catching_up: bool,
+    /// It has heard from every other elector since its disk came into doubt.
+    pub may_vote: bool,
+}
+
+/// The edge's own writer: its number, its ledger, and how far it has come.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Stream {
+    number: u64,
+    pub home: LedgerId,
+    pub mark: Mark,
 }
 
 impl Identity {
     /// Also says whether the lineage carries on.
     pub fn open(
         app: &App,
-        layout: &Layout,
+        charter: &Charter,
         seat: EdgeId,
         start: Start,
         disk: &mut dyn Storage,
     ) -> Result<(Self, bool), OpenError> {
         let fresh = Self {
             app: app.fingerprint(),
-            layout: xxh3_64(&wire::encode(layout)),
             seat,
+            tenure: charter.roster.tenure(seat),
             lineage: start.entropy,
             author: Author::new(start.entropy),
-            mark: Mark::default(),
-            lent_writers: 0,
-            catching_up: layout.edge_count() > 1,
+            stream: Stream { number: 0, home: LedgerId(0), mark: Mark::default() },
+            writers: 0,
+            catching_up: !charter.layout.is_alone(seat),
+            may_vote: false,
         };
         let stored = disk.get(&Space::Edge.key(&[])).map(|record| wire::decode::<Self>(&record));
         match stored.transpose().map_err(|_| OpenError::Damaged("identity"))? {
-            _ if seat.0 >= layout.edge_count() => Err(OpenError::NoSuchSeat(seat)),
+            _ if charter.layout.stage(seat).is_none() => Err(OpenError::NoSuchSeat(seat)),
             Some(stored) if stored.app != fresh.app => Err(OpenError::Foreign("application")),
-            Some(stored) if stored.layout != fresh.layout => Err(OpenError::Foreign("cluster")),
             Some(stored) if stored.seat != seat => Err(OpenError::Foreign("edge")),
-            Some(stored) if start.vouched => Ok((stored, true)),
+            Some(stored) if start.vouched && stored.tenure == fresh.tenure => Ok((stored, true)),
             _ => {
                 fresh.save(disk);
                 Ok((fresh, false))
@@ -68,15 +80,20 @@ impl Identity {
         xxh3_64(&self.lineage.to_le_bytes())
     }
 
-    /// The writer of the updates that this edge stamps and applies in one go.
-    pub fn writer(&self) -> WriterId {
-        WriterId::of_edge(self.lineage, 0)
+    /// The writer of the updates that this edge stamps for `home` and applies in one go.
+    /// A sequence lives in one ledger, so another home takes another writer.
+    pub fn stream_to(&mut self, home: LedgerId) -> WriterId {
+        if self.stream.home != home {
+            self.writers += 1;
+            self.stream = Stream { number: self.writers, home, mark: Mark::default() };
+        }
+        WriterId::of_edge(self.lineage, self.stream.number)
     }
 
     /// A writer for one prepared write. Its client may never commit it, and the gap would block
     /// any writer that went on.
     pub fn lend_writer(&mut self) -> WriterId {
-        self.lent_writers += 1;
-        WriterId::of_edge(self.lineage, self.lent_writers)
+        self.writers += 1;
+        WriterId::of_edge(self.lineage, self.writers)
     }
 }

@@ -9,12 +9,16 @@ use super::{
     links::Session,
     tree::{Buckets, Entries, Node, Report, Watch},
 };
+use crate::Charter;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Envelope {
     /// Changes whenever the sender starts, and with it whatever the sender was known to hold.
     #[serde(with = "postcard::fixint::le")]
     pub run: u64,
+    /// The [`era`](Charter::era) of the sender's charter.
+    #[serde(with = "postcard::fixint::le")]
+    pub era: u64,
     pub message: Message,
 }
 
@@ -57,6 +61,10 @@ pub(super) enum Message {
         parcel: u64,
         offset: usize,
     },
+
+    /// "Your charter is not one that I know."
+    WantCharter,
+    Charter(Box<Charter>),
 }
 
 /// The heartbeat of a link.
@@ -65,6 +73,8 @@ pub(super) struct Hello {
     /// The sender needs this link, so the receiver should say hello on it too.
     pub needs_you: bool,
     pub hears_you: bool,
+    #[serde(with = "postcard::fixint::le")]
+    pub charter_digest: u64,
     /// Of the edits that the sender has.
     pub edits_digest: u64,
     /// Of the totals that both hold, if the sender's have stopped changing.
@@ -75,6 +85,7 @@ pub(super) struct Hello {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Ask {
     pub nonce: u64,
+    pub charter_digest: u64,
     pub seen: DotSet,
     pub totals: Vec<(Node, Buckets)>,
     pub ledgers: Vec<FoldedAsk>,
@@ -84,6 +95,8 @@ pub(super) struct Ask {
 pub(super) struct Answer {
     pub nonce: u64,
     pub lineage: u64,
+    /// If it is not the asker's.
+    pub charter: Option<Box<Charter>>,
     pub edits: Missing,
     pub totals: Vec<(Node, Entries)>,
     pub ledgers: Vec<FoldedAnswer>,
@@ -115,6 +128,7 @@ pub(super) enum Topic {
     Answer,
     /// Lists of dots or of digests, which are long only in odd cases.
     Lists,
+    Charter,
 }
 
 impl Message {
@@ -124,9 +138,15 @@ impl Message {
             Self::Edits(_) => Some(Topic::Edits),
             Self::Report(_) | Self::Totals(_) => Some(Topic::Totals),
             Self::Answer(_) => Some(Topic::Answer),
+            Self::Charter(_) => Some(Topic::Charter),
             Self::News(_) | Self::Want(_) | Self::Ask(_) => Some(Topic::Lists),
             _ => None,
         }
+    }
+
+    /// Whether it may pass between edges of different eras. A parcel is judged once it is whole.
+    pub fn is_timeless(&self) -> bool {
+        matches!(self, Self::WantCharter | Self::Charter(_) | Self::Piece(_) | Self::Pull { .. })
     }
 
     pub fn is_batches(&self) -> bool {

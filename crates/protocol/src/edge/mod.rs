@@ -3,9 +3,11 @@
 //! One impression comes in through [`clients`], is counted by a [`ledger`], climbs the [`tree`],
 //! and raises the replicas that [`edits`] keeps, whose views go back to the devices.
 
+mod amendments;
 mod catch_up;
 mod clients;
 mod edits;
+mod handover;
 mod identity;
 mod ledger;
 mod links;
@@ -19,17 +21,19 @@ mod tuning;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use amendments::Amendments;
 use bytes::Bytes;
 use catch_up::CatchUp;
 use clients::Clients;
 use driftwood_flow::{App, Definition, Key, RelationId, Replica};
-use driftwood_lattice::Lane;
+use driftwood_lattice::{Lane, Lattice};
 use edits::Edits;
+use handover::Heirs;
 use identity::Identity;
 use ledger::Ledgers;
 pub use ledger::stored_updates;
 use links::{Links, Neighbours};
-use message::{Envelope, Hello, Message};
+use message::{Answer, Envelope, Hello, Message};
 use parts::Parts;
 pub use read_token::ReadToken;
 pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stamp, Write};
@@ -38,7 +42,9 @@ use tree::{Reports, Tree};
 pub use tuning::Tuning;
 use tuning::{HELLO_MS, POLL_MS, SILENCE_MS};
 
-use crate::{Cell, EdgeId, Layout, OpenError, Start, Storage, WireError, cell::mix, wire};
+use crate::{
+    Cell, Charter, EdgeId, OpenError, Refusal, Start, Storage, WireError, cell::mix, wire,
+};
 
 /// Milliseconds on a clock that never goes back. Nothing that is right depends on it.
 pub type Millis = u64;
@@ -57,6 +63,8 @@ pub struct Edge {
     reports: Reports,
     catch_up: CatchUp,
     clients: Clients,
+    heirs: Heirs,
+    tuning: Tuning,
     counts: Counts,
     opened_at: Millis,
     hello_at: Millis,
@@ -91,38 +99,48 @@ impl Io<'_> {
 
 impl Edge {
     /// Starts an edge from what is on `disk`, which may be nothing. A commit must follow.
+    ///
+    /// `charter`, or a bare layout, is merged with the one on the disk. It must have this edge's
+    /// seat, but may be old.
     pub fn open(
         app: Arc<App>,
-        layout: Layout,
+        charter: impl Into<Charter>,
         id: EdgeId,
         start: Start,
         disk: &mut dyn Storage,
         now: Millis,
     ) -> Result<Self, OpenError> {
-        Self::open_tuned(app, layout, id, start, Tuning::default(), disk, now)
+        Self::open_tuned(app, charter, id, start, Tuning::default(), disk, now)
     }
 
     /// As [`Self::open`], with other sizes.
     pub fn open_tuned(
         app: Arc<App>,
-        layout: Layout,
+        charter: impl Into<Charter>,
         id: EdgeId,
         start: Start,
         tuning: Tuning,
         disk: &mut dyn Storage,
         now: Millis,
     ) -> Result<Self, OpenError> {
-        let (identity, vouched) = Identity::open(&app, &layout, id, start, disk)?;
+        let given = charter.into();
+        let amendments = Amendments::open(&given, disk)?;
+        let stored = amendments.charter.clone();
+        let (identity, vouched) = Identity::open(&app, &stored.joined(&given), id, start, disk)?;
+        // The disk is read as it was written, and only then brought up to what was given.
+        let layout = stored.layout.clone();
+        layout.stage(id).ok_or(OpenError::Damaged("charter"))?;
         let (run, secret) =
             (mix(start.entropy as u64, (start.entropy >> 64) as u64), start.entropy as u64);
-        let (mut links, mut counts) = (Links::new(run, tuning.piece_bytes), Counts::default());
-        let edits = Edits::open(&app, run, layout.edge_count() == 1, tuning, disk)?;
+        let (mut links, mut counts) =
+            (Links::new(run, stored.era(), tuning.piece_bytes), Counts::default());
+        let edits = Edits::open(&app, run, layout.is_alone(id), tuning, disk)?;
         let mut tree = Tree::open(&app, &layout, id, tuning, secret, disk)?;
         let neighbours = Neighbours::new(&layout, &tree.shape, id);
         let io = &mut Io { now, disk, links: &mut links, counts: &mut counts };
         let ledgers = Ledgers::open(id, layout, vouched, tuning, &mut tree, io)?;
-        let parts = Parts::new(edits, ledgers, tree, tuning, now);
-        Ok(Self {
+        let parts = Parts::new(amendments, edits, ledgers, tree, tuning, now);
+        let mut edge = Self {
             identity,
             parts,
             links,
@@ -130,11 +148,15 @@ impl Edge {
             reports: Reports::default(),
             catch_up: CatchUp::default(),
             clients: Clients::default(),
+            heirs: Heirs::default(),
+            tuning,
             counts,
             opened_at: now,
             hello_at: now,
             next_timer: now,
-        })
+        };
+        edge.amend(&given, now, disk);
+        Ok(edge)
     }
 
     /// Takes a client's request. Exactly one [`Output::Reply`] follows, within 1.5 s.
@@ -145,8 +167,19 @@ impl Edge {
         id: RequestId,
         request: Request,
     ) {
+        let response = match &request {
+            _ if self.is_replaced() => Some(Err(Refusal::Departed)),
+            Request::Amend(charter) => {
+                self.amend(charter, now, disk);
+                let testimony = (!self.is_replaced()).then(|| self.testify().into());
+                Some(testimony.map(Response::Amended).ok_or(Refusal::Departed))
+            }
+            _ => self.is_retired().then_some(Err(Refusal::Departed)),
+        };
+        if let Some(response) = response {
+            return self.clients.settle(id, response, now);
+        }
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
-
         self.clients.accept(id, request, &mut self.identity, &self.catch_up, &mut self.parts, io);
     }
 
@@ -158,13 +191,15 @@ impl Edge {
         from: EdgeId,
         message: Bytes,
     ) {
-        let is_peer = from != self.identity.seat && self.parts.tree.shape.has(from);
+        if self.is_replaced() {
+            return;
+        }
         let handled = wire::decode(&message).and_then(|envelope: Envelope| {
             *match envelope.message.is_batches() {
                 true => &mut self.counts.batch_bytes_in,
                 false => &mut self.counts.gossip_bytes_in,
             } += message.len() as u64;
-            if is_peer {
+            if from != self.identity.seat {
                 self.dispatch(now, disk, from, envelope)
             } else {
                 Err(WireError::Malformed)
@@ -180,16 +215,27 @@ impl Edge {
         now: Millis,
         disk: &mut dyn Storage,
         from: EdgeId,
-        Envelope { run, message }: Envelope,
+        Envelope { run, era, message }: Envelope,
     ) -> Result<(), WireError> {
         if self.links.hear(from, run, now) {
             self.parts.ledgers.on_new_session(from, now);
         }
+        if let Message::Answer(Answer { charter: Some(charter), .. }) = &message {
+            self.amend(charter, now, disk);
+        }
+        if era != self.links.era() && !message.is_timeless() {
+            self.on_other_era(from, &message, now, disk);
+            return Ok(());
+        }
+        if self.is_retired() && !self.screen(from, &message) {
+            return Ok(());
+        }
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
-        let Parts { edits, ledgers, tree, .. } = &mut self.parts;
+        let Parts { amendments, edits, ledgers, tree, .. } = &mut self.parts;
         match message {
             Message::Hello(hello) => {
                 let is_first = io.links.hear_hello(from, &hello, now);
+                amendments.on_digest(from, hello.charter_digest, io);
                 edits.on_hello(from, hello.edits_digest, is_first, io);
                 self.reports.on_hello(from, &hello, tree, io);
                 if is_first || !hello.hears_you {
@@ -197,6 +243,10 @@ impl Edge {
                     self.say_hello(from, self.neighbours.needed().contains(&from), now);
                 }
             }
+            Message::WantCharter => {
+                io.send(from, Message::Charter(Charter::clone(&amendments.charter).into()))
+            }
+            Message::Charter(charter) => self.amend(&charter, now, disk),
             Message::News(dots) => edits.on_news(from, &dots, io),
             Message::Want(dots) => edits.on_want(from, &dots, io),
             Message::Edits(deltas) => edits.on_edits(from, &deltas, io)?,
@@ -241,6 +291,7 @@ impl Edge {
         let hello = Hello {
             needs_you,
             hears_you: self.links.is_heard(to, now),
+            charter_digest: self.parts.amendments.digest,
             edits_digest: self.parts.edits.digest(),
             totals_digest: self.reports.digest(to, tree, now),
             watches: nodes
@@ -267,6 +318,8 @@ impl Edge {
         if is_new_round {
             self.say_hellos(now);
         }
+        self.regain_vote(now, disk);
+        let is_retired = self.is_retired();
         let Self { identity, parts, neighbours, catch_up, clients, .. } = self;
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
         if is_new_round {
@@ -279,7 +332,7 @@ impl Edge {
         }
         clients.poll(parts, io);
         parts.ledgers.poll(identity.catching_up, &mut parts.tree, io);
-        if !identity.catching_up {
+        if !identity.catching_up && !is_retired {
             parts.edits.fetch(io);
         }
         parts.edits.poll(io);
@@ -288,14 +341,17 @@ impl Edge {
 
         let is_cut_off = self.opened_at + SILENCE_MS <= now && io.links.alive(now).next().is_none();
         let replies = clients.answer(is_cut_off, identity, catch_up, parts, io);
-        catch_up.poll(identity.catching_up, neighbours, parts, io);
+        if !is_retired {
+            catch_up.poll(identity.catching_up, neighbours, parts, io);
+        }
         let (taken, safe) = parts.ledgers.progress();
         self.links.release(taken, safe, now);
 
         let soon = if self.has_deadlines() { now + POLL_MS } else { Millis::MAX };
         let soon = soon.min(self.parts.next_timer().unwrap_or(soon));
         self.next_timer = soon.min(self.hello_at).min(self.reports.next_timer());
-        self.links.flush(now).into_iter().chain(changed).chain(replies).collect()
+        let messages = self.links.flush(now).into_iter().filter(|_| !self.is_replaced());
+        messages.chain(changed).chain(replies).collect()
     }
 
     fn has_deadlines(&self) -> bool {
@@ -314,6 +370,11 @@ impl Edge {
     /// Whether reads may be older than some that this edge gave before it lost its disk.
     pub fn is_catching_up(&self) -> bool {
         self.identity.catching_up
+    }
+
+    /// The cluster's settings, as far as this edge knows them. It is another `Arc` after each change.
+    pub fn charter(&self) -> &Arc<Charter> {
+        &self.parts.amendments.charter
     }
 
     /// Has the next flush bring [`Self::replica`] up to date. Under load it otherwise lags by 0.4 s.

@@ -8,6 +8,7 @@ use driftwood_lattice::Level;
 
 use super::{
     Millis, Output, Tuning,
+    amendments::Amendments,
     edits::Edits,
     ledger::Ledgers,
     tree::{SlotSet, Tree},
@@ -15,6 +16,7 @@ use super::{
 };
 
 pub(super) struct Parts {
+    pub amendments: Amendments,
     pub edits: Edits,
     pub ledgers: Ledgers,
     pub tree: Tree,
@@ -25,9 +27,17 @@ pub(super) struct Parts {
 }
 
 impl Parts {
-    pub fn new(edits: Edits, ledgers: Ledgers, tree: Tree, tuning: Tuning, now: Millis) -> Self {
+    pub fn new(
+        amendments: Amendments,
+        edits: Edits,
+        ledgers: Ledgers,
+        tree: Tree,
+        tuning: Tuning,
+        now: Millis,
+    ) -> Self {
         let (unread, prompt_cells) = (SlotSet::default(), tuning.prompt_cells);
-        let mut parts = Self { edits, ledgers, tree, unread, prompt_cells, show_at: now };
+        let mut parts =
+            Self { amendments, edits, ledgers, tree, unread, prompt_cells, show_at: now };
         parts.step(now);
         parts
     }

@@ -7,7 +7,10 @@ use driftwood_flow::{Changes, Edit, Key, RelationId, TallyOp};
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, EdgeId, ReadToken, Refusal, SyncRequest, WireError, batch::Batch, wire};
+use crate::{
+    Cell, Charter, EdgeId, ReadToken, Refusal, SyncRequest, Testimony, WireError, batch::Batch,
+    wire,
+};
 
 /// The shell's name for a request, to match it with its reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,6 +39,9 @@ pub enum Request {
     Commit(Stamp, Durability),
     /// Waits until reads here are at or above the token. Answered by [`Response::Reached`].
     Reach(ReadToken),
+    /// Merges a charter into the edge's. The shell must know that the caller is an administrator.
+    /// Answered by [`Response::Amended`].
+    Amend(Box<Charter>),
 }
 
 /// One write. The edits of a request take effect together, and so do its tally operations.
@@ -94,6 +100,8 @@ pub enum Response {
     Prepared(Stamp),
     /// Reads here are now at or above the token.
     Reached,
+    /// The edge's charter now, and how the edge stands under it.
+    Amended(Box<Testimony>),
 }
 
 /// Something for the shell to do, *after* it has committed the storage transaction.

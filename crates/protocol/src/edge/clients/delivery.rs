@@ -46,7 +46,7 @@ impl Delivery {
             Reflection::Counts => drop(ledgers.reflect(id.ledger, updates, tree)),
             Reflection::Published => ledgers.reflect_beyond(id, updates, headroom, tree),
         }
-        let inquiry = (!parts.ledgers.keeps(id.ledger)).then(|| {
+        let inquiry = (!parts.ledgers.speaks_for(id.ledger)).then(|| {
             let untried = parts.ledgers.keepers_to_try(id.ledger, io).into_iter().rev().collect();
             Inquiry { batch, untried, asked: None }
         });
@@ -76,13 +76,15 @@ impl Delivery {
         self.inquiry.is_none()
     }
 
-    /// Whether a keeper has said that it lacks what comes before the batch.
+    /// Whether it cannot be counted yet: a keeper lacks what comes before it, or none is known.
     pub fn is_early(&self, ledgers: &Ledgers) -> bool {
-        self.receipt(ledgers).standing.is_some_and(|standing| standing.applied.seq < self.id.after)
+        let standing = self.receipt(ledgers).standing;
+        standing.is_some_and(|it| it.applied.seq < self.id.after) || !ledgers.exists(self.id.ledger)
     }
 
     pub fn receipt(&self, ledgers: &Ledgers) -> Receipt {
-        let standing = ledgers.standing(self.id, self.forked).or(self.answer);
+        let own = ledgers.standing(self.id, self.forked);
+        let standing = own.filter(|_| ledgers.speaks_for(self.id.ledger)).or(self.answer);
         Receipt { safe: ledgers.is_safe(self.id), standing }
     }
 }

@@ -61,6 +61,7 @@ impl Clients {
             Request::Commit(stamp, wanted) => {
                 OpenWrite::start(stamp, wanted, parts, io).map(Open::Write)
             }
+            Request::Amend(_) => unreachable!("the edge takes amendments itself"),
             Request::Reach(_) if identity.catching_up => Err(Refusal::CatchingUp),
             Request::Reach(token) => {
                 OpenReach::start(token, identity, catch_up, parts).map(Open::Reach)
@@ -68,6 +69,11 @@ impl Clients {
         };
         let open = open.unwrap_or_else(|refusal| Open::Settled(Err(refusal)));
         self.waiting.push((id, io.now + REQUEST_MS, open));
+    }
+
+    /// Has the next flush give an answer that the edge has made itself.
+    pub fn settle(&mut self, id: RequestId, response: Result<Response, Refusal>, now: Millis) {
+        self.waiting.push((id, now, Open::Settled(response)));
     }
 
     pub fn has_deadlines(&self) -> bool {

@@ -47,7 +47,10 @@ impl OpenReach {
             at.lineage == identity.lineage() || at.digest == parts.tree.root_digest()
         });
         match token.totals {
-            Some(at) if at.edge == identity.seat || !parts.tree.shape.has(at.edge) => {
+            Some(at)
+                if at.edge == identity.seat
+                    || parts.amendments.charter.layout.is_retired(at.edge) =>
+            {
                 Err(Refusal::IssuerReplaced(at.edge))
             }
             _ => Ok(Self { token, since: catch_up.moment() }),

@@ -107,7 +107,7 @@ fn stamp(
     ledgers: &Ledgers,
 ) -> Result<(Batch, Updates), Refusal> {
     let Upload { ledger, nonce, base, updates: body } = upload;
-    if !ledgers.exists(ledger) {
+    if !ledgers.has_room_for(ledger) {
         return Err(Refusal::UnknownLedger(ledger));
     }
     let updates = Updates::decode(&body)?;

@@ -15,8 +15,7 @@ use super::{
     reach,
 };
 use crate::{
-    Caller, Cell, Durability, LedgerId, Mark, ReadToken, Refusal, Response, Stamp, Update, Updates,
-    Write,
+    Caller, Cell, Durability, Mark, ReadToken, Refusal, Response, Stamp, Update, Updates, Write,
     batch::Batch,
     edge::{Io, Parts, identity::Identity},
     wire,
@@ -71,13 +70,15 @@ pub(super) fn stamp(
             let writer_ms = if commit == Commit::Now { 0 } else { pace::WRITER_MS };
             pace.admit(Debtor::of(caller), price_ms + writer_ms, io.now)?;
         }
+        let home = parts.ledgers.own_home(identity.stream.home);
         let (writer, base) = match commit {
             Commit::Now => {
-                (next.writer(), std::mem::replace(&mut next.mark, packed.end(identity.mark)))
+                let (writer, base) = (next.stream_to(home), next.stream.mark);
+                next.stream.mark = packed.end(base);
+                (writer, base)
             }
             Commit::PerhapsLater => (next.lend_writer(), Mark::default()),
         };
-        let home = parts.ledgers.homes(io.links, io.now).first().map_or(LedgerId(0), |h| h.ledger);
         stamp.batch = Some(Batch::stamp(home, writer, base, &packed, packed.encode())?);
     }
     *identity = next;

@@ -89,6 +89,14 @@ impl Edits {
         })
     }
 
+    /// An edge that is left alone has nobody to wait for.
+    pub fn set_alone(&mut self, is_alone: bool, disk: &mut dyn Storage) {
+        self.is_alone = is_alone;
+        if is_alone {
+            self.confirm(&self.seen().clone(), disk);
+        }
+    }
+
     pub fn seen(&self) -> &DotSet {
         self.latest.catalog().seen()
     }

@@ -106,17 +106,31 @@ impl Book {
         });
         let mut folded_totals = Totals::default();
         cells.resolve(&totals).for_each(|(slot, n)| *folded_totals.settle().entry(slot) = n);
+        let folded_marks = marks.ok_or_else(damaged)?;
         Ok(Self {
-            id,
-            mates,
             awaited,
-            doubted: BTreeSet::new(),
             past,
             pact,
             behind,
-            talks: Talks::new(io),
-            folded_marks: marks.ok_or_else(damaged)?,
+            folded_marks,
             folded_totals,
+            ..Self::new(id, mates, io)
+        })
+    }
+
+    /// A book that has counted nothing.
+    pub fn new(id: LedgerId, mates: Vec<EdgeId>, io: &mut Io) -> Self {
+        Self {
+            id,
+            mates,
+            awaited: BTreeSet::new(),
+            doubted: BTreeSet::new(),
+            past: Past::Unknown,
+            pact: Pact::None,
+            behind: BTreeSet::new(),
+            talks: Talks::new(io),
+            folded_marks: Marks::default(),
+            folded_totals: Totals::default(),
             generation: 0,
             ahead: BTreeMap::new(),
             closing: BTreeMap::new(),
@@ -126,7 +140,14 @@ impl Book {
             recent: RecentSlices::default(),
             early: BTreeSet::new(),
             unsaved: Unsaved::default(),
-        })
+        }
+    }
+
+    /// Takes the book off the disk, with the batches that have gone into it.
+    pub fn erase(self, disk: &mut dyn Storage) {
+        disk.delete(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));
+        disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
+        self.unsaved.batches.into_iter().for_each(|id| Pile::erase(id, disk));
     }
 
     /// Works out the applied part afresh, from the folded part and the pile.

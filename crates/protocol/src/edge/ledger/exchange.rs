@@ -94,7 +94,7 @@ impl Ledgers {
         let (id, forked, totals) = match offer {
             Offered::Id(id) => (*id, false, None),
             Offered::Batch(batch) | Offered::Inquiry(batch) => {
-                let updates = batch.updates().ok().filter(|_| self.exists(batch.id.ledger))?;
+                let updates = batch.updates().ok()?;
                 let forked = self.take(batch, &updates, Some(from), tree, io);
                 let is_answered = matches!(offer, Offered::Inquiry(_))
                     && self.books.get(&batch.id.ledger).is_some_and(Book::is_publishing);
@@ -155,7 +155,9 @@ impl Ledgers {
     fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, io: &mut Io) {
         let &Holding { id, on_disk, folded, .. } = holding;
         if folded < id.last {
-            if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
+            if on_disk && let Some(next) = self.hand_over(id, keeper) {
+                self.ask_keeper(id, next, Errand::Ask, io.now);
+            } else if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
                 self.ask_keeper(id, keeper, errand, io.now + 2 * pause_ms);
             }
         } else if let Some(held) = self.pile.remove(id) {
@@ -254,6 +256,7 @@ impl Ledgers {
     }
 
     /// Gets a second copy onto any edge at all, when no keeper is taking a ledger's batches.
+    /// One in another failure domain is preferred.
     fn find_stand_ins(&mut self, io: &mut Io) {
         for (id, try_at) in self.pile.pressing(STAND_IN_BATCHES) {
             let is_served = self.served_until.get(&id.ledger).is_some_and(|&until| io.now < until);
@@ -262,7 +265,10 @@ impl Ledgers {
             }
             let mut edges = Vec::from_iter(io.links.alive(io.now));
             let is_outsider = |edge: &EdgeId| !self.layout.keepers(id.ledger).contains(edge);
-            edges.retain(is_outsider);
+            edges.retain(|edge| is_outsider(edge) && !self.layout.is_retired(*edge));
+            if edges.iter().any(|&edge| !self.layout.share_domain(self.me, edge)) {
+                edges.retain(|&edge| !self.layout.share_domain(self.me, edge));
+            }
             if !edges.is_empty()
                 && let Some(batch) = Pile::load(*id, io.disk)
             {

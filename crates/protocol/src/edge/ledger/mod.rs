@@ -14,6 +14,7 @@ mod courier;
 mod exchange;
 mod inventory;
 mod marks;
+mod moving;
 mod pact;
 mod past;
 mod pile;
@@ -45,6 +46,8 @@ use crate::{
 
 /// By then a batch that one mate has sent to both others has usually reached both.
 const SETTLE_MS: u64 = 150;
+/// Batches held for ledgers that this edge has not heard of. Some may never exist.
+const STRAYS_MAX: usize = 1024;
 
 pub(super) struct Ledgers {
     me: EdgeId,
@@ -120,6 +123,18 @@ impl Ledgers {
         !self.layout.keepers(ledger).is_empty()
     }
 
+    /// Whether it takes a device's batch for `ledger`, which may be newer than its layout.
+    pub fn has_room_for(&self, ledger: LedgerId) -> bool {
+        let first_unknown = LedgerId(self.layout.ledgers().len() as u16);
+        self.exists(ledger) || self.pile.starting_at(first_unknown).nth(STRAYS_MAX - 1).is_none()
+    }
+
+    /// The ledger for this edge's own writes: `present` while it is as good as any.
+    pub fn own_home(&self, present: LedgerId) -> LedgerId {
+        let mut homes = [present].into_iter().chain(self.books.keys().copied());
+        homes.find(|&ledger| self.speaks_for(ledger)).unwrap_or(present)
+    }
+
     /// Takes a batch from a client, or `from` another edge's disk. Says whether it shows a fork.
     pub fn take(
         &mut self,
@@ -135,7 +150,7 @@ impl Ledgers {
         let applied = self.books.get(&id.ledger).map(|book| book.applied(id.writer).seq);
         let counted_from = applied.filter(|&mark| id.after <= mark);
         if is_new {
-            let is_lone = from.is_none() && self.layout.edge_count() > 1;
+            let is_lone = from.is_none() && !self.layout.is_alone(self.me);
             let mates = self.books.get(&id.ledger).map(|book| &book.mates);
             let is_alone = mates.is_some_and(|m| m.iter().all(|&m| !io.links.is_alive(m, io.now)));
             let stand_in_at = io.now + if is_alone { 0 } else { DETOUR_MS };
@@ -202,7 +217,7 @@ impl Ledgers {
 
     /// Another ledger's keepers, the likeliest to answer first. Carriers spread over all three.
     pub fn keepers_to_try(&self, ledger: LedgerId, io: &Io) -> Vec<EdgeId> {
-        let mut keepers = self.layout.keepers(ledger).to_vec();
+        let mut keepers = self.mates_in(ledger);
         let place = usize::from(self.me.0) % keepers.len().max(1);
         keepers.rotate_left(place);
         keepers.sort_by_key(|&keeper| io.links.is_suspect(keeper, io.now));
@@ -232,7 +247,7 @@ impl Ledgers {
 
     /// Whether a batch that this edge took is on another edge's disk too, and can be counted.
     pub fn is_safe(&self, id: BatchId) -> bool {
-        !self.pile.is_lone(id) && !self.is_destroyed(id.ledger)
+        !self.pile.is_lone(id) && self.exists(id.ledger) && !self.is_destroyed(id.ledger)
     }
 
     fn is_destroyed(&self, ledger: LedgerId) -> bool {
@@ -313,7 +328,9 @@ impl Ledgers {
 
     pub fn homes(&self, links: &Links, now: Millis) -> Vec<Home> {
         let complete = |book: &Book| {
-            !book.is_destroyed() && book.mates.iter().all(|&mate| links.is_alive(mate, now))
+            self.speaks_for(book.id)
+                && !book.is_destroyed()
+                && book.mates.iter().all(|&mate| links.is_alive(mate, now))
         };
         self.books.values().map(|book| Home { ledger: book.id, complete: complete(book) }).collect()
     }

@@ -23,16 +23,18 @@ pub(super) enum Past {
     Missing,
     /// It has once been short of nothing, or has covered a book that has.
     Known,
+    /// The seat has just moved here, and the mates have yet to say what they know.
+    Inherited,
 }
 
 impl Book {
     /// Looks into the past of a book whose edge has caught up. Says whether it has just been found.
     pub(super) fn trace_past(&mut self, tree: &mut Tree, io: &mut Io) -> bool {
-        if self.past == Past::Known {
+        if self.past == Past::Known || self.past == Past::Inherited && !self.awaited.is_empty() {
             return false;
         }
         let is_short = tree.exceeds(self.id.into(), self.applied_totals.settle());
-        if is_short && self.past == Past::Unknown {
+        if is_short && !self.is_publishing() {
             // A mate may have found its past, and published, since it last answered.
             self.await_mates();
         }
@@ -48,7 +50,7 @@ impl Book {
     }
 
     pub(super) fn is_publishing(&self) -> bool {
-        self.past != Past::Unknown
+        matches!(self.past, Past::Missing | Past::Known)
     }
 
     /// Whether its past is missing, and no mate has it either.

@@ -36,7 +36,8 @@ pub(super) struct Held {
     /// For a keeper, where its writer's mark stood when it was counted; `None` while it is early.
     /// Clones write different updates under the same stamps, so which batch came first matters.
     pub counted_from: Option<u64>,
-    /// The mates that have counted it, in their current sessions.
+    /// The mates that have counted it, in their current sessions. At a retired edge, the keepers
+    /// that have it.
     pub counted_by: Vec<EdgeId>,
     /// For a carried batch, the keeper that is being asked about it.
     pub asking: Option<EdgeId>,
@@ -86,6 +87,15 @@ impl Pile {
     pub fn note_counted(&mut self, batch: &Batch, from: u64, disk: &mut dyn Storage) {
         self.held.entry(batch.id).and_modify(|held| held.counted_from = Some(from));
         self.store(batch, disk);
+    }
+
+    /// Notes that no book here has counted the batch.
+    pub fn note_uncounted(&mut self, id: BatchId, disk: &mut dyn Storage) {
+        let was_counted =
+            self.held.get_mut(&id).and_then(|held| held.counted_from.take()).is_some();
+        if was_counted && let Some(batch) = Self::load(id, disk) {
+            self.store(&batch, disk);
+        }
     }
 
     fn store(&self, batch: &Batch, disk: &mut dyn Storage) {
@@ -150,8 +160,12 @@ impl Pile {
     }
 
     pub fn of_ledger(&self, ledger: LedgerId) -> impl Iterator<Item = BatchId> {
-        let from = self.held.range(BatchId::start(ledger, WriterId([0; 16]))..);
-        from.map(|(&id, _)| id).take_while(move |id| id.ledger == ledger)
+        self.starting_at(ledger).take_while(move |id| id.ledger == ledger)
+    }
+
+    /// The batches of `first`, and of every ledger with a higher number.
+    pub fn starting_at(&self, first: LedgerId) -> impl Iterator<Item = BatchId> {
+        self.held.range(BatchId::start(first, WriterId([0; 16]))..).map(|(&id, _)| id)
     }
 
     /// One writer's batches, by where they start.

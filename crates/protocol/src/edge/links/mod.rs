@@ -28,6 +28,7 @@ pub(super) struct Session(#[serde(with = "postcard::fixint::le")] u64);
 
 pub(super) struct Links {
     run: u64,
+    era: u64,
     nonces: u64,
     peers: BTreeMap<EdgeId, Peer>,
     parcels: Parcels,
@@ -55,9 +56,10 @@ struct Withheld {
 }
 
 impl Links {
-    pub fn new(run: u64, piece_bytes: usize) -> Self {
+    pub fn new(run: u64, era: u64, piece_bytes: usize) -> Self {
         Self {
             run,
+            era,
             nonces: 0,
             peers: BTreeMap::new(),
             parcels: Parcels::new(piece_bytes),
@@ -65,6 +67,17 @@ impl Links {
             counted: Vec::new(),
             withheld: VecDeque::new(),
         }
+    }
+
+    pub fn era(&self) -> u64 {
+        self.era
+    }
+
+    /// Drops the messages that were made in the last era, but would be sent in this one.
+    pub fn begin_era(&mut self, era: u64) {
+        self.era = era;
+        self.counted.clear();
+        self.withheld.clear();
     }
 
     /// A number that this edge has never used, in this run or another.
@@ -133,7 +146,7 @@ impl Links {
 
     pub fn send(&mut self, to: EdgeId, message: Message, now: Millis) {
         let (topic, is_batches) = (message.topic(), message.is_batches());
-        let bytes = wire::encode(&Envelope { run: self.run, message });
+        let bytes = wire::encode(&Envelope { run: self.run, era: self.era, message });
         match topic {
             Some(topic) if self.parcels.is_needed(&bytes) => {
                 if let Some(first) = self.parcels.park(to, topic, bytes, now) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Links;
 use crate::{
-    EdgeId, Layout, Millis,
+    EdgeId, Layout, LedgerId, Millis,
     edge::tree::{Node, Shape},
 };
 
@@ -12,6 +12,7 @@ use crate::{
 const PROBES: usize = 4;
 
 pub(in crate::edge) struct Neighbours {
+    /// An edge that keeps no ledger takes the keepers of one for its mates.
     pub mates: BTreeSet<EdgeId>,
     pub siblings: Vec<Sibling>,
 }
@@ -28,7 +29,11 @@ pub(in crate::edge) struct Sibling {
 
 impl Neighbours {
     pub fn new(layout: &Layout, shape: &Shape, me: EdgeId) -> Self {
-        let keepers = layout.ledgers_of(me).flat_map(|ledger| layout.keepers(ledger));
+        let mut ledgers = Vec::from_iter(layout.ledgers_of(me));
+        if ledgers.is_empty() {
+            ledgers.push(LedgerId(me.0 % layout.ledgers().len() as u16));
+        }
+        let keepers = ledgers.into_iter().flat_map(|ledger| layout.keepers(ledger));
         let sibling = |node| {
             let edges = shape.ledgers_under(node).flat_map(|ledger| layout.keepers(ledger));
             let mut edges = Vec::from_iter(edges.copied().collect::<BTreeSet<_>>());

@@ -78,13 +78,9 @@ impl Tree {
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let shape = Shape::new(layout, tuning.fan_out);
-        let places: BTreeMap<_, _> = shape.held(me).into_iter().zip(0..).collect();
-        let totals = |&node| Totals {
-            parent: shape.parent(node).map(|parent| places[&parent]),
-            ..Totals::default()
-        };
+        let (places, nodes) = Self::empty_nodes(&shape, me);
         let mut tree = Self {
-            nodes: places.keys().map(totals).collect(),
+            nodes,
             cells: Cells::new(app.clone(), seed),
             tick: 1,
             changes: 0,
@@ -104,6 +100,32 @@ impl Tree {
         });
         tree.log.compact_at_bytes = tuning.log_bytes;
         result.map(|()| tree)
+    }
+
+    fn empty_nodes(shape: &Shape, me: EdgeId) -> (BTreeMap<Node, usize>, Vec<Totals>) {
+        let places: BTreeMap<_, _> = shape.held(me).into_iter().zip(0..).collect();
+        let totals = |&node| Totals {
+            parent: shape.parent(node).map(|parent| places[&parent]),
+            ..Totals::default()
+        };
+        let nodes = places.keys().map(totals).collect();
+        (places, nodes)
+    }
+
+    /// Holds the nodes of a later layout. Each old node's totals go to the nearest of those at or
+    /// above it, of which they are a lower bound too. So the root never falls.
+    pub fn reshape(&mut self, shape: Shape, me: EdgeId, disk: &mut dyn Storage) {
+        let (places, nodes) = Self::empty_nodes(&shape, me);
+        self.shape = shape;
+        if places == self.places {
+            return;
+        }
+        let old_places = std::mem::replace(&mut self.places, places);
+        for (node, totals) in old_places.into_keys().zip(std::mem::replace(&mut self.nodes, nodes))
+        {
+            self.raise(self.places[&self.shape.nearest(me, node)], totals.values.iter().collect());
+        }
+        self.save(disk);
     }
 
     /// Raises totals that one of this edge's own ledgers has counted.

@@ -1,4 +1,8 @@
 //! The fixed tree over ledger numbers, and the part of it that each edge holds.
+//!
+//! A node stands for the same range of numbers in every layout. New ledgers only fill ranges, or
+//! put a new root on top, so a total that was a lower bound of a node stays one. An edge that keeps
+//! no ledger holds just the root.
 
 use std::collections::BTreeSet;
 
@@ -42,10 +46,6 @@ impl Shape {
         self.root
     }
 
-    pub fn has(&self, edge: EdgeId) -> bool {
-        usize::from(edge.0) < self.kept.len()
-    }
-
     pub fn parent(&self, node: Node) -> Option<Node> {
         let index = (u64::from(node.index) / self.fan_out) as u16;
         (node.level < self.root.level).then(|| Node { level: node.level + 1, index })
@@ -66,9 +66,9 @@ impl Shape {
         self.parent(node).is_none_or(|parent| self.paths(edge).any(|above| above == parent))
     }
 
-    /// The lowest node that `edge` holds, at or above `ledger`.
-    pub fn nearest(&self, edge: EdgeId, ledger: LedgerId) -> Node {
-        let mut path = std::iter::successors(Some(ledger.into()), |&node| self.parent(node));
+    /// The lowest node that `edge` holds, at or above a ledger or a node.
+    pub fn nearest(&self, edge: EdgeId, below: impl Into<Node>) -> Node {
+        let mut path = std::iter::successors(Some(below.into()), |&node| self.parent(node));
         path.find(|&node| self.holds(edge, node)).unwrap_or(self.root())
     }
 

@@ -1,0 +1,65 @@
+//! Routes that change the cluster. The `driftwood cluster` commands speak them.
+
+use axum::{Extension, Json, body::Body, extract::State};
+use driftwood_protocol::{Caller, Charter, Request, Response, Testimony};
+
+use super::{
+    Shared,
+    auth::{require_administrator, require_operator},
+};
+use crate::{api::Health, failure::Failure};
+
+const CHARTER_BYTES_MAX: usize = 16 << 20;
+
+/// The cluster's settings, as this edge knows them
+///
+/// Needs the role `operator`.
+#[utoipa::path(
+    get, path = "/v1/charter", tag = "operate",
+    responses((status = OK, description = "The charter", body = Object)),
+)]
+pub(super) async fn charter(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<Charter>, Failure> {
+    require_operator(&caller)?;
+    Ok(Json(Charter::clone(&service.charter.borrow())))
+}
+
+/// Merge a charter into this edge's, from where it spreads
+///
+/// Needs the role `administrator`. It may be repeated, and may leave parts out. Change the layout
+/// only with the `driftwood cluster` commands, which take the vote that it needs.
+#[utoipa::path(
+    post, path = "/v1/charter", tag = "operate", request_body = Object,
+    responses((status = OK, description = "The merged charter, saved, and how the edge stands", body = Object)),
+)]
+pub(super) async fn amend(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Json<Box<Testimony>>, Failure> {
+    require_administrator(&caller)?;
+    let (charter, _charge) = service.receive_json(body, CHARTER_BYTES_MAX).await?;
+    let Response::Amended(testimony) = service.inbox.request(Request::Amend(charter)).await? else {
+        unreachable!("an amendment is answered by Amended");
+    };
+    Ok(Json(testimony))
+}
+
+/// Stop gracefully, as on SIGTERM
+///
+/// Needs the role `administrator`. Whatever supervises the edge may then start it again.
+#[utoipa::path(
+    post, path = "/v1/stop", tag = "operate",
+    responses((status = OK, description = "It is stopping", body = Health)),
+)]
+pub(super) async fn stop(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<Health>, Failure> {
+    require_administrator(&caller)?;
+    tracing::info!(by = caller.subject, "asked to stop");
+    service.stopping.cancel();
+    Ok(Json(Health { ok: true }))
+}

@@ -1,0 +1,84 @@
+//! Where each seat is reached, and which machine has it.
+//!
+//! The charter says so, but an edge with an old one could not answer the very edges that would
+//! tell it more. So whoever dials also introduces itself, with its tenure and its address.
+
+use std::{
+    io,
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use driftwood_protocol::{Charter, EdgeId, Residence, Roster};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::watch,
+};
+use tokio_util::sync::CancellationToken;
+
+/// The charter's roster, and what other edges have said of themselves beyond it.
+pub(crate) struct Directory {
+    own: Residence,
+    charter: watch::Receiver<Arc<Charter>>,
+    introduced: Mutex<Roster>,
+    was_replaced: AtomicBool,
+    stopping: CancellationToken,
+}
+
+impl Directory {
+    pub fn new(
+        seat: EdgeId,
+        charter: watch::Receiver<Arc<Charter>>,
+        stopping: CancellationToken,
+    ) -> Self {
+        let own = charter.borrow().roster.get(seat).cloned().unwrap_or_default();
+        Self { own, charter, introduced: Mutex::default(), was_replaced: false.into(), stopping }
+    }
+
+    /// The latest machine in `seat` that this edge has heard of.
+    pub(super) fn find(&self, seat: EdgeId) -> Option<Residence> {
+        let introduced = self.introduced.lock().unwrap_or_else(PoisonError::into_inner);
+        let charter = self.charter.borrow();
+        let known = introduced.get(seat).into_iter().chain(charter.roster.get(seat));
+        known.max_by_key(|residence| residence.tenure).cloned()
+    }
+
+    pub(super) fn is_replaced(&self, seat: EdgeId, tenure: u64) -> bool {
+        self.find(seat).is_some_and(|latest| latest.tenure > tenure)
+    }
+
+    /// Takes an introduction whose tenure a certificate has proved.
+    pub(super) fn note(&self, seat: EdgeId, residence: &Residence) {
+        if self.find(seat).is_none_or(|known| known.tenure < residence.tenure) {
+            self.introduced.lock().unwrap_or_else(PoisonError::into_inner).raise(seat, residence);
+        }
+    }
+
+    /// Stops the edge, because a peer knows of a later machine in its seat.
+    pub(super) fn on_replaced(&self) {
+        self.was_replaced.store(true, Relaxed);
+        self.stopping.cancel();
+    }
+
+    pub fn was_replaced(&self) -> bool {
+        self.was_replaced.load(Relaxed)
+    }
+
+    pub(super) async fn introduce(&self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let Residence { tenure, peer, .. } = &self.own;
+        let length = u8::try_from(peer.len()).map_err(io::Error::other)?;
+        stream.write_all(&[&tenure.to_be_bytes()[..], &[length], peer.as_bytes()].concat()).await
+    }
+}
+
+pub(super) async fn hear_introduction(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<Residence> {
+    let tenure = stream.read_u64().await?;
+    let mut peer = vec![0; stream.read_u8().await?.into()];
+    stream.read_exact(&mut peer).await?;
+    let peer = String::from_utf8(peer).map_err(io::Error::other)?;
+    Ok(Residence { tenure, peer, ..Residence::default() })
+}

@@ -1,0 +1,119 @@
+//! Choosing one successor of a layout, though two administrators may propose at once.
+//!
+//! Two different ledgers with one number could never be merged, so here, and nowhere else,
+//! Driftwood takes a vote. No read or write waits for it.
+//!
+//! It is single-decree Paxos, with the acceptor's state as a lattice: the highest ballot, and the
+//! motion of the highest ballot. So an edge votes just by merging a charter and showing the result.
+//! The electors are three keepers of ledger 0, at any size of cluster. One whose disk is in doubt
+//! has no vote until both others have answered it, which brings back what it had promised.
+
+use std::collections::BTreeSet;
+
+use driftwood_lattice::Lattice;
+use serde::{Deserialize, Serialize};
+
+use super::{Charter, Roster, Testimony};
+use crate::{EdgeId, Layout, LedgerId};
+
+/// The ledger whose keepers vote.
+const ELECTORAL_LEDGER: LedgerId = LedgerId(0);
+
+/// What is known of the vote on the next layout. It is empty again once that has been chosen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Election {
+    promised: Option<Ballot>,
+    moved: Option<(Ballot, Motion)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Ballot {
+    /// Of the layout that is to be succeeded.
+    version: u32,
+    round: u32,
+    proposer: u64,
+}
+
+/// A layout, with the residences of the edges that it brings in.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Motion {
+    pub layout: Layout,
+    pub newcomers: Roster,
+}
+
+/// One proposer's attempt, with one ballot.
+pub(super) struct Vote {
+    ballot: Ballot,
+    motion: Motion,
+    is_moved: bool,
+    /// The electors that agreed in the last round, each with its lineage.
+    agreed: BTreeSet<(EdgeId, u64)>,
+}
+
+/// How a round of a vote ended.
+pub(super) enum Count {
+    Open,
+    /// Too few electors answered with a vote.
+    Short,
+    /// Another proposer has a higher ballot.
+    Outbid,
+    /// The charter now has the next layout, which may be another proposer's.
+    Chosen,
+}
+
+impl Election {
+    /// The edges that vote on the successor of `layout`.
+    pub fn electors(layout: &Layout) -> &[EdgeId] {
+        let keepers = layout.keepers(ELECTORAL_LEDGER);
+        &keepers[..keepers.len().min(Layout::KEEPERS.into())]
+    }
+
+    /// Merges, and forgets the votes that came before `layout`.
+    pub(super) fn merge_after(&mut self, layout: &Layout, other: &Self) -> bool {
+        let is_open = |ballot: &Ballot| ballot.version >= layout.version();
+        let promised = self.promised.max(other.promised).filter(is_open);
+        let moved = self.moved.as_ref().max(other.moved.as_ref()).filter(|it| is_open(&it.0));
+        let merged = Self { promised, moved: moved.cloned() };
+        std::mem::replace(self, merged) != *self
+    }
+}
+
+impl Vote {
+    /// Puts a new ballot into `charter`, which is then to be given to the electors.
+    pub fn open(charter: &mut Charter, motion: Motion, proposer: u64) -> Self {
+        let round = charter.election.promised.map_or(0, |ballot| ballot.round.saturating_add(1));
+        let ballot = Ballot { version: charter.layout.version(), round, proposer };
+        charter.election.promised = Some(ballot);
+        Self { ballot, motion, is_moved: false, agreed: BTreeSet::new() }
+    }
+
+    /// Takes one round's answers, all of which `charter` has merged without a change of era.
+    ///
+    /// A majority must agree twice running, on the same disks. Otherwise an elector could agree,
+    /// lose its disk, and recover from a mate that had yet to agree.
+    pub fn count(&mut self, charter: &mut Charter, testimonies: &[Testimony]) -> Count {
+        if charter.election.promised != Some(self.ballot) {
+            return Count::Outbid;
+        }
+        let electors = Election::electors(&charter.layout);
+        let may_vote = |it: &&Testimony| electors.contains(&it.edge) && it.may_vote;
+        let agreed = testimonies.iter().filter(may_vote).map(|it| (it.edge, it.lineage)).collect();
+        let before = std::mem::replace(&mut self.agreed, agreed);
+        let is_majority = |count: usize| 2 * count > electors.len();
+        if !is_majority(self.agreed.intersection(&before).count()) {
+            return if is_majority(self.agreed.len()) { Count::Open } else { Count::Short };
+        }
+        self.agreed.clear();
+        if std::mem::replace(&mut self.is_moved, true) {
+            let Motion { layout, newcomers } = self.motion.clone();
+            charter.merge(&Charter { roster: newcomers, ..layout.into() });
+            return Count::Chosen;
+        }
+        // An earlier motion may have been chosen, with only its proposer knowing.
+        if let Some((_, earlier)) = charter.election.moved.take() {
+            self.motion = earlier;
+        }
+        charter.election.moved = Some((self.ballot, self.motion.clone()));
+        Count::Open
+    }
+}

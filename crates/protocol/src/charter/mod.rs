@@ -1,0 +1,62 @@
+//! The cluster's settings that change while it runs.
+//!
+//! The charter is one lattice, whose parts merge separately. Every edge keeps it on its disk, and
+//! an administrator changes it by giving any edge a greater one. Only the layout needs more than
+//! that: its versions are chosen by an [`election`], which a [`Steward`] conducts.
+//!
+//! To add a part, add a field that is a [`Lattice`], and a line to `merge`. It travels as postcard
+//! between edges and as JSON over HTTP.
+
+mod election;
+mod roster;
+mod steward;
+
+use driftwood_lattice::Lattice;
+pub use election::Election;
+pub use roster::{Residence, Roster};
+use serde::{Deserialize, Serialize};
+pub use steward::{Goal, LedgerCopy, Newcomer, Progress, Steward, StewardError, Testimony};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Layout, wire};
+
+/// The cluster's settings. The default is empty, so a change may leave out the other parts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Charter {
+    /// Which edges there are, and which keep each ledger.
+    pub layout: Layout,
+    /// Which machine holds each seat.
+    pub roster: Roster,
+    /// The vote on the next layout.
+    pub election: Election,
+}
+
+impl Charter {
+    /// Equal for equal charters.
+    pub fn digest(&self) -> u64 {
+        xxh3_64(&wire::encode(self))
+    }
+
+    /// A digest of the parts on which the meaning of edges' messages rests.
+    ///
+    /// Edges of different eras tell each other nothing but their charters. So whatever an edge
+    /// hears about a ledger or a subtree, it hears from one that has the same keepers in mind.
+    pub fn era(&self) -> u64 {
+        xxh3_64(&wire::encode(&(&self.layout, Vec::from_iter(self.roster.replaced()))))
+    }
+}
+
+impl Lattice for Charter {
+    fn merge(&mut self, other: &Self) -> bool {
+        self.layout.merge(&other.layout)
+            | self.roster.merge(&other.roster)
+            | self.election.merge_after(&self.layout, &other.election)
+    }
+}
+
+impl From<Layout> for Charter {
+    fn from(layout: Layout) -> Self {
+        Self { layout, ..Self::default() }
+    }
+}

@@ -1,0 +1,73 @@
+//! Which machine holds each seat, and where it is reached.
+
+use std::collections::BTreeMap;
+
+use driftwood_lattice::Lattice;
+use serde::{Deserialize, Serialize};
+
+use crate::EdgeId;
+
+/// Each seat's residence. The later tenure wins, so replacing a machine needs no vote, and works
+/// however many edges are dead.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Roster(BTreeMap<EdgeId, Residence>);
+
+/// One machine's stay in a seat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Residence {
+    /// 0 for the first machine in the seat, and greater for each that replaces it.
+    pub tenure: u64,
+    /// `host:port` for devices and other clients.
+    pub client: String,
+    /// `host:port` for other edges.
+    pub peer: String,
+}
+
+impl Roster {
+    /// Where `edge` is.
+    pub fn get(&self, edge: EdgeId) -> Option<&Residence> {
+        self.0.get(&edge)
+    }
+
+    /// Every seat that has a residence, in order.
+    pub fn iter(&self) -> impl Iterator<Item = (EdgeId, &Residence)> {
+        self.0.iter().map(|(&edge, residence)| (edge, residence))
+    }
+
+    /// The tenure of the machine that holds the seat.
+    pub fn tenure(&self, edge: EdgeId) -> u64 {
+        self.get(edge).map_or(0, |residence| residence.tenure)
+    }
+
+    /// A tenure that ends the present one. `entropy` sets apart two replacements that know nothing
+    /// of each other, so that one of them ends the other too.
+    pub fn next_tenure(&self, edge: EdgeId, entropy: u32) -> u64 {
+        ((self.tenure(edge) >> 32) + 1) << 32 | u64::from(entropy)
+    }
+
+    /// Merges one seat's residence, and says whether it was news.
+    pub fn raise(&mut self, edge: EdgeId, residence: &Residence) -> bool {
+        let is_later = self.get(edge).is_none_or(|known| known < residence);
+        if is_later {
+            self.0.insert(edge, residence.clone());
+        }
+        is_later
+    }
+
+    /// The seats whose first machine has been replaced, with their tenures.
+    pub(super) fn replaced(&self) -> impl Iterator<Item = (EdgeId, u64)> {
+        self.iter().map(|(edge, it)| (edge, it.tenure)).filter(|&(_, tenure)| tenure > 0)
+    }
+}
+
+impl Lattice for Roster {
+    fn merge(&mut self, other: &Self) -> bool {
+        other.iter().filter(|(edge, residence)| self.raise(*edge, residence)).count() > 0
+    }
+}
+
+impl FromIterator<(EdgeId, Residence)> for Roster {
+    fn from_iter<T: IntoIterator<Item = (EdgeId, Residence)>>(residences: T) -> Self {
+        Self(residences.into_iter().collect())
+    }
+}

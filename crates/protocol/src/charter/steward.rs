@@ -1,0 +1,274 @@
+//! An administrator's side of a change of the layout, without its network.
+//!
+//! Its shell repeats one round: give [`Steward::charter`] to each of [`Steward::audience`], and pass
+//! the answers to [`Steward::hear`]. What to do next follows from the charter and those answers
+//! alone, so a steward may stop at any moment, and a new one with the same goal carries on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftwood_lattice::Lattice;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Charter, Election, Residence, Roster,
+    election::{Count, Motion, Vote},
+};
+use crate::{EdgeId, Layout, LayoutError, LedgerId, Stage, cell::mix};
+
+/// Takes a cluster to a [`Goal`].
+pub struct Steward {
+    goal: Goal,
+    charter: Charter,
+    vote: Option<Vote>,
+    entropy: u64,
+    /// Nobody answered, so the charter may be too old to say whom to ask.
+    is_lost: bool,
+}
+
+/// What an administrator wants.
+#[derive(Clone, Debug)]
+pub enum Goal {
+    /// These edges are in the cluster, with their share of the ledgers.
+    Grow(Vec<Newcomer>),
+    /// The edge keeps nothing and holds nothing alone, so that it may stop.
+    Retire {
+        /// The edge.
+        edge: EdgeId,
+        /// If it does not answer, give up its copies rather than wait.
+        may_be_gone: bool,
+    },
+}
+
+/// An edge to be added. Its addresses identify it until it has a seat.
+#[derive(Clone, Debug)]
+pub struct Newcomer {
+    /// Where it will be.
+    pub residence: Residence,
+    /// Its failure domain, or nothing.
+    pub domain: String,
+}
+
+/// What an edge says after it has merged a charter and saved the result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Testimony {
+    /// Its seat.
+    pub edge: EdgeId,
+    /// Changes whenever its disk comes into doubt.
+    pub lineage: u64,
+    /// Its charter now.
+    pub charter: Charter,
+    /// Whether it answers reads.
+    pub is_caught_up: bool,
+    /// Whether its disk can be trusted to remember its votes.
+    pub may_vote: bool,
+    /// What it has of each ledger that it keeps.
+    pub ledgers: BTreeMap<LedgerId, LedgerCopy>,
+    /// It has retired, and all that it holds is on two other disks, or on all that there are.
+    pub has_handed_over: bool,
+}
+
+/// What a keeper has of a ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LedgerCopy {
+    /// Nothing of its past, so far.
+    Empty,
+    /// Its past, but it has yet to cover some mate, or some mate to cover it.
+    Unconfirmed,
+    /// All that its mates have folded.
+    Whole,
+}
+
+/// What a change is waiting for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// Nothing: the next round may follow at once.
+    Moving,
+    /// Any edge's answer.
+    Unheard,
+    /// A majority of these electors.
+    Electors(Vec<EdgeId>),
+    /// Another administrator, who is voting too. Pause for a random time.
+    Rival,
+    /// These new edges, to run and catch up.
+    Newcomers(Vec<EdgeId>),
+    /// These keepers, to have these ledgers whole.
+    Copies(Vec<(LedgerId, EdgeId)>),
+    /// The edge that is to retire, to answer.
+    Retiree(EdgeId),
+    /// The retired edge, to hand over what it holds.
+    Handover(EdgeId),
+    /// The goal is reached.
+    Done,
+}
+
+/// A goal that is refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StewardError {
+    /// It would be no layout.
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    /// Giving up the edge might lose a ledger.
+    #[error(
+        "no other keeper of ledger {1} answers with a copy of it, so edge {0} may have the last; \
+         bring one of them back, or replace the edge instead"
+    )]
+    LastCopy(EdgeId, LedgerId),
+}
+
+impl Steward {
+    /// Starts from any charter of the cluster, however old.
+    pub fn new(goal: Goal, charter: Charter, entropy: u64) -> Self {
+        Self { goal, charter, vote: None, entropy, is_lost: false }
+    }
+
+    /// All that it has learned or decided.
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    /// The seats of the goal's edges, as far as they have any.
+    pub fn subjects(&self) -> Vec<EdgeId> {
+        match &self.goal {
+            Goal::Grow(newcomers) => newcomers.iter().filter_map(|it| self.seat_of(it)).collect(),
+            &Goal::Retire { edge, .. } => vec![edge],
+        }
+    }
+
+    /// The edges to ask in the next round.
+    pub fn audience(&self) -> BTreeSet<EdgeId> {
+        let layout = &self.charter.layout;
+        let mut audience = BTreeSet::from_iter(Election::electors(layout).iter().copied());
+        if self.is_lost {
+            audience.extend(layout.edges());
+        }
+        if self.vote.is_none() {
+            for edge in self.subjects().into_iter().filter(|&edge| layout.stage(edge).is_some()) {
+                audience.insert(edge);
+                audience.extend(layout.ledgers_of(edge).flat_map(|it| layout.keepers(it)));
+            }
+            audience.extend(layout.unsettled().into_iter().map(|(_, edge)| edge));
+        }
+        audience
+    }
+
+    /// Takes the answers of those who gave one in this round.
+    pub fn hear(&mut self, testimonies: &[Testimony]) -> Result<Progress, StewardError> {
+        let era = self.charter.era();
+        testimonies.iter().for_each(|it| _ = self.charter.merge(&it.charter));
+        let electors = Election::electors(&self.charter.layout).to_vec();
+        self.is_lost = !testimonies.iter().any(|it| electors.contains(&it.edge));
+        let vote = self.vote.take();
+        if testimonies.is_empty() {
+            return Ok(Progress::Unheard);
+        }
+        if self.charter.era() != era {
+            return Ok(Progress::Moving);
+        }
+        let Some(mut vote) = vote else { return self.decide(testimonies) };
+        Ok(match vote.count(&mut self.charter, testimonies) {
+            Count::Open => {
+                self.vote = Some(vote);
+                Progress::Moving
+            }
+            Count::Short => Progress::Electors(electors),
+            Count::Outbid => Progress::Rival,
+            Count::Chosen => Progress::Moving,
+        })
+    }
+
+    fn decide(&mut self, testimonies: &[Testimony]) -> Result<Progress, StewardError> {
+        let heard = Heard::from_iter(testimonies.iter().map(|it| (it.edge, it)));
+        let step = match self.goal {
+            Goal::Grow(ref newcomers) => self.grow(newcomers, &heard)?,
+            Goal::Retire { edge, may_be_gone } => self.retire(edge, may_be_gone, &heard)?,
+        };
+        Ok(match step {
+            Step::Wait(progress) => progress,
+            Step::Propose(motion) => {
+                self.entropy = mix(self.entropy, 1);
+                self.vote = Some(Vote::open(&mut self.charter, motion, self.entropy));
+                Progress::Moving
+            }
+        })
+    }
+
+    fn grow(&self, newcomers: &[Newcomer], heard: &Heard) -> Result<Step, StewardError> {
+        let layout = &self.charter.layout;
+        let unseated = Vec::from_iter(newcomers.iter().filter(|it| self.seat_of(it).is_none()));
+        if !unseated.is_empty() {
+            let next = layout.enlisting(unseated.iter().map(|it| it.domain.clone()).collect())?;
+            let seats = (layout.edge_count()..next.edge_count()).map(EdgeId);
+            let newcomers = seats.zip(unseated.iter().map(|it| it.residence.clone())).collect();
+            return Ok(Step::Propose(Motion { layout: next, newcomers }));
+        }
+        let mut joining = self.subjects();
+        joining.retain(|&edge| layout.stage(edge) == Some(Stage::Joining));
+        let is_absent = |edge: &EdgeId| !heard.get(edge).is_some_and(|it| it.is_caught_up);
+        let absent = Vec::from_iter(joining.iter().copied().filter(is_absent));
+        Ok(match (joining.is_empty(), absent.is_empty()) {
+            (true, _) => self.settle(heard).unwrap_or(Step::Wait(Progress::Done)),
+            (false, true) => layout.admitting(&joining).into(),
+            (false, false) => Step::Wait(Progress::Newcomers(absent)),
+        })
+    }
+
+    fn retire(&self, edge: EdgeId, may_be_gone: bool, heard: &Heard) -> Result<Step, StewardError> {
+        let layout = &self.charter.layout;
+        let stage = layout.stage(edge).ok_or(LayoutError::NoSuchEdge(edge))?;
+        let testimony = heard.get(&edge);
+        let is_gone = may_be_gone && testimony.is_none();
+        if stage == Stage::Retired {
+            let is_done = is_gone || testimony.is_some_and(|it| it.has_handed_over);
+            let progress = if is_done { Progress::Done } else { Progress::Handover(edge) };
+            return Ok(self.settle(heard).unwrap_or(Step::Wait(progress)));
+        }
+        if is_gone {
+            let has_past =
+                |it: &&Testimony, ledger| it.ledgers.get(&ledger) > Some(&LedgerCopy::Empty);
+            let is_last = |&ledger: &LedgerId| !heard.values().any(|it| has_past(it, ledger));
+            return match layout.ledgers_of(edge).find(is_last) {
+                Some(ledger) => Err(StewardError::LastCopy(edge, ledger)),
+                None => Ok(layout.without(edge)?.into()),
+            };
+        }
+        Ok(match testimony {
+            None => Step::Wait(Progress::Retiree(edge)),
+            // One change at a time, so that the two keepers of a pact never leave together.
+            _ => self.settle(heard).map_or_else(|| layout.retiring(edge).map(Step::from), Ok)?,
+        })
+    }
+
+    /// Ends the moves that are under way, whoever began them. `None` if there are none.
+    fn settle(&self, heard: &Heard) -> Option<Step> {
+        let layout = Some(&self.charter.layout).filter(|layout| !layout.is_settled())?;
+        let is_whole = |ledger, edge| {
+            heard.get(&edge).is_some_and(|it| it.ledgers.get(&ledger) == Some(&LedgerCopy::Whole))
+        };
+        let unsettled = layout.unsettled().into_iter();
+        let lacking = Vec::from_iter(unsettled.filter(|&(ledger, edge)| !is_whole(ledger, edge)));
+        Some(match lacking.is_empty() {
+            true => layout.settled().into(),
+            false => Step::Wait(Progress::Copies(lacking)),
+        })
+    }
+
+    fn seat_of(&self, newcomer: &Newcomer) -> Option<EdgeId> {
+        let Charter { layout, roster, .. } = &self.charter;
+        let mut seats = roster.iter().filter(|&(edge, _)| !layout.is_retired(edge));
+        seats.find(|(_, it)| it.client == newcomer.residence.client).map(|(edge, _)| edge)
+    }
+}
+
+type Heard<'a> = BTreeMap<EdgeId, &'a Testimony>;
+
+enum Step {
+    Wait(Progress),
+    Propose(Motion),
+}
+
+impl From<Layout> for Step {
+    fn from(layout: Layout) -> Self {
+        Self::Propose(Motion { layout, newcomers: Roster::default() })
+    }
+}

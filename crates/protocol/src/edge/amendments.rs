@@ -1,0 +1,159 @@
+//! An edge's copy of the charter: how it is kept, how it spreads, and what follows when it changes.
+//!
+//! A hello carries the charter's digest. An edge that hears one that it does not know fetches that
+//! charter, from one peer at a time. So a change crosses to each edge about once, and a charter
+//! that does not change costs eight bytes a hello.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use driftwood_lattice::Lattice;
+
+use super::{
+    Edge, Io, Millis,
+    links::Neighbours,
+    message::{Message, Topic},
+    tree::{Reports, Shape},
+    tuning::DETOUR_MS,
+};
+use crate::{Charter, EdgeId, Election, Layout, OpenError, Storage, storage::Space, wire};
+
+/// How many digests of lesser charters are remembered. Forgetting one costs a needless fetch.
+const COVERED_MAX: usize = 32;
+
+pub(super) struct Amendments {
+    pub charter: Arc<Charter>,
+    pub digest: u64,
+    covered: VecDeque<u64>,
+    fetch_at: Millis,
+}
+
+impl Amendments {
+    /// Starts from what is on `disk`, or on an empty one from `given`.
+    pub fn open(given: &Charter, disk: &mut dyn Storage) -> Result<Self, OpenError> {
+        let charter: Charter = match disk.get(&Space::Charter.key(&[])) {
+            Some(record) => wire::decode(&record).map_err(|_| OpenError::Damaged("charter"))?,
+            None => {
+                disk.put(&Space::Charter.key(&[]), &wire::encode(given));
+                given.clone()
+            }
+        };
+        let digest = charter.digest();
+        Ok(Self { charter: charter.into(), digest, covered: VecDeque::new(), fetch_at: 0 })
+    }
+
+    /// The charter, for an edge whose own has another digest.
+    pub fn unless(&self, digest: u64) -> Option<Box<Charter>> {
+        (digest != self.digest).then(|| Box::new(Charter::clone(&self.charter)))
+    }
+
+    /// Fetches a charter that may have news. Says whether it is known to lack some instead.
+    pub fn on_digest(&mut self, from: EdgeId, digest: u64, io: &mut Io) -> bool {
+        let is_behind = digest != self.digest && self.covered.contains(&digest);
+        let is_free = self.fetch_at <= io.now && !io.links.is_receiving(from, Topic::Charter);
+        if digest != self.digest && !is_behind && is_free {
+            self.fetch_at = io.now + DETOUR_MS;
+            io.send(from, Message::WantCharter);
+        }
+        is_behind
+    }
+
+    /// Merges and saves. If that changed the charter, returns what it was before.
+    fn merge(&mut self, other: &Charter, disk: &mut dyn Storage) -> Option<Arc<Charter>> {
+        self.fetch_at = 0;
+        self.note_covered(other.digest());
+        let mut merged = Charter::clone(&self.charter);
+        merged.merge(other).then(|| {
+            self.note_covered(self.digest);
+            self.digest = merged.digest();
+            disk.put(&Space::Charter.key(&[]), &wire::encode(&merged));
+            std::mem::replace(&mut self.charter, merged.into())
+        })
+    }
+
+    fn note_covered(&mut self, digest: u64) {
+        self.covered.retain(|&known| known != digest);
+        self.covered.push_front(digest);
+        self.covered.truncate(COVERED_MAX);
+    }
+}
+
+impl Edge {
+    /// Every change of the charter passes through here, in the transaction that saves it.
+    pub(super) fn amend(&mut self, other: &Charter, now: Millis, disk: &mut dyn Storage) {
+        let Some(before) = self.parts.amendments.merge(other, disk) else { return };
+        *self.counts.events.entry("charters_amended").or_default() += 1;
+        self.hello_at = now;
+        if before.era() != self.charter().era() {
+            self.begin_era(&before.layout, now, disk);
+        }
+    }
+
+    /// Takes up the new layout, and forgets what peers said under the one `before`.
+    fn begin_era(&mut self, before: &Layout, now: Millis, disk: &mut dyn Storage) {
+        let Self { identity, parts, .. } = self;
+        let (charter, me) = (parts.amendments.charter.clone(), identity.seat);
+        let layout = &charter.layout;
+        self.links.begin_era(charter.era());
+        let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
+
+        // Between the two, this edge may have lost a seat and got it back.
+        let has_missed_some = layout.version() > before.version().saturating_add(1);
+        // An old disk may have made it believe that there was nobody to catch up with.
+        identity.catching_up |= has_missed_some && before.is_alone(me);
+        identity.catching_up &= !layout.is_alone(me);
+        identity.may_vote &= !has_missed_some;
+        identity.save(io.disk);
+        parts.edits.set_alone(layout.is_alone(me), io.disk);
+        parts.ledgers.show_all(&mut parts.tree);
+        if layout != before {
+            parts.tree.reshape(Shape::new(layout, self.tuning.fan_out), me, io.disk);
+        }
+        parts.ledgers.rearrange(layout, has_missed_some, &mut parts.tree, io);
+
+        self.neighbours = Neighbours::new(layout, &parts.tree.shape, me);
+        self.reports = Reports::default();
+        self.catch_up.begin_again();
+    }
+
+    /// An elector whose disk is in doubt may have forgotten a vote. Its fellows' answers bring it back.
+    pub(super) fn regain_vote(&mut self, now: Millis, disk: &mut dyn Storage) {
+        let Self { identity, catch_up, parts, links, .. } = self;
+        let electors = Election::electors(&parts.amendments.charter.layout);
+        if identity.may_vote || identity.catching_up || !electors.contains(&identity.seat) {
+            return;
+        }
+        let is_unheard =
+            |&edge: &EdgeId| edge != identity.seat && catch_up.heard_since(edge, 0).is_none();
+        let unheard = Vec::from_iter(electors.iter().copied().filter(is_unheard));
+        if unheard.is_empty() {
+            identity.may_vote = true;
+            identity.save(disk);
+        }
+        unheard
+            .into_iter()
+            .filter(|&edge| links.is_alive(edge, now))
+            .for_each(|edge| catch_up.request(edge));
+    }
+
+    /// What to do with a message from an edge of another era, but for those that bring a charter.
+    pub(super) fn on_other_era(
+        &mut self,
+        from: EdgeId,
+        message: &Message,
+        now: Millis,
+        disk: &mut dyn Storage,
+    ) {
+        let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
+        io.note("messages_of_other_eras");
+        // Only a hello shows which of the two is behind, and only the other answers it.
+        let should_hear_us = match message {
+            Message::Hello(hello) => {
+                self.parts.amendments.on_digest(from, hello.charter_digest, io)
+            }
+            _ => true,
+        };
+        if should_hear_us {
+            self.say_hello(from, false, now);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! The end of an edge: retired from the layout, or replaced in its seat.
+//!
+//! A retired edge takes nothing more, from clients or from edges, so what it holds is a fixed set.
+//! Its batches go to their keepers as any carrier's do, and its edits are fetched as any edge's are.
+//! It may stop once all of them are on two other disks. A replaced edge only falls silent: its word
+//! would be taken for that of the machine that now has its seat.
+
+use std::collections::BTreeSet;
+
+use driftwood_lattice::Lattice;
+
+use super::{Edge, message::Message};
+use crate::{EdgeId, Testimony};
+
+/// The peers that have been seen to hold every edit of a retired edge.
+#[derive(Default)]
+pub(super) struct Heirs(BTreeSet<EdgeId>);
+
+impl Edge {
+    /// Whether the layout has retired this edge.
+    pub fn is_retired(&self) -> bool {
+        self.charter().layout.is_retired(self.identity.seat)
+    }
+
+    /// Whether another machine has been given this edge's seat.
+    pub fn is_replaced(&self) -> bool {
+        self.charter().roster.tenure(self.identity.seat) != self.identity.tenure
+    }
+
+    /// For a retired edge: learns what it can from a message, and says whether to handle it too.
+    pub(super) fn screen(&mut self, from: EdgeId, message: &Message) -> bool {
+        let has_all_edits = match message {
+            Message::Hello(hello) => hello.edits_digest == self.parts.edits.digest(),
+            Message::News(dots) => dots.covers(self.parts.edits.seen()),
+            Message::Offer(..) | Message::Edits(_) | Message::Answer(_) => return false,
+            _ => false,
+        };
+        if has_all_edits && !self.charter().layout.is_retired(from) {
+            self.heirs.0.insert(from);
+        }
+        true
+    }
+
+    pub(super) fn testify(&self) -> Testimony {
+        let has_heirs = self.heirs.0.len() >= self.neighbours.mates.len().min(2);
+        Testimony {
+            edge: self.identity.seat,
+            lineage: self.identity.lineage(),
+            charter: self.charter().as_ref().clone(),
+            is_caught_up: !self.is_catching_up(),
+            may_vote: self.identity.may_vote,
+            ledgers: self.parts.ledgers.copies(),
+            has_handed_over: self.is_retired() && has_heirs && self.parts.ledgers.has_handed_over(),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! What a new layout means for the books and the pile.
+//!
+//! A new keeper is like one whose disk was wiped: it awaits every mate, and adopts what they have
+//! folded. A mate answers it only under the new layout, and from then on folds nothing without its
+//! word. Whatever was folded under the old one, some mate had counted by the time it answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    Ledgers,
+    book::Book,
+    courier::Errand,
+    pact::{Pact, Talks},
+    past::Past,
+};
+use crate::{
+    EdgeId, Layout, LedgerCopy, LedgerId,
+    batch::BatchId,
+    edge::{Io, tree::Tree},
+};
+
+impl Ledgers {
+    /// Gives up and takes on ledgers, and asks about every batch afresh. The tree has its new shape.
+    pub fn rearrange(&mut self, layout: &Layout, is_in_doubt: bool, tree: &mut Tree, io: &mut Io) {
+        self.layout = layout.clone();
+        let kept = BTreeSet::from_iter(layout.ledgers_of(self.me));
+        for (_, book) in self.books.extract_if(.., |ledger, _| !kept.contains(ledger)) {
+            io.note("ledgers_given_up");
+            book.erase(io.disk);
+        }
+        for ledger in kept {
+            let mates = self.mates_in(ledger);
+            match self.books.get_mut(&ledger) {
+                Some(book) => book.change_mates(mates, is_in_doubt, tree, io),
+                None => self.take_on(ledger, mates, tree, io),
+            }
+        }
+        self.couriers.clear();
+        self.offers.clear();
+        for id in Vec::from_iter(self.pile.ids()) {
+            if layout.is_alone(self.me) {
+                self.pile.confirm_copy(id);
+            }
+            self.ask_afresh(id, tree, io);
+        }
+    }
+
+    pub(super) fn mates_in(&self, ledger: LedgerId) -> Vec<EdgeId> {
+        self.layout.keepers(ledger).iter().copied().filter(|&edge| edge != self.me).collect()
+    }
+
+    fn take_on(&mut self, ledger: LedgerId, mates: Vec<EdgeId>, tree: &mut Tree, io: &mut Io) {
+        io.note("ledgers_taken_on");
+        // It may have counted some of them for a book that it has since given up.
+        for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
+            self.pile.note_uncounted(id, io.disk);
+        }
+        let mut book = Book::new(ledger, mates, io);
+        book.past = Past::Inherited;
+        book.await_mates();
+        book.recount(&mut self.pile, tree, io.disk);
+        book.checkpoint(&mut tree.cells, io.disk);
+        self.books.insert(ledger, book);
+    }
+
+    fn ask_afresh(&mut self, id: BatchId, tree: &mut Tree, io: &mut Io) {
+        let Some(held) = self.pile.get_mut(id) else { return };
+        held.counted_by.clear();
+        (held.asking, held.waits) = (None, 0);
+        let Some(book) = self.books.get(&id.ledger) else { return self.carry(id, io.now, io) };
+        for &mate in &book.mates {
+            self.couriers.entry(mate).or_default().plan(id, Errand::Ask, io.now);
+        }
+        self.fold(id.ledger, id.writer, tree, io);
+    }
+
+    /// Whether this edge's own book can tell how a ledger stands. A new keeper must ask a mate.
+    pub fn speaks_for(&self, ledger: LedgerId) -> bool {
+        self.books.get(&ledger).is_some_and(|book| book.past != Past::Inherited)
+    }
+
+    pub fn copies(&self) -> BTreeMap<LedgerId, LedgerCopy> {
+        let copy =
+            |book: &Book| match (book.past, book.awaited.is_empty() && book.behind.is_empty()) {
+                (Past::Known | Past::Missing, true) => LedgerCopy::Whole,
+                (Past::Known, false) => LedgerCopy::Unconfirmed,
+                _ => LedgerCopy::Empty,
+            };
+        self.books.values().map(|book| (book.id, copy(book))).collect()
+    }
+
+    /// For a retired edge: notes that `keeper` has a batch, and names the next keeper to give it to.
+    pub(super) fn hand_over(&mut self, id: BatchId, keeper: EdgeId) -> Option<EdgeId> {
+        let held = self.pile.get_mut(id).filter(|_| self.layout.is_retired(self.me))?;
+        if !held.counted_by.contains(&keeper) {
+            held.counted_by.push(keeper);
+        }
+        self.layout.keepers(id.ledger).iter().copied().find(|it| !held.counted_by.contains(it))
+    }
+
+    /// Whether each batch that it holds is with two of its keepers, or with its only one.
+    pub fn has_handed_over(&self) -> bool {
+        self.pile.ids().all(|id| {
+            let holders = self.pile.get(id).map_or(0, |held| held.counted_by.len());
+            holders >= self.layout.keepers(id.ledger).len().min(2)
+        })
+    }
+}
+
+impl Book {
+    fn change_mates(
+        &mut self,
+        mates: Vec<EdgeId>,
+        is_in_doubt: bool,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let has_changed = std::mem::replace(&mut self.mates, mates) != self.mates;
+        if !has_changed && !is_in_doubt {
+            return;
+        }
+        // A pact is between two of three. Its partner can get no more evidence in the old era.
+        (self.pact, self.talks) = (Pact::None, Talks::new(io));
+        self.behind.retain(|mate| self.mates.contains(mate));
+        self.closing.clear();
+        if is_in_doubt || !self.awaited.is_empty() {
+            self.awaited.clear();
+            self.await_mates();
+        }
+        self.checkpoint(&mut tree.cells, io.disk);
+    }
+}

@@ -1,0 +1,174 @@
+//! The successors of a layout.
+//!
+//! A seat moves in two versions. The first adds the new keeper beside the old one, and the second,
+//! which *settles* the move, takes the old one off. So a ledger never has fewer copies than before,
+//! unless an operator says that a keeper is gone.
+
+use std::collections::BTreeSet;
+
+use super::{EdgeId, Layout, LayoutError, LedgerId, Member, Stage, placement};
+
+impl Layout {
+    /// With a new seat for an edge in each of `domains`.
+    pub fn enlisting(&self, domains: Vec<String>) -> Result<Self, LayoutError> {
+        let mut next = self.successor();
+        let members = domains.into_iter().map(|domain| Member { stage: Stage::Joining, domain });
+        next.members.extend(members);
+        next.check().map(|()| next)
+    }
+
+    /// With ledgers for those of `edges` that are joining.
+    pub fn admitting(&self, edges: &[EdgeId]) -> Self {
+        let mut next = self.successor();
+        edges.iter().for_each(|&edge| next.advance(edge, Stage::Serving));
+        next.rearranged()
+    }
+
+    /// With other keepers for the ledgers of `edge`, which stays until they have them.
+    pub fn retiring(&self, edge: EdgeId) -> Result<Self, LayoutError> {
+        self.stage(edge).ok_or(LayoutError::NoSuchEdge(edge))?;
+        let mut next = self.successor();
+        next.advance(edge, Stage::Retiring);
+        if next.members.iter().all(|member| member.stage != Stage::Serving) {
+            return Err(LayoutError::LastEdge(edge));
+        }
+        Ok(next.rearranged())
+    }
+
+    /// With `edge` retired at once. Its copies are given up, as if its disk were lost.
+    pub fn without(&self, edge: EdgeId) -> Result<Self, LayoutError> {
+        let mut next = self.retiring(edge)?;
+        next.advance(edge, Stage::Retired);
+        next.keepers.iter_mut().for_each(|keepers| keepers.retain(|&keeper| keeper != edge));
+        next.arriving.retain(|&(_, keeper)| keeper != edge);
+        next.leaving.retain(|&(_, keeper)| keeper != edge);
+        Ok(next)
+    }
+
+    /// With every move ended. Only for when each of [`Self::unsettled`] has its ledger whole.
+    pub fn settled(&self) -> Self {
+        let mut next = self.successor();
+        next.keepers = self.ledgers().map(|ledger| self.staying(ledger).collect()).collect();
+        (next.arriving, next.leaving) = Default::default();
+        let retiring = next.members.iter_mut().filter(|member| member.stage == Stage::Retiring);
+        retiring.for_each(|member| member.stage = Stage::Retired);
+        next
+    }
+
+    /// Whether no seat is moving and no edge retiring.
+    pub fn is_settled(&self) -> bool {
+        self.arriving.is_empty()
+            && self.leaving.is_empty()
+            && self.members.iter().all(|member| member.stage != Stage::Retiring)
+    }
+
+    /// Every keeper of each ledger in which a seat is moving.
+    pub fn unsettled(&self) -> BTreeSet<(LedgerId, EdgeId)> {
+        let ledgers = self.arriving.union(&self.leaving).map(|&(ledger, _)| ledger);
+        ledgers
+            .flat_map(|ledger| self.keepers(ledger).iter().map(move |&edge| (ledger, edge)))
+            .collect()
+    }
+
+    pub(super) fn staying(&self, ledger: LedgerId) -> impl Iterator<Item = EdgeId> {
+        let keepers = self.keepers(ledger).iter().copied();
+        keepers.filter(move |&edge| !self.leaving.contains(&(ledger, edge)))
+    }
+
+    fn successor(&self) -> Self {
+        Self { version: self.version.saturating_add(1), ..self.clone() }
+    }
+
+    fn advance(&mut self, edge: EdgeId, stage: Stage) {
+        if let Some(member) = self.members.get_mut(usize::from(edge.0)) {
+            member.stage = stage.max(member.stage);
+        }
+    }
+
+    /// Starts the moves that lead to a good placement.
+    fn rearranged(mut self) -> Self {
+        let placed = placement::place(&self);
+        self.keepers.resize(placed.len(), Vec::new());
+        self.leaving.clear();
+        for ((ledger, keepers), wanted) in (0..).map(LedgerId).zip(&mut self.keepers).zip(placed) {
+            let unwanted = keepers.iter().filter(|keeper| !wanted.contains(keeper));
+            self.leaving.extend(unwanted.map(|&edge| (ledger, edge)));
+            for edge in wanted {
+                if !keepers.contains(&edge) {
+                    keepers.push(edge);
+                    self.arriving.insert((ledger, edge));
+                }
+            }
+        }
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    fn grown(layout: &Layout, domains: Vec<String>) -> Layout {
+        let layout = layout.enlisting(domains).unwrap();
+        layout.admitting(&Vec::from_iter(layout.edges()))
+    }
+
+    #[test]
+    fn a_cluster_that_grows_in_threes_moves_no_seat() {
+        let three = grown(&Layout::for_edges(1), vec![String::new(); 2]).settled();
+        let thirty = grown(&three, vec![String::new(); 27]);
+        assert!(thirty.leaving.is_empty());
+        assert_eq!(thirty.keepers, Layout::for_edges(30).keepers);
+    }
+
+    #[test]
+    fn retiring_one_of_a_thousand_edges_moves_only_its_seats() {
+        let layout = Layout::for_edges(1000).retiring(EdgeId(500)).unwrap();
+        assert_eq!((layout.arriving.len(), layout.leaving.len()), (1, 1));
+    }
+
+    #[test]
+    fn the_last_edge_cannot_retire() {
+        let layout = Layout::for_edges(2).retiring(EdgeId(0)).unwrap();
+        assert_eq!(layout.retiring(EdgeId(1)), Err(LayoutError::LastEdge(EdgeId(1))));
+    }
+
+    fn domains() -> impl Strategy<Value = Vec<String>> {
+        vec("[a-d]", 1..7)
+    }
+
+    fn check_placement(layout: &Layout) {
+        layout.check().unwrap();
+        let domains = BTreeSet::from_iter(layout.edges().map(|edge| layout.domain(edge)));
+        for ledger in layout.ledgers() {
+            let keepers = layout.keepers(ledger);
+            assert_eq!(keepers.len(), layout.edges().count().min(3));
+            let used = BTreeSet::from_iter(keepers.iter().map(|&edge| layout.domain(edge)));
+            assert_eq!(used.len(), domains.len().min(3), "{layout:?}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn keepers_sit_in_as_many_domains_as_there_are_and_no_move_costs_a_copy(
+            first in domains(),
+            changes in vec((domains(), any::<Option<u16>>()), 0..8),
+        ) {
+            let mut layout = Layout::for_domains(first).unwrap();
+            check_placement(&layout);
+            for (added, retired) in changes {
+                let moving = match retired {
+                    Some(seat) => layout.retiring(EdgeId(seat % layout.edge_count())),
+                    None => Ok(grown(&layout, added)),
+                };
+                let Ok(moving) = moving else { continue };
+                let is_kept = |ledger| moving.keepers(ledger).starts_with(layout.keepers(ledger));
+                prop_assert!(layout.ledgers().all(is_kept));
+                layout = moving.settled();
+                check_placement(&layout);
+            }
+        }
+    }
+}
