@@ -47,7 +47,7 @@ impl From<Refusal> for Failure {
             | Refusal::UnknownCell
             | Refusal::UnknownLedger(_)
             | Refusal::Invalid(_) => ErrorCode::Invalid,
-            Refusal::OtherApp | Refusal::IssuerReplaced(_) => ErrorCode::Conflict,
+            Refusal::BehindVersion | Refusal::IssuerReplaced(_) => ErrorCode::Conflict,
             Refusal::UnknownRelation => ErrorCode::NotFound,
             Refusal::MayNotRead(_) | Refusal::MayNotWrite(_) => ErrorCode::Forbidden,
             Refusal::OverLimit(_) | Refusal::TooLarge => ErrorCode::TooLarge,

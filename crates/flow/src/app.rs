@@ -6,12 +6,12 @@ mod identity;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use driftwood_lattice::table::Heading;
 pub use driftwood_lattice::table::Merge;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::identity::digest;
 pub use self::{
@@ -19,14 +19,17 @@ pub use self::{
     error::AppError,
     identity::{ByRelation, RelationId},
 };
-use crate::{Plan, TallyKind, Type, Value};
+use crate::{Plan, TallyKind, Type, Value, view::edition};
 
 /// A checked application. Immutable.
 #[derive(Clone, Debug, Default)]
 pub struct App {
     relations: Vec<(RelationId, Relation)>,
     places: ByRelation<usize>,
-    grants: Vec<Grant>,
+    pub(crate) grants: Vec<Grant>,
+    pub(crate) source: Arc<str>,
+    /// Filled on first use, once the application is finished.
+    digest: OnceLock<u64>,
 }
 
 /// A variable or a view.
@@ -43,6 +46,9 @@ pub struct Relation {
     /// The ids of the columns after the key.
     #[serde(skip)]
     pub(crate) heading: Heading,
+    /// The form of its [`Edition`](crate::Edition).
+    #[serde(skip)]
+    pub(crate) form: u32,
 }
 
 /// Where a relation's rows come from.
@@ -82,7 +88,7 @@ pub struct Column {
 }
 
 /// Something that a role may do with a relation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     /// The role, as tokens name it.
     pub role: String,
@@ -93,7 +99,7 @@ pub struct Grant {
 }
 
 /// What a [`Grant`] allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Right {
     /// Reading, and subscribing.
     Read,
@@ -102,7 +108,7 @@ pub enum Right {
 }
 
 /// What one writer may put in one tally between two syncs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     /// For a counter, the sum of the amounts; for other kinds, the number of writes.
     pub amount: u64,
@@ -186,10 +192,21 @@ impl App {
         digest(&BTreeMap::from_iter(self.relations()))
     }
 
-    fn push(&mut self, relation: Relation) -> RelationId {
-        let id = relation.id();
-        self.places.get_or_insert_with(id, || self.relations.len());
+    /// Identifies the application with its grants. Files that differ only in style have the same.
+    pub fn digest(&self) -> u64 {
+        *self.digest.get_or_init(|| digest(&(self.fingerprint(), &self.grants)))
+    }
+
+    /// The SQL that it was compiled from. Empty if it was built in another way.
+    pub fn source(&self) -> &str {
+        &self.source
+    }
+
+    pub(crate) fn push(&mut self, relation: Relation) -> RelationId {
+        let (id, place) = (relation.id(), self.relations.len());
+        self.places.get_or_insert_with(id, || place);
         self.relations.push((id, relation));
+        self.relations[place].1.form = edition::form(self, id);
         id
     }
 
@@ -216,14 +233,24 @@ impl std::ops::Index<RelationId> for App {
 }
 
 impl Relation {
-    fn new(name: &str, columns: Vec<Column>, key_len: usize, definition: Definition) -> Self {
+    pub(crate) fn new(
+        name: &str,
+        columns: Vec<Column>,
+        key_len: usize,
+        definition: Definition,
+    ) -> Self {
         let heading = columns.iter().skip(key_len).map(Column::id).collect();
-        Self { name: name.into(), columns, key_len, definition, heading }
+        Self { name: name.into(), columns, key_len, definition, heading, form: 0 }
     }
 
     /// The position of the column with this name.
     pub fn column(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)
+    }
+
+    /// Whether it is derived, and not a variable.
+    pub fn is_view(&self) -> bool {
+        matches!(self.definition, Definition::View(_))
     }
 
     /// The kind of tally, if this is one.

@@ -77,13 +77,33 @@ impl Holder {
     /// Starts to hold `relation`, with an empty state. A view that was being computed from held
     /// variables reads from its own state from now on.
     pub fn hold(&mut self, relation: RelationId) {
-        if self.held.contains_key(&relation) {
-            return;
+        if !self.held.contains_key(&relation) {
+            self.hold_as(relation, &self.app.clone());
         }
+    }
+
+    /// Holds `relation` as the application `source` defines it, with an empty state in place of
+    /// any that was held. It still reads in the columns of the holder's own application, and watchers
+    /// hear only the difference.
+    pub fn hold_as(&mut self, relation: RelationId, source: &App) {
         self.pass_on_rises();
         self.tell_watchers(relation, Sign::Removed);
-        self.computed.iter_mut().for_each(|views| views.forget(relation));
-        self.held.insert(relation, Held::new(&self.app, relation, &mut self.tallies));
+        let mut rows = Batch::default();
+        if matches!(self.app[relation].definition, Definition::Table(_))
+            && !self.computed.is_empty()
+        {
+            let shown = self.read(relation).into_iter().flat_map(|all| all.iter());
+            shown.for_each(|row| rows.push(row, Sign::Removed));
+        }
+        for views in &mut self.computed {
+            views.forget(relation);
+            if !rows.is_empty() {
+                views.table_changed(relation, &rows, &mut self.tallies, &mut self.watches);
+            }
+        }
+        self.tallies.declare(source);
+        let held = Held::new(source, relation, &self.app[relation], &mut self.tallies);
+        self.held.insert(relation, held);
         self.tell_watchers(relation, Sign::Added);
         self.compute_more_views();
     }

@@ -57,6 +57,7 @@ use crate::{
 pub struct Replica {
     catalog: Catalog,
     derived: Derived,
+    maintains_all: bool,
 }
 
 /// All but the catalog, so that it can follow a merge of the catalog as it happens.
@@ -75,10 +76,8 @@ struct Derived {
 impl Replica {
     /// An empty replica that maintains every view.
     pub fn new(app: Arc<App>) -> Self {
-        let views: Vec<_> =
-            app.relations().map(|(id, _)| id).filter(|&id| is_view(&app, id)).collect();
-        let mut replica = Self::inputs_only(app);
-        replica.maintain(&views);
+        let mut replica = Self { maintains_all: true, ..Self::inputs_only(app) };
+        replica.maintain_missing(&[]);
         replica
     }
 
@@ -93,7 +92,7 @@ impl Replica {
             watches: Watches::default(),
             app,
         };
-        Self { catalog: Catalog::default(), derived }
+        Self { catalog: Catalog::default(), derived, maintains_all: false }
     }
 
     /// The application.
@@ -173,7 +172,7 @@ impl Replica {
             Some(tally) => {
                 Rows::of_variable(Sorted::Tally(tally), self.app()[relation].columns.len())
             }
-            None if is_view(self.app(), relation) => {
+            None if self.app()[relation].is_view() => {
                 self.derived.read_view(relation).expect("a view is watched before it is read")
             }
             None => read_table(self.app(), &self.catalog, &self.derived.censuses, relation),
@@ -197,7 +196,7 @@ impl Replica {
     /// Includes `relation` in [`Step::changes`] from now on, and maintains it if it is a view.
     pub fn watch(&mut self, relation: RelationId) {
         self.derived.pass_on_rises();
-        if is_view(self.app(), relation) && self.derived.read_view(relation).is_none() {
+        if self.app()[relation].is_view() && self.derived.read_view(relation).is_none() {
             self.maintain(&[relation]);
         }
         self.derived.watches.watch(relation, &mut self.derived.tallies);
@@ -213,6 +212,46 @@ impl Replica {
         // An earlier publication may have a delta waiting, which its holders still need.
         publications.entry(relation).or_insert(publication);
         state
+    }
+
+    /// Reads as `app` says from now on. No data is rewritten or dropped, and only the views that
+    /// change, or whose tables do, are derived again.
+    ///
+    /// A relation stays watched if it [reads alike](App::reads_alike), and published if its
+    /// [edition](App::edition) is the same.
+    pub fn upgrade(&mut self, app: Arc<App>) {
+        let derived = &mut self.derived;
+        derived.pass_on_rises();
+        let old = std::mem::replace(&mut derived.app, app.clone());
+        derived.tallies.declare(&app);
+        for (id, table) in app.relations().filter(|&(id, now)| old.get(id) != Some(now)) {
+            if matches!(table.definition, Definition::Table(_)) {
+                let rows = visible::rows_from(self.catalog.table(id), table, &[]);
+                derived.censuses.insert(id, rows.collect());
+            }
+        }
+        derived.watches.retain(|id| app.reads_alike(&old, id));
+        derived.publications.retain(|&id, _| app.has_edition(old.edition(id)));
+        let maintained = Vec::from_iter(derived.maintained.iter().flat_map(Maintained::views));
+        derived.maintained.retain(|views| views.survives(&old, &app));
+        self.maintain_missing(&maintained);
+    }
+
+    /// Keeps the levels of `other`'s tallies too, for an upgrade that may yet bring them into view.
+    pub fn keep_tallies_of(&mut self, other: &App) {
+        self.derived.tallies.declare(other);
+    }
+
+    /// Maintains those of `wanted`, or of all views if that is its way, which it does not yet.
+    fn maintain_missing(&mut self, wanted: &[RelationId]) {
+        let views = self.app().relations().filter(|(_, it)| it.is_view()).map(|(id, _)| id);
+        let is_missing = |view: &RelationId| {
+            (self.maintains_all || wanted.contains(view)) && self.derived.read_view(*view).is_none()
+        };
+        let missing = Vec::from_iter(views.filter(is_missing));
+        if !missing.is_empty() {
+            self.maintain(&missing);
+        }
     }
 
     fn maintain(&mut self, views: &[RelationId]) {
@@ -273,10 +312,6 @@ impl Observer for Derived {
             publication.table_merged(table, died, &mut self.tallies);
         }
     }
-}
-
-fn is_view(app: &App, relation: RelationId) -> bool {
-    matches!(app[relation].definition, Definition::View(_))
 }
 
 fn read_table<'a>(

@@ -84,7 +84,35 @@ fn compile(source: &str) -> Outcome<App> {
     }
     let mut draft = declare_in_order(&declarations)?;
     grants.iter().try_for_each(|grant| grant.apply(&mut draft))?;
-    Ok(draft.finish())
+    let mut app = draft.finish();
+    app.source = source.into();
+    Ok(app)
+}
+
+/// An error that points at the declaration of `relation` in `source`, or at one of its columns.
+pub(crate) fn locate(
+    source: &str,
+    relation: &str,
+    column: Option<&str>,
+    message: String,
+    help: &str,
+) -> SqlError {
+    let find = || {
+        let statements = statement::split(source).ok()?.into_iter();
+        let mut declarations =
+            statements.filter_map(|it| Declaration::parse(&mut Statement::new(it).ok()?).ok());
+        let declaration = declarations.find(|it| name_of(it.name()) == relation)?;
+        let field = match (&declaration, column) {
+            (Declaration::Variable(variable), Some(column)) => variable.field(column),
+            _ => None,
+        };
+        Some(field.unwrap_or(declaration.name()).span)
+    };
+    let fault = Fault::new(message, help);
+    match stacker::grow(STACK_BYTES, find) {
+        Some(span) => fault.or_at(span).in_source(source),
+        None => fault.in_source(source),
+    }
 }
 
 /// Declares each relation in the order of the file, but after all that it reads.

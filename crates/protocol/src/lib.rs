@@ -15,6 +15,7 @@ mod refusal;
 mod storage;
 mod sync;
 mod updates;
+mod version;
 mod wire;
 
 pub use batch::{Mark, Update, WriterId};
@@ -32,4 +33,5 @@ pub use refusal::Refusal;
 pub use storage::{MemoryStorage, OpenError, Start, Storage};
 pub use sync::{Home, Receipt, Standing, SyncReply, SyncRequest, Upload};
 pub use updates::Updates;
+pub use version::{Version, VersionId};
 pub use wire::{PROTOCOL_VERSION, WireError};

@@ -8,11 +8,11 @@ pub enum Refusal {
     /// The bytes do not decode.
     #[error(transparent)]
     Wire(#[from] WireError),
-    /// The caller runs another SQL file.
+    /// The write was made under a SQL file that this edge has not been given.
     #[error(
-        "this cluster runs another application, or another version of it; use the same SQL file"
+        "this edge lacks the SQL file that this write was made under; try another edge, or apply that file"
     )]
-    OtherApp,
+    BehindVersion,
     /// An update names no tally of the application, or does not suit it.
     #[error("an update does not suit any tally of this application; check its key and its amount")]
     UnknownCell,

@@ -8,14 +8,13 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerId, Mark, WireError, download, wire};
+use crate::{LedgerId, Mark, Version, VersionId, WireError, download, wire};
 
 /// One request of a sync.
 #[derive(Clone, Debug, Serialize)]
 pub struct SyncRequest {
-    /// The [`fingerprint`](driftwood_flow::App::fingerprint) of the device's application.
-    #[serde(with = "postcard::fixint::le")]
-    pub app: u64,
+    /// The cluster's version of the application, as far as the device has heard.
+    pub version: VersionId,
     /// At most [`Self::UPLOADS_MAX`]: one for each writer that has something unfolded.
     pub uploads: Vec<Upload>,
     /// At most [`Self::DOWNLOADS_MAX`], each for another relation.
@@ -51,7 +50,10 @@ pub struct SyncReply {
     /// It is catching up only with this device: each has edits that the other lacks. Merged, the two
     /// could hide a row that both have, since each knows that the other's version of it is dead.
     pub diverged: bool,
-    /// One for each download, in order; none while catching up.
+    /// The edge's version, if that is later than the device's, or differs and the device insists.
+    pub version: Option<Version>,
+    /// One for each download, in order; none while catching up. One is empty if the edge's version
+    /// does not have that edition, or does not let the device read it.
     #[serde(skip)]
     pub pieces: Vec<Bytes>,
 }
@@ -105,7 +107,7 @@ impl SyncRequest {
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
-        let ((app, uploads), rest): ((_, Vec<_>), _) = wire::decode_front(bytes)?;
+        let ((version, uploads), rest): ((_, Vec<_>), _) = wire::decode_front(bytes)?;
         if uploads.len() > Self::UPLOADS_MAX || rest.len() > Self::DOWNLOADS_BYTES_MAX {
             return Err(WireError::Malformed);
         }
@@ -115,7 +117,7 @@ impl SyncRequest {
         if downloads.len() > relations.len().min(Self::DOWNLOADS_MAX) {
             return Err(WireError::Malformed);
         }
-        Ok(Self { app: u64::from_le_bytes(app), uploads, downloads, insists })
+        Ok(Self { version, uploads, downloads, insists })
     }
 }
 

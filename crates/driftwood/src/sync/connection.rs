@@ -93,7 +93,7 @@ impl<'a> Connection<'a> {
             .send(&request.encode()[..])
             .map_err(|cause| self.unavailable(cause))?;
         if response.status() != StatusCode::OK {
-            let blames_content = matches!(response.status().as_u16(), 400 | 403 | 413 | 429);
+            let blames_content = matches!(response.status().as_u16(), 400 | 403 | 409 | 413 | 429);
             self.turned_uploads_down.set(blames_content && !request.uploads.is_empty());
             return Err(self.refusal(response));
         }
@@ -120,8 +120,11 @@ impl<'a> Connection<'a> {
             serde_json::from_slice(&body.unwrap_or_default()).unwrap_or_default();
         let message =
             json["error"]["message"].as_str().map_or_else(|| status.to_string(), Into::into);
-        let is_passing =
-            matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS);
+        // A conflict is with the edge's version of the application, and another may have the next.
+        let is_passing = matches!(
+            status,
+            StatusCode::REQUEST_TIMEOUT | StatusCode::CONFLICT | StatusCode::TOO_MANY_REQUESTS
+        );
         match status {
             StatusCode::UNAUTHORIZED => Error::Unauthorized { edge, message },
             _ if status.is_client_error() && !is_passing => Error::Refused { edge, message },

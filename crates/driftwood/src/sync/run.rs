@@ -206,6 +206,9 @@ impl<'a> Run<'a> {
                 )) => {
                     return Err(connection.unavailable(cause));
                 }
+                Err(Error::Device(cause @ DeviceError::OtherApp)) => {
+                    return Err(Error::Refused { edge: edge.into(), message: cause.to_string() });
+                }
                 received => received?,
             }
             if let Some(outcome) = session.outcome() {

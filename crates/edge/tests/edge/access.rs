@@ -72,7 +72,8 @@ fn a_phone_reads_its_view_and_adds_impressions_and_nothing_else() {
 
     let before = operator.get("/v1/digests").ok();
     let mut download = impressions(7, 1);
-    let contracts = App::from_sql(PINECREST).unwrap().find("contracts").unwrap();
+    let app = App::from_sql(PINECREST).unwrap();
+    let contracts = app.edition(app.find("contracts").unwrap());
     download.downloads.push(Course::new(contracts, Cursor::default()).request().clone());
     let threshold = json!({"variable": "impressions", "key": [7], "until": {"at_least": 1}});
     for reply in [

@@ -1,5 +1,8 @@
 //! Writing, and bad input of every kind.
 
+use driftwood_flow::App;
+use driftwood_lattice::Lane;
+use driftwood_protocol::{Cell, Update, Updates};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -127,7 +130,10 @@ fn a_sync_of_another_application_or_version_is_refused() {
     assert!(
         phone.send("POST", "/v1/device/sync", &bytes).fails(400, "invalid").contains("version")
     );
-    request.app += 1;
+    let other =
+        App::from_sql("CREATE TABLE impressions (ad BIGINT PRIMARY KEY, n COUNTER);").unwrap();
+    let cell = Cell { tally: other.find("impressions").unwrap(), lane: Lane::Up, key: 1.into() };
+    request.uploads[0].updates = Updates::pack([&Update { cell, amount: 1 }]).encode();
     phone.sync(&request).fails(409, "conflict");
     assert_eq!(cluster.operator(0).rows("impressions"), json!([]));
 }

@@ -126,7 +126,8 @@ impl Draft {
     }
 
     /// The application.
-    pub fn finish(self) -> App {
+    pub fn finish(mut self) -> App {
+        self.app.digest.take();
         self.app
     }
 

@@ -43,7 +43,7 @@ pub(crate) struct GatePlan<'a> {
 }
 
 /// A comparison of the count with an expression of the row.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize)]
 pub(crate) struct Limit {
     value: Expr,
     /// Whether the answer changes one past the value (`<=`, `>`), and not at it (`<`, `>=`).

@@ -23,6 +23,11 @@ impl Watches {
         self.0.entry(relation).or_default();
     }
 
+    /// Stops watching the relations that fail `keeps`.
+    pub fn retain(&mut self, keeps: impl Fn(RelationId) -> bool) {
+        self.0.retain(|&relation, _| keeps(relation));
+    }
+
     /// Notes what `rises` do to the rows of the watched tallies.
     pub fn levels_rose(&mut self, rises: &[Rise], tallies: &Tallies) {
         for (&relation, nets) in &mut self.0 {

@@ -10,6 +10,8 @@ use sqlparser::{
 
 use crate::{AppError, TooLarge, Type, TypeError};
 
+const UNNAMED: &str = "SQL";
+
 /// A mistake in an application's SQL file. Give it to [`miette`] to show it with its line.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("line {line}: {message}")]
@@ -26,9 +28,11 @@ pub struct SqlError {
 }
 
 impl SqlError {
-    /// Names the file, for a report to show.
+    /// Names the file, for a report to show, unless it has a name.
     pub fn in_file(mut self, name: impl AsRef<str>) -> Self {
-        *self.file = NamedSource::new(name, self.file.inner().clone());
+        if self.file.name() == UNNAMED {
+            *self.file = NamedSource::new(name, self.file.inner().clone());
+        }
         self
     }
 }
@@ -123,7 +127,7 @@ impl Fault {
             span,
             message: self.message,
             help: self.help,
-            file: Box::new(NamedSource::new("SQL", source.into())),
+            file: Box::new(NamedSource::new(UNNAMED, source.into())),
         }
     }
 }

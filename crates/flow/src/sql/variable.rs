@@ -170,6 +170,11 @@ impl Variable {
         declared.map(drop).map_err(|error| Fault::among(error, &spans))
     }
 
+    /// Where the column with this name is declared.
+    pub fn field(&self, name: &str) -> Option<&Ident> {
+        self.fields.iter().find(|field| field.column.name == name).map(|field| &field.name)
+    }
+
     fn key_len(&self) -> Outcome<usize> {
         let Some(key) = &self.key else {
             return Ok(if self.set.is_some() { self.fields.len() } else { 0 });

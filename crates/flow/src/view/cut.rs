@@ -29,6 +29,7 @@ pub(crate) struct Cut {
 }
 
 /// A lookup directly over a carrier.
+#[derive(serde::Serialize)]
 pub(crate) struct CarrierLookup {
     pub carrier: usize,
     pub tally: RelationId,

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use crate::{App, Definition, Expr, Plan, RelationId, Row, Value};
+use crate::{App, Definition, Expr, Plan, Relation, RelationId, Row, Value};
 
 /// A relation, taken apart.
 pub(crate) struct Factors {
@@ -27,6 +27,31 @@ impl Factors {
             Definition::View(plan) => Self::of_plan(app, plan),
             _ => Self::of_plan(app, &Arc::new(Plan::Scan(relation))),
         }
+    }
+
+    /// The factors of `relation`, with the columns that another file, which declares it as `shown`,
+    /// expects. One that `app` lacks reads as its default or null; if it may be neither, no row shows.
+    pub fn shown_as(app: &App, relation: RelationId, shown: &Relation) -> Self {
+        let (mut factors, have) = (Self::of(app, relation), &app[relation]);
+        if have.columns == shown.columns {
+            return factors;
+        }
+        let mut columns = Vec::new();
+        for column in &shown.columns {
+            let place = have.column(&column.name).filter(|&place| {
+                let found = &have.columns[place];
+                found.ty == column.ty && (column.nullable || !found.nullable)
+            });
+            if place.is_none() && !column.nullable && column.default == Value::Null {
+                factors.plans[0] =
+                    factors.plans[0].clone().filter(vec![Expr::Literal(false.into())]);
+            }
+            columns.push(place.map_or(Expr::Literal(column.default.clone()), Expr::Column));
+        }
+        let whole = factors.plans[0].clone().map(columns.clone());
+        factors
+            .pick(app, &columns)
+            .unwrap_or_else(|| Self { plans: vec![whole], layout: Layout::whole(columns.len()) })
     }
 
     fn of_plan(app: &App, plan: &Arc<Plan>) -> Self {
@@ -100,6 +125,10 @@ impl Layout {
             [only] => only.clone(),
             _ => Row::new(self.0.iter().map(|&(factor, place)| parts[factor][place].clone())),
         }
+    }
+
+    pub fn places(&self) -> &[(usize, usize)] {
+        &self.0
     }
 
     pub fn width(&self) -> usize {

@@ -7,7 +7,9 @@
 use driftwood_lattice::Dot;
 
 use super::maintained::{Listener, Maintained};
-use crate::{App, Derivation, RelationId, ViewState, graph::Sign, inputs::tallies::Tallies};
+use crate::{
+    App, Derivation, Relation, RelationId, ViewState, graph::Sign, inputs::tallies::Tallies,
+};
 
 /// A view's state, and what it reads as.
 pub(crate) struct Held {
@@ -18,8 +20,8 @@ pub(crate) struct Held {
 }
 
 impl Held {
-    pub fn new(app: &App, relation: RelationId, tallies: &mut Tallies) -> Self {
-        let view = Maintained::of_carriers(app, relation, tallies);
+    pub fn new(app: &App, relation: RelationId, shown: &Relation, tallies: &mut Tallies) -> Self {
+        let view = Maintained::of_carriers(app, relation, shown, tallies);
         Self { state: ViewState::default(), view, losers: Vec::new() }
     }
 

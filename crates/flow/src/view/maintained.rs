@@ -11,7 +11,7 @@ use super::{
     output::Output,
 };
 use crate::{
-    App, Concurrent, Definition, Plan, RelationId, Row, Rows,
+    App, Concurrent, Definition, Plan, Relation, RelationId, Row, Rows,
     graph::{Batch, Compiler, Graph, NodeId, Sign},
     inputs::tallies::{Rise, Tallies},
     read::Sorted,
@@ -50,6 +50,7 @@ impl Maintained {
         tallies: &mut Tallies,
         rows_of: impl Fn(RelationId) -> Rows<'a>,
     ) -> Self {
+        let views = views.iter().map(|&view| (view, Factors::of(app, view), None)).collect();
         let mut maintained = Self::compile(app, views, None, tallies);
         let scanned = maintained.scans.clone().into_iter();
         for (table, source) in scanned.filter(|(id, _)| app[*id].tally_kind().is_none()) {
@@ -58,9 +59,24 @@ impl Maintained {
         maintained
     }
 
-    /// Computes `view` from its carriers, which are empty for now.
-    pub fn of_carriers(app: &App, view: RelationId, tallies: &mut Tallies) -> Self {
-        Self::compile(app, &[view], Some(Cut::of(app, view)), tallies)
+    /// Computes `view` from its carriers, which are empty for now, with the columns of `shown`.
+    pub fn of_carriers(
+        app: &App,
+        view: RelationId,
+        shown: &Relation,
+        tallies: &mut Tallies,
+    ) -> Self {
+        let views = vec![(view, Factors::shown_as(app, view, shown), unique_key_len(shown))];
+        Self::compile(app, views, Some(Cut::of(app, view)), tallies)
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = RelationId> {
+        self.layouts.keys().copied()
+    }
+
+    /// Whether it computes under `new` what it did under `old`, from rows of the same form.
+    pub fn survives(&self, old: &App, new: &App) -> bool {
+        self.views().chain(self.scans.keys().copied()).all(|id| old.get(id) == new.get(id))
     }
 
     pub fn read(&self, view: RelationId) -> Option<Rows<'_>> {
@@ -116,9 +132,14 @@ impl Maintained {
         });
     }
 
-    fn compile(app: &App, views: &[RelationId], cut: Option<Cut>, tallies: &mut Tallies) -> Self {
-        let views: Vec<_> = views.iter().map(|&view| (view, Factors::of(app, view))).collect();
-        let plans = || views.iter().flat_map(|(_, factors)| &factors.plans);
+    /// Each view comes with the length of its key, if versions of one row may meet in it.
+    fn compile(
+        app: &App,
+        views: Vec<(RelationId, Factors, Option<usize>)>,
+        cut: Option<Cut>,
+        tallies: &mut Tallies,
+    ) -> Self {
+        let plans = || views.iter().flat_map(|(_, factors, _)| &factors.plans);
         let mut compiler = Compiler::new(app, tallies);
         let carriers = cut.iter().flat_map(|cut| &cut.carriers);
         let carriers = carriers.map(|plan| compiler.source(plan.clone())).collect();
@@ -131,8 +152,7 @@ impl Maintained {
         let sinks = plans().map(|plan| compiler.rows(plan)).collect();
         let graph = compiler.finish();
         let (mut layouts, mut outputs) = (BTreeMap::new(), Vec::new());
-        for (view, Factors { plans, layout }) in views {
-            let key_len = unique_key_len(app, view).filter(|_| cut.is_some());
+        for (view, Factors { plans, layout }, key_len) in views {
             for factor in 0..plans.len() {
                 let key_len = key_len.map(|columns| layout.share_of(factor, columns));
                 outputs.push((view, factor, Output::new(key_len)));
@@ -168,8 +188,7 @@ impl Maintained {
 }
 
 /// How many leading columns identify a row, if that is fewer than all.
-fn unique_key_len(app: &App, id: RelationId) -> Option<usize> {
-    let relation = &app[id];
+fn unique_key_len(relation: &Relation) -> Option<usize> {
     let keeps_all = relation.definition == Definition::Table(Concurrent::KeepAll);
     (relation.key_len < relation.columns.len() && !keeps_all).then_some(relation.key_len)
 }

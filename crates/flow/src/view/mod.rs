@@ -4,6 +4,7 @@ mod bounds;
 mod contents;
 pub(crate) mod cut;
 mod derivation;
+pub(crate) mod edition;
 pub(crate) mod factors;
 pub(crate) mod held;
 pub(crate) mod maintained;
@@ -14,5 +15,6 @@ mod state;
 
 pub use contents::Content;
 pub use derivation::{Derivation, Support};
+pub use edition::Edition;
 pub use shape::ViewShape;
 pub use state::{ViewState, ViewStateError};

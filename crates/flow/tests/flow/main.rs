@@ -13,4 +13,5 @@ mod reads;
 mod scene;
 mod shrunk;
 mod starting_late;
+mod upgrades;
 mod why;

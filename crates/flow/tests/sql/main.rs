@@ -9,6 +9,7 @@ mod mistakes;
 mod plans;
 mod queries;
 mod typed;
+mod upgrades;
 
 use driftwood_flow::{App, Definition, Relation};
 

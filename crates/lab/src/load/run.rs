@@ -53,7 +53,7 @@ pub struct Run {
 /// The application, as a phone needs to know it.
 pub struct Pinecrest {
     pub app: Arc<App>,
-    pub fingerprint: u64,
+    pub version: driftwood_protocol::VersionId,
     pub ads: RelationId,
     pub impressions: RelationId,
 }
@@ -155,6 +155,6 @@ impl Pinecrest {
         let app = Arc::new(App::from_sql(APP_SQL)?);
         let find = |name| app.find(name).with_context(|| format!("Pinecrest has no `{name}`"));
         let (ads, impressions) = (find("ads")?, find("impressions")?);
-        Ok(Self { fingerprint: app.fingerprint(), ads, impressions, app })
+        Ok(Self { version: driftwood_protocol::VersionId::first(&app), ads, impressions, app })
     }
 }

@@ -27,6 +27,9 @@ pub enum DeviceError {
         "this is more than the SQL file lets one device add to `{0}` between syncs; sync first"
     )]
     OverLimit(String),
+    /// The cluster's SQL file shares no variable with the device's.
+    #[error("the cluster runs another application; check the edges' addresses, and the SQL file")]
+    OtherApp,
     /// An edge's reply does not answer the request.
     #[error("the edge's reply does not answer the request; try another edge")]
     WrongReply,

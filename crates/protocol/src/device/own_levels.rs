@@ -34,7 +34,8 @@ impl OwnLevel {
         holder: &mut Holder,
     ) -> Result<(), OpenError> {
         let is_known = |(tally, key): &(RelationId, Key)| {
-            app.get(*tally).is_some_and(|it| it.tally_kind().is_some() && it.accepts_key(key))
+            // An earlier program may have written a tally that this one lacks.
+            app.get(*tally).is_none_or(|it| it.tally_kind().is_some() && it.accepts_key(key))
         };
         let mut outcome = Ok(());
         disk.scan(&Space::Levels.key(&[]), &mut |name, value| match wire::decode(&name[1..])

@@ -1,5 +1,6 @@
 //! All that a device remembers besides its updates, levels and views: about a hundred bytes.
 
+use driftwood_flow::{App, RelationId};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -9,8 +10,8 @@ use crate::{OpenError, Storage, storage::Space, wire};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Record {
-    /// The application's fingerprint.
-    app: u64,
+    /// The variables of the application that made the folder. Every version of it has some of them.
+    variables: Vec<RelationId>,
     /// Edges derive writers from the subject, so a resend under another would count twice.
     subject: String,
     pub outbox: Outbox,
@@ -21,9 +22,10 @@ pub(super) struct Record {
 }
 
 impl Record {
-    pub fn new(app: u64, identity: &Identity) -> Self {
+    pub fn new(app: &App, identity: &Identity) -> Self {
         Self {
-            app,
+            variables: (app.relations().filter(|(_, it)| !it.is_view()).map(|(id, _)| id))
+                .collect(),
             subject: identity.subject.clone(),
             outbox: Outbox::default(),
             allowance: Allowance::default(),
@@ -33,10 +35,10 @@ impl Record {
         }
     }
 
-    /// The record on disk, if there is one. It must be this application's and this subject's.
+    /// The record on disk, if there is one. It must be of a version of this application, and this subject's.
     pub fn load(
         disk: &mut dyn Storage,
-        app: u64,
+        app: &App,
         subject: &str,
     ) -> Result<Option<Self>, OpenError> {
         let Some(bytes) = disk.get(&Space::Device.key(&[])) else {
@@ -46,7 +48,7 @@ impl Record {
         };
         let record = wire::decode::<Self>(&bytes).ok().filter(|record| record.outbox.is_sound());
         let record = record.ok_or(OpenError::Damaged("record of the device"))?;
-        if record.app != app {
+        if record.variables.iter().all(|&id| app.get(id).is_none()) {
             return Err(OpenError::Foreign("application"));
         }
         record.check_subject(subject)?;

@@ -14,7 +14,6 @@ use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, download::Subscri
 /// anything is shown or sent. If the commit fails, drop the device and open it again.
 pub struct Device {
     pub(super) app: Arc<App>,
-    pub(super) fingerprint: u64,
     pub(super) role: String,
     pub(super) record: Record,
     pub(super) subscriptions: Subscriptions,
@@ -36,28 +35,29 @@ pub struct Identity {
 impl Device {
     /// Reads the device from `disk`, or starts a new one on an empty disk.
     ///
-    /// Its one write comes last, and every later call repeats it. So if that commit finds the disk
-    /// full, the device may still be used.
+    /// The folder may have been made with another version of `app`.
+    ///
+    /// What it writes is repeated by every later call, or by the next start. So if that commit finds
+    /// the disk full, the device may still be used.
     pub fn open(
         app: Arc<App>,
         identity: &Identity,
         start: Start,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
-        let fingerprint = app.fingerprint();
-        let stored = Record::load(disk, fingerprint, &identity.subject)?;
+        let stored = Record::load(disk, &app, &identity.subject)?;
         let mut subscriptions = Subscriptions::open(app.clone(), disk)?;
         OwnLevel::restore(disk, &app, subscriptions.holder_mut())?;
         subscriptions.holder_mut().step();
 
         let carries_on = start.vouched && stored.is_some();
-        let mut record = stored.unwrap_or_else(|| Record::new(fingerprint, identity));
+        let mut record = stored.unwrap_or_else(|| Record::new(&app, identity));
         if !carries_on {
             record.outbox.close();
             record.save(disk);
         }
         let (role, entropy) = (identity.role.clone(), start.entropy);
-        Ok(Self { app, fingerprint, role, record, subscriptions, entropy, changes: Vec::new() })
+        Ok(Self { app, role, record, subscriptions, entropy, changes: Vec::new() })
     }
 
     /// Takes the role of a new token, which must name the same subject.
@@ -118,7 +118,10 @@ impl Device {
         disk: &mut dyn Storage,
         relation: RelationId,
     ) -> Result<(), DeviceError> {
-        if !self.app.may_read(&self.role, relation) {
+        if ![&self.app, self.subscriptions.followed()]
+            .iter()
+            .any(|app| app.may_read(&self.role, relation))
+        {
             return Err(DeviceError::MayNotRead(self.app[relation].name.clone()));
         }
         if !self.subscriptions.holds(relation) {
@@ -176,6 +179,7 @@ impl Device {
             home: homing.home,
             writers: outbox.writers,
             forks: outbox.forks,
+            version: self.subscriptions.version().map(|version| version.number),
         }
     }
 
@@ -189,7 +193,8 @@ impl Device {
         let relation = &self.app[tally];
         let name = || relation.name.clone();
         let kind = relation.tally_kind().ok_or_else(|| DeviceError::NotATally(name()))?;
-        let limits = self.app.may_write(&self.role, tally);
+        let limits = self.subscriptions.followed().may_write(&self.role, tally);
+        let limits = limits.or_else(|| self.app.may_write(&self.role, tally));
         let limits = limits.ok_or_else(|| DeviceError::MayNotWrite(name()))?;
         if relation.accepts_key(key) {
             Ok((kind, limits))

@@ -11,7 +11,7 @@ use super::{
     stream::Stream,
 };
 use crate::{
-    Receipt, Storage, SyncReply, SyncRequest, Updates, Upload,
+    Receipt, Storage, SyncReply, SyncRequest, Update, Updates, Upload, Version,
     download::{DownloadError, Progress},
 };
 
@@ -26,6 +26,8 @@ pub struct Session {
     downloads: Vec<RelationId>,
     /// The open stream, as it was when the sync began.
     before: Option<Stream>,
+    /// The edge could not serve some download, as it has an earlier version or fewer edits.
+    is_edge_behind: bool,
     outcome: Option<Outcome>,
 }
 
@@ -91,15 +93,31 @@ impl Device {
 
     /// Begins a sync that hands nothing over, for when an edge has refused or delayed the uploads.
     pub fn begin_download(&self) -> Session {
-        // A right that a new token has lost must not get the rest refused too.
-        let readable = self.subscribed().filter(|&it| self.app.may_read(&self.role, it));
         Session {
             goal: WriteId(self.record.outbox.saved),
             period: None,
             deliveries: Vec::new(),
-            downloads: readable.collect(),
+            downloads: self.readable(),
+            is_edge_behind: false,
             before: None,
             outcome: None,
+        }
+    }
+
+    /// A right that a new token or a new version has lost must not get the rest refused too.
+    fn readable(&self) -> Vec<RelationId> {
+        let app = self.subscriptions.followed();
+        self.subscribed().filter(|&relation| app.may_read(&self.role, relation)).collect()
+    }
+
+    /// How many of the first `updates` go in one batch. Those that the cluster's version does not
+    /// allow yet go apart, so that all before them get through.
+    fn batch_len(&self, updates: &[Update]) -> usize {
+        let followed = self.subscriptions.followed();
+        let is_allowed = |it: &&Update| followed.may_write(&self.role, it.cell.tally).is_some();
+        match updates.iter().take_while(is_allowed).count() {
+            0 => allowance::fitting(&self.app, &self.role, updates),
+            allowed => allowance::fitting(followed, &self.role, &updates[..allowed]),
         }
     }
 
@@ -119,8 +137,7 @@ impl Device {
             let Some(stream) = self.record.outbox.stream(delivery.nonce) else { continue };
             let (base, updates) =
                 stream.read(disk, delivery.next.max(stream.folded), delivery.goal)?;
-            let batch =
-                Updates::pack(&updates[..allowance::fitting(&self.app, &self.role, &updates)]);
+            let batch = Updates::pack(&updates[..self.batch_len(&updates)]);
             let (end, updates) = (base.seq + batch.len() as u64, batch.encode());
             is_last &= end >= delivery.goal;
             bytes += updates.len();
@@ -130,8 +147,9 @@ impl Device {
         let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
         let downloads = due.map(|&relation| self.subscriptions.request(relation)).collect();
-        let (app, insists) = (self.fingerprint, self.record.divergence.insists);
-        Ok(Exchange { request: SyncRequest { app, uploads, downloads, insists }, ends })
+        let version = self.subscriptions.version().map(Version::id).unwrap_or_default();
+        let insists = self.record.divergence.insists;
+        Ok(Exchange { request: SyncRequest { version, uploads, downloads, insists }, ends })
     }
 
     /// Takes in the edge's reply to `exchange`. After an error, begin again at another edge.
@@ -149,6 +167,7 @@ impl Device {
             return Err(DeviceError::WrongReply);
         }
         let received = (self.receive_receipts(disk, session, exchange, &reply.receipts))
+            .and_then(|()| self.receive_version(disk, session, reply))
             .and_then(|()| self.receive_pieces(disk, session, exchange, reply));
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
         let is_over = session.downloads.is_empty() || reply.catching_up;
@@ -195,6 +214,24 @@ impl Device {
         Ok(())
     }
 
+    fn receive_version(
+        &mut self,
+        disk: &mut dyn Storage,
+        session: &mut Session,
+        reply: &SyncReply,
+    ) -> Result<(), DeviceError> {
+        let known = self.subscriptions.version().map(Version::id);
+        // The version that it knows may have been lost with the only disk that had it.
+        let is_news = |it: &&Version| Some(it.id()) > known || self.record.divergence.insists;
+        let Some(version) = reply.version.as_ref().filter(is_news) else { return Ok(()) };
+        if !version.app.is_related_to(&self.app) {
+            return Err(DeviceError::OtherApp);
+        }
+        self.subscriptions.follow(disk, version.clone());
+        session.downloads = self.readable();
+        Ok(())
+    }
+
     fn receive_pieces(
         &mut self,
         disk: &mut dyn Storage,
@@ -202,8 +239,18 @@ impl Device {
         exchange: &Exchange,
         reply: &SyncReply,
     ) -> Result<(), DeviceError> {
+        self.subscriptions.set_insists(self.record.divergence.insists);
         for (request, piece) in exchange.request.downloads.iter().zip(&reply.pieces) {
-            match self.subscriptions.receive(disk, request, piece.clone()) {
+            let progress = match piece.is_empty() {
+                true if reply.version.is_some() => Ok(Progress::More),
+                true => Ok(Progress::Behind),
+                false => self.subscriptions.receive(disk, request, piece.clone()),
+            };
+            match progress {
+                Ok(Progress::Behind) => {
+                    session.downloads.retain(|&relation| relation != request.relation);
+                    session.is_edge_behind = true;
+                }
                 // With a resend ahead, the view does not yet reflect the device's own updates.
                 Ok(Progress::Done) if session.deliveries.is_empty() => {
                     session.downloads.retain(|&relation| relation != request.relation);
@@ -230,10 +277,10 @@ impl Device {
             record.outbox.close();
         }
         let safe = record.outbox.is_safe_through(session.goal);
-        let current = session.downloads.is_empty();
+        let current = session.downloads.is_empty() && !session.is_edge_behind;
         if current {
             record.divergence = Divergence::default();
-        } else if reply.diverged {
+        } else if reply.diverged || session.is_edge_behind {
             record.divergence.turned_away(now_ms);
         }
         if safe && current {

@@ -35,4 +35,6 @@ pub struct Status {
     /// How many of them turned out to be in use by a clone as well. Updates that the two wrote
     /// under the same stamps were counted once between them, so some were lost.
     pub forks: u64,
+    /// The number of the cluster's version of the application, once an edge has told it.
+    pub version: Option<u32>,
 }

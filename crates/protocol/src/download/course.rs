@@ -6,7 +6,7 @@
 //! frontier covers them all. Each torn round doubles the size of a piece, so that a download ends
 //! however often the relation changes: a round of one piece is always steady.
 
-use driftwood_flow::RelationId;
+use driftwood_flow::Edition;
 use driftwood_lattice::{Dot, DotSet, Lattice};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub struct Course {
     cursor: Cursor,
     /// The size of this download's first pieces.
     piece_bytes: u32,
+    /// Whether the device has large values from another edition.
+    has_values: bool,
     /// The frontier that this round's requests tell.
     from: DotSet,
     request: Request,
@@ -55,19 +57,36 @@ struct Round {
 
 impl Course {
     /// The course of a device that has `cursor`, in pieces of about [`Request::PIECE_BYTES`].
-    pub fn new(relation: RelationId, cursor: Cursor) -> Self {
-        Self::open(relation, cursor, Request::PIECE_BYTES)
+    pub fn new(edition: Edition, cursor: Cursor) -> Self {
+        Self::open(edition, cursor, Request::PIECE_BYTES)
     }
 
     /// The same from the start of the download, in pieces of about `piece_bytes`.
     pub fn with_piece_bytes(self, piece_bytes: u32) -> Self {
-        Self::open(self.request.relation, self.cursor, piece_bytes)
+        let mut course = Self { piece_bytes, ..self };
+        course.start_over();
+        course
     }
 
-    fn open(relation: RelationId, cursor: Cursor, piece_bytes: u32) -> Self {
+    /// The course of the same device, from `cursor` in another edition.
+    pub(super) fn moved_to(&self, edition: Edition, cursor: Cursor, has_values: bool) -> Self {
+        let mut course = Self { has_values, ..Self::open(edition, cursor, self.piece_bytes) };
+        course.start_over();
+        course
+    }
+
+    fn open(edition: Edition, cursor: Cursor, piece_bytes: u32) -> Self {
         let (from, request) =
-            (cursor.frontier.clone(), Request::first(relation, cursor.clone(), piece_bytes));
-        Self { cursor, piece_bytes, from, request, round: None, torn: DotSet::default() }
+            (cursor.frontier.clone(), Request::first(edition, cursor.clone(), piece_bytes));
+        Self {
+            cursor,
+            piece_bytes,
+            has_values: false,
+            from,
+            request,
+            round: None,
+            torn: DotSet::default(),
+        }
     }
 
     /// What to ask, at any edge, any number of times.
@@ -107,8 +126,9 @@ impl Course {
 
     /// Goes back to the first request of this download.
     pub(super) fn start_over(&mut self) {
-        *self =
-            Self::open(self.request.relation, std::mem::take(&mut self.cursor), self.piece_bytes);
+        (self.round, self.torn) = (None, DotSet::default());
+        self.request.piece_bytes = self.piece_bytes;
+        self.begin_round(self.cursor.clone());
     }
 
     fn end_round(&mut self, round: Round, lacking: &[Dot]) -> Next {
@@ -127,7 +147,7 @@ impl Course {
             (cursor.frontier, cursor.position) = (self.from.clone(), None);
         }
         if steady && lacking.is_empty() {
-            self.cursor = cursor;
+            (self.cursor, self.has_values) = (cursor, false);
             self.start_over();
             return Next::Apply;
         }
@@ -138,7 +158,9 @@ impl Course {
 
     fn begin_round(&mut self, cursor: Cursor) {
         self.from = cursor.frontier.clone();
-        self.request = Request::first(self.request.relation, cursor, self.request.piece_bytes);
+        self.request = Request::first(self.request.edition(), cursor, self.request.piece_bytes);
+        // Later rounds take values as they come, or constant edits would leave one lacking for ever.
+        self.request.has_values = self.has_values && self.from.is_empty();
     }
 
     fn double_pieces(&mut self) {

@@ -1,6 +1,6 @@
 //! What a device asks for. Every part of it means the same at every edge.
 
-use driftwood_flow::RelationId;
+use driftwood_flow::{Edition, RelationId};
 use driftwood_lattice::{Actor, Dot, DotSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -12,7 +12,11 @@ use crate::wire;
 pub struct Request {
     /// The view or variable.
     pub relation: RelationId,
+    #[serde(with = "postcard::fixint::le")]
+    form: u32,
     pub(super) cursor: Cursor<Told>,
+    /// The device has large values from another edition, and will ask for any that it lacks.
+    pub(super) has_values: bool,
     pub(super) resume: Resume,
     pub(super) wanted: Wanted,
     /// About how large the piece may be.
@@ -28,8 +32,17 @@ impl Request {
     /// A frontier of more bytes than this, or than a piece, is told by its digest if that will do.
     const FRONTIER_BYTES_MAX: u32 = 512;
 
+    /// The edition that is asked for.
+    pub fn edition(&self) -> Edition {
+        Edition { relation: self.relation, form: self.form }
+    }
+
     /// The first request of a round.
-    pub(super) fn first(relation: RelationId, cursor: Cursor, piece_bytes: u32) -> Self {
+    pub(super) fn first(
+        Edition { relation, form }: Edition,
+        cursor: Cursor,
+        piece_bytes: u32,
+    ) -> Self {
         let Cursor { frontier, position, bounds } = cursor;
         let is_long = wire::size(&frontier) > piece_bytes.min(Self::FRONTIER_BYTES_MAX) as usize;
         let frontier = if is_long && position.is_some() {
@@ -38,7 +51,15 @@ impl Request {
             Told::Whole(frontier)
         };
         let cursor = Cursor { frontier, position, bounds };
-        Self { relation, cursor, resume: Resume::Start, wanted: Wanted::default(), piece_bytes }
+        Self {
+            relation,
+            form,
+            cursor,
+            has_values: false,
+            resume: Resume::Start,
+            wanted: Wanted::default(),
+            piece_bytes,
+        }
     }
 }
 

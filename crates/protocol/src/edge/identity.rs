@@ -72,10 +72,6 @@ impl Identity {
         disk.put(&Space::Edge.key(&[]), &wire::encode(self));
     }
 
-    pub fn app(&self) -> u64 {
-        self.app
-    }
-
     pub fn lineage(&self) -> u64 {
         xxh3_64(&self.lineage.to_le_bytes())
     }

@@ -4,7 +4,7 @@ use driftwood_flow::{Key, TallyOp};
 use driftwood_lattice::{Actor, Dot, DotSet, Lane};
 use driftwood_protocol::{
     Caller, Cell, Durability, LedgerId, Mark, Refusal, Request, Response, SyncRequest, Update,
-    Updates, Upload, WireError, Write,
+    Updates, Upload, VersionId, WireError, Write,
     download::{Course, Cursor},
 };
 
@@ -41,7 +41,7 @@ fn sync(uploads: impl IntoIterator<Item = Upload>) -> Request {
     let uploads = uploads.into_iter().collect();
     Request::Sync(
         mallory(),
-        SyncRequest { app: APP.fingerprint(), uploads, downloads: vec![], insists: false },
+        SyncRequest { version: VersionId::first(&APP), uploads, downloads: vec![], insists: false },
     )
 }
 
@@ -161,9 +161,13 @@ fn no_phone_can_put_a_key_in_a_set_for_ever() {
 
 #[test]
 fn a_small_request_cannot_ask_for_one_view_many_times() {
-    let download = Course::new(id("ads"), Cursor::default()).request().clone();
-    let request =
-        SyncRequest { app: 0, uploads: vec![], downloads: vec![download; 2], insists: false };
+    let download = Course::new(APP.edition(id("ads")), Cursor::default()).request().clone();
+    let request = SyncRequest {
+        version: VersionId::default(),
+        uploads: vec![],
+        downloads: vec![download; 2],
+        insists: false,
+    };
     assert_eq!(SyncRequest::decode(&request.encode()).unwrap_err(), WireError::Malformed);
 }
 
@@ -172,9 +176,9 @@ fn a_cursor_that_would_decode_to_millions_of_runs_is_refused() {
     let request = |runs: u32| {
         let dots = (0..runs).map(|n| Dot { actor: Actor(1), seq: 2 * u64::from(n) });
         let cursor = postcard::to_stdvec(&(DotSet::from_iter(dots), [None::<()>; 2])).unwrap();
-        let course = Course::new(id("ads"), postcard::from_bytes(&cursor).unwrap());
+        let course = Course::new(APP.edition(id("ads")), postcard::from_bytes(&cursor).unwrap());
         SyncRequest {
-            app: 0,
+            version: VersionId::default(),
             uploads: vec![],
             downloads: vec![course.request().clone()],
             insists: false,

@@ -132,7 +132,9 @@ impl Phone {
         self.send(cluster, seat, &session);
     }
 
+    /// But for its two copies of the SQL file: the cluster's, and the one that `ads` is read by.
     pub fn disk_bytes(&self) -> usize {
-        self.disk.0.iter().map(|(key, value)| key.len() + value.len()).sum()
+        let all: usize = self.disk.0.iter().map(|(key, value)| key.len() + value.len()).sum();
+        all - 2 * APP.source().len()
     }
 }

@@ -245,7 +245,7 @@ fn a_value_outside_the_view_is_not_given_to_whoever_names_it() {
     let mut scene = Scene::new();
     scene.synced_phone();
     scene.switch(0, false);
-    let mut course = Course::new(*ADS, Cursor::default());
+    let mut course = Course::new(scene.app.edition(*ADS), Cursor::default());
     let mut values = 0;
     let mut guesses: Vec<_> = scene.edge.replica.catalog().seen().iter().collect();
     for expected in [Next::Continue, Next::Apply] {

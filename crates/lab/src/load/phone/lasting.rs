@@ -98,8 +98,8 @@ impl Installed {
         let (mut installed, mut download) =
             (Self::default(), Download::new(run, Cursor::default()));
         loop {
-            let (app, downloads) = (run.app.fingerprint, vec![download.course.request().clone()]);
-            let request = SyncRequest { app, uploads: vec![], downloads, insists: false };
+            let (version, downloads) = (run.app.version, vec![download.course.request().clone()]);
+            let request = SyncRequest { version, uploads: vec![], downloads, insists: false };
             let body = Some(("application/octet-stream", request.encode()));
             let call = Call { path: "/v1/device/sync", token: &token, body };
             let reply = SyncReply::decode(&connection.call(call).await?)?;

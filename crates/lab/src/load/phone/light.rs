@@ -172,7 +172,7 @@ impl OpenSync {
         let download = self.download.as_ref().filter(|_| is_last);
         let downloads = download.map(|download| download.course.request().clone());
         SyncRequest {
-            app: run.app.fingerprint,
+            version: run.app.version,
             uploads,
             downloads: downloads.into_iter().collect(),
             insists: false,
@@ -182,7 +182,7 @@ impl OpenSync {
 
 impl Download {
     pub fn new(run: &Run, cursor: Cursor) -> Self {
-        Self { course: Course::new(run.app.ads, cursor), staged: None }
+        Self { course: Course::new(run.app.app.edition(run.app.ads), cursor), staged: None }
     }
 
     /// Merges a piece. If that ends the download, saves the view and gives its list.

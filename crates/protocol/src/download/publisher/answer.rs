@@ -29,7 +29,7 @@ const STEPS: u16 = 2 * BUCKETS;
 /// The piece that answers `request`. The feed shows exactly the edits of `seen`.
 pub(super) fn answer(feed: &Feed, run: u64, seen: &DotSet, request: &Request) -> Vec<Bytes> {
     let budget_bytes = request.piece_bytes.min(Request::PIECE_BYTES_MAX) as usize;
-    let Some(needs) = Needs::new(feed, run, request) else {
+    let Some(needs) = Needs::new(feed, run, seen, request) else {
         let header = Header::bare(request.relation, Seen::Unplaced);
         return Writer::default().finish(&header, &feed.codebook);
     };
@@ -95,10 +95,11 @@ struct Needs<'a> {
     moment: Option<Moment>,
     /// It has the bounds up to this tick.
     bounds_tick: u64,
+    has_values: bool,
 }
 
 impl<'a> Needs<'a> {
-    fn new(feed: &'a Feed, run: u64, request: &'a Request) -> Option<Self> {
+    fn new(feed: &'a Feed, run: u64, seen: &'a DotSet, request: &'a Request) -> Option<Self> {
         let cursor = &request.cursor;
         let tick = cursor.position.filter(|position| position.run == run).map(|p| p.tick);
         let tick = tick.filter(|tick| (feed.first_tick..=feed.tick).contains(tick));
@@ -106,9 +107,10 @@ impl<'a> Needs<'a> {
         let (frontier, moment) = feed.milestones.locate(&cursor.frontier, tick)?;
         Some(Self {
             feed,
-            frontier: Frontier::new(frontier, feed.codebook.actors()),
+            frontier: Frontier::new(frontier, seen, feed.codebook.actors()),
             moment,
             bounds_tick: if has_bounds { feed.tick } else { tick.unwrap_or(0) },
+            has_values: request.has_values,
         })
     }
 
@@ -156,6 +158,9 @@ impl<'a> Needs<'a> {
     fn values(&self) -> Selection<'a, Stay> {
         let (shelf, had) = (&self.feed.values.shelf, self.moment.map_or(0, |moment| moment.had));
         let mut values = Selection::new(shelf);
+        if self.has_values {
+            return values;
+        }
         for span in shelf.spans_after(had) {
             if span.ticks.start > had && self.frontier.lacks_each(&span.hull) {
                 values.add_all(span);

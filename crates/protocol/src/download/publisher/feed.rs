@@ -204,7 +204,10 @@ impl Feed {
 /// among those it goes by how far along its actor's sequence each one is.
 fn newest(support: &[Dot], before: &DotSet, seen: &DotSet) -> Dot {
     let along = |dot: &Dot| dot.seq as f64 / seen.last_seq(dot.actor).max(1) as f64;
-    let new = support.iter().map(|dot| ((!before.contains(*dot), along(dot).to_bits()), *dot));
+    // The dot of a default is no edit's, so it cannot tell whether a device has the row.
+    let rank =
+        |dot: &Dot| (seen.last_seq(dot.actor) > 0, !before.contains(*dot), along(dot).to_bits());
+    let new = support.iter().map(|dot| (rank(dot), *dot));
     new.max().expect("a row rests on a dot").1
 }
 

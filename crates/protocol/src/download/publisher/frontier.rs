@@ -16,6 +16,8 @@ pub(super) struct NumberedDot {
 /// A device's frontier, arranged so that a dot takes one comparison unless its actor has gaps.
 pub(super) struct Frontier<'a> {
     pub dots: &'a DotSet,
+    /// The edge's own.
+    seen: &'a DotSet,
     actors: &'a [Actor],
     ends: Vec<OnceCell<(u64, u64)>>,
 }
@@ -34,8 +36,8 @@ struct Limits {
 }
 
 impl<'a> Frontier<'a> {
-    pub fn new(dots: &'a DotSet, actors: &'a [Actor]) -> Self {
-        Self { dots, actors, ends: vec![OnceCell::new(); actors.len()] }
+    pub fn new(dots: &'a DotSet, seen: &'a DotSet, actors: &'a [Actor]) -> Self {
+        Self { dots, seen, actors, ends: vec![OnceCell::new(); actors.len()] }
     }
 
     #[inline]
@@ -60,7 +62,11 @@ impl<'a> Frontier<'a> {
     fn ends(&self, number: u32) -> (u64, u64) {
         *self.ends[number as usize].get_or_init(|| {
             let actor = self.actors[number as usize];
-            (self.dots.unbroken_seq(actor), self.dots.last_seq(actor))
+            match self.dots.last_seq(actor) {
+                // No edit mints the dots of defaults. Each is as old as its row, which has its own.
+                0 if self.seen.last_seq(actor) == 0 => (u64::MAX, 0),
+                last => (self.dots.unbroken_seq(actor), last),
+            }
         })
     }
 }

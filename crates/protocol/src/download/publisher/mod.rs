@@ -30,12 +30,20 @@ pub struct Publisher {
     feeds: BTreeMap<RelationId, Feed>,
     /// Whether edits were merged since the last step.
     edited: bool,
+    /// The last tick of any feed that was dropped. A device may still have a position in it.
+    dropped_tick: u64,
 }
 
 impl Publisher {
     /// An empty publisher. No other, on this edge or another, may have the same `run`.
     pub fn new(app: Arc<App>, run: u64) -> Self {
-        Self { replica: Replica::inputs_only(app), run, feeds: BTreeMap::new(), edited: false }
+        Self {
+            replica: Replica::inputs_only(app),
+            run,
+            feeds: BTreeMap::new(),
+            edited: false,
+            dropped_tick: 0,
+        }
     }
 
     /// Merges edits of the tables.
@@ -124,7 +132,19 @@ impl Publisher {
         }
     }
 
-    /// One piece, in chunks. The caller has checked that the relation exists and may be read.
+    /// Follows `app` from now on. A feed whose edition stays is kept as it is, and so are all the
+    /// cursors into it. It keeps the levels of every tally in `vocabulary`.
+    pub fn upgrade(&mut self, app: Arc<App>, vocabulary: &App) {
+        self.step();
+        let old = self.replica.app().clone();
+        let is_outdated = |&id: &RelationId, _: &mut Feed| !app.has_edition(old.edition(id));
+        let dropped = self.feeds.extract_if(.., is_outdated);
+        self.dropped_tick = dropped.fold(self.dropped_tick, |tick, (_, feed)| tick.max(feed.tick));
+        self.replica.keep_tallies_of(vocabulary);
+        self.replica.upgrade(app);
+    }
+
+    /// One piece, in chunks. The caller has checked that the edition exists and may be read.
     ///
     /// The first request for a relation publishes it, unless that is done.
     pub fn answer(&mut self, request: &Request) -> Vec<Bytes> {
@@ -138,7 +158,11 @@ impl Publisher {
     fn publish(&mut self, relation: RelationId) {
         if !self.publishes(relation) {
             self.step();
-            let feed = Feed::new(&self.replica.publish(relation), self.replica.catalog(), 0);
+            let feed = Feed::new(
+                &self.replica.publish(relation),
+                self.replica.catalog(),
+                self.dropped_tick,
+            );
             self.feeds.insert(relation, feed);
         }
     }

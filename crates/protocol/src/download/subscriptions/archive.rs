@@ -9,9 +9,10 @@ use std::ops::Range;
 use driftwood_flow::RelationId;
 use serde::{Deserialize, Serialize};
 
+use super::source;
 use crate::{
     OpenError, Storage,
-    download::{Course, DownloadError, Piece, Request},
+    download::{Course, Cursor, DownloadError, Piece, Request},
     storage::Space,
 };
 
@@ -34,6 +35,8 @@ pub(super) struct Archive {
     staged: Extent,
     /// The size of the first download, or of the last snapshot.
     compact_bytes: u64,
+    /// While the staged pieces are of another edition: the cursor of the applied ones.
+    pub left_at: Option<Cursor>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -44,7 +47,13 @@ struct Extent {
 
 impl Archive {
     pub fn new(relation: RelationId) -> Self {
-        Self { relation, applied: Extent::default(), staged: Extent::default(), compact_bytes: 0 }
+        Self {
+            relation,
+            applied: Extent::default(),
+            staged: Extent::default(),
+            compact_bytes: 0,
+            left_at: None,
+        }
     }
 
     /// Every head on `disk`.
@@ -138,6 +147,7 @@ impl Archive {
     pub fn erase(mut self, disk: &mut dyn Storage) {
         self.clear(disk);
         disk.delete(&self.head_key());
+        source::erase(disk, self.relation);
     }
 
     pub fn relation(&self) -> RelationId {

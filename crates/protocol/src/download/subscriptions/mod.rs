@@ -3,6 +3,7 @@
 mod archive;
 mod names;
 mod snapshot;
+mod source;
 mod subscription;
 mod survey;
 mod update;
@@ -14,7 +15,9 @@ use driftwood_flow::{App, Holder, RelationId};
 
 use self::{archive::Archive, subscription::Subscription};
 use super::{DownloadError, Request};
-use crate::{OpenError, Storage};
+use crate::{OpenError, Storage, Version, storage::Space, wire};
+
+const VERSION: &[u8] = &[3];
 
 /// The views and variables that a device holds.
 ///
@@ -23,6 +26,8 @@ use crate::{OpenError, Storage};
 pub struct Subscriptions {
     holder: Holder,
     each: BTreeMap<RelationId, Subscription>,
+    /// The cluster's, once an edge has told it.
+    version: Option<Version>,
 }
 
 /// Where a download stands after a piece.
@@ -32,26 +37,59 @@ pub enum Progress {
     Done,
     /// Nothing shows yet. Ask again, at any edge.
     More,
+    /// The edge gave a whole new edition, but lacks edits that the device has shown. Ask elsewhere.
+    Behind,
 }
 
 impl Subscriptions {
     /// Reads every subscription from `disk`, with any download that was under way.
+    ///
+    /// Each reads in the columns that `app` gives it. One that `app` lacks is erased.
     pub fn open(app: Arc<App>, disk: &mut dyn Storage) -> Result<Self, OpenError> {
-        let (mut holder, mut each) = (Holder::new(app), BTreeMap::new());
+        let version = disk.get(&Space::Views.key(&[VERSION])).map(|record| wire::decode(&record));
+        let version: Option<Version> =
+            version.transpose().map_err(|_| OpenError::Damaged("version"))?;
+        let (mut holder, mut each) = (Holder::new(app.clone()), BTreeMap::new());
+        let followed = version.as_ref().map_or(&app, |version| &version.app);
         for (archive, course) in Archive::list(disk)? {
             let relation = archive.relation();
-            let subscription = Subscription::restore(disk, &mut holder, archive, course);
+            if app.get(relation).is_none() {
+                archive.erase(disk);
+                continue;
+            }
+            let subscription = Subscription::restore(disk, &mut holder, followed, archive, course);
             each.insert(relation, subscription.map_err(|_| OpenError::Damaged("view"))?);
         }
-        Ok(Self { holder, each })
+        Ok(Self { holder, each, version })
+    }
+
+    /// The cluster's version of the application, if an edge has told it.
+    pub fn version(&self) -> Option<&Version> {
+        self.version.as_ref()
+    }
+
+    /// The application whose editions are asked for: the cluster's, or until then the device's own.
+    pub fn followed(&self) -> &Arc<App> {
+        self.version.as_ref().map_or(self.holder.app(), |version| &version.app)
+    }
+
+    /// Takes up `version`. A relation whose edition changes reads as it did until its next download
+    /// is whole; any other keeps its cursor.
+    pub fn follow(&mut self, disk: &mut dyn Storage, version: Version) {
+        disk.put(&Space::Views.key(&[VERSION]), &wire::encode(&version));
+        for subscription in self.each.values_mut() {
+            subscription.follow(disk, &mut self.holder, &version.app);
+        }
+        self.version = Some(version);
     }
 
     /// Holds `relation` from now on, unless it is held already.
     pub fn subscribe(&mut self, disk: &mut dyn Storage, relation: RelationId) {
-        self.each.entry(relation).or_insert_with(|| {
-            self.holder.hold(relation);
-            Subscription::new(disk, relation)
-        });
+        let has_it = self.followed().get(relation).is_some();
+        let app = if has_it { self.followed() } else { self.holder.app() }.clone();
+        self.each
+            .entry(relation)
+            .or_insert_with(|| Subscription::new(disk, &mut self.holder, app, relation));
     }
 
     /// Removes `relation` from `disk`. A holder cannot forget, so open the rest again.
@@ -72,6 +110,11 @@ impl Subscriptions {
         if let Some(subscription) = self.each.get_mut(&relation) {
             subscription.set_piece_bytes(disk, bytes);
         }
+    }
+
+    /// Lets a new edition of each relation replace the old even if it lacks edits that were shown.
+    pub fn set_insists(&mut self, insists: bool) {
+        self.each.values_mut().for_each(|subscription| subscription.insists = insists);
     }
 
     /// The relations that are held.

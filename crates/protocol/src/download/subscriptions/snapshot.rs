@@ -1,6 +1,6 @@
 //! Replacing an archive's pieces by new ones that hold only what is alive.
 
-use driftwood_flow::ViewState;
+use driftwood_flow::{Edition, ViewState};
 use driftwood_lattice::{Dot, DotProbe, DotSet};
 
 use super::{archive::Archive, names::Names};
@@ -87,7 +87,8 @@ impl Snapshot<'_> {
         let relation = self.archive.relation();
         let header = Header::bare(relation, Seen::Also(DotSet::new()));
         let piece = std::mem::take(&mut self.writer).finish(&header, &self.codebook).concat();
-        let request = Request::first(relation, Cursor::default(), PIECE_BYTES);
+        // A stored request serves only to decode its piece, which needs no form.
+        let request = Request::first(Edition { relation, form: 0 }, Cursor::default(), PIECE_BYTES);
         self.archive.stage(self.disk, &request, &piece);
     }
 }

@@ -4,16 +4,23 @@
 //! then does the [`Holder`] see them, between two of its steps, and the disk count them as applied,
 //! in the same transaction. So a reader never sees half of an edit, or a row without its bound.
 //!
+//! A new edition is staged in the same way, beside the old one, and replaces it in one such step.
+//!
 //! Cost: the deaths are merged before any new row is built, so old and new rows never meet in memory.
 
-use driftwood_flow::{Holder, RelationId, ViewShape, ViewState};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use driftwood_flow::{App, Holder, RelationId, ViewShape, ViewState};
 use driftwood_lattice::{DotProbe, Lattice};
 
 use super::{
     Progress,
     archive::Archive,
     names::Names,
-    snapshot,
+    snapshot, source,
     survey::{Holdings, Survey},
     update::Update,
 };
@@ -23,6 +30,11 @@ use crate::{
 };
 
 pub(super) struct Subscription {
+    /// Defines what the course fetches. While the archive has a `left_at`, the holder has not it yet.
+    source: Arc<App>,
+    /// Defines what the holder has.
+    held: Arc<App>,
+    pub insists: bool,
     course: Course,
     archive: Archive,
     /// The large values in the archive's applied pieces, but for most that no row uses.
@@ -32,32 +44,94 @@ pub(super) struct Subscription {
 
 impl Subscription {
     /// A subscription that has nothing yet.
-    pub fn new(disk: &mut dyn Storage, relation: RelationId) -> Self {
-        let (archive, course) = (Archive::new(relation), Course::new(relation, Cursor::default()));
+    pub fn new(
+        disk: &mut dyn Storage,
+        holder: &mut Holder,
+        app: Arc<App>,
+        relation: RelationId,
+    ) -> Self {
+        holder.hold_as(relation, &app);
+        let (archive, course) =
+            (Archive::new(relation), Course::new(app.edition(relation), Cursor::default()));
         archive.save(disk, &course);
-        Self { course, archive, names: Names::default(), staged: Survey::default() }
+        source::save(disk, relation, &app, BTreeMap::new());
+        let (names, staged) = Default::default();
+        Self { source: app.clone(), held: app, insists: false, course, archive, names, staged }
     }
 
     /// Merges the archive's applied pieces into `holder`, and surveys the rest.
     pub fn restore(
         disk: &mut dyn Storage,
         holder: &mut Holder,
+        followed: &Arc<App>,
         archive: Archive,
-        course: Course,
+        mut course: Course,
     ) -> Result<Self, DownloadError> {
-        let (app, relation) = (holder.app().clone(), archive.relation());
-        let shape = ViewShape::of(&app, relation).ok_or(DownloadError::Malformed)?;
+        let (own, relation) = (holder.app().clone(), archive.relation());
+        let app = source::load(disk, relation, [followed, &own], holder)?;
+        let source = if archive.left_at.is_some() { followed } else { &app }.clone();
+        let shape = ViewShape::of(&source, relation).ok_or(DownloadError::Malformed)?;
+        if !source.has_edition(course.request().edition()) {
+            // Only a program that was replaced before its first sync may differ so from its course.
+            if !archive.staged().is_empty() || !archive.applied().is_empty() {
+                return Err(DownloadError::Malformed);
+            }
+            course = course.moved_to(source.edition(relation), Cursor::default(), false);
+        }
+        holder.hold_as(relation, &app);
         let (mut applied, mut names, mut staged) =
             (Survey::default(), Names::default(), Survey::default());
         archive.read(disk, archive.applied(), |piece| {
             piece.deaths().map(|d| _ = applied.dead.merge(&d))
         })?;
-        merge(holder, relation, applied, &mut names, |update| {
+        merge(holder, &app, relation, applied, &mut names, |update| {
             archive.read(disk, archive.applied(), |piece| update.read(piece))
         })?;
         let held = Holdings { shape: &shape, names: &names, dead: holder.state(relation).dead() };
         archive.read(disk, archive.staged(), |piece| staged.add(piece, held))?;
-        Ok(Self { course, archive, names, staged })
+        Ok(Self { source, held: app, insists: false, course, archive, names, staged })
+    }
+
+    /// Fetches the edition that `app` has from now on, if it has one.
+    pub fn follow(&mut self, disk: &mut dyn Storage, holder: &mut Holder, app: &Arc<App>) {
+        let relation = self.archive.relation();
+        self.source = if app.get(relation).is_some() { app } else { &self.held }.clone();
+        let edition = self.source.edition(relation);
+        let is_held = self.held.has_edition(edition);
+        if self.course.request().edition() != edition {
+            let shown = self.archive.left_at.take().unwrap_or_else(|| self.course.cursor().clone());
+            let is_bare = shown == Cursor::default();
+            let (cursor, left_at) = match is_held {
+                true => (shown, None),
+                false => (Cursor::default(), (!is_bare).then_some(shown)),
+            };
+            self.course = self.course.moved_to(edition, cursor, !is_held && self.names.len() > 0);
+            self.archive.left_at = left_at;
+            self.start_over(disk);
+        }
+        if self.archive.left_at.is_none() {
+            if !self.source.reads_alike(&self.held, relation) || !is_held {
+                let state = holder.state(relation).clone();
+                holder.hold_as(relation, &self.source);
+                holder.merge(relation, &state);
+            }
+            self.held = self.source.clone();
+            source::save(disk, relation, &self.held, BTreeMap::new());
+        }
+    }
+
+    /// Drops the rows of the old edition. Its deaths and bounds are true of any, so they stay.
+    fn leave_old_edition(&mut self, disk: &mut dyn Storage, holder: &mut Holder) {
+        let relation = self.archive.relation();
+        let shape = ViewShape::of(&self.source, relation).expect("the source has it");
+        let old = holder.state(relation);
+        let (bounds, unread) = (old.bounds().clone().into_iter())
+            .partition(|((tally, key), _)| shape.fits_bound(*tally, key));
+        let kept = ViewState::from_parts(Vec::new(), old.dead().clone(), BTreeSet::new(), bounds);
+        holder.hold_as(relation, &self.source);
+        holder.merge(relation, &kept);
+        source::save(disk, relation, &self.source, unread);
+        self.held = self.source.clone();
     }
 
     /// Removes all of it from `disk`.
@@ -83,7 +157,7 @@ impl Subscription {
         bytes: &[u8],
     ) -> Result<Progress, DownloadError> {
         let piece = Piece::decode(request, bytes)?;
-        let shape = ViewShape::of(holder.app(), request.relation).expect("it is held");
+        let shape = ViewShape::of(&self.source, request.relation).expect("it is held");
         let dead = holder.state(request.relation).dead();
         let held = Holdings { shape: &shape, names: &self.names, dead };
         self.staged.add(&piece, held)?;
@@ -91,6 +165,14 @@ impl Subscription {
 
         let mut course = self.course.clone();
         let next = course.advance(&piece, || lacking);
+        let goes_back = |shown: &Cursor| !course.cursor().frontier.covers(&shown.frontier);
+        if next == Next::Apply
+            && !self.insists
+            && self.archive.left_at.as_ref().is_some_and(goes_back)
+        {
+            self.start_over(disk);
+            return Ok(Progress::Behind);
+        }
         let changed = match next {
             Next::Continue => {
                 self.archive.stage(disk, request, bytes);
@@ -122,15 +204,19 @@ impl Subscription {
         last: &Piece<'_>,
         bytes: &[u8],
     ) -> Result<bool, DownloadError> {
+        let is_new_edition = self.archive.left_at.take().is_some();
+        if is_new_edition {
+            self.leave_old_edition(disk, holder);
+        }
         let (archive, relation) = (&mut self.archive, self.course.request().relation);
         let survey = std::mem::take(&mut self.staged);
-        let is_new = merge(holder, relation, survey, &mut self.names, |update| {
+        let is_new = merge(holder, &self.source, relation, survey, &mut self.names, |update| {
             archive.read(disk, archive.staged(), |piece| update.read(piece))?;
             update.read(last)
-        })?;
+        })? || is_new_edition;
         if !is_new {
             archive.unstage(disk);
-        } else if archive.would_bloat(bytes) {
+        } else if is_new_edition || archive.would_bloat(bytes) {
             snapshot::write(disk, archive, holder.state(relation), &mut self.names);
         } else {
             archive.stage(disk, self.course.request(), bytes);
@@ -155,6 +241,7 @@ impl Subscription {
 /// Merges the survey's deaths, and then the rest, which `read` reads. Says whether any of it was new.
 fn merge(
     holder: &mut Holder,
+    source: &App,
     relation: RelationId,
     mut survey: Survey,
     names: &mut Names,
@@ -167,7 +254,7 @@ fn merge(
     names.retain(|name| !dead.contains(name));
     survey.make_room(names);
 
-    let shape = ViewShape::of(holder.app(), relation).expect("it is held");
+    let shape = ViewShape::of(source, relation).expect("it is held");
     let mut update = Update::new(dead, names, shape);
     read(&mut update)?;
     let brings_values = update.brings_values();

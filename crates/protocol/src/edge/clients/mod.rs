@@ -47,7 +47,7 @@ impl Clients {
         let open = match request {
             _ if self.waiting.len() >= WAITING_MAX => Err(Refusal::Busy),
             Request::Sync(caller, request) => {
-                OpenSync::start(&caller, request, identity, pace, parts, io).map(Open::Sync)
+                OpenSync::start(&caller, request, pace, parts, io).map(Open::Sync)
             }
             Request::Write(caller, writes, wanted) => {
                 write::stamp(&caller, writes, Commit::Now, identity, pace, parts, io)

@@ -9,10 +9,11 @@ use super::{
     pace::{Debtor, Pace, Price},
 };
 use crate::{
-    Caller, Millis, Refusal, Response, SyncReply, SyncRequest, Updates, Upload, WriterId,
+    Caller, Millis, Refusal, Response, SyncReply, SyncRequest, Updates, Upload, VersionId,
+    WriterId,
     batch::Batch,
     download,
-    edge::{Io, Parts, identity::Identity, ledger::Ledgers, tuning::DETOUR_MS},
+    edge::{Io, Parts, ledger::Ledgers, tuning::DETOUR_MS},
 };
 
 pub(super) struct OpenSync {
@@ -21,6 +22,8 @@ pub(super) struct OpenSync {
     prices: Vec<Price>,
     debtor: Debtor,
     downloads: Vec<download::Request>,
+    role: String,
+    version: VersionId,
     insists: bool,
     /// Until when to wait for edits that the device has and this edge lacks.
     patient_until: Millis,
@@ -30,16 +33,13 @@ impl OpenSync {
     pub fn start(
         caller: &Caller,
         request: SyncRequest,
-        identity: &Identity,
         pace: &mut Pace,
         parts: &mut Parts,
         io: &mut Io,
     ) -> Result<Self, Refusal> {
-        if request.app != identity.app() {
-            return Err(Refusal::OtherApp);
-        }
-        let app = parts.edits.latest.app();
-        for download in &request.downloads {
+        let (app, version) = (parts.edits.latest.app(), parts.version().id());
+        // A device that has another version cannot know what this one has, or allows.
+        for download in request.downloads.iter().filter(|_| request.version == version) {
             let relation = app.get(download.relation).ok_or(Refusal::UnknownRelation)?;
             if !app.may_read(&caller.role, download.relation) {
                 return Err(Refusal::MayNotRead(relation.name.clone()));
@@ -64,6 +64,8 @@ impl OpenSync {
             prices,
             debtor,
             downloads: request.downloads,
+            role: caller.role.clone(),
+            version: request.version,
             insists: request.insists,
             patient_until: io.now + DETOUR_MS,
         })
@@ -87,16 +89,25 @@ impl OpenSync {
         if diverged {
             io.note("devices_diverged");
         }
-        let catching_up = catching_up || diverged;
+        let version = parts.version();
+        let is_news = self.version < version.id() || self.insists && self.version != version.id();
+        let (is_unready, catching_up) = (catching_up, catching_up || diverged);
         let reply = SyncReply {
             receipts: self.deliveries.iter().map(|d| d.receipt(&parts.ledgers)).collect(),
             homes: parts.ledgers.homes(io.links, io.now),
             catching_up,
             diverged,
+            version: (is_news && !is_unready).then_some(version),
             pieces: Vec::new(),
         };
         let downloads = self.downloads.iter().filter(|_| !catching_up);
-        Response::Synced(reply.encode(downloads.map(|d| parts.edits.safe.answer(d)).collect()))
+        let app = parts.edits.latest.app().clone();
+        let answer = |download: &download::Request| {
+            let is_served =
+                app.has_edition(download.edition()) && app.may_read(&self.role, download.relation);
+            if is_served { parts.edits.safe.answer(download) } else { Vec::new() }
+        };
+        Response::Synced(reply.encode(downloads.map(answer).collect()))
     }
 }
 
@@ -111,6 +122,9 @@ fn stamp(
         return Err(Refusal::UnknownLedger(ledger));
     }
     let updates = Updates::decode(&body)?;
+    if updates.cells().groups().iter().any(|group| app.get(group.tally).is_none()) {
+        return Err(Refusal::BehindVersion);
+    }
     updates.check(app, &caller.role)?;
     let writer = WriterId::of_device(&caller.subject, nonce);
     Ok((Batch::stamp(ledger, writer, base, &updates, body)?, updates))

@@ -1,0 +1,120 @@
+//! The differences between two files that may follow one another, and what each costs.
+
+use std::fmt;
+
+use crate::{App, Grant, Limits, Relation, RelationId, Right};
+
+/// One thing that a new file changes. Its `Display` says what, and [`Self::effect`] what follows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Change {
+    /// A new variable of this name.
+    AddVariable(String),
+    /// A new view of this name.
+    AddView(String),
+    /// A new `column` of a `table`.
+    AddColumn { table: String, column: String },
+    /// The columns of this table stand in another order.
+    ReorderColumns(String),
+    /// A `view` gives other rows or columns. If it `is_sent_anew`, its holders need other ones too.
+    ChangeView { view: String, is_sent_anew: bool },
+    /// The view of this name goes.
+    DropView(String),
+    /// A `role` gains a `right`, or has it with other limits than `before`.
+    Grant { role: String, relation: String, right: Right, before: Option<Limits> },
+    /// A `role` loses a `right`.
+    Revoke { role: String, relation: String, right: Right },
+}
+
+pub(super) fn list(old: &App, new: &App) -> Vec<Change> {
+    let mut changes = Vec::from_iter(new.relations().flat_map(|(id, _)| of_relation(old, new, id)));
+    let dropped = old.relations().filter(|&(id, _)| new.get(id).is_none());
+    changes.extend(dropped.map(|(_, view)| Change::DropView(view.name.clone())));
+    for grant @ Grant { role, relation, right } in new.grants() {
+        if !old.grants().contains(grant) {
+            let before = old.may_write(role, *relation).filter(|_| *right != Right::Read);
+            let (role, relation) = (role.clone(), new[*relation].name.clone());
+            changes.push(Change::Grant { role, relation, right: *right, before });
+        }
+    }
+    for Grant { role, relation, right } in old.grants() {
+        let is_kept = match right {
+            Right::Read => new.may_read(role, *relation),
+            Right::Write(_) => new.may_write(role, *relation).is_some(),
+        };
+        if let Some(Relation { name, .. }) = new.get(*relation).filter(|_| !is_kept) {
+            changes.push(Change::Revoke {
+                role: role.clone(),
+                relation: name.clone(),
+                right: *right,
+            });
+        }
+    }
+    changes
+}
+
+fn of_relation(old: &App, new: &App, id: RelationId) -> Vec<Change> {
+    let (now, name) = (&new[id], new[id].name.clone());
+    match old.get(id) {
+        None if now.is_view() => vec![Change::AddView(name)],
+        None => vec![Change::AddVariable(name)],
+        Some(_) if new.reads_alike(old, id) => Vec::new(),
+        Some(_) if now.is_view() => {
+            vec![Change::ChangeView {
+                view: name,
+                is_sent_anew: old.edition(id) != new.edition(id),
+            }]
+        }
+        Some(was) if was.columns.len() == now.columns.len() => vec![Change::ReorderColumns(name)],
+        Some(was) => (now.columns.iter().filter(|column| was.column(&column.name).is_none()))
+            .map(|column| Change::AddColumn { table: name.clone(), column: column.name.clone() })
+            .collect(),
+    }
+}
+
+impl Change {
+    /// What it means for the cluster and its devices, if that needs saying.
+    pub fn effect(&self) -> &'static str {
+        const ANEW: &str =
+            "devices that hold it fetch its rows again, but no large value they have";
+        match self {
+            Self::AddColumn { .. } => {
+                "rows show its default until it is written; none is rewritten"
+            }
+            Self::ReorderColumns(_) | Self::ChangeView { is_sent_anew: true, .. } => ANEW,
+            Self::ChangeView { .. } => "devices work it out from what they hold, and fetch nothing",
+            Self::Grant { right: Right::Write(now), before: Some(was), .. }
+                if now.amount < was.amount || now.keys < was.keys =>
+            {
+                "what devices wrote within the old limits is still taken, at the new pace"
+            }
+            Self::Revoke { right: Right::Read, .. } => {
+                "devices that hold it keep their last rows, and get no more"
+            }
+            _ => "",
+        }
+    }
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verb = |right: &Right| if *right == Right::Read { "read" } else { "write" };
+        match self {
+            Self::AddVariable(name) => write!(f, "add the variable {name}"),
+            Self::AddView(name) => write!(f, "add the view {name}"),
+            Self::AddColumn { table, column } => write!(f, "add the column {table}.{column}"),
+            Self::ReorderColumns(table) => write!(f, "reorder the columns of {table}"),
+            Self::ChangeView { view, .. } => write!(f, "change the view {view}"),
+            Self::DropView(view) => write!(f, "drop the view {view}"),
+            Self::Grant { role, relation, before: Some(_), .. } => {
+                write!(f, "change the limits of {role} on {relation}")
+            }
+            Self::Grant { role, relation, right, .. } => {
+                write!(f, "let {role} {} {relation}", verb(right))
+            }
+            Self::Revoke { role, relation, right } => {
+                write!(f, "no longer let {role} {} {relation}", verb(right))
+            }
+        }
+    }
+}

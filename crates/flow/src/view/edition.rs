@@ -1,0 +1,112 @@
+//! Telling whether a view is the same in two files, though its tables have gained or moved columns.
+//!
+//! A plan names columns by position. Here each is named instead by a hash of where it comes from,
+//! so what the view does not read leaves no trace.
+//!
+//! Invariant: equal editions have equal states, for equal inputs. Unequal ones may too, at the cost
+//! of a download.
+
+use serde::Serialize;
+
+use super::{cut::Cut, factors::Factors};
+use crate::{App, Expr, Plan, RelationId, app::digest};
+
+/// A relation, in one form of what its holders receive. Only states of one edition merge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Edition {
+    /// The view or variable.
+    pub relation: RelationId,
+    /// A digest of the form.
+    pub form: u32,
+}
+
+/// What decides which rows a plan has, and what is in each column.
+#[derive(Serialize)]
+struct Origins {
+    rows: u64,
+    columns: Vec<u64>,
+}
+
+impl App {
+    /// The edition of `relation`, which is one of this application's.
+    pub fn edition(&self, relation: RelationId) -> Edition {
+        Edition { relation, form: self[relation].form }
+    }
+
+    /// Whether it has that relation, in that edition.
+    pub fn has_edition(&self, edition: Edition) -> bool {
+        self.get(edition.relation).is_some_and(|relation| relation.form == edition.form)
+    }
+
+    /// Whether both have `relation`, with the same columns and for any data the same rows.
+    pub fn reads_alike(&self, other: &Self, relation: RelationId) -> bool {
+        let meaning = |app: &Self| {
+            let columns = &app.get(relation)?.columns;
+            let Factors { plans, layout } = Factors::of(app, relation);
+            let factors = Vec::from_iter(plans.iter().map(|plan| Origins::of(app, plan)));
+            Some(digest(&(columns, factors, layout.places())))
+        };
+        meaning(self).is_some_and(|mine| Some(mine) == meaning(other))
+    }
+}
+
+/// A digest of all that lies below the cut of `relation`.
+pub(crate) fn form(app: &App, relation: RelationId) -> u32 {
+    let Cut { carriers, lookups, whole_tallies } = Cut::of(app, relation);
+    let carriers = Vec::from_iter(carriers.iter().map(|plan| Origins::of(app, plan)));
+    digest(&(carriers, lookups, whole_tallies)) as u32
+}
+
+impl Origins {
+    fn of(app: &App, plan: &Plan) -> Self {
+        let inputs = Vec::from_iter(plan.inputs().into_iter().map(|input| Self::of(app, input)));
+        let below = Vec::from_iter(inputs.iter().map(|input| input.rows));
+        let columns = match &inputs[..] {
+            [left, right] => {
+                let side = |is_left: bool| move |column| digest(&(is_left, column));
+                let left = left.columns.iter().map(side(true));
+                left.chain(right.columns.iter().map(side(false))).collect()
+            }
+            _ => inputs.first().map_or(Vec::new(), |input| input.columns.clone()),
+        };
+        let of = |expr: &Expr| origin(expr, &columns);
+        let all_of = |exprs: &[Expr]| Vec::from_iter(exprs.iter().map(of));
+        let paired = || {
+            let (left, right) = columns.split_at(columns.len() / 2);
+            Vec::from_iter(left.iter().zip(right).map(|pair| digest(&pair)))
+        };
+        let (rows, columns) = match plan {
+            Plan::Scan(id) => {
+                let columns = app[*id].columns.iter().map(|column| digest(&(id, column)));
+                (digest(id), columns.collect())
+            }
+            Plan::Map { columns, .. } => (below[0], all_of(columns)),
+            Plan::Filter { condition, .. } => (digest(&("filter", below, of(condition))), columns),
+            Plan::Product { .. } => (digest(&("product", below)), columns),
+            Plan::Join { on, condition, .. } => {
+                let (left, right) = columns.split_at(inputs[0].columns.len());
+                let on =
+                    Vec::from_iter(on.iter().map(|(a, b)| (origin(a, left), origin(b, right))));
+                (digest(&("join", below, on, condition.as_ref().map(of))), columns)
+            }
+            Plan::Union { .. } => (digest(&("union", below)), paired()),
+            Plan::Intersect { .. } => (digest(&("intersect", below, &columns)), paired()),
+            Plan::Fold { group, aggregates, .. } => {
+                let keys = group.iter().map(|&column| columns[column]);
+                let results = aggregates.iter().map(|aggregate| digest(&(aggregate, &columns)));
+                (digest(&("fold", below, &columns, group)), keys.chain(results).collect())
+            }
+            Plan::Lookup { tally, key, .. } => {
+                (below[0], [&columns[..], &[digest(&(tally, all_of(key)))]].concat())
+            }
+        };
+        Self { rows, columns }
+    }
+}
+
+fn origin(expr: &Expr, columns: &[u64]) -> u64 {
+    match expr.as_column() {
+        Some(column) => columns[column],
+        None => digest(&expr.substitute(&|at| Expr::Literal(columns[at].cast_signed().into()))),
+    }
+}

@@ -1,0 +1,64 @@
+//! The SQL file by which a held relation is read, and what is left of its earlier editions.
+//!
+//! The program's own file may be older or newer than the one that its rows were derived under, and
+//! it may be replaced while the device is offline. So each relation keeps its own.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use driftwood_flow::{App, Holder, Key, RelationId};
+use driftwood_lattice::{Lattice, Level};
+use serde::{Deserialize, Serialize};
+
+use crate::{Storage, download::DownloadError, storage::Space};
+
+const SOURCES: &[u8] = &[2];
+
+#[derive(Default, Serialize, Deserialize)]
+struct Record {
+    sql: String,
+    /// Bounds of tallies that the relation no longer reads. The device has shown them.
+    levels: Vec<((RelationId, Key), Level)>,
+}
+
+/// Notes that `relation` is read by `app`, and keeps `levels` beside those already kept.
+pub(super) fn save(
+    disk: &mut dyn Storage,
+    relation: RelationId,
+    app: &App,
+    mut levels: BTreeMap<(RelationId, Key), Level>,
+) {
+    for (place, level) in read(disk, relation).unwrap_or_default().levels {
+        levels.entry(place).or_default().merge(&level);
+    }
+    let record = Record { sql: app.source().into(), levels: levels.into_iter().collect() };
+    disk.put(&key(relation), &postcard::to_stdvec(&record).expect("a source serializes"));
+}
+
+/// The application that `relation` is read by, which is often one of those `known`. Raises
+/// `holder` to the levels that were kept.
+pub(super) fn load<'a>(
+    disk: &mut dyn Storage,
+    relation: RelationId,
+    known: impl IntoIterator<Item = &'a Arc<App>>,
+    holder: &mut Holder,
+) -> Result<Arc<App>, DownloadError> {
+    let Record { sql, levels } = read(disk, relation).ok_or(DownloadError::Malformed)?;
+    levels.iter().for_each(|((tally, key), level)| holder.raise(*tally, key, *level));
+    // A program that was built without SQL has fetched nothing under its own application.
+    let known = known.into_iter().find(|app| app.source() == sql);
+    let known = known.or(sql.is_empty().then(|| holder.app())).cloned();
+    let app = known.or_else(|| App::from_sql(&sql).ok().map(Arc::new));
+    app.filter(|app| app.get(relation).is_some()).ok_or(DownloadError::Malformed)
+}
+
+pub(super) fn erase(disk: &mut dyn Storage, relation: RelationId) {
+    disk.delete(&key(relation));
+}
+
+fn read(disk: &mut dyn Storage, relation: RelationId) -> Option<Record> {
+    postcard::from_bytes(&disk.get(&key(relation))?).ok()
+}
+
+fn key(relation: RelationId) -> Vec<u8> {
+    Space::Views.key(&[SOURCES, &relation.0.to_be_bytes()])
+}

@@ -1,0 +1,61 @@
+//! One version of the application, as replicas name it and send it.
+//!
+//! It travels as the SQL file, which each replica compiles for itself. So bytes from elsewhere
+//! meet the compiler's own bounds, and no plan is taken on trust.
+
+use std::{fmt, sync::Arc};
+
+use driftwood_flow::App;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+
+/// Names a version. Of two, the greater is in force. The default is below all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VersionId {
+    /// One more than that of any version that was known when it was applied.
+    pub number: u32,
+    /// The application's [`digest`](App::digest), which orders versions that were applied apart.
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u64,
+}
+
+/// An application, and its place among the others that a cluster has run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// As in [`VersionId`].
+    pub number: u32,
+    /// The application. Only one that was compiled from SQL can travel.
+    #[serde(with = "as_sql")]
+    pub app: Arc<App>,
+}
+
+impl VersionId {
+    /// That of a cluster which was founded with `app`.
+    pub fn first(app: &App) -> Self {
+        Self { number: 1, digest: app.digest() }
+    }
+}
+
+impl fmt::Display for VersionId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:08x}", self.number, self.digest >> 32)
+    }
+}
+
+impl Version {
+    /// Its name.
+    pub fn id(&self) -> VersionId {
+        VersionId { number: self.number, digest: self.app.digest() }
+    }
+}
+
+pub(crate) mod as_sql {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(app: &Arc<App>, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(app.source())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<App>, D::Error> {
+        App::from_sql(&String::deserialize(deserializer)?).map(Arc::new).map_err(D::Error::custom)
+    }
+}
