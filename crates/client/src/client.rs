@@ -21,7 +21,8 @@ pub struct Client {
     profile: Profile,
     seat: usize,
     may_move: bool,
-    patience: Duration,
+    pub(crate) patience: Duration,
+    pub(crate) insists_on_safe: bool,
     pub(crate) endpoint: Endpoint,
     pub(crate) tokens: Tokens,
 }
@@ -40,6 +41,7 @@ impl Client {
             seat,
             may_move: true,
             patience: Duration::from_secs(30),
+            insists_on_safe: false,
             tokens: Tokens::default(),
         })
     }
@@ -52,6 +54,12 @@ impl Client {
     /// Sets for how long a request is tried again: 30 s unless set.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// Has a write wait to be safe for all of the client's patience, and not only for the 1.5 s
+    /// that an edge waits. A cut-off edge then takes that long to say `Saved`.
+    pub fn insisting_on_safe(self) -> Self {
+        Self { insists_on_safe: true, ..self }
     }
 
     /// Has reads start at or above a read token that came from elsewhere.

@@ -1,8 +1,11 @@
 //! Writes that count once: an edge stamps the write, and any edge commits the stamp.
 
+use std::time::Instant;
+
 use crate::{
     Client, Error,
     api::{CommitRequest, Durability, Operation, PrepareReply, PrepareRequest, WriteReply},
+    client::pause,
 };
 
 impl Client {
@@ -20,10 +23,19 @@ impl Client {
 
     /// Settles a write that ended in [`Error::InDoubt`]. However often, it counts once.
     pub fn commit(&mut self, stamp: String, wait: Durability) -> Result<WriteReply, Error> {
-        let request = CommitRequest { stamp, wait };
-        let reply = self.retrying(|client| client.endpoint.post("/v1/write/commit", &request));
-        let reply: WriteReply =
-            reply.map_err(|cause| Error::InDoubt { stamp: request.stamp, cause: cause.into() })?;
+        let (request, started) = (CommitRequest { stamp, wait }, Instant::now());
+        let commit = |client: &mut Self| client.endpoint.post("/v1/write/commit", &request);
+        let in_doubt =
+            |cause: Error| Error::InDoubt { stamp: request.stamp.clone(), cause: cause.into() };
+        let mut reply: WriteReply = self.retrying(commit).map_err(in_doubt)?;
+        while (wait, reply.state) == (Durability::Safe, Durability::Saved)
+            && self.insists_on_safe
+            && started.elapsed() < self.patience
+        {
+            pause();
+            // It is saved already, so a failure here leaves nothing in doubt.
+            reply = commit(self).unwrap_or(reply);
+        }
         self.tokens.add(&self.endpoint, reply.token.clone());
         Ok(reply)
     }

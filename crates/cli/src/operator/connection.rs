@@ -57,7 +57,7 @@ impl Connection {
             // Always the same edge, so that each command sees what the one before it wrote.
             None => Client::starting_at(&profile, 0)?,
         };
-        let client = client.with_patience(self.patience);
+        let client = client.with_patience(self.patience).insisting_on_safe();
         Ok(self.read_token.iter().cloned().fold(client, Client::with_read_token))
     }
 }

@@ -27,6 +27,10 @@ pub enum Command {
     Write(write::Options),
     /// Read a key, a page, or every row.
     Read(read::Options),
+    /// Write the rows of a file of CSV or JSON lines into a variable.
+    Import(bulk::import::Options),
+    /// Write every row of a variable or view to a file of CSV or JSON lines.
+    Export(bulk::export::Options),
     /// Say why a row is in a view, or is not.
     Why(why::Options),
     /// Wait until a key meets a condition that then stays true.
@@ -45,6 +49,8 @@ impl Command {
             Self::Schema(connection) => schema::run(&connection),
             Self::Write(options) => write::run(options),
             Self::Read(options) => read::run(options),
+            Self::Import(options) => bulk::import::run(&options),
+            Self::Export(options) => bulk::export::run(&options),
             Self::Why(options) => why::run(&options),
             Self::Wait(options) => wait::run(&options),
             Self::Watch(options) => watch::run(options),

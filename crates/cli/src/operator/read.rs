@@ -32,7 +32,7 @@ pub struct Options {
     /// Go on from where an earlier page ended.
     #[arg(long, value_name = "NEXT", allow_hyphen_values = true)]
     after: Option<String>,
-    /// Print every row. With --json, one a line, as `write bulk --into` takes them.
+    /// Print every row. With --json, one a line.
     #[arg(long, conflicts_with = "limit")]
     all: bool,
     /// Answer even from an edge that is catching up.

@@ -1,7 +1,7 @@
 //! Keys and rows, from words on a command line and to tables. The edge checks their types.
 
 use anyhow::{Context, Result};
-use driftwood_client::api::{JsonKey, JsonRow, RelationSchema, value_from_text};
+use driftwood_client::api::{ColumnSchema, JsonKey, JsonRow, RelationSchema, value_from_text};
 use serde_json::Value as Json;
 
 use crate::table::{cell, table};
@@ -22,18 +22,17 @@ pub fn parse_columns(relation: &RelationSchema, words: &[String]) -> Result<Json
     let parse = |word: &String| {
         let (name, text) =
             word.split_once('=').with_context(|| format!("`{word}` should be COLUMN=VALUE"))?;
-        let column =
-            relation.columns.iter().find(|column| column.name == name).with_context(|| {
-                format!(
-                    "{} has no column {name}; it has {}",
-                    relation.name,
-                    headings(relation).join(", ")
-                )
-            })?;
+        let column = column(relation, name)?;
         let is_null = column.nullable && text == "NULL";
         Ok((name.to_owned(), if is_null { Json::Null } else { value_from_text(column.ty, text) }))
     };
     words.iter().map(parse).collect()
+}
+
+pub fn column<'a>(relation: &'a RelationSchema, name: &str) -> Result<&'a ColumnSchema> {
+    let known = || headings(relation).join(", ");
+    let column = relation.columns.iter().find(|column| column.name == name);
+    column.with_context(|| format!("{} has no column {name}; it has {}", relation.name, known()))
 }
 
 pub fn rows_table(relation: &RelationSchema, rows: &[JsonRow]) -> String {

@@ -25,7 +25,7 @@ Examples:
   driftwood write insert contracts id=1 active=true
   driftwood write update campaigns 7 cap=500
   driftwood write add impressions 7 --amount 20
-  driftwood write bulk campaigns.jsonl --into campaigns")]
+  driftwood write bulk operations.jsonl")]
 pub struct Options {
     #[command(subcommand)]
     action: Action,
@@ -41,7 +41,7 @@ enum Action {
     #[command(flatten)]
     Single(Single),
     /// Write many operations, from JSON lines.
-    Bulk(bulk::Options),
+    Bulk(bulk::operations::Options),
     /// Settle a write that an earlier command left in doubt. It counts once.
     Commit {
         /// The file that the command named.
@@ -108,7 +108,8 @@ pub fn run(Options { action, saved, connection }: Options) -> Result<()> {
             (None, client.write(vec![op], wait).map_err(explain)?)
         }
         Action::Bulk(options) => {
-            bulk::run(&options, &mut client, wait).map(|(n, reply)| (Some(n), reply))?
+            let (written, reply) = bulk::operations::run(&options, &mut client, wait)?;
+            (Some((written, "operation")), reply)
         }
         Action::Commit { stamp: path } => {
             let stamp = fs::read_to_string(&path)
@@ -116,13 +117,23 @@ pub fn run(Options { action, saved, connection }: Options) -> Result<()> {
             (None, client.commit(stamp.trim().into(), wait)?)
         }
     };
-    let mut json = json!({ "state": reply.state, "token": reply.token, "edge": client.seat() });
-    let mut text = verdict(&reply, wait, client.seat());
-    if let Some(written) = written {
-        json["written"] = written.into();
-        text = format!("Wrote {}. {text}", counted(written, "operation"));
+    report(&reply, wait, client.seat(), written).print(connection.access.json)
+}
+
+/// What came of writing at the edge in `seat`: one operation, or a number of something.
+pub fn report(
+    reply: &WriteReply,
+    asked: Durability,
+    seat: usize,
+    written: Option<(usize, &str)>,
+) -> Answer {
+    let mut json = json!({ "state": reply.state, "token": reply.token, "edge": seat });
+    let mut text = verdict(reply, asked, seat);
+    if let Some((count, noun)) = written {
+        json["written"] = count.into();
+        text = format!("Wrote {}. {text}", counted(count, noun));
     }
-    Answer::new(text, json).print(connection.access.json)
+    Answer::new(text, json)
 }
 
 /// Why a write failed. If it is in doubt, keeps its stamp and says how to settle it.

@@ -66,7 +66,7 @@ fn the_console_searches_forty_thousand_rows_follows_them_and_says_why() {
     let _cluster = desk.up(3);
     let campaign = |id| json!({"id": id, "contract": 1, "cap": id + 5, "payload": "aGVsbG8="});
     let rows: String = (0..40_000).map(|id| format!("{}\n", campaign(id))).collect();
-    desk.feed("write bulk --into campaigns", &rows).unwrap();
+    desk.feed("import campaigns", &rows).unwrap();
     desk.run("write insert contracts id=1 active=true");
     let browser = signed_in(&desk);
 

@@ -8,6 +8,7 @@ mod demo;
 mod device;
 mod explain;
 mod failover;
+mod files;
 mod harness;
 mod operator;
 mod serve;

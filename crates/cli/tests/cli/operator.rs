@@ -74,7 +74,7 @@ fn rows_written_in_bulk_are_read_back_line_for_line_and_page_by_page() {
     let desk = Desk::new(PINECREST);
     let _cluster = desk.up(3);
     fs::write(desk.path("rows"), contracts(12_345)).unwrap();
-    let reply = desk.json("write bulk rows --into contracts");
+    let reply = desk.json("import contracts rows");
     assert_eq!((&reply["written"], &reply["state"]), (&json!(12_345), &json!("safe")));
     let token = reply["token"].as_str().unwrap();
     assert!(
