@@ -28,12 +28,11 @@ pub fn run(options: &Options) -> Result<()> {
     let app = load(&options.app)?;
     let relations: Vec<_> =
         app.relations().map(|(id, _)| RelationSchema::new(&app, id, OPERATOR_ROLE)).collect();
+    let mut grants = Vec::from_iter(app.grants());
+    grants.sort_by_key(|it| (&it.role, app.relations().position(|(id, _)| id == it.relation)));
     let mut sections = vec![
         table(schema::HEADINGS, relations.iter().map(schema::cells)),
-        table(
-            ["role", "may", "what", "limits"],
-            app.grants().iter().map(|it| grant_cells(&app, it)),
-        ),
+        table(["role", "may", "what", "limits"], grants.iter().map(|it| grant_cells(&app, it))),
     ];
     let mut json_relations = Vec::new();
     let mut views = 0;
@@ -59,7 +58,7 @@ pub fn run(options: &Options) -> Result<()> {
         (counted(json_relations.len() - views, "variable"), counted(views, "view"));
     sections.push(format!("{} is valid: {variables} and {views}.", options.app.display()));
 
-    let grants: Vec<_> = app.grants().iter().map(|grant| grant_json(&app, grant)).collect();
+    let grants: Vec<_> = grants.iter().map(|grant| grant_json(&app, grant)).collect();
     let fingerprint = format!("{:016x}", app.fingerprint());
     let json = json!({ "fingerprint": fingerprint, "relations": json_relations, "grants": grants });
     Answer::new(sections.join("\n\n"), json).print(options.json)

@@ -48,8 +48,23 @@ impl Desk {
     }
 
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(DRIFTWOOD);
-        command.args(line.split(' ')).current_dir(&self.0).env_clear();
+        let mut command = self.program(DRIFTWOOD);
+        command.args(line.split(' '));
+        command
+    }
+
+    /// What a line of shell printed. It must succeed, and finds `driftwood` on its path.
+    #[track_caller]
+    pub fn shell(&self, line: &str) -> String {
+        let path = format!("{}:/usr/bin:/bin", DRIFTWOOD.trim_end_matches("/driftwood"));
+        let output = self.program("sh").args(["-c", line]).env("PATH", path).output().unwrap();
+        assert!(output.status.success(), "$ {line}\n{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn program(&self, program: &str) -> Command {
+        let mut command = Command::new(program);
+        command.current_dir(&self.0).env_clear();
         command.env("DRIFTWOOD_WITNESS_DIR", self.path("witnesses")).env("TMPDIR", self.0.path());
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         command

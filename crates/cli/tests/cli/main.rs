@@ -13,3 +13,4 @@ mod harness;
 mod operator;
 mod serve;
 mod status;
+mod tutorial;
