@@ -45,7 +45,8 @@ pub struct SyncReply {
     pub receipts: Vec<Receipt>,
     /// The ledgers that this edge keeps.
     pub homes: Vec<Home>,
-    /// The edge took the uploads, but cannot answer downloads yet: ask another.
+    /// The edge took the uploads, but cannot answer downloads yet, or knows that it is behind the
+    /// others: ask another.
     pub catching_up: bool,
     /// It is catching up only with this device: each has edits that the other lacks. Merged, the two
     /// could hide a row that both have, since each knows that the other's version of it is dead.

@@ -9,6 +9,7 @@ mod clients;
 mod edits;
 mod handover;
 mod identity;
+mod lag;
 mod ledger;
 mod links;
 mod message;
@@ -24,12 +25,13 @@ use std::{collections::BTreeMap, sync::Arc};
 use amendments::Amendments;
 use bytes::Bytes;
 use catch_up::CatchUp;
-use clients::Clients;
+use clients::{Clients, Footing};
 use driftwood_flow::{App, Definition, Key, RelationId, Replica};
 use driftwood_lattice::{Lane, Lattice};
 use edits::Edits;
 use handover::Heirs;
 use identity::Identity;
+use lag::Lag;
 use ledger::Ledgers;
 pub use ledger::stored_updates;
 use links::{Links, Neighbours};
@@ -62,6 +64,7 @@ pub struct Edge {
     neighbours: Neighbours,
     reports: Reports,
     catch_up: CatchUp,
+    lag: Lag,
     clients: Clients,
     heirs: Heirs,
     tuning: Tuning,
@@ -147,6 +150,7 @@ impl Edge {
             neighbours,
             reports: Reports::default(),
             catch_up: CatchUp::default(),
+            lag: Lag::new(now),
             clients: Clients::default(),
             heirs: Heirs::default(),
             tuning,
@@ -210,6 +214,11 @@ impl Edge {
         }
     }
 
+    /// Tells it that the message which comes next has waited this long in its shell.
+    pub fn note_delay(&mut self, now: Millis, waited_ms: Millis) {
+        self.lag.note_delay(waited_ms, now);
+    }
+
     fn dispatch(
         &mut self,
         now: Millis,
@@ -217,7 +226,9 @@ impl Edge {
         from: EdgeId,
         Envelope { run, era, message }: Envelope,
     ) -> Result<(), WireError> {
-        if self.links.hear(from, run, now) {
+        let is_new_session = self.links.hear(from, run, now);
+        self.lag.note_message(from, is_new_session, now);
+        if is_new_session {
             self.parts.ledgers.on_new_session(from, now);
         }
         if let Message::Answer(Answer { charter: Some(charter), .. }) = &message {
@@ -247,11 +258,19 @@ impl Edge {
                 io.send(from, Message::Charter(Charter::clone(&amendments.charter).into()))
             }
             Message::Charter(charter) => self.amend(&charter, now, disk),
-            Message::News(dots) => edits.on_news(from, &dots, io),
+            Message::News(dots) => {
+                self.lag.note_news(from, &dots, now);
+                edits.on_news(from, &dots, io);
+            }
             Message::Want(dots) => edits.on_want(from, &dots, io),
             Message::Edits(deltas) => edits.on_edits(from, &deltas, io)?,
             Message::Unlogged => self.catch_up.request(from),
-            Message::Offer(session, offers) => ledgers.on_offer(from, session, offers, tree, io),
+            Message::Offer(session, offers) => {
+                if ledgers.lacks_any(&offers) {
+                    self.lag.note_missed_batch(now);
+                }
+                ledgers.on_offer(from, session, offers, tree, io);
+            }
             Message::Have(session, holdings) => ledgers.on_have(from, session, holdings, tree, io),
             Message::Pact(ledger, word) => ledgers.on_word(from, ledger, word, tree, io),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),
@@ -314,8 +333,10 @@ impl Edge {
 
     /// Does what is due, and returns what the shell must do after it has committed.
     pub fn flush(&mut self, now: Millis, disk: &mut dyn Storage) -> Vec<Output> {
+        self.lag.note_delay(now.saturating_sub(self.next_timer), now);
         let is_new_round = self.hello_at <= now;
         if is_new_round {
+            self.lag.note_round();
             self.say_hellos(now);
         }
         self.regain_vote(now, disk);
@@ -340,7 +361,9 @@ impl Edge {
         self.reports.poll(&mut parts.tree, io);
 
         let is_cut_off = self.opened_at + SILENCE_MS <= now && io.links.alive(now).next().is_none();
-        let replies = clients.answer(is_cut_off, identity, catch_up, parts, io);
+        self.lag.poll(parts.edits.seen(), io.links, now);
+        let footing = Footing { is_cut_off, is_behind: self.lag.is_behind(now) };
+        let replies = clients.answer(footing, identity, catch_up, parts, io);
         if !is_retired {
             catch_up.poll(identity.catching_up, neighbours, parts, io);
         }
@@ -348,6 +371,7 @@ impl Edge {
         self.links.release(taken, safe, now);
 
         let soon = if self.has_deadlines() { now + POLL_MS } else { Millis::MAX };
+        let soon = if self.clients.has_ready() { now } else { soon };
         let soon = soon.min(self.parts.next_timer().unwrap_or(soon));
         self.next_timer = soon.min(self.hello_at).min(self.reports.next_timer());
         let messages = self.links.flush(now).into_iter().filter(|_| !self.is_replaced());

@@ -28,10 +28,15 @@ pub fn id(name: &str) -> RelationId {
     APP.find(name).unwrap()
 }
 
+#[derive(Default)]
 pub struct Cluster {
     pub now_ms: u64,
     /// These edges neither reach nor hear any other. Devices still reach them.
     pub cut_off: BTreeSet<u16>,
+    /// These edges do not run, and what is sent to them is lost.
+    pub paused: BTreeSet<u16>,
+    /// This edge gets no message that is longer than this.
+    pub choked: Option<(u16, usize)>,
     edges: Vec<(Edge, MemoryStorage)>,
     starts: u128,
     reply: Option<Result<Response, Refusal>>,
@@ -39,8 +44,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(size: u16) -> Self {
-        let cut_off = BTreeSet::new();
-        let mut cluster = Self { now_ms: 0, cut_off, edges: Vec::new(), starts: 0, reply: None };
+        let mut cluster = Self::default();
         cluster.edges = (0..size).map(|seat| cluster.empty_edge(size, seat)).collect();
         cluster.run(5_000);
         cluster
@@ -71,11 +75,15 @@ impl Cluster {
     fn tick(&mut self) {
         self.now_ms += 50;
         let mut due: VecDeque<_> = (0..self.edges.len() as u16).collect();
+        due.retain(|seat| !self.paused.contains(seat));
         while let Some(seat) = due.pop_front() {
             let (edge, disk) = &mut self.edges[usize::from(seat)];
             for output in edge.flush(self.now_ms, disk) {
                 match output {
                     Output::Reply { response, .. } => self.reply = Some(response),
+                    Output::Send { to, .. } if self.paused.contains(&to.0) => {}
+                    Output::Send { to, message, .. }
+                        if self.choked.is_some_and(|it| it.0 == to.0 && it.1 < message.len()) => {}
                     Output::Send { to, message, .. }
                         if !self.cut_off.contains(&seat) && !self.cut_off.contains(&to.0) =>
                     {

@@ -1,6 +1,7 @@
 //! The device's core against real edges, on storage in memory.
 
 mod cluster;
+mod currency;
 mod delivery;
 mod histories;
 mod hostile;

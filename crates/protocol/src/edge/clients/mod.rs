@@ -9,6 +9,7 @@ pub(super) mod reach;
 mod sync;
 mod write;
 
+use bytes::Bytes;
 use delivery::Delivery;
 use pace::Pace;
 use reach::OpenReach;
@@ -19,11 +20,21 @@ use super::{Io, Parts, catch_up::CatchUp, identity::Identity, tuning::REQUEST_MS
 use crate::{Millis, Output, Refusal, Request, RequestId, Response};
 
 const WAITING_MAX: usize = 4096;
+/// One flush builds about this much for devices. Others that are ready wait for the next.
+const REPLIES_BYTES_MAX: usize = 32 << 20;
+
+/// How the edge stands with the others.
+#[derive(Clone, Copy)]
+pub(super) struct Footing {
+    pub is_cut_off: bool,
+    pub is_behind: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Clients {
     waiting: Vec<(RequestId, Millis, Open)>,
     pace: Pace,
+    has_ready: bool,
 }
 
 enum Open {
@@ -80,6 +91,11 @@ impl Clients {
         !self.waiting.is_empty()
     }
 
+    /// Whether the last flush left some unanswered that it could have answered.
+    pub fn has_ready(&self) -> bool {
+        self.has_ready
+    }
+
     /// Moves on the inquiries about carried batches. Those who will read next must find all shown.
     pub fn poll(&mut self, parts: &mut Parts, io: &mut Io) {
         if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Write(_) | Open::Reach(_))) {
@@ -94,21 +110,33 @@ impl Clients {
     /// Answers the requests that are ready, or out of time. The replicas must have been stepped.
     pub fn answer(
         &mut self,
-        is_cut_off: bool,
+        Footing { is_cut_off, is_behind }: Footing,
         identity: &Identity,
         catch_up: &mut CatchUp,
         parts: &mut Parts,
         io: &mut Io,
     ) -> Vec<Output> {
-        let mut replies = Vec::new();
+        let (mut replies, mut built_bytes) = (Vec::new(), 0);
+        let has_lists = !identity.catching_up && !is_behind;
+        self.has_ready = false;
         for (id, deadline, open) in std::mem::take(&mut self.waiting) {
             let is_late = deadline <= io.now;
             let gives_up = is_late || is_cut_off;
             let response = match open {
                 Open::Settled(response) => Some(response),
-                Open::Sync(sync) if gives_up || sync.is_ready(parts, io.now) => {
+                Open::Sync(sync) if gives_up || sync.is_ready(has_lists, parts, io.now) => {
+                    if built_bytes >= REPLIES_BYTES_MAX {
+                        self.has_ready = true;
+                        self.waiting.push((id, deadline, Open::Sync(sync)));
+                        continue;
+                    }
+                    if is_behind {
+                        io.note("syncs_while_behind");
+                    }
                     sync.charge_gaps(&mut self.pace, &parts.ledgers, io);
-                    Some(Ok(sync.finish(identity.catching_up, parts, io)))
+                    let chunks = sync.finish(has_lists, parts, io);
+                    built_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
+                    Some(Ok(Response::Synced(chunks)))
                 }
                 Open::Write(write) if gives_up || write.is_ready(parts) => {
                     Some(Ok(write.finish(identity, parts)))

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use bytes::Bytes;
 use driftwood_flow::App;
 
 use super::{
@@ -9,8 +10,7 @@ use super::{
     pace::{Debtor, Pace, Price},
 };
 use crate::{
-    Caller, Millis, Refusal, Response, SyncReply, SyncRequest, Updates, Upload, VersionId,
-    WriterId,
+    Caller, Millis, Refusal, SyncReply, SyncRequest, Updates, Upload, VersionId, WriterId,
     batch::Batch,
     download,
     edge::{Io, Parts, ledger::Ledgers, tuning::DETOUR_MS},
@@ -71,7 +71,11 @@ impl OpenSync {
         })
     }
 
-    pub fn is_ready(&self, parts: &Parts, now: Millis) -> bool {
+    /// A device that must go elsewhere for its lists is told at once. It will be made safe there.
+    pub fn is_ready(&self, has_lists: bool, parts: &Parts, now: Millis) -> bool {
+        if !has_lists && !self.downloads.is_empty() {
+            return true;
+        }
         let is_level = |download| parts.edits.safe.compare(download).is_some_and(Ordering::is_ge);
         self.deliveries.iter().all(|d| d.is_reflected() && d.receipt(&parts.ledgers).safe)
             && (self.patient_until <= now || self.downloads.iter().all(is_level))
@@ -83,15 +87,15 @@ impl OpenSync {
         pace.charge(self.debtor, early.map(|(_, price)| price.gap_ms).sum(), io.now);
     }
 
-    pub fn finish(&self, catching_up: bool, parts: &mut Parts, io: &mut Io) -> Response {
+    pub fn finish(&self, has_lists: bool, parts: &mut Parts, io: &mut Io) -> Vec<Bytes> {
         let diverges = |download| parts.edits.safe.compare(download).is_none();
-        let diverged = !catching_up && !self.insists && self.downloads.iter().any(diverges);
+        let diverged = has_lists && !self.insists && self.downloads.iter().any(diverges);
         if diverged {
             io.note("devices_diverged");
         }
         let version = parts.version();
         let is_news = self.version < version.id() || self.insists && self.version != version.id();
-        let (is_unready, catching_up) = (catching_up, catching_up || diverged);
+        let (is_unready, catching_up) = (!has_lists, !has_lists || diverged);
         let reply = SyncReply {
             receipts: self.deliveries.iter().map(|d| d.receipt(&parts.ledgers)).collect(),
             homes: parts.ledgers.homes(io.links, io.now),
@@ -107,7 +111,7 @@ impl OpenSync {
                 app.has_edition(download.edition()) && app.may_read(&self.role, download.relation);
             if is_served { parts.edits.safe.answer(download) } else { Vec::new() }
         };
-        Response::Synced(reply.encode(downloads.map(answer).collect()))
+        reply.encode(downloads.map(answer).collect())
     }
 }
 

@@ -62,6 +62,15 @@ impl Ledgers {
         self.offers.entry(keeper).or_default().push(Offered::Inquiry(batch));
     }
 
+    /// Whether any offer only names a batch of this edge's ledgers that has not reached it.
+    pub fn lacks_any(&self, offers: &[Offered]) -> bool {
+        offers.iter().any(|offer| {
+            let &Offered::Id(id) = offer else { return false };
+            let is_uncounted = |book: &Book| book.applied(id.writer).seq < id.last;
+            self.books.get(&id.ledger).is_some_and(is_uncounted) && !self.holds(id)
+        })
+    }
+
     pub fn on_offer(
         &mut self,
         from: EdgeId,

@@ -1,0 +1,110 @@
+//! Whether this edge can tell that it is behind the others, and so has no current list to give.
+//!
+//! Silence is never evidence, so an edge that is cut off serves what it has. Nor is a neighbour's
+//! slowness, unless that neighbour has announced something that this edge still lacks.
+//!
+//! Invariant: it only ever sends devices elsewhere, and ends within seconds of its last evidence.
+
+use std::collections::BTreeMap;
+
+use driftwood_lattice::{DotSet, Lattice};
+
+use super::links::Links;
+use crate::{EdgeId, Millis};
+
+/// The part of a list's five seconds that one edge may use up by running late.
+const DELAY_MAX_MS: u64 = 1000;
+/// After any delay, links are up again and have repaired edits and totals within this time.
+const RECOVERY_MS: u64 = 3000;
+/// How long announced edits may take to arrive. One lost message is retried within it.
+const FETCH_MAX_MS: u64 = 2000;
+/// A peer that has been silent for longer may have died with what it announced.
+const HEARD_MS: u64 = 1500;
+/// For so long after a start or a delay, a batch that this keeper lacks is taken for an old one.
+const WARY_MS: u64 = 10_000;
+/// The batches of a backlog come at least this often.
+const BACKLOG_GAP_MS: u64 = 300;
+/// Rounds of hellos without a word from anyone, after which the edge is cut off. Rounds and not
+/// time, so that a pause of this process proves nothing about the others.
+const SILENT_ROUNDS: u32 = 3;
+
+pub(super) struct Lag {
+    behind_until: Millis,
+    wary_until: Millis,
+    silent_rounds: u32,
+    announced: BTreeMap<EdgeId, Announced>,
+}
+
+/// Edits that one peer has spoken of.
+struct Announced {
+    heard_at: Millis,
+    /// The oldest that are lacking, and since when.
+    first: (DotSet, Millis),
+    /// All the later ones, and when the first of those was announced.
+    rest: Option<(DotSet, Millis)>,
+}
+
+impl Lag {
+    /// It counts as cut off until it hears from another edge.
+    pub fn new(now: Millis) -> Self {
+        let (silent_rounds, announced) = (SILENT_ROUNDS, BTreeMap::new());
+        Self { behind_until: 0, wary_until: now + WARY_MS, silent_rounds, announced }
+    }
+
+    /// Something has been done `delay_ms` after it should have been.
+    pub fn note_delay(&mut self, delay_ms: Millis, now: Millis) {
+        if let Some(excess_ms) = delay_ms.checked_sub(DELAY_MAX_MS) {
+            self.behind_until = self.behind_until.max(now + excess_ms.min(RECOVERY_MS));
+            self.wary_until = now + WARY_MS;
+        }
+    }
+
+    /// A mate has spoken of a batch of their ledger that this keeper lacks.
+    pub fn note_missed_batch(&mut self, now: Millis) {
+        if now < self.wary_until {
+            self.behind_until = self.behind_until.max(now + BACKLOG_GAP_MS);
+        }
+    }
+
+    pub fn note_message(&mut self, from: EdgeId, is_new_session: bool, now: Millis) {
+        self.silent_rounds = 0;
+        if is_new_session {
+            self.announced.remove(&from);
+        }
+        self.announced.entry(from).and_modify(|announced| announced.heard_at = now);
+    }
+
+    pub fn note_news(&mut self, from: EdgeId, dots: &DotSet, now: Millis) {
+        match self.announced.get_mut(&from) {
+            Some(Announced { rest, .. }) => {
+                _ = rest.get_or_insert((DotSet::new(), now)).0.merge(dots)
+            }
+            None => {
+                let announced = Announced { heard_at: now, first: (dots.clone(), now), rest: None };
+                self.announced.insert(from, announced);
+            }
+        }
+    }
+
+    pub fn note_round(&mut self) {
+        self.silent_rounds = self.silent_rounds.saturating_add(1);
+    }
+
+    /// Forgets the announcements that are among `seen`, or whose edits cannot be asked for.
+    pub fn poll(&mut self, seen: &DotSet, links: &Links, now: Millis) {
+        self.announced.retain(|&peer, announced| {
+            while seen.covers(&announced.first.0) {
+                let Some(rest) = announced.rest.take() else { return false };
+                announced.first = rest;
+            }
+            links.is_alive(peer, now)
+        });
+    }
+
+    pub fn is_behind(&self, now: Millis) -> bool {
+        let is_overdue =
+            |it: &Announced| it.first.1 + FETCH_MAX_MS <= now && now < it.heard_at + HEARD_MS;
+        self.silent_rounds < SILENT_ROUNDS
+            && (now < self.behind_until || self.announced.values().any(is_overdue))
+    }
+}

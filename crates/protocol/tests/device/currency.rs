@@ -1,0 +1,92 @@
+//! A list is called current only by an edge that has no reason to doubt it.
+
+use crate::{cluster::Cluster, phone::Phone};
+
+/// A batch of so many cells that the edge does not simply show them all.
+fn show_many(phone: &mut Phone) {
+    (1_000..1_600).for_each(|campaign| _ = phone.show(campaign, 1));
+}
+
+/// What the edge publishes, as a phone sees it that has counted nothing itself.
+fn published(cluster: &mut Cluster, seat: u16) -> Vec<i64> {
+    let mut onlooker = Phone::new("onlooker");
+    assert!(onlooker.sync(cluster, seat).current);
+    onlooker.ids("ads")
+}
+
+/// Syncs until the edge calls a list current, and says how long that took.
+fn sync_until_current(phone: &mut Phone, cluster: &mut Cluster, seat: u16) -> u64 {
+    let began_ms = cluster.now_ms;
+    while !phone.sync(cluster, seat).current {
+        assert!(cluster.now_ms < began_ms + 60_000, "the edge never serves again");
+    }
+    cluster.now_ms - began_ms
+}
+
+#[test]
+fn a_large_batch_is_reflected_at_once_where_it_reaches_a_cap_alone_or_with_the_one_before() {
+    let mut cluster = Cluster::new(3);
+    for campaign in 1..=8 {
+        cluster.set_campaign(campaign, 1);
+        cluster.set_campaign(100 + campaign, 2_000);
+        let mut phone = Phone::new(&format!("phone {campaign}"));
+        phone.show(100 + campaign, 1_998);
+        phone.sync(&mut cluster, 0);
+        cluster.run(1_000 + 50 * campaign as u64);
+
+        for campaigns in [[campaign, 100 + campaign], [99, 100 + campaign]] {
+            show_many(&mut phone);
+            campaigns.iter().for_each(|&campaign| _ = phone.show(campaign, 1));
+            phone.sync(&mut cluster, 0);
+            assert!(!published(&mut cluster, 0).contains(&campaign));
+        }
+        assert_eq!(published(&mut cluster, 0), [0; 0]);
+    }
+}
+
+#[test]
+fn an_edge_that_was_paused_gives_no_list_until_it_has_what_it_missed() {
+    let (mut cluster, mut phone) = (Cluster::new(5), Phone::new("a"));
+    cluster.set_campaign(1, 10);
+    cluster.paused.insert(1);
+    cluster.set_campaign(2, 10);
+    let mut other = Phone::new("b");
+    other.show(1, 10);
+    other.sync(&mut cluster, 0);
+    cluster.run(6_000);
+
+    cluster.paused.clear();
+    assert!(sync_until_current(&mut phone, &mut cluster, 1) < 4_000);
+    assert_eq!(phone.ids("ads"), [2]);
+}
+
+#[test]
+fn an_edge_that_wakes_to_find_itself_cut_off_soon_serves_what_it_has() {
+    let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
+    cluster.set_campaign(1, 10);
+    cluster.cut_off.insert(1);
+    for patience_ms in [4_000, 0] {
+        cluster.paused.insert(1);
+        cluster.run(1_950);
+        cluster.paused.clear();
+        cluster.run(50);
+        assert!(sync_until_current(&mut phone, &mut cluster, 1) <= patience_ms + 1_600);
+        assert_eq!(phone.ids("ads"), [1]);
+        cluster.run(10_000);
+    }
+}
+
+#[test]
+fn an_edge_that_hears_of_edits_and_cannot_get_them_gives_no_list() {
+    let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
+    cluster.choked = Some((1, 64));
+    cluster.set_campaign(1, 10);
+    for _ in 0..10 {
+        cluster.run(1_000);
+        assert!(!phone.sync(&mut cluster, 1).current);
+        assert!(phone.copy(false).sync(&mut cluster, 2).current);
+    }
+    cluster.choked = None;
+    sync_until_current(&mut phone, &mut cluster, 1);
+    assert_eq!(phone.ids("ads"), [1]);
+}
