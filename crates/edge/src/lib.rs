@@ -28,4 +28,4 @@ mod tls;
 pub use http::openapi;
 pub use options::ServeOptions;
 pub use server::{ServeError, Server, serve};
-pub use tls::client_acceptor;
+pub use tls::{WRITE_BYTES, client_acceptor};

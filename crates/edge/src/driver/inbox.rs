@@ -10,7 +10,7 @@ use driftwood_protocol::{EdgeId, Request, Response};
 use tokio::sync::oneshot;
 
 use super::{
-    Committed, Haste,
+    Committed, Haste, Replies,
     queue::{Lane, Receiver, Sender, Urgency, queue},
 };
 use crate::{
@@ -20,10 +20,14 @@ use crate::{
     links::Label,
 };
 
-const MESSAGES_BYTES: usize = 32 << 20;
+const MESSAGES_BYTES: usize = 16 << 20;
 /// Requests that the core has not yet looked at. Beyond about a second's work, a client does
 /// better at another edge.
 const REQUESTS: usize = 1024;
+/// Enough to keep the core busy and its commits shared, and few enough to be answered in time.
+const BUSY_QUEUED_REQUESTS: usize = 64;
+/// Syncs that wait for other edges each hold a connection, and may all be ready at once.
+const BUSY_OPEN_SYNCS: usize = 384;
 /// So many gain little by waiting for more.
 const FULL_GROUP_REQUESTS: usize = 24;
 const READS: usize = 256;
@@ -38,13 +42,16 @@ pub(crate) struct Inbox {
     requests: Budget,
     reads: Budget,
     waits: Budget,
+    replies: Replies,
+    /// Those that have no answer yet. It refuses none: it only shows when the core is busy.
+    open_syncs: Budget,
 }
 
 pub(crate) type Events = Receiver<(Event, Option<Share>)>;
 
 pub(crate) enum Event {
-    Message(EdgeId, Bytes, Label),
-    /// With the time when it arrived.
+    /// This and the next have the time when they arrived.
+    Message(EdgeId, Bytes, Label, Instant),
     Request(Request, Replier, Instant),
     Read(Read),
     /// Someone is about to read, and should see all that the core has counted.
@@ -52,7 +59,24 @@ pub(crate) enum Event {
     Stop,
 }
 
-pub(super) type Replier = oneshot::Sender<Result<Response, Failure>>;
+/// Where one request's answer goes.
+pub(crate) struct Replier {
+    sender: oneshot::Sender<Result<Response, Failure>>,
+    replies: Replies,
+}
+
+impl Replier {
+    /// Takes room for a reply to a device, or refuses it. That loses nothing: its uploads are saved,
+    /// and it asks again.
+    pub(super) fn charge(&self, response: Response) -> Result<Response, Failure> {
+        let Response::Synced(chunks) = response else { return Ok(response) };
+        self.replies.charge(chunks).map(Response::Synced).ok_or_else(Failure::overloaded)
+    }
+
+    pub(super) fn send(self, answer: Result<Response, Failure>) {
+        drop(self.sender.send(answer));
+    }
+}
 
 /// Runs after each commit, until it returns true.
 pub(super) type Read = Box<dyn FnMut(&mut Committed) -> bool + Send>;
@@ -60,9 +84,14 @@ pub(super) type Read = Box<dyn FnMut(&mut Committed) -> bool + Send>;
 impl Inbox {
     pub fn new() -> (Self, Events) {
         let (sender, events) = queue();
-        let [messages, requests, reads, waits] =
-            [MESSAGES_BYTES, REQUESTS, READS, WAITS].map(Budget::new);
-        (Self { sender: Arc::new(sender), messages, requests, reads, waits }, events)
+        let [messages, requests, reads, waits, open_syncs] =
+            [MESSAGES_BYTES, REQUESTS, READS, WAITS, BUSY_OPEN_SYNCS].map(Budget::new);
+        let (sender, replies) = (Arc::new(sender), Replies::default());
+        (Self { sender, messages, requests, reads, waits, replies, open_syncs }, events)
+    }
+
+    pub fn replies(&self) -> &Replies {
+        &self.replies
     }
 
     /// Waits until the inbox can take a message of this weight.
@@ -71,19 +100,26 @@ impl Inbox {
     }
 
     pub fn deliver(&self, from: EdgeId, message: Bytes, label: Label, room: Share) {
-        self.send(Event::Message(from, message, label), Some(room));
+        self.send(Event::Message(from, message, label, Instant::now()), Some(room));
     }
 
     /// The core's answer, which comes only once all that it rests on is on disk.
     pub async fn request(&self, request: Request) -> Result<Response, Failure> {
         let share = self.requests.try_take(1).ok_or_else(Failure::overloaded)?;
-        let (replier, reply) = oneshot::channel();
+        let _open = matches!(request, Request::Sync(..)).then(|| self.open_syncs.try_take(1));
+        let (sender, reply) = oneshot::channel();
+        let replier = Replier { sender, replies: self.replies.clone() };
         self.send(Event::Request(request, replier, Instant::now()), Some(share));
         reply.await.map_err(|_| unavailable())?
     }
 
+    /// Whether the core has enough in hand that new connections should wait.
+    pub fn is_busy(&self) -> bool {
+        self.queued_requests() >= BUSY_QUEUED_REQUESTS || self.open_syncs.left() == 0
+    }
+
     /// How many requests the core has not yet looked at.
-    pub fn queued_requests(&self) -> usize {
+    fn queued_requests(&self) -> usize {
         REQUESTS - self.requests.left()
     }
 
@@ -142,7 +178,7 @@ impl Inbox {
     fn route(&self, event: &Event) -> (Lane, Urgency) {
         let now_if = |is_urgent| if is_urgent { Urgency::Now } else { Urgency::CanWait };
         match event {
-            Event::Message(_, _, label) => {
+            Event::Message(_, _, label, _) => {
                 let lane = if label.is_batches { Lane::Bulk } else { Lane::Other };
                 (lane, now_if(label.haste > Haste::NONE))
             }

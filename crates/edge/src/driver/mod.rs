@@ -12,6 +12,7 @@ mod inbox;
 mod pace;
 mod queue;
 mod recovery;
+mod replies;
 
 use std::{
     collections::BTreeMap,
@@ -33,6 +34,7 @@ pub(crate) use pace::Haste;
 use pace::{Hurry, Pace};
 pub(crate) use recovery::Identity;
 use recovery::Outage;
+use replies::Replies;
 
 use crate::{
     ServeError,
@@ -83,7 +85,7 @@ impl Driver {
             disk: Disk::new(store),
             outage: Outage::default(),
             events,
-            backlog: Backlog::new(),
+            backlog: Backlog::default(),
             pace: Pace::new(Instant::now()),
             hurry: Hurry::default(),
             outbox,
@@ -108,7 +110,6 @@ impl Driver {
             let (began, flow) = self.handle_group();
             self.take_requests();
             let outputs = self.edge.flush(self.shell.now(), &mut self.shell.disk);
-            self.shell.backlog.note_turn(began.elapsed());
             match self.shell.disk.commit() {
                 Ok(()) => {
                     self.shell.publish_charter(&self.edge)?;
@@ -170,7 +171,8 @@ impl Driver {
         let shell = &mut self.shell;
         match event {
             Event::Message(..) if shell.outage.failure().is_some() => {}
-            Event::Message(from, message, label) => {
+            Event::Message(from, message, label, arrived) => {
+                self.edge.note_delay(shell.now(), arrived.elapsed().as_millis() as Millis);
                 shell.hurry.note_message(from, label.haste);
                 self.edge.handle_message(shell.now(), &mut shell.disk, from, message);
             }
@@ -186,8 +188,7 @@ impl Driver {
 
     fn take_requests(&mut self) {
         let began = Instant::now();
-        for _ in 0..self.shell.backlog.ration() {
-            let Some(queued) = self.shell.backlog.pop() else { break };
+        while let Some(queued) = self.shell.backlog.pop() {
             self.handle_request(queued.request, queued.replier);
             if began.elapsed() >= GROUP_LIMIT {
                 break;
@@ -200,7 +201,7 @@ impl Driver {
         if let Some(failure) = shell.outage.failure()
             && !matches!(request, Request::Reach(_))
         {
-            return drop(replier.send(Err(failure.clone())));
+            return replier.send(Err(failure.clone()));
         }
         if !matches!(request, Request::Sync(..)) {
             shell.hurry.note_servers_request();
@@ -238,7 +239,9 @@ impl Shell {
                     letters.extend(self.outbox.address(to, message, label));
                 }
                 Output::Reply { id, response } => {
-                    replies.extend(self.repliers.remove(&id).map(|replier| (replier, response)));
+                    let Some(replier) = self.repliers.remove(&id) else { continue };
+                    let answer = response.map_err(Failure::from).and_then(|it| replier.charge(it));
+                    replies.push((replier, answer));
                 }
                 Output::Changed(changes) => {
                     for (relation, changes) in changes {
@@ -250,9 +253,7 @@ impl Shell {
         if !letters.is_empty() || !replies.is_empty() {
             self.outbox.runtime().spawn(async move {
                 letters.into_iter().for_each(Letter::post);
-                for (replier, response) in replies {
-                    drop(replier.send(response.map_err(Failure::from)));
-                }
+                replies.into_iter().for_each(|(replier, answer)| replier.send(answer));
             });
         }
     }

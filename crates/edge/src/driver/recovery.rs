@@ -118,7 +118,7 @@ impl Shell {
                  effect; commit its stamp again, since writing it again could count twice"
             );
             let failure = Failure::new(code, message);
-            drop(replier.send(Err(failure)));
+            replier.send(Err(failure));
         }
     }
 

@@ -15,11 +15,8 @@ use axum::{
 use bytes::Bytes;
 use driftwood_protocol::{Caller, Refusal, Request, Response, SyncRequest};
 
-use super::{BUFFERS_BYTES, Service, Shared, body::Charged, turnstile::Turn};
+use super::{Service, Shared, turnstile::Turn};
 use crate::{api::ErrorCode, failure::Failure};
-
-/// With less room than this for its reply, a sync is refused before the work rather than after.
-const SPARE_BUFFERS_BYTES: usize = BUFFERS_BYTES / 4;
 
 /// One request of a device's sync
 ///
@@ -35,7 +32,7 @@ pub(super) async fn sync(
     Extension(turn): Extension<Turn>,
     body: Body,
 ) -> Result<impl IntoResponse, Failure> {
-    let has_room = turn == Turn::Taken && service.buffers.left() >= SPARE_BUFFERS_BYTES;
+    let has_room = turn == Turn::Taken && service.inbox.replies().has_room();
     let answered =
         if has_room { answer(&service, caller, body).await } else { Err(Failure::overloaded()) };
     let chunks = answered.map_err(|failure| match failure.detail.code {
@@ -54,15 +51,9 @@ pub(super) async fn sync(
 async fn answer(service: &Service, caller: Caller, body: Body) -> Result<Vec<Bytes>, Failure> {
     let body = service.receive(body, SyncRequest::BYTES_MAX).await?;
     let request = SyncRequest::decode(&body).map_err(Refusal::from)?;
-    let Response::Synced(mut chunks) =
-        service.inbox.request(Request::Sync(caller, request)).await?
+    let Response::Synced(chunks) = service.inbox.request(Request::Sync(caller, request)).await?
     else {
         unreachable!("a sync is answered by Synced");
     };
-    // The last chunk carries the charge for all, until it is written. Refusing here loses nothing:
-    // the uploads are saved, and the device asks again.
-    let length = chunks.iter().map(Bytes::len).sum();
-    let last = Charged(chunks.pop().unwrap_or_default(), service.charge(length)?);
-    chunks.push(Bytes::from_owner(last));
     Ok(chunks)
 }

@@ -23,6 +23,7 @@ use crate::{
     door::Door,
     network,
     socket::{Socket, within},
+    tls::WRITE_BYTES,
 };
 
 const CONNECTIONS: u32 = 4096;
@@ -33,7 +34,7 @@ const HEADERS_LIMIT: Duration = Duration::from_secs(30);
 const WRITE_LIMIT: Duration = Duration::from_secs(30);
 const LINGER_LIMIT: Duration = Duration::from_secs(5);
 /// For headers, and for a reply's bytes that are queued to be written.
-const BUFFER_BYTES: usize = 128 << 10;
+const BUFFER_BYTES: usize = WRITE_BYTES;
 
 /// Serves clients until the service is stopping, then waits for their open requests.
 pub(crate) async fn accept_clients(listener: TcpListener, tls: TlsAcceptor, service: Arc<Service>) {
@@ -103,6 +104,7 @@ async fn serve(
     let stream = service.network.admit_client(network::stream(stream)?);
     let socket = Socket::new(stream, service.metrics.client_wire.clone(), None, WRITE_LIMIT);
     let mut stream = within(HANDSHAKE_LIMIT, tls.accept(socket)).await?;
+    stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
     let answered = answer_requests(&mut stream, router, turn, guest, service).await;
     if answered.map_err(io::Error::other)? == Ending::Evicted {
         service.metrics.evicted_connections.inc();

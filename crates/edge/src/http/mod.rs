@@ -56,7 +56,7 @@ use crate::{
     network::Network,
 };
 
-/// The bound on the bodies of all requests and replies together.
+/// The bound on the bodies of all requests and replies together, but for the replies to devices.
 pub(crate) const BUFFERS_BYTES: usize = 128 << 20;
 
 /// What every handler shares.

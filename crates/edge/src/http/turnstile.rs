@@ -17,8 +17,6 @@ use crate::{driver::Inbox, socket::within};
 
 /// Devices give up after 2 s of silence, and do better at another edge well before that.
 const WAIT_LIMIT: Duration = Duration::from_millis(750);
-/// Enough to keep the core busy and its commits shared, and few enough to be answered in time.
-const QUEUED_REQUESTS_MAX: usize = 32;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// Refusals over TLS are this far apart, after a first burst.
 const REFUSAL_GAP: Duration = Duration::from_micros(2500);
@@ -65,7 +63,7 @@ impl Turnstile {
             let _turn = self.line.lock().await;
             // Links, and connections that are already in, go first.
             yield_now().await;
-            while inbox.queued_requests() >= QUEUED_REQUESTS_MAX {
+            while inbox.is_busy() {
                 sleep(LOOK_EVERY).await;
             }
             Ok(())
@@ -84,7 +82,7 @@ mod tests {
     #[tokio::test]
     async fn a_connection_gets_no_turn_until_the_core_has_taken_some_of_its_queue() {
         let (turnstile, (inbox, events)) = (Turnstile::default(), Inbox::new());
-        for _ in 0..QUEUED_REQUESTS_MAX {
+        while !inbox.is_busy() {
             inbox.request(Request::Reach(ReadToken::default())).now_or_never();
         }
         assert_eq!(turnstile.pass(&inbox).await.unwrap(), Turn::Missed);
@@ -95,7 +93,7 @@ mod tests {
     #[tokio::test]
     async fn a_connection_with_no_turn_is_closed_once_refusals_are_used_up() {
         let (turnstile, (inbox, _events)) = (Turnstile::default(), Inbox::new());
-        for _ in 0..QUEUED_REQUESTS_MAX {
+        while !inbox.is_busy() {
             inbox.request(Request::Reach(ReadToken::default())).now_or_never();
         }
         *turnstile.refusals_end_at.lock().await = Some(Instant::now() + Duration::from_secs(3600));

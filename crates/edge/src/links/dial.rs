@@ -23,8 +23,8 @@ use crate::{
     tls,
 };
 
-const QUEUE_BYTES: usize = 16 << 20;
-const ALL_QUEUES_BYTES: usize = 128 << 20;
+const QUEUE_BYTES: usize = 6 << 20;
+const ALL_QUEUES_BYTES: usize = 48 << 20;
 /// The kernel's own retries of a lost SYN slow down, and would make healing slow.
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 const BACKOFF_FIRST: Duration = Duration::from_millis(25);
@@ -84,7 +84,8 @@ impl Outbox {
             self.runtime.spawn(Dialler { links: self.links.clone(), to, queue }.run());
             (sender, Budget::new(QUEUE_BYTES))
         });
-        let weight = header.weight_bytes() as usize;
+        // A message that is longer than a queue goes alone.
+        let weight = QUEUE_BYTES.min(header.weight_bytes() as usize);
         let _shares = (budget.try_take(weight)?, self.budget.try_take(weight)?);
         Some(Letter(sender.clone(), Queued { header, message, _shares }))
     }

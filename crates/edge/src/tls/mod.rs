@@ -1,5 +1,7 @@
 //! TLS for clients, and mutual TLS for links. Only the cluster's own CA is trusted.
 
+mod sealing;
+
 use std::{path::Path, sync::Arc};
 
 use driftwood_protocol::EdgeId;
@@ -15,6 +17,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::cluster::{self, ClusterError, ClusterFolder};
 
+/// How much of a reply is encrypted for one write: few calls, but still within the core's cache.
+pub const WRITE_BYTES: usize = 256 << 10;
+
 /// One edge's three uses of its certificate.
 pub(crate) struct Tls {
     pub clients: TlsAcceptor,
@@ -26,8 +31,9 @@ impl Tls {
     pub fn load(folder: &ClusterFolder, seat: EdgeId) -> Result<Self, ClusterError> {
         let path = folder.certificate_path(seat.0);
         let certificate: CertificateDer = read_pem(&path)?;
-        if !vouches_for(&certificate, seat) {
-            return Err(ClusterError::Invalid(path, format!("it does not name edge {seat}")));
+        if !is_issued(folder, seat) {
+            let problem = format!("it does not name edge {seat}, or that edge has been replaced");
+            return Err(ClusterError::Invalid(path, problem));
         }
         let (ca, key) = (read_pem(&folder.ca_path())?, read_pem(&folder.key_path(seat.0))?);
         Self::new(ca, certificate, key)
@@ -77,14 +83,20 @@ pub fn client_acceptor(folder: &ClusterFolder, seat: EdgeId) -> Result<TlsAccept
 }
 
 /// The name that the certificate of the edge in `seat` has.
-pub(crate) fn server_name(seat: EdgeId) -> ServerName<'static> {
-    cluster::seat_name(seat.0).try_into().expect("a seat's name is a DNS name")
+pub(crate) fn server_name(seat: EdgeId, tenure: u64) -> ServerName<'static> {
+    cluster::seat_name(seat.0, tenure).try_into().expect("a seat's name is a DNS name")
+}
+
+/// Whether the folder has a certificate for the machine that it says holds `seat`.
+pub(crate) fn is_issued(folder: &ClusterFolder, seat: EdgeId) -> bool {
+    let certificate = read_pem(&folder.certificate_path(seat.0));
+    certificate.is_ok_and(|it| vouches_for(&it, seat, folder.file().tenure(seat)))
 }
 
 /// Whether a certificate names `seat`. Who signed it is the handshake's business.
-pub(crate) fn vouches_for(certificate: &CertificateDer, seat: EdgeId) -> bool {
+pub(crate) fn vouches_for(certificate: &CertificateDer, seat: EdgeId, tenure: u64) -> bool {
     let parsed = ParsedCertificate::try_from(certificate);
-    parsed.and_then(|parsed| verify_server_name(&parsed, &server_name(seat))).is_ok()
+    parsed.and_then(|parsed| verify_server_name(&parsed, &server_name(seat, tenure))).is_ok()
 }
 
 /// aws-lc, whose AES is the widest. Without P-384, which costs more than three whole handshakes
@@ -92,8 +104,9 @@ pub(crate) fn vouches_for(certificate: &CertificateDer, seat: EdgeId) -> bool {
 fn provider() -> CryptoProvider {
     let mut provider = aws_lc_rs::default_provider();
     provider.kx_groups = vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1];
-    let preferred = aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
-    provider.cipher_suites.sort_by_key(|suite| *suite != preferred);
+    let preferred = sealing::suite();
+    provider.cipher_suites.retain(|suite| suite.suite() != preferred.suite());
+    provider.cipher_suites.insert(0, preferred);
     provider
 }
 
