@@ -108,6 +108,16 @@ fn a_dropped_removal_fails_the_run() {
 }
 
 #[test]
+fn a_dropped_bound_fails_the_run() {
+    assert_wrong("drop-bound", "is listed");
+}
+
+#[test]
+fn one_flipped_bit_in_bytes_that_were_checked_before_fails_the_run() {
+    assert_wrong("flip-wire-bit", "payload");
+}
+
+#[test]
 fn a_stale_list_fails_the_run() {
     assert_wrong("stale-list", "sync 1: campaign");
 }

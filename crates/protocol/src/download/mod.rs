@@ -19,7 +19,7 @@ mod request;
 mod subscriptions;
 
 pub use course::{Course, Next};
-pub use format::{Field, Item, Piece};
+pub use format::{Bundle, Field, Item, Part, Piece};
 pub use publisher::Publisher;
 pub use request::{Cursor, Request};
 pub use subscriptions::{Progress, Subscriptions};

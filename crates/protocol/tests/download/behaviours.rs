@@ -1,13 +1,13 @@
 //! What a download costs and survives, one case at a time.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use driftwood_flow::{App, Author, Catalog, Edit, Value};
 use driftwood_lattice::Level;
 use driftwood_protocol::{
     OpenError,
-    download::{Course, Cursor, Item, Next, Piece, Progress, Subscriptions},
+    download::{Course, Cursor, Item, Next, Part, Piece, Progress, Subscriptions},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -316,6 +316,33 @@ fn a_damaged_piece_never_panics_and_a_refused_one_changes_nothing() {
             assert_eq!(copy.reopened().rows(), copy.rows());
         }
     }
+}
+
+#[test]
+fn bundles_with_one_digest_say_the_same_whichever_bit_of_their_piece_is_flipped() {
+    let mut scene = Scene::new();
+    let small = |id: i64| [id.into(), 0_i64.into(), id.into(), Value::from(&[id as u8; 70][..])];
+    scene.edit(&Vec::from_iter((100..600).map(|id| insert(CAMPAIGNS, small(id)))));
+    scene.set_caps(7);
+    let request = Course::new(ADS, Cursor::default()).request().clone();
+    let (whole, mut said, mut repeats) = (scene.edge.answer(&request), BTreeMap::new(), 0);
+    // The shapes, actors and deaths are at the front, and the blocks at the end.
+    for place in (0..150).chain((150..whole.len()).rev().step_by(37).take(150)) {
+        let mut bytes = whole.to_vec();
+        bytes[place] ^= 1 << (place % 8);
+        let Ok(piece) = Piece::decode(&request, &bytes) else { continue };
+        _ = piece.walk(|part| {
+            let Part::Bundle(bundle) = part else { return Ok(()) };
+            let (digest, mut items) = (bundle.digest(), String::new());
+            let outcome = bundle.visit(|item| items += &format!("{item:?}"));
+            if let Some(before) = said.insert(digest, (items, outcome)) {
+                assert_eq!(before, said[&digest]);
+                repeats += 1;
+            }
+            outcome
+        });
+    }
+    assert!(repeats > said.len() && said.values().any(|(items, _)| items.contains("Derivation")));
 }
 
 #[test]

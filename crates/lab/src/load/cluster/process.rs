@@ -14,6 +14,9 @@ use driftwood_protocol::EdgeId;
 use super::{Cluster, MACHINES, Seat, cores};
 use crate::fault::Wires;
 
+/// In a larger cluster, every start and every fault would bring pages of warnings.
+const WARNING_EDGES_MAX: usize = 10;
+
 /// The options of the hidden command that runs one edge.
 #[derive(Debug, clap::Args)]
 pub struct EdgeOptions {
@@ -50,7 +53,8 @@ impl Cluster {
         if self.setup.faults.iter().any(|kind| kind.is_of_the_network()) {
             command.arg("--machines").arg(self.scratch.witness(MACHINES));
         }
-        command.env("DRIFTWOOD_LOG", std::env::var_os("DRIFTWOOD_LOG").unwrap_or("warn".into()));
+        let level = if self.seats.len() <= WARNING_EDGES_MAX { "warn" } else { "error" };
+        command.env("DRIFTWOOD_LOG", std::env::var_os("DRIFTWOOD_LOG").unwrap_or(level.into()));
         command.env_remove("DRIFTWOOD_DATA").stdin(Stdio::piped()).stdout(Stdio::null());
         seat.machine.start(&mut command).map(drop).context("cannot start an edge")
     }

@@ -1,10 +1,10 @@
-//! A small number for each dot and each derivation that any light phone has been sent.
+//! A small number for each dot, derivation and bound that any light phone has been sent.
 //!
 //! Phones are sent nearly the same things, so each keeps only bits, and the things themselves are
 //! kept here, once. Invariant: a derivation's number follows from all of its content, and a value
-//! is compared byte for byte each time it arrives, so a reply that differs in any way is noticed.
+//! is compared byte for byte each time it is read, so a reply that differs in any way is noticed.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, ops::Range};
 
 use driftwood_lattice::{Actor, Dot, DotRun};
 use driftwood_protocol::download::Field;
@@ -12,6 +12,7 @@ use foldhash::{HashMap, quality::FixedState};
 use parking_lot::{RwLock, RwLockReadGuard};
 use smallvec::SmallVec;
 
+use super::bits::Bits;
 use crate::{
     load::model::{Model, Wrong},
     workload::{CampaignId, PayloadId, Plan},
@@ -31,11 +32,17 @@ pub struct Facts(RwLock<Known>);
 #[derive(Debug, Default)]
 pub(super) struct Known {
     pages: HashMap<(Actor, u64), DotNumber>,
+    /// The first dot of each page, in the order of their numbers.
+    first_dots: Vec<Dot>,
     /// By a hash of the content.
     numbers: HashMap<u64, u32>,
     pub derivations: Vec<Derivation>,
     /// The payload that each dot names, if one has arrived.
     values: Vec<Option<PayloadId>>,
+    /// Each bound's campaign and level.
+    pub bounds: Vec<(CampaignId, u64)>,
+    /// By campaign, its bounds' levels and numbers.
+    levels: Vec<SmallVec<[(u64, u32); 3]>>,
 }
 
 /// One way in which a campaign joins an active contract.
@@ -66,6 +73,25 @@ impl Facts {
 }
 
 impl Known {
+    pub fn dot(&self, number: DotNumber) -> Dot {
+        let first = self.first_dots[number as usize / PAGE_DOTS as usize];
+        Dot { seq: first.seq + u64::from(number) % PAGE_DOTS, ..first }
+    }
+
+    /// The highest of these bounds on a campaign's count.
+    pub fn highest(&self, bounds: &Bits, campaign: CampaignId) -> u64 {
+        let held = self.levels(campaign).iter().filter(|&&(_, number)| bounds.contains(number));
+        held.map(|&(level, _)| level).max().unwrap_or(0)
+    }
+
+    fn levels(&self, campaign: CampaignId) -> &[(u64, u32)] {
+        self.levels.get(campaign as usize).map_or(&[], |levels| levels)
+    }
+
+    fn bound(&self, campaign: CampaignId, level: u64) -> Option<u32> {
+        self.levels(campaign).iter().rfind(|bound| bound.0 == level).map(|bound| bound.1)
+    }
+
     pub fn payload(&self, payload: Payload) -> Option<PayloadId> {
         match payload {
             Payload::Inline(id) => Some(id),
@@ -79,16 +105,22 @@ impl Numberer<'_> {
         let page = (dot.actor, dot.seq / PAGE_DOTS);
         let first = self.known.pages.get(&page).copied().unwrap_or_else(|| {
             self.learn(|known| {
-                let next = known.values.len();
-                let first = *known.pages.entry(page).or_insert(next as DotNumber);
-                known.values.resize(next.max(first as usize + PAGE_DOTS as usize), None);
-                first
+                *known.pages.entry(page).or_insert_with(|| {
+                    let first = known.values.len();
+                    known.values.resize(first + PAGE_DOTS as usize, None);
+                    known.first_dots.push(Dot { seq: page.1 * PAGE_DOTS, ..dot });
+                    first as DotNumber
+                })
             })
         });
         first + (dot.seq % PAGE_DOTS) as DotNumber
     }
 
-    pub fn run(&mut self, run: DotRun, mut visit: impl FnMut(DotNumber)) -> Result<(), Wrong> {
+    pub fn run(
+        &mut self,
+        run: DotRun,
+        mut visit: impl FnMut(Range<DotNumber>),
+    ) -> Result<(), Wrong> {
         if run.last > SEQ_MAX {
             return Err(Wrong(format!("{run:?} died, but was never minted")));
         }
@@ -96,7 +128,7 @@ impl Numberer<'_> {
         while seq <= run.last {
             let count = (run.last + 1 - seq).min(PAGE_DOTS - seq % PAGE_DOTS);
             let first = self.dot(Dot { actor: run.actor, seq });
-            (first..first + count as DotNumber).for_each(&mut visit);
+            visit(first..first + count as DotNumber);
             seq += count;
         }
         Ok(())
@@ -130,6 +162,19 @@ impl Numberer<'_> {
                 known.derivations.len() as u32 - 1
             })
         }))
+    }
+
+    pub fn bound(&mut self, campaign: CampaignId, level: u64) -> u32 {
+        let add = |known: &mut Known| {
+            let number = known.bounds.len() as u32;
+            known.bounds.push((campaign, level));
+            known.levels.resize(known.levels.len().max(campaign as usize + 1), SmallVec::new());
+            known.levels[campaign as usize].push((level, number));
+            number
+        };
+        let find_or_add =
+            |known: &mut Known| known.bound(campaign, level).unwrap_or_else(|| add(known));
+        self.known.bound(campaign, level).unwrap_or_else(|| self.learn(find_or_add))
     }
 
     /// Checks a value that has arrived, and gives the number of its name.

@@ -4,221 +4,178 @@
 //! the documented rules, but in code of its own, and as bits. It leaves out one thing: a real
 //! phone also counts its own impressions. That could only hide an edge's mistake.
 //!
-//! Cost: about 400 KB while a sync is open. Between syncs, only the words in which it differs from
-//! a copy that many phones share.
+//! Cost: two pointers. Phones that have the same rows share them, and likewise their bounds, and
+//! what follows from the rows is worked out once. Each phone's bits are its own until then, so one
+//! that was sent anything else shares nothing.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use driftwood_lattice::Dot;
-use driftwood_protocol::download::{Field, Item};
-use parking_lot::Mutex;
 
-use super::facts::{DotNumber, Known, Numberer, Payload};
-use crate::{
-    load::model::{List, Model, Wrong},
-    workload::Plan,
+use super::{
+    bits::{Bits, digest},
+    facts::{DotNumber, Known, Payload},
+    memo::{Memo, Weigh},
+    merging::{Bundles, Received},
 };
+use crate::{load::model::List, workload::Plan};
 
-/// The view as one phone has it.
-#[derive(Clone, Debug, Default)]
+/// The view as one phone has it between syncs.
+#[derive(Debug)]
 pub(super) struct Holding {
-    derivations: Words,
-    dead: Words,
-    /// The names of the payloads that the phone has.
-    values: Words,
-    /// By campaign.
-    bounds: Words,
-    /// (loser, winner), sorted.
+    rows: Arc<Rows>,
+    /// The highest of each campaign.
+    bounds: Arc<Bits>,
+}
+
+/// All that phones have in common.
+#[derive(Debug, Default)]
+pub struct Shelf {
+    pub(super) bundles: Bundles,
+    /// For a set of dead dots, the derivations that rest on one.
+    doomed: Memo<Bits>,
+    rows: Memo<Rows>,
+    bounds: Memo<Bits>,
+    listings: Memo<Listing>,
+}
+
+/// The part of a view that only edits change.
+#[derive(Debug)]
+pub(super) struct Rows {
+    digest: u128,
+    /// Those that are alive.
+    derivations: Bits,
+    dead: Bits,
+    /// The names of the payloads that they use.
+    values: Bits,
+    /// (loser, winner), both alive. Sorted.
     shadows: Vec<(DotNumber, DotNumber)>,
 }
 
-/// A holding, and the pieces of one download merged into it so far.
-pub(super) struct Merging {
-    holding: Holding,
-    /// The derivations that came without their payloads, with those payloads' names.
-    wanting: Vec<(u32, Dot)>,
+/// What some rows show while no count has reached a cap.
+#[derive(Debug)]
+struct Listing {
+    list: List,
+    /// The cap of the row that each campaign shows.
+    caps: Vec<u64>,
+    /// The derivations that a later one of their campaign stands in front of, in order.
+    reserves: Vec<u32>,
 }
 
-impl Merging {
-    pub fn new(holding: Holding) -> Self {
-        Self { holding, wanting: Vec::new() }
-    }
-
-    pub fn merge(
-        &mut self,
-        item: Item<'_, '_>,
-        facts: &mut Numberer<'_>,
-        plan: &Plan,
-        model: &Model,
-    ) -> Result<(), Wrong> {
-        let holding = &mut self.holding;
-        match item {
-            Item::Deaths(run) => facts.run(run, |dot| holding.dead.set(dot))?,
-            Item::Value { name, value } => {
-                holding.values.set(facts.value(plan, model, name, value)?)
-            }
-            Item::Derivation { carrier: 0, row, support } => {
-                let number = facts.derivation(model, row, support)?;
-                holding.derivations.set(number);
-                if let Some(&Field::Named(name)) = row.get(1)
-                    && !holding.values.get(facts.dot(name))
-                {
-                    self.wanting.push((number, name));
-                }
-            }
-            Item::Shadow { loser, winner } => {
-                holding.shadows.push((facts.dot(loser), facts.dot(winner)));
-            }
-            Item::Bound { key: &[Field::Int(id)], level, .. } => {
-                let bound = holding.bounds.word_mut(model.campaign(id)?);
-                *bound = level.up.max(*bound);
-            }
-            _ => return Err(Wrong(format!("{item:?} is no part of the view"))),
-        }
-        Ok(())
-    }
-
-    /// The payloads that live derivations need, and that the phone does not have.
-    pub fn lacking(&self, known: &Known) -> Vec<Dot> {
-        let lacks = |&&(number, _): &&(u32, Dot)| {
-            let derivation = &known.derivations[number as usize];
-            !matches!(derivation.payload, Payload::Named(name) if self.holding.values.get(name))
-                && !self.holding.any_dead(&derivation.support)
-        };
-        self.wanting.iter().filter(lacks).map(|&(_, name)| name).collect()
-    }
-
-    /// Drops what has died, and the payloads that nothing uses.
-    pub fn finish(self, known: &Known) -> Holding {
-        let mut merged = self.holding;
-        let (mut derivations, mut values) = (Words::default(), Words::default());
-        for number in merged.derivations.ones() {
-            let derivation = &known.derivations[number as usize];
-            if !merged.any_dead(&derivation.support) {
-                derivations.set(number);
-                if let Payload::Named(name) = derivation.payload {
-                    values.set(name);
-                }
-            }
-        }
-        let mut shadows = std::mem::take(&mut merged.shadows);
-        shadows.retain(|&(loser, winner)| !merged.any_dead(&[loser, winner]));
+impl Shelf {
+    /// The rows that are left when what has died is dropped.
+    pub(super) fn rows(&self, received: &Received, known: &Known) -> Arc<Rows> {
+        let Received { dead, .. } = received;
+        let any_dead = |dots: &[DotNumber]| dots.iter().any(|&dot| dead.contains(dot));
+        let doomed = self.doomed.get_or(digest((dead, known.derivations.len())), || {
+            let all = (0..).zip(&known.derivations);
+            all.filter(|(_, row)| any_dead(&row.support)).map(|(number, _)| number).collect()
+        });
+        let derivations = received.derivations.without(&doomed);
+        let mut shadows = received.shadows.clone();
+        shadows.retain(|&(loser, winner)| !any_dead(&[loser, winner]));
         shadows.sort_unstable();
         shadows.dedup();
-        Holding { derivations, values, shadows, ..merged }
-    }
-}
 
-impl Holding {
+        let digest = digest((&derivations, dead, &shadows));
+        self.rows.get_or(digest, || {
+            let name = |number| match known.derivations[number as usize].payload {
+                Payload::Named(name) => Some(name),
+                Payload::Inline(_) => None,
+            };
+            let values = derivations.iter().filter_map(name).collect();
+            Rows { digest, derivations, dead: dead.clone(), values, shadows }
+        })
+    }
+
+    /// What a phone keeps of these rows and bounds.
+    pub(super) fn hold(&self, rows: Arc<Rows>, bounds: &Bits, known: &Known) -> Holding {
+        let is_highest = |&number: &u32| {
+            let (campaign, level) = known.bounds[number as usize];
+            level == known.highest(bounds, campaign)
+        };
+        let highest = Bits::from_iter(bounds.iter().filter(is_highest));
+        Holding { rows, bounds: self.bounds.get_or(digest(&highest), || highest) }
+    }
+
     /// The campaigns that the phone would show.
-    pub fn list(&self, known: &Known, plan: &Plan) -> List {
-        let mut losers = Words::default();
-        self.shadows.iter().for_each(|&(loser, _)| losers.set(loser));
-        let mut list = List::empty(plan);
-        for number in self.derivations.ones() {
-            let row = &known.derivations[number as usize];
-            let is_hidden =
-                !self.shadows.is_empty() && row.support.iter().any(|&dot| losers.get(dot));
-            if self.bounds.word(row.campaign) < row.cap && !is_hidden {
+    pub(super) fn list(&self, holding: &Holding, known: &Known, plan: &Plan) -> List {
+        let Holding { rows, bounds } = holding;
+        let listing = self.listings.get_or(rows.digest, || Listing::of(rows, known, plan));
+        let mut list = listing.list.clone();
+        for (campaign, level) in bounds.iter().map(|number| known.bounds[number as usize]) {
+            if level >= listing.caps[campaign as usize] {
+                list.set(campaign, None);
+            }
+        }
+        for row in listing.reserves.iter().rev().map(|&number| &known.derivations[number as usize])
+        {
+            if list.get(row.campaign).is_none() && known.highest(bounds, row.campaign) < row.cap {
                 list.set(row.campaign, known.payload(row.payload));
             }
         }
         list
     }
+}
 
-    fn any_dead(&self, dots: &[DotNumber]) -> bool {
-        dots.iter().any(|&dot| self.dead.get(dot))
-    }
-
-    fn parts(&self) -> [&Words; 4] {
-        [&self.derivations, &self.dead, &self.values, &self.bounds]
+impl Holding {
+    /// A copy into which pieces can be merged.
+    pub fn open(&self) -> Received {
+        let Rows { derivations, dead, values, shadows, .. } = &*self.rows;
+        Received {
+            derivations: derivations.clone(),
+            dead: dead.clone(),
+            values: values.clone(),
+            bounds: Bits::clone(&self.bounds),
+            shadows: shadows.clone(),
+        }
     }
 }
 
-/// A holding between syncs.
-#[derive(Debug)]
-pub(super) struct Shelved {
-    base: Arc<Holding>,
-    /// For each of the holding's parts, the words that differ from the base's.
-    patches: [Box<[(u32, u64)]>; 4],
-    shadows: Box<[(DotNumber, DotNumber)]>,
+impl Rows {
+    /// The payloads that these rows need, and that the phone does not have.
+    pub fn lacking(&self, received: &Received, known: &Known) -> Vec<Dot> {
+        self.values.without(&received.values).iter().map(|name| known.dot(name)).collect()
+    }
 }
 
-/// The holdings that others are kept as differences from, newest first.
-#[derive(Debug, Default)]
-pub struct Shelf(Mutex<VecDeque<Arc<Holding>>>);
-
-impl Shelf {
-    /// Several, because the sides of a partition drift apart.
-    const BASES_MAX: usize = 4;
-    /// A holding that is further than this from every base becomes one.
-    const PATCH_WORDS_MAX: usize = 512;
-
-    pub(super) fn put(&self, holding: Holding) -> Shelved {
-        let shadows = holding.shadows.as_slice().into();
-        let bases = self.0.lock().clone();
-        for base in bases {
-            let (mine, theirs) = (holding.parts(), base.parts());
-            let patches: [_; 4] = std::array::from_fn(|part| mine[part].patch_from(theirs[part]));
-            if patches.iter().map(|patch| patch.len()).sum::<usize>() <= Self::PATCH_WORDS_MAX {
-                return Shelved { base, patches, shadows };
+impl Listing {
+    fn of(rows: &Rows, known: &Known, plan: &Plan) -> Self {
+        let losers = Bits::from_iter(rows.shadows.iter().map(|&(loser, _)| loser));
+        let (mut list, mut caps) = (List::empty(plan), vec![0; plan.campaign_count()]);
+        let (mut shown, mut reserves) = (vec![None; caps.len()], Vec::new());
+        for number in rows.derivations.iter() {
+            let row = &known.derivations[number as usize];
+            if row.cap > 0 && !row.support.iter().any(|&dot| losers.contains(dot)) {
+                list.set(row.campaign, known.payload(row.payload));
+                caps[row.campaign as usize] = row.cap;
+                reserves.extend(shown[row.campaign as usize].replace(number));
             }
         }
-        let base = Arc::new(holding);
-        let mut bases = self.0.lock();
-        bases.push_front(base.clone());
-        bases.truncate(Self::BASES_MAX);
-        Shelved { base, patches: Default::default(), shadows }
+        Self { list, caps, reserves }
     }
 }
 
-impl Shelved {
-    pub fn take_out(&self) -> Holding {
-        let mut holding = Holding::clone(&self.base);
-        let Holding { derivations, dead, values, bounds, .. } = &mut holding;
-        for (part, patch) in [derivations, dead, values, bounds].into_iter().zip(&self.patches) {
-            patch.iter().for_each(|&(index, word)| *part.word_mut(index) = word);
-        }
-        Holding { shadows: self.shadows.to_vec(), ..holding }
+impl Weigh for Bits {
+    const BUDGET_BYTES: usize = 16 << 20;
+
+    fn bytes(&self) -> usize {
+        self.bytes()
     }
 }
 
-/// An endless row of words, or of their bits, that is zero beyond its end.
-#[derive(Clone, Debug, Default)]
-struct Words(Vec<u64>);
+impl Weigh for Rows {
+    const BUDGET_BYTES: usize = 128 << 20;
 
-impl Words {
-    fn word(&self, index: u32) -> u64 {
-        self.0.get(index as usize).copied().unwrap_or(0)
+    fn bytes(&self) -> usize {
+        self.derivations.bytes() + self.dead.bytes() + self.values.bytes()
     }
+}
 
-    fn word_mut(&mut self, index: u32) -> &mut u64 {
-        if index as usize >= self.0.len() {
-            self.0.resize(index as usize + 1, 0);
-        }
-        &mut self.0[index as usize]
-    }
+impl Weigh for Listing {
+    const BUDGET_BYTES: usize = 256 << 20;
 
-    fn get(&self, bit: u32) -> bool {
-        self.word(bit / 64) >> (bit % 64) & 1 == 1
-    }
-
-    fn set(&mut self, bit: u32) {
-        *self.word_mut(bit / 64) |= 1 << (bit % 64);
-    }
-
-    fn ones(&self) -> impl Iterator<Item = u32> {
-        (0..).step_by(64).zip(&self.0).flat_map(|(first, &word)| {
-            let nonzero = |rest: u64| (rest != 0).then_some(rest);
-            let rests =
-                std::iter::successors(nonzero(word), move |rest| nonzero(rest & (rest - 1)));
-            rests.map(move |rest| first + rest.trailing_zeros())
-        })
-    }
-
-    fn patch_from(&self, base: &Self) -> Box<[(u32, u64)]> {
-        let indexes = 0..self.0.len().max(base.0.len()) as u32;
-        let changed = indexes.filter(|&index| self.word(index) != base.word(index));
-        changed.map(|index| (index, self.word(index))).collect()
+    fn bytes(&self) -> usize {
+        size_of_val(&*self.caps) * 3 / 2
     }
 }

@@ -1,18 +1,19 @@
 //! A light phone: the real protocol, with its own token and writer, and no disk.
 //!
 //! It asks what the device library would ask, in the same order: uploads first, and the download
-//! with the last of them. Between syncs it takes a few hundred bytes, and its [`Shelved`] view.
+//! with the last of them. Between syncs it takes a few hundred bytes.
 
-use std::sync::Arc;
+use std::{cell::LazyCell, sync::Arc};
 
 use driftwood_protocol::{
     LedgerId, SyncReply, SyncRequest,
-    download::{Course, Cursor, Item, Next, Piece},
+    download::{Course, Cursor, DownloadError, Next, Piece},
 };
 
 use super::{
     Attempt, Errand, Fetched, SILENCE, Setback,
-    holding::{Holding, Merging, Shelved},
+    holding::Holding,
+    merging::{Reader, Received},
     outbox::{Delivery, Outbox},
     token,
 };
@@ -39,9 +40,9 @@ struct Disk {
     view: SavedView,
 }
 
-/// The view that a phone holds, and its cursor. Clones share it.
+/// The view that a phone holds, and its cursor, encoded to save room. Clones share it.
 #[derive(Clone, Default)]
-pub struct SavedView(Option<Arc<(Cursor, Shelved)>>);
+pub struct SavedView(Option<Arc<(Box<[u8]>, Holding)>>);
 
 /// What outlasts one attempt.
 struct OpenSync {
@@ -54,7 +55,7 @@ struct OpenSync {
 pub(super) struct Download {
     pub course: Course,
     /// The pieces so far, and the floor from before the first of them.
-    staged: Option<(Merging, Floor)>,
+    staged: Option<(Received, Floor)>,
 }
 
 impl Light {
@@ -75,7 +76,8 @@ impl Light {
     }
 
     pub fn list(&self, run: &Run) -> List {
-        self.disk.view.take_out().list(&run.facts.numberer().known, &run.plan)
+        let Some((_, holding)) = self.disk.view.0.as_deref() else { return List::empty(&run.plan) };
+        run.shelf.list(holding, &run.facts.numberer().known, &run.plan)
     }
 
     pub fn begin(
@@ -92,8 +94,7 @@ impl Light {
         sabotage_batch(run, sync, &mut batch);
         self.disk.outbox.record(sync, batch.len());
         self.backup = errand.back_up.then(|| Box::new(self.disk.clone()));
-        let cursor = self.disk.view.0.as_ref().map(|view| view.0.clone()).unwrap_or_default();
-        let download = errand.fetch.then(|| Download::new(run, cursor));
+        let download = errand.fetch.then(|| Download::new(run, self.disk.view.cursor()));
         self.open = Some(Box::new(OpenSync { sync: *sync, batch, download }));
     }
 
@@ -194,32 +195,28 @@ impl Download {
         bytes: &[u8],
         floor: Floor,
     ) -> Result<Fetched, Wrong> {
-        let facts = &mut run.facts.numberer();
-        let fresh = || (Merging::new(view.take_out()), floor.clone());
-        let (mut merging, first_floor) = self.staged.take().unwrap_or_else(fresh);
+        let fresh = || (view.open(), floor.clone());
+        let (mut received, first_floor) = self.staged.take().unwrap_or_else(fresh);
         let floor = first_floor.or_older(floor);
-        let request = self.course.request().clone();
-        let piece = Piece::decode(&request, bytes).map_err(Wrong::from_error)?;
-        let mut first_wrong = None;
-        let mut merge = |item: Item<'_, '_>| {
-            if let Err(wrong) = merging.merge(item, facts, &run.plan, &run.model) {
-                first_wrong.get_or_insert(wrong);
-            }
-        };
-        let visited = match run.sabotage.filter(|_| sync.number > 0) {
-            Some(sabotage) => piece.visit(|item| sabotage.item(item, &mut merge)),
-            None => piece.visit(merge),
-        };
-        visited.map_err(Wrong::from_error)?;
-        first_wrong.map_or(Ok(()), Err)?;
+        let sabotage = run.sabotage.filter(|_| sync.number > 0);
+        let damaged = sabotage.and_then(|sabotage| sabotage.piece(sync.phone, bytes));
+        let piece = Piece::decode(self.course.request(), damaged.as_deref().unwrap_or(bytes))?;
+        let mut reader = Reader { run, facts: run.facts.numberer(), sabotage };
+        reader.merge(&piece, &mut received)?;
 
-        match self.course.advance(&piece, || merging.lacking(&facts.known)) {
-            Next::Continue => self.staged = Some((merging, floor)),
+        let known = &*reader.facts.known;
+        let rows = LazyCell::new(|| run.shelf.rows(&received, known));
+        match self.course.advance(&piece, || rows.lacking(&received, known)) {
+            Next::Continue => {
+                drop(rows);
+                self.staged = Some((received, floor));
+            }
             Next::Restart => {}
             Next::Apply => {
-                let holding = merging.finish(&facts.known);
-                let list = holding.list(&facts.known, &run.plan);
-                view.0 = Some(Arc::new((self.course.cursor().clone(), run.shelf.put(holding))));
+                let holding = run.shelf.hold(rows.clone(), &received.bounds, known);
+                let list = run.shelf.list(&holding, known, &run.plan);
+                let cursor = postcard::to_stdvec(self.course.cursor()).expect("a cursor encodes");
+                view.0 = Some(Arc::new((cursor.as_slice().into(), holding)));
                 return Ok(Some((list, floor)));
             }
         }
@@ -228,8 +225,19 @@ impl Download {
 }
 
 impl SavedView {
-    fn take_out(&self) -> Holding {
-        self.0.as_ref().map(|view| view.1.take_out()).unwrap_or_default()
+    fn cursor(&self) -> Cursor {
+        let decode = |bytes| postcard::from_bytes(bytes).expect("it was encoded here");
+        self.0.as_ref().map(|view| decode(&view.0)).unwrap_or_default()
+    }
+
+    fn open(&self) -> Received {
+        self.0.as_ref().map(|view| view.1.open()).unwrap_or_default()
+    }
+}
+
+impl From<DownloadError> for Wrong {
+    fn from(error: DownloadError) -> Self {
+        Self::from_error(error)
     }
 }
 

@@ -3,10 +3,13 @@
 //! Most phones are light: they speak the real protocol but keep almost nothing. Some are real: the
 //! shipped library on a disk. All that is not the protocol is here, and the same for both.
 
+mod bits;
 mod facts;
 mod holding;
 mod lasting;
 mod light;
+mod memo;
+mod merging;
 mod outbox;
 mod process;
 mod real;

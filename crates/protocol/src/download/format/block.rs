@@ -19,7 +19,7 @@ pub(super) const MARK: u64 = 0;
 /// A shape with more numbers than this has padding, and is not packed.
 const COLUMNS_MAX: u64 = 16;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 struct Column {
     width: u32,
     /// Whether `base` follows the numbers, or stays the least of them.
@@ -137,6 +137,7 @@ impl BitWriter {
 }
 
 /// A block that is being read. It gives the numbers of its records, in order.
+#[derive(Hash)]
 pub(super) struct Block<'a> {
     pub shape: u64,
     pub records: u64,

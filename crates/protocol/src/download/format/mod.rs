@@ -12,6 +12,7 @@
 //! of pieces. Records that many devices get together may be packed as a `block`.
 
 mod block;
+mod bundle;
 mod codebook;
 mod deaths;
 mod piece;
@@ -19,6 +20,7 @@ mod record;
 mod varint;
 mod writer;
 
+pub use bundle::{Bundle, Part};
 pub(super) use codebook::{Codebook, Numbers, Record, string};
 pub(super) use deaths::encode as encode_deaths;
 pub use piece::Piece;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     block::{self, Block},
+    bundle::{Bundle, Contents, Part},
     deaths,
     record::{Field, Item, Kind, Pattern, read_large, read_string},
     varint::{Reader, Source},
@@ -88,23 +89,40 @@ impl<'a> Piece<'a> {
     /// Visits the deaths, then the values that were asked for, then everything else. After an
     /// error, forget what was visited.
     pub fn visit(&self, mut visit: impl FnMut(Item<'_, 'a>)) -> Result<(), DownloadError> {
-        deaths::decode(self.deaths, |run| visit(Item::Deaths(run)))?;
+        self.walk(|part| {
+            match part {
+                Part::Item(item) => visit(item),
+                Part::Bundle(bundle) => bundle.visit(&mut visit)?,
+            }
+            Ok(())
+        })
+    }
+
+    /// The same, but leaves each [`Bundle`] for `step` to read, and stops at its first error.
+    pub fn walk<E: From<DownloadError>>(
+        &self,
+        mut step: impl FnMut(Part<'_, 'a>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        step(Part::Bundle(Bundle(Contents::Deaths(self.deaths))))?;
         for &(name, value) in &self.answers {
-            value.into_iter().for_each(|value| visit(Item::Value { name, value }));
+            value.map_or(Ok(()), |value| step(Part::Item(Item::Value { name, value })))?;
         }
         let (patterns, mut records) = (self.read_shapes()?, self.records);
         let (mut dots, mut fields) = (Vec::new(), Vec::new());
         while !records.is_empty() {
-            let shape = records.varint()?;
+            let (start, shape) = (records, records.varint()?);
             if shape == block::MARK {
-                let mut block = Block::decode(&mut records)?;
+                let block = Block::decode(&mut records)?;
                 let pattern = patterns.get(&block.shape).ok_or(Malformed)?;
-                for _ in 0..block.records {
-                    visit(read_record(pattern, &mut block, &mut dots, &mut fields)?);
-                }
+                step(Part::Bundle(Bundle(Contents::Block(pattern, block))))?;
+                continue;
+            }
+            let pattern = patterns.get(&shape).ok_or(Malformed)?;
+            if let Some(value_bytes) = pattern.value_bytes() {
+                records = start;
+                step(Part::Bundle(Bundle::of_values(pattern, value_bytes, &mut records)?))?;
             } else {
-                let pattern = patterns.get(&shape).ok_or(Malformed)?;
-                visit(read_record(pattern, &mut records, &mut dots, &mut fields)?);
+                step(Part::Item(read_record(pattern, &mut records, &mut dots, &mut fields)?))?;
             }
         }
         Ok(())
@@ -148,7 +166,7 @@ impl<'a> Piece<'a> {
 }
 
 #[inline]
-fn read_record<'buffer, 'piece>(
+pub(super) fn read_record<'buffer, 'piece>(
     pattern: &Pattern,
     record: &mut impl Source<'piece>,
     dots: &'buffer mut Vec<Dot>,

@@ -121,6 +121,7 @@ impl Shape {
 }
 
 /// A shape as a reader keeps it, with its actors looked up.
+#[derive(Hash)]
 pub(super) struct Pattern {
     pub shape: Shape,
     /// One for each of the shape's dots that has a sequence number.
@@ -132,6 +133,14 @@ impl Pattern {
         let numbers = shape.dots.iter().filter_map(|code| code.checked_sub(NEAR));
         let actors = numbers.map(|number| actors.get(&number).copied().ok_or(Malformed));
         Ok(Self { actors: actors.collect::<Result<_, _>>()?, shape })
+    }
+
+    /// The length of the value, if each record is only a sequence number and a value of that length.
+    pub fn value_bytes(&self) -> Option<u64> {
+        let Shape { kind: Kind::Value { length, .. }, dots, fields } = &self.shape else {
+            return None;
+        };
+        length.filter(|_| matches!(dots[..], [code] if code >= NEAR) && fields.is_empty())
     }
 
     /// Reads the dots and the columns of a record of this shape.

@@ -24,7 +24,7 @@ pub(super) trait Source<'a> {
 }
 
 /// The bytes that have not been read yet.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub(super) struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {

@@ -1,0 +1,91 @@
+//! Stretches of a piece that many pieces have in common.
+//!
+//! Invariant: bundles with one digest hold the same items. So a reader of very many pieces, such as
+//! a load tool, may read each bundle once and remember what it said.
+
+use std::hash::Hash;
+
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::{
+    block::Block,
+    deaths,
+    piece::read_record,
+    record::{Item, Pattern},
+    varint::{Reader, Source},
+};
+use crate::download::DownloadError;
+
+/// A run of values ends after a name that is a multiple of this, so that pieces which begin at
+/// different values are soon cut alike.
+const RUN_VALUES: u64 = 61;
+
+/// A step through a piece.
+pub enum Part<'buffer, 'piece> {
+    /// One item.
+    Item(Item<'buffer, 'piece>),
+    /// Many, which have not been read or checked yet.
+    Bundle(Bundle<'buffer, 'piece>),
+}
+
+/// The deaths of a piece, a block of its rows, or a run of its values.
+pub struct Bundle<'buffer, 'piece>(pub(super) Contents<'buffer, 'piece>);
+
+/// All that the items depend on.
+#[derive(Hash)]
+pub(super) enum Contents<'buffer, 'piece> {
+    Deaths(Reader<'piece>),
+    Block(&'buffer Pattern, Block<'piece>),
+    /// Records of one shape, each after that shape's number.
+    Records(&'buffer Pattern, Reader<'piece>),
+}
+
+impl<'buffer, 'piece> Bundle<'buffer, 'piece> {
+    /// Takes a run of values of one shape and length from the front of `records`.
+    pub(super) fn of_values(
+        pattern: &'buffer Pattern,
+        value_bytes: u64,
+        records: &mut Reader<'piece>,
+    ) -> Result<Self, DownloadError> {
+        let mut start = *records;
+        let shape = records.varint()?;
+        loop {
+            let seq = records.varint()?;
+            records.take(value_bytes)?;
+            let mut next = *records;
+            if seq % RUN_VALUES == 0 || next.varint() != Ok(shape) {
+                let run = start.take((start.0.len() - records.0.len()) as u64)?;
+                return Ok(Self(Contents::Records(pattern, Reader(run))));
+            }
+            *records = next;
+        }
+    }
+
+    /// A hash of its bytes, and of the shape and actors that give them their meaning. It is good
+    /// within one process, and against accidents only.
+    pub fn digest(&self) -> u128 {
+        let mut hasher = Xxh3Default::new();
+        self.0.hash(&mut hasher);
+        hasher.digest128()
+    }
+
+    /// Reads and checks its items. After an error, forget what was visited.
+    pub fn visit(self, mut visit: impl FnMut(Item<'_, 'piece>)) -> Result<(), DownloadError> {
+        let (mut dots, mut fields) = (Vec::new(), Vec::new());
+        match self.0 {
+            Contents::Deaths(bytes) => deaths::decode(bytes, |run| visit(Item::Deaths(run)))?,
+            Contents::Block(pattern, mut block) => {
+                for _ in 0..block.records {
+                    visit(read_record(pattern, &mut block, &mut dots, &mut fields)?);
+                }
+            }
+            Contents::Records(pattern, mut records) => {
+                while !records.is_empty() {
+                    records.varint()?;
+                    visit(read_record(pattern, &mut records, &mut dots, &mut fields)?);
+                }
+            }
+        }
+        Ok(())
+    }
+}
