@@ -45,9 +45,10 @@ impl Updates {
         const STEP_BYTES: usize = 15;
         const CELL_BYTES: usize = 8;
         let mut run = Self::default();
-        let mut firsts = HashMap::new();
+        let updates = updates.into_iter().take(Self::COUNT_MAX);
+        let mut firsts = HashMap::with_capacity(updates.size_hint().0 / 2);
         let (mut room, mut ones) = (Self::BYTES_MAX - 32, 0);
-        for update @ Update { cell, amount } in updates.into_iter().take(Self::COUNT_MAX) {
+        for update @ Update { cell, amount } in updates {
             let known = firsts.get(cell).copied();
             let cell_bytes = known.map_or_else(|| CELL_BYTES + wire::size(&cell.key), |_| 0);
             let Some(left) = room.checked_sub(STEP_BYTES + cell_bytes) else { break };
@@ -61,7 +62,7 @@ impl Updates {
             }
         }
         let mut sorted = Vec::from_iter(firsts);
-        sorted.sort_unstable();
+        sorted.sort_unstable_by_key(|&(cell, _)| cell);
         let mut ranks = vec![0; sorted.len()];
         for (rank, (cell, first)) in (0..).zip(sorted) {
             ranks[usize::from(first)] = rank;

@@ -23,7 +23,7 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
-use tokio::net::TcpStream;
+use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_util::{
     io::{InspectReader, InspectWriter},
@@ -31,6 +31,8 @@ use tokio_util::{
 };
 
 const BODY_BYTES_MAX: usize = 256 << 20;
+/// TLS would read the socket 4 KB at a time.
+const READ_BYTES: usize = 64 << 10;
 
 /// Opens connections to one cluster's edges.
 pub struct Https {
@@ -135,6 +137,7 @@ impl Https {
         let socket = InspectReader::new(socket, move |received: &[u8]| {
             down.down.fetch_add(received.len() as u64, Relaxed);
         });
+        let socket = BufReader::with_capacity(READ_BYTES, socket);
         let stream = within(silence, self.tls.connect(name, socket)).await?;
         let (sender, driver) = within(silence, http1::handshake(TokioIo::new(stream))).await?;
         let _driver = AbortOnDropHandle::new(tokio::spawn(driver));
