@@ -47,22 +47,26 @@ impl Updates {
         let mut run = Self::default();
         let updates = updates.into_iter().take(Self::COUNT_MAX);
         let mut firsts = HashMap::with_capacity(updates.size_hint().0 / 2);
+        let mut fingerprints = Vec::new();
         let (mut room, mut ones) = (Self::BYTES_MAX - 32, 0);
-        for update @ Update { cell, amount } in updates {
+        for Update { cell, amount } in updates {
             let known = firsts.get(cell).copied();
             let cell_bytes = known.map_or_else(|| CELL_BYTES + wire::size(&cell.key), |_| 0);
             let Some(left) = room.checked_sub(STEP_BYTES + cell_bytes) else { break };
             room = left;
-            let next = firsts.len() as u16;
-            run.positions.push(known.unwrap_or_else(|| *firsts.entry(cell).or_insert(next)));
-            run.head.span = run.head.span.after(update);
+            let position = known.unwrap_or_else(|| {
+                fingerprints.push(cell.fingerprint());
+                *firsts.entry(cell).or_insert((fingerprints.len() - 1) as u16)
+            });
+            run.positions.push(position);
+            run.head.span = run.head.span.next(fingerprints[usize::from(position)], *amount);
             match *amount {
                 1 => ones += 1,
                 amount => run.head.amounts.push((std::mem::take(&mut ones), amount)),
             }
         }
         let mut sorted = Vec::from_iter(firsts);
-        sorted.sort_unstable_by_key(|&(cell, _)| cell);
+        sorted.sort_unstable_by(Ord::cmp);
         let mut ranks = vec![0; sorted.len()];
         for (rank, (cell, first)) in (0..).zip(sorted) {
             ranks[usize::from(first)] = rank;

@@ -34,7 +34,11 @@ enum Step {
 /// Tells the model of every fault. It must know beforehand: a fault can hold up an update that was
 /// accepted just before it.
 pub fn announce(run: &Run, start: Start) {
-    let is_harmless = |kind| matches!(kind, FaultKind::ClockSkew | FaultKind::PacketDuplicate);
+    let is_harmless = |kind| match kind {
+        FaultKind::ClockSkew | FaultKind::PacketDuplicate => true,
+        FaultKind::PacketDelay => run.is_strict_about_delay,
+        _ => false,
+    };
     for fault in run.plan.faults().iter().filter(|fault| !is_harmless(fault.kind)) {
         // An edge that is left alone can make nothing safe, so it is hit too.
         let spares_two = fault.edges.len() + 2 <= run.plan.edges();

@@ -4,10 +4,10 @@
 //! up on them as silent, retry them, and run out of files. Phones wait here instead. Their waits
 //! still count from when they were due, and the report says that the tool was the limit.
 
-use std::{convert::Infallible, time::Duration};
+use std::convert::Infallible;
 
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 /// Each may hold a reply of 2 MB.
 const CONNECTIONS_MAX: usize = 4096;
@@ -17,14 +17,14 @@ const FILES_PER_EDGE: usize = 6;
 const FILES_RESERVED: usize = 1024;
 const CONNECTIONS_MIN: usize = 64;
 
-const BEAT: Duration = Duration::from_millis(2);
-/// More than a core can serve in a beat. So a tool that keeps its beat holds nobody back.
+/// Turns are handed out so many at a time, for each of the tool's cores.
 const TURNS_PER_CORE: usize = 8;
 
 /// The way to the edges.
 pub struct Gate {
     connections: Semaphore,
     turns: Semaphore,
+    ran_out: Notify,
 }
 
 impl Gate {
@@ -33,22 +33,25 @@ impl Gate {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         let spare = files.saturating_sub(FILES_RESERVED + FILES_PER_EDGE * edges);
         let connections = Semaphore::new(spare.clamp(CONNECTIONS_MIN, CONNECTIONS_MAX));
-        Self { connections, turns: Semaphore::new(0) }
+        Self { connections, turns: Semaphore::new(0), ran_out: Notify::new() }
     }
 
     /// Waits in line. Keep the pass for as long as the connection.
     pub async fn enter(&self) -> SemaphorePermit<'_> {
         let pass = self.connections.acquire().await.expect("the gate is never closed");
         self.turns.acquire().await.expect("the gate is never closed").forget();
+        if self.turns.available_permits() == 0 {
+            self.ran_out.notify_one();
+        }
         pass
     }
 
-    /// Hands out turns. Each beat waits behind the tool's other tasks, so it slows as they pile up.
+    /// Hands out turns. Each ration waits behind the tool's other tasks, so they slow as those pile up.
     pub async fn keep_turning(&self) -> Infallible {
         let ration = TURNS_PER_CORE * tokio::runtime::Handle::current().metrics().num_workers();
         loop {
             self.turns.add_permits(ration.saturating_sub(self.turns.available_permits()));
-            tokio::time::sleep(BEAT).await;
+            self.ran_out.notified().await;
             _ = tokio::spawn(tokio::task::yield_now()).await;
         }
     }

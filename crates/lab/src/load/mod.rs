@@ -57,6 +57,10 @@ pub struct Options {
     #[arg(long, value_name = "F", value_parser = fraction, default_value = "1")]
     stretch: f64,
 
+    /// Lets delayed packets excuse no stale answer: for a delay that stands for distance.
+    #[arg(long)]
+    strict_delay: bool,
+
     /// How long to measure the edges at rest, after they have settled.
     #[arg(long, value_name = "SECONDS", default_value = "10")]
     idle: u64,
@@ -96,7 +100,8 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let blank = Census::blank();
-        let run = Arc::new(Run::start(plan, scratch.clone(), cores, options.sabotage)?);
+        let run = Run::start(plan, scratch.clone(), cores, options.sabotage)?;
+        let run = Arc::new(Run { is_strict_about_delay: options.strict_delay, ..run });
         tokio::select! {
             report = phases(&run, blank, Duration::from_secs(options.idle)) => report,
             error = run.keep_time() => Err(error),

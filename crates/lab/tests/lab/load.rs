@@ -27,15 +27,21 @@ fn load(arguments: &[&str]) -> Json {
     play("small.toml", arguments)
 }
 
-/// The report, which must agree with the exit status.
 fn play(workload: &str, arguments: &[&str]) -> Json {
     let dir = folder();
-    let output = command(workload, &dir).args(arguments).output().unwrap();
+    let mut lab = command(workload, &dir);
+    lab.args(arguments);
+    report_of(lab, &dir)
+}
+
+/// The report, which must agree with the exit status.
+fn report_of(mut lab: Command, dir: &TempDir) -> Json {
+    let output = lab.output().unwrap();
     eprintln!("{}", String::from_utf8_lossy(&output.stderr));
     let stdout = String::from_utf8(output.stdout).unwrap();
     let report: Json = serde_json::from_str(stdout.lines().last().expect("a report")).unwrap();
     assert_eq!(report["passed"], output.status.success());
-    assert_nothing_left(&dir);
+    assert_nothing_left(dir);
     report
 }
 
@@ -90,6 +96,18 @@ fn faults_do_not_excuse_a_lost_impression() {
 #[test]
 fn one_edge_alone_passes() {
     assert_eq!(load(&["--edges", "1", "--scale", "1/2"])["passed"], true);
+}
+
+#[test]
+fn a_crowd_finishes_within_a_low_limit_on_files() {
+    let dir = folder();
+    let lab = command("small.toml", &dir);
+    let mut limited = Command::new("sh");
+    limited.args(["-c", "ulimit -n 1000 && exec \"$@\"", "sh"]).arg(lab.get_program());
+    limited.args(lab.get_args()).args(["--edges", "2", "--scale", "4", "--stretch", "0.01"]);
+    let report = report_of(limited, &dir);
+    assert_eq!((&report["passed"], report["stretch"].as_f64()), (&true.into(), Some(0.01)));
+    assert!(report["syncs_finished"].as_u64() > Some(1000), "more syncs than files");
 }
 
 #[test]

@@ -105,6 +105,14 @@ fn the_storm_has_the_shares_that_its_file_gives() {
 }
 
 #[test]
+fn a_partition_with_sides_deals_each_edge_to_exactly_one() {
+    let fault = "[[fault]]\nkind = 'partition'\nshare = 1.0\nsides = 10";
+    let sides = plan(&format!("edges = 95\n{SMALL_CATALOG}{fault}")).faults();
+    assert!(sides.len() == 10 && sides.iter().all(|side| (9..=10).contains(&side.edges.len())));
+    assert_eq!(BTreeSet::from_iter(sides.iter().flat_map(|side| &side.edges)).len(), 95);
+}
+
+#[test]
 fn each_arrival_has_its_shape() {
     let due = |arrival: &str| {
         let cohort = format!("[[cohort]]\nphones = 20000\nstart_s = 10\narrival = {arrival}");

@@ -322,9 +322,9 @@ fn a_damaged_piece_never_panics_and_a_refused_one_changes_nothing() {
 fn bundles_with_one_digest_say_the_same_whichever_bit_of_their_piece_is_flipped() {
     let mut scene = Scene::new();
     let small = |id: i64| [id.into(), 0_i64.into(), id.into(), Value::from(&[id as u8; 70][..])];
-    scene.edit(&Vec::from_iter((100..600).map(|id| insert(CAMPAIGNS, small(id)))));
+    scene.edit(&Vec::from_iter((100..600).map(|id| insert(*CAMPAIGNS, small(id)))));
     scene.set_caps(7);
-    let request = Course::new(ADS, Cursor::default()).request().clone();
+    let request = Course::new(scene.app.edition(*ADS), Cursor::default()).request().clone();
     let (whole, mut said, mut repeats) = (scene.edge.answer(&request), BTreeMap::new(), 0);
     // The shapes, actors and deaths are at the front, and the blocks at the end.
     for place in (0..150).chain((150..whole.len()).rev().step_by(37).take(150)) {

@@ -84,9 +84,22 @@ pub struct Impressions(Vec<(CampaignId, u32)>);
 impl Impressions {
     /// Sums a batch.
     pub fn of(batch: &[CampaignId]) -> Self {
-        let mut sorted = batch.to_vec();
-        sorted.sort_unstable();
-        Self(sorted.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u32)).collect())
+        // A bit for each campaign sorts them, and the bits before one give its place.
+        let mut words = vec![0_u64; batch.iter().max().map_or(0, |&last| last as usize / 64 + 1)];
+        batch.iter().for_each(|&id| words[id as usize / 64] |= 1 << (id % 64));
+        let (mut sums, mut places) = (Vec::new(), Vec::with_capacity(words.len()));
+        for (first, mut word) in (0..).step_by(64).zip(words.iter().copied()) {
+            places.push(sums.len());
+            while word != 0 {
+                sums.push((first + word.trailing_zeros(), 0));
+                word &= word - 1;
+            }
+        }
+        for &id in batch {
+            let before = words[id as usize / 64] & ((1 << (id % 64)) - 1);
+            sums[places[id as usize / 64] + before.count_ones() as usize].1 += 1;
+        }
+        Self(sums)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (CampaignId, u64)> {
@@ -96,5 +109,16 @@ impl Impressions {
     pub(super) fn count(&self, campaign: CampaignId) -> u64 {
         let place = self.0.binary_search_by_key(&campaign, |&(campaign, _)| campaign);
         place.map_or(0, |place| self.0[place].1.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_is_summed_by_campaign_in_order() {
+        let sums = Impressions::of(&[640, 63, 0, 64, 63, 640, 5, 640]);
+        assert_eq!(Vec::from_iter(sums.iter()), [(0, 1), (5, 1), (63, 2), (64, 1), (640, 3)]);
     }
 }

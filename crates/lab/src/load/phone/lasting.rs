@@ -76,7 +76,7 @@ impl Phone {
         let note = |edge| began.push((edge, Instant::now(), meter.down.load(Relaxed)));
         // A real phone's reply is cut by a relay, for which only a certificate of loopback is good.
         let lose_reply = sync.lose_reply && !self.is_real();
-        // Like a sync of the history, it passes no gate: a gate's beat would cost a small machine dear.
+        // Like a sync of the history, it passes no gate: nothing here hands out the turns.
         let sync = PlannedSync { number: 0, lose_reply, ..*sync };
         let Some((list, _)) = self.retry(run, &sync, None, &meter, note).await?.flatten() else {
             return Ok(None);

@@ -101,7 +101,9 @@ impl Outbox {
                 Cell { tally: run.app.impressions, lane: Lane::Up, key: i64::from(id).into() };
             Update { cell, amount: 1 }
         };
-        let updates: Vec<_> = campaigns.take(Updates::COUNT_MAX).map(update).collect();
+        let mut updates =
+            Vec::with_capacity(Updates::COUNT_MAX.min((writer.head - base.seq) as usize));
+        campaigns.take(Updates::COUNT_MAX).for_each(|id| updates.push(update(id)));
         let updates = Updates::pack(&updates);
         delivery.end = updates.end(base);
         Upload { ledger, nonce: writer.nonce, base, updates: updates.encode() }

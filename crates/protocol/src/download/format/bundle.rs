@@ -16,9 +16,9 @@ use super::{
 };
 use crate::download::DownloadError;
 
-/// A run of values ends after a name that is a multiple of this, so that pieces which begin at
-/// different values are soon cut alike.
-const RUN_VALUES: u64 = 61;
+/// A run ends after a record whose first number is a multiple of this, so that pieces which begin
+/// at different records are soon cut alike.
+const RUN_RECORDS: u64 = 61;
 
 /// A step through a piece.
 pub enum Part<'buffer, 'piece> {
@@ -28,7 +28,7 @@ pub enum Part<'buffer, 'piece> {
     Bundle(Bundle<'buffer, 'piece>),
 }
 
-/// The deaths of a piece, a block of its rows, or a run of its values.
+/// The deaths of a piece, a block of its rows, or a run of its values or bounds.
 pub struct Bundle<'buffer, 'piece>(pub(super) Contents<'buffer, 'piece>);
 
 /// All that the items depend on.
@@ -41,19 +41,20 @@ pub(super) enum Contents<'buffer, 'piece> {
 }
 
 impl<'buffer, 'piece> Bundle<'buffer, 'piece> {
-    /// Takes a run of values of one shape and length from the front of `records`.
-    pub(super) fn of_values(
+    /// Takes a run of records of one shape, whose layout is plain, from the front of `records`.
+    pub(super) fn of_run(
         pattern: &'buffer Pattern,
-        value_bytes: u64,
+        (numbers, tail_bytes): (usize, u64),
         records: &mut Reader<'piece>,
     ) -> Result<Self, DownloadError> {
         let mut start = *records;
         let shape = records.varint()?;
         loop {
-            let seq = records.varint()?;
-            records.take(value_bytes)?;
+            let first = records.varint()?;
+            (1..numbers).try_for_each(|_| records.varint().map(drop))?;
+            records.take(tail_bytes)?;
             let mut next = *records;
-            if seq % RUN_VALUES == 0 || next.varint() != Ok(shape) {
+            if first % RUN_RECORDS == 0 || next.varint() != Ok(shape) {
                 let run = start.take((start.0.len() - records.0.len()) as u64)?;
                 return Ok(Self(Contents::Records(pattern, Reader(run))));
             }

@@ -118,9 +118,9 @@ impl<'a> Piece<'a> {
                 continue;
             }
             let pattern = patterns.get(&shape).ok_or(Malformed)?;
-            if let Some(value_bytes) = pattern.value_bytes() {
+            if let Some(layout) = pattern.plain_layout() {
                 records = start;
-                step(Part::Bundle(Bundle::of_values(pattern, value_bytes, &mut records)?))?;
+                step(Part::Bundle(Bundle::of_run(pattern, layout, &mut records)?))?;
             } else {
                 step(Part::Item(read_record(pattern, &mut records, &mut dots, &mut fields)?))?;
             }

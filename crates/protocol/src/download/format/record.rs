@@ -135,12 +135,13 @@ impl Pattern {
         Ok(Self { actors: actors.collect::<Result<_, _>>()?, shape })
     }
 
-    /// The length of the value, if each record is only a sequence number and a value of that length.
-    pub fn value_bytes(&self) -> Option<u64> {
-        let Shape { kind: Kind::Value { length, .. }, dots, fields } = &self.shape else {
-            return None;
-        };
-        length.filter(|_| matches!(dots[..], [code] if code >= NEAR) && fields.is_empty())
+    /// For a value or a bound that is only so many numbers, and then so many bytes.
+    pub fn plain_layout(&self) -> Option<(usize, u64)> {
+        match (self.shape.kind, &self.shape.dots[..], &self.shape.fields[..]) {
+            (Kind::Value { length, .. }, &[code], []) if code >= NEAR => Some((1, length?)),
+            (Kind::Bound { down: false, .. }, [], [Tag::Natural]) => Some((2, 0)),
+            _ => None,
+        }
     }
 
     /// Reads the dots and the columns of a record of this shape.
