@@ -16,11 +16,13 @@ pub(crate) struct Failure {
     pub detail: ErrorDetail,
     /// If trying again is worthwhile.
     retry_after_s: u64,
+    /// The application changed before the request had any effect.
+    pub is_outdated: bool,
 }
 
 impl Failure {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { detail: ErrorDetail { code, message: message.into() }, retry_after_s: 1 }
+        Self { detail: ErrorDetail { code, message: message.into() }, retry_after_s: 1, is_outdated: false }
     }
 
     pub fn invalid(message: impl Into<String>) -> Self {
@@ -52,7 +54,7 @@ impl From<Refusal> for Failure {
             Refusal::MayNotRead(_) | Refusal::MayNotWrite(_) => ErrorCode::Forbidden,
             Refusal::OverLimit(_) | Refusal::TooLarge => ErrorCode::TooLarge,
             Refusal::CatchingUp => ErrorCode::CatchingUp,
-            Refusal::BehindToken | Refusal::IssuerSilent(_) => ErrorCode::Behind,
+            Refusal::BehindToken | Refusal::BehindStamp | Refusal::IssuerSilent(_) | Refusal::Outdated => ErrorCode::Behind,
             Refusal::TooFast { .. } | Refusal::AheadOfEdge(_) => ErrorCode::SlowDown,
             Refusal::Departed => ErrorCode::Unavailable,
             Refusal::Busy => ErrorCode::Overloaded,
@@ -60,6 +62,7 @@ impl From<Refusal> for Failure {
         let failure = Self::new(code, refusal.to_string());
         match refusal {
             Refusal::TooFast { wait_s } => failure.retry_after(wait_s),
+            Refusal::Outdated => Self { is_outdated: true, ..failure },
             _ => failure,
         }
     }

@@ -202,6 +202,11 @@ impl Replica {
         self.derived.watches.watch(relation, &mut self.derived.tallies);
     }
 
+    /// Whether [`Step::changes`] includes `relation`.
+    pub fn is_watched(&self, relation: RelationId) -> bool {
+        self.derived.watches.has(relation)
+    }
+
     /// The state of a view or a variable, for a [`Holder`](crate::Holder), derived afresh.
     /// From now on [`Step::deltas`] includes it.
     pub fn publish(&mut self, relation: RelationId) -> ViewState {

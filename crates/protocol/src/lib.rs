@@ -20,7 +20,7 @@ mod wire;
 
 pub use batch::{Mark, Update, WriterId};
 pub use cell::Cell;
-pub use charter::{
+pub use charter::{Proposal, Versions, 
     Charter, Election, Goal, LedgerCopy, Newcomer, Progress, Residence, Roster, Steward,
     StewardError, Testimony,
 };

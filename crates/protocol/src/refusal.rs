@@ -13,6 +13,12 @@ pub enum Refusal {
         "this edge lacks the SQL file that this write was made under; try another edge, or apply that file"
     )]
     BehindVersion,
+    /// The stamp was prepared under a SQL file that has not reached this edge.
+    #[error("this edge lacks the SQL file that the stamp was made under; try again, or elsewhere")]
+    BehindStamp,
+    /// The application changed while the request was on its way to the core.
+    #[error("the application has just changed; try again")]
+    Outdated,
     /// An update names no tally of the application, or does not suit it.
     #[error("an update does not suit any tally of this application; check its key and its amount")]
     UnknownCell,

@@ -21,6 +21,10 @@ pub struct EdgeStatus {
     pub edge: u16,
     /// The version of Driftwood.
     pub version: String,
+    /// The version of the application that is in force here: a number, a dash and a digest.
+    pub application: String,
+    /// Versions that were applied apart from that one, and lost to it. Their data is kept.
+    pub rivals: Vec<String>,
     /// How long the process has run.
     pub uptime_s: u64,
     /// What the process has cost, where the system tells.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use driftwood_flow::{Key, RelationId, Replica, Value};
+use driftwood_flow::{App, Key, RelationId, Replica, Value};
 use driftwood_protocol::{Edge, Millis, ReadToken, Refusal, Status};
 
 use super::Feed;
@@ -36,6 +36,13 @@ impl Committed<'_> {
         let is_stale = self.is_stale();
         let refusal = if self.edge.is_retired() { Refusal::Departed } else { Refusal::CatchingUp };
         if is_stale && !allowed { Err(refusal.into()) } else { Ok(is_stale) }
+    }
+
+    /// Fails unless `relation` still reads as in `app`, under which a request was understood.
+    pub fn check_current(&self, app: &App, relation: RelationId) -> Result<(), Failure> {
+        let now = self.replica().app();
+        let is_current = now.digest() == app.digest() || now.reads_alike(app, relation);
+        if is_current { Ok(()) } else { Err(Refusal::Outdated.into()) }
     }
 
     /// A token for a read of `relation` under `key`, that also stands for the token `reached`.

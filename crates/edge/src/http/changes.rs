@@ -3,6 +3,7 @@
 //! Invariant: a client that applies the events in order holds, at each event with a cursor, rows
 //! that this edge showed. A cursor that cannot be honoured gives a `reset` and a snapshot, never a
 //! gap. Each id ends in a read token, so that snapshot is no older than what the client has seen.
+//! A new version of the application that changes the relation gives a `reset` too.
 //! The stream is pulled: a client that does not read holds nothing up.
 
 use std::{convert::Infallible, fmt::Display, future::ready, iter::once, sync::Arc};
@@ -16,8 +17,8 @@ use axum::{
         sse::{Event, KeepAlive, Sse},
     },
 };
-use driftwood_flow::{Key, RelationId, Row};
-use driftwood_protocol::{Caller, ReadToken};
+use driftwood_flow::{App, Key, RelationId, Row};
+use driftwood_protocol::{Caller, ReadToken, Refusal};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
@@ -51,6 +52,15 @@ struct Look {
     cursor: Cursor,
     /// Stands for all the rows at the cursor.
     token: ReadToken,
+    /// Names the rows' columns.
+    app: Arc<App>,
+}
+
+/// What is streamed, and to whom. Either may lose its place in a new version of the application.
+struct Subject {
+    relation: RelationId,
+    name: String,
+    role: String,
 }
 
 /// What a stream sends next, charged until it is sent.
@@ -76,7 +86,9 @@ pub(super) async fn changes(
     RawQuery(query): RawQuery,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Failure> {
-    let relation = service.find_readable(&caller, &body::name(name)?)?;
+    let name = body::name(name)?;
+    let relation = service.find_readable(&caller, &name)?;
+    let subject = Arc::new(Subject { relation, name, role: caller.role });
     let ChangesQuery { cursor, token } = body::query(query)?;
     let last_id = headers.get("last-event-id").and_then(|value| value.to_str().ok());
     let (cursor, shown) = last_id.or(cursor.as_deref()).and_then(split_event_id).unzip();
@@ -85,44 +97,53 @@ pub(super) async fn changes(
     service.reach(token).await?;
 
     // The first look comes before the reply's headers, so that it can still fail as a request.
-    let buffers = service.buffers.clone();
+    let (buffers, looked_at) = (service.buffers.clone(), subject.clone());
     let first =
-        service.inbox.read(move |committed| look(committed, relation, cursor, &buffers)).await?;
+        service.inbox.read(move |committed| look(committed, &looked_at, cursor, &buffers)).await?;
     let rest = stream::unfold(
-        (service.clone(), Some(first.cursor)),
-        move |(service, cursor)| async move {
-            let next = wait(&service, relation, cursor?).await;
+        (service.clone(), subject, Some(first.cursor)),
+        move |(service, subject, cursor)| async move {
+            let next = wait(&service, subject.clone(), cursor?).await;
             let cursor = next.as_ref().ok().map(|look| look.cursor);
-            Some((next, (service, cursor)))
+            Some((next, (service, subject, cursor)))
         },
     );
 
     let stopping = service.stopping.clone().cancelled_owned();
     let events = stream::once(ready(Ok(first)))
         .chain(rest)
-        .flat_map(move |next| stream::iter(events(service.clone(), relation, next)))
+        .flat_map(move |next| stream::iter(events(&service, relation, next)))
         .take_until(stopping)
         .take_until(tokio::time::sleep(claims.time_left()));
     Ok(Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::new()))
 }
 
 /// Waits for something after `cursor`.
-async fn wait(service: &Service, relation: RelationId, cursor: Cursor) -> Result<Look, Failure> {
+async fn wait(service: &Service, subject: Arc<Subject>, cursor: Cursor) -> Result<Look, Failure> {
     let buffers = service.buffers.clone();
     let progress = service.inbox.wait(move |committed| {
-        let has_moved = committed.feed(relation).head() != cursor;
-        has_moved.then(|| look(committed, relation, Some(cursor), &buffers))
+        let has_moved = subject.check(committed).is_err() || committed.feed(subject.relation).head() != cursor;
+        has_moved.then(|| look(committed, &subject, Some(cursor), &buffers))
     });
     progress.await?
 }
 
+impl Subject {
+    fn check(&self, committed: &Committed) -> Result<(), Refusal> {
+        let may_read = committed.replica().app().may_read(&self.role, self.relation);
+        may_read.then_some(()).ok_or_else(|| Refusal::MayNotRead(self.name.clone()))
+    }
+}
+
 fn look(
     committed: &mut Committed,
-    relation: RelationId,
+    subject: &Subject,
     cursor: Option<Cursor>,
     buffers: &Budget,
 ) -> Result<Look, Failure> {
+    subject.check(committed)?;
     committed.check_stale(false)?;
+    let (relation, app) = (subject.relation, committed.replica().app().clone());
     let charge = |bytes| buffers.try_take(bytes).ok_or_else(Failure::overloaded);
     let token = committed.read_token(None, relation, &Key::new([]));
     let feed = committed.feed(relation);
@@ -130,7 +151,7 @@ fn look(
     if let Some(steps) = cursor.and_then(|cursor| feed.after(cursor)) {
         let steps: Vec<_> = steps.cloned().collect();
         let share = charge(steps.iter().map(|step| step.weight_bytes).sum())?;
-        return Ok(Look { progress: Progress::Steps(steps, share), cursor: head, token });
+        return Ok(Look { progress: Progress::Steps(steps, share), cursor: head, token, app });
     }
     let rows = committed.replica().read(relation);
     if rows.len() > SNAPSHOT_ROWS_MAX {
@@ -138,16 +159,16 @@ fn look(
         return Err(Failure::new(ErrorCode::TooLarge, message));
     }
     let share = charge(rows.len() as usize * SNAPSHOT_ROW_BYTES)?;
-    Ok(Look { progress: Progress::Snapshot(rows.iter().collect(), share), cursor: head, token })
+    Ok(Look { progress: Progress::Snapshot(rows.iter().collect(), share), cursor: head, token, app })
 }
 
 /// Lazy, so that only one event at a time is held as JSON.
 fn events(
-    service: Arc<Service>,
+    service: &Service,
     relation: RelationId,
     next: Result<Look, Failure>,
 ) -> Box<dyn Iterator<Item = Event> + Send> {
-    let Look { progress, cursor, token } = match next {
+    let Look { progress, cursor, token, app } = match next {
         Ok(look) => look,
         Err(failure) => {
             return Box::new(once(event("error", &ErrorBody { error: failure.detail })));
@@ -157,7 +178,7 @@ fn events(
     let id = move |cursor: &dyn Display| format!("{cursor}.{token}");
     let change = move |removed: &[Row], added: &[Row]| {
         let json = |rows: &[Row]| {
-            rows.iter().map(|row| row_to_json(&service.app[relation], row)).collect()
+            rows.iter().map(|row| row_to_json(&app[relation], row)).collect()
         };
         event("change", &Change { removed: json(removed), added: json(added) })
     };

@@ -28,7 +28,9 @@ pub(super) async fn why(
         service.receive_json(body, SMALL_BYTES).await?;
     let (view, key) = service.scope(&caller, &view, &key)?;
     service.reach(token).await?;
+    let pinned = service.app.clone();
     let why = service.inbox.read(move |committed| {
+        committed.check_current(&pinned, view)?;
         committed.check_stale(false)?;
         let (replica, app) = (committed.replica(), committed.replica().app());
         let mut inputs = app.variables_of(view).into_iter();

@@ -153,6 +153,8 @@ impl Service {
             cluster: self.cluster,
             edge: self.seat.0,
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            application: self.version().id().to_string(),
+            rivals: self.charter.borrow().versions.rivals().map(|id| id.to_string()).collect(),
             uptime_s: self.started.elapsed().as_secs(),
             process: crate::process::cost(),
             caught_up: !core.catching_up,

@@ -13,6 +13,7 @@ mod device;
 mod explain;
 mod inspect;
 mod listener;
+mod pinned;
 mod read;
 mod seal;
 mod search;
@@ -32,9 +33,10 @@ use axum::{
     middleware::{Next, from_fn, from_fn_with_state},
     response::Response,
 };
-use driftwood_flow::{App, RelationId};
-use driftwood_protocol::{Caller, Charter, EdgeId, Refusal};
+use driftwood_flow::RelationId;
+use driftwood_protocol::{Caller, Charter, EdgeId, Refusal, Version};
 pub(crate) use listener::accept_clients;
+use pinned::Pinned;
 pub(crate) use seal::Seal;
 pub(crate) use survey::Surveyor;
 use tokio::sync::watch;
@@ -61,7 +63,6 @@ pub(crate) const BUFFERS_BYTES: usize = 128 << 20;
 
 /// What every handler shares.
 pub(crate) struct Service {
-    pub app: Arc<App>,
     pub cluster: u64,
     pub seat: EdgeId,
     /// As it is on the disk. It changes just after the commit that changes it.
@@ -79,7 +80,7 @@ pub(crate) struct Service {
     pub stopping: CancellationToken,
 }
 
-type Shared = State<Arc<Service>>;
+type Shared = State<Pinned>;
 
 fn open_routes() -> OpenApiRouter<Arc<Service>> {
     OpenApiRouter::new().routes(routes!(inspect::health)).routes(routes!(inspect::ready))
@@ -171,6 +172,13 @@ pub fn openapi() -> String {
 }
 
 impl Service {
+    /// The version of the application that is in force.
+    pub fn version(&self) -> Version {
+        self.charter.borrow().versions.current().expect("an open edge has a version")
+    }
+}
+
+impl Pinned {
     fn find(&self, name: &str) -> Result<RelationId, Failure> {
         let message = || format!("there is no variable or view {name:?}; /v1/schema lists them");
         self.app.find(name).ok_or_else(|| Failure::new(ErrorCode::NotFound, message()))

@@ -14,7 +14,7 @@ use driftwood_protocol::{Caller, ReadToken, Request};
 use serde::Deserialize;
 
 use super::{
-    Service, Shared,
+    Pinned, Shared,
     body::{self, Charged, SMALL_BYTES},
     search::Search,
 };
@@ -136,12 +136,14 @@ pub(super) async fn read_token(
     let scopes = scopes.collect::<Result<Vec<_>, _>>()?;
     let mut token = service.reach(token).await?.unwrap_or_default();
     let also = service.reach(also).await?;
+    let app = service.app.clone();
     let token = service.inbox.read(move |committed| {
         committed.check_stale(false)?;
         if let Some(also) = &also {
             token = committed.join_read_tokens(token, also);
         }
         for (relation, key) in &scopes {
+            committed.check_current(&app, *relation)?;
             token = committed.read_token(Some(&token), *relation, key);
         }
         Ok(token)
@@ -149,7 +151,7 @@ pub(super) async fn read_token(
     Ok(Json(ReadTokenReply { token: service.seal.read_token(&token.await?) }))
 }
 
-impl Service {
+impl Pinned {
     /// Waits until this edge holds all that the client's token stands for.
     pub(super) async fn reach(&self, token: Option<String>) -> Result<Option<ReadToken>, Failure> {
         let Some(text) = token else { return Ok(None) };
@@ -174,6 +176,21 @@ impl Service {
     }
 
     async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<Response, Failure> {
+        // First, because the token may bring a version that has the relation.
+        let reached = self.reach(request.token.clone()).await?;
+        let (request, reached) = (&request, &reached);
+        let attempt = |service: Self| async move {
+            service.read_once(caller, request.clone(), reached.clone()).await
+        };
+        self.refreshed().until_current(attempt).await
+    }
+
+    async fn read_once(
+        &self,
+        caller: &Caller,
+        request: ReadRequest,
+        reached: Option<ReadToken>,
+    ) -> Result<Response, Failure> {
         let (relation, prefix) = self.scope(caller, &request.relation, &request.key)?;
         let limit = request.limit.unwrap_or(ROWS_DEFAULT);
         if !(1..=ROWS_MAX).contains(&limit) {
@@ -183,10 +200,11 @@ impl Service {
             request.after.map(|text| self.decode_next(relation, &prefix, &text)).transpose()?;
         let search = Search::parse(&self.app[relation], &request.search.unwrap_or_default());
         let search = search.map_err(Failure::invalid)?;
-        let reached = self.reach(request.token).await?;
         let selection =
             Selection { relation, prefix, search, after, limit: limit as usize, reached };
+        let app = self.app.clone();
         let picked = self.inbox.read(move |committed| {
+            committed.check_current(&app, relation)?;
             committed.check_stale(request.stale)?;
             Ok(selection.pick(committed))
         });

@@ -17,13 +17,12 @@ const SALT_BYTES: usize = 16;
 /// A read token is bound to no caller: one service may pass it to another.
 const READ_TOKEN: &[u8] = b"read token";
 
-/// Seals and opens, for one application on one cluster.
+/// Seals and opens, for one cluster.
 pub(crate) struct Seal(hmac::Key);
 
 impl Seal {
-    pub fn new(secret: &str, app_fingerprint: u64) -> Self {
-        let key = [secret.as_bytes(), &app_fingerprint.to_be_bytes()].concat();
-        Self(hmac::Key::new(hmac::HMAC_SHA256, &key))
+    pub fn new(secret: &str) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes()))
     }
 
     pub fn stamp(&self, caller: &Caller, stamp: &Stamp) -> String {

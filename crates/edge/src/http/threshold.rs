@@ -50,13 +50,17 @@ pub(super) async fn threshold(
         reached: None,
     };
 
+    let app = service.app.clone();
     let reached = service.inbox.wait(move |committed| {
+        if let Err(failure) = committed.check_current(&app, relation) {
+            return Some(Err(failure));
+        }
         let value = kind.value(committed.replica().level(relation, &selection.prefix));
-        (holds(until, &value) && !committed.is_stale()).then(|| selection.pick(committed))
+        (holds(until, &value) && !committed.is_stale()).then(|| Ok(selection.pick(committed)))
     });
     let waited = tokio::time::timeout(Duration::from_millis(timeout_ms.into()), reached);
     match service.stopping.run_until_cancelled(waited).await {
-        Some(Ok(picked)) => service.page(picked?),
+        Some(Ok(picked)) => service.page(picked??),
         _ => Err(Failure::new(
             ErrorCode::NotReached,
             "the condition does not hold here yet; ask again",

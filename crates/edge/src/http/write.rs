@@ -4,7 +4,7 @@ use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_flow::{Definition, Edit, Relation, RelationId, TallyKind, TallyOp, TallyOpError};
 use driftwood_protocol::{self as protocol, Caller, Refusal, Request, Response, Write};
 
-use super::{Service, Shared};
+use super::{Pinned, Shared};
 use crate::{
     api::{
         CommitRequest, Durability, Operation, PrepareReply, PrepareRequest, WriteReply,
@@ -32,8 +32,8 @@ pub(super) async fn write(
 ) -> Result<Json<WriteReply>, Failure> {
     let (WriteRequest { ops, wait }, _charge) =
         service.receive_json(body, service.write_limit_bytes(&caller)).await?;
-    let writes = service.writes(&caller, ops)?;
-    service.apply(Request::Write(caller, writes, wait.into())).await
+    let request = |writes| Request::Write(caller.clone(), writes, wait.into());
+    service.written(service.ask_to_write(&caller, &ops, request).await?)
 }
 
 /// Stamp a write, so that it is safe to retry
@@ -50,8 +50,8 @@ pub(super) async fn prepare(
 ) -> Result<Json<PrepareReply>, Failure> {
     let (PrepareRequest { ops }, _charge) =
         service.receive_json(body, service.write_limit_bytes(&caller)).await?;
-    let request = Request::Prepare(caller.clone(), service.writes(&caller, ops)?);
-    let Response::Prepared(stamp) = service.inbox.request(request).await? else {
+    let request = |writes| Request::Prepare(caller.clone(), writes);
+    let Response::Prepared(stamp) = service.ask_to_write(&caller, &ops, request).await? else {
         unreachable!("preparing is answered by Prepared");
     };
     Ok(Json(PrepareReply { stamp: service.seal.stamp(&caller, &stamp) }))
@@ -71,12 +71,27 @@ pub(super) async fn commit(
 ) -> Result<Json<WriteReply>, Failure> {
     let limit_bytes = BULK_BYTES.min(2 * service.write_limit_bytes(&caller));
     let (CommitRequest { stamp, wait }, _charge) = service.receive_json(body, limit_bytes).await?;
-    service.apply(Request::Commit(service.seal.open_stamp(&caller, &stamp)?, wait.into())).await
+    let request = Request::Commit(service.seal.open_stamp(&caller, &stamp)?, wait.into());
+    service.written(service.inbox.request(request).await?)
 }
 
-impl Service {
-    async fn apply(&self, request: Request) -> Result<Json<WriteReply>, Failure> {
-        let Response::Written(state, token) = self.inbox.request(request).await? else {
+impl Pinned {
+    async fn ask_to_write(
+        &self,
+        caller: &Caller,
+        ops: &[Operation],
+        request: impl Fn(Vec<Write>) -> Request,
+    ) -> Result<Response, Failure> {
+        let request = &request;
+        let attempt = |service: Self| async move {
+            let request = request(service.writes(caller, ops)?).into();
+            service.inbox.request(Request::Under(service.app.digest(), request)).await
+        };
+        self.clone().until_current(attempt).await
+    }
+
+    fn written(&self, response: Response) -> Result<Json<WriteReply>, Failure> {
+        let Response::Written(state, token) = response else {
             unreachable!("a write is answered by Written");
         };
         Ok(Json(WriteReply { state: state.into(), token: self.seal.read_token(&token) }))
@@ -86,17 +101,17 @@ impl Service {
         if self.app.may_write_tables(&caller.role) { BULK_BYTES } else { TALLIES_BYTES }
     }
 
-    fn writes(&self, caller: &Caller, ops: Vec<Operation>) -> Result<Vec<Write>, Failure> {
+    fn writes(&self, caller: &Caller, ops: &[Operation]) -> Result<Vec<Write>, Failure> {
         if ops.is_empty() {
             return Err(Failure::invalid("`ops` is empty; give at least one operation"));
         }
-        let convert = |(index, op): (usize, Operation)| {
-            self.write(caller, &op).map_err(|mut failure| {
+        let convert = |(index, op): (usize, &Operation)| {
+            self.write(caller, op).map_err(|mut failure| {
                 failure.detail.message.insert_str(0, &format!("ops[{index}]: "));
                 failure
             })
         };
-        ops.into_iter().enumerate().map(convert).collect()
+        ops.iter().enumerate().map(convert).collect()
     }
 
     fn write(&self, caller: &Caller, op: &Operation) -> Result<Write, Failure> {

@@ -2,23 +2,21 @@
 
 use std::io;
 
-use driftwood_flow::App;
 use driftwood_protocol::{EdgeId, PROTOCOL_VERSION};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::cluster::ClusterFile;
 
-/// Who an edge is, and what it runs. The version comes first, so that the rest may change.
+/// Who an edge is. The version comes first, so that the rest may change.
 #[derive(Clone, Copy)]
 pub(crate) struct Hello {
     pub seat: EdgeId,
-    app: u64,
     cluster: u64,
 }
 
 impl Hello {
-    pub fn new(seat: EdgeId, app: &App, file: &ClusterFile) -> Self {
-        Self { seat, app: app.fingerprint(), cluster: file.id }
+    pub fn new(seat: EdgeId, file: &ClusterFile) -> Self {
+        Self { seat, cluster: file.id }
     }
 
     /// Says hello, hears the other end's, and returns the seat that it claims.
@@ -26,15 +24,14 @@ impl Hello {
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ) -> io::Result<EdgeId> {
-        let (app, cluster) = (self.app.to_be_bytes(), self.cluster.to_be_bytes());
-        let ours = [&[PROTOCOL_VERSION][..], &self.seat.0.to_be_bytes(), &app, &cluster].concat();
+        let cluster = self.cluster.to_be_bytes();
+        let ours = [&[PROTOCOL_VERSION][..], &self.seat.0.to_be_bytes(), &cluster].concat();
         stream.write_all(&ours).await?;
         stream.flush().await?;
 
         let version = stream.read_u8().await?;
         require(version == PROTOCOL_VERSION, "it runs another version of Driftwood")?;
         let seat = EdgeId(stream.read_u16().await?);
-        require(stream.read_u64().await? == self.app, "it runs another SQL file")?;
         require(stream.read_u64().await? == self.cluster, "it belongs to another cluster")?;
         Ok(seat)
     }

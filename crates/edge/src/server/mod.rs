@@ -71,14 +71,13 @@ impl Server {
         let (inbox, events) = Inbox::new();
         let (publisher, charter) = watch::channel(Arc::new(file.charter()));
         let service = Arc::new(Service {
-            app: app.clone(),
             cluster: file.id,
             seat,
             charter: charter.clone(),
             inbox,
             verifier: folder.verifier()?,
             turnstile: Turnstile::default(),
-            seal: Seal::new(&folder.seal_key(seat.0)?, app.fingerprint()),
+            seal: Seal::new(&folder.seal_key(seat.0)?),
             buffers: Budget::new(http::BUFFERS_BYTES),
             appointments: Appointments::new(Instant::now()),
             surveyor: Surveyor::new(tls.dial_links.clone()),
@@ -88,7 +87,7 @@ impl Server {
             stopping: CancellationToken::new(),
         });
         let links = Arc::new(Links {
-            hello: Hello::new(seat, &app, file),
+            hello: Hello::new(seat, file),
             directory: Directory::new(seat, charter.clone(), service.stopping.clone()),
             network: service.network.clone(),
             acceptor: tls.accept_links,
@@ -97,6 +96,7 @@ impl Server {
         });
 
         let tenure = file.tenure(seat);
+        let file_digest = app.digest();
         let identity = Identity { app, cluster: file.id, charter: publisher, seat, tenure };
         let outbox = Outbox::new(links.clone(), runtime.handle().clone());
         let driver = Driver::open(
@@ -106,6 +106,13 @@ impl Server {
             outbox,
             service.metrics.clone(),
         )?;
+        if !service.charter.borrow().versions.has(file_digest) {
+            tracing::warn!(
+                file = %options.app.display(),
+                version = %service.version().id(),
+                "running the version on disk, not this file; `driftwood apply` changes the application"
+            );
+        }
         // However the core ends, even by a panic, the rest of the edge stops with it.
         let stop_with_core = service.stopping.clone().drop_guard();
         let core = thread::Builder::new().name("core".into()).spawn(move || {

@@ -22,8 +22,7 @@ use crate::harness::*;
 /// Where the fields of a hello start.
 const VERSION: usize = 0;
 const SEAT_LOW_BYTE: usize = 2;
-const APPLICATION: usize = 3;
-const CLUSTER: usize = 11;
+const CLUSTER: usize = 3;
 
 pub fn trusting(cluster: &Cluster) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let mut roots = RootCertStore::empty();
@@ -65,7 +64,7 @@ fn link(
     let mut stream =
         StreamOwned::new(tls, TcpStream::connect(&cluster.folder.file().edges[0].peer)?);
 
-    let mut hello = vec![0; 19];
+    let mut hello = vec![0; 11];
     stream.read_exact(&mut hello)?;
     hello[SEAT_LOW_BYTE] = 1;
     // The first tenure, and no address.
@@ -76,7 +75,7 @@ fn link(
 }
 
 #[test]
-fn only_an_edge_of_this_cluster_in_its_own_seat_with_the_same_application_may_link() {
+fn only_an_edge_of_this_cluster_in_its_own_seat_may_link() {
     let (mut cluster, other) = (Cluster::make(PINECREST, 3), Cluster::make(PINECREST, 3));
     cluster.start_edge(0);
     let ours = Some(&cluster);
@@ -85,7 +84,7 @@ fn only_an_edge_of_this_cluster_in_its_own_seat_with_the_same_application_may_li
     link(&cluster, None, |_| ()).unwrap_err();
     link(&cluster, Some(&other), |_| ()).unwrap_err();
     link(&cluster, ours, |hello| hello[SEAT_LOW_BYTE] = 2).unwrap_err();
-    for field in [VERSION, APPLICATION, CLUSTER] {
+    for field in [VERSION, CLUSTER] {
         link(&cluster, ours, |hello| hello[field] ^= 0x80).unwrap_err();
     }
 }

@@ -23,6 +23,10 @@ impl Watches {
         self.0.entry(relation).or_default();
     }
 
+    pub fn has(&self, relation: RelationId) -> bool {
+        self.0.contains_key(&relation)
+    }
+
     /// Stops watching the relations that fail `keeps`.
     pub fn retain(&mut self, keeps: impl Fn(RelationId) -> bool) {
         self.0.retain(|&relation, _| keeps(relation));

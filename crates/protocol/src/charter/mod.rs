@@ -10,13 +10,15 @@
 mod election;
 mod roster;
 mod steward;
+mod versions;
 
 use driftwood_lattice::Lattice;
 pub use election::Election;
 pub use roster::{Residence, Roster};
 use serde::{Deserialize, Serialize};
 pub use steward::{Goal, LedgerCopy, Newcomer, Progress, Steward, StewardError, Testimony};
-use xxhash_rust::xxh3::xxh3_64;
+pub use versions::{Proposal, Versions};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Layout, wire};
 
@@ -30,6 +32,8 @@ pub struct Charter {
     pub roster: Roster,
     /// The vote on the next layout.
     pub election: Election,
+    /// The application's SQL files.
+    pub versions: Versions,
 }
 
 impl Charter {
@@ -42,7 +46,13 @@ impl Charter {
     ///
     /// Edges of different eras tell each other nothing but their charters. So whatever an edge
     /// hears about a ledger or a subtree, it hears from one that has the same keepers in mind.
+    /// Nor does it ever hear of a variable or a column that it does not know.
     pub fn era(&self) -> u64 {
+        xxh3_64_with_seed(&wire::encode(&self.versions), self.seating())
+    }
+
+    /// A digest of the part of the era that says who keeps what.
+    pub(crate) fn seating(&self) -> u64 {
         xxh3_64(&wire::encode(&(&self.layout, Vec::from_iter(self.roster.replaced()))))
     }
 }
@@ -51,6 +61,7 @@ impl Lattice for Charter {
     fn merge(&mut self, other: &Self) -> bool {
         self.layout.merge(&other.layout)
             | self.roster.merge(&other.roster)
+            | self.versions.merge(&other.versions)
             | self.election.merge_after(&self.layout, &other.election)
     }
 }

@@ -6,16 +6,17 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use driftwood_flow::App;
 use driftwood_lattice::Lattice;
 
 use super::{
-    Edge, Io, Millis,
+    Edge, Io, Millis, Parts,
     links::Neighbours,
     message::{Message, Topic},
     tree::{Reports, Shape},
     tuning::DETOUR_MS,
 };
-use crate::{Charter, EdgeId, Election, Layout, OpenError, Storage, storage::Space, wire};
+use crate::{Charter, EdgeId, Election, Layout, OpenError, Storage, Version, Versions, storage::Space, wire};
 
 /// How many digests of lesser charters are remembered. Forgetting one costs a needless fetch.
 const COVERED_MAX: usize = 32;
@@ -23,22 +24,39 @@ const COVERED_MAX: usize = 32;
 pub(super) struct Amendments {
     pub charter: Arc<Charter>,
     pub digest: u64,
+    /// The charter's version in force.
+    pub version: Version,
+    /// Earlier eras that differ from this one only in their versions. What was said in them holds.
+    subsumed_eras: VecDeque<u64>,
     covered: VecDeque<u64>,
     fetch_at: Millis,
 }
 
 impl Amendments {
-    /// Starts from what is on `disk`, or on an empty one from `given`.
-    pub fn open(given: &Charter, disk: &mut dyn Storage) -> Result<Self, OpenError> {
+    /// Starts from what is on `disk`, or on an empty one from `given`, or else `app` as its version.
+    pub fn open(app: &Arc<App>, given: &Charter, disk: &mut dyn Storage) -> Result<Self, OpenError> {
         let charter: Charter = match disk.get(&Space::Charter.key(&[])) {
             Some(record) => wire::decode(&record).map_err(|_| OpenError::Damaged("charter"))?,
             None => {
-                disk.put(&Space::Charter.key(&[]), &wire::encode(given));
-                given.clone()
+                let mut charter = given.clone();
+                if charter.versions.current().is_none() {
+                    charter.versions = Versions::founded(app.clone());
+                }
+                disk.put(&Space::Charter.key(&[]), &wire::encode(&charter));
+                charter
             }
         };
-        let digest = charter.digest();
-        Ok(Self { charter: charter.into(), digest, covered: VecDeque::new(), fetch_at: 0 })
+        let version = charter.versions.current().ok_or(OpenError::Damaged("charter"))?;
+        if !version.app.is_related_to(app) {
+            return Err(OpenError::Foreign("application"));
+        }
+        let (digest, (subsumed_eras, covered)) = (charter.digest(), Default::default());
+        Ok(Self { charter: charter.into(), digest, version, subsumed_eras, covered, fetch_at: 0 })
+    }
+
+    /// Whether a message of `era`, which is not this one, may be taken all the same.
+    pub fn subsumes(&self, era: u64) -> bool {
+        self.subsumed_eras.contains(&era)
     }
 
     /// The charter, for an edge whose own has another digest.
@@ -80,12 +98,35 @@ impl Amendments {
 impl Edge {
     /// Every change of the charter passes through here, in the transaction that saves it.
     pub(super) fn amend(&mut self, other: &Charter, now: Millis, disk: &mut dyn Storage) {
+        if !self.charter().versions.admits(&other.versions) {
+            *self.counts.events.entry("charters_of_other_applications").or_default() += 1;
+            return;
+        }
         let Some(before) = self.parts.amendments.merge(other, disk) else { return };
         *self.counts.events.entry("charters_amended").or_default() += 1;
         self.hello_at = now;
-        if before.era() != self.charter().era() {
+        if before.versions != self.charter().versions {
+            self.take_up_versions(before.era());
+        }
+        if before.seating() != self.charter().seating() {
+            self.parts.amendments.subsumed_eras.clear();
             self.begin_era(&before.layout, now, disk);
         }
+    }
+
+    /// No stored data changes with the application, and nothing that peers have said stops being true.
+    fn take_up_versions(&mut self, era_before: u64) {
+        *self.counts.events.entry("versions_taken_up").or_default() += 1;
+        let Parts { amendments, edits, tree, .. } = &mut self.parts;
+        let Amendments { charter, version, subsumed_eras, .. } = amendments;
+        *version = charter.versions.current().expect("a merge leaves the greatest standing");
+        let vocabulary = Arc::new(charter.versions.vocabulary());
+        tree.cells.widen(vocabulary.clone());
+        edits.upgrade(&version.app, vocabulary);
+        subsumed_eras.push_front(era_before);
+        subsumed_eras.truncate(COVERED_MAX);
+        self.links.set_era(charter.era());
+        self.parts.refresh();
     }
 
     /// Takes up the new layout, and forgets what peers said under the one `before`.

@@ -3,7 +3,7 @@
 //! A reused dot or stamp makes a new write vanish. So an edge's names outlive a start only if the
 //! witness vouches for the disk; otherwise it begins a new *lineage*, and has to catch up.
 
-use driftwood_flow::{App, Author};
+use driftwood_flow::Author;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,7 +13,6 @@ use crate::{
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Identity {
-    app: u64,
     pub seat: EdgeId,
     /// Of the machine in the seat. A disk from an earlier one is an old disk, whatever its witness.
     pub tenure: u64,
@@ -38,14 +37,12 @@ pub(super) struct Stream {
 impl Identity {
     /// Also says whether the lineage carries on.
     pub fn open(
-        app: &App,
         charter: &Charter,
         seat: EdgeId,
         start: Start,
         disk: &mut dyn Storage,
     ) -> Result<(Self, bool), OpenError> {
         let fresh = Self {
-            app: app.fingerprint(),
             seat,
             tenure: charter.roster.tenure(seat),
             lineage: start.entropy,
@@ -58,7 +55,6 @@ impl Identity {
         let stored = disk.get(&Space::Edge.key(&[])).map(|record| wire::decode::<Self>(&record));
         match stored.transpose().map_err(|_| OpenError::Damaged("identity"))? {
             _ if charter.layout.stage(seat).is_none() => Err(OpenError::NoSuchSeat(seat)),
-            Some(stored) if stored.app != fresh.app => Err(OpenError::Foreign("application")),
             Some(stored) if stored.seat != seat => Err(OpenError::Foreign("edge")),
             Some(stored) if start.vouched && stored.tenure == fresh.tenure => Ok((stored, true)),
             _ => {

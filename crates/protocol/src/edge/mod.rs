@@ -104,7 +104,8 @@ impl Edge {
     /// Starts an edge from what is on `disk`, which may be nothing. A commit must follow.
     ///
     /// `charter`, or a bare layout, is merged with the one on the disk. It must have this edge's
-    /// seat, but may be old.
+    /// seat, but may be old. `app` must come from SQL. It counts only until the edge has a version
+    /// of it on disk, and may be any version that the cluster has had.
     pub fn open(
         app: Arc<App>,
         charter: impl Into<Charter>,
@@ -127,9 +128,9 @@ impl Edge {
         now: Millis,
     ) -> Result<Self, OpenError> {
         let given = charter.into();
-        let amendments = Amendments::open(&given, disk)?;
+        let amendments = Amendments::open(&app, &given, disk)?;
         let stored = amendments.charter.clone();
-        let (identity, vouched) = Identity::open(&app, &stored.joined(&given), id, start, disk)?;
+        let (identity, vouched) = Identity::open(&stored.joined(&given), id, start, disk)?;
         // The disk is read as it was written, and only then brought up to what was given.
         let layout = stored.layout.clone();
         layout.stage(id).ok_or(OpenError::Damaged("charter"))?;
@@ -137,8 +138,9 @@ impl Edge {
             (mix(start.entropy as u64, (start.entropy >> 64) as u64), start.entropy as u64);
         let (mut links, mut counts) =
             (Links::new(run, stored.era(), tuning.piece_bytes), Counts::default());
-        let edits = Edits::open(&app, run, layout.is_alone(id), tuning, disk)?;
-        let mut tree = Tree::open(&app, &layout, id, tuning, secret, disk)?;
+        let vocabulary = Arc::new(stored.versions.vocabulary());
+        let edits = Edits::open(&amendments.version.app, &vocabulary, run, layout.is_alone(id), tuning, disk)?;
+        let mut tree = Tree::open(&vocabulary, &layout, id, tuning, secret, disk)?;
         let neighbours = Neighbours::new(&layout, &tree.shape, id);
         let io = &mut Io { now, disk, links: &mut links, counts: &mut counts };
         let ledgers = Ledgers::open(id, layout, vouched, tuning, &mut tree, io)?;
@@ -171,7 +173,12 @@ impl Edge {
         id: RequestId,
         request: Request,
     ) {
+        let request = match request {
+            Request::Under(app, request) if app == self.replica().app().digest() => *request,
+            request => request,
+        };
         let response = match &request {
+            Request::Under(..) => Some(Err(Refusal::Outdated)),
             _ if self.is_replaced() => Some(Err(Refusal::Departed)),
             Request::Amend(charter) => {
                 self.amend(charter, now, disk);
@@ -234,7 +241,8 @@ impl Edge {
         if let Message::Answer(Answer { charter: Some(charter), .. }) = &message {
             self.amend(charter, now, disk);
         }
-        if era != self.links.era() && !message.is_timeless() {
+        let is_understood = era == self.links.era() || self.parts.amendments.subsumes(era);
+        if !is_understood && !message.is_timeless() {
             self.on_other_era(from, &message, now, disk);
             return Ok(());
         }

@@ -14,7 +14,6 @@ use super::{
     tree::{SlotSet, Tree},
     tuning::SHOW_MS,
 };
-use crate::Version;
 
 pub(super) struct Parts {
     pub amendments: Amendments,
@@ -41,11 +40,6 @@ impl Parts {
             Self { amendments, edits, ledgers, tree, unread, prompt_cells, show_at: now };
         parts.step(now);
         parts
-    }
-
-    /// The version of the application that is in force.
-    pub fn version(&self) -> Version {
-        Version { number: 1, app: self.edits.latest.app().clone() }
     }
 
     /// Has the next step show everything.

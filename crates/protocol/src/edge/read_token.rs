@@ -6,12 +6,14 @@ use bytes::Bytes;
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, EdgeId, WireError, wire};
+use crate::{Cell, EdgeId, VersionId, WireError, wire};
 
 /// A lower bound on what a client has seen. It is only ever waited for and never merged, so a
 /// forged one harms nobody but its bearer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadToken {
+    /// The version of the application that was read.
+    pub(crate) version: VersionId,
     /// The edits.
     pub(crate) seen: DotSet,
     /// The few numbers of tallies that were read or written by key.

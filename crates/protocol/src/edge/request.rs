@@ -37,6 +37,9 @@ pub enum Request {
     /// Applies stamped writes: at any edge, any number of times, with the effect of once.
     /// The shell must know that an edge made the stamp. Answered by [`Response::Written`].
     Commit(Stamp, Durability),
+    /// Another request, whose columns are those of the application with this
+    /// [`digest`](driftwood_flow::App::digest). Refused as outdated unless that is in force.
+    Under(u64, Box<Request>),
     /// Waits until reads here are at or above the token. Answered by [`Response::Reached`].
     Reach(ReadToken),
     /// Merges a charter into the edge's. The shell must know that the caller is an administrator.
@@ -65,6 +68,8 @@ pub enum Durability {
 /// Writes with their identity fixed, so that repeating them changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
+    /// The digest of the application that it was made under.
+    pub(crate) app: u64,
     /// An encoded catalog delta.
     pub(crate) edit: Option<Bytes>,
     pub(crate) batch: Option<Batch>,

@@ -72,7 +72,7 @@ impl Clients {
             Request::Commit(stamp, wanted) => {
                 OpenWrite::start(stamp, wanted, parts, io).map(Open::Write)
             }
-            Request::Amend(_) => unreachable!("the edge takes amendments itself"),
+            Request::Amend(_) | Request::Under(..) => unreachable!("the edge takes these itself"),
             Request::Reach(_) if identity.catching_up => Err(Refusal::CatchingUp),
             Request::Reach(token) => {
                 OpenReach::start(token, identity, catch_up, parts).map(Open::Reach)

@@ -17,6 +17,7 @@ pub(in crate::edge) fn extend(
     identity: &Identity,
     parts: &mut Parts,
 ) -> ReadToken {
+    token.version = token.version.max(parts.amendments.version.id());
     token.seen.merge(parts.edits.seen());
     match cells {
         Some(cells) if token.levels.len() + cells.len() <= ReadToken::LEVELS_MAX => {
@@ -59,7 +60,7 @@ impl OpenReach {
 
     /// `Ok` once reads are at or above the token, and until then what is in the way.
     pub fn poll(&self, catch_up: &mut CatchUp, parts: &Parts) -> Result<(), Refusal> {
-        let ReadToken { seen, levels, totals } = &self.token;
+        let ReadToken { version, seen, levels, totals } = &self.token;
         if let Some(at) = totals {
             let Some(lineage) = catch_up.heard_since(at.edge, self.since) else {
                 catch_up.request(at.edge);
@@ -70,7 +71,8 @@ impl OpenReach {
             }
         }
         let has_levels = levels.iter().all(|(cell, &level)| parts.tree.total(cell) >= level);
-        if has_levels && parts.edits.seen().covers(seen) {
+        let has_version = *version <= parts.amendments.version.id();
+        if has_version && has_levels && parts.edits.seen().covers(seen) {
             Ok(())
         } else {
             Err(Refusal::BehindToken)

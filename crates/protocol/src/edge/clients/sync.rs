@@ -37,7 +37,7 @@ impl OpenSync {
         parts: &mut Parts,
         io: &mut Io,
     ) -> Result<Self, Refusal> {
-        let (app, version) = (parts.edits.latest.app(), parts.version().id());
+        let (app, version) = (parts.edits.latest.app(), parts.amendments.version.id());
         // A device that has another version cannot know what this one has, or allows.
         for download in request.downloads.iter().filter(|_| request.version == version) {
             let relation = app.get(download.relation).ok_or(Refusal::UnknownRelation)?;
@@ -45,8 +45,14 @@ impl OpenSync {
                 return Err(Refusal::MayNotRead(relation.name.clone()));
             }
         }
-        let batches = request.uploads.into_iter().map(|up| stamp(up, caller, app, &parts.ledgers));
-        let batches: Vec<_> = batches.collect::<Result<_, _>>()?;
+        let stamp = |upload| stamp(upload, caller, &parts.edits.vocabulary, &parts.ledgers);
+        let batches = request.uploads.into_iter().map(stamp).collect::<Result<Vec<_>, _>>();
+        let batches = batches.map_err(|refusal| match refusal {
+            Refusal::MayNotWrite(_) | Refusal::OverLimit(_) if request.version > version => {
+                Refusal::BehindVersion
+            }
+            refusal => refusal,
+        })?;
         let price = |(batch, updates): &_| Price::of_upload(&caller.role, batch, updates, parts);
         let prices: Vec<_> = batches.iter().map(price).collect::<Result<_, _>>()?;
         let debtor = Debtor::of(caller);
@@ -93,7 +99,7 @@ impl OpenSync {
         if diverged {
             io.note("devices_diverged");
         }
-        let version = parts.version();
+        let version = &parts.amendments.version;
         let is_news = self.version < version.id() || self.insists && self.version != version.id();
         let (is_unready, catching_up) = (!has_lists, !has_lists || diverged);
         let reply = SyncReply {
@@ -101,7 +107,7 @@ impl OpenSync {
             homes: parts.ledgers.homes(io.links, io.now),
             catching_up,
             diverged,
-            version: (is_news && !is_unready).then_some(version),
+            version: (is_news && !is_unready).then(|| version.clone()),
             pieces: Vec::new(),
         };
         let downloads = self.downloads.iter().filter(|_| !catching_up);

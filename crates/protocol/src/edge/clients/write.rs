@@ -51,7 +51,8 @@ pub(super) fn stamp(
     let mut levels = BTreeMap::new();
     let (edits, updates) = sort(caller, writes, identity.catching_up, &mut levels, parts)?;
     let mut next = identity.clone();
-    let mut stamp = Stamp { edit: None, batch: None, seen: parts.edits.seen().clone(), levels };
+    let app = parts.edits.latest.app().digest();
+    let mut stamp = Stamp { app, edit: None, batch: None, seen: parts.edits.seen().clone(), levels };
     if !edits.is_empty() {
         let edit = parts.edits.latest.prepare(&mut next.author, &edits);
         let edit = wire::encode(&edit.map_err(|error| Refusal::Invalid(error.to_string()))?);
@@ -146,6 +147,9 @@ impl OpenWrite {
         parts: &mut Parts,
         io: &mut Io,
     ) -> Result<Self, Refusal> {
+        if !parts.amendments.charter.versions.has(stamp.app) {
+            return Err(Refusal::BehindStamp);
+        }
         let edit = stamp.edit.as_ref().map(|bytes| parts.edits.decode(bytes)).transpose()?;
         let updates = stamp.batch.as_ref().map(Batch::updates).transpose()?.unwrap_or_default();
         let dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();

@@ -31,6 +31,8 @@ use crate::{EdgeId, Millis, OpenError, Storage, WireError, download::Publisher, 
 pub(super) struct Edits {
     pub latest: Replica,
     pub safe: Publisher,
+    /// All that any version of the application lets be written.
+    pub vocabulary: Arc<App>,
     log: EditLog,
     piece_bytes: usize,
     /// In a cluster of one, saved is safe.
@@ -61,6 +63,7 @@ struct Source {
 impl Edits {
     pub fn open(
         app: &Arc<App>,
+        vocabulary: &Arc<App>,
         run: u64,
         is_alone: bool,
         tuning: Tuning,
@@ -68,17 +71,17 @@ impl Edits {
     ) -> Result<Self, OpenError> {
         let (mut latest, mut safe) = (Replica::new(app.clone()), Publisher::new(app.clone(), run));
         let mut lone = VecDeque::new();
-        let log = EditLog::open(app, tuning.log_bytes, disk, |position, origin, edit| {
+        let log = EditLog::open(vocabulary, tuning.log_bytes, disk, |position, origin, edit| {
             latest.merge(&edit);
             match origin {
                 Origin::Client => lone.push_back(Lone { position, edit, is_copied: false }),
                 Origin::Peer | Origin::Difference => safe.merge(&edit),
             }
         })?;
-        safe.publish_for_devices();
-        Ok(Self {
+        let mut edits = Self {
             latest,
             safe,
+            vocabulary: vocabulary.clone(),
             log,
             piece_bytes: tuning.piece_bytes,
             is_alone,
@@ -86,7 +89,18 @@ impl Edits {
             news: DotSet::default(),
             digest: None,
             sources: BTreeMap::new(),
-        })
+        };
+        edits.upgrade(app, vocabulary.clone());
+        Ok(edits)
+    }
+
+    /// Has both replicas read by `app`, and keep all of `vocabulary`.
+    pub fn upgrade(&mut self, app: &Arc<App>, vocabulary: Arc<App>) {
+        self.latest.keep_tallies_of(&vocabulary);
+        self.latest.upgrade(app.clone());
+        self.safe.upgrade(app.clone(), &vocabulary);
+        self.safe.publish_for_devices();
+        self.vocabulary = vocabulary;
     }
 
     /// An edge that is left alone has nobody to wait for.
@@ -110,7 +124,7 @@ impl Edits {
     }
 
     pub fn decode(&self, edit: &[u8]) -> Result<Catalog, WireError> {
-        decode_catalog(edit, self.latest.app())
+        decode_catalog(edit, &self.vocabulary)
     }
 
     /// Takes a client's edit, whose encoding is `bytes`.

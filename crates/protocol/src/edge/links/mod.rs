@@ -73,6 +73,10 @@ impl Links {
         self.era
     }
 
+    pub fn set_era(&mut self, era: u64) {
+        self.era = era;
+    }
+
     /// Drops the messages that were made in the last era, but would be sent in this one.
     pub fn begin_era(&mut self, era: u64) {
         self.era = era;

@@ -53,6 +53,11 @@ impl Cells {
         }
     }
 
+    /// Takes the cells of `app` from now on, which has every tally that was known before.
+    pub fn widen(&mut self, app: Arc<App>) {
+        self.app = app;
+    }
+
     #[inline]
     pub fn cell(&self, slot: Slot) -> &Cell {
         &self.cells[slot as usize]
