@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use driftwood::flow::{App, Content, Definition, Grant, Limits, RelationId, Right};
+use driftwood::flow::{App, Change, Content, Definition, Grant, Limits, RelationId, Right};
 use driftwood_edge::{api::RelationSchema, cluster::OPERATOR_ROLE};
 use indicatif::HumanCount;
 use serde_json::json;
@@ -19,6 +19,9 @@ pub struct Options {
     /// The application's SQL file.
     #[arg(value_name = "APP.sql")]
     app: PathBuf,
+    /// Say instead what changes if it follows this file, or why it may not.
+    #[arg(long, value_name = "OLD.sql")]
+    from: Option<PathBuf>,
     /// Print JSON.
     #[arg(long)]
     json: bool,
@@ -26,6 +29,13 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let app = load(&options.app)?;
+    if let Some(old) = &options.from {
+        let (new_name, old_name) = (options.app.display(), old.display());
+        let changes =
+            app.changes_from(&load(old)?).map_err(|why| why.in_file(new_name.to_string()))?;
+        let text = format!("{}\n\n{new_name} may follow {old_name}.", changes_text(&changes));
+        return Answer::new(text, json!({ "changes": changes_json(&changes) })).print(options.json);
+    }
     let relations: Vec<_> =
         app.relations().map(|(id, _)| RelationSchema::new(&app, id, OPERATOR_ROLE)).collect();
     let mut grants = Vec::from_iter(app.grants());
@@ -69,6 +79,21 @@ pub fn load(path: &Path) -> Result<App> {
     let name = path.display().to_string();
     let sql = fs::read_to_string(path).with_context(|| format!("cannot read {name}"))?;
     Ok(App::from_sql(&sql).map_err(|mistake| mistake.in_file(name))?)
+}
+
+/// The plan of an upgrade, as a table.
+pub fn changes_text(changes: &[Change]) -> String {
+    match changes {
+        [] => "Nothing changes.".into(),
+        _ => table(
+            ["change", "effect"],
+            changes.iter().map(|it| [it.to_string(), it.effect().into()]),
+        ),
+    }
+}
+
+pub fn changes_json(changes: &[Change]) -> serde_json::Value {
+    changes.iter().map(|it| json!({ "change": it.to_string(), "effect": it.effect() })).collect()
 }
 
 /// What a holder of `view` receives, as a paragraph.

@@ -22,7 +22,11 @@ pub(crate) struct Failure {
 
 impl Failure {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { detail: ErrorDetail { code, message: message.into() }, retry_after_s: 1, is_outdated: false }
+        Self {
+            detail: ErrorDetail { code, message: message.into() },
+            retry_after_s: 1,
+            is_outdated: false,
+        }
     }
 
     pub fn invalid(message: impl Into<String>) -> Self {
@@ -54,7 +58,10 @@ impl From<Refusal> for Failure {
             Refusal::MayNotRead(_) | Refusal::MayNotWrite(_) => ErrorCode::Forbidden,
             Refusal::OverLimit(_) | Refusal::TooLarge => ErrorCode::TooLarge,
             Refusal::CatchingUp => ErrorCode::CatchingUp,
-            Refusal::BehindToken | Refusal::BehindStamp | Refusal::IssuerSilent(_) | Refusal::Outdated => ErrorCode::Behind,
+            Refusal::BehindToken
+            | Refusal::BehindStamp
+            | Refusal::IssuerSilent(_)
+            | Refusal::Outdated => ErrorCode::Behind,
             Refusal::TooFast { .. } | Refusal::AheadOfEdge(_) => ErrorCode::SlowDown,
             Refusal::Departed => ErrorCode::Unavailable,
             Refusal::Busy => ErrorCode::Overloaded,

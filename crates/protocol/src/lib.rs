@@ -20,9 +20,9 @@ mod wire;
 
 pub use batch::{Mark, Update, WriterId};
 pub use cell::Cell;
-pub use charter::{Proposal, Versions, 
-    Charter, Election, Goal, LedgerCopy, Newcomer, Progress, Residence, Roster, Steward,
-    StewardError, Testimony,
+pub use charter::{
+    Charter, Election, Goal, LedgerCopy, Newcomer, Progress, Proposal, Residence, Roster, Steward,
+    StewardError, Testimony, Versions,
 };
 pub use edge::{
     Caller, Durability, Edge, LedgerStatus, Millis, Output, ReadToken, Request, RequestId,

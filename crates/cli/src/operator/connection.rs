@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use driftwood_client::{Client, Profile};
+use driftwood_edge::cluster::ClusterFolder;
 
 use crate::{cluster::LOCAL_FOLDERS, text::seconds};
 
@@ -40,12 +41,25 @@ pub struct Connection {
 
 impl Access {
     pub fn profile(&self) -> Result<Profile> {
+        Ok(Profile::load(&self.path()?)?)
+    }
+
+    /// The administrator's, if the profile lies in a cluster's folder that has the key to mint it.
+    pub fn administrator(&self) -> Result<Profile> {
+        let (path, profile) = (self.path()?, self.profile()?);
+        let folder = path.parent().and_then(|folder| ClusterFolder::open(folder).ok());
+        Ok(match folder.and_then(|folder| folder.administrator().ok()) {
+            Some(Profile { token, .. }) => Profile { token, ..profile },
+            None => profile,
+        })
+    }
+
+    fn path(&self) -> Result<PathBuf> {
         let mut local = LOCAL_FOLDERS.iter().map(|folder| Path::new(folder).join("operator.toml"));
-        let path = self.profile.clone().or_else(|| local.find(|path| path.exists())).context(
+        self.profile.clone().or_else(|| local.find(|path| path.exists())).context(
             "which cluster? Give --profile FILE or set DRIFTWOOD_PROFILE; \
              `driftwood cluster up APP.sql` starts one and prints its profile",
-        )?;
-        Ok(Profile::load(&path)?)
+        )
     }
 }
 

@@ -1,5 +1,6 @@
 //! The operator's commands: the HTTP API from a shell, one file a command.
 
+mod apply;
 mod bulk;
 mod connection;
 mod console;
@@ -19,6 +20,8 @@ use connection::Connection;
 pub enum Command {
     /// Show each edge and ledger, and whether all agree. Fails unless all is well.
     Status(status::Options),
+    /// Give the running cluster a new SQL file.
+    Apply(apply::Options),
     /// Print a link to the web console.
     Console(Connection),
     /// List the variables and views that the profile may use.
@@ -45,6 +48,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Status(options) => status::run(&options),
+            Self::Apply(options) => apply::run(&options),
             Self::Console(connection) => console::run(&connection),
             Self::Schema(connection) => schema::run(&connection),
             Self::Write(options) => write::run(options),

@@ -1,5 +1,6 @@
 //! The built `driftwood` command, driven as a user drives it, against real edge processes.
 
+mod apply;
 mod browser;
 mod check;
 mod cluster;

@@ -109,6 +109,7 @@ impl ClusterStatus {
     }
 
     fn gravest_trouble(&self) -> Option<String> {
+        let statuses = || self.edges.iter().filter_map(|edge| edge.status.as_ref());
         let text = if self.ledgers.values().any(|ledger| !ledger.destroyed.is_empty()) {
             "a ledger has lost all its disks; restore one from a backup, or stop its keepers"
         } else if self.edges.iter().any(|edge| edge.status.is_none()) {
@@ -117,6 +118,12 @@ impl ClusterStatus {
             "not every edge is well; see their logs, or wait if they have only just started"
         } else if self.ledgers.values().any(|ledger| ledger.trouble.is_some()) {
             "not every ledger is whole; check the network between its keepers, or wait a minute"
+        } else if let Some(rival) = statuses().flat_map(|status| &status.rivals).next() {
+            return Some(format!(
+                "version {rival} was applied apart from the one in force; apply a file that has what both add"
+            ));
+        } else if BTreeSet::from_iter(statuses().map(|status| &status.application)).len() > 1 {
+            "the edges have different versions of the application, as they do while one spreads"
         } else if self.digests.is_empty() {
             "this role may read nothing, so there is nothing to compare; GRANT it SELECT"
         } else if !self.agree {

@@ -122,7 +122,8 @@ pub(super) async fn changes(
 async fn wait(service: &Service, subject: Arc<Subject>, cursor: Cursor) -> Result<Look, Failure> {
     let buffers = service.buffers.clone();
     let progress = service.inbox.wait(move |committed| {
-        let has_moved = subject.check(committed).is_err() || committed.feed(subject.relation).head() != cursor;
+        let has_moved =
+            subject.check(committed).is_err() || committed.feed(subject.relation).head() != cursor;
         has_moved.then(|| look(committed, &subject, Some(cursor), &buffers))
     });
     progress.await?
@@ -159,7 +160,12 @@ fn look(
         return Err(Failure::new(ErrorCode::TooLarge, message));
     }
     let share = charge(rows.len() as usize * SNAPSHOT_ROW_BYTES)?;
-    Ok(Look { progress: Progress::Snapshot(rows.iter().collect(), share), cursor: head, token, app })
+    Ok(Look {
+        progress: Progress::Snapshot(rows.iter().collect(), share),
+        cursor: head,
+        token,
+        app,
+    })
 }
 
 /// Lazy, so that only one event at a time is held as JSON.
@@ -177,9 +183,7 @@ fn events(
     let token = service.seal.read_token(&token);
     let id = move |cursor: &dyn Display| format!("{cursor}.{token}");
     let change = move |removed: &[Row], added: &[Row]| {
-        let json = |rows: &[Row]| {
-            rows.iter().map(|row| row_to_json(&app[relation], row)).collect()
-        };
+        let json = |rows: &[Row]| rows.iter().map(|row| row_to_json(&app[relation], row)).collect();
         event("change", &Change { removed: json(removed), added: json(added) })
     };
     match progress {

@@ -83,7 +83,7 @@ pub fn requests() -> Samples {
     ])
 }
 
-const HELLO_BYTES: usize = 19;
+const HELLO_BYTES: usize = 11;
 
 /// How the hello differs from the edge's own, as a mask; then frames. The link must end with them.
 pub fn link(input: &[u8]) -> Option<()> {

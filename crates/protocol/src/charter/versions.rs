@@ -85,7 +85,9 @@ impl Versions {
             match app.changes_from(&version.app) {
                 Ok(_) => {
                     let state = State::Superseded(version.app.device_grants().cloned().collect());
-                    versions.0.insert(version.app.digest(), Entry { number: version.number, state });
+                    versions
+                        .0
+                        .insert(version.app.digest(), Entry { number: version.number, state });
                 }
                 Err(reason) => rivals.push((version.id(), reason)),
             }
@@ -94,7 +96,10 @@ impl Versions {
         let mut version = VersionId { digest: app.digest(), ..current };
         if version != current || versions != *self {
             version.number = version.number.saturating_add(1);
-            versions.0.insert(app.digest(), Entry { number: version.number, state: State::Standing(app) });
+            versions.0.insert(
+                app.digest(),
+                Entry { number: version.number, state: State::Standing(app) },
+            );
         }
         Ok(Proposal { versions, version, changes, rivals })
     }
@@ -106,7 +111,9 @@ impl Versions {
     pub fn admits(&self, other: &Self) -> bool {
         let Some(top) = other.current() else { return other.0.is_empty() };
         let is_sound = |(&digest, entry): (&u64, &Entry)| match &entry.state {
-            State::Standing(app) => app.digest() == digest && (top.number > 1 || other.0.len() == 1),
+            State::Standing(app) => {
+                app.digest() == digest && (top.number > 1 || other.0.len() == 1)
+            }
             State::Superseded(_) => entry.number < top.number,
         };
         other.0.iter().all(is_sound) && other.0.keys().any(|&digest| self.has(digest))

@@ -16,7 +16,9 @@ use super::{
     tree::{Reports, Shape},
     tuning::DETOUR_MS,
 };
-use crate::{Charter, EdgeId, Election, Layout, OpenError, Storage, Version, Versions, storage::Space, wire};
+use crate::{
+    Charter, EdgeId, Election, Layout, OpenError, Storage, Version, Versions, storage::Space, wire,
+};
 
 /// How many digests of lesser charters are remembered. Forgetting one costs a needless fetch.
 const COVERED_MAX: usize = 32;
@@ -34,7 +36,11 @@ pub(super) struct Amendments {
 
 impl Amendments {
     /// Starts from what is on `disk`, or on an empty one from `given`, or else `app` as its version.
-    pub fn open(app: &Arc<App>, given: &Charter, disk: &mut dyn Storage) -> Result<Self, OpenError> {
+    pub fn open(
+        app: &Arc<App>,
+        given: &Charter,
+        disk: &mut dyn Storage,
+    ) -> Result<Self, OpenError> {
         let charter: Charter = match disk.get(&Space::Charter.key(&[])) {
             Some(record) => wire::decode(&record).map_err(|_| OpenError::Damaged("charter"))?,
             None => {

@@ -139,7 +139,14 @@ impl Edge {
         let (mut links, mut counts) =
             (Links::new(run, stored.era(), tuning.piece_bytes), Counts::default());
         let vocabulary = Arc::new(stored.versions.vocabulary());
-        let edits = Edits::open(&amendments.version.app, &vocabulary, run, layout.is_alone(id), tuning, disk)?;
+        let edits = Edits::open(
+            &amendments.version.app,
+            &vocabulary,
+            run,
+            layout.is_alone(id),
+            tuning,
+            disk,
+        )?;
         let mut tree = Tree::open(&vocabulary, &layout, id, tuning, secret, disk)?;
         let neighbours = Neighbours::new(&layout, &tree.shape, id);
         let io = &mut Io { now, disk, links: &mut links, counts: &mut counts };

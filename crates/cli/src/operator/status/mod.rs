@@ -1,7 +1,7 @@
 //! `driftwood status`: asks every edge, and says whether the cluster is whole and agrees.
 
 mod report;
-mod survey;
+pub(super) mod survey;
 
 use std::{
     thread,

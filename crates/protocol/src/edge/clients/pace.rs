@@ -117,13 +117,14 @@ pub(super) fn price_ms(
     let share_ms = |used: u64, limit: u64| {
         (u128::from(used) * u128::from(ALLOWANCE_MS) / u128::from(limit.max(1))) as Millis
     };
-    let prices =
-        usage(vocabulary, updates, counted, &parts.tree)?.into_iter().filter_map(|(tally, used)| {
+    let prices = usage(vocabulary, updates, counted, &parts.tree)?.into_iter().filter_map(
+        |(tally, used)| {
             // A limit that has been lowered no longer refuses a batch, but it does set its price.
             let limits = app.may_write(role, tally).or(vocabulary.may_write(role, tally));
             let limits = limits.filter(|&limits| limits != Limits::NONE)?;
             Some(share_ms(used.amount, limits.amount).max(share_ms(used.keys, limits.keys)))
-        });
+        },
+    );
     Ok(prices.max().filter(|_| !app.may_write_tables(role)).map(|price_ms| BATCH_MS + price_ms))
 }
 

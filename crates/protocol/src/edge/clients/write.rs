@@ -52,7 +52,8 @@ pub(super) fn stamp(
     let (edits, updates) = sort(caller, writes, identity.catching_up, &mut levels, parts)?;
     let mut next = identity.clone();
     let app = parts.edits.latest.app().digest();
-    let mut stamp = Stamp { app, edit: None, batch: None, seen: parts.edits.seen().clone(), levels };
+    let mut stamp =
+        Stamp { app, edit: None, batch: None, seen: parts.edits.seen().clone(), levels };
     if !edits.is_empty() {
         let edit = parts.edits.latest.prepare(&mut next.author, &edits);
         let edit = wire::encode(&edit.map_err(|error| Refusal::Invalid(error.to_string()))?);

@@ -1,0 +1,171 @@
+//! `driftwood apply`: gives a running cluster a new SQL file.
+//!
+//! It checks the file against the versions that the edges have, hands one edge the result, and
+//! watches it spread. It may be interrupted and run again at any point.
+
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use driftwood_client::{Client, Profile, api::EdgeStatus};
+use driftwood_lattice::Lattice;
+use driftwood_protocol::{Charter, Proposal, Version, VersionId, Versions};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+
+use super::{connection::Access, status::survey};
+use crate::{
+    answer::Answer,
+    check,
+    text::{counted, seconds},
+};
+
+const PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The new SQL file: the whole application, as it should be.
+    #[arg(value_name = "APP.sql")]
+    app: PathBuf,
+    /// Print the plan, and change nothing.
+    #[arg(long)]
+    dry_run: bool,
+    /// How long to wait for every edge that answers to have it.
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    wait: Duration,
+    /// Follow this rival, as `status` names it, and not the version in force.
+    #[arg(long, value_name = "VERSION")]
+    after: Option<String>,
+    #[command(flatten)]
+    access: Access,
+}
+
+/// Which edges have a version.
+struct Spread {
+    having: Vec<u16>,
+    lacking: Vec<u16>,
+    silent: Vec<u16>,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let (app, profile) = (Arc::new(check::load(&options.app)?), options.access.administrator()?);
+    let (versions, seat) = gather(&profile)?;
+    let base = base(&versions, options.after.as_deref())?;
+    let proposal = versions.propose(app, &base);
+    let proposal = proposal.map_err(|reason| reason.in_file(options.app.display().to_string()))?;
+    let is_new = proposal.versions != versions;
+    let Proposal { version, changes, rivals, .. } = &proposal;
+    let mut json = json!({
+        "from": base.id().to_string(),
+        "version": version.to_string(),
+        "changes": check::changes_json(changes),
+        "rivals": Vec::from_iter(rivals.iter().map(|(id, _)| id.to_string())),
+        "applied": !options.dry_run,
+    });
+    let plan = describe(&proposal, base.id(), is_new);
+    if options.dry_run {
+        return Answer::new(format!("{plan}\n\nNothing was applied."), json)
+            .print(options.access.json);
+    }
+    if !options.access.json {
+        Answer::new(format!("{plan}\n"), json!(null)).print(false)?;
+    }
+
+    let charter = Charter { versions: proposal.versions.clone(), ..Charter::default() };
+    Client::starting_at(&profile, seat)?.amend(&charter)?;
+    let Spread { having, lacking, silent } = watch(&profile, *version, options.wait)?;
+    let mut text = format!("Version {version} is in force at {}.", counted(having.len(), "edge"));
+    if !silent.is_empty() {
+        text += &format!(" Those that are down take it when they are back: {silent:?}.");
+    }
+    let is_spread = lacking.is_empty() && (having.len() > 1 || silent.is_empty());
+    (json["edges"], json["lacking"], json["silent"]) =
+        (json!(having), json!(lacking), json!(silent));
+    let mut answer = Answer::new(text, json);
+    answer.shortfall = (!is_spread).then_some(
+        "it is saved, but has not spread; see `driftwood status`, and apply it again to watch",
+    );
+    answer.conclude(options.access.json)
+}
+
+/// All the versions that edges have, and an edge that answers. Edges that say the same have the same.
+fn gather(profile: &Profile) -> Result<(Versions, usize)> {
+    let edges = survey::take(profile, &ProgressBar::hidden())?.edges.into_iter().enumerate();
+    let mut answering = Vec::from_iter(edges.filter_map(|(seat, edge)| Some((seat, edge.status?))));
+    // One that is catching up may know only the file that it was started with.
+    if answering.iter().any(|(_, status)| status.caught_up) {
+        answering.retain(|(_, status)| status.caught_up);
+    }
+    let unlike = answering.iter().rev().map(|(seat, it)| ((&it.application, &it.rivals), *seat));
+    let seats = Vec::from_iter(BTreeMap::from_iter(unlike).into_values().rev());
+    let first = *seats.first().context("no edge answers; see `driftwood status`")?;
+    let mut versions = Client::only_at(profile, first)?.charter()?.versions;
+    for &seat in &seats[1..] {
+        let more = Client::only_at(profile, seat)?.charter()?.versions;
+        ensure!(versions.admits(&more), "edges {first} and {seat} run unrelated SQL files");
+        versions.merge(&more);
+    }
+    Ok((versions, first))
+}
+
+fn base(versions: &Versions, after: Option<&str>) -> Result<Version> {
+    let Some(name) = after else { return versions.current().context("the cluster has no version") };
+    let names = Vec::from_iter(versions.standing().map(|version| version.id().to_string()));
+    match versions.standing().find(|version| version.id().to_string() == name) {
+        Some(version) => Ok(version),
+        None => bail!("no version {name} stands; use one of {}", names.join(", ")),
+    }
+}
+
+fn describe(proposal: &Proposal, base: VersionId, is_new: bool) -> String {
+    let mut text = match is_new {
+        true => format!(
+            "From version {base} to {}:\n\n{}",
+            proposal.version,
+            check::changes_text(&proposal.changes)
+        ),
+        false => format!("This file is version {base} already."),
+    };
+    for (rival, reason) in &proposal.rivals {
+        text += &format!(
+            "\n\nVersion {rival} was applied apart, and this file cannot follow it too: {}.\n\
+             What was written under it is kept, out of sight until a file declares it.",
+            reason.message
+        );
+    }
+    text
+}
+
+fn watch(profile: &Profile, version: VersionId, wait: Duration) -> Result<Spread> {
+    let style = ProgressStyle::with_template("{bar:40} {pos} of {len} edges have it")?;
+    let progress = ProgressBar::new(profile.edges.len() as u64).with_style(style);
+    let (name, started) = (version.to_string(), Instant::now());
+    loop {
+        let edges = survey::take(profile, &ProgressBar::hidden())?.edges;
+        let seats = |test: &dyn Fn(Option<&EdgeStatus>) -> bool| {
+            edges.iter().filter(|edge| test(edge.status.as_ref())).map(|edge| edge.edge).collect()
+        };
+        let spread = Spread {
+            having: seats(&|status| status.is_some_and(|it| it.application == name)),
+            lacking: seats(&|status| status.is_some_and(|it| it.application != name)),
+            silent: seats(&|status| status.is_none()),
+        };
+        progress.set_position(spread.having.len() as u64);
+        let is_beaten =
+            edges.iter().flat_map(|edge| &edge.status).any(|it| it.rivals.contains(&name));
+        if is_beaten || spread.lacking.is_empty() || started.elapsed() >= wait {
+            progress.finish_and_clear();
+            ensure!(
+                !is_beaten,
+                "another file was applied at the same time, and is in force; apply one that has what both add"
+            );
+            return Ok(spread);
+        }
+        thread::sleep(PAUSE);
+    }
+}
