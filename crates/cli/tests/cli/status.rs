@@ -31,7 +31,8 @@ fn status_names_the_edge_and_the_variable_that_differ() {
     // A second edge with the same keys, which never hears of the first.
     let stray = &driftwood_edge::cluster::Addresses::loopback(1).unwrap()[0];
     let serve = "serve app.sql --cluster driftwood-cluster --data stray --exit-with-parent";
-    let _stray = desk.start(&format!("{serve} --listen {}", stray.client));
+    let _stray =
+        desk.start(&format!("{serve} --listen {} --listen-peers {}", stray.client, stray.peer));
     let profile = desk.profile();
     let edges = vec![stray.url(), profile.edges[0].clone(), profile.edges[0].clone()];
     Profile { edges, ..profile }.save(&desk.path("split.toml")).unwrap();
