@@ -55,7 +55,8 @@ use crate::{
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 pub struct Replica {
-    catalog: Catalog,
+    /// A twin may share it.
+    catalog: Arc<Catalog>,
     derived: Derived,
     maintains_all: bool,
 }
@@ -92,7 +93,7 @@ impl Replica {
             watches: Watches::default(),
             app,
         };
-        Self { catalog: Catalog::default(), derived, maintains_all: false }
+        Self { catalog: Arc::default(), derived, maintains_all: false }
     }
 
     /// The application.
@@ -115,7 +116,22 @@ impl Replica {
     /// One from the network or the disk must have passed [`Catalog::check`].
     pub fn merge(&mut self, delta: &Catalog) -> bool {
         self.derived.pass_on_rises();
-        self.catalog.merge_observed(delta, &mut self.derived)
+        Arc::make_mut(&mut self.catalog).merge_observed(delta, &mut self.derived)
+    }
+
+    /// Merges into this replica and into `twin`. Two that have merged everything together hold their
+    /// tables once. The first merge into only one of them copies the tables' indexes.
+    pub fn merge_with_twin(&mut self, twin: &mut Self, delta: &Catalog) -> bool {
+        let are_empty = [&self.catalog, &twin.catalog].iter().all(|it| ***it == Catalog::default());
+        if !are_empty && !Arc::ptr_eq(&self.catalog, &twin.catalog) {
+            return self.merge(delta) | twin.merge(delta);
+        }
+        twin.catalog = Arc::default();
+        let mut both = [&mut self.derived, &mut twin.derived];
+        both.iter_mut().for_each(|derived| derived.pass_on_rises());
+        let changed = Arc::make_mut(&mut self.catalog).merge_observed(delta, &mut both);
+        twin.catalog = self.catalog.clone();
+        changed
     }
 
     /// Raises one key of a tally to at least `level`.

@@ -4,6 +4,7 @@ pub mod audit;
 pub mod compare;
 pub mod fault;
 pub mod flow;
+pub mod gossip;
 pub mod load;
 pub mod phone;
 pub mod sim;

@@ -23,6 +23,8 @@ enum Command {
     AuditPhone(driftwood_lab::audit::PhoneOptions),
     /// Measures the dataflow engine beside differential-dataflow.
     Flow(driftwood_lab::flow::Options),
+    /// Measures gossip, lag and healing among a thousand edges' cores, on a virtual clock.
+    Gossip(driftwood_lab::gossip::Options),
     /// Plays a workload against real edges, and checks every answer.
     Load(driftwood_lab::load::Options),
     /// Runs one edge of a load.
@@ -46,6 +48,7 @@ fn main() -> anyhow::Result<()> {
         Command::Audit(options) => driftwood_lab::audit::run(&options),
         Command::AuditPhone(options) => driftwood_lab::audit::serve_phone(&options),
         Command::Flow(options) => driftwood_lab::flow::run(&options),
+        Command::Gossip(options) => driftwood_lab::gossip::run(&options),
         Command::Load(options) => driftwood_lab::load::run(&options),
         Command::Edge(options) => driftwood_lab::load::cluster::serve(&options),
         Command::Compare(options) => driftwood_lab::compare::run(&options),

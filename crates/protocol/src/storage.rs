@@ -48,6 +48,8 @@ pub(crate) enum Space {
     Tree = 7,
     /// The cluster's charter.
     Charter = 8,
+    /// The sum of the totals heard, as it rises.
+    Floor = 15,
     /// A device's identity and streams.
     Device = 16,
     /// A device's updates that are not folded yet.

@@ -1,13 +1,16 @@
 //! The receiving end of a link. When the core's inbox is full it stops reading, and TCP passes
 //! that on to the sender's queue.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, LazyLock},
+};
 
 use driftwood_protocol::EdgeId;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    time::sleep,
+    time::{Instant, sleep, sleep_until},
 };
 use tokio_rustls::server::TlsStream;
 
@@ -100,8 +103,11 @@ async fn send_heartbeats(
     mut writer: impl AsyncWrite + Unpin,
     is_replaced: impl Fn() -> bool,
 ) -> io::Result<()> {
+    // All links beat together, which wakes the process once.
+    static FIRST_BEAT: LazyLock<Instant> = LazyLock::new(Instant::now);
     while !is_replaced() {
-        sleep(HEARTBEAT).await;
+        let beats = FIRST_BEAT.elapsed().div_duration_f64(HEARTBEAT) as u32;
+        sleep_until(*FIRST_BEAT + HEARTBEAT * (beats + 1)).await;
         writer.write_u8(0).await?;
         writer.flush().await?;
     }

@@ -2,7 +2,7 @@
 //!
 //! A link promises nothing but who is at its other end. The core repeats what matters, so a
 //! message is dropped when its queue is full or its edge cannot be reached, and the core never
-//! waits for the network. Both ends speak at least once a second, so silence means a dead link.
+//! waits for the network. Both ends speak at least every two seconds, so silence means a dead link.
 //!
 //! Cost: a small task for each edge ever written to, and a connection for each written to lately.
 
@@ -27,10 +27,11 @@ use crate::{
     socket::Socket,
 };
 
-/// The longest that either end of a healthy link stays silent.
-const HEARTBEAT: Duration = Duration::from_secs(1);
+/// The longest that either end of a healthy link stays silent. Hellos come more often, so only the
+/// end that listens ever needs it.
+const HEARTBEAT: Duration = Duration::from_secs(2);
 /// A link that is silent or blocked for this long is closed.
-const PATIENCE: Duration = Duration::from_secs(4);
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// In place of a heartbeat: "another machine has your seat".
 const REPLACED: u8 = 1;

@@ -40,6 +40,10 @@ use crate::{
 /// How long open requests get to finish when the edge stops.
 const DRAIN_LIMIT: Duration = Duration::from_secs(3);
 
+/// An edge holds in memory whatever it reads often, and mostly only writes to its database.
+const CACHE_KIB: u32 = 1024;
+const LOG_KIB: u32 = 4000;
+
 /// An edge that runs in this process. Dropping it stops it.
 ///
 /// It brings its own runtime, so start and stop it outside any other.
@@ -191,6 +195,8 @@ fn load_app(path: &Path) -> Result<Arc<App>, ServeError> {
 fn open_store(data: &Path, options: &ServeOptions) -> Result<Store, ServeError> {
     let witness = options.witness.clone().map(|witness_folder| Options { witness_folder });
     let mut store = Store::open(data, witness.unwrap_or_default())?;
+    store.limit_cache(CACHE_KIB)?;
+    store.limit_log(LOG_KIB)?;
     if let Some(megabytes) = options.max_data_mb {
         store.limit_size(megabytes.saturating_mul(1 << 20))?;
     }

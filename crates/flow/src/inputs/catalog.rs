@@ -89,6 +89,16 @@ pub(crate) trait Observer {
 
 impl Observer for () {}
 
+impl<T: Observer> Observer for [&mut T; 2] {
+    fn transition(&mut self, table: RelationId, transition: &Transition<Row>) {
+        self.iter_mut().for_each(|observer| observer.transition(table, transition));
+    }
+
+    fn table_merged(&mut self, table: RelationId, died: &DotSet) {
+        self.iter_mut().for_each(|observer| observer.table_merged(table, died));
+    }
+}
+
 impl Lattice for Catalog {
     fn merge(&mut self, other: &Self) -> bool {
         self.merge_observed(other, &mut ())

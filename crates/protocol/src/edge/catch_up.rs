@@ -16,7 +16,7 @@ use crate::{EdgeId, Millis, WireError};
 
 /// Rounds of hellos, counted from the first live link, after which the rest are unreachable.
 /// Rounds and not time, so that a pause of this process proves nothing about the others.
-const PATIENCE_ROUNDS: u32 = 4;
+const PATIENCE_ROUNDS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -153,7 +153,7 @@ impl CatchUp {
             return Ok(());
         };
         parts.edits.on_missing(from, &answer.edits, io)?;
-        answer.totals.iter().for_each(|(node, entries)| parts.tree.hear(*node, entries, io.disk));
+        parts.tree.hear(&answer.totals, io.disk);
         answer.ledgers.iter().for_each(|a| parts.ledgers.adopt(from, a, &mut parts.tree, io));
         peer.answered = Some((question.number, answer.lineage));
         let must_ask_again = parts.ledgers.awaited().any(|mate| mate == from);

@@ -42,7 +42,7 @@ pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stam
 pub use status::{LedgerStatus, Status};
 use tree::{Reports, Tree};
 pub use tuning::Tuning;
-use tuning::{HELLO_MS, POLL_MS, SILENCE_MS};
+use tuning::{POLL_MS, ROUND_MS, SILENCE_MS};
 
 use crate::{
     Cell, Charter, EdgeId, OpenError, Refusal, Start, Storage, WireError, cell::mix, wire,
@@ -292,9 +292,7 @@ impl Edge {
             Message::Compare(theirs) => {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))
             }
-            Message::Totals(totals) => {
-                totals.iter().for_each(|(node, e)| tree.hear(*node, e, io.disk))
-            }
+            Message::Totals(totals) => tree.hear(&totals, io.disk),
             Message::Ask(ask) => {
                 catch_up::answer(from, &ask, self.identity.lineage(), &mut self.parts, io)
             }
@@ -337,7 +335,7 @@ impl Edge {
     }
 
     fn say_hellos(&mut self, now: Millis) {
-        self.hello_at = now + HELLO_MS;
+        self.hello_at = now + ROUND_MS;
         self.neighbours.choose(&self.links, now);
         let mut needed = self.neighbours.needed();
         needed.extend(self.neighbours.probes());
@@ -360,6 +358,7 @@ impl Edge {
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
         if is_new_round {
             catch_up.on_round(io);
+            parts.on_round(io.disk);
         }
         if identity.catching_up && catch_up.is_complete(neighbours, io) {
             identity.catching_up = false;
@@ -371,9 +370,12 @@ impl Edge {
         if !identity.catching_up && !is_retired {
             parts.edits.fetch(io);
         }
-        parts.edits.poll(io);
+        parts.edits.poll(neighbours, io);
         let changed = parts.step(now);
-        self.reports.poll(&mut parts.tree, io);
+        self.reports.poll(&parts.tree, now);
+        if is_new_round {
+            self.reports.on_round(&mut parts.tree, io);
+        }
 
         let is_cut_off = self.opened_at + SILENCE_MS <= now && io.links.alive(now).next().is_none();
         self.lag.poll(parts.edits.seen(), io.links, now);
@@ -382,13 +384,14 @@ impl Edge {
         if !is_retired {
             catch_up.poll(identity.catching_up, neighbours, parts, io);
         }
+        parts.tree.save_root_if_due(io.disk);
         let (taken, safe) = parts.ledgers.progress();
         self.links.release(taken, safe, now);
 
         let soon = if self.has_deadlines() { now + POLL_MS } else { Millis::MAX };
         let soon = if self.clients.has_ready() { now } else { soon };
         let soon = soon.min(self.parts.next_timer().unwrap_or(soon));
-        self.next_timer = soon.min(self.hello_at).min(self.reports.next_timer());
+        self.next_timer = soon.min(self.hello_at);
         let messages = self.links.flush(now).into_iter().filter(|_| !self.is_replaced());
         messages.chain(changed).chain(replies).collect()
     }

@@ -14,6 +14,7 @@ use super::{
     tree::{SlotSet, Tree},
     tuning::SHOW_MS,
 };
+use crate::Storage;
 
 pub(super) struct Parts {
     pub amendments: Amendments,
@@ -45,6 +46,13 @@ impl Parts {
     /// Has the next step show everything.
     pub fn refresh(&mut self) {
         self.show_at = 0;
+    }
+
+    /// Merges what other edges have reported, to be shown and reported in turn.
+    pub fn on_round(&mut self, disk: &mut dyn Storage) {
+        self.tree.settle(disk);
+        self.tree.save_some(disk);
+        self.refresh();
     }
 
     /// When the next step is due, if anything waits to be shown.

@@ -31,12 +31,11 @@ impl Default for Tuning {
     }
 }
 
-/// Between hellos on a link. They are all that an idle cluster sends.
-pub(super) const HELLO_MS: u64 = 1000;
-/// Silence after which a peer counts as unreachable: two lost hellos, and some delay.
+/// Between *rounds*, in which an edge merges the totals that it has been sent, reports its own, and
+/// says hello on each link. Cap lag is up to one round for each level of the tree, and one more.
+pub(super) const ROUND_MS: u64 = 800;
+/// Silence after which a peer counts as unreachable: three lost hellos.
 pub(super) const SILENCE_MS: u64 = 3200;
-/// Between reports of changed totals. Cap lag is up to this much for each level of the tree.
-pub(super) const SHARE_MS: u64 = 800;
 /// The longest that a total waits to be shown, if nobody is waiting for it.
 pub(super) const SHOW_MS: u64 = 400;
 /// After which an unanswered message counts as lost.

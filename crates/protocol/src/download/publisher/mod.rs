@@ -51,6 +51,11 @@ impl Publisher {
         self.edited |= self.replica.merge(delta);
     }
 
+    /// Merges edits here and into `twin`: see [`Replica::merge_with_twin`].
+    pub fn merge_with_twin(&mut self, twin: &mut Replica, delta: &Catalog) {
+        self.edited |= self.replica.merge_with_twin(twin, delta);
+    }
+
     /// Raises one key of a tally to at least `level`.
     #[inline]
     pub fn raise(&mut self, tally: RelationId, key: &Key, level: Level) {

@@ -101,6 +101,9 @@ impl Clients {
         if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Write(_) | Open::Reach(_))) {
             parts.refresh();
         }
+        if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Reach(_))) {
+            parts.tree.settle(io.disk);
+        }
         let answers = parts.ledgers.take_answers();
         for delivery in self.waiting.iter_mut().flat_map(|(_, _, open)| open.deliveries()) {
             delivery.poll(&answers, &mut parts.ledgers, io);

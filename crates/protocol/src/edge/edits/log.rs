@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{OpenError, Storage, WireError, storage::Space, wire};
 
-/// The checkpoint is stored in parts, so that no database has to hold it as one value.
-const PART_BYTES: usize = 1 << 20;
+/// The checkpoint is stored in parts, so that writing it takes little memory.
+const PART_BYTES: usize = 256 << 10;
 
 pub(super) struct EditLog {
     least_bytes: usize,
@@ -159,11 +159,12 @@ impl EditLog {
 
     /// Stores `safe`, which holds every entry but those that are `lone`, and drops the oldest.
     pub fn checkpoint(&mut self, safe: &Catalog, lone: &BTreeSet<u64>, disk: &mut dyn Storage) {
-        let checkpoint = wire::encode(safe);
         disk.delete_prefix(&Space::Catalog.key(&[]));
-        for (number, part) in (0_u32..).zip(checkpoint.chunks(PART_BYTES)) {
+        let mut numbers = 0_u32..;
+        let checkpoint_bytes = wire::encode_in_parts(safe, PART_BYTES, |part| {
+            let number = numbers.next().expect("parts can be numbered");
             disk.put(&Space::Catalog.key(&[&number.to_be_bytes()]), part);
-        }
+        });
         self.entries.retain(|&position, (bytes, runs)| {
             let stays = self.bytes <= self.least_bytes || lone.contains(&position);
             if !stays {
@@ -173,6 +174,6 @@ impl EditLog {
             }
             stays
         });
-        self.checkpoint_at_bytes = self.bytes + self.least_bytes + checkpoint.len() / 2;
+        self.checkpoint_at_bytes = self.bytes + self.least_bytes + checkpoint_bytes / 2;
     }
 }

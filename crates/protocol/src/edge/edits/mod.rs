@@ -2,16 +2,17 @@
 //!
 //! An edge holds the tables twice. Its own API reads the *latest* replica. Devices are sent the
 //! *safe* one, which lacks the edits that are on no other edge's disk yet: a device cannot hand
-//! an edit back, so one that died with its edge would stay on that device for good.
+//! an edit back, so one that died with its edge would stay on that device for good. Until
+//! an edge takes an edit from a client, the two share their memory.
 //!
-//! Edits spread by name first. An edge tells its links the dots that are new to it, and each asks
-//! *one* edge for those that it lacks, so an edit crosses to each edge once. A digest in every
-//! hello finds whatever was lost, and the repair is the same question.
+//! Edits spread by name first. The edge that takes one tells its links the dots, and the others tell
+//! those below them in the tree. Each asks *one* edge for what it lacks, so an edit crosses to each
+//! edge once. A digest in every hello finds whatever was lost, and the repair is the same question.
 
 mod log;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -23,6 +24,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Io, Tuning,
+    links::Neighbours,
     message::{Message, Missing, Topic},
     tuning::RETRY_MS,
 };
@@ -39,8 +41,8 @@ pub(super) struct Edits {
     is_alone: bool,
     /// Clients' edits that `safe` still lacks, oldest first.
     lone: VecDeque<Lone>,
-    /// Dots that the links have not been told about.
-    news: DotSet,
+    /// Dots that the links have not been told about, by the peer that they came from, if any.
+    news: BTreeMap<Option<EdgeId>, DotSet>,
     digest: Option<u64>,
     sources: BTreeMap<EdgeId, Source>,
 }
@@ -71,13 +73,19 @@ impl Edits {
     ) -> Result<Self, OpenError> {
         let (mut latest, mut safe) = (Replica::new(app.clone()), Publisher::new(app.clone(), run));
         let mut lone = VecDeque::new();
-        let log = EditLog::open(vocabulary, tuning.log_bytes, disk, |position, origin, edit| {
-            latest.merge(&edit);
-            match origin {
-                Origin::Client => lone.push_back(Lone { position, edit, is_copied: false }),
-                Origin::Peer | Origin::Difference => safe.merge(&edit),
-            }
-        })?;
+        let log =
+            EditLog::open(
+                vocabulary,
+                tuning.log_bytes,
+                disk,
+                |position, origin, edit| match origin {
+                    Origin::Client => {
+                        latest.merge(&edit);
+                        lone.push_back(Lone { position, edit, is_copied: false });
+                    }
+                    Origin::Peer | Origin::Difference => safe.merge_with_twin(&mut latest, &edit),
+                },
+            )?;
         let mut edits = Self {
             latest,
             safe,
@@ -86,7 +94,7 @@ impl Edits {
             piece_bytes: tuning.piece_bytes,
             is_alone,
             lone,
-            news: DotSet::default(),
+            news: BTreeMap::new(),
             digest: None,
             sources: BTreeMap::new(),
         };
@@ -129,31 +137,36 @@ impl Edits {
 
     /// Takes a client's edit, whose encoding is `bytes`.
     pub fn commit(&mut self, edit: Catalog, bytes: &[u8], disk: &mut dyn Storage) {
+        self.note_news(None, &edit);
         if self.is_alone {
             self.merge_safe(Origin::Peer, &edit, bytes, disk);
         } else if !self.seen().covers(edit.seen()) {
-            let position = self.merge_latest(Origin::Client, &edit, bytes, disk);
+            let position = self.record(Origin::Client, &edit, bytes, disk);
+            self.latest.merge(&edit);
             self.lone.push_back(Lone { position, edit, is_copied: false });
         }
     }
 
-    fn merge_latest(
+    fn note_news(&mut self, from: Option<EdgeId>, edit: &Catalog) {
+        let new = edit.seen().difference(self.seen());
+        self.news.entry(from).or_default().merge(&new);
+    }
+
+    fn record(
         &mut self,
         origin: Origin,
         edit: &Catalog,
         bytes: &[u8],
         disk: &mut dyn Storage,
     ) -> u64 {
-        self.news.merge(&edit.seen().difference(self.seen()));
         self.digest = None;
-        self.latest.merge(edit);
         self.log.append(origin, edit.seen(), bytes, disk)
     }
 
     fn merge_safe(&mut self, origin: Origin, edit: &Catalog, bytes: &[u8], disk: &mut dyn Storage) {
         if !self.seen().covers(edit.seen()) {
-            self.merge_latest(origin, edit, bytes, disk);
-            self.safe.merge(edit);
+            self.record(origin, edit, bytes, disk);
+            self.safe.merge_with_twin(&mut self.latest, edit);
         }
     }
 
@@ -204,12 +217,19 @@ impl Edits {
                 source.has = DotSet::default();
             }
         }
-        edits.iter().try_for_each(|bytes| self.on_edit(Origin::Peer, bytes, io))
+        edits.iter().try_for_each(|bytes| self.on_edit(from, Origin::Peer, bytes, io))
     }
 
-    fn on_edit(&mut self, origin: Origin, bytes: &[u8], io: &mut Io) -> Result<(), WireError> {
+    fn on_edit(
+        &mut self,
+        from: EdgeId,
+        origin: Origin,
+        bytes: &[u8],
+        io: &mut Io,
+    ) -> Result<(), WireError> {
         let edit = self.decode(bytes)?;
         self.confirm(edit.seen(), io.disk);
+        self.note_news(Some(from), &edit);
         self.merge_safe(origin, &edit, bytes, io.disk);
         Ok(())
     }
@@ -239,7 +259,7 @@ impl Edits {
         self.sources.remove(&from);
         match missing {
             Missing::Logged(edits) => self.on_edits(from, edits, io),
-            Missing::State(bytes) => self.on_edit(Origin::Difference, bytes, io),
+            Missing::State(bytes) => self.on_edit(from, Origin::Difference, bytes, io),
         }
     }
 
@@ -272,11 +292,18 @@ impl Edits {
     }
 
     /// Tells the links what is new, which is also how an edit is acknowledged; and checkpoints.
-    pub fn poll(&mut self, io: &mut Io) {
-        let news = std::mem::take(&mut self.news);
-        if !news.is_empty() {
-            for peer in Vec::from_iter(io.links.alive(io.now)) {
-                io.send(peer, Message::News(news.clone()));
+    pub fn poll(&mut self, neighbours: &Neighbours, io: &mut Io) {
+        for (from, news) in std::mem::take(&mut self.news).into_iter().filter(|n| !n.1.is_empty()) {
+            let peers = match from {
+                Some(from) => {
+                    BTreeSet::from_iter(neighbours.downstream(from).into_iter().chain([from]))
+                }
+                None => io.links.alive(io.now).collect(),
+            };
+            for peer in peers {
+                if io.links.is_heard(peer, io.now) {
+                    io.send(peer, Message::News(news.clone()));
+                }
             }
         }
         if self.log.is_checkpoint_due() {

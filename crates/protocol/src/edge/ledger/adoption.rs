@@ -108,7 +108,7 @@ impl Book {
                 }
             }
         }
-        let totals = cells.entries(|slot, _| if marks.is_empty() { 0 } else { totals.get(slot) });
+        let totals = cells.entries(|slot| if marks.is_empty() { 0 } else { totals.get(slot) });
         FoldedAnswer {
             ledger: self.id,
             generation: ask.generation,

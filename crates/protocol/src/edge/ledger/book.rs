@@ -310,7 +310,7 @@ impl Book {
     pub fn checkpoint(&mut self, cells: &mut Cells, disk: &mut dyn Storage) {
         let ledger = self.id.0.to_be_bytes();
         let totals = self.folded_totals.settle();
-        let totals = cells.entries(|slot, _| totals.get(slot));
+        let totals = cells.entries(|slot| totals.get(slot));
         let (awaited, behind) = (self.awaited.clone(), self.behind.clone());
         let record = Record { awaited, past: self.past, pact: self.pact, behind, totals };
         disk.put(&Space::Ledgers.key(&[&ledger]), &wire::encode(&record));

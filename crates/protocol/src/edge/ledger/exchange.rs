@@ -110,7 +110,7 @@ impl Ledgers {
                 let totals = is_answered.then(|| {
                     let slots = self.reflect(batch.id.ledger, &updates, tree);
                     let values = tree.totals_for(from, batch.id.ledger, &slots);
-                    Entries { cells: updates.cells().clone(), values }
+                    Entries::listed(updates.cells(), &values)
                 });
                 (batch.id, forked, totals)
             }
@@ -144,7 +144,7 @@ impl Ledgers {
             let Some(standing) = standing else { continue };
             self.served_until.insert(id.ledger, io.now + DETOUR_MS);
             if let Some(totals) = totals {
-                tree.hear(tree.shape.nearest(self.me, id.ledger), totals, io.disk);
+                tree.hear(&[(tree.shape.nearest(self.me, id.ledger), totals.clone())], io.disk);
                 self.answers.push((id, standing));
             }
             if !self.keeps(id.ledger) {

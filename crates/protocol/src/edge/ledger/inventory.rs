@@ -11,9 +11,7 @@ pub fn stored_updates(disk: &mut dyn Storage) -> Vec<Update> {
     let mut updates = Vec::new();
     disk.scan(&Space::Ledgers.key(&[]), &mut |_, record| {
         let Record { totals, .. } = wire::decode(record).unwrap_or_default();
-        updates.extend(
-            totals.cells.iter().zip(totals.values).map(|(cell, amount)| Update { cell, amount }),
-        );
+        updates.extend(totals.iter().map(|(cell, amount)| Update { cell, amount }));
     });
     disk.scan(&Space::Batches.key(&[]), &mut |_, record| {
         let batch = wire::decode::<(Header, Bytes)>(record).and_then(|it| Updates::decode(&it.1));

@@ -254,9 +254,12 @@ impl Ledgers {
         self.books.get(&ledger).map_or(self.destroyed.contains(&ledger), Book::is_destroyed)
     }
 
-    /// How many batches clients have brought, and how many of the first of them are all safe.
+    /// How many batches clients have brought, and how many of the first of them no total waits for.
+    ///
+    /// A carried batch is in no total until a keeper has it too. If totals waited for it, keepers'
+    /// answers would wait for each other, all around the cluster.
     pub fn progress(&self) -> (u64, u64) {
-        self.pile.progress()
+        self.pile.progress(|ledger| self.keeps(ledger))
     }
 
     pub fn standing(&self, id: BatchId, forked: bool) -> Option<Standing> {

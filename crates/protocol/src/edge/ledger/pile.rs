@@ -201,9 +201,11 @@ impl Pile {
         pressing
     }
 
-    /// How many batches have been lone, and how many of the first of them are now all safe.
-    pub fn progress(&self) -> (u64, u64) {
-        (self.taken, self.lone.keys().next().copied().unwrap_or(self.taken))
+    /// How many batches have been lone, and how many came before the first of a `kept` ledger that
+    /// still is.
+    pub fn progress(&self, kept: impl Fn(LedgerId) -> bool) -> (u64, u64) {
+        let first = self.lone.iter().find(|(_, (id, _))| kept(id.ledger));
+        (self.taken, first.map_or(self.taken, |(&place, _)| place))
     }
 }
 

@@ -71,6 +71,17 @@ impl Neighbours {
         })
     }
 
+    /// Who is left for this edge to tell, of news that came `from` another. That one has told the
+    /// subtrees as far away as itself, and the further ones, so an edge hears news about once.
+    pub fn downstream(&self, from: EdgeId) -> Vec<EdgeId> {
+        let with_sender = self.siblings.iter().filter(|sibling| sibling.edges.contains(&from));
+        let level = with_sender.map(|sibling| sibling.node.level()).max();
+        let nearer = self.siblings.iter().filter(|sibling| Some(sibling.node.level()) < level);
+        let has_told_mates = level.is_none() && self.mates.len() < Layout::KEEPERS.into();
+        let mates = self.mates.iter().copied().filter(|_| !has_told_mates);
+        mates.chain(nearer.filter_map(|sibling| sibling.contact)).collect()
+    }
+
     /// The links that this edge keeps up.
     pub fn needed(&self) -> BTreeSet<EdgeId> {
         let contacts = self.siblings.iter().flat_map(|s| s.contact.into_iter().chain([s.edges[0]]));

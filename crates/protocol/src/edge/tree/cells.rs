@@ -2,11 +2,14 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use driftwood_flow::{App, ByRelation, Combine, TallyKind, Value};
+use driftwood_flow::{App, ByRelation, Combine, RelationId, TallyKind, Value};
+use driftwood_lattice::Lane;
 use foldhash::{SharedSeed, fast::SeedableRandomState};
-use serde::{Deserialize, Serialize};
 
-use super::Vector;
+use super::{
+    Entries, Vector,
+    entries::{Names, each_marked},
+};
 use crate::{
     Cell,
     cell::{CellList, Group, Keys},
@@ -27,15 +30,8 @@ pub(in crate::edge) struct Cells {
     cells: Vec<Cell>,
     fingerprints: Vec<u64>,
     combines: Vec<Combine>,
-    /// Slots in the order of their cells. Those added since the last use are missing.
-    order: Vec<Slot>,
-}
-
-/// Some cells with a number for each, as they travel and are stored.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(in crate::edge) struct Entries {
-    pub cells: CellList,
-    pub values: Vec<u64>,
+    /// The slots of `other_slots`, which are put in the order of their cells before each use.
+    others: Vec<Slot>,
 }
 
 impl Cells {
@@ -48,7 +44,7 @@ impl Cells {
             cells: Vec::new(),
             fingerprints: Vec::new(),
             combines: Vec::new(),
-            order: Vec::new(),
+            others: Vec::new(),
             app,
         }
     }
@@ -56,6 +52,10 @@ impl Cells {
     /// Takes the cells of `app` from now on, which has every tally that was known before.
     pub fn widen(&mut self, app: Arc<App>) {
         self.app = app;
+    }
+
+    pub fn len(&self) -> usize {
+        self.cells.len()
     }
 
     #[inline]
@@ -86,23 +86,38 @@ impl Cells {
     /// The slot of each cell, a new one if need be; `None` if the application lacks any of them.
     pub fn slots(&mut self, list: &CellList) -> Option<Vec<Slot>> {
         let mut slots = Vec::with_capacity(list.len());
-        for group @ &Group { tally, lane: which, ref keys } in list.groups() {
-            let combine = group.kind(&self.app)?.combine();
-            let Keys::Ints(keys) = keys else {
-                slots.extend(group.cells().map(|cell| self.slot(cell, combine)));
-                continue;
-            };
-            slots.extend(keys.iter().map(|&key| {
-                let small = (0..SMALL_KEYS)
-                    .contains(&key)
-                    .then(|| Some(self.small_slots.get(tally)?[which as usize].get(key as Slot)));
-                match small.flatten() {
-                    Some(slot @ 1..) => slot - 1,
-                    _ => self.slot(Cell { tally, lane: which, key: key.into() }, combine),
-                }
-            }));
-        }
+        list.groups().iter().try_for_each(|group| self.push_slots(group, &mut slots).map(drop))?;
         Some(slots)
+    }
+
+    fn push_slots(&mut self, group: &Group, slots: &mut Vec<Slot>) -> Option<TallyKind> {
+        let kind = group.kind(&self.app)?;
+        match &group.keys {
+            Keys::Ints(keys) => self.push_int_slots(group.tally, group.lane, kind, keys, slots),
+            Keys::Any(_) => slots.extend(group.cells().map(|cell| self.slot(cell, kind.combine()))),
+        }
+        Some(kind)
+    }
+
+    /// Finds the keys that have slots first, in a loop that does nothing else.
+    fn push_int_slots<K: Copy + Into<i64>>(
+        &mut self,
+        tally: RelationId,
+        lane: Lane,
+        kind: TallyKind,
+        keys: &[K],
+        slots: &mut Vec<Slot>,
+    ) {
+        let (known, first) = (self.small(tally, lane), slots.len());
+        let find = |key: i64| usize::try_from(key).ok().and_then(|key| known.get(key));
+        slots.extend(keys.iter().map(|&key| find(key.into()).unwrap_or(&0).wrapping_sub(1)));
+        for (slot, &key) in slots[first..].iter_mut().zip(keys).filter(|(s, _)| **s == Slot::MAX) {
+            *slot = self.slot(Cell { tally, lane, key: key.into().into() }, kind.combine());
+        }
+    }
+
+    fn small(&self, tally: RelationId, lane: Lane) -> &[Slot] {
+        self.small_slots.get(tally).map_or(&[], |lanes| lanes[lane as usize].as_slice())
     }
 
     #[inline(never)]
@@ -114,7 +129,10 @@ impl Cells {
                     let lanes = self.small_slots.get_or_insert_with(cell.tally, Default::default);
                     *lanes[cell.lane as usize].entry(key as Slot) = slot + 1;
                 }
-                _ => _ = self.other_slots.insert(cell.clone(), slot),
+                _ => {
+                    self.other_slots.insert(cell.clone(), slot);
+                    self.others.push(slot);
+                }
             }
             self.fingerprints.push(cell.fingerprint());
             self.combines.push(combine);
@@ -123,52 +141,76 @@ impl Cells {
         })
     }
 
-    /// The numbers that `value` gives for a slot and its cell's fingerprint, zeros left out, in the
-    /// order of their cells.
-    pub fn entries(&mut self, value: impl Fn(Slot, &u64) -> u64) -> Entries {
-        if self.order.len() < self.cells.len() {
-            self.order.extend(self.order.len() as Slot..self.cells.len() as Slot);
-            self.order.sort_by_key(|&slot| &self.cells[slot as usize]);
+    /// The number that `value` gives for each slot, zeros left out, in the order of the cells.
+    pub fn entries(&mut self, value: impl Fn(Slot) -> u64) -> Entries {
+        self.others.sort_by_key(|&slot| &self.cells[slot as usize]);
+        let (mut cells, mut values) = (CellList::default(), Vec::new());
+        for &slot in self.others.iter().filter(|&&slot| value(slot) > 0) {
+            cells.push(self.cell(slot));
+            values.push(value(slot));
         }
-        let mut entries = Entries::default();
-        for &slot in &self.order {
-            if let value @ 1.. = value(slot, &self.fingerprints[slot as usize]) {
-                entries.cells.push(self.cell(slot));
-                entries.values.push(value);
+        let mut entries = Entries::listed(&cells, &values);
+        for (tally, _) in self.app.relations() {
+            for lane in [Lane::Up, Lane::Down] {
+                let (bits, values) = mark(self.small(tally, lane), &value);
+                entries.push_marked(tally, lane, bits, &values);
             }
         }
         entries
     }
 
-    /// The slot and number of each entry; none, if they do not suit the application. Totals only
-    /// rise, so one that no updates could come to is left out, and never merged or passed on.
+    /// The slot and number of each entry that suits the application. Totals only rise, so one that
+    /// no updates could come to is left out, and never merged or passed on.
     pub fn resolve<'a>(
         &mut self,
         entries: &'a Entries,
     ) -> impl Iterator<Item = (Slot, u64)> + use<'a> {
-        let mut slots = self.slots(&entries.cells).unwrap_or_default().into_iter();
-        let mut values = entries.values.iter().copied();
-        let mut resolved = Vec::with_capacity(slots.len());
-        for group in entries.cells.groups() {
-            let kind = self.app.get(group.tally).and_then(|tally| tally.tally_kind());
-            let most = kind.map_or(0, TallyKind::total_max);
-            let of_group = slots.by_ref().zip(values.by_ref()).take(group.len());
-            resolved.extend(of_group.filter(|&(_, total)| total <= most));
-        }
-        resolved.into_iter()
+        let runs = entries.0.iter().filter_map(|(names, numbers)| {
+            let (slots, kind) = self.named(names, numbers.capacity())?;
+            let most = kind.total_max();
+            Some(slots.into_iter().zip(numbers.iter()).filter(move |&(_, total)| total <= most))
+        });
+        Vec::from_iter(runs).into_iter().flatten()
+    }
+
+    /// The slots of some keys, if there are no more than `most` of them.
+    fn named(&mut self, names: &Names, most: usize) -> Option<(Vec<Slot>, TallyKind)> {
+        let mut slots = Vec::new();
+        let kind = match *names {
+            Names::Listed(ref group) => self.push_slots(group, &mut slots)?,
+            Names::Marked { tally, lane, ref bits } => {
+                let kind = Cell { tally, lane, key: 0.into() }.kind(&self.app)?;
+                let count = bits.iter().map(|byte| byte.count_ones() as usize).sum::<usize>();
+                (count <= most && bits.len() <= SMALL_KEYS as usize / 4).then_some(())?;
+                let mut keys = Vec::with_capacity(count);
+                each_marked(bits, |key| keys.push(key));
+                self.push_int_slots(tally, lane, kind, &keys, &mut slots);
+                kind
+            }
+        };
+        Some((slots, kind))
     }
 }
 
-impl Entries {
-    pub fn is_empty(&self) -> bool {
-        self.values.is_empty()
-    }
+/// A bit for each key whose number is not zero, and those numbers. Whether one is zero is a toss-up
+/// in a storm, so nothing branches on it.
+fn mark(small_slots: &[Slot], value: impl Fn(Slot) -> u64) -> (Vec<u8>, Vec<u64>) {
+    let (mut values, mut count) = (vec![0; small_slots.len()], 0);
+    let byte = |eight: &[Slot]| {
+        eight.iter().enumerate().fold(0, |byte, (bit, slot)| {
+            let value = slot.checked_sub(1).map_or(0, &value);
+            values[count] = value;
+            count += usize::from(value > 0);
+            byte | u8::from(value > 0) << bit
+        })
+    };
+    let bits = small_slots.chunks(8).map(byte).collect();
+    values.truncate(count);
+    (bits, values)
 }
 
 #[cfg(test)]
 mod tests {
-    use driftwood_lattice::Lane;
-
     use super::*;
 
     #[test]
@@ -177,9 +219,31 @@ mod tests {
         let app = Arc::new(App::from_sql(sql).unwrap());
         let cell = |name| Cell { tally: app.find(name).unwrap(), lane: Lane::Up, key: 7.into() };
         let (count, member, most) = (cell("c"), cell("s"), i64::MAX as u64);
-        let mut heard = Entries { values: vec![most + 1, most, 2, 1], ..Entries::default() };
-        [&count, &count, &member, &member].into_iter().for_each(|cell| heard.cells.push(cell));
+        let mut cells = CellList::default();
+        [&count, &count, &member, &member].into_iter().for_each(|cell| cells.push(cell));
+        let heard = Entries::listed(&cells, &[most + 1, most, 2, 1]);
         let resolved = Vec::from_iter(Cells::new(app.clone(), 0).resolve(&heard));
         assert_eq!(resolved, [(0, most), (1, 1)]);
+    }
+
+    #[test]
+    fn many_or_few_entries_reach_an_edge_whose_slots_differ() {
+        let app =
+            Arc::new(App::from_sql("CREATE TABLE c (k INT PRIMARY KEY, n COUNTER);").unwrap());
+        let cell =
+            |key: i64| Cell { tally: app.find("c").unwrap(), lane: Lane::Up, key: key.into() };
+        let mut here = Cells::new(app.clone(), 0);
+        for key in (-3..500).rev().chain([SMALL_KEYS]) {
+            here.slot(cell(key), Combine::Sum);
+        }
+        for every in [1, 2, 100] {
+            let value = |slot: Slot| u64::from(slot.is_multiple_of(every)) * (u64::from(slot) + 1);
+            let mut there = Cells::new(app.clone(), 1);
+            let heard = Vec::from_iter(there.resolve(&here.entries(value)));
+            assert_eq!(heard.len(), here.len().div_ceil(every as usize));
+            for (slot, number) in heard {
+                assert_eq!(number, value(here.find(there.cell(slot)).unwrap()));
+            }
+        }
     }
 }

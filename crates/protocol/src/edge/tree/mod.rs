@@ -4,68 +4,55 @@
 //! their siblings. Invariant: each is a lower bound of the truth, so any two merge by max, and a
 //! parent is the greater of what was heard and the sum of its children. The root is what reads see.
 //!
-//! Cost: a changed total touches one number at each level. What is heard goes to a log on disk;
-//! what an edge's own ledgers count is on disk already.
+//! Cost: a total that is heard touches two numbers. Reports wait for each other, so that the rest
+//! (the levels above, the views, the disk) is paid once a round and not once a report.
 
 mod cells;
+mod entries;
+mod floor;
+mod numbers;
 mod reports;
+mod saving;
 mod shape;
+mod totals;
 mod vector;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-pub(super) use cells::{Cells, Entries, Slot};
+pub(super) use cells::{Cells, Slot};
 use driftwood_flow::{App, Combine};
+pub(super) use entries::Entries;
+use floor::Floor;
 pub(super) use reports::{Report, Reports, Watch};
-use serde::{Deserialize, Serialize};
+use saving::Saving;
 pub(super) use shape::{Node, Shape};
+pub(super) use totals::Buckets;
+use totals::Totals;
 pub(super) use vector::{SlotSet, Vector};
 
 use super::Tuning;
-use crate::{Cell, EdgeId, Layout, LedgerId, OpenError, Storage, cell::mix, storage::Space, wire};
+use crate::{Cell, EdgeId, Layout, LedgerId, OpenError, Storage, cell::mix};
 
 pub(super) struct Tree {
     pub shape: Shape,
     pub cells: Cells,
     places: BTreeMap<Node, usize>,
-    /// In the order of their nodes, so the root is last.
+    /// In the order of their nodes, so children come before parents, and the root is last.
     nodes: Vec<Totals>,
+    /// The places of this edge's ledgers, and of the nodes above them.
+    leaves: Vec<usize>,
+    path: Vec<usize>,
     /// Stamps changes. It moves on whenever changes are reported.
     tick: u32,
     changes: u64,
+    /// What has been reported and not yet merged, by place.
+    waiting: Vec<(usize, Entries)>,
+    /// The slots at which merging has raised a node, and not yet those above it.
+    touched: SlotSet,
     /// The slots at which the root has risen since the last `take_risen`.
     risen: SlotSet,
-    log: Log,
-}
-
-#[derive(Default)]
-struct Totals {
-    parent: Option<usize>,
-    values: Vector<u64>,
-    children_sums: Vector<u64>,
-    changed_at: Vector<u32>,
-    last_changed_at: u32,
-    buckets: Option<Buckets>,
-}
-
-#[derive(Default)]
-struct Log {
-    records: u64,
-    bytes: usize,
-    compact_at_bytes: usize,
-    least_bytes: usize,
-}
-
-/// Digests of a vector's parts, with which two edges find where they differ.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Buckets(Vec<u64>);
-
-impl Buckets {
-    const COUNT: usize = 128;
-
-    fn of(fingerprint: u64) -> usize {
-        fingerprint as usize % Self::COUNT
-    }
+    floor: Floor,
+    saving: Saving,
 }
 
 impl Tree {
@@ -77,70 +64,152 @@ impl Tree {
         seed: u64,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
-        let shape = Shape::new(layout, tuning.fan_out);
-        let (places, nodes) = Self::empty_nodes(&shape, me);
+        let mut cells = Cells::new(app.clone(), seed);
         let mut tree = Self {
-            nodes,
-            cells: Cells::new(app.clone(), seed),
+            shape: Shape::new(layout, tuning.fan_out),
+            floor: Floor::open(tuning.log_bytes / 8, &mut cells, disk)?,
+            cells,
+            places: BTreeMap::new(),
+            nodes: Vec::new(),
+            leaves: Vec::new(),
+            path: Vec::new(),
             tick: 1,
             changes: 0,
+            waiting: Vec::new(),
+            touched: SlotSet::default(),
             risen: SlotSet::default(),
-            log: Log { least_bytes: tuning.log_bytes, ..Log::default() },
-            shape,
-            places,
+            saving: Saving::new(tuning),
         };
-        let mut result = Ok(());
-        disk.scan(&Space::Tree.key(&[]), &mut |_, record| match wire::decode(record) {
-            Ok((node, entries)) => {
-                tree.merge(node, &entries);
-                tree.log.records += 1;
-                tree.log.bytes += record.len();
-            }
-            Err(_) => result = Err(OpenError::Damaged("log of totals")),
-        });
-        tree.log.compact_at_bytes = tuning.log_bytes;
-        result.map(|()| tree)
+        tree.lay_out(me);
+        tree.load(disk).map(|()| tree)
     }
 
-    fn empty_nodes(shape: &Shape, me: EdgeId) -> (BTreeMap<Node, usize>, Vec<Totals>) {
-        let places: BTreeMap<_, _> = shape.held(me).into_iter().zip(0..).collect();
-        let totals = |&node| Totals {
-            parent: shape.parent(node).map(|parent| places[&parent]),
-            ..Totals::default()
+    /// Makes an empty vector for each node that `me` holds.
+    fn lay_out(&mut self, me: EdgeId) {
+        self.places = self.shape.held(me).into_iter().zip(0..).collect();
+        let siblings = Vec::from_iter(self.shape.siblings(me));
+        let totals = |&node| {
+            let parent = self.shape.parent(node).map(|parent| self.places[&parent]);
+            Totals::new(parent, !siblings.contains(&node))
         };
-        let nodes = places.keys().map(totals).collect();
-        (places, nodes)
+        self.nodes = self.places.keys().map(totals).collect();
+        let own = (0..self.nodes.len()).filter(|&place| self.nodes[place].is_own);
+        (self.path, self.leaves) =
+            own.partition(|&place| self.nodes.iter().any(|node| node.parent == Some(place)));
     }
 
     /// Holds the nodes of a later layout. Each old node's totals go to the nearest of those at or
     /// above it, of which they are a lower bound too. So the root never falls.
     pub fn reshape(&mut self, shape: Shape, me: EdgeId, disk: &mut dyn Storage) {
-        let (places, nodes) = Self::empty_nodes(&shape, me);
-        self.shape = shape;
-        if places == self.places {
+        if shape.held(me) == self.shape.held(me) && shape.siblings(me).eq(self.shape.siblings(me)) {
+            self.shape = shape;
             return;
         }
-        let old_places = std::mem::replace(&mut self.places, places);
-        for (node, totals) in old_places.into_keys().zip(std::mem::replace(&mut self.nodes, nodes))
-        {
-            self.raise(self.places[&self.shape.nearest(me, node)], totals.values.iter().collect());
+        self.settle(disk);
+        let old = std::mem::take(&mut self.places).into_keys().zip(std::mem::take(&mut self.nodes));
+        self.shape = shape;
+        self.lay_out(me);
+        for (node, totals) in old {
+            self.raise(self.places[&self.shape.nearest(me, node)], totals.values.iter(), |_| {});
         }
+        self.climb(&Vec::from_iter(0..self.cells.len() as Slot));
+        // It may count a ledger that is now this edge's own.
+        self.floor.clear(disk);
         self.save(disk);
     }
 
     /// Raises totals that one of this edge's own ledgers has counted.
     pub fn count(&mut self, leaf: Node, totals: impl Iterator<Item = (Slot, u64)>) {
-        self.raise(self.places[&leaf], totals.collect());
+        let mut slots = Vec::with_capacity(totals.size_hint().0);
+        self.raise(self.places[&leaf], totals, |slot| slots.push(slot));
+        self.climb(&slots);
+        if self.may_leave_floor() {
+            self.meet_floor(&slots);
+        }
     }
 
-    /// Merges another edge's totals, and logs them if any were news.
-    pub fn hear(&mut self, node: Node, entries: &Entries, disk: &mut dyn Storage) {
-        if self.merge(node, entries) {
-            self.log.append(node, entries, disk);
+    /// Merges another edge's totals now.
+    pub fn hear(&mut self, heard: &[(Node, Entries)], disk: &mut dyn Storage) {
+        let known = heard.iter().filter_map(|(node, e)| Some((*self.places.get(node)?, e.clone())));
+        self.merge_all(&Vec::from_iter(known), disk);
+    }
+
+    /// Merges another edge's totals at the next [`Self::settle`], or once every sibling has some.
+    pub fn hear_later(&mut self, node: Node, entries: Entries, disk: &mut dyn Storage) {
+        let place = self.places.get(&node).filter(|_| !entries.is_empty());
+        self.waiting.extend(place.map(|&place| (place, entries)));
+        if self.waiting.len() >= self.nodes.len() - self.path.len() - self.leaves.len() {
+            self.settle(disk);
         }
-        if self.log.bytes > self.log.compact_at_bytes {
-            self.save(disk);
+    }
+
+    /// Merges what waits.
+    pub fn settle(&mut self, disk: &mut dyn Storage) {
+        let mut waiting = std::mem::take(&mut self.waiting);
+        // Children of one parent follow each other, and find its sums in the cache.
+        waiting.sort_by_key(|&(place, _)| place);
+        self.merge_all(&waiting, disk);
+    }
+
+    fn merge_all(&mut self, heard: &[(usize, Entries)], disk: &mut dyn Storage) {
+        for &(place, ref entries) in heard {
+            // The floor covers neither an own node, nor the news that a subtree has counted at all.
+            if self.merge(place, entries)
+                && (self.nodes[place].is_own || !self.nodes[place].is_stored)
+            {
+                self.save_node(place, disk);
+            }
         }
+        let slots = self.touched.take();
+        if !slots.is_empty() {
+            self.climb(&slots);
+            self.raise_floor(&slots, disk);
+        }
+    }
+
+    /// Says whether any entry raised the node.
+    fn merge(&mut self, place: usize, entries: &Entries) -> bool {
+        let (totals, mut touched) =
+            (self.cells.resolve(entries), std::mem::take(&mut self.touched));
+        let has_risen = self.raise(place, totals, |slot| touched.insert(slot));
+        self.touched = touched;
+        has_risen
+    }
+
+    /// Raises each parent to its children's sum. A level at a time, so that cache misses overlap.
+    fn climb(&mut self, slots: &[Slot]) {
+        for step in 0..self.path.len() {
+            let place = self.path[step];
+            let sums = std::mem::take(&mut self.nodes[place].sums);
+            self.raise(place, slots.iter().map(|&slot| (slot, sums.get(slot))), |_| {});
+            self.nodes[place].sums = sums;
+        }
+    }
+
+    /// Raises one node and its parent's sums, and tells `note` of each slot that rose.
+    #[inline]
+    fn raise(
+        &mut self,
+        place: usize,
+        totals: impl Iterator<Item = (Slot, u64)>,
+        mut note: impl FnMut(Slot),
+    ) -> bool {
+        let (below, above) = self.nodes.split_at_mut(place + 1);
+        let node = &mut below[place];
+        let has_risen = match node.parent.map(|parent| &mut above[parent - place - 1].sums) {
+            Some(sums) => node.raise(totals, self.tick, |slot, before, after| {
+                let combine = self.cells.combine(slot);
+                let amount = if combine == Combine::Sum { after - before } else { after };
+                sums.set(slot, combine.apply(sums.get(slot), amount));
+                note(slot);
+            }),
+            None => node.raise(totals, self.tick, |slot, _, _| {
+                self.risen.insert(slot);
+                note(slot);
+            }),
+        };
+        self.changes += u64::from(has_risen);
+        has_risen
     }
 
     /// Whether a ledger is known to have counted more of some cell than `counted`.
@@ -178,121 +247,35 @@ impl Tree {
 
     /// The digests of each node that `peer` holds too.
     pub fn describe(&mut self, peer: EdgeId) -> Vec<(Node, Buckets)> {
-        self.shared_with(peer).into_iter().map(|node| (node, self.buckets(node).clone())).collect()
+        self.shared_with(peer)
+            .into_iter()
+            .map(|node| (node, self.digests(node).0.clone()))
+            .collect()
     }
 
     /// What an edge that described itself so may lack.
     pub fn differences(&mut self, described: &[(Node, Buckets)]) -> Vec<(Node, Entries)> {
-        let differences =
-            described.iter().map(|(node, theirs)| (*node, self.unlike(*node, theirs)));
+        let differences = described.iter().filter_map(|(node, theirs)| {
+            Some((*node, self.nodes[*self.places.get(node)?].unlike(theirs, &mut self.cells)))
+        });
         differences.filter(|(_, entries)| !entries.is_empty()).collect()
     }
 
     /// A digest of the totals that reads see.
     pub fn root_digest(&mut self) -> u64 {
-        self.digest([self.shape.root()])
+        self.digests(self.shape.root()).1
     }
 
-    fn digest(&mut self, nodes: impl IntoIterator<Item = Node>) -> u64 {
-        nodes
-            .into_iter()
-            .fold(0, |sum, node| self.buckets(node).0.iter().fold(sum, |a, &b| mix(a, b)))
+    /// A digest of all that `peer` holds too.
+    fn shared_digest(&mut self, peer: EdgeId) -> u64 {
+        self.shared_with(peer).into_iter().fold(0, |all, node| mix(all, self.digests(node).1))
     }
 
     fn shared_with(&self, peer: EdgeId) -> Vec<Node> {
         self.places.keys().copied().filter(|&node| self.shape.holds(peer, node)).collect()
     }
 
-    fn buckets(&mut self, node: Node) -> &Buckets {
-        let Totals { values, buckets, .. } = &mut self.nodes[self.places[&node]];
-        buckets.get_or_insert_with(|| {
-            let mut sums = vec![0_u64; Buckets::COUNT];
-            for (slot, value) in values.iter().filter(|&(_, value)| value > 0) {
-                let fingerprint = self.cells.fingerprint(slot);
-                sums[Buckets::of(fingerprint)] ^= mix(fingerprint, value);
-            }
-            Buckets(sums)
-        })
-    }
-
-    fn unlike(&mut self, node: Node, theirs: &Buckets) -> Entries {
-        let Some(&place) = self.places.get(&node) else { return Entries::default() };
-        let mine = self.buckets(node).0.iter().enumerate();
-        let differs: Vec<_> = mine.map(|(at, digest)| theirs.0.get(at) != Some(digest)).collect();
-        let values = &self.nodes[place].values;
-        self.cells
-            .entries(|slot, &hash| if differs[Buckets::of(hash)] { values.get(slot) } else { 0 })
-    }
-
-    fn changed_since(&mut self, node: Node, tick: u32) -> Option<Entries> {
-        let totals = &self.nodes[*self.places.get(&node)?];
-        let value = |slot, _: &u64| match totals.changed_at.get(slot) > tick {
-            true => totals.values.get(slot),
-            false => 0,
-        };
-        (totals.last_changed_at > tick).then(|| self.cells.entries(value))
-    }
-
-    /// Says whether any entry raised the node.
-    fn merge(&mut self, node: Node, entries: &Entries) -> bool {
-        let Some(&place) = self.places.get(&node) else { return false };
-        let values = self.cells.resolve(entries).collect();
-        self.raise(place, values)
-    }
-
-    /// A level at a time, so that the cache's misses for different slots overlap.
-    fn raise(&mut self, place: usize, mut values: Vec<(Slot, u64)>) -> bool {
-        let (below, above) = self.nodes.split_at_mut(place + 1);
-        let Totals { parent, values: totals, changed_at, last_changed_at, buckets, .. } =
-            &mut below[place];
-        let mut sums = parent.map(|parent| &mut above[parent - place - 1].children_sums);
-        values.retain_mut(|(slot, value)| {
-            let before = totals.get(*slot);
-            if *value <= before {
-                return false;
-            }
-            *totals.entry(*slot) = *value;
-            *changed_at.entry(*slot) = self.tick;
-            if let Some(sums) = &mut sums
-                && self.cells.combine(*slot) == Combine::Sum
-            {
-                let sum = sums.entry(*slot);
-                *sum = Combine::Sum.apply(*sum, *value - before);
-                *value = *sum;
-            }
-            true
-        });
-        if values.is_empty() {
-            return false;
-        }
-        (*last_changed_at, *buckets) = (self.tick, None);
-        self.changes += 1;
-        match *parent {
-            Some(parent) => _ = self.raise(parent, values),
-            None => values.into_iter().for_each(|(slot, _)| self.risen.insert(slot)),
-        }
-        true
-    }
-
-    /// Replaces the log with one record for each node.
-    pub fn save(&mut self, disk: &mut dyn Storage) {
-        disk.delete_prefix(&Space::Tree.key(&[]));
-        self.log = Log { least_bytes: self.log.least_bytes, ..Log::default() };
-        for (&node, &place) in &self.places {
-            let values = &self.nodes[place].values;
-            self.log.append(node, &self.cells.entries(|slot, _| values.get(slot)), disk);
-        }
-        self.log.compact_at_bytes = self.log.least_bytes.max(4 * self.log.bytes);
-    }
-}
-
-impl Log {
-    fn append(&mut self, node: Node, entries: &Entries, disk: &mut dyn Storage) {
-        if !entries.is_empty() {
-            let record = wire::encode(&(node, entries));
-            disk.put(&Space::Tree.key(&[&self.records.to_be_bytes()]), &record);
-            self.records += 1;
-            self.bytes += record.len();
-        }
+    fn digests(&mut self, node: Node) -> &(Buckets, u64) {
+        self.nodes[self.places[&node]].digests(&self.cells)
     }
 }

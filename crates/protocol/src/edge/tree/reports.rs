@@ -16,12 +16,14 @@ use crate::{
         Io,
         links::Session,
         message::{Hello, Message, Topic},
-        tuning::{HELLO_MS, RETRY_MS, SHARE_MS, SILENCE_MS},
+        tuning::{ROUND_MS, SILENCE_MS},
     },
 };
 
 /// After this long without a change, any report that was on its way has arrived.
-const QUIET_MS: u64 = 2 * SHARE_MS;
+const QUIET_MS: u64 = 3 * ROUND_MS;
+/// A report is acknowledged by the next hello, and by the one after if the two crossed.
+const OVERDUE_MS: u64 = 2 * ROUND_MS;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::edge) struct Watch {
@@ -53,7 +55,6 @@ pub(in crate::edge) struct Reports {
     /// For each sibling node, how far its latest reporter has come.
     watching: BTreeMap<Node, (Session, u32)>,
     watchers: BTreeMap<(EdgeId, Node), Watcher>,
-    share_at: Millis,
     changes: u64,
     quiet_at: Millis,
 }
@@ -73,7 +74,7 @@ impl Reports {
             *up_to = 0;
         }
         let has = match *up_to {
-            0 => Has::Totals(tree.buckets(node).clone()),
+            0 => Has::Totals(tree.digests(node).0.clone()),
             tick => Has::UpTo(tick),
         };
         Watch { node, session, has }
@@ -81,8 +82,9 @@ impl Reports {
 
     /// A digest of what `peer` holds too, once the totals have stopped changing.
     pub fn digest(&self, peer: EdgeId, tree: &mut Tree, now: Millis) -> Option<u64> {
-        let is_quiet = self.quiet_at <= now && self.changes == tree.changes;
-        is_quiet.then(|| tree.digest(tree.shared_with(peer)))
+        let is_quiet =
+            self.quiet_at <= now && self.changes == tree.changes && tree.waiting.is_empty();
+        is_quiet.then(|| tree.shared_digest(peer))
     }
 
     pub fn on_hello(&mut self, from: EdgeId, hello: &Hello, tree: &mut Tree, io: &mut Io) {
@@ -99,11 +101,14 @@ impl Reports {
 
     fn on_watch(&mut self, from: EdgeId, watch: &Watch, tree: &mut Tree, io: &mut Io) {
         let &Watch { node, session, ref has } = watch;
+        let Some(&place) = tree.places.get(&node) else { return };
         let known = self.watchers.remove(&(from, node)).filter(|known| known.session == session);
         let (sent, awaited) = match (has, known) {
             (Has::Totals(_), _) if io.links.is_sending(from, Topic::Totals) => return,
             (Has::Totals(theirs), _) => {
-                let (up_to, entries) = (tree.tick, tree.unlike(node, theirs));
+                let (up_to, entries) =
+                    (tree.tick, tree.nodes[place].unlike(theirs, &mut tree.cells));
+                tree.nodes[place].follow(up_to);
                 tree.tick += 1;
                 let report = Report { node, session, after: 0, up_to, entries };
                 io.links.send_totals(from, Message::Report(report));
@@ -119,13 +124,13 @@ impl Reports {
             },
             (&Has::UpTo(tick), None) => (tick, None),
         };
-        let awaited = awaited.unwrap_or((sent, io.now + RETRY_MS + HELLO_MS / 2));
+        let awaited = awaited.unwrap_or((sent, io.now + OVERDUE_MS));
         let watcher = Watcher { session, sent, awaited, expires: io.now + SILENCE_MS };
         self.watchers.insert((from, node), watcher);
     }
 
     pub fn on_report(&mut self, from: EdgeId, report: &Report, tree: &mut Tree, io: &mut Io) {
-        tree.hear(report.node, &report.entries, io.disk);
+        tree.hear_later(report.node, report.entries.clone(), io.disk);
         if let Some((session, up_to)) = self.watching.get_mut(&report.node)
             && [report.session, io.links.session(from)] == [*session; 2]
             && report.after <= *up_to
@@ -134,23 +139,25 @@ impl Reports {
         }
     }
 
-    pub fn next_timer(&self) -> Millis {
-        self.share_at
+    pub fn poll(&mut self, tree: &Tree, now: Millis) {
+        if std::mem::replace(&mut self.changes, tree.changes) != tree.changes {
+            self.quiet_at = now + QUIET_MS;
+        }
     }
 
-    pub fn poll(&mut self, tree: &mut Tree, io: &mut Io) {
-        if std::mem::replace(&mut self.changes, tree.changes) != tree.changes {
-            self.quiet_at = io.now + QUIET_MS;
-        }
-        if io.now < self.share_at {
-            return;
-        }
-        self.share_at = io.now + SHARE_MS;
+    /// Tells each watcher what has changed. Those that are equally far share one encoding.
+    pub fn on_round(&mut self, tree: &mut Tree, io: &mut Io) {
         self.watchers.retain(|_, watcher| io.now < watcher.expires);
+        let mut changes = BTreeMap::new();
         for (&(edge, node), watcher) in &mut self.watchers {
-            if !io.links.is_sending(edge, Topic::Totals)
-                && let Some(entries) = tree.changed_since(node, watcher.sent)
-            {
+            if io.links.is_sending(edge, Topic::Totals) {
+                continue;
+            }
+            let changed = changes.entry((node, watcher.sent)).or_insert_with(|| {
+                let totals = &mut tree.nodes[*tree.places.get(&node)?];
+                totals.changed_since(watcher.sent, tree.tick, &mut tree.cells)
+            });
+            if let Some(entries) = changed.clone() {
                 let after = std::mem::replace(&mut watcher.sent, tree.tick);
                 let session = watcher.session;
                 let report = Report { node, session, after, up_to: tree.tick, entries };

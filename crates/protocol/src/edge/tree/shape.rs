@@ -23,6 +23,12 @@ impl From<LedgerId> for Node {
     }
 }
 
+impl Node {
+    pub fn level(self) -> u8 {
+        self.level
+    }
+}
+
 pub(in crate::edge) struct Shape {
     fan_out: u64,
     ledger_count: u64,

@@ -6,6 +6,13 @@ use super::Slot;
 #[derive(Clone, Debug, Default)]
 pub(in crate::edge) struct Vector<T>(Vec<T>);
 
+/// A vector of totals in four bytes each, until one of them needs eight.
+#[derive(Clone, Default)]
+pub(super) struct Counts {
+    low: Vector<u32>,
+    high: Vector<u32>,
+}
+
 /// Slots that wait for something to be done. Adding one touches a bit, which stays in the cache.
 #[derive(Default)]
 pub(in crate::edge) struct SlotSet {
@@ -35,8 +42,36 @@ impl<T: Copy + Default> Vector<T> {
         self.0.resize(len, T::default());
     }
 
+    pub fn as_slice(&self) -> &[T] {
+        &self.0
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Slot, T)> {
         (0..).zip(self.0.iter().copied())
+    }
+}
+
+impl Counts {
+    pub fn zeros(len: usize) -> Self {
+        Self { low: Vector(vec![0; len]), high: Vector::default() }
+    }
+
+    #[inline]
+    pub fn get(&self, slot: Slot) -> u64 {
+        u64::from(self.high.get(slot)) << 32 | u64::from(self.low.get(slot))
+    }
+
+    /// `count` may not be less than it was.
+    #[inline]
+    pub fn set(&mut self, slot: Slot, count: u64) {
+        *self.low.entry(slot) = count as u32;
+        if let high @ 1.. = (count >> 32) as u32 {
+            *self.high.entry(slot) = high;
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, u64)> {
+        self.low.iter().map(|(slot, _)| (slot, self.get(slot)))
     }
 }
 

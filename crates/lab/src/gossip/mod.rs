@@ -1,0 +1,184 @@
+//! `driftwood-lab gossip`: the shipped core of every edge of a large cluster, in one process.
+//!
+//! The clock is virtual, so one machine can offer the full target's rates. There are no sockets and
+//! no database, and phones only upload. It measures what edges tell each other, how late a total or
+//! an edit is at the last edge, and how soon a split cluster agrees. `docs/scale.md` has results.
+
+mod clients;
+mod cluster;
+mod probes;
+
+use std::{collections::BTreeMap, fmt};
+
+use anyhow::ensure;
+use driftwood_protocol::{Millis, Tuning};
+use serde::Serialize;
+
+use self::{
+    clients::{Clients, Load},
+    cluster::{Cluster, Meter},
+    probes::Probes,
+};
+
+/// Long enough for a phase's first totals to have reached every edge.
+const WARM_UP_MS: Millis = 4000;
+/// The promise.
+const AGREE_MAX_MS: Millis = 60_000;
+
+/// The options of `driftwood-lab gossip`.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// The number of edges.
+    #[arg(long, value_name = "N", default_value_t = 300)]
+    edges: u16,
+
+    /// Children of a node of the tree. As many as there are ledgers makes a column for each.
+    #[arg(long, value_name = "N", default_value_t = Tuning::default().fan_out)]
+    fan_out: u16,
+
+    /// How many campaigns are counted.
+    #[arg(long, value_name = "N", default_value_t = 40_000)]
+    campaigns: usize,
+
+    /// How many rows the tables start with. Every edge holds them, so mind the memory.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    rows: usize,
+
+    /// How long each phase is measured.
+    #[arg(long, value_name = "S", default_value_t = 8)]
+    seconds: u64,
+
+    /// Seeds every draw.
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    seed: u64,
+
+    /// Ends the output with one line of JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    phases: BTreeMap<&'static str, Phase>,
+    /// From each healing until every edge has every edit and the exact totals.
+    agree_s: BTreeMap<&'static str, f64>,
+}
+
+/// Rates are for one edge and one second, averaged over the edges.
+#[derive(Serialize)]
+struct Phase {
+    gossip_bytes: f64,
+    gossip_bytes_max: f64,
+    packets: f64,
+    disk_bytes: f64,
+    commits: f64,
+    core_cpu_ms: f64,
+    total_lag_max_ms: Option<Millis>,
+    edit_lag_max_ms: Option<Millis>,
+}
+
+struct Run {
+    cluster: Cluster,
+    clients: Clients,
+    probes: Probes,
+}
+
+/// Plays each phase and prints the report. Fails unless the edges end up exact.
+pub fn run(options: &Options) -> anyhow::Result<()> {
+    let tuning = Tuning { fan_out: options.fan_out, ..Tuning::default() };
+    let cluster = Cluster::start(options.edges, tuning, options.seed)?;
+    let clients = Clients::new(&cluster, options.campaigns, options.seed)?;
+    let mut run = Run { cluster, clients, probes: Probes::default() };
+    let (mut report, phase_ms) = (Report::default(), 1000 * options.seconds);
+
+    run.agree()?;
+    run.clients.write_history(options.rows, &mut run.cluster);
+    run.agree()?;
+    for (name, load) in
+        [("idle", Load::IDLE), ("edits", Load::EDITS), ("peak", Load::PEAK), ("storm", Load::STORM)]
+    {
+        report.phases.insert(name, run.measure(load, phase_ms)?);
+    }
+    for (name, sides) in [("split_in_two", 2), ("split_in_ten", 10)] {
+        report.agree_s.insert(name, run.split(sides, phase_ms)? as f64 / 1000.0);
+    }
+
+    println!("{} edges, fan-out {}\n\n{report}", options.edges, options.fan_out);
+    if options.json {
+        println!("{}", serde_json::to_string(&report)?);
+    }
+    Ok(())
+}
+
+impl Run {
+    fn play(&mut self, load: Load, length_ms: Millis) -> anyhow::Result<()> {
+        let end = self.cluster.now + length_ms;
+        while self.cluster.now < end {
+            self.clients.offer(load, &mut self.cluster, &mut self.probes);
+            self.cluster.step()?;
+            self.probes.poll(&self.cluster);
+        }
+        Ok(())
+    }
+
+    fn measure(&mut self, load: Load, length_ms: Millis) -> anyhow::Result<Phase> {
+        self.play(load, WARM_UP_MS)?;
+        self.cluster.take_meters();
+        self.play(load, length_ms)?;
+        let meters = self.cluster.take_meters();
+        self.agree()?;
+        let rate = |count: u64| 1000.0 * count as f64 / length_ms as f64;
+        let mean = |of: fn(&Meter) -> u64| rate(meters.iter().map(of).sum()) / meters.len() as f64;
+        let Probes { total_lag_max_ms, edit_lag_max_ms, .. } = std::mem::take(&mut self.probes);
+        Ok(Phase {
+            gossip_bytes: mean(|meter| meter.gossip_bytes),
+            gossip_bytes_max: rate(meters.iter().map(|m| m.gossip_bytes).max().unwrap_or(0)),
+            packets: mean(|meter| meter.packets),
+            disk_bytes: mean(|meter| meter.disk_bytes),
+            commits: mean(|meter| meter.commits),
+            core_cpu_ms: mean(|meter| meter.cpu_ns) / 1e6,
+            total_lag_max_ms,
+            edit_lag_max_ms,
+        })
+    }
+
+    /// Splits the cluster under load, with a tenth of the edges down, and then mends it all at once.
+    fn split(&mut self, sides: u16, length_ms: Millis) -> anyhow::Result<Millis> {
+        self.cluster.split(sides);
+        self.play(Load::PEAK, length_ms / 2)?;
+        self.cluster.kill(0.1);
+        self.play(Load::PEAK, length_ms / 2)?;
+        self.cluster.heal()?;
+        self.agree()
+    }
+
+    /// How long it takes until every edge shows exactly what was written.
+    fn agree(&mut self) -> anyhow::Result<Millis> {
+        let start = self.cluster.now;
+        while !self.probes.is_empty() || !self.cluster.all(|edge| self.clients.is_all_shown(edge)) {
+            ensure!(self.cluster.now - start < AGREE_MAX_MS, "the edges are not exact after 60 s");
+            self.play(Load::IDLE, 100)?;
+        }
+        Ok(self.cluster.now - start)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "for an edge, each second{:>76}", "latest, ms")?;
+        write!(f, "{:8}", "")?;
+        let titles =
+            ["gossip B", "(busiest)", "packets", "disk B", "commits", "core ms", "total", "edit"];
+        titles.iter().try_for_each(|title| write!(f, "{title:>12}"))?;
+        for (name, phase) in &self.phases {
+            let Phase { gossip_bytes, gossip_bytes_max, packets, disk_bytes, commits, .. } = phase;
+            write!(f, "\n{name:8}{gossip_bytes:12.0}{gossip_bytes_max:12.0}{packets:12.1}")?;
+            write!(f, "{disk_bytes:12.0}{commits:12.1}{:12.2}", phase.core_cpu_ms)?;
+            for lag_ms in [phase.total_lag_max_ms, phase.edit_lag_max_ms] {
+                write!(f, "{:>12}", lag_ms.map_or("-".into(), |ms| ms.to_string()))?;
+            }
+        }
+        writeln!(f)?;
+        self.agree_s.iter().try_for_each(|(name, s)| write!(f, "\n{name}: exact after {s:.1} s"))
+    }
+}

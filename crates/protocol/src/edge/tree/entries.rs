@@ -1,0 +1,89 @@
+//! Some cells with a number for each, as they travel and are stored.
+//!
+//! Cost: in a storm nearly every cell changes, and one then takes a bit for its name and about two
+//! bytes for its number. A clone shares those bytes.
+
+use bytes::Bytes;
+use driftwood_flow::RelationId;
+use driftwood_lattice::Lane;
+use serde::{Deserialize, Serialize};
+
+use super::numbers::Numbers;
+use crate::cell::{Cell, CellList, Group, Keys};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(in crate::edge) struct Entries(pub(super) Vec<(Names, Numbers)>);
+
+/// Some keys of one lane of one tally.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Names {
+    Listed(Group),
+    /// A bit for each integer key, from 0.
+    Marked {
+        tally: RelationId,
+        lane: Lane,
+        bits: Bytes,
+    },
+}
+
+impl Entries {
+    /// `values` has one number for each of `cells`.
+    pub fn listed(cells: &CellList, mut values: &[u64]) -> Self {
+        let run = |group: &Group| {
+            let values = values.split_off(..group.len()).unwrap_or_default();
+            (Names::Listed(group.clone()), Numbers::pack(values))
+        };
+        Self(cells.groups().iter().map(run).collect())
+    }
+
+    /// Adds a number for each key whose bit is set, in order, naming them in the shorter way.
+    pub(super) fn push_marked(
+        &mut self,
+        tally: RelationId,
+        lane: Lane,
+        bits: Vec<u8>,
+        values: &[u64],
+    ) {
+        let names = match values.len() {
+            0 => return,
+            count if count < bits.len() => Names::Listed(listed(tally, lane, &bits)),
+            _ => Names::Marked { tally, lane, bits: bits.into() },
+        };
+        self.0.push((names, Numbers::pack(values)));
+    }
+
+    /// Each cell with its number, unchecked. [`Cells::resolve`](super::Cells::resolve) is faster.
+    pub fn iter(&self) -> impl Iterator<Item = (Cell, u64)> {
+        self.0.iter().flat_map(|(names, numbers)| {
+            let cells = match *names {
+                Names::Listed(ref group) => Vec::from_iter(group.cells()),
+                Names::Marked { tally, lane, ref bits } => {
+                    listed(tally, lane, bits).cells().collect()
+                }
+            };
+            cells.into_iter().zip(numbers.iter())
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+fn listed(tally: RelationId, lane: Lane, bits: &[u8]) -> Group {
+    let mut keys = Vec::new();
+    each_marked(bits, |key| keys.push(key.into()));
+    Group { tally, lane, keys: Keys::Ints(keys) }
+}
+
+/// Visits the number of each bit that is set, in order.
+#[inline]
+pub(super) fn each_marked(bits: &[u8], mut visit: impl FnMut(u32)) {
+    for (first, bytes) in (0..).step_by(64).zip(bits.chunks(8)) {
+        let mut word = bytes.iter().rev().fold(0_u64, |word, &byte| word << 8 | u64::from(byte));
+        while word != 0 {
+            visit(first + word.trailing_zeros());
+            word &= word - 1;
+        }
+    }
+}

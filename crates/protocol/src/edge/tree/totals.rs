@@ -1,0 +1,109 @@
+//! One node's vector of totals, with its digests and the times of its changes.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Cells, Entries, Slot, Vector, vector::Counts};
+use crate::cell::mix;
+
+#[derive(Default)]
+pub(super) struct Totals {
+    /// The place of the node above.
+    pub parent: Option<usize>,
+    /// Whether the edge keeps a ledger under it.
+    pub is_own: bool,
+    pub values: Counts,
+    /// What its children come to.
+    pub sums: Counts,
+    pub is_unsaved: bool,
+    /// Whether the disk has anything of it.
+    pub is_stored: bool,
+    changed_at: Vector<u32>,
+    /// The first tick of which `changed_at` knows. Most nodes are never reported, and have none.
+    followed_from: Option<u32>,
+    last_changed_at: u32,
+    digests: Option<(Buckets, u64)>,
+}
+
+/// Digests of a vector's parts, with which two edges find where they differ.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(in crate::edge) struct Buckets(Vec<u64>);
+
+impl Buckets {
+    const COUNT: usize = 128;
+
+    fn of(fingerprint: u64) -> usize {
+        fingerprint as usize % Self::COUNT
+    }
+}
+
+impl Totals {
+    pub fn new(parent: Option<usize>, is_own: bool) -> Self {
+        Self { parent, is_own, ..Self::default() }
+    }
+
+    /// Takes each of `totals` that is higher, and tells `rose` of its slot and its number before and
+    /// after. Says whether there was any.
+    #[inline]
+    pub fn raise(
+        &mut self,
+        totals: impl Iterator<Item = (Slot, u64)>,
+        tick: u32,
+        mut rose: impl FnMut(Slot, u64, u64),
+    ) -> bool {
+        let (mut has_risen, is_followed) = (false, self.followed_from.is_some());
+        totals.for_each(|(slot, after)| {
+            let before = self.values.get(slot);
+            if after > before {
+                self.values.set(slot, after);
+                if is_followed {
+                    *self.changed_at.entry(slot) = tick;
+                }
+                has_risen = true;
+                rose(slot, before, after);
+            }
+        });
+        if has_risen {
+            (self.last_changed_at, self.digests, self.is_unsaved) = (tick, None, true);
+        }
+        has_risen
+    }
+
+    /// Notes when each total changes, after the tick that is `now`.
+    pub fn follow(&mut self, now: u32) -> u32 {
+        *self.followed_from.get_or_insert(now + 1)
+    }
+
+    /// At least the totals that have changed after `tick`, if any have.
+    pub fn changed_since(&mut self, tick: u32, now: u32, cells: &mut Cells) -> Option<Entries> {
+        let is_unknown = self.follow(now) - 1 > tick;
+        let has_changed = |slot| is_unknown | (self.changed_at.get(slot) > tick);
+        (self.last_changed_at > tick)
+            .then(|| cells.entries(|slot| u64::from(has_changed(slot)) * self.values.get(slot)))
+    }
+
+    /// A digest of each bucket, and one of them all.
+    pub fn digests(&mut self, cells: &Cells) -> &(Buckets, u64) {
+        self.digests.get_or_insert_with(|| {
+            let mut sums = vec![0_u64; Buckets::COUNT];
+            for (slot, value) in self.values.iter().filter(|&(_, value)| value > 0) {
+                let fingerprint = cells.fingerprint(slot);
+                sums[Buckets::of(fingerprint)] ^= mix(fingerprint, value);
+            }
+            let all = sums.iter().fold(0, |all, &sum| mix(all, sum));
+            (Buckets(sums), all)
+        })
+    }
+
+    /// The totals in the buckets whose digests differ from `theirs`.
+    pub fn unlike(&mut self, theirs: &Buckets, cells: &mut Cells) -> Entries {
+        let mine = self.digests(cells).0.0.iter().enumerate();
+        let differs: Vec<_> = mine.map(|(at, digest)| theirs.0.get(at) != Some(digest)).collect();
+        if !differs.contains(&true) {
+            return Entries::default();
+        }
+        let slots = 0..cells.len() as Slot;
+        let is_sent =
+            Vec::from_iter(slots.map(|slot| differs[Buckets::of(cells.fingerprint(slot))]));
+        cells.entries(|slot| u64::from(is_sent[slot as usize]) * self.values.get(slot))
+    }
+}
