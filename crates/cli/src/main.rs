@@ -6,6 +6,7 @@ mod cluster;
 mod device;
 mod explain;
 mod operator;
+mod recovery;
 mod table;
 mod text;
 
@@ -45,6 +46,8 @@ enum Command {
     Token(cluster::TokenOptions),
     #[command(flatten)]
     Operator(operator::Command),
+    #[command(flatten)]
+    Recovery(recovery::Command),
     /// Drive a device: write and read offline, and sync.
     Device(device::Options),
 }
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
         Command::Cluster(command) => command.run(),
         Command::Token(options) => options.run(),
         Command::Operator(command) => command.run(),
+        Command::Recovery(command) => command.run(),
         Command::Device(options) => device::run(options),
     };
     let Err(error) = outcome else { return ExitCode::SUCCESS };

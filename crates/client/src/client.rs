@@ -7,7 +7,7 @@ use std::{
 
 use crate::{
     Error, Profile,
-    api::{Charter, Digests, EdgeStatus, Health, Schema, Testimony},
+    api::{Charter, Digests, Doubts, EdgeStatus, Health, Schema, SealRequest, Testimony},
     endpoint::Endpoint,
     tokens::Tokens,
 };
@@ -106,6 +106,29 @@ impl Client {
     /// Merges `charter` into one edge's, from where it spreads. Needs the role `administrator`.
     pub fn amend(&mut self, charter: &Charter) -> Result<Testimony, Error> {
         self.retrying(|client| client.endpoint.post("/v1/charter", charter))
+    }
+
+    /// Seals a ledger that the edge keeps. Needs the role `administrator`.
+    pub fn seal(&mut self, request: SealRequest) -> Result<Testimony, Error> {
+        self.retrying(|client| client.endpoint.post("/v1/ledgers/seal", &request))
+    }
+
+    /// All that is in doubt in a sealed ledger that the edge keeps. Needs the role `operator`.
+    pub fn doubts(&mut self, ledger: u16) -> Result<Doubts, Error> {
+        let path = format!("/v1/ledgers/doubts?ledger={ledger}");
+        let mut doubts: Doubts = self.retrying(|client| client.endpoint.get(&path))?;
+        while let Some(after) = doubts.next.take() {
+            let page: Doubts =
+                self.retrying(|it| it.endpoint.get(&format!("{path}&after={after}")))?;
+            doubts.writers.extend(page.writers);
+            doubts.next = page.next;
+        }
+        Ok(doubts)
+    }
+
+    /// A snapshot of the database of the edge that is asked next. Needs the role `administrator`.
+    pub fn snapshot(&mut self) -> Result<Box<dyn std::io::Read + Send>, Error> {
+        self.endpoint.stream("/v1/backup", Vec::new())
     }
 
     /// Has the edge that is asked next stop gracefully. Needs the role `administrator`.

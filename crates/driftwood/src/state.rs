@@ -53,7 +53,12 @@ impl State {
         let outcome = call(&mut core, self.store()?);
         commit(self.store()?)?;
         self.queues.publish(core.take_changes());
-        self.core = Some(core);
+        if core.has_started_over() {
+            // Loading it again resets the listeners.
+            self.core()?;
+        } else {
+            self.core = Some(core);
+        }
         Ok(outcome?)
     }
 

@@ -53,8 +53,12 @@ impl From<Refusal> for Failure {
             | Refusal::UnknownCell
             | Refusal::UnknownLedger(_)
             | Refusal::Invalid(_) => ErrorCode::Invalid,
-            Refusal::BehindVersion | Refusal::IssuerReplaced(_) => ErrorCode::Conflict,
-            Refusal::UnknownRelation => ErrorCode::NotFound,
+            Refusal::BehindVersion
+            | Refusal::IssuerReplaced(_)
+            | Refusal::NotDestroyed(_)
+            | Refusal::NotSealed(_)
+            | Refusal::Sealed(_) => ErrorCode::Conflict,
+            Refusal::UnknownRelation | Refusal::NotAKeeper(_) => ErrorCode::NotFound,
             Refusal::MayNotRead(_) | Refusal::MayNotWrite(_) => ErrorCode::Forbidden,
             Refusal::OverLimit(_) | Refusal::TooLarge => ErrorCode::TooLarge,
             Refusal::CatchingUp => ErrorCode::CatchingUp,

@@ -13,7 +13,10 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{api::EdgeStatus, socket::WireBytes};
+use crate::{
+    api::{EdgeStatus, LedgerStatus},
+    socket::WireBytes,
+};
 
 /// One edge's counters.
 pub(crate) struct Metrics {
@@ -135,6 +138,7 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
+    register_ledgers(registry, &status.ledgers);
     if let Some(process) = status.process {
         let cpu_s = ConstCounter::new(process.cpu_ms as f64 / 1e3);
         registry.register("cpu_seconds", "User and system time of the process", cpu_s);
@@ -146,4 +150,30 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
         events.get_or_create(&[("event", name.clone())]).inc_by(*count);
     }
     registry.register("events", "Notable things that happened in the protocol", events);
+}
+
+/// A series for each ledger that the edge keeps.
+fn register_ledgers(registry: &mut Registry, ledgers: &[LedgerStatus]) {
+    let mut gauge = |name: &str, help: &str, value: fn(&LedgerStatus) -> usize| {
+        let series = Family::<[(&str, u16); 1], Gauge>::default();
+        for ledger in ledgers {
+            series.get_or_create(&[("ledger", ledger.ledger)]).set(value(ledger) as i64);
+        }
+        registry.register(format!("ledger_{name}"), help, series);
+    };
+    gauge("silent_keepers", "Other keepers that do not answer", |it| it.silent.len());
+    gauge("behind_keepers", "Keepers that lack what was folded without them", |it| it.behind.len());
+    gauge("recovering", "1 while this keeper's own copy is in doubt", |it| {
+        (!it.awaited.is_empty()).into()
+    });
+    gauge("folding", "0 while batches can only pile up", |it| it.folding.into());
+    gauge("unfolded_bytes", "About the size of the batches held whole", |it| it.unfolded_bytes);
+    gauge("early_batches", "Batches that wait for an earlier one", |it| it.early_batches);
+    gauge("uncounted", "Published totals that this keeper has not counted", |it| {
+        it.uncounted as usize
+    });
+    gauge("destroyed", "1 if all its disks were lost, until it is sealed", |it| {
+        it.destroyed.into()
+    });
+    gauge("sealed", "1 once it is sealed", |it| it.sealed.into());
 }

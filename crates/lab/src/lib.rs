@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod compare;
+pub mod crowd;
 pub mod fault;
 pub mod flow;
 pub mod gossip;

@@ -21,6 +21,8 @@ enum Command {
     /// Runs one phone of an audit.
     #[command(hide = true)]
     AuditPhone(driftwood_lab::audit::PhoneOptions),
+    /// Measures what a crowd of writers costs its keepers, other edges, and one real phone.
+    Crowd(driftwood_lab::crowd::Options),
     /// Measures the dataflow engine beside differential-dataflow.
     Flow(driftwood_lab::flow::Options),
     /// Measures gossip, lag and healing among a thousand edges' cores, on a virtual clock.
@@ -47,6 +49,7 @@ fn main() -> anyhow::Result<()> {
         Command::Attach(step) => driftwood_lab::load::attached::run(&step),
         Command::Audit(options) => driftwood_lab::audit::run(&options),
         Command::AuditPhone(options) => driftwood_lab::audit::serve_phone(&options),
+        Command::Crowd(options) => driftwood_lab::crowd::run(&options),
         Command::Flow(options) => driftwood_lab::flow::run(&options),
         Command::Gossip(options) => driftwood_lab::gossip::run(&options),
         Command::Load(options) => driftwood_lab::load::run(&options),

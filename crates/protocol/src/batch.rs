@@ -4,6 +4,8 @@
 //! changes. A batch is a run of one writer's updates, *in order*, because a restored device cuts
 //! different batches from the same sequence, and a keeper must apply just the part above its mark.
 
+use std::fmt;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,11 @@ impl WriterId {
         Self::derive("driftwood device writer", subject.as_bytes(), nonce)
     }
 
+    /// The writer with these bytes, as [`Display`](fmt::Display) gives them in hexadecimal.
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        Self(bytes)
+    }
+
     /// The `number`th writer of an edge's lineage.
     pub(crate) fn of_edge(lineage: u128, number: u64) -> Self {
         Self::derive("driftwood edge writer", &lineage.to_le_bytes(), number)
@@ -29,6 +36,12 @@ impl WriterId {
         let mut hasher = blake3::Hasher::new_derive_key(context);
         hasher.update(&number.to_le_bytes()).update(name).finalize_xof().fill(&mut id);
         Self(id)
+    }
+}
+
+impl fmt::Display for WriterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
     }
 }
 
@@ -105,6 +118,12 @@ impl Batch {
         Ok(Self { id: BatchId { ledger, writer, after: base.seq, last }, chain: base.chain, body })
     }
 
+    /// Whether it only stands for updates that were lost with a ledger's disks. It holds none, and
+    /// its `chain` is that of its end.
+    pub fn is_filler(&self) -> bool {
+        self.body.is_empty() && self.id.after < self.id.last
+    }
+
     /// The place before the first update.
     pub fn base(&self) -> Mark {
         Mark { seq: self.id.after, chain: self.chain }
@@ -112,6 +131,9 @@ impl Batch {
 
     /// Decodes the updates, which must be as many as the id says.
     pub fn updates(&self) -> Result<Updates, WireError> {
+        if self.is_filler() {
+            return Ok(Updates::default());
+        }
         let updates = Updates::decode(&self.body)?;
         let count = self.id.last.checked_sub(self.id.after);
         if count == Some(updates.len() as u64) { Ok(updates) } else { Err(WireError::Malformed) }

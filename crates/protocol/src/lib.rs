@@ -21,12 +21,12 @@ mod wire;
 pub use batch::{Mark, Update, WriterId};
 pub use cell::Cell;
 pub use charter::{
-    Charter, Election, Goal, LedgerCopy, Newcomer, Progress, Proposal, Residence, Roster, Steward,
-    StewardError, Testimony, Versions,
+    Charter, Election, Goal, LedgerCopy, Newcomer, Progress, Proposal, Residence, Roster, Seals,
+    Steward, StewardError, Testimony, Versions,
 };
 pub use edge::{
-    Caller, Durability, Edge, LedgerStatus, Millis, Output, ReadToken, Request, RequestId,
-    Response, Stamp, Status, Tuning, Write, stored_updates,
+    Caller, Doubts, Durability, Edge, LedgerStatus, Millis, Output, ReadToken, Request, RequestId,
+    Response, Stamp, Status, Tuning, Write, prepare_restored, stored_updates,
 };
 pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
 pub use refusal::Refusal;

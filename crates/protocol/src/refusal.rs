@@ -66,6 +66,21 @@ pub enum Refusal {
     /// The edge that issued a read token may have lost totals that it showed.
     #[error("edge {0} issued the read token and may since have lost data; read without the token")]
     IssuerReplaced(EdgeId),
+    /// The request is for a keeper of this ledger.
+    #[error("this edge does not keep ledger {0}; ask one that does")]
+    NotAKeeper(LedgerId),
+    /// Sealing would give up a ledger that may still have a disk.
+    #[error("ledger {0} is not known to have lost all its disks, so it is not sealed")]
+    NotDestroyed(LedgerId),
+    /// Only a sealed ledger has updates in doubt.
+    #[error("ledger {0} is not sealed, so nothing of it is in doubt")]
+    NotSealed(LedgerId),
+    /// The write is stamped for a ledger that counts nothing more.
+    #[error(
+        "ledger {0} lost all its disks and was sealed; if this stamp was committed before, it may \
+         have been counted, and if not, prepare the write again"
+    )]
+    Sealed(LedgerId),
     /// The edge has retired, or another machine has its seat.
     #[error("this edge has left its cluster; use another")]
     Departed,

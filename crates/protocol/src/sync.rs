@@ -36,6 +36,9 @@ pub struct Upload {
     pub base: Mark,
     /// Encoded [`Updates`](crate::Updates).
     pub updates: Bytes,
+    /// The ledger had folded the updates up to here before it was sealed, or restored from a backup.
+    /// The device no longer has them, so the ledger must not wait for any that it lacks.
+    pub lost_up_to: Option<Mark>,
 }
 
 /// An edge's answer to a [`SyncRequest`].
@@ -45,6 +48,10 @@ pub struct SyncReply {
     pub receipts: Vec<Receipt>,
     /// The ledgers that this edge keeps.
     pub homes: Vec<Home>,
+    /// The cluster's sealed ledgers. They count nothing more, but record what they are handed.
+    pub sealed: Vec<LedgerId>,
+    /// Rises whenever the whole cluster is restored from a backup.
+    pub restoration: u64,
     /// The edge took the uploads, but cannot answer downloads yet, or knows that it is behind the
     /// others: ask another.
     pub catching_up: bool,

@@ -6,10 +6,12 @@
 mod database;
 mod error;
 mod lock;
+mod snapshot;
 mod store;
 mod usage;
 mod witness;
 
 pub use error::StoreError;
+pub use snapshot::{SNAPSHOT_FILE, snapshot, verify_snapshot};
 pub use store::{Options, Store};
 pub use usage::{Usage, usage};

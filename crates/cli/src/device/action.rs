@@ -162,6 +162,10 @@ fn status(device: &Device) -> Result<Answer> {
         text += &format!("\nHolds {name}: {count} rows.");
         json["holds"][name] = count.into();
     }
+    if status.in_doubt > 0 {
+        let updates = status.in_doubt;
+        text += &format!("\nIn doubt: {updates}. Their ledger lost all its disks, and was sealed.");
+    }
     if status.forks > 0 {
         text += "\nThis device was cloned together with its witness, and some writes may be lost.";
     }

@@ -8,7 +8,7 @@ mod digest;
 mod read;
 mod rows;
 pub mod schema;
-mod status;
+pub mod status;
 mod wait;
 mod watch;
 mod why;

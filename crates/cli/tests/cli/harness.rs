@@ -97,7 +97,7 @@ impl Desk {
     }
 
     pub fn start(&self, line: &str) -> Running {
-        let mut child = self.command(line).spawn().unwrap();
+        let mut child = self.command(line).env("DRIFTWOOD_LOG", "warn").spawn().unwrap();
         let (output, (sender, lines)) =
             (BufReader::new(child.stdout.take().unwrap()), mpsc::channel());
         thread::spawn(move || {

@@ -12,6 +12,7 @@ mod failover;
 mod files;
 mod harness;
 mod operator;
+mod recovery;
 mod serve;
 mod status;
 mod tutorial;

@@ -7,10 +7,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
+use driftwood_protocol::Layout;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Digest, EdgeStatus};
+use super::{Digest, EdgeStatus, LedgerReport, copies};
 
 /// Every edge and ledger. The edges were not all asked at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -55,25 +56,6 @@ pub struct EdgeReport {
     pub digests: Option<Vec<Digest>>,
 }
 
-/// A ledger, as those of its keepers that answer describe it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct LedgerReport {
-    /// Its keepers.
-    pub keepers: BTreeSet<u16>,
-    /// Keepers that did not answer, or do not answer another keeper.
-    pub silent: BTreeSet<u16>,
-    /// Keepers that are still recovering its state from the others.
-    pub recovering: BTreeSet<u16>,
-    /// The keepers that say that all its disks were lost.
-    pub destroyed: BTreeSet<u16>,
-    /// How many writers have a folded mark.
-    pub writers: usize,
-    /// Batches that some keeper may still lack.
-    pub unfolded_batches: usize,
-    /// What is wrong with it, if it is not whole.
-    pub trouble: Option<String>,
-}
-
 impl EdgeReport {
     /// The report on an edge that gave `answer`. The error says why it gave none.
     pub fn new(edge: u16, url: String, answer: Result<(EdgeStatus, Vec<Digest>), String>) -> Self {
@@ -90,8 +72,8 @@ impl EdgeReport {
 }
 
 impl ClusterStatus {
-    /// Compares the reports on all edges.
-    pub fn new(mut edges: Vec<EdgeReport>) -> Self {
+    /// Compares the reports on all edges. Only `layout` knows of a ledger whose keepers are all down.
+    pub fn new(mut edges: Vec<EdgeReport>, layout: &Layout) -> Self {
         let digests = majority(&edges);
         for edge in &mut edges {
             let Some(own) = &edge.digests else { continue };
@@ -101,7 +83,7 @@ impl ClusterStatus {
         }
         let agrees = |edge: &EdgeReport| edge.status.is_some() && edge.differs_in.is_empty();
         let agree = !digests.is_empty() && edges.iter().all(agrees);
-        let ledgers = ledgers(&edges);
+        let ledgers = copies::ledgers(&edges, layout);
         let mut status = Self { ok: false, shortfall: None, agree, edges, ledgers, digests };
         status.shortfall = status.gravest_trouble();
         status.ok = status.shortfall.is_none();
@@ -109,10 +91,13 @@ impl ClusterStatus {
     }
 
     fn gravest_trouble(&self) -> Option<String> {
+        if let Some((id, _)) = self.ledgers.iter().find(|(_, it)| !it.destroyed.is_empty()) {
+            return Some(format!(
+                "ledger {id} has lost all its disks; restore one from a backup, or seal it"
+            ));
+        }
         let statuses = || self.edges.iter().filter_map(|edge| edge.status.as_ref());
-        let text = if self.ledgers.values().any(|ledger| !ledger.destroyed.is_empty()) {
-            "a ledger has lost all its disks; restore one from a backup, or stop its keepers"
-        } else if self.edges.iter().any(|edge| edge.status.is_none()) {
+        let text = if self.edges.iter().any(|edge| edge.status.is_none()) {
             "not every edge answers; start those that are down"
         } else if self.edges.iter().any(|edge| edge.trouble.is_some()) {
             "not every edge is well; see their logs, or wait if they have only just started"
@@ -135,45 +120,10 @@ impl ClusterStatus {
     }
 }
 
-impl LedgerReport {
-    fn describe_trouble(&self) -> Option<String> {
-        let kinds = [
-            ("silent", &self.silent),
-            ("recovering", &self.recovering),
-            ("destroyed", &self.destroyed),
-        ];
-        let describe = |(word, keepers): (&str, &BTreeSet<u16>)| {
-            let seats = Vec::from_iter(keepers.iter().map(u16::to_string));
-            (!seats.is_empty()).then(|| format!("{word}: {}", seats.join(", ")))
-        };
-        kinds.into_iter().filter_map(describe).reduce(|all, next| format!("{all}; {next}"))
-    }
-}
-
 /// A tie goes to the lowest seat.
 fn majority(edges: &[EdgeReport]) -> Vec<Digest> {
     let all = || edges.iter().filter_map(|edge| edge.digests.as_ref());
     let mut votes = BTreeMap::<_, usize>::new();
     all().for_each(|digests| *votes.entry(digests).or_default() += 1);
     all().min_by_key(|digests| Reverse(votes[digests])).cloned().unwrap_or_default()
-}
-
-fn ledgers(edges: &[EdgeReport]) -> BTreeMap<u16, LedgerReport> {
-    let answers = || edges.iter().filter_map(|edge| edge.status.as_ref());
-    let answering = BTreeSet::from_iter(answers().map(|status| status.edge));
-    let mut ledgers = BTreeMap::<u16, LedgerReport>::new();
-    for status in answers() {
-        for kept in &status.ledgers {
-            let ledger = ledgers.entry(kept.ledger).or_default();
-            ledger.keepers.extend(kept.mates.iter().chain([&status.edge]));
-            ledger.silent.extend(kept.mates.iter().filter(|mate| !answering.contains(mate)));
-            ledger.silent.extend(&kept.silent);
-            ledger.recovering.extend((!kept.awaited.is_empty()).then_some(status.edge));
-            ledger.destroyed.extend(kept.destroyed.then_some(status.edge));
-            ledger.writers = ledger.writers.max(kept.writers);
-            ledger.unfolded_batches = ledger.unfolded_batches.max(kept.unfolded_batches);
-        }
-    }
-    ledgers.values_mut().for_each(|ledger| ledger.trouble = ledger.describe_trouble());
-    ledgers
 }

@@ -4,15 +4,18 @@
 //! order. `BYTEA` is standard base64.
 
 mod cluster;
+mod copies;
 mod error;
 mod explain;
 mod read;
 mod schema;
+mod sealing;
 mod status;
 mod values;
 mod write;
 
-pub use cluster::{ClusterStatus, EdgeReport, LedgerReport, Survey};
+pub use cluster::{ClusterStatus, EdgeReport, Survey};
+pub use copies::LedgerReport;
 pub use driftwood_protocol::{Charter, Testimony};
 pub use error::{ErrorBody, ErrorCode, ErrorDetail};
 pub use explain::{Graph, GraphNode, Reason, Trail, Why, WhyRequest};
@@ -21,6 +24,7 @@ pub use read::{
     ReadTokenRequest, ThresholdRequest, split_event_id,
 };
 pub use schema::{ColumnSchema, RelationKind, RelationSchema, Schema};
+pub use sealing::{Doubts, KeyInDoubt, SealRequest, WriterInDoubt};
 pub use status::{EdgeStatus, Health, LedgerStatus, ProcessCost, Progress, Traffic};
 pub(crate) use values::whole_key_from_json;
 pub use values::{JsonKey, JsonRow, key_from_json, row_to_json, value_from_text, value_to_json};

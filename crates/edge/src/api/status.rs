@@ -68,10 +68,22 @@ pub struct LedgerStatus {
     pub writers: usize,
     /// Batches that some keeper may still lack.
     pub unfolded_batches: usize,
+    /// About how much room they take.
+    pub unfolded_bytes: usize,
+    /// Those of them that wait for an earlier batch of their writer's.
+    pub early_batches: usize,
     /// The other keepers that do not answer.
     pub silent: Vec<u16>,
     /// The keepers whose state this one has yet to cover since its disk came into doubt.
     pub awaited: Vec<u16>,
+    /// Whether it can fold: with all its keepers, or under a pact with the one that answers.
+    pub folding: bool,
+    /// The keepers that lack something that was folded without them.
+    pub behind: Vec<u16>,
+    /// By how much, summed over its keys, its published totals exceed what this keeper has counted.
+    pub uncounted: u64,
+    /// It counts nothing more. Its writers are those that have handed over updates in doubt.
+    pub sealed: bool,
     /// All its keepers' disks were lost. Its totals survive, but nothing written to it is safe.
     pub destroyed: bool,
 }

@@ -146,6 +146,12 @@ impl Service {
             unfolded_batches: ledger.unfolded_batches,
             silent: seats(&ledger.silent),
             awaited: seats(&ledger.awaited),
+            unfolded_bytes: ledger.unfolded_bytes,
+            early_batches: ledger.early_batches,
+            folding: ledger.is_folding(),
+            behind: seats(&ledger.behind),
+            uncounted: ledger.uncounted,
+            sealed: ledger.sealed,
             destroyed: ledger.destroyed,
         });
         let (wire, batches) = (&self.metrics.link_wire, &self.metrics.link_batches);

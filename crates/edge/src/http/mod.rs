@@ -6,6 +6,7 @@
 mod administer;
 mod appointments;
 mod auth;
+mod backup;
 mod body;
 mod changes;
 mod console;
@@ -16,6 +17,7 @@ mod listener;
 mod pinned;
 mod read;
 mod seal;
+mod sealing;
 mod search;
 mod survey;
 mod threshold;
@@ -74,6 +76,7 @@ pub(crate) struct Service {
     pub turnstile: Turnstile,
     pub appointments: Appointments,
     pub surveyor: Surveyor,
+    pub snapshots: backup::Snapshots,
     pub network: Arc<dyn Network>,
     pub metrics: Arc<Metrics>,
     pub started: Instant,
@@ -106,6 +109,9 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(inspect::metrics))
         .routes(routes!(administer::charter, administer::amend))
         .routes(routes!(administer::stop))
+        .routes(routes!(backup::backup))
+        .routes(routes!(sealing::seal))
+        .routes(routes!(sealing::doubts))
         .routes(routes!(inspect::openapi))
 }
 

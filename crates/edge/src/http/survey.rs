@@ -93,7 +93,7 @@ impl Surveyor {
         reports.sort_by_key(|report| report.edge);
         let period = Duration::from_secs_f64(reports.len() as f64 / EDGES_PER_S).max(PERIOD_MIN);
         let taken_ms = (began - started).as_millis() as u64;
-        let survey = Survey { taken_ms, cluster: ClusterStatus::new(reports) };
+        let survey = Survey { taken_ms, cluster: ClusterStatus::new(reports, &charter.layout) };
         let json = serde_json::to_vec(&survey).expect("a survey is plain data");
         last.insert((began + period, json.into())).1.clone()
     }

@@ -84,6 +84,7 @@ impl Server {
             seal: Seal::new(&folder.seal_key(seat.0)?),
             buffers: Budget::new(http::BUFFERS_BYTES),
             appointments: Appointments::new(Instant::now()),
+            snapshots: Arc::new(data.clone().into()),
             surveyor: Surveyor::new(tls.dial_links.clone()),
             network: options.network.clone().unwrap_or_else(|| Arc::new(Direct)),
             metrics: Metrics::new(),

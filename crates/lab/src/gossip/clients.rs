@@ -166,7 +166,8 @@ impl Clients {
     ) {
         let ledger = cluster.layout.ledgers_of(home).next().expect("each edge keeps a ledger");
         let nonce: u64 = self.rng.random();
-        let uploads = vec![Upload { ledger, nonce, base: Mark::default(), updates }];
+        let uploads =
+            vec![Upload { lost_up_to: None, ledger, nonce, base: Mark::default(), updates }];
         let version = VersionId::first(&cluster.app);
         let request = SyncRequest { version, uploads, downloads: Vec::new(), insists: false };
         let caller = Caller { subject: nonce.to_string(), role: role.into() };

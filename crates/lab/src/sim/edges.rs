@@ -233,6 +233,7 @@ impl Process {
                 Err(
                     Refusal::BehindToken | Refusal::IssuerSilent(_) | Refusal::IssuerReplaced(_),
                 ) => true,
+                Err(Refusal::Sealed(_) | Refusal::NotDestroyed(_)) => true,
                 Err(_) => false,
             };
             ensure!(is_allowed, "an edge refused a request: {response:?}");

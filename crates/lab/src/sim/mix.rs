@@ -28,6 +28,8 @@ pub(super) struct Mix {
     pub is_calm: bool,
     /// Keepers are away for long, and in the end one is gone for good.
     pub has_absences: bool,
+    /// In the end a ledger loses all its disks, and is sealed.
+    pub has_a_seal: bool,
 }
 
 /// What the network does to each message. Shares run from 0 to 1.
@@ -62,6 +64,7 @@ impl Mix {
             tuning: Tuning::default(),
             is_calm: false,
             has_absences: false,
+            has_a_seal: false,
         }
     }
 
@@ -85,6 +88,23 @@ impl Mix {
             has_absences: true,
             ..mix
         }
+    }
+
+    /// No other disk is lost and no witness cloned, so that nothing else excuses a wrong count.
+    pub fn with_a_seal(seed: u64) -> Self {
+        let mut mix = Self::draw(seed);
+        let lossy = [Fault::WipeDisk, Fault::OldDisk, Fault::CorruptDisk, Fault::PhoneForked];
+        mix.faults.retain(|fault| !lossy.contains(fault));
+        Self {
+            edges: if mix.edges > 4 { 9 } else { 6 },
+            duration_ms: 5000,
+            has_a_seal: true,
+            ..mix
+        }
+    }
+
+    pub fn copies_phones(&self) -> bool {
+        self.faults.contains(&Fault::PhoneRestored) || self.faults.contains(&Fault::PhoneCloned)
     }
 
     pub fn draw(seed: u64) -> Self {

@@ -14,6 +14,7 @@ mod operators;
 mod phones;
 mod record;
 mod schema;
+mod seals;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -49,6 +50,9 @@ pub struct Options {
     /// Keep keepers away for long, or for good, so that their mates fold without them.
     #[arg(long, conflicts_with = "calm")]
     absences: bool,
+    /// End each history with the loss of a whole ledger, and its sealing.
+    #[arg(long, conflicts_with_all = ["calm", "absences"])]
+    seals: bool,
     /// Print all of a failed history, and not only its end.
     #[arg(long)]
     trace: bool,
@@ -112,6 +116,7 @@ impl Options {
         match () {
             () if self.calm => Mix::calm(seed),
             () if self.absences => Mix::with_absences(seed),
+            () if self.seals => Mix::with_a_seal(seed),
             () => Mix::draw(seed),
         }
     }

@@ -25,7 +25,6 @@ pub(super) enum Job {
     /// With the number of reads before it.
     Read(u64),
     /// A script waits for the answer.
-    #[cfg(test)]
     Script(std::sync::mpsc::Sender<Option<Result<Response, Refusal>>>),
 }
 
@@ -61,6 +60,22 @@ impl World {
         };
         let is_retried = self.rng.random_bool(0.5);
         self.write_at(edge, (write, effect), is_retried);
+    }
+
+    /// Plays on until `request` has been answered, or given up.
+    pub fn call_and_wait(
+        &mut self,
+        edge: EdgeId,
+        request: Request,
+    ) -> Result<Option<Result<Response, Refusal>>> {
+        let (script, answer) = std::sync::mpsc::channel();
+        self.call(edge, request, Call::Operator(Job::Script(script)));
+        loop {
+            self.run_for(10)?;
+            if let Ok(answer) = answer.try_recv() {
+                return Ok(answer);
+            }
+        }
     }
 
     pub fn drop_token(&mut self) {
@@ -144,7 +159,6 @@ impl World {
                 (claims, stamp, self.rng.random_range(0..3))
             }
             (Job::Commit(claims, stamp, repeats @ 1..), _) => (claims, stamp, repeats - 1),
-            #[cfg(test)]
             (Job::Script(script), response) => return Ok(script.send(response)?),
             _ => return Ok(()),
         };

@@ -130,7 +130,7 @@ impl World {
         folder.claims.retain(|&(write, claim)| {
             let stage = device.stage(write);
             match stage {
-                Stage::Saved => {}
+                Stage::Saved | Stage::InDoubt => {}
                 Stage::Safe => self.record.tell(claim, Told::Safe, self.now),
                 Stage::Folded => self.record.tell(claim, Told::Kept, self.now),
             }

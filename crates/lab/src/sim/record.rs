@@ -34,6 +34,8 @@ pub(super) struct Record {
     pub disks_lost: u32,
     /// Ledgers that lost a disk when no other keeper had yet been whole.
     pub unfounded: BTreeSet<LedgerId>,
+    /// The ledger that has lost all its disks, and is to be sealed.
+    pub sealed: Option<LedgerId>,
     /// Devices that were cloned with their witness, and so may lose updates.
     pub forked: BTreeSet<String>,
 }

@@ -36,7 +36,8 @@ impl World {
             }
             self.run_for(ROUND_MS)?;
             let is_late = self.now >= healed_at + AGREEMENT_MS;
-            let lost = if is_late { self.lost_unfounded_ledgers() } else { Ledgers::new() };
+            let mut lost = if is_late { self.lost_unfounded_ledgers() } else { Ledgers::new() };
+            lost.extend(self.record.sealed);
             match self.judge(round, &lost) {
                 Ok(()) => break lost,
                 Err(why) if is_late => bail!("30 s after healing, {why:#}"),
@@ -48,7 +49,7 @@ impl World {
             *self.writes.entry(outcome).or_default() += 1;
         }
         self.layout.edges().for_each(|edge| self.kill(edge));
-        if !lost.is_empty() {
+        if lost.iter().any(|&ledger| Some(ledger) != self.record.sealed) {
             *self.paths.entry("unfounded_ledgers_lost").or_default() += 1;
             return Ok(0);
         }

@@ -90,8 +90,7 @@ impl World {
     /// Plays the whole history, and returns how long agreement took after healing.
     pub fn play(&mut self) -> Result<u64> {
         self.install_phones()?;
-        self.after(0, Event::Act);
-        self.after(1000, Event::Strike);
+        self.act_and_strike();
         if self.mix.has_absences {
             self.after(2000, Event::Absence);
         }
@@ -100,7 +99,14 @@ impl World {
             self.run_for(5000)?;
             self.outlast_a_keeper()?;
         }
-        self.heal_and_judge()
+        let agreement_ms = self.heal_and_judge()?;
+        if self.mix.has_a_seal { self.outlast_a_ledger() } else { Ok(agreement_ms) }
+    }
+
+    /// Sets the clients and the faults going, until the mix's duration is over.
+    pub fn act_and_strike(&mut self) {
+        self.after(0, Event::Act);
+        self.after(1000, Event::Strike);
     }
 
     pub fn run_for(&mut self, duration_ms: u64) -> Result<()> {

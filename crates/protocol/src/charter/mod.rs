@@ -9,12 +9,14 @@
 
 mod election;
 mod roster;
+mod seals;
 mod steward;
 mod versions;
 
 use driftwood_lattice::Lattice;
 pub use election::Election;
 pub use roster::{Residence, Roster};
+pub use seals::Seals;
 use serde::{Deserialize, Serialize};
 pub use steward::{Goal, LedgerCopy, Newcomer, Progress, Steward, StewardError, Testimony};
 pub use versions::{Proposal, Versions};
@@ -34,6 +36,10 @@ pub struct Charter {
     pub election: Election,
     /// The application's SQL files.
     pub versions: Versions,
+    /// The ledgers that count nothing more.
+    pub seals: Seals,
+    /// Rises whenever the whole cluster is restored from a backup.
+    pub restoration: u64,
 }
 
 impl Charter {
@@ -53,15 +59,21 @@ impl Charter {
 
     /// A digest of the part of the era that says who keeps what.
     pub(crate) fn seating(&self) -> u64 {
-        xxh3_64(&wire::encode(&(&self.layout, Vec::from_iter(self.roster.replaced()))))
+        let (replaced, sealed) =
+            (Vec::from_iter(self.roster.replaced()), Vec::from_iter(self.seals.ledgers()));
+        xxh3_64(&wire::encode(&(&self.layout, replaced, sealed, self.restoration)))
     }
 }
 
 impl Lattice for Charter {
     fn merge(&mut self, other: &Self) -> bool {
-        self.layout.merge(&other.layout)
+        let is_restored = self.restoration < other.restoration;
+        self.restoration = self.restoration.max(other.restoration);
+        is_restored
+            | self.layout.merge(&other.layout)
             | self.roster.merge(&other.roster)
             | self.versions.merge(&other.versions)
+            | self.seals.merge(&other.seals)
             | self.election.merge_after(&self.layout, &other.election)
     }
 }

@@ -37,6 +37,8 @@ pub enum Goal {
         /// If it does not answer, give up its copies rather than wait.
         may_be_gone: bool,
     },
+    /// Each keeper of this sealed ledger keeps one that is not.
+    Succeed(LedgerId),
 }
 
 /// An edge to be added. Its addresses identify it until it has a seat.
@@ -132,6 +134,7 @@ impl Steward {
         match &self.goal {
             Goal::Grow(newcomers) => newcomers.iter().filter_map(|it| self.seat_of(it)).collect(),
             &Goal::Retire { edge, .. } => vec![edge],
+            &Goal::Succeed(ledger) => self.charter.layout.keepers(ledger).to_vec(),
         }
     }
 
@@ -182,6 +185,7 @@ impl Steward {
         let step = match self.goal {
             Goal::Grow(ref newcomers) => self.grow(newcomers, &heard)?,
             Goal::Retire { edge, may_be_gone } => self.retire(edge, may_be_gone, &heard)?,
+            Goal::Succeed(ledger) => self.succeed(ledger, &heard)?,
         };
         Ok(match step {
             Step::Wait(progress) => progress,
@@ -236,6 +240,16 @@ impl Steward {
             None => Step::Wait(Progress::Retiree(edge)),
             // One change at a time, so that the two keepers of a pact never leave together.
             _ => self.settle(heard).map_or_else(|| layout.retiring(edge).map(Step::from), Ok)?,
+        })
+    }
+
+    fn succeed(&self, sealed: LedgerId, heard: &Heard) -> Result<Step, StewardError> {
+        let Charter { layout, seals, .. } = &self.charter;
+        let is_idle = |&edge: &EdgeId| layout.ledgers_of(edge).all(|ledger| seals.contains(ledger));
+        Ok(match self.settle(heard) {
+            Some(step) => step,
+            None if layout.keepers(sealed).iter().any(is_idle) => layout.succeeding(sealed)?.into(),
+            None => Step::Wait(Progress::Done),
         })
     }
 

@@ -62,6 +62,15 @@ impl Homing {
         destination.map(|ledger| *self = Self::new(ledger)).is_some()
     }
 
+    /// Leaves a home that is sealed: for one of this edge's, or else for the first that is not.
+    pub fn flee(&mut self, sealed: &[LedgerId], homes: &[Home]) {
+        let nearest = homes.iter().min_by_key(|it| !it.complete).map(|it| it.ledger);
+        let first = || (0..=u16::MAX).map(LedgerId).find(|ledger| !sealed.contains(ledger));
+        if sealed.contains(&self.home) {
+            *self = Self::new(nearest.or_else(first).unwrap_or(self.home));
+        }
+    }
+
     pub fn has_long_stalled(&self, now_ms: u64) -> bool {
         self.stalled_since_ms.is_some_and(|since_ms| now_ms.saturating_sub(since_ms) >= STALLED_MS)
     }

@@ -14,6 +14,7 @@ mod allowance;
 mod divergence;
 mod error;
 mod homing;
+mod losses;
 mod outbox;
 mod own_levels;
 mod record;

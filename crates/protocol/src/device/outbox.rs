@@ -15,6 +15,8 @@ pub(super) struct Outbox {
     pub saved: u64,
     pub writers: u64,
     pub forks: u64,
+    /// For each stream that was sealed, its writes in doubt: above one count of `saved`, up to another.
+    doubts: Vec<(u64, u64)>,
 }
 
 impl Outbox {
@@ -41,6 +43,26 @@ impl Outbox {
         self.streams.iter_mut().for_each(|stream| stream.open = false);
     }
 
+    /// Gives up on the streams of `sealed` ledgers: all that they hold is handed over afresh, to be
+    /// recorded as in doubt. Says whether any of that is news.
+    pub fn seal(&mut self, disk: &mut dyn Storage, sealed: &[LedgerId]) -> Result<bool, OpenError> {
+        let mut is_news = false;
+        for stream in
+            self.streams.iter_mut().filter(|it| !it.is_sealed && sealed.contains(&it.ledger))
+        {
+            stream.note_loss(disk)?;
+            (stream.is_sealed, stream.open, is_news) = (true, false, true);
+            let doubt = (stream.offset + stream.folded, stream.offset + stream.head.seq);
+            self.doubts.extend((!stream.is_folded()).then_some(doubt));
+        }
+        Ok(is_news)
+    }
+
+    /// Every ledger has gone back to a backup.
+    pub fn note_restoration(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
+        self.streams.iter_mut().try_for_each(|stream| stream.note_loss(disk))
+    }
+
     /// Takes in the receipt for the updates of stream `nonce` above `base`, up to `end`.
     pub fn note(
         &mut self,
@@ -53,7 +75,8 @@ impl Outbox {
             return Ok(());
         };
         if let Some(standing) = receipt.standing {
-            if !stream.forked && (standing.forked || stream.disowns(disk, standing.applied)?) {
+            let may_fork = !stream.forked && !stream.is_sealed;
+            if may_fork && (standing.forked || stream.disowns(disk, standing.applied)?) {
                 (stream.forked, stream.open) = (true, false);
                 self.forks += 1;
             }
@@ -87,22 +110,38 @@ impl Outbox {
 
     /// How many updates have come as far as `reached` says of each stream.
     pub fn count(&self, reached: impl Fn(&Stream) -> u64) -> u64 {
-        self.saved - self.streams.iter().map(|it| it.head.seq - reached(it)).sum::<u64>()
+        let unsealed = self.streams.iter().filter(|it| !it.is_sealed);
+        let short: u64 = unsealed.map(|it| it.head.seq - reached(it)).sum();
+        (self.saved - short).saturating_sub(self.in_doubt())
+    }
+
+    pub fn in_doubt(&self) -> u64 {
+        self.doubts
+            .iter()
+            .map(|&(after, last)| last.saturating_sub(after))
+            .fold(0, u64::saturating_add)
     }
 
     pub fn stage(&self, WriteId(count): WriteId) -> Stage {
         let holds = |it: &&Stream| it.offset < count && count - it.offset <= it.head.seq;
         match self.streams.iter().find(holds) {
             _ if count > self.saved => Stage::Saved,
+            _ if self.doubts.iter().any(|&(after, last)| after < count && count <= last) => {
+                Stage::InDoubt
+            }
             Some(stream) if count - stream.offset > stream.safe => Stage::Saved,
             Some(stream) if count - stream.offset > stream.folded => Stage::Safe,
             _ => Stage::Folded,
         }
     }
 
-    /// Whether `write` and every write before it is safe, whichever its writer.
+    /// Whether `write` and every write before it is safe, whichever its writer. Writes in doubt
+    /// stand in the way only until they have been recorded.
     pub fn is_safe_through(&self, WriteId(count): WriteId) -> bool {
-        self.streams.iter().all(|it| it.safe == it.head.seq || it.offset + it.safe >= count)
+        self.streams.iter().all(|it| {
+            let safe = if it.is_sealed { it.folded } else { it.safe };
+            safe == it.head.seq || it.offset + safe >= count
+        })
     }
 
     /// Whether the counts are in the order that every method here keeps.

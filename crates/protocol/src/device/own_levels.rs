@@ -4,7 +4,7 @@
 //! it never falls, never exceeds the true total, and reaches a cap even offline. Bounds are kept
 //! with the views; what writes made of them is kept here. Cost: one record for each key written.
 
-use driftwood_flow::{App, Holder, Key, RelationId};
+use driftwood_flow::{App, Combine, Holder, Key, RelationId};
 use driftwood_lattice::Level;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,21 @@ impl OwnLevel {
 
     pub fn save(self, disk: &mut dyn Storage, tally: RelationId, key: &Key) {
         disk.put(&disk_key(tally, key), &wire::encode(&self));
+    }
+
+    /// Erases the numbers of counters. A set's must stay, since the next write builds on it.
+    pub fn forget_counts(disk: &mut dyn Storage, app: &App) {
+        for (tally, relation) in app.relations() {
+            if relation.tally_kind().is_some_and(|kind| kind.combine() == Combine::Sum) {
+                let mut keys = Vec::new();
+                disk.scan(&Space::Levels.key(&[]), &mut |name, _| {
+                    let is_its =
+                        wire::decode::<(RelationId, Key)>(&name[1..]).is_ok_and(|it| it.0 == tally);
+                    keys.extend(is_its.then(|| name.to_vec()));
+                });
+                keys.iter().for_each(|key| disk.delete(key));
+            }
+        }
     }
 
     /// Raises `holder` to every number on disk.

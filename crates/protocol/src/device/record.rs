@@ -19,6 +19,8 @@ pub(super) struct Record {
     pub homing: Homing,
     pub divergence: Divergence,
     pub last_sync_ms: Option<u64>,
+    /// The cluster's, once an edge has answered.
+    pub restoration: Option<u64>,
 }
 
 impl Record {
@@ -32,6 +34,7 @@ impl Record {
             homing: Homing::new(identity.home),
             divergence: Divergence::default(),
             last_sync_ms: None,
+            restoration: None,
         }
     }
 

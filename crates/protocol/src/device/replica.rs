@@ -17,6 +17,7 @@ pub struct Device {
     pub(super) role: String,
     pub(super) record: Record,
     pub(super) subscriptions: Subscriptions,
+    pub(super) has_started_over: bool,
     entropy: u128,
     changes: Vec<(RelationId, Changes)>,
 }
@@ -57,7 +58,15 @@ impl Device {
             record.save(disk);
         }
         let (role, entropy) = (identity.role.clone(), start.entropy);
-        Ok(Self { app, role, record, subscriptions, entropy, changes: Vec::new() })
+        Ok(Self {
+            app,
+            role,
+            record,
+            subscriptions,
+            has_started_over: false,
+            entropy,
+            changes: Vec::new(),
+        })
     }
 
     /// Takes the role of a new token, which must name the same subject.
@@ -175,6 +184,7 @@ impl Device {
             saved: outbox.saved,
             safe: outbox.count(|stream| stream.safe),
             folded: outbox.count(|stream| stream.folded),
+            in_doubt: outbox.in_doubt(),
             last_sync_ms: *last_sync_ms,
             home: homing.home,
             writers: outbox.writers,

@@ -52,7 +52,7 @@ pub struct Exchange {
 /// How a sync ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outcome {
-    /// Every write made before it began is safe.
+    /// Every write made before it began is safe, or has been recorded as in doubt.
     pub safe: bool,
     /// Every subscription is as current as the edge's.
     pub current: bool,
@@ -141,7 +141,8 @@ impl Device {
             let (end, updates) = (base.seq + batch.len() as u64, batch.encode());
             is_last &= end >= delivery.goal;
             bytes += updates.len();
-            uploads.push(Upload { ledger: stream.ledger, nonce: stream.nonce, base, updates });
+            let &Stream { ledger, nonce, lost_up_to, .. } = stream;
+            uploads.push(Upload { ledger, nonce, base, updates, lost_up_to });
             ends.push(end);
         }
         let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));
@@ -165,6 +166,12 @@ impl Device {
         let pieces = if reply.catching_up { 0 } else { downloads.len() };
         if reply.receipts.len() != uploads.len() || reply.pieces.len() != pieces {
             return Err(DeviceError::WrongReply);
+        }
+        if self.receive_losses(disk, reply)? {
+            // The request was made in ignorance, so the reply is of no other use.
+            session.deliveries.iter_mut().for_each(|delivery| delivery.next = 0);
+            self.conclude(disk);
+            return Ok(());
         }
         let received = (self.receive_receipts(disk, session, exchange, &reply.receipts))
             .and_then(|()| self.receive_version(disk, session, reply))

@@ -6,11 +6,14 @@ use crate::LedgerId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteId(pub u64);
 
-/// How far a write has come. Each stage includes those before it.
+/// How far a write has come. A later stage is better than an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     /// On the device's disk.
     Saved,
+    /// Its ledger lost all its disks and was sealed before it had folded the write. Whether that was
+    /// counted cannot be known, so it is reported to the operator, and comes no further.
+    InDoubt,
     /// On two edges' disks, with all that its writer wrote before it.
     Safe,
     /// With all the keepers of its ledger. The device has let go of it.
@@ -26,6 +29,8 @@ pub struct Status {
     pub safe: u64,
     /// How many of those are folded.
     pub folded: u64,
+    /// How many of the saved ones are [in doubt](Stage::InDoubt), and so neither safe nor folded.
+    pub in_doubt: u64,
     /// When a sync last ended with the writes safe and the views current, by the caller's clock.
     pub last_sync_ms: Option<u64>,
     /// The ledger that counts the next write.

@@ -24,6 +24,9 @@ pub(super) struct Stream {
     /// Whether new writes go here. Only the newest stream can be open.
     pub open: bool,
     pub forked: bool,
+    pub is_sealed: bool,
+    /// Where `folded` stood when the device learned that its ledger was sealed or restored.
+    pub lost_up_to: Option<Mark>,
 }
 
 /// The updates from `base` on, whose `seq` is a multiple of [`PAGE_UPDATES`].
@@ -36,7 +39,18 @@ struct Page {
 impl Stream {
     pub fn new(ledger: LedgerId, nonce: u64, offset: u64) -> Self {
         let head = Mark::default();
-        Self { ledger, nonce, offset, head, safe: 0, folded: 0, open: true, forked: false }
+        Self {
+            ledger,
+            nonce,
+            offset,
+            head,
+            safe: 0,
+            folded: 0,
+            open: true,
+            forked: false,
+            is_sealed: false,
+            lost_up_to: None,
+        }
     }
 
     /// Stamps `updates` and puts them on disk.
@@ -84,12 +98,20 @@ impl Stream {
         Ok(applied.seq >= self.folded && self.read(disk, applied.seq, applied.seq)?.0 != applied)
     }
 
+    /// The ledger has lost its disks. All that is left here must be sent again.
+    pub fn note_loss(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
+        self.lost_up_to = Some(self.read(disk, self.folded, self.folded)?.0);
+        self.safe = self.folded;
+        Ok(())
+    }
+
     /// Lets go of the updates up to `folded`.
     pub fn fold(&mut self, disk: &mut dyn Storage, folded: u64) {
         let folded = folded.clamp(self.folded, self.head.seq);
         for page in self.folded / PAGE_UPDATES..folded / PAGE_UPDATES {
             disk.delete(&self.page_key(page * PAGE_UPDATES));
         }
+        self.lost_up_to.take_if(|lost| lost.seq < folded);
         self.folded = folded;
         self.safe = self.safe.max(folded);
     }

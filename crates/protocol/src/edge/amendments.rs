@@ -17,7 +17,8 @@ use super::{
     tuning::DETOUR_MS,
 };
 use crate::{
-    Charter, EdgeId, Election, Layout, OpenError, Storage, Version, Versions, storage::Space, wire,
+    Charter, EdgeId, Election, Layout, LedgerId, OpenError, Refusal, Response, Storage, Version,
+    Versions, storage::Space, wire,
 };
 
 /// How many digests of lesser charters are remembered. Forgetting one costs a needless fetch.
@@ -135,6 +136,29 @@ impl Edge {
         self.parts.refresh();
     }
 
+    /// Amends the charter for an administrator.
+    pub(super) fn take_amendment(
+        &mut self,
+        other: &Charter,
+        now: Millis,
+        disk: &mut dyn Storage,
+    ) -> Result<Response, Refusal> {
+        self.amend(other, now, disk);
+        let testimony = (!self.is_replaced()).then(|| self.testify().into());
+        testimony.map(Response::Amended).ok_or(Refusal::Departed)
+    }
+
+    pub(super) fn seal(
+        &mut self,
+        ledger: LedgerId,
+        anyway: bool,
+        now: Millis,
+        disk: &mut dyn Storage,
+    ) -> Result<Response, Refusal> {
+        let seals = self.parts.ledgers.draft_seal(ledger, anyway, &mut self.parts.tree)?;
+        self.take_amendment(&Charter { seals, ..Charter::default() }, now, disk)
+    }
+
     /// Takes up the new layout, and forgets what peers said under the one `before`.
     fn begin_era(&mut self, before: &Layout, now: Millis, disk: &mut dyn Storage) {
         let Self { identity, parts, .. } = self;
@@ -156,6 +180,7 @@ impl Edge {
             parts.tree.reshape(Shape::new(layout, self.tuning.fan_out), me, io.disk);
         }
         parts.ledgers.rearrange(layout, has_missed_some, &mut parts.tree, io);
+        parts.ledgers.honour(&charter.seals, &mut parts.tree, io);
 
         self.neighbours = Neighbours::new(layout, &parts.tree.shape, me);
         self.reports = Reports::default();

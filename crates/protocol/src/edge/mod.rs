@@ -16,6 +16,7 @@ mod message;
 mod parts;
 mod read_token;
 mod request;
+mod restoring;
 mod status;
 mod tree;
 mod tuning;
@@ -33,12 +34,13 @@ use handover::Heirs;
 use identity::Identity;
 use lag::Lag;
 use ledger::Ledgers;
-pub use ledger::stored_updates;
+pub use ledger::{Doubts, stored_updates};
 use links::{Links, Neighbours};
 use message::{Answer, Envelope, Hello, Message};
 use parts::Parts;
 pub use read_token::ReadToken;
 pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stamp, Write};
+pub use restoring::prepare_restored;
 pub use status::{LedgerStatus, Status};
 use tree::{Reports, Tree};
 pub use tuning::Tuning;
@@ -150,7 +152,8 @@ impl Edge {
         let mut tree = Tree::open(&vocabulary, &layout, id, tuning, secret, disk)?;
         let neighbours = Neighbours::new(&layout, &tree.shape, id);
         let io = &mut Io { now, disk, links: &mut links, counts: &mut counts };
-        let ledgers = Ledgers::open(id, layout, vouched, tuning, &mut tree, io)?;
+        let mut ledgers = Ledgers::open(id, layout, vouched, tuning, &mut tree, io)?;
+        ledgers.honour(&stored.seals, &mut tree, io);
         let parts = Parts::new(amendments, edits, ledgers, tree, tuning, now);
         let mut edge = Self {
             identity,
@@ -187,11 +190,8 @@ impl Edge {
         let response = match &request {
             Request::Under(..) => Some(Err(Refusal::Outdated)),
             _ if self.is_replaced() => Some(Err(Refusal::Departed)),
-            Request::Amend(charter) => {
-                self.amend(charter, now, disk);
-                let testimony = (!self.is_replaced()).then(|| self.testify().into());
-                Some(testimony.map(Response::Amended).ok_or(Refusal::Departed))
-            }
+            Request::Amend(charter) => Some(self.take_amendment(charter, now, disk)),
+            &Request::Seal { ledger, anyway } => Some(self.seal(ledger, anyway, now, disk)),
             _ => self.is_retired().then_some(Err(Refusal::Departed)),
         };
         if let Some(response) = response {
@@ -471,7 +471,7 @@ impl Edge {
     /// How the edge is doing.
     pub fn status(&self, now: Millis) -> Status {
         let links = &self.neighbours.needed() | &self.links.needing_us(now).collect();
-        let ledgers = self.parts.ledgers.status(&self.links, now);
+        let ledgers = self.parts.ledgers.status(&self.parts.tree, &self.links, now);
         let (batches, unsafe_batches) = self.parts.ledgers.counts();
         Status {
             id: self.identity.seat,

@@ -8,8 +8,8 @@ use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cell, Charter, EdgeId, ReadToken, Refusal, SyncRequest, Testimony, WireError, batch::Batch,
-    wire,
+    Cell, Charter, Doubts, EdgeId, LedgerId, ReadToken, Refusal, SyncRequest, Testimony, WireError,
+    WriterId, batch::Batch, wire,
 };
 
 /// The shell's name for a request, to match it with its reply.
@@ -42,6 +42,17 @@ pub enum Request {
     Under(u64, Box<Request>),
     /// Waits until reads here are at or above the token. Answered by [`Response::Reached`].
     Reach(ReadToken),
+    /// Seals one of this edge's ledgers. The shell must know that an administrator asks.
+    /// Answered by [`Response::Amended`].
+    Seal {
+        /// The ledger.
+        ledger: LedgerId,
+        /// Even if it is not known to have lost all its disks.
+        anyway: bool,
+    },
+    /// What a sealed ledger of this edge's has been handed, by the writers after this one.
+    /// Answered by [`Response::Doubts`].
+    Doubts(LedgerId, Option<WriterId>),
     /// Merges a charter into the edge's. The shell must know that the caller is an administrator.
     /// Answered by [`Response::Amended`].
     Amend(Box<Charter>),
@@ -105,6 +116,8 @@ pub enum Response {
     Prepared(Stamp),
     /// Reads here are now at or above the token.
     Reached,
+    /// A page of what is in doubt.
+    Doubts(Doubts),
     /// The edge's charter now, and how the edge stands under it.
     Amended(Box<Testimony>),
 }

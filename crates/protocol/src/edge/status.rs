@@ -54,6 +54,21 @@ pub struct LedgerStatus {
     pub is_bound: bool,
     /// The mates that lack something that was folded without them.
     pub behind: Vec<EdgeId>,
+    /// By how much, summed over its keys, the ledger's published totals exceed what is counted here.
+    pub uncounted: u64,
+    /// It counts nothing more. Its writers and batches are those in doubt.
+    pub sealed: bool,
     /// All its disks were lost: other edges have totals from it that no keeper can account for.
     pub destroyed: bool,
+}
+
+impl LedgerStatus {
+    /// Whether batches can fold here, rather than pile up.
+    pub fn is_folding(&self) -> bool {
+        let has_witnesses = match self.partner {
+            Some(partner) => self.is_bound && !self.silent.contains(&partner),
+            None => self.silent.is_empty(),
+        };
+        has_witnesses && self.awaited.is_empty() && !self.destroyed
+    }
 }

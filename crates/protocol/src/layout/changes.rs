@@ -45,6 +45,14 @@ impl Layout {
         Ok(next)
     }
 
+    /// With a new ledger for the keepers of a `sealed` one.
+    pub fn succeeding(&self, sealed: LedgerId) -> Result<Self, LayoutError> {
+        let (mut next, ledger) = (self.successor(), LedgerId(self.keepers.len() as u16));
+        next.keepers.push(self.staying(sealed).collect());
+        next.arriving.extend(self.staying(sealed).map(|edge| (ledger, edge)));
+        next.check().map(|()| next)
+    }
+
     /// With every move ended. Only for when each of [`Self::unsettled`] has its ledger whole.
     pub fn settled(&self) -> Self {
         let mut next = self.successor();

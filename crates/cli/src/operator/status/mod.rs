@@ -1,7 +1,7 @@
 //! `driftwood status`: asks every edge, and says whether the cluster is whole and agrees.
 
 mod report;
-pub(super) mod survey;
+pub mod survey;
 
 use std::{
     thread,

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use driftwood_client::api::{ClusterStatus, EdgeReport, LedgerReport};
-use indicatif::{HumanCount, HumanDuration};
+use indicatif::{DecimalBytes, HumanCount, HumanDuration};
 
 use crate::{operator::digest::digests_table, table::table, text::counted};
 
 /// A cluster of more edges shows only what is in trouble, and only this much of it.
 const ROWS_MAX: usize = 30;
+const ADVICE_MAX: usize = 10;
 
 /// A row of a table, and whether it tells of trouble.
 type Line = (Vec<String>, bool);
@@ -16,16 +17,25 @@ type Line = (Vec<String>, bool);
 pub fn text(survey: &ClusterStatus, shows_all: bool) -> String {
     let shows_all = shows_all || survey.edges.len() <= ROWS_MAX;
     let edges = survey.edges.iter().map(edge_line).collect();
-    let ledgers = survey.ledgers.iter().map(|(id, ledger)| ledger_line(*id, ledger)).collect();
+    let mut ledgers = Vec::from_iter(survey.ledgers.iter().map(|(&id, ledger)| (id, ledger)));
+    if !shows_all {
+        ledgers.sort_by_key(|(_, it)| (it.destroyed.is_empty(), it.copies, it.folding));
+    }
+    let lines = ledgers.iter().map(|&(id, ledger)| ledger_line(id, ledger)).collect();
     let sections = [
+        Some(summary(survey)),
         abridged(
             &["edge", "address", "up for", "links", "not yet safe", "rows", "state"],
             edges,
             shows_all,
         ),
-        abridged(&["ledger", "keepers", "writers", "unfolded", "state"], ledgers, shows_all),
+        abridged(
+            &["ledger", "keepers", "copies", "writers", "unfolded", "state"],
+            lines,
+            shows_all,
+        ),
         (!survey.digests.is_empty()).then(|| digests_table(&survey.digests)),
-        Some(summary(survey)),
+        advice(&ledgers),
     ];
     Vec::from_iter(sections.into_iter().flatten()).join("\n\n")
 }
@@ -39,13 +49,30 @@ fn summary(survey: &ClusterStatus) -> String {
             format!("All {} agree, and every ledger is whole.", counted(count, "edge"))
         }
         (Some(_), count) => {
+            let ledgers = || survey.ledgers.values();
             format!(
-                "Of {}: {} answering, {agreeing} with the rows of the majority.",
+                "Of {}: {} answering, {agreeing} with the rows of the majority.\n\
+                 Of {}: {} short of copies, {} not folding.",
                 counted(count, "edge"),
-                answering().count()
+                answering().count(),
+                counted(ledgers().count(), "ledger"),
+                ledgers().filter(|it| it.copies < it.keepers.len()).count(),
+                ledgers().filter(|it| !it.folding).count(),
             )
         }
     }
+}
+
+/// What to do about the first few of `ledgers` that need anything.
+fn advice(ledgers: &[(u16, &LedgerReport)]) -> Option<String> {
+    let lines =
+        ledgers.iter().filter_map(|(id, it)| Some(format!("Ledger {id}: {}", it.advice.as_ref()?)));
+    let mut lines = Vec::from_iter(lines);
+    if lines.len() > ADVICE_MAX {
+        let more = lines.split_off(ADVICE_MAX).len();
+        lines.push(format!("--json has advice for {} more.", counted(more, "ledger")));
+    }
+    (!lines.is_empty()).then(|| lines.join("\n"))
 }
 
 fn edge_line(edge: &EdgeReport) -> Line {
@@ -73,9 +100,13 @@ fn ledger_line(id: u16, ledger: &LedgerReport) -> Line {
     let cells = vec![
         id.to_string(),
         seats(&ledger.keepers),
+        ledger.copies.to_string(),
         HumanCount(ledger.writers as u64).to_string(),
-        HumanCount(ledger.unfolded_batches as u64).to_string(),
-        ledger.trouble.clone().unwrap_or_else(|| "whole".into()),
+        DecimalBytes(ledger.unfolded_bytes as u64).to_string(),
+        ledger
+            .trouble
+            .clone()
+            .unwrap_or_else(|| if ledger.sealed { "sealed" } else { "whole" }.into()),
     ];
     (cells, ledger.trouble.is_some())
 }

@@ -28,16 +28,22 @@ pub fn take(profile: &Profile, progress: &ProgressBar) -> Result<ClusterStatus> 
     {
         bail!("{error}");
     }
+    let answering = answers.iter().position(Result::is_ok);
+    let charter = answering.and_then(|seat| client(profile, seat).ok()?.charter().ok());
     let edges = (0..).zip(&profile.edges).zip(answers);
     let report = |((seat, url), answer): ((u16, &String), Result<_, Error>)| {
         EdgeReport::new(seat, url.clone(), answer.map_err(describe))
     };
-    Ok(ClusterStatus::new(edges.map(report).collect()))
+    Ok(ClusterStatus::new(edges.map(report).collect(), &charter.unwrap_or_default().layout))
 }
 
 fn ask(profile: &Profile, seat: usize) -> Result<(EdgeStatus, Vec<Digest>), Error> {
-    let mut client = Client::only_at(profile, seat)?.with_patience(Duration::ZERO);
+    let mut client = client(profile, seat)?;
     Ok((client.status()?, client.digests(true)?.relations))
+}
+
+fn client(profile: &Profile, seat: usize) -> Result<Client, Error> {
+    Ok(Client::only_at(profile, seat)?.with_patience(Duration::ZERO))
 }
 
 fn describe(error: Error) -> String {

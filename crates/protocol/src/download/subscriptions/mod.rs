@@ -99,6 +99,15 @@ impl Subscriptions {
         }
     }
 
+    /// Forgets all that was downloaded, and holds the same relations afresh, in a new holder.
+    pub fn start_over(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
+        let relations = Vec::from_iter(self.relations());
+        disk.delete_prefix(&Space::Views.key(&[]));
+        *self = Self::open(self.holder.app().clone(), disk)?;
+        relations.into_iter().for_each(|relation| self.subscribe(disk, relation));
+        Ok(())
+    }
+
     /// Whether `relation` is held.
     pub fn holds(&self, relation: RelationId) -> bool {
         self.each.contains_key(&relation)

@@ -72,7 +72,13 @@ impl Clients {
             Request::Commit(stamp, wanted) => {
                 OpenWrite::start(stamp, wanted, parts, io).map(Open::Write)
             }
-            Request::Amend(_) | Request::Under(..) => unreachable!("the edge takes these itself"),
+            Request::Doubts(ledger, after) => {
+                let doubts = parts.ledgers.doubts(ledger, after, &mut parts.tree, io);
+                Ok(Open::Settled(doubts.map(Response::Doubts)))
+            }
+            Request::Amend(_) | Request::Seal { .. } | Request::Under(..) => {
+                unreachable!("the edge takes these itself")
+            }
             Request::Reach(_) if identity.catching_up => Err(Refusal::CatchingUp),
             Request::Reach(token) => {
                 OpenReach::start(token, identity, catch_up, parts).map(Open::Reach)

@@ -7,13 +7,17 @@ use driftwood_flow::App;
 
 use super::{
     delivery::{Delivery, Reflection},
-    pace::{Debtor, Pace, Price},
+    pace::{Debtor, Pace, Price, WRITER_MS},
 };
 use crate::{
     Caller, Millis, Refusal, SyncReply, SyncRequest, Updates, Upload, VersionId, WriterId,
     batch::Batch,
     download,
-    edge::{Io, Parts, ledger::Ledgers, tuning::DETOUR_MS},
+    edge::{
+        Io, Parts,
+        ledger::{Gap, Ledgers},
+        tuning::DETOUR_MS,
+    },
 };
 
 pub(super) struct OpenSync {
@@ -45,6 +49,7 @@ impl OpenSync {
                 return Err(Refusal::MayNotRead(relation.name.clone()));
             }
         }
+        let losses = Vec::from_iter(request.uploads.iter().map(|up| up.lost_up_to));
         let stamp = |upload| stamp(upload, caller, &parts.edits.vocabulary, &parts.ledgers);
         let batches = request.uploads.into_iter().map(stamp).collect::<Result<Vec<_>, _>>();
         let batches = batches.map_err(|refusal| match refusal {
@@ -63,6 +68,16 @@ impl OpenSync {
         let reflection = if is_sole { Reflection::Published } else { Reflection::Counts };
         if request.downloads.iter().any(|it| !parts.edits.safe.publishes(it.relation)) {
             parts.refresh();
+        }
+        for ((batch, _), lost) in batches.iter().zip(losses) {
+            let is_believed = parts.ledgers.is_sealed(batch.id.ledger)
+                || parts.amendments.charter.restoration > 0;
+            if let Some(lost) =
+                lost.filter(|it| is_believed && (1..=batch.id.after).contains(&it.seq))
+            {
+                pace.charge(debtor, WRITER_MS, io.now);
+                parts.ledgers.report_gap(Gap::new(batch.id, lost), &mut parts.tree, io);
+            }
         }
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, parts, io);
         Ok(Self {
@@ -105,6 +120,8 @@ impl OpenSync {
         let reply = SyncReply {
             receipts: self.deliveries.iter().map(|d| d.receipt(&parts.ledgers)).collect(),
             homes: parts.ledgers.homes(io.links, io.now),
+            restoration: parts.amendments.charter.restoration,
+            sealed: parts.ledgers.sealed(),
             catching_up,
             diverged,
             version: (is_news && !is_unready).then(|| version.clone()),
@@ -127,7 +144,7 @@ fn stamp(
     app: &App,
     ledgers: &Ledgers,
 ) -> Result<(Batch, Updates), Refusal> {
-    let Upload { ledger, nonce, base, updates: body } = upload;
+    let Upload { ledger, nonce, base, updates: body, .. } = upload;
     if !ledgers.has_room_for(ledger) {
         return Err(Refusal::UnknownLedger(ledger));
     }

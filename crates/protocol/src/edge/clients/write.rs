@@ -151,6 +151,10 @@ impl OpenWrite {
         if !parts.amendments.charter.versions.has(stamp.app) {
             return Err(Refusal::BehindStamp);
         }
+        if let Some(batch) = stamp.batch.as_ref().filter(|it| parts.ledgers.is_sealed(it.id.ledger))
+        {
+            return Err(Refusal::Sealed(batch.id.ledger));
+        }
         let edit = stamp.edit.as_ref().map(|bytes| parts.edits.decode(bytes)).transpose()?;
         let updates = stamp.batch.as_ref().map(Batch::updates).transpose()?.unwrap_or_default();
         let dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();

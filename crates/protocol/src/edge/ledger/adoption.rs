@@ -96,15 +96,15 @@ impl Book {
         let mut marks = BTreeMap::from_iter(marks);
         let mut totals = self.folded_totals.to_vector();
         for (&writer, wanted) in ask.at_least.iter().filter(|&(&w, _)| differs[Marks::bucket(w)]) {
-            let mut mark = self.folded(writer).seq;
+            let mut mark = self.folded(writer);
             for (id, _) in pile.of_writer(self.id, writer) {
                 let last = id.last.min(wanted.seq);
-                if (id.after..last).contains(&mark)
-                    && let Some(slice) = Slice::load(id, mark, last, cells, io.disk)
+                if (id.after..last).contains(&mark.seq)
+                    && let Some(slice) = Slice::load(id, mark.seq, last, cells, io.disk)
                 {
                     slice.add_to(&mut totals);
-                    marks.insert(writer, slice.end);
-                    mark = last;
+                    mark = self.mark_after(mark, &slice);
+                    marks.insert(writer, mark);
                 }
             }
         }

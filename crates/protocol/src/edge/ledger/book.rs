@@ -94,7 +94,11 @@ impl Book {
         let record = io.disk.get(&Space::Ledgers.key(&[&id.0.to_be_bytes()]));
         let record =
             record.map(|record| wire::decode(&record)).transpose().map_err(|_| damaged())?;
-        let Record { awaited, past, pact, behind, totals } = record.unwrap_or_default();
+        let Record { mut awaited, past, pact, mut behind, totals } = record.unwrap_or_default();
+        // The disk may be a copy of a mate's.
+        [&mut awaited, &mut behind]
+            .into_iter()
+            .for_each(|it| it.retain(|edge| mates.contains(edge)));
         let mut marks = Some(Marks::default());
         io.disk.scan(&Space::Marks.key(&[&id.0.to_be_bytes()]), &mut |key, mark| match (
             &mut marks,
@@ -145,8 +149,7 @@ impl Book {
 
     /// Takes the book off the disk, with the batches that have gone into it.
     pub fn erase(self, disk: &mut dyn Storage) {
-        disk.delete(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));
-        disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
+        erase_book(self.id, disk);
         self.unsaved.batches.into_iter().for_each(|id| Pile::erase(id, disk));
     }
 
@@ -212,12 +215,12 @@ impl Book {
             return false;
         }
         let slice = Slice::cut(batch, updates, mark.seq, batch.id.last, &mut tree.cells);
-        let forked = slice.start != mark;
+        let forked = slice.start != mark && self.past != Past::Sealed && !batch.is_filler();
         if mark.seq < batch.id.last {
             let slice = Arc::new(slice);
             self.applied_totals.add(slice.clone());
             self.unshown.note(batch.id, mark.seq);
-            self.applied_marks.insert(batch.id.writer, slice.end);
+            self.applied_marks.insert(batch.id.writer, self.mark_after(mark, &slice));
             self.recent.keep(batch.id, slice);
         }
         forked
@@ -264,7 +267,7 @@ impl Book {
     ) -> Vec<BatchId> {
         let mut spent = Vec::new();
         let partner = self.sole_witness();
-        while self.awaited.is_empty() && self.past == Past::Known && self.talks.pursued.is_empty() {
+        while self.awaited.is_empty() && self.may_fold() && self.talks.pursued.is_empty() {
             let mark = self.folded(writer).seq;
             let next = pile.of_writer(self.id, writer).take_while(|(id, _)| id.after <= mark).find(
                 |(id, held)| {
@@ -278,7 +281,7 @@ impl Book {
             if mark < id.last {
                 let load = || Slice::load(id, mark, id.last, cells, io.disk).map(Arc::new);
                 let Some(slice) = self.recent.take(id, mark).or_else(load) else { break };
-                self.set_folded(writer, slice.end);
+                self.set_folded(writer, self.mark_after(self.folded(writer), &slice));
                 self.folded_totals.add(slice);
                 if let Some(partner) = partner {
                     io.note("batches_folded_at_two");
@@ -320,4 +323,10 @@ impl Book {
         }
         batches.into_iter().for_each(|id| Pile::erase(id, disk));
     }
+}
+
+/// Takes a book's folded part off the disk.
+pub(in crate::edge) fn erase_book(id: LedgerId, disk: &mut dyn Storage) {
+    disk.delete(&Space::Ledgers.key(&[&id.0.to_be_bytes()]));
+    disk.delete_prefix(&Space::Marks.key(&[&id.0.to_be_bytes()]));
 }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ledgers, SETTLE_MS, book::Book, courier::Errand, pile::Pile};
+use super::{Ledgers, SETTLE_MS, book::Book, courier::Errand, gaps::Gap, pile::Pile};
 use crate::{
     EdgeId, Standing,
     batch::{Batch, BatchId},
@@ -30,6 +30,8 @@ pub(in crate::edge) enum Offered {
     Batch(Batch),
     /// From a carrier whose client waits for totals that reflect the batch.
     Inquiry(Batch),
+    /// From a carrier. It has no answer.
+    Gap(Gap),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,7 +52,7 @@ pub(in crate::edge) struct Holding {
 impl Offered {
     fn bytes(&self) -> usize {
         match self {
-            Self::Id(_) => size_of::<BatchId>(),
+            Self::Id(_) | Self::Gap(_) => size_of::<BatchId>(),
             Self::Batch(batch) | Self::Inquiry(batch) => size_of::<Batch>() + batch.body.len(),
         }
     }
@@ -102,6 +104,10 @@ impl Ledgers {
     ) -> Option<Holding> {
         let (id, forked, totals) = match offer {
             Offered::Id(id) => (*id, false, None),
+            &Offered::Gap(gap) => {
+                self.fill(gap, tree, io);
+                return None;
+            }
             Offered::Batch(batch) | Offered::Inquiry(batch) => {
                 let updates = batch.updates().ok()?;
                 let forked = self.take(batch, &updates, Some(from), tree, io);
@@ -143,9 +149,11 @@ impl Ledgers {
             }
             let Some(standing) = standing else { continue };
             self.served_until.insert(id.ledger, io.now + DETOUR_MS);
+            if totals.is_some() || self.is_sealed(id.ledger) {
+                self.answers.push((id, standing));
+            }
             if let Some(totals) = totals {
                 tree.hear(&[(tree.shape.nearest(self.me, id.ledger), totals.clone())], io.disk);
-                self.answers.push((id, standing));
             }
             if !self.keeps(id.ledger) {
                 match is_destroyed {

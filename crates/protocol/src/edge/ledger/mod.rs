@@ -12,12 +12,14 @@ mod adoption;
 mod book;
 mod courier;
 mod exchange;
+mod gaps;
 mod inventory;
 mod marks;
 mod moving;
 mod pact;
 mod past;
 mod pile;
+mod sealing;
 mod showing;
 mod slice;
 mod totals;
@@ -26,12 +28,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) use adoption::{FoldedAnswer, FoldedAsk};
 use book::Book;
+pub(super) use book::erase_book;
 use courier::{Courier, Errand};
 pub(super) use exchange::{Holding, Offered};
+pub(super) use gaps::Gap;
 pub use inventory::stored_updates;
 use pact::Pact;
 pub(super) use pact::Word;
 use pile::Pile;
+pub use sealing::Doubts;
 
 use super::{
     Io, Tuning,
@@ -63,6 +68,7 @@ pub(super) struct Ledgers {
     stand_ins: usize,
     /// Others' ledgers whose keepers last said that all three disks were lost.
     destroyed: BTreeSet<LedgerId>,
+    sealed: BTreeSet<LedgerId>,
     /// Keepers' answers to inquiries, for the clients that wait on them.
     answers: Vec<(BatchId, Standing)>,
 }
@@ -100,6 +106,7 @@ impl Ledgers {
             served_until: BTreeMap::new(),
             stand_ins: 0,
             destroyed: BTreeSet::new(),
+            sealed: BTreeSet::new(),
             answers: Vec::new(),
         };
         for id in Vec::from_iter(ledgers.pile.ids()) {
@@ -131,8 +138,11 @@ impl Ledgers {
 
     /// The ledger for this edge's own writes: `present` while it is as good as any.
     pub fn own_home(&self, present: LedgerId) -> LedgerId {
-        let mut homes = [present].into_iter().chain(self.books.keys().copied());
-        homes.find(|&ledger| self.speaks_for(ledger)).unwrap_or(present)
+        let is_open = |&ledger: &LedgerId| !self.is_sealed(ledger);
+        let homes = [present].into_iter().chain(self.books.keys().copied()).filter(is_open);
+        // If all are sealed, the next number is their successor's.
+        let mut others = homes.clone().chain((0..=u16::MAX).map(LedgerId).filter(is_open));
+        homes.clone().find(|&ledger| self.speaks_for(ledger)).or(others.next()).unwrap_or(present)
     }
 
     /// Takes a batch from a client, or `from` another edge's disk. Says whether it shows a fork.
@@ -236,6 +246,10 @@ impl Ledgers {
     pub fn on_new_session(&mut self, peer: EdgeId, now: Millis) {
         for book in self.books.values_mut().filter(|book| book.mates.contains(&peer)) {
             book.void_pledges();
+            if book.is_destroyed() {
+                // It may have been given a backup.
+                book.await_mates();
+            }
             for id in Vec::from_iter(self.pile.of_ledger(book.id)) {
                 if let Some(held) = self.pile.get_mut(id) {
                     held.counted_by.retain(|&mate| mate != peer);
@@ -251,7 +265,8 @@ impl Ledgers {
     }
 
     fn is_destroyed(&self, ledger: LedgerId) -> bool {
-        self.books.get(&ledger).map_or(self.destroyed.contains(&ledger), Book::is_destroyed)
+        let is_said_to_be = self.destroyed.contains(&ledger) && !self.is_sealed(ledger);
+        self.books.get(&ledger).map_or(is_said_to_be, Book::is_destroyed)
     }
 
     /// How many batches clients have brought, and how many of the first of them no total waits for.
@@ -335,10 +350,14 @@ impl Ledgers {
                 && !book.is_destroyed()
                 && book.mates.iter().all(|&mate| links.is_alive(mate, now))
         };
-        self.books.values().map(|book| Home { ledger: book.id, complete: complete(book) }).collect()
+        self.books
+            .values()
+            .filter(|book| !self.is_sealed(book.id))
+            .map(|book| Home { ledger: book.id, complete: complete(book) })
+            .collect()
     }
 
-    pub fn status(&self, links: &Links, now: Millis) -> Vec<LedgerStatus> {
+    pub fn status(&self, tree: &Tree, links: &Links, now: Millis) -> Vec<LedgerStatus> {
         let status = |book: &Book| LedgerStatus {
             id: book.id,
             mates: book.mates.to_vec(),
@@ -351,6 +370,8 @@ impl Ledgers {
             partner: book.pact.partner(),
             is_bound: matches!(book.pact, Pact::Bound(_)),
             behind: book.behind.iter().copied().collect(),
+            uncounted: book.uncounted(tree),
+            sealed: self.is_sealed(book.id),
             destroyed: book.is_destroyed(),
         };
         self.books.values().map(status).collect()

@@ -32,7 +32,7 @@ impl Ledgers {
             let mates = self.mates_in(ledger);
             match self.books.get_mut(&ledger) {
                 Some(book) => book.change_mates(mates, is_in_doubt, tree, io),
-                None => self.take_on(ledger, mates, tree, io),
+                None => self.take_on(ledger, mates, Past::Inherited, tree, io),
             }
         }
         self.couriers.clear();
@@ -49,21 +49,29 @@ impl Ledgers {
         self.layout.keepers(ledger).iter().copied().filter(|&edge| edge != self.me).collect()
     }
 
-    fn take_on(&mut self, ledger: LedgerId, mates: Vec<EdgeId>, tree: &mut Tree, io: &mut Io) {
+    /// Opens an empty book, which counts the pile afresh and awaits its mates.
+    pub(super) fn take_on(
+        &mut self,
+        ledger: LedgerId,
+        mates: Vec<EdgeId>,
+        past: Past,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
         io.note("ledgers_taken_on");
         // It may have counted some of them for a book that it has since given up.
         for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
             self.pile.note_uncounted(id, io.disk);
         }
         let mut book = Book::new(ledger, mates, io);
-        book.past = Past::Inherited;
+        book.past = past;
         book.await_mates();
         book.recount(&mut self.pile, tree, io.disk);
         book.checkpoint(&mut tree.cells, io.disk);
         self.books.insert(ledger, book);
     }
 
-    fn ask_afresh(&mut self, id: BatchId, tree: &mut Tree, io: &mut Io) {
+    pub(super) fn ask_afresh(&mut self, id: BatchId, tree: &mut Tree, io: &mut Io) {
         let Some(held) = self.pile.get_mut(id) else { return };
         held.counted_by.clear();
         (held.asking, held.waits) = (None, 0);
@@ -80,12 +88,14 @@ impl Ledgers {
     }
 
     pub fn copies(&self) -> BTreeMap<LedgerId, LedgerCopy> {
-        let copy =
-            |book: &Book| match (book.past, book.awaited.is_empty() && book.behind.is_empty()) {
-                (Past::Known | Past::Missing, true) => LedgerCopy::Whole,
-                (Past::Known, false) => LedgerCopy::Unconfirmed,
-                _ => LedgerCopy::Empty,
-            };
+        let copy = |book: &Book| match (
+            book.past,
+            book.awaited.is_empty() && book.behind.is_empty() && book.talks.pursued.is_empty(),
+        ) {
+            (Past::Known | Past::Missing | Past::Sealed, true) => LedgerCopy::Whole,
+            (Past::Known | Past::Sealed, false) => LedgerCopy::Unconfirmed,
+            _ => LedgerCopy::Empty,
+        };
         self.books.values().map(|book| (book.id, copy(book))).collect()
     }
 

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{book::Book, past::Past};
+use super::book::Book;
 use crate::{
     EdgeId, Millis,
     edge::{
@@ -234,7 +234,7 @@ impl Book {
     /// The one mate that answers, if the other does not and this keeper is free to pledge.
     fn wish(&self, io: &Io) -> Option<EdgeId> {
         let [first, second] = self.mates[..] else { return None };
-        let is_whole = self.awaited.is_empty() && self.past == Past::Known;
+        let is_whole = self.awaited.is_empty() && self.may_fold();
         match [first, second].map(|mate| io.links.is_alive(mate, io.now)) {
             [true, false] if is_whole => Some(first),
             [false, true] if is_whole => Some(second),

@@ -25,18 +25,25 @@ pub(super) enum Past {
     Known,
     /// The seat has just moved here, and the mates have yet to say what they know.
     Inherited,
+    /// It is [given up](super::sealing). The book records what is in doubt.
+    Sealed,
 }
 
 impl Book {
     /// Looks into the past of a book whose edge has caught up. Says whether it has just been found.
     pub(super) fn trace_past(&mut self, tree: &mut Tree, io: &mut Io) -> bool {
-        if self.past == Past::Known || self.past == Past::Inherited && !self.awaited.is_empty() {
+        if self.may_fold() || self.past == Past::Inherited && !self.awaited.is_empty() {
             return false;
         }
-        let is_short = tree.exceeds(self.id.into(), self.applied_totals.settle());
+        let counted = self.applied_totals.settle();
+        let is_short =
+            tree.published(self.id.into()).any(|(slot, total)| total > counted.get(slot));
         if is_short && !self.is_publishing() {
             // A mate may have found its past, and published, since it last answered.
             self.await_mates();
+            // An only child's totals are in its parent alone, which may yet get more children.
+            tree.count(self.id.into(), Vec::from_iter(tree.published(self.id.into())).into_iter());
+            tree.save(io.disk);
         }
         self.set_past(if is_short { Past::Missing } else { Past::Known }, tree, io);
         !is_short
@@ -47,6 +54,19 @@ impl Book {
             self.publish_all(tree);
             self.checkpoint(&mut tree.cells, io.disk);
         }
+    }
+
+    pub(super) fn may_fold(&self) -> bool {
+        matches!(self.past, Past::Known | Past::Sealed)
+    }
+
+    /// What other edges know of and this book lacks, summed over the cells.
+    pub(super) fn uncounted(&self, tree: &Tree) -> u64 {
+        let counted = self.applied_totals.to_vector();
+        let published = tree.published(self.id.into()).filter(|_| self.past != Past::Sealed);
+        published
+            .map(|(slot, total)| total.saturating_sub(counted.get(slot)))
+            .fold(0, u64::saturating_add)
     }
 
     pub(super) fn is_publishing(&self) -> bool {

@@ -35,9 +35,12 @@ impl Slice {
     /// The updates above `after`, up to and including `last`. Both must lie within the batch.
     pub fn cut(batch: &Batch, updates: &Updates, after: u64, last: u64, cells: &mut Cells) -> Self {
         let [from, to] = [after, last].map(|seq| (seq - batch.id.after) as usize);
-        let [start, end] = [from, to].map(|count| updates.mark_after(batch.base(), count));
+        let [start, end] = match batch.is_filler() {
+            true => [after, last].map(|seq| Mark { seq, chain: batch.chain }),
+            false => [from, to].map(|count| updates.mark_after(batch.base(), count)),
+        };
         // Only a faulty edge passes on cells that the application lacks. Every keeper skips them.
-        let Some(slots) = cells.slots(updates.cells()) else {
+        let Some(slots) = cells.slots(updates.cells()).filter(|_| !batch.is_filler()) else {
             let (slots, amounts, combines) = Default::default();
             return Self { start, end, slots, amounts, combines };
         };

@@ -212,8 +212,8 @@ impl Tree {
         has_risen
     }
 
-    /// Whether a ledger is known to have counted more of some cell than `counted`.
-    pub fn exceeds(&self, leaf: Node, counted: &Vector<u64>) -> bool {
+    /// What one of this edge's ledgers is known to have counted.
+    pub fn published(&self, leaf: Node) -> impl Iterator<Item = (Slot, u64)> {
         let mut place = self.places[&leaf];
         // No other edge holds an only child, but its parent has the same totals.
         while let parent @ Some(above) = self.nodes[place].parent
@@ -221,7 +221,7 @@ impl Tree {
         {
             place = above;
         }
-        self.nodes[place].values.iter().any(|(slot, value)| value > counted.get(slot))
+        self.nodes[place].values.iter()
     }
 
     pub fn total(&self, cell: &Cell) -> u64 {

@@ -116,6 +116,11 @@ impl Tree {
         }
     }
 
+    /// Takes all that was heard off `disk`.
+    pub fn erase(disk: &mut dyn Storage) {
+        [Space::Tree, Space::Floor].iter().for_each(|space| disk.delete_prefix(&space.key(&[])));
+    }
+
     /// Stores every node, in place of all that was stored.
     pub fn save(&mut self, disk: &mut dyn Storage) {
         disk.delete_prefix(&Space::Tree.key(&[]));

@@ -1,0 +1,105 @@
+//! `driftwood backup`: a snapshot of one whole keeper of each ledger. Each has all the tables too.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    time::Instant,
+};
+
+use anyhow::{Context, Result, ensure};
+use driftwood_client::{Client, Profile, api::ClusterStatus};
+use driftwood_store::{SNAPSHOT_FILE, verify_snapshot};
+use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
+use rayon::{ThreadPoolBuilder, prelude::*};
+use serde_json::json;
+
+use super::{
+    Site,
+    manifest::{Manifest, Snapshot, now_ms},
+};
+use crate::{answer::Answer, operator::status::survey, text::counted};
+
+const EDGES_AT_ONCE: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A folder that does not exist yet.
+    #[arg(value_name = "DIR")]
+    backup: PathBuf,
+    #[command(flatten)]
+    site: Site,
+}
+
+pub fn run(Options { backup, site }: &Options) -> Result<()> {
+    let (mut folder, began_ms, began) = (site.folder()?, now_ms(), Instant::now());
+    let profile = folder.administrator()?;
+    let mut client = Client::starting_at(&profile, 0)?;
+    let charter = client.charter()?;
+    ensure!(charter.layout.is_settled(), "seats are moving; finish that change first");
+    let sources = choose_sources(&survey::take(&profile, &ProgressBar::hidden())?)?;
+    fs::create_dir(backup).with_context(|| format!("cannot make {}", backup.display()))?;
+
+    let style = ProgressStyle::with_template("{bar:40} {pos} of {len} snapshots, {eta} left")?;
+    let progress = ProgressBar::new(sources.len() as u64).with_style(style);
+    let take = |(edge, ledgers)| {
+        let snapshot = take(&profile, backup, edge, ledgers, began);
+        progress.inc(1);
+        snapshot.with_context(|| format!("no snapshot of edge {edge}; try again"))
+    };
+    let threads = ThreadPoolBuilder::new().num_threads(EDGES_AT_ONCE).build()?;
+    let snapshots: Result<Vec<_>> = threads.install(|| sources.into_par_iter().map(take).collect());
+    progress.finish_and_clear();
+    let snapshots = snapshots?;
+    ensure!(client.charter()?.era() == charter.era(), "the cluster changed meanwhile; try again");
+
+    folder.record(&charter)?;
+    fs::copy(folder.path().join("cluster.toml"), backup.join("cluster.toml"))?;
+    let text = format!(
+        "{} has {} in {}: {}, in {:.1?}. It has none of the cluster's keys.",
+        backup.display(),
+        counted(charter.layout.ledgers().len(), "ledger"),
+        counted(snapshots.len(), "snapshot"),
+        DecimalBytes(snapshots.iter().map(|it| it.bytes).sum()),
+        began.elapsed(),
+    );
+    let (cluster, restoration) = (folder.file().id, charter.restoration);
+    let manifest = Manifest { cluster, began_ms, restoration, layout: charter.layout, snapshots };
+    manifest.save(backup)?;
+    Answer::new(text, json!(manifest)).print(site.json)
+}
+
+/// The edges to copy, each with the ledgers that it is chosen for.
+fn choose_sources(survey: &ClusterStatus) -> Result<BTreeMap<u16, Vec<u16>>> {
+    let well = survey.edges.iter().filter(|edge| edge.trouble.is_none());
+    let well = BTreeSet::from_iter(well.map(|edge| edge.edge));
+    let mut sources = BTreeMap::<_, Vec<_>>::new();
+    for (&id, ledger) in &survey.ledgers {
+        let lacking = &(&ledger.recovering | &ledger.behind) | &ledger.destroyed;
+        let whole = &(&ledger.keepers & &well) - &lacking;
+        let edge = whole.iter().find(|edge| sources.contains_key(*edge)).or(whole.last());
+        let edge = edge
+            .with_context(|| format!("no keeper has all of ledger {id}; see `driftwood status`"))?;
+        sources.entry(*edge).or_default().push(id);
+    }
+    Ok(sources)
+}
+
+fn take(
+    profile: &Profile,
+    backup: &Path,
+    edge: u16,
+    ledgers: Vec<u16>,
+    began: Instant,
+) -> Result<Snapshot> {
+    let (mut client, folder) =
+        (Client::only_at(profile, edge.into())?, Snapshot::folder(backup, edge));
+    fs::create_dir(&folder)?;
+    io::copy(&mut client.snapshot()?, &mut File::create_new(folder.join(SNAPSHOT_FILE))?)?;
+    // An edge that has started since it was chosen may have done so on another disk.
+    let chosen_s = began.elapsed().as_secs();
+    ensure!(client.status()?.uptime_s >= chosen_s, "it has just started again");
+    verify_snapshot(&folder)?;
+    Snapshot::of(&folder, edge, ledgers)
+}

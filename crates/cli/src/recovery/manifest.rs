@@ -1,0 +1,87 @@
+//! What a backup holds. The manifest is written last, so a folder without one is no backup.
+
+use std::{
+    fs::{self, File},
+    io::{BufRead, BufReader},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use driftwood_protocol::Layout;
+use driftwood_store::SNAPSHOT_FILE;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+const FILE_NAME: &str = "manifest.json";
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    /// The cluster's id.
+    pub cluster: u64,
+    /// All that was folded by then is in it. In milliseconds since 1970.
+    pub began_ms: u64,
+    pub restoration: u64,
+    pub layout: Layout,
+    pub snapshots: Vec<Snapshot>,
+}
+
+/// One edge's database.
+#[derive(Serialize, Deserialize)]
+pub struct Snapshot {
+    pub edge: u16,
+    /// The ledgers of which it is the backup.
+    pub ledgers: Vec<u16>,
+    pub bytes: u64,
+    pub xxh3: String,
+}
+
+impl Manifest {
+    pub fn load(backup: &Path) -> Result<Self> {
+        let text = fs::read(backup.join(FILE_NAME));
+        let text = text.with_context(|| format!("{} is no finished backup", backup.display()))?;
+        serde_json::from_slice(&text).context("the backup's manifest is damaged")
+    }
+
+    pub fn save(&self, backup: &Path) -> Result<()> {
+        let file = File::create_new(backup.join(FILE_NAME))?;
+        serde_json::to_writer(&file, self)?;
+        file.sync_all()?;
+        Ok(File::open(backup)?.sync_all()?)
+    }
+}
+
+impl Snapshot {
+    pub fn folder(backup: &Path, edge: u16) -> PathBuf {
+        backup.join(format!("edge-{edge}"))
+    }
+
+    /// Describes the snapshot in `folder`, and puts it on disk for good.
+    pub fn of(folder: &Path, edge: u16, ledgers: Vec<u16>) -> Result<Self> {
+        let mut file = BufReader::new(File::open(folder.join(SNAPSHOT_FILE))?);
+        let mut hash = Xxh3::new();
+        while let chunk @ [_, ..] = file.fill_buf()? {
+            hash.update(chunk);
+            let bytes = chunk.len();
+            file.consume(bytes);
+        }
+        file.get_ref().sync_all()?;
+        File::open(folder)?.sync_all()?;
+        let (bytes, xxh3) =
+            (file.get_ref().metadata()?.len(), format!("{:032x}", hash.digest128()));
+        Ok(Self { edge, ledgers, bytes, xxh3 })
+    }
+
+    /// Copies it from `backup` into `folder`, and checks the copy.
+    pub fn copy(&self, backup: &Path, folder: &Path) -> Result<()> {
+        let source = Self::folder(backup, self.edge).join(SNAPSHOT_FILE);
+        fs::copy(&source, folder.join(SNAPSHOT_FILE))
+            .with_context(|| format!("cannot copy {}", source.display()))?;
+        let is_sound = Self::of(folder, self.edge, Vec::new())?.xxh3 == self.xxh3;
+        ensure!(is_sound, "{} is damaged; use another backup", source.display());
+        Ok(())
+    }
+}
+
+pub fn now_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}

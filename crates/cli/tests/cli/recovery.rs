@@ -1,0 +1,271 @@
+//! Keepers that are gone, ledgers that are lost, and backups.
+
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use driftwood::{App, Config, Device, Stage};
+use driftwood_client::{Client, Profile, api::Durability};
+use driftwood_edge::cluster::{Addresses, ClusterFolder};
+use serde_json::{Value as Json, json};
+
+use crate::harness::{Desk, PINECREST, Running, assert_says, eventually};
+
+/// A cluster whose edges the test starts and kills one by one.
+struct Site {
+    edges: Vec<Option<Running>>,
+    desk: Desk,
+}
+
+impl Site {
+    fn new(edges: usize) -> Self {
+        let desk = Desk::new(PINECREST);
+        ClusterFolder::create(&desk.path("driftwood-cluster"), Addresses::loopback(edges).unwrap())
+            .unwrap();
+        let mut site = Self { edges: (0..edges).map(|_| None).collect(), desk };
+        site.start(0..edges);
+        site.desk.run("status --wait 60");
+        site
+    }
+
+    fn start(&mut self, seats: impl IntoIterator<Item = usize>) {
+        for seat in seats {
+            let serve = format!(
+                "serve app.sql --cluster driftwood-cluster --edge {seat} --exit-with-parent"
+            );
+            self.edges[seat] = Some(self.desk.start(&serve));
+        }
+    }
+
+    fn kill(&mut self, seat: usize) {
+        let mut edge = self.edges[seat].take().unwrap();
+        edge.child.kill().unwrap();
+        edge.child.wait().unwrap();
+    }
+
+    fn destroy(&mut self, seats: impl IntoIterator<Item = usize>) {
+        for seat in seats {
+            self.kill(seat);
+            fs::remove_dir_all(self.desk.path(&format!("driftwood-cluster/data/{seat}"))).unwrap();
+        }
+    }
+
+    /// A phone that has met `seat`, and made its ledger its home.
+    fn phone(&self, name: &str, seat: usize) -> Device {
+        self.desk.run(&format!("token {name} --role phone --home {} --save {name}.toml", seat / 3));
+        let Profile { mut edges, ca, token } =
+            Profile::load(&self.desk.path(&format!("{name}.toml"))).unwrap();
+        edges.rotate_left(seat);
+        let mut config = Config::new(App::from_sql(PINECREST).unwrap(), edges, ca, token);
+        config.store.witness_folder = self.desk.path("witnesses");
+        let phone = Device::open(self.desk.path(name), config).unwrap();
+        phone.subscribe("ads").unwrap();
+        phone.sync().unwrap();
+        phone
+    }
+
+    fn ledger(&self, id: u16) -> Json {
+        let output = self.desk.feed("status --json", "").unwrap_or_else(|failed| failed);
+        output.lines().next().unwrap().parse::<Json>().unwrap()["ledgers"][id.to_string()].clone()
+    }
+
+    fn add_campaign(&self, id: i64) {
+        self.desk.run("write insert contracts id=1 active=true");
+        self.desk
+            .run(&format!("write insert campaigns id={id} contract=1 cap=1000000000 payload=YWQ="));
+    }
+
+    fn count_at(&self, seat: usize, campaign: i64) -> Option<u64> {
+        let page =
+            self.desk.feed(&format!("read impressions {campaign} --at {seat} --json"), "").ok()?;
+        Some(page.parse::<Json>().unwrap()["rows"][0]["count"].as_u64().unwrap_or(0))
+    }
+
+    #[track_caller]
+    fn assert_counts(&self, campaign: i64, count: u64) {
+        for seat in 0..self.edges.len() {
+            eventually(|| self.count_at(seat, campaign) >= Some(count));
+        }
+        self.desk.run("status --wait 60");
+        assert_eq!(self.count_at(0, campaign), Some(count));
+    }
+}
+
+/// Syncs until the phone has let go of everything.
+fn drain(phone: &Device) {
+    eventually(|| {
+        let is_safe = phone.sync().is_ok_and(|report| report.safe && report.current);
+        is_safe && phone.status().is_ok_and(|it| it.folded + it.in_doubt == it.saved)
+    });
+}
+
+/// Adds 1 to campaign 7, `count` times, each in a batch of its own.
+fn add_singly(profile: &Profile, seat: usize, count: usize) {
+    let add = json!([{ "op": "add", "variable": "impressions", "key": [7], "amount": 1 }]);
+    let add_some = || {
+        let mut client = Client::only_at(profile, seat).unwrap();
+        for _ in 0..count / 20 {
+            client.write(serde_json::from_value(add.clone()).unwrap(), Durability::Safe).unwrap();
+        }
+    };
+    thread::scope(|scope| (0..20).for_each(|_| _ = scope.spawn(add_some)));
+}
+
+#[test]
+fn the_mates_of_a_dead_keeper_fold_without_it_even_after_one_is_wiped() {
+    let mut site = Site::new(3);
+    site.kill(2);
+    add_singly(&site.desk.profile(), 0, 2400);
+    eventually(|| site.ledger(0)["unfolded_batches"] == 0);
+    site.desk.fails("status", "Of 1 ledger: 1 short of copies, 0 not folding.");
+    site.desk.fails("status", "nothing piles up. Start edge 2, or if it is gone");
+
+    for seat in [0, 1] {
+        site.destroy([seat]);
+        site.start([seat]);
+        eventually(|| site.ledger(0)["copies"] == 2);
+        add_singly(&site.desk.profile(), seat, 20);
+        eventually(|| site.ledger(0)["unfolded_batches"] == 0);
+    }
+    site.start([2]);
+    site.assert_counts(7, 2440);
+    assert_eq!(site.ledger(0)["copies"], 3);
+}
+
+#[test]
+fn a_sealed_ledger_keeps_its_totals_releases_its_phones_and_reports_what_they_held() {
+    let mut site = Site::new(6);
+    let (holder, idler) = (site.phone("holder", 0), site.phone("idler", 1));
+    for phone in [&holder, &idler] {
+        phone.add("impressions", 7, 50).unwrap();
+        drain(phone);
+    }
+    site.assert_counts(7, 100);
+    let held = [(7, 2), (8, 3), (7, 4)].map(|(key, n)| holder.add("impressions", key, n).unwrap());
+    site.desk.fails("ledger seal 0", "edge 0 has a copy of ledger 0");
+
+    site.destroy(0..3);
+    site.desk.fails("status", "Ledger 0: No keeper answers");
+    site.desk.fails("ledger seal 0", "edge 0 does not answer, and may still have ledger 0");
+    site.start(0..3);
+    eventually(|| site.ledger(0)["destroyed"] == json!([0, 1, 2]));
+    site.desk.fails("status", "`driftwood ledger seal 0`");
+    for _ in 0..2 {
+        assert_says(&site.desk.run("ledger seal 0"), "Edge 0 now counts in ledger 2");
+    }
+
+    for phone in [&holder, &idler] {
+        drain(phone);
+        phone.add("impressions", 7, 1).unwrap();
+        drain(phone);
+    }
+    assert_eq!(held.map(|write| holder.stage(write).unwrap()), [Stage::InDoubt; 3]);
+    assert_eq!([&holder, &idler].map(|it| it.status().unwrap().in_doubt), [3, 0]);
+    site.desk.run("write add impressions 7 --at 1");
+    site.assert_counts(7, 103);
+
+    site.destroy([0, 1, 3, 4]);
+    site.start([0, 1, 3, 4]);
+    site.desk.run("status --wait 60");
+    site.desk.run("write add impressions 7 --at 4");
+    site.assert_counts(7, 104);
+    let doubts = site.desk.json("ledger doubts 0");
+    let key = |key, value| json!({ "variable": "impressions", "key": [key], "value": value });
+    assert_eq!(doubts["keys"], json!([key(7, 6), key(8, 3)]));
+    assert_says(&site.desk.run("ledger doubts 0"), "3 updates to 2 keys, from 1 writer.");
+}
+
+#[test]
+fn a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exactly() {
+    let mut site = Site::new(6);
+    site.add_campaign(7);
+    let phones = [0, 1, 3, 4].map(|seat| site.phone(&format!("phone-{seat}"), seat));
+    let total = |figure: fn(driftwood::Status) -> u64| -> u64 {
+        phones.iter().map(|phone| figure(phone.status().unwrap())).sum()
+    };
+    let is_over = AtomicBool::new(false);
+    let play = |phone: &Device| {
+        while !is_over.load(Relaxed) {
+            phone.add("impressions", 7, 1).unwrap();
+            assert!(phone.sync().unwrap().safe);
+        }
+    };
+    let (folded_before, saved_after) = thread::scope(|scope| {
+        phones.iter().for_each(|phone| _ = scope.spawn(|| play(phone)));
+        eventually(|| total(|it| it.folded) > 40);
+        let folded_before = total(|it| it.folded);
+        let said = site.desk.feed("backup saved", "");
+        let saved_after = total(|it| it.saved);
+        eventually(|| total(|it| it.folded) > saved_after + 40);
+        is_over.store(true, Relaxed);
+        assert_says(&said.unwrap(), "2 ledgers in 2 snapshots");
+        (folded_before, saved_after)
+    });
+    site.add_campaign(8);
+    eventually(|| phones[0].sync().is_ok() && phones[0].rows("ads").unwrap().len() == 2);
+    phones.iter().for_each(drain);
+    let mut listener = phones[0].listen("ads").unwrap();
+    while listener.next(Duration::ZERO).unwrap().is_some() {}
+    phones.iter().for_each(|phone| _ = phone.add("impressions", 7, 1000).unwrap());
+
+    site.desk.fails("restore saved --all", "some edges still run");
+    site.destroy(0..6);
+    site.desk.run("restore saved --all");
+    site.desk.fails("restore saved --all", "is not empty");
+    site.start(0..6);
+    eventually(|| {
+        (0..2).all(|id| site.ledger(id)["copies"] == 3 && site.ledger(id)["unfolded_batches"] == 0)
+    });
+    site.desk.run("status --wait 60");
+    let restored = site.count_at(0, 7).unwrap();
+    assert!((folded_before..=saved_after).contains(&restored), "{folded_before} {restored}");
+
+    for phone in &phones {
+        drain(phone);
+        phone.add("impressions", 7, 1).unwrap();
+        drain(phone);
+        assert_eq!(phone.rows("ads").unwrap().len(), 1, "it keeps a campaign that was lost");
+        assert_eq!(
+            phone.status().map(|it| (it.writers, it.forks, it.in_doubt)).unwrap(),
+            (1, 0, 0)
+        );
+    }
+    assert!(listener.next(Duration::ZERO).unwrap().is_some());
+    add_singly(&site.desk.profile(), 5, 20);
+    site.assert_counts(7, restored + 4004 + 20);
+    site.add_campaign(9);
+    eventually(|| phones[0].sync().is_ok() && phones[0].rows("ads").unwrap().len() == 2);
+}
+
+#[test]
+fn a_ledger_that_is_restored_alone_is_found_short_and_sealed_without_masking() {
+    let mut site = Site::new(6);
+    add_singly(&site.desk.profile(), 0, 20);
+    site.assert_counts(7, 20);
+    site.desk.run("backup saved");
+    add_singly(&site.desk.profile(), 0, 40);
+    site.assert_counts(7, 60);
+
+    site.destroy([4]);
+    site.desk.run("restore saved --edge 4");
+    site.start([4]);
+    site.assert_counts(7, 60);
+
+    site.destroy(0..3);
+    site.desk.run("restore saved --edge 1");
+    site.start(0..3);
+    eventually(|| site.ledger(0)["uncounted"] == 40 && site.ledger(0)["copies"] == 3);
+    assert_says(&site.desk.run("status --wait 60"), "`driftwood ledger seal 0 --anyway`");
+    site.desk.run("ledger seal 0 --anyway");
+    site.desk.run("write add impressions 7 --at 1");
+    site.assert_counts(7, 61);
+
+    let file = site.desk.path("saved/edge-2/driftwood.db");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[5000] ^= 1;
+    fs::write(&file, bytes).unwrap();
+    site.desk.fails("restore saved --edge 2 --data elsewhere", "is damaged");
+}

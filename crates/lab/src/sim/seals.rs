@@ -1,0 +1,173 @@
+//! Histories in which a ledger loses all its disks, and is sealed.
+//!
+//! Every phone must then be released, and each update that one is told is in doubt must be in every
+//! keeper's report, once. Later counts must add up exactly, though each edge is wiped in turn.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use driftwood_flow::TallyOp;
+use driftwood_protocol::{
+    Charter, EdgeId, Goal, LedgerId, Progress, Refusal, Request, Response, Steward, Testimony,
+    Update, device::Stage,
+};
+use rand::{RngExt, seq::IteratorRandom};
+
+use super::{disk::Disk, faults::Fault, record::Probe, schema::relation, world::World};
+
+/// How often an administrator tries, a round or two seconds apart.
+const ATTEMPTS: usize = 100;
+
+impl World {
+    /// Starts from a sound cluster, and returns how long the last agreement took.
+    pub fn outlast_a_ledger(&mut self) -> Result<u64> {
+        let ledger = self.layout.ledgers().choose(&mut self.rng).context("no ledger")?;
+        let keepers = self.layout.keepers(ledger).to_vec();
+        let faults = std::mem::take(&mut self.mix.faults);
+        self.count_exactly_at(&keepers[..1])?;
+        // What is lost in the middle of a report may have reached a parent, and not its leaf.
+        let is_quiet = self.rng.random_bool(0.5);
+        self.act_for(3000)?;
+        self.run_for(if is_quiet { 5000 } else { 0 })?;
+        self.tell_story(format!("FAULT ledger {ledger} loses all its disks"));
+        let backup = self.node(keepers[0]).disk.backup();
+        keepers.iter().for_each(|&keeper| self.replace_disk(keeper, Disk::default()));
+        self.record.sealed = Some(ledger);
+        self.act_for(4000)?;
+
+        self.mix.faults = faults;
+        self.mix.duration_ms = self.now + 10_000;
+        self.act_and_strike();
+        let charter = self.seal(ledger)?;
+        if self.rng.random_bool(0.5) {
+            self.tell_story(format!("the disk of edge {} turns up", keepers[0]));
+            self.replace_disk(keepers[0], backup);
+        }
+        self.succeed(ledger, charter)?;
+        self.run_for(self.mix.duration_ms.saturating_sub(self.now))?;
+        self.heal_and_judge()?;
+        self.release_phones()?;
+
+        for edge in self.layout.edges() {
+            self.replace_disk(edge, Disk::default());
+            self.run_for(4000)?;
+            ensure!(!self.node(edge).is_damaged, "edge {edge} does not recover");
+        }
+        self.inject(Fault::TotalPowerCut, keepers[0], 0, 400)?;
+        keepers.iter().try_for_each(|&keeper| self.check_doubts(keeper, ledger))?;
+        if is_quiet {
+            self.count_exactly_at(&Vec::from_iter(self.layout.edges()))?;
+        }
+        self.heal_and_judge()
+    }
+
+    fn seal(&mut self, ledger: LedgerId) -> Result<Charter> {
+        for attempt in 0..ATTEMPTS {
+            // A ledger that has counted all its published totals again cannot tell that it was lost.
+            let (keeper, anyway) = (self.layout.keepers(ledger)[attempt % 3], attempt >= 20);
+            if let Some(Ok(Response::Amended(it))) =
+                self.call_and_wait(keeper, Request::Seal { ledger, anyway })?
+            {
+                self.tell_story(format!("edge {keeper} seals ledger {ledger}"));
+                return Ok(it.charter);
+            }
+            self.run_for(500)?;
+        }
+        bail!("ledger {ledger} cannot be sealed")
+    }
+
+    fn succeed(&mut self, ledger: LedgerId, charter: Charter) -> Result<()> {
+        let mut steward = Steward::new(Goal::Succeed(ledger), charter, self.rng.random());
+        for _ in 0..ATTEMPTS {
+            let mut testimonies = Vec::<Testimony>::new();
+            for edge in steward.audience() {
+                let request = Request::Amend(steward.charter().clone().into());
+                if let Some(Ok(Response::Amended(it))) = self.call_and_wait(edge, request)? {
+                    testimonies.push(*it);
+                }
+            }
+            match steward.hear(&testimonies)? {
+                Progress::Done => {
+                    self.layout = steward.charter().layout.clone();
+                    return Ok(());
+                }
+                Progress::Moving => {}
+                _ => self.run_for(1000)?,
+            }
+        }
+        bail!("ledger {ledger} gets no successor")
+    }
+
+    fn release_phones(&mut self) -> Result<()> {
+        for number in 0..self.phones.len() {
+            for _ in 0..8 {
+                let edge = self.any_edge();
+                self.sync(number, edge)?;
+                self.run_for(1000)?;
+            }
+            let device = &mut self.phones[number].device;
+            let status = device.status();
+            let has_moved = Some(status.home) != self.record.sealed;
+            let is_free = status.folded + status.in_doubt == status.saved && has_moved;
+            let holds_nothing = status.folded == status.safe && device.begin_sync().unsent() == 0;
+            ensure!(is_free && holds_nothing, "phone {number} is not released: {status:?}");
+        }
+        Ok(())
+    }
+
+    fn check_doubts(&mut self, keeper: EdgeId, ledger: LedgerId) -> Result<()> {
+        let mut answer = None;
+        for _ in 0..ATTEMPTS {
+            answer = self.call_and_wait(keeper, Request::Doubts(ledger, None))?;
+            if !matches!(answer, None | Some(Err(Refusal::CatchingUp))) {
+                break;
+            }
+            self.run_for(500)?;
+        }
+        let Some(Ok(Response::Doubts(doubts))) = answer else { bail!("edge {keeper}: {answer:?}") };
+        let sums = doubts.cells.into_iter().map(|(cell, amount)| Update { cell, amount });
+        let sums = Vec::from_iter(sums.filter(|sum| Probe::of(sum).is_some()));
+        let is_doubled = sums.iter().any(|sum| sum.amount & 0xaaaa_aaaa_aaaa_aaaa != 0);
+        ensure!(!is_doubled, "edge {keeper} reports a write twice: {sums:?}");
+        let mut told = BTreeMap::new();
+        for phone in &self.phones {
+            let claims = phone.folder.claims.iter();
+            let claims = claims.filter(|&&(write, _)| phone.device.stage(write) == Stage::InDoubt);
+            told.extend(claims.map(|&(_, claim)| (claim, self.record.claims[claim].effect)));
+        }
+        for probe in told.values().copied().filter_map(Probe::of_effect) {
+            // A copy of its phone may have been told that it was folded, and so counted.
+            let is_counted = self.read_edge(keeper)?.levels[&probe.place()].up >= probe.amount();
+            let is_excused = is_counted && self.mix.copies_phones();
+            let is_reported = sums.iter().any(|sum| probe.is_in(sum));
+            ensure!(is_reported || is_excused, "edge {keeper} does not report {probe:?}");
+            *self.paths.entry("doubts_checked").or_default() += 1;
+        }
+        let reported: u64 = doubts.writers.iter().map(|&(_, updates)| updates).sum();
+        let probes: u64 = sums.iter().map(|sum| u64::from(sum.amount.count_ones())).sum();
+        let least = if self.mix.copies_phones() { probes } else { told.len() as u64 };
+        ensure!(reported >= least, "edge {keeper} reports {reported} updates of {least}");
+        Ok(())
+    }
+
+    /// Adds 1 to a count at each of `edges`, and checks that every edge then shows just that.
+    fn count_exactly_at(&mut self, edges: &[EdgeId]) -> Result<()> {
+        self.run_for(8000)?;
+        let (tally, key) = (relation("impressions"), 0);
+        let count = |world: &Self, edge| -> Result<u64> {
+            Ok(world.read_edge(edge)?.levels.get(&(tally, key)).map_or(0, |level| level.up))
+        };
+        let expected = count(self, edges[0])? + edges.len() as u64;
+        for &edge in edges {
+            let write = self.tally_write((tally, key, TallyOp::Add(1)));
+            self.write_at(edge, write, false);
+        }
+        self.run_for(8000)?;
+        for edge in self.layout.edges() {
+            let shown = count(self, edge)?;
+            ensure!(shown == expected, "edge {edge} counts {shown}, and not {expected}");
+        }
+        *self.paths.entry("exact_counts_checked").or_default() += 1;
+        Ok(())
+    }
+}
