@@ -162,10 +162,10 @@ impl Replica {
         self.derived.tallies.level(tally, key)
     }
 
-    /// A rise of one key by less than this changes no view, unless a table changes too.
-    #[inline]
-    pub fn headroom(&self, tally: RelationId, key: &Key) -> u64 {
-        self.derived.tallies.headroom(tally, key)
+    /// For each key of one integer: a rise by less than this changes no view, unless a table
+    /// changes too.
+    pub fn headrooms(&self, tally: RelationId, keys: &[i64]) -> Vec<u64> {
+        self.derived.tallies.headrooms(tally, keys)
     }
 
     /// Finishes everything merged and raised since the last step, and reports it as one update.

@@ -51,10 +51,16 @@ impl Slots {
         }
     }
 
-    /// The slot of `key`, or one whose alarm is no higher than it would be.
+    /// The slot of each integer key, or one whose alarm is no higher than its would be.
     #[inline]
-    pub fn get_or_default(&self, key: &Key) -> Slot {
-        self.get(key).copied().unwrap_or(Slot { up: 0, alarm: self.absent_alarm })
+    pub fn of_ints(&self, keys: &[i64]) -> impl Iterator<Item = Slot> {
+        let absent = Slot { up: 0, alarm: self.absent_alarm };
+        keys.iter().map(move |&key| match key {
+            0..SMALL_KEYS => {
+                *self.place(key as usize).and_then(|at| self.pages.get(at)).unwrap_or(&absent)
+            }
+            _ => *self.hashed.get(&key.into()).unwrap_or(&absent),
+        })
     }
 
     #[inline]

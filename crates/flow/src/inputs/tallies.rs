@@ -105,11 +105,12 @@ impl Tallies {
         self.get(id).map(|tally| tally.level(key)).unwrap_or_default()
     }
 
-    /// How far `key` is from its alarm.
-    #[inline]
-    pub fn headroom(&self, id: RelationId, key: &Key) -> u64 {
-        let slot = self.get(id).map(|tally| tally.slots.get_or_default(key));
-        slot.filter(|slot| slot.alarm != RUNG).map_or(0, |slot| slot.alarm.saturating_sub(slot.up))
+    /// How far each key is from its alarm. The loop is so short that its cache misses overlap.
+    pub fn headrooms(&self, id: RelationId, keys: &[i64]) -> Vec<u64> {
+        let Some(tally) = self.get(id).filter(|_| self.rung.is_empty()) else {
+            return vec![0; keys.len()];
+        };
+        tally.slots.of_ints(keys).map(|slot| slot.alarm.saturating_sub(slot.up)).collect()
     }
 
     /// Asks to hear when `key` reaches `count`.

@@ -101,6 +101,11 @@ impl Known {
 }
 
 impl Numberer<'_> {
+    /// Call it often. A phone that has something new waits for all the others, and they for it.
+    pub fn give_way(&mut self) {
+        RwLockReadGuard::bump(&mut self.known);
+    }
+
     pub fn dot(&mut self, dot: Dot) -> DotNumber {
         let page = (dot.actor, dot.seq / PAGE_DOTS);
         let first = self.known.pages.get(&page).copied().unwrap_or_else(|| {

@@ -203,18 +203,19 @@ impl Download {
         let piece = Piece::decode(self.course.request(), damaged.as_deref().unwrap_or(bytes))?;
         let mut reader = Reader { run, facts: run.facts.numberer(), sabotage };
         reader.merge(&piece, &mut received)?;
+        drop(reader);
 
-        let known = &*reader.facts.known;
-        let rows = LazyCell::new(|| run.shelf.rows(&received, known));
-        match self.course.advance(&piece, || rows.lacking(&received, known)) {
+        let known = || run.facts.numberer().known;
+        let rows = LazyCell::new(|| run.shelf.rows(&received, &known()));
+        match self.course.advance(&piece, || Arc::clone(&rows).lacking(&received, &known())) {
             Next::Continue => {
                 drop(rows);
                 self.staged = Some((received, floor));
             }
             Next::Restart => {}
             Next::Apply => {
-                let holding = run.shelf.hold(rows.clone(), &received.bounds, known);
-                let list = run.shelf.list(&holding, known, &run.plan);
+                let holding = run.shelf.hold(rows.clone(), &received.bounds, &known());
+                let list = run.shelf.list(&holding, &known(), &run.plan);
                 let cursor = postcard::to_stdvec(self.course.cursor()).expect("a cursor encodes");
                 view.0 = Some(Arc::new((cursor.as_slice().into(), holding)));
                 return Ok(Some((list, floor)));

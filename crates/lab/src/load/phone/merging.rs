@@ -38,9 +38,12 @@ pub(super) struct Reader<'a> {
 
 impl Reader<'_> {
     pub fn merge(&mut self, piece: &Piece<'_>, into: &mut Received) -> Result<(), Wrong> {
-        piece.walk(|part| match part {
-            Part::Item(item) => self.take(item, into),
-            Part::Bundle(bundle) => self.recall(bundle).map(|said| into.add(&said)),
+        piece.walk(|part| {
+            self.facts.give_way();
+            match part {
+                Part::Item(item) => self.take(item, into),
+                Part::Bundle(bundle) => self.recall(bundle).map(|said| into.add(&said)),
+            }
         })
     }
 
@@ -54,6 +57,7 @@ impl Reader<'_> {
         let (mut said, mut outcome) = (Received::default(), Ok(()));
         bundle.visit(|item| {
             if outcome.is_ok() {
+                self.facts.give_way();
                 outcome = self.take(item, &mut said);
             }
         })?;

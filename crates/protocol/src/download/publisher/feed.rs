@@ -89,7 +89,9 @@ impl Feed {
 
     /// Whether it is time for [`Self::tidy`].
     pub fn may_be_cluttered(&self) -> bool {
-        self.codebook.shape_count() + self.levels.len() > self.clutter_max
+        // Rows may have come since the limit was set, and finding it again takes a whole derivation.
+        let clutter_max = self.clutter_max.max(2 * self.rows.len() + CLUTTER_SLACK);
+        self.codebook.shape_count() + self.levels.len() > clutter_max
     }
 
     /// Starts afresh from the relation's present `state`, if that would drop most of what is held.

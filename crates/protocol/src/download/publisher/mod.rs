@@ -70,10 +70,9 @@ impl Publisher {
         self.replica.raise_all(levels);
     }
 
-    /// A rise of one key by less than this changes nothing that is published, until the next edit.
-    #[inline]
-    pub fn headroom(&self, tally: RelationId, key: &Key) -> u64 {
-        self.replica.headroom(tally, key)
+    /// For each key: a rise by less than this changes nothing that is published, until the next edit.
+    pub fn headrooms(&self, tally: RelationId, keys: &[i64]) -> Vec<u64> {
+        self.replica.headrooms(tally, keys)
     }
 
     /// Whether edits have been merged since the last step.

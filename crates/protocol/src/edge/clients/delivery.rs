@@ -1,7 +1,7 @@
 //! One client's batch, from its arrival until there is something to tell the client.
 
 use crate::{
-    Cell, EdgeId, Millis, Receipt, Standing, Updates,
+    EdgeId, Millis, Receipt, Standing, Updates,
     batch::{Batch, BatchId},
     edge::{Io, Parts, ledger::Ledgers, tuning::DETOUR_MS},
 };
@@ -41,10 +41,9 @@ impl Delivery {
         let id = batch.id;
         let forked = parts.ledgers.take(&batch, updates, None, &mut parts.tree, io);
         let Parts { edits, ledgers, tree, .. } = parts;
-        let headroom = |cell: &Cell| edits.safe.headroom(cell.tally, &cell.key);
         match reflection {
             Reflection::Counts => drop(ledgers.reflect(id.ledger, updates, tree)),
-            Reflection::Published => ledgers.reflect_beyond(id, updates, headroom, tree),
+            Reflection::Published => ledgers.reflect_beyond(id, updates, &edits.safe, tree),
         }
         let inquiry = (!parts.ledgers.speaks_for(id.ledger)).then(|| {
             let untried = parts.ledgers.keepers_to_try(id.ledger, io).into_iter().rev().collect();

@@ -153,7 +153,7 @@ fn usage(
     {
         let used = usage.entry(group.tally).or_insert(Limits { amount: 0, keys: 0 });
         used.amount = used.amount.saturating_add(spent);
-        used.keys += group.cells().filter(|cell| tree.cells.find(cell).is_none()).count() as u64;
+        used.keys += tree.cells.count_unknown(group) as u64;
     }
     Ok(usage)
 }

@@ -10,8 +10,10 @@ use std::collections::BTreeSet;
 
 use super::{Ledgers, book::Book};
 use crate::{
-    Cell, LedgerId, Updates, WriterId,
+    LedgerId, Updates, WriterId,
     batch::BatchId,
+    cell::Keys,
+    download::Publisher,
     edge::tree::{Slot, Tree},
 };
 
@@ -38,12 +40,12 @@ impl Ledgers {
         slots
     }
 
-    /// As [`Self::reflect`], but may leave out each cell whose amount is below its `headroom`.
+    /// As [`Self::reflect`], but may leave out each cell that stays within its headroom in `publisher`.
     pub fn reflect_beyond(
         &mut self,
         id: BatchId,
         updates: &Updates,
-        headroom: impl Fn(&Cell) -> u64,
+        publisher: &Publisher,
         tree: &mut Tree,
     ) {
         let book = self.books.get(&id.ledger).filter(|book| book.unshown.sole == Some(id));
@@ -52,14 +54,18 @@ impl Ledgers {
             return drop(self.reflect(id.ledger, updates, tree));
         };
         let (mut amounts, mut raised) = (slice.slots.iter().zip(slice.amounts()), Vec::new());
-        updates.cells().iter().for_each(|cell| {
-            if let Some((&slot, &amount)) = amounts.next()
-                && amount >= headroom(&cell)
-            {
-                let before = book.applied_totals.at_least(slot);
-                raised.push((slot, tree.cells.combine(slot).apply(before, amount)));
+        for group in updates.cells().groups() {
+            let headrooms = match &group.keys {
+                Keys::Ints(keys) => publisher.headrooms(group.tally, keys),
+                Keys::Any(keys) => vec![0; keys.len()],
+            };
+            for (headroom, (&slot, &amount)) in headrooms.into_iter().zip(&mut amounts) {
+                if amount >= headroom {
+                    let before = book.applied_totals.at_least(slot);
+                    raised.push((slot, tree.cells.combine(slot).apply(before, amount)));
+                }
             }
-        });
+        }
         if book.is_publishing() {
             tree.count(book.id.into(), raised.into_iter());
         }

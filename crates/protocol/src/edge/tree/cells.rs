@@ -83,6 +83,17 @@ impl Cells {
         }
     }
 
+    /// How many of these cells have no slot.
+    pub fn count_unknown(&self, group: &Group) -> usize {
+        match &group.keys {
+            Keys::Ints(keys) if keys.iter().all(|key| (0..SMALL_KEYS).contains(key)) => {
+                let known = self.small(group.tally, group.lane);
+                keys.iter().filter(|&&key| *known.get(key as usize).unwrap_or(&0) == 0).count()
+            }
+            _ => group.cells().filter(|cell| self.find(cell).is_none()).count(),
+        }
+    }
+
     /// The slot of each cell, a new one if need be; `None` if the application lacks any of them.
     pub fn slots(&mut self, list: &CellList) -> Option<Vec<Slot>> {
         let mut slots = Vec::with_capacity(list.len());
