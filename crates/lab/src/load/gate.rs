@@ -22,6 +22,7 @@ const TURNS_PER_CORE: usize = 8;
 
 /// The way to the edges.
 pub struct Gate {
+    width: usize,
     connections: Semaphore,
     turns: Semaphore,
     ran_out: Notify,
@@ -32,8 +33,14 @@ impl Gate {
     pub fn new(edges: usize) -> Self {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         let spare = files.saturating_sub(FILES_RESERVED + FILES_PER_EDGE * edges);
-        let connections = Semaphore::new(spare.clamp(CONNECTIONS_MIN, CONNECTIONS_MAX));
-        Self { connections, turns: Semaphore::new(0), ran_out: Notify::new() }
+        let width = spare.clamp(CONNECTIONS_MIN, CONNECTIONS_MAX);
+        let connections = Semaphore::new(width);
+        Self { width, connections, turns: Semaphore::new(0), ran_out: Notify::new() }
+    }
+
+    /// How many connections the tool can afford at once.
+    pub fn width(&self) -> usize {
+        self.width
     }
 
     /// Waits in line. Keep the pass for as long as the connection.

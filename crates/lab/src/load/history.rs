@@ -31,8 +31,7 @@ pub const REAL_PHONES: usize = 100;
 const WRITE_ROWS_MAX: usize = 2000;
 const SCOUTS_AT_ONCE: usize = 128;
 /// An upload mostly waits for two commits, so many must be open to keep the edges busy.
-const VISITS_PER_EDGE: usize = 16;
-const VISITS_AT_ONCE: std::ops::Range<usize> = 256..2048;
+const VISITS_PER_EDGE: usize = 256;
 /// A thousand edges on one machine take minutes to start, and to merge the catalog.
 const PATIENCE: Duration = Duration::from_secs(600);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
@@ -44,8 +43,7 @@ pub async fn play(run: &Arc<Run>, real_phones: usize) -> anyhow::Result<Vec<Phon
     let mut editor = Editor::load_catalog(run).await?;
     let (stops, mut phones) = enrol(run, real_phones)?;
     phones.reserve_exact(stops.values().map(Vec::len).sum());
-    let at_once =
-        (VISITS_PER_EDGE * run.plan.edges()).clamp(VISITS_AT_ONCE.start, VISITS_AT_ONCE.end);
+    let at_once = run.gate.width().min(VISITS_PER_EDGE * run.plan.edges());
     let (mut scouts, mut report_at) = (BTreeMap::new(), began);
     for (offline_s, visitors) in stops.into_iter().rev() {
         if Instant::now() >= report_at {

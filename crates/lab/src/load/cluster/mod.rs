@@ -9,7 +9,7 @@ mod process;
 mod scratch;
 mod usage;
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
 use parking_lot::Mutex;
@@ -33,6 +33,12 @@ pub const APP_SQL: &str = include_str!("../../../../../examples/pinecrest/app.sq
 
 /// The folder in memory that has a folder for each edge's machine.
 const MACHINES: &str = "edges";
+
+/// Beyond this many, edges start in waves.
+const FIRST_WAVE: usize = 60;
+const WAVE_PER_CORE: usize = 3;
+const WAVE_GAP: Duration = Duration::from_millis(250);
+const WAVE_GAPS_MAX: usize = 8;
 
 /// A cluster on loopback, into which faults can be [injected](Self::inject).
 pub struct Cluster {
@@ -101,10 +107,28 @@ impl Cluster {
         };
         let seats = (0..setup.edges).map(seat).collect::<std::io::Result<_>>()?;
         let cluster = Self { seats, in_force: Mutex::default(), setup, folder, scratch, cores };
+        let wave = WAVE_PER_CORE * cluster.cores.for_edges();
         for (edge, seat) in cluster.seats.iter().enumerate() {
+            if edge >= FIRST_WAVE && edge % wave == 0 {
+                cluster.await_lull();
+            }
             cluster.launch(edge, &mut seat.lock())?;
         }
         Ok(cluster)
+    }
+
+    /// Waits until the edges leave some of their cores idle. Each opens dozens of links, and a
+    /// thousand that start at once are too slow to finish a handshake in time.
+    fn await_lull(&self) {
+        let busy_s = 0.75 * WAVE_GAP.as_secs_f64() * self.cores.for_edges() as f64;
+        let mut used_s = self.cpu_s();
+        for _ in 0..WAVE_GAPS_MAX {
+            std::thread::sleep(WAVE_GAP);
+            let before_s = std::mem::replace(&mut used_s, self.cpu_s());
+            if used_s - before_s < busy_s {
+                return;
+            }
+        }
     }
 
     /// A cluster that somebody else runs, so none of its processes is ours.
