@@ -191,3 +191,13 @@ impl Cluster {
         self.folder.data_path(edge as u16)
     }
 }
+
+impl Drop for Cluster {
+    /// Signals them all before any is waited for. On full cores, each would die only in its turn.
+    fn drop(&mut self) {
+        for process in self.seats.iter_mut().filter_map(|seat| seat.get_mut().machine.process()) {
+            // It fails only if the process has already ended.
+            _ = process.kill();
+        }
+    }
+}
