@@ -1,0 +1,17 @@
+# From the repository's root:  docker build -f deploy/Dockerfile -t driftwood:0.1.0 .
+
+FROM rust:1.95-bookworm AS build
+WORKDIR /src
+COPY . .
+RUN cargo build --release --locked --package driftwood-cli && strip target/release/driftwood
+
+FROM debian:bookworm-slim
+COPY --from=build /src/target/release/driftwood /usr/local/bin/driftwood
+RUN useradd --uid 7400 --no-create-home driftwood && install -d -o driftwood /var/lib/driftwood
+USER 7400
+WORKDIR /var/lib/driftwood
+VOLUME /var/lib/driftwood
+# Clients, and other edges.
+EXPOSE 7400 7401
+ENTRYPOINT ["driftwood"]
+CMD ["serve", "/etc/driftwood/app.sql", "--listen", "0.0.0.0:7400", "--log-json"]
