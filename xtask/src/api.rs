@@ -2,13 +2,14 @@
 
 use std::{
     fs,
-    path::{Path, PathBuf},
+    path::Path,
     process::{Command, Stdio},
     thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
+use driftwood_packages::python_program;
 
 use crate::shell::{self, cargo, root};
 
@@ -21,7 +22,7 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let folder = root().join("target/fuzz-api");
-    let schemathesis = install(&folder.join("python"))?;
+    let schemathesis = python_program(&folder.join("python"), "schemathesis", "4.0")?;
     shell::run(&mut cargo("build --package driftwood-cli"))?;
     let data = folder.join("edge");
     _ = fs::remove_dir_all(&data);
@@ -44,16 +45,6 @@ pub fn run(options: &Options) -> Result<()> {
     );
     edge.wait()?;
     outcome
-}
-
-fn install(environment: &Path) -> Result<PathBuf> {
-    let program = environment.join("bin/schemathesis");
-    if !program.exists() {
-        shell::run(Command::new("python3").args(["-m", "venv"]).arg(environment))?;
-        let pip = environment.join("bin/pip");
-        shell::run(Command::new(pip).args(["install", "--quiet", "schemathesis~=4.0"]))?;
-    }
-    Ok(program)
 }
 
 /// The edge's URL and the operator's token. The edge listens before it writes them.

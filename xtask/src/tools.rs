@@ -11,6 +11,9 @@ const PROGRAMS: &[(&str, &str)] = &[
     // For the console.
     ("chromium", "chromium"),
     ("chromedriver", "chromium-driver"),
+    // For the files in deploy/.
+    ("promtool", "prometheus"),
+    ("systemd-analyze", "systemd"),
     // For the SDKs. Maven fetches Kotlin itself.
     ("python3", "python3"),
     ("java", "default-jdk-headless"),

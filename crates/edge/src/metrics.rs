@@ -14,7 +14,7 @@ use prometheus_client::{
 };
 
 use crate::{
-    api::{EdgeStatus, LedgerStatus},
+    api::{Digest, EdgeStatus, LedgerStatus},
     socket::WireBytes,
 };
 
@@ -78,16 +78,12 @@ impl Metrics {
     }
 
     /// The OpenMetrics text of a scrape.
-    pub fn render(&self, status: &EdgeStatus, rows: &[(String, u64)]) -> String {
+    pub fn render(&self, status: &EdgeStatus, digests: &[Digest]) -> String {
         let mut registry = Registry::with_prefix("driftwood");
         self.register(&mut registry);
         register_status(&mut registry, status);
 
-        let sizes = Family::<[(&str, String); 1], Gauge>::default();
-        for (name, count) in rows {
-            sizes.get_or_create(&[("relation", name.clone())]).set(count.cast_signed());
-        }
-        registry.register("rows", "Rows in each variable and view", sizes);
+        register_relations(&mut registry, digests);
 
         let mut text = String::new();
         encode(&mut text, &registry).expect("a string takes any text");
@@ -122,6 +118,18 @@ impl Metrics {
     }
 }
 
+fn register_relations(registry: &mut Registry, digests: &[Digest]) {
+    let [sizes, hashes] = [(); 2].map(|()| Family::<[(&str, String); 1], Gauge>::default());
+    for Digest { name, rows, digest } in digests {
+        let label = [("relation", name.clone())];
+        sizes.get_or_create(&label).set(rows.cast_signed());
+        // As many bits as Prometheus keeps exactly.
+        hashes.get_or_create(&label).set(i64::from_str_radix(&digest[..13], 16).unwrap_or(0));
+    }
+    registry.register("rows", "Rows in each variable and view", sizes);
+    registry.register("digest", "Equal at edges that show the same rows", hashes);
+}
+
 fn register_status(registry: &mut Registry, status: &EdgeStatus) {
     let writers = status.ledgers.iter().map(|ledger| ledger.writers).sum();
     let unfolded = status.ledgers.iter().map(|ledger| ledger.unfolded_batches).sum();
@@ -139,6 +147,12 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
     register_ledgers(registry, &status.ledgers);
+    for (name, help, total) in [
+        ("edits_seen", "Edits of tables merged since the cluster began", status.progress.edits),
+        ("updates_seen", "The sum of all counters, and sets' changes", status.progress.updates),
+    ] {
+        registry.register(name, help, ConstGauge::new(total as f64));
+    }
     if let Some(process) = status.process {
         let cpu_s = ConstCounter::new(process.cpu_ms as f64 / 1e3);
         registry.register("cpu_seconds", "User and system time of the process", cpu_s);

@@ -1,7 +1,7 @@
-//! Installing Debian's packages, for `cargo xtask test` and for the lab's comparisons.
+//! Installing Debian's and Python's packages, for `cargo xtask test` and for the lab's comparisons.
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
@@ -29,11 +29,26 @@ pub fn install(name: &str) -> Result<()> {
     Ok(())
 }
 
+/// The program of the Python package `name`, which is installed in `environment` if it is not there.
+pub fn python_program(environment: &Path, name: &str, version: &str) -> Result<PathBuf> {
+    let program = environment.join("bin").join(name);
+    if !program.exists() {
+        let create = || run(Command::new("python3").args(["-m", "venv", "--clear"]).arg(environment));
+        create().or_else(|_| install("python3-venv").and_then(|()| create()))?;
+        let pip = environment.join("bin/pip");
+        run(Command::new(pip).args(["install", "--quiet", &format!("{name}~={version}")]))?;
+    }
+    Ok(program)
+}
+
 fn as_root(words: &[&str]) -> Result<()> {
     let is_root = Command::new("id").arg("-u").output()?.stdout == b"0\n";
     let mut command = Command::new(if is_root { "env" } else { "sudo" });
-    command.arg("DEBIAN_FRONTEND=noninteractive").args(words).stdin(Stdio::null());
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    run(command.arg("DEBIAN_FRONTEND=noninteractive").args(words))
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    let output = command.stdin(Stdio::null()).output().with_context(|| format!("cannot run {command:?}"))?;
     let said = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{command:?} failed: {said}");
     Ok(())

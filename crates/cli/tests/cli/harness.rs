@@ -1,7 +1,7 @@
 //! A folder to work in, and a cluster that is up in it.
 
 use std::{
-    fs,
+    env, fs,
     io::{BufRead, BufReader, Write},
     path::PathBuf,
     process::{Child, Command, Stdio},
@@ -56,15 +56,15 @@ impl Desk {
     /// What a line of shell printed. It must succeed, and finds `driftwood` on its path.
     #[track_caller]
     pub fn shell(&self, line: &str) -> String {
-        let path = format!("{}:/usr/bin:/bin", DRIFTWOOD.trim_end_matches("/driftwood"));
+        let path = format!("{}:{}", DRIFTWOOD.trim_end_matches("/driftwood"), env::var("PATH").unwrap());
         let output = self.program("sh").args(["-c", line]).env("PATH", path).output().unwrap();
         assert!(output.status.success(), "$ {line}\n{}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8(output.stdout).unwrap()
     }
 
-    fn program(&self, program: &str) -> Command {
+    pub fn program(&self, program: &str) -> Command {
         let mut command = Command::new(program);
-        command.current_dir(&self.0).env_clear();
+        command.current_dir(&self.0).env_clear().env("PATH", env::var("PATH").unwrap());
         command.env("DRIFTWOOD_WITNESS_DIR", self.path("witnesses")).env("TMPDIR", self.0.path());
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         command
@@ -97,13 +97,9 @@ impl Desk {
     }
 
     pub fn start(&self, line: &str) -> Running {
-        let mut child = self.command(line).env("DRIFTWOOD_LOG", "warn").spawn().unwrap();
-        let (output, (sender, lines)) =
-            (BufReader::new(child.stdout.take().unwrap()), mpsc::channel());
-        thread::spawn(move || {
-            output.lines().map_while(Result::ok).try_for_each(|it| sender.send(it))
-        });
-        Running { child, lines }
+        let mut command = self.command(line);
+        command.env("DRIFTWOOD_LOG", "warn");
+        Running::start(command)
     }
 
     pub fn up(&self, edges: usize) -> Cluster {
@@ -119,6 +115,16 @@ impl Desk {
 }
 
 impl Running {
+    pub fn start(mut command: Command) -> Self {
+        let mut child = command.spawn().unwrap();
+        let (output, (sender, lines)) =
+            (BufReader::new(child.stdout.take().unwrap()), mpsc::channel());
+        thread::spawn(move || {
+            output.lines().map_while(Result::ok).try_for_each(|it| sender.send(it))
+        });
+        Self { child, lines }
+    }
+
     #[track_caller]
     pub fn line(&self) -> String {
         self.lines.recv_timeout(PATIENCE).unwrap()

@@ -6,6 +6,7 @@ mod check;
 mod cluster;
 mod console;
 mod demo;
+mod deploy;
 mod device;
 mod explain;
 mod failover;

@@ -22,5 +22,5 @@ pub(crate) use folder::read;
 pub use folder::{ClusterError, ClusterFolder};
 pub use profile::Profile;
 pub use token::{
-    ADMINISTRATOR_ROLE, Claims, OPERATOR_ROLE, TokenError, TokenSigner, TokenVerifier,
+    ADMINISTRATOR_ROLE, Claims, MONITOR_ROLE, OPERATOR_ROLE, TokenError, TokenSigner, TokenVerifier,
 };

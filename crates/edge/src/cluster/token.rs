@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 /// like any other role's.
 pub const OPERATOR_ROLE: &str = "operator";
 
+/// The role that may read only the metrics.
+pub const MONITOR_ROLE: &str = "monitor";
+
 /// The role that may change the charter, and stop an edge. It has an operator's view too.
 pub const ADMINISTRATOR_ROLE: &str = "administrator";
 

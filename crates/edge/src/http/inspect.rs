@@ -6,13 +6,14 @@ use axum::{
     http::header::CONTENT_TYPE,
     response::IntoResponse,
 };
-use driftwood_flow::Replica;
+use driftwood_flow::{RelationId, Replica};
 use driftwood_protocol::{Caller, EdgeId, Status};
 use serde::Deserialize;
 
 use super::{Service, Shared, auth::require_operator, body};
 use crate::{
     api::{Digest, Digests, EdgeStatus, Health, LedgerStatus, Progress, Schema, Traffic},
+    cluster::MONITOR_ROLE,
     failure::Failure,
 };
 
@@ -72,14 +73,9 @@ pub(super) async fn digests(
     let DigestsQuery { stale } = body::query(query)?;
     let digests = service.inbox.read(move |committed| {
         let stale = committed.check_stale(stale)?;
-        let (replica, app) = (committed.replica(), committed.replica().app());
-        let readable = app.relations().filter(|(id, _)| app.may_read(&caller.role, *id));
-        let relations = readable.map(|(id, relation)| {
-            let rows = replica.read(id);
-            let digest = format!("{:016x}", rows.digest());
-            Digest { name: relation.name.clone(), rows: rows.len(), digest }
-        });
-        Ok(Digests { relations: relations.collect(), stale })
+        let replica = committed.replica();
+        let relations = digests_of(replica, |id| replica.app().may_read(&caller.role, id));
+        Ok(Digests { relations, stale })
     });
     digests.await.map(Json)
 }
@@ -95,12 +91,13 @@ pub(super) async fn status(
     State(service): Shared,
     Extension(caller): Extension<Caller>,
 ) -> Result<Json<EdgeStatus>, Failure> {
-    service.status(&caller).await.map(Json)
+    require_operator(&caller)?;
+    service.status().await.map(Json)
 }
 
 /// Metrics for Prometheus
 ///
-/// Needs the role `operator`.
+/// Needs the role `operator`, or `monitor`, which may do nothing else.
 #[utoipa::path(
     get, path = "/metrics", tag = "operate",
     responses((status = OK, description = "The metrics", content((String = "application/openmetrics-text")))),
@@ -109,13 +106,12 @@ pub(super) async fn metrics(
     State(service): Shared,
     Extension(caller): Extension<Caller>,
 ) -> Result<impl IntoResponse, Failure> {
-    let status = service.status(&caller).await?;
-    let rows = service.inbox.read(|committed| {
-        let replica = committed.replica();
-        let relations = replica.app().relations();
-        Ok(relations.map(|(id, r)| (r.name.clone(), replica.read(id).len())).collect::<Vec<_>>())
-    });
-    let text = service.metrics.render(&status, &rows.await?);
+    if caller.role != MONITOR_ROLE {
+        require_operator(&caller)?;
+    }
+    let status = service.status().await?;
+    let digests = service.inbox.read(|committed| Ok(digests_of(committed.replica(), |_| true)));
+    let text = service.metrics.render(&status, &digests.await?);
     Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }
 
@@ -129,8 +125,7 @@ pub(super) async fn openapi() -> impl IntoResponse {
 }
 
 impl Service {
-    async fn status(&self, caller: &Caller) -> Result<EdgeStatus, Failure> {
-        require_operator(caller)?;
+    pub(crate) async fn status(&self) -> Result<EdgeStatus, Failure> {
         let core = self.inbox.read(|committed| {
             Ok((committed.status(), progress(committed.replica()), committed.disk_failure.cloned()))
         });
@@ -182,6 +177,16 @@ impl Service {
             events: core.events.iter().map(|(name, count)| (name.to_string(), *count)).collect(),
         })
     }
+}
+
+fn digests_of(replica: &Replica, is_wanted: impl Fn(RelationId) -> bool) -> Vec<Digest> {
+    let relations = replica.app().relations().filter(|(id, _)| is_wanted(*id));
+    let digests = relations.map(|(id, relation)| {
+        let rows = replica.read(id);
+        let digest = format!("{:016x}", rows.digest());
+        Digest { name: relation.name.clone(), rows: rows.len(), digest }
+    });
+    digests.collect()
 }
 
 fn progress(replica: &Replica) -> Progress {

@@ -37,7 +37,7 @@ use crate::{
     tls::Tls,
 };
 
-/// How long open requests get to finish when the edge stops.
+/// How long open requests get to finish when the edge stops, and then its writes to become safe.
 const DRAIN_LIMIT: Duration = Duration::from_secs(3);
 
 /// An edge holds in memory whatever it reads often, and mostly only writes to its database.
@@ -157,6 +157,10 @@ impl Server {
         if self.runtime.block_on(drained).is_err() {
             tracing::warn!("stopping with requests still open");
         }
+        let handed_on = async { tokio::time::timeout(DRAIN_LIMIT, hand_on(&self.service)).await };
+        if !self.runtime.block_on(handed_on).unwrap_or(false) {
+            tracing::warn!("stopping with writes that no other edge has; keep this edge's disk");
+        }
         self.service.inbox.stop();
         core.join().unwrap_or(Err(ServeError::Panicked))?;
         match self.links.directory.was_replaced() {
@@ -172,6 +176,20 @@ impl Drop for Server {
             tracing::error!(%error, "the edge had failed");
         }
     }
+}
+
+/// Waits until every write is on another edge's disk too. False if no edge is there to take them.
+async fn hand_on(service: &Service) -> bool {
+    while let Ok(status) = service.status().await {
+        if status.unsafe_batches + status.unsafe_edits == 0 {
+            break;
+        }
+        if status.linked.is_empty() {
+            return false;
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    true
 }
 
 /// So that an edge that loses its disk still knows whom to catch up with.

@@ -1,0 +1,147 @@
+//! The files in `deploy/`, each checked by its own tool and, where it can be, against real edges.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::Path,
+    process::Command,
+};
+
+use driftwood_edge::cluster::Addresses;
+use serde_json::{Value as Json, json};
+
+use crate::harness::{DRIFTWOOD, Desk, PINECREST, Running, assert_says, eventually};
+
+const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+
+fn read(name: &str) -> String {
+    fs::read_to_string(Path::new(DEPLOY).join(name)).unwrap()
+}
+
+#[test]
+fn the_alerts_fire_when_they_should_and_each_has_a_runbook() {
+    Desk::new("").shell(&format!("promtool test rules '{DEPLOY}/prometheus/alerts.test.yml'"));
+    let (runbooks, tests) = (read("../docs/runbooks.md"), read("prometheus/alerts.test.yml"));
+    for alert in read("prometheus/alerts.yml").lines().filter_map(|it| it.split("alert: ").nth(1)) {
+        assert_says(&runbooks, &format!("\n## {alert}\n"));
+        assert_says(&tests, alert);
+    }
+}
+
+#[test]
+fn prometheus_finds_every_metric_that_the_alerts_and_the_dashboard_use() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(3);
+    desk.run("token phone --role phone --save phone.toml");
+    desk.run("device phone init app.sql --profile phone.toml");
+    desk.run("device phone add impressions 7");
+    desk.run("device phone sync");
+    let prometheus = Prometheus::watching(&desk);
+    eventually(|| prometheus.ask("count(driftwood_updates_seen == 1) == 3") != "");
+
+    let texts = read("prometheus/alerts.yml") + &read("grafana/dashboard.json");
+    let words = texts.split(|c: char| !c.is_alphanumeric() && c != '_');
+    for metric in BTreeSet::from_iter(words.filter(|word| word.starts_with("driftwood_"))) {
+        assert_ne!(prometheus.ask(metric), "", "no edge gives {metric}");
+    }
+    let dashboard: Json = read("grafana/dashboard.json").parse().unwrap();
+    let panels = dashboard["panels"].as_array().unwrap();
+    for target in panels.iter().flat_map(|panel| panel["targets"].as_array().unwrap()) {
+        prometheus.ask(&target["expr"].as_str().unwrap().replace("$__rate_interval", "1m"));
+    }
+
+    cluster.kill(2);
+    for alert in ["DriftwoodEdgeDown", "DriftwoodLedgerShortOfCopies"] {
+        eventually(|| prometheus.ask("ALERTS").contains(alert));
+    }
+}
+
+#[test]
+fn the_statefulset_fits_the_schemas_and_its_commands_start_an_edge() {
+    let environment = Path::new(env!("CARGO_TARGET_TMPDIR")).join("kubernetes-validate");
+    let validate = driftwood_packages::python_program(&environment, "kubernetes-validate", "1.33");
+    let (desk, manifest) = (Desk::new(PINECREST), format!("{DEPLOY}/kubernetes/driftwood.yaml"));
+    let verdict = desk.shell(&format!("'{}' --strict '{manifest}'", validate.unwrap().display()));
+    assert_eq!(verdict.matches("passed for resource").count(), 3, "{verdict}");
+
+    let to_json = "import json, sys, yaml; print(json.dumps(list(yaml.safe_load_all(sys.stdin))))";
+    let python = environment.join("bin/python");
+    let json = desk.shell(&format!("'{}' -c '{to_json}' < '{manifest}'", python.display()));
+    let objects: Json = in_this_folder(&json).parse().unwrap();
+    let pod = &objects[2]["spec"]["template"]["spec"];
+    let words = |list: &Json| -> Vec<String> { serde_json::from_value(list.clone()).unwrap() };
+
+    make_cluster(&desk);
+    desk.shell("tar -czf etc/driftwood-keys/keys.tar.gz -C driftwood-cluster cluster.toml ca.pem edges");
+    let unpack = &words(&pod["initContainers"][0]["command"])[2];
+    desk.shell(&format!("export DRIFTWOOD_EDGE=0; {unpack} && {unpack}"));
+    let _edge = desk.start(&words(&pod["containers"][0]["args"]).join(" "));
+    desk.run("status --wait 60");
+}
+
+#[test]
+fn the_systemd_unit_is_valid_and_its_command_starts_an_edge() {
+    let (desk, unit) = (Desk::new(PINECREST), read("systemd/driftwood@.service"));
+    let installed = unit.replace("/usr/local/bin/driftwood", DRIFTWOOD);
+    fs::write(desk.path("driftwood@.service"), installed).unwrap();
+    assert_eq!(desk.shell("systemd-analyze verify ./driftwood@.service 2>&1 | grep driftwood@; true"), "");
+
+    make_cluster(&desk);
+    desk.shell("cp -r driftwood-cluster var/lib/driftwood/cluster");
+    let unit = in_this_folder(&unit).replace("\\\n    ", "").replace("%i", "0");
+    let arguments = unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/driftwood "));
+    let _edge = desk.start(arguments.unwrap());
+    desk.run("status --wait 60");
+}
+
+/// Has the paths that a machine would use lie under the desk.
+fn in_this_folder(text: &str) -> String {
+    text.replace("/etc/", "etc/").replace("/var/", "var/").replace("/run/", "run/")
+}
+
+fn make_cluster(desk: &Desk) {
+    let Addresses { client, peer } = Addresses::loopback(1).unwrap().remove(0);
+    desk.run(&format!("cluster init {client},{peer}"));
+    desk.shell("mkdir -p etc/driftwood etc/driftwood-keys var/lib/driftwood; cp app.sql etc/driftwood");
+}
+
+struct Prometheus {
+    _process: Running,
+    url: String,
+}
+
+impl Prometheus {
+    /// With the shipped settings, but in a hurry.
+    fn watching(desk: &Desk) -> Self {
+        let profile = desk.profile();
+        let targets = Vec::from_iter(profile.edges.iter().map(|it| it.replace("https://", "")));
+        for (name, text) in [
+            ("prometheus.yml", read("prometheus/prometheus.yml").replace("15s", "1s")),
+            ("alerts.yml", read("prometheus/alerts.yml")),
+            ("edges.json", json!([{ "targets": targets }]).to_string()),
+            ("token", desk.run("token prometheus --role monitor")),
+            ("ca.pem", profile.ca),
+        ] {
+            fs::write(desk.path(name), text).unwrap();
+        }
+        let address = Addresses::loopback(1).unwrap().remove(0).client;
+        let mut command = desk.program("prometheus");
+        command.arg("--config.file=prometheus.yml");
+        command.args(["--storage.tsdb.path=metrics", "--log.level=error", "--web.listen-address", &address]);
+        let prometheus = Self { _process: Running::start(command), url: format!("http://{address}") };
+        eventually(|| prometheus.query("up").status.success());
+        prometheus
+    }
+
+    /// The series that `expression` gives, which must be valid.
+    #[track_caller]
+    fn ask(&self, expression: &str) -> String {
+        let output = self.query(expression);
+        assert!(output.status.success(), "{expression}: {output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().into()
+    }
+
+    fn query(&self, expression: &str) -> std::process::Output {
+        Command::new("promtool").args(["query", "instant", &self.url, expression]).output().unwrap()
+    }
+}
