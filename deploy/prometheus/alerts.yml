@@ -107,7 +107,6 @@ groups:
       - alert: DriftwoodDeviceCloned
         expr: >-
           sum(increase(driftwood_events_total{event="writers_forked"}[1h])) > 0
-          or sum(driftwood_events_total{event="writers_forked"} unless driftwood_events_total offset 1h) > 0
         for: 0m
         labels: { severity: warning }
         annotations:

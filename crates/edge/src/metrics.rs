@@ -160,6 +160,8 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
         registry.register("memory_bytes", "Resident memory of the process", memory_bytes);
     }
     let events = Family::<[(&str, String); 1], Counter>::default();
+    // An alert on its first rise needs it to exist before.
+    drop(events.get_or_create(&[("event", "writers_forked".into())]));
     for (name, count) in &status.events {
         events.get_or_create(&[("event", name.clone())]).inc_by(*count);
     }

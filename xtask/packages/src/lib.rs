@@ -33,7 +33,8 @@ pub fn install(name: &str) -> Result<()> {
 pub fn python_program(environment: &Path, name: &str, version: &str) -> Result<PathBuf> {
     let program = environment.join("bin").join(name);
     if !program.exists() {
-        let create = || run(Command::new("python3").args(["-m", "venv", "--clear"]).arg(environment));
+        let create =
+            || run(Command::new("python3").args(["-m", "venv", "--clear"]).arg(environment));
         create().or_else(|_| install("python3-venv").and_then(|()| create()))?;
         let pip = environment.join("bin/pip");
         run(Command::new(pip).args(["install", "--quiet", &format!("{name}~={version}")]))?;
@@ -48,7 +49,8 @@ fn as_root(words: &[&str]) -> Result<()> {
 }
 
 fn run(command: &mut Command) -> Result<()> {
-    let output = command.stdin(Stdio::null()).output().with_context(|| format!("cannot run {command:?}"))?;
+    let output =
+        command.stdin(Stdio::null()).output().with_context(|| format!("cannot run {command:?}"))?;
     let said = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{command:?} failed: {said}");
     Ok(())

@@ -1,11 +1,6 @@
 //! The files in `deploy/`, each checked by its own tool and, where it can be, against real edges.
 
-use std::{
-    collections::BTreeSet,
-    fs,
-    path::Path,
-    process::Command,
-};
+use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
 use driftwood_edge::cluster::Addresses;
 use serde_json::{Value as Json, json};
@@ -72,7 +67,9 @@ fn the_statefulset_fits_the_schemas_and_its_commands_start_an_edge() {
     let words = |list: &Json| -> Vec<String> { serde_json::from_value(list.clone()).unwrap() };
 
     make_cluster(&desk);
-    desk.shell("tar -czf etc/driftwood-keys/keys.tar.gz -C driftwood-cluster cluster.toml ca.pem edges");
+    desk.shell(
+        "tar -czf etc/driftwood-keys/keys.tar.gz -C driftwood-cluster cluster.toml ca.pem edges",
+    );
     let unpack = &words(&pod["initContainers"][0]["command"])[2];
     desk.shell(&format!("export DRIFTWOOD_EDGE=0; {unpack} && {unpack}"));
     let _edge = desk.start(&words(&pod["containers"][0]["args"]).join(" "));
@@ -84,12 +81,16 @@ fn the_systemd_unit_is_valid_and_its_command_starts_an_edge() {
     let (desk, unit) = (Desk::new(PINECREST), read("systemd/driftwood@.service"));
     let installed = unit.replace("/usr/local/bin/driftwood", DRIFTWOOD);
     fs::write(desk.path("driftwood@.service"), installed).unwrap();
-    assert_eq!(desk.shell("systemd-analyze verify ./driftwood@.service 2>&1 | grep driftwood@; true"), "");
+    assert_eq!(
+        desk.shell("systemd-analyze verify ./driftwood@.service 2>&1 | grep driftwood@; true"),
+        ""
+    );
 
     make_cluster(&desk);
     desk.shell("cp -r driftwood-cluster var/lib/driftwood/cluster");
     let unit = in_this_folder(&unit).replace("\\\n    ", "").replace("%i", "0");
-    let arguments = unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/driftwood "));
+    let arguments =
+        unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/driftwood "));
     let _edge = desk.start(arguments.unwrap());
     desk.run("status --wait 60");
 }
@@ -102,7 +103,9 @@ fn in_this_folder(text: &str) -> String {
 fn make_cluster(desk: &Desk) {
     let Addresses { client, peer } = Addresses::loopback(1).unwrap().remove(0);
     desk.run(&format!("cluster init {client},{peer}"));
-    desk.shell("mkdir -p etc/driftwood etc/driftwood-keys var/lib/driftwood; cp app.sql etc/driftwood");
+    desk.shell(
+        "mkdir -p etc/driftwood etc/driftwood-keys var/lib/driftwood; cp app.sql etc/driftwood",
+    );
 }
 
 struct Prometheus {
@@ -127,8 +130,14 @@ impl Prometheus {
         let address = Addresses::loopback(1).unwrap().remove(0).client;
         let mut command = desk.program("prometheus");
         command.arg("--config.file=prometheus.yml");
-        command.args(["--storage.tsdb.path=metrics", "--log.level=error", "--web.listen-address", &address]);
-        let prometheus = Self { _process: Running::start(command), url: format!("http://{address}") };
+        command.args([
+            "--storage.tsdb.path=metrics",
+            "--log.level=error",
+            "--web.listen-address",
+            &address,
+        ]);
+        let prometheus =
+            Self { _process: Running::start(command), url: format!("http://{address}") };
         eventually(|| prometheus.query("up").status.success());
         prometheus
     }

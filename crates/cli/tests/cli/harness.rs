@@ -56,7 +56,8 @@ impl Desk {
     /// What a line of shell printed. It must succeed, and finds `driftwood` on its path.
     #[track_caller]
     pub fn shell(&self, line: &str) -> String {
-        let path = format!("{}:{}", DRIFTWOOD.trim_end_matches("/driftwood"), env::var("PATH").unwrap());
+        let path =
+            format!("{}:{}", DRIFTWOOD.trim_end_matches("/driftwood"), env::var("PATH").unwrap());
         let output = self.program("sh").args(["-c", line]).env("PATH", path).output().unwrap();
         assert!(output.status.success(), "$ {line}\n{}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8(output.stdout).unwrap()

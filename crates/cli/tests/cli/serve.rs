@@ -71,5 +71,8 @@ fn each_line_of_a_structured_log_is_json() {
     let desk = Desk::new(PINECREST);
     let log = desk.shell("driftwood serve app.sql --listen 127.0.0.1:0 --log-json --exit-with-parent 2>&1 >/dev/null </dev/null");
     let lines = Vec::from_iter(log.lines().map(|line| line.parse::<serde_json::Value>().unwrap()));
-    assert_eq!((&lines[0]["fields"]["message"], &lines[0]["fields"]["edge"]), (&"serving".into(), &0.into()));
+    assert_eq!(
+        (&lines[0]["fields"]["message"], &lines[0]["fields"]["edge"]),
+        (&"serving".into(), &0.into())
+    );
 }

@@ -37,8 +37,10 @@ use crate::{
     tls::Tls,
 };
 
-/// How long open requests get to finish when the edge stops, and then its writes to become safe.
+/// How long open requests get to finish when the edge stops.
 const DRAIN_LIMIT: Duration = Duration::from_secs(3);
+/// And then its writes, to become safe.
+const HAND_ON_LIMIT: Duration = Duration::from_secs(5);
 
 /// An edge holds in memory whatever it reads often, and mostly only writes to its database.
 const CACHE_KIB: u32 = 1024;
@@ -157,8 +159,8 @@ impl Server {
         if self.runtime.block_on(drained).is_err() {
             tracing::warn!("stopping with requests still open");
         }
-        let handed_on = async { tokio::time::timeout(DRAIN_LIMIT, hand_on(&self.service)).await };
-        if !self.runtime.block_on(handed_on).unwrap_or(false) {
+        let handed_on = async { tokio::time::timeout(HAND_ON_LIMIT, hand_on(&self.service)).await };
+        if self.runtime.block_on(handed_on).is_err() {
             tracing::warn!("stopping with writes that no other edge has; keep this edge's disk");
         }
         self.service.inbox.stop();
@@ -178,18 +180,11 @@ impl Drop for Server {
     }
 }
 
-/// Waits until every write is on another edge's disk too. False if no edge is there to take them.
-async fn hand_on(service: &Service) -> bool {
-    while let Ok(status) = service.status().await {
-        if status.unsafe_batches + status.unsafe_edits == 0 {
-            break;
-        }
-        if status.linked.is_empty() {
-            return false;
-        }
+/// Waits until every write is on another edge's disk too.
+async fn hand_on(service: &Service) {
+    while service.status().await.is_ok_and(|it| it.unsafe_batches + it.unsafe_edits > 0) {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    true
 }
 
 /// So that an edge that loses its disk still knows whom to catch up with.
