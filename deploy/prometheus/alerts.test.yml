@@ -33,6 +33,8 @@ tests:
       - { series: 'driftwood_ledger_folding{instance="b", ledger="1"}', values: 0x20 }
       - { series: 'driftwood_ledger_destroyed{instance="a", ledger="0"}', values: 0x20 }
       - { series: 'driftwood_ledger_destroyed{instance="b", ledger="1"}', values: 1x20 }
+      - { series: 'driftwood_ledger_uncounted{instance="a", ledger="0"}', values: 0x20 }
+      - { series: 'driftwood_ledger_uncounted{instance="b", ledger="1"}', values: 9x20 }
       - { series: 'driftwood_request_seconds_bucket{instance="a", route="/v1/device/sync", le="0.5"}', values: 0+60x20 }
       - { series: 'driftwood_request_seconds_bucket{instance="a", route="/v1/device/sync", le="+Inf"}', values: 0+60x20 }
       - { series: 'driftwood_request_seconds_bucket{instance="b", route="/v1/device/sync", le="2"}', values: 0+30x20 }
@@ -52,6 +54,7 @@ tests:
           - { value: 1, labels: '{alertname="DriftwoodLedgerShortOfCopies", ledger="1"}' }
           - { value: 1, labels: '{alertname="DriftwoodLedgerNotFolding", ledger="1"}' }
           - { value: 1, labels: '{alertname="DriftwoodLedgerDestroyed", ledger="1"}' }
+          - { value: 1, labels: '{alertname="DriftwoodLedgerHidesUpdates", ledger="1"}' }
           - { value: 1, labels: '{alertname="DriftwoodSyncsSlow", instance="b"}' }
           - { value: 1, labels: '{alertname="DriftwoodEdgeOverloaded", instance="b"}' }
           - { value: 1, labels: '{alertname="DriftwoodDeviceCloned"}' }

@@ -85,6 +85,15 @@ groups:
           summary: "Ledger {{ $labels.ledger }} has lost all its disks."
           runbook: docs/runbooks.md#driftwoodledgerdestroyed
 
+      - alert: DriftwoodLedgerHidesUpdates
+        expr: >-
+          min by (ledger) (driftwood_ledger_uncounted) > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} has published more than its keepers have, which hides later updates."
+          runbook: docs/runbooks.md#driftwoodledgerhidesupdates
+
       - alert: DriftwoodSyncsSlow
         expr: >-
           histogram_quantile(0.99, sum by (instance, le) (rate(driftwood_request_seconds_bucket{route="/v1/device/sync"}[5m]))) > 1
