@@ -1,7 +1,7 @@
 //! Before the load: phones install the catalog, and then miss all the history's edits.
 //!
 //! Machine 0 writes. Each step returns once this machine's edges show exactly what was written, so
-//! whoever runs the steps knows when to take the next.
+//! whoever runs the steps knows when to take the next. One that timed out can be taken again.
 
 use std::{
     cmp::Reverse,
@@ -29,6 +29,7 @@ use crate::{
     load::{
         fraction,
         history::Editor,
+        model::Tables,
         phone::{Errand, Installed},
         run::Run,
         sabotage::Sabotage,
@@ -92,10 +93,11 @@ pub async fn install(options: &Options) -> anyhow::Result<()> {
         persist(is_ready).await.with_context(|| format!("edge {edge} is not ready"))?;
     }
     let ready_s = began.elapsed().as_secs_f64();
-    if machine.header.machine == 0 {
+    let expected = expected_tables(run, &[])?;
+    if machine.header.machine == 0 && compare_tables(run, 0, &expected).await.is_err() {
         Editor::load_catalog(run).await?;
     }
-    await_tables(&machine, &[]).await?;
+    await_tables(&machine, &expected).await?;
     let catalog_s = began.elapsed().as_secs_f64();
 
     let installed = persist(async || Installed::fetch(run, machine.share.edges[0]).await).await?;
@@ -118,11 +120,12 @@ pub async fn install(options: &Options) -> anyhow::Result<()> {
 
 /// Makes the history's edits.
 pub async fn age(machine: &Machine) -> anyhow::Result<()> {
-    let began = Instant::now();
-    if machine.header.machine == 0 {
-        Editor::new(&machine.run).play_until(0.0).await?;
+    let (began, run) = (Instant::now(), &*machine.run);
+    let expected = expected_tables(run, run.plan.edits().0)?;
+    if machine.header.machine == 0 && compare_tables(run, 0, &expected).await.is_err() {
+        Editor::new(run).play_until(0.0).await?;
     }
-    await_tables(machine, machine.run.plan.edits().0).await?;
+    await_tables(machine, &expected).await?;
     println!("aged {:.0} s", began.elapsed().as_secs_f64());
     Ok(())
 }
@@ -168,23 +171,29 @@ fn busiest(share: &Share, count: usize) -> Vec<PhoneId> {
     phones.into_iter().take(count).map(|(phone, _)| phone).collect()
 }
 
-/// Waits until each of the machine's edges has exactly the catalog, after these edits.
-async fn await_tables(machine: &Machine, edits: &[PlannedEdit]) -> anyhow::Result<()> {
-    let run = &*machine.run;
+/// Waits until each of the machine's edges has exactly these tables.
+async fn await_tables(machine: &Machine, expected: &Tables) -> anyhow::Result<()> {
+    for &edge in &machine.share.edges {
+        let is_there = async || compare_tables(&machine.run, edge, expected).await;
+        persist(is_there).await.with_context(|| format!("edge {edge} lacks what was written"))?;
+    }
+    Ok(())
+}
+
+/// The catalog after these edits, with its payloads named as the model names them.
+fn expected_tables(run: &Run, edits: &[PlannedEdit]) -> anyhow::Result<Tables> {
     let mut expected = tables_after(&run.plan, edits);
     for row in expected.campaigns.iter_mut().flatten() {
         row.payload = run.model.payload(run.plan.payload(row.payload))?;
     }
+    Ok(expected)
+}
+
+async fn compare_tables(run: &Run, edge: usize, expected: &Tables) -> anyhow::Result<()> {
+    // Far cheaper than reading the rows.
     let campaigns = expected.campaigns.iter().flatten().count() as u64;
-    for &edge in &machine.share.edges {
-        let is_there = async || {
-            // Far cheaper than reading the rows.
-            ensure!(campaign_rows(run, edge).await? == campaigns, "campaigns are missing");
-            ensure!(read_tables(run, edge).await? == expected, "its tables differ");
-            Ok(())
-        };
-        persist(is_there).await.with_context(|| format!("edge {edge} lacks what was written"))?;
-    }
+    ensure!(campaign_rows(run, edge).await? == campaigns, "campaigns are missing");
+    ensure!(read_tables(run, edge).await? == *expected, "its tables differ");
     Ok(())
 }
 
