@@ -92,15 +92,15 @@ fn sum(record: &Record, syncs: &[&PlannedSync]) -> Vec<i64> {
 
 /// Finds the batches that add up to `extra`, as far as only one choice can.
 ///
-/// A batch cannot be in if it has more of some campaign than is left to explain. It cannot be out if
-/// the others have too little. So no step rules out the truth, and if the truth is some sum of whole
-/// batches then nothing is lost or doubled.
+/// A batch cannot be in if it has more of some campaign than is left to explain. It cannot be out
+/// if the others have too little. So no step rules out the truth, and if the truth is some sum of
+/// whole batches then nothing is lost or doubled.
 fn explain(mut extra: Vec<i64>, batches: &[Impressions]) -> (Miscount, Vec<Fate>) {
     // What the undecided batches have beyond `extra`.
     let mut spare = Vec::from_iter(extra.iter().map(|extra| -extra));
     batches.iter().flat_map(Impressions::iter).for_each(|(id, n)| spare[id as usize] += n as i64);
     let mut fates = vec![Fate::Unknown; batches.len()];
-    // A batch that fits neither way proves an error. It waits for the others, so that it shows which.
+    // A batch that fits neither way proves an error. It goes last, so as to show which.
     let mut is_stuck = false;
     loop {
         let mut has_moved = false;

@@ -10,6 +10,7 @@ mod faults;
 mod moments;
 mod replay;
 mod report;
+mod sums;
 
 use std::path::PathBuf;
 

@@ -1,7 +1,7 @@
 //! All machines' events as one sequence.
 //!
-//! Invariant: clocks' errors only ever favour the system. Whatever was sent or asked is moved earlier
-//! by the error, and whatever was answered is moved later.
+//! Invariant: clocks' errors only ever favour the system. Whatever was sent or asked is moved
+//! earlier by the error, and whatever was answered is moved later.
 
 use rayon::prelude::*;
 

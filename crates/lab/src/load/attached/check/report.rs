@@ -1,20 +1,21 @@
 //! The report of a run on many machines. A key that `load` has too means the same here.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
 use super::{
-    Event, Record,
+    Record,
     costs::Costs,
     counts::{Counted, Fate},
     replay::Lags,
+    sums::Sums,
     to_ms,
 };
 use crate::{
     load::{
         report::{CohortReport, quantile_ms, shown},
-        score::{CohortScore, by_cause},
+        score::by_cause,
         settle::AGREE_MAX,
     },
     workload::FaultKind,
@@ -46,6 +47,9 @@ pub struct Report {
     batches_in_doubt: [usize; 3],
     /// The impressions of the last kind. An error could hide only among these.
     impressions_in_doubt: u64,
+    /// How long before its machine was destroyed the oldest that is not counted was due.
+    /// Beyond a sync's usual wait, it may have been called safe.
+    oldest_uncounted_s: Option<f64>,
     /// How many machines each kind hit, summed over the faults.
     faults_declared: BTreeMap<FaultKind, usize>,
     caps_reached: usize,
@@ -63,21 +67,6 @@ pub struct Report {
     #[serde(flatten)]
     costs: Costs,
     findings: Vec<String>,
-}
-
-/// Sums over all histories.
-#[derive(Default)]
-struct Sums {
-    cohorts: Vec<CohortScore>,
-    phones: usize,
-    real_phones: usize,
-    resumed: u64,
-    retries: BTreeMap<String, u64>,
-    /// Writes that were sent, accepted and refused.
-    writes: [u64; 3],
-    last_write_ms: i64,
-    /// Each edge's last digests, and since when it has shown them.
-    digests: BTreeMap<usize, (u64, i64)>,
 }
 
 impl Report {
@@ -119,6 +108,7 @@ impl Report {
             doubled: counted.miscount.doubled,
             batches_in_doubt: [Fate::Counted, Fate::Absent, Fate::Unknown].map(with_fate),
             impressions_in_doubt: counted.unknown,
+            oldest_uncounted_s: oldest_uncounted_ms(record, counted).map(|ms| ms as f64 / 1e3),
             faults_declared,
             caps_reached: caps.lags.len(),
             cap_lag_p50_ms: quantile_ms(&caps.lags, 0.5),
@@ -139,68 +129,13 @@ impl Report {
     }
 }
 
-impl Sums {
-    fn of(record: &Record) -> Self {
-        let cohorts = vec![CohortScore::default(); record.plan.cohorts().count()];
-        let mut sums = Self { cohorts, ..Self::default() };
-        for part in &record.machines {
-            let cohort_of =
-                |sync: u32| record.plan.cohort_of(part.share.syncs[sync as usize].phone);
-            let mut open = BTreeMap::new();
-            for &(at_ms, ref event) in part.events() {
-                match *event {
-                    Event::Sent { sync } => _ = open.insert(sync, false),
-                    Event::Resumed => open.values_mut().for_each(|resumed| *resumed = true),
-                    Event::Finished { sync, .. } => {
-                        let planned = &part.share.syncs[sync as usize];
-                        let wait_ms = (at_ms - to_ms(planned.due_s)).max(0).unsigned_abs();
-                        let cohort = &mut sums.cohorts[cohort_of(sync)];
-                        cohort.waits.record(Duration::from_millis(wait_ms));
-                        cohort.due += u64::from(!part.survived());
-                        sums.phones += usize::from(planned.number == 1);
-                        sums.resumed += u64::from(open.remove(&sync) == Some(true));
-                    }
-                    _ => {}
-                }
-                sums.add(at_ms, event);
-            }
-            for sync in (0..part.share.syncs.len() as u32).filter(|_| part.survived()) {
-                sums.cohorts[cohort_of(sync)].due += 1;
-            }
-            let Some(history) = &part.history else { continue };
-            sums.real_phones += history.header.real.len();
-            for (&cohort, [down, up]) in &history.bytes {
-                sums.cohorts[cohort].down_bytes += down;
-                sums.cohorts[cohort].up_bytes += up;
-            }
-        }
-        sums
-    }
-
-    /// Adds what is the same whichever machine saw it.
-    fn add(&mut self, at_ms: i64, event: &Event) {
-        match *event {
-            Event::Writing { .. } => self.writes[0] += 1,
-            Event::Written { accepted, .. } => self.writes[if accepted { 1 } else { 2 }] += 1,
-            Event::Digested { edge, hash } => _ = self.digests.insert(edge, (hash, at_ms)),
-            Event::Scored(ref scored) => {
-                for (cause, count) in &scored.retries {
-                    *self.retries.entry(cause.clone()).or_default() += count;
-                }
-            }
-            _ => {}
-        }
-        if matches!(event, Event::Finished { .. } | Event::Written { .. }) {
-            self.last_write_ms = self.last_write_ms.max(at_ms);
-        }
-    }
-
-    /// Since when all these edges have shown the same digests.
-    fn agreed_ms(&self, edges: &[usize]) -> Option<i64> {
-        let lasts = edges.iter().map(|edge| self.digests.get(edge).copied());
-        let join = |a: Option<(u64, i64)>, b| a.zip(b).filter(|(a, b): &(_, (_, _))| a.0 == b.0);
-        lasts.reduce(|a, b| join(a, b).map(|(a, b)| a.max(b)))?.map(|(_, since_ms)| since_ms)
-    }
+fn oldest_uncounted_ms(record: &Record, counted: &Counted) -> Option<i64> {
+    let absent = counted.fates.iter().filter(|(_, fate)| **fate == Fate::Absent);
+    let age_ms = |(&(machine, sync), _): (&(usize, u32), _)| {
+        let part = &record.machines[machine];
+        Some(part.destroyed_ms? - to_ms(part.share.syncs[sync as usize].due_s))
+    };
+    absent.filter_map(age_ms).max()
 }
 
 impl fmt::Display for Report {
@@ -227,42 +162,29 @@ impl fmt::Display for Report {
 impl Report {
     fn lines(&self) -> [(&'static str, String); 9] {
         let Self { caps_reached, wrong_answers, backward_reads, lost, doubled, .. } = self;
-        let Self { edits_accepted, edits_refused, edits_unanswered, impressions, .. } = self;
-        let [p50, p99, calm, removal] = [
-            self.cap_lag_p50_ms,
-            self.cap_lag_p99_ms,
-            self.cap_lag_calm_p99_ms,
-            self.removal_lag_calm_p99_ms,
-        ]
-        .map(|lag_ms| shown(lag_ms, 0));
+        let Self { edits_accepted: ok, edits_refused, edits_unanswered, impressions, .. } = self;
+        let lags = [self.cap_lag_p50_ms, self.cap_lag_p99_ms, self.cap_lag_calm_p99_ms];
+        let [p50, p99, calm] = lags.map(|lag_ms| shown(lag_ms, 0));
+        let caps = format!("p50 {p50} ms, p99 {p99} ms ({calm} away from faults)");
+        let removal = shown(self.removal_lag_calm_p99_ms, 0);
         let [agree, healed] = [self.agree_s, self.agree_after_faults_s].map(|it| shown(it, 2));
-        let ([counted, absent, either], slack) = (self.batches_in_doubt, self.impressions_in_doubt);
         [
-            (
-                "retries",
-                format!("{}; {} syncs resumed", by_cause(&self.retries), self.syncs_resumed),
-            ),
-            (
-                "cap lag",
-                format!(
-                    "p50 {p50} ms, p99 {p99} ms ({calm} away from faults), over {caps_reached}"
-                ),
-            ),
+            ("retries", format!("{}; {} resumed", by_cause(&self.retries), self.syncs_resumed)),
+            ("cap lag", format!("{caps}, over {caps_reached}")),
             ("removal lag", format!("p99 {removal} ms away from faults")),
             ("time to agree", format!("{agree} s; {healed} s after the last fault")),
-            (
-                "edits",
-                format!(
-                    "{edits_accepted} ok, {edits_refused} refused, {edits_unanswered} unanswered"
-                ),
-            ),
+            ("edits", format!("{ok} ok, {edits_refused} refused, {edits_unanswered} unanswered")),
             ("faults declared", by_cause(&self.faults_declared)),
-            (
-                "batches in doubt",
-                format!("{counted} counted, {absent} not, {either} either ({slack} impressions)"),
-            ),
+            ("batches in doubt", self.doubts()),
             ("answers", format!("{wrong_answers} wrong, {backward_reads} backward")),
             ("impressions", format!("{lost} lost, {doubled} doubled, of {impressions}")),
         ]
+    }
+
+    fn doubts(&self) -> String {
+        let ([counted, absent, either], slack) = (self.batches_in_doubt, self.impressions_in_doubt);
+        let age = self.oldest_uncounted_s.map(|age_s| format!(" (from the last {age_s:.1} s)"));
+        let age = age.unwrap_or_default();
+        format!("{counted} counted, {absent} not{age}, {either} either ({slack} impressions)")
     }
 }

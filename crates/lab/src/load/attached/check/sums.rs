@@ -1,0 +1,85 @@
+//! What the histories add up to: syncs and their waits, edits, and when the edges agreed.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::{Event, Record, to_ms};
+use crate::load::score::CohortScore;
+
+/// Sums over all histories.
+#[derive(Default)]
+pub struct Sums {
+    pub cohorts: Vec<CohortScore>,
+    pub phones: usize,
+    pub real_phones: usize,
+    pub resumed: u64,
+    pub retries: BTreeMap<String, u64>,
+    /// Writes that were sent, accepted and refused.
+    pub writes: [u64; 3],
+    pub last_write_ms: i64,
+    /// Each edge's last digests, and since when it has shown them.
+    digests: BTreeMap<usize, (u64, i64)>,
+}
+
+impl Sums {
+    pub fn of(record: &Record) -> Self {
+        let cohorts = vec![CohortScore::default(); record.plan.cohorts().count()];
+        let mut sums = Self { cohorts, ..Self::default() };
+        for part in &record.machines {
+            let cohort_of =
+                |sync: u32| record.plan.cohort_of(part.share.syncs[sync as usize].phone);
+            let mut open = BTreeMap::new();
+            for &(at_ms, ref event) in part.events() {
+                match *event {
+                    Event::Sent { sync } => _ = open.insert(sync, false),
+                    Event::Resumed => open.values_mut().for_each(|resumed| *resumed = true),
+                    Event::Finished { sync, .. } => {
+                        let planned = &part.share.syncs[sync as usize];
+                        let wait_ms = (at_ms - to_ms(planned.due_s)).max(0).unsigned_abs();
+                        let cohort = &mut sums.cohorts[cohort_of(sync)];
+                        cohort.waits.record(Duration::from_millis(wait_ms));
+                        cohort.due += u64::from(!part.survived());
+                        sums.phones += usize::from(planned.number == 1);
+                        sums.resumed += u64::from(open.remove(&sync) == Some(true));
+                    }
+                    _ => {}
+                }
+                sums.add(at_ms, event);
+            }
+            for sync in (0..part.share.syncs.len() as u32).filter(|_| part.survived()) {
+                sums.cohorts[cohort_of(sync)].due += 1;
+            }
+            let Some(history) = &part.history else { continue };
+            sums.real_phones += history.header.real.len();
+            for (&cohort, [down, up]) in &history.bytes {
+                sums.cohorts[cohort].down_bytes += down;
+                sums.cohorts[cohort].up_bytes += up;
+            }
+        }
+        sums
+    }
+
+    /// Adds what is the same whichever machine saw it.
+    fn add(&mut self, at_ms: i64, event: &Event) {
+        match *event {
+            Event::Writing { .. } => self.writes[0] += 1,
+            Event::Written { accepted, .. } => self.writes[if accepted { 1 } else { 2 }] += 1,
+            Event::Digested { edge, hash } => _ = self.digests.insert(edge, (hash, at_ms)),
+            Event::Scored(ref scored) => {
+                for (cause, count) in &scored.retries {
+                    *self.retries.entry(cause.clone()).or_default() += count;
+                }
+            }
+            _ => {}
+        }
+        if matches!(event, Event::Finished { .. } | Event::Written { .. }) {
+            self.last_write_ms = self.last_write_ms.max(at_ms);
+        }
+    }
+
+    /// Since when all these edges have shown the same digests.
+    pub fn agreed_ms(&self, edges: &[usize]) -> Option<i64> {
+        let lasts = edges.iter().map(|edge| self.digests.get(edge).copied());
+        let join = |a: Option<(u64, i64)>, b| a.zip(b).filter(|(a, b): &(_, (_, _))| a.0 == b.0);
+        lasts.reduce(|a, b| join(a, b).map(|(a, b)| a.max(b)))?.map(|(_, since_ms)| since_ms)
+    }
+}
