@@ -58,7 +58,7 @@ pub struct SyncReply {
     /// It is catching up only with this device: each has edits that the other lacks. Merged, the two
     /// could hide a row that both have, since each knows that the other's version of it is dead.
     pub diverged: bool,
-    /// The edge's version, if that is later than the device's, or differs and the device insists.
+    /// The edge's version, unless that is the one that the device has.
     pub version: Option<Version>,
     /// One for each download, in order; none while catching up. One is empty if the edge's version
     /// does not have that edition, or does not let the device read it.

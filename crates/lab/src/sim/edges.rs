@@ -10,8 +10,9 @@ use super::{
     add,
     assurances::Debt,
     disk::{CommitError, Disk},
+    mix::Mix,
     record::Reading,
-    schema::{APP, relation},
+    schema::relation,
     world::{Event, World},
 };
 
@@ -113,7 +114,8 @@ impl World {
             self.start(id, clock)?;
         }
         let EdgeNode { process, disk, doom, .. } = &mut self.edges[usize::from(id.0)];
-        let mut outputs = process.as_mut().map_or(Ok(Vec::new()), |it| it.run(now, clock, disk))?;
+        let mut outputs =
+            process.as_mut().map_or(Ok(Vec::new()), |it| it.run(now, clock, &self.mix, disk))?;
         if doom.take_if(|doom| *doom == Doom::BeforeCommit && !outputs.is_empty()).is_some() {
             self.kill(id);
             return Ok(());
@@ -146,10 +148,11 @@ impl World {
     }
 
     fn start(&mut self, id: EdgeId, clock: Millis) -> Result<()> {
+        let app = self.file_for_start();
         let node = &mut self.edges[usize::from(id.0)];
         let start = Start { vouched: node.disk.vouched, entropy: self.rng.random() };
         let (layout, tuning) = (self.layout.clone(), self.mix.tuning);
-        match Edge::open_tuned(APP.clone(), layout, id, start, tuning, &mut node.disk, clock) {
+        match Edge::open_tuned(app, layout, id, start, tuning, &mut node.disk, clock) {
             Ok(edge) => {
                 let debt = edge.is_catching_up().then(|| self.debt());
                 let process = Process { edge, inbox: Vec::new(), open: BTreeMap::new(), debt };
@@ -209,7 +212,13 @@ impl World {
 }
 
 impl Process {
-    fn run(&mut self, now: Millis, clock: Millis, disk: &mut Disk) -> Result<Vec<Output>> {
+    fn run(
+        &mut self,
+        now: Millis,
+        clock: Millis,
+        mix: &Mix,
+        disk: &mut Disk,
+    ) -> Result<Vec<Output>> {
         let was_catching_up = self.edge.is_catching_up();
         for event in self.inbox.drain(..) {
             match event {
@@ -234,6 +243,9 @@ impl Process {
                     Refusal::BehindToken | Refusal::IssuerSilent(_) | Refusal::IssuerReplaced(_),
                 ) => true,
                 Err(Refusal::Sealed(_) | Refusal::NotDestroyed(_)) => true,
+                Err(Refusal::BehindVersion | Refusal::BehindStamp | Refusal::UnknownRelation) => {
+                    mix.has_upgrades
+                }
                 Err(_) => false,
             };
             ensure!(is_allowed, "an edge refused a request: {response:?}");

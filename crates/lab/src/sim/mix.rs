@@ -26,6 +26,8 @@ pub(super) struct Mix {
     pub tuning: Tuning,
     /// Nothing fails and the sizes are the shipped ones, so the promises about time hold.
     pub is_calm: bool,
+    /// New SQL files are applied, and games updated.
+    pub has_upgrades: bool,
     /// Keepers are away for long, and in the end one is gone for good.
     pub has_absences: bool,
     /// In the end a ledger loses all its disks, and is sealed.
@@ -63,6 +65,7 @@ impl Mix {
             download_piece_bytes: 1 << 20,
             tuning: Tuning::default(),
             is_calm: false,
+            has_upgrades: false,
             has_absences: false,
             has_a_seal: false,
         }

@@ -17,6 +17,7 @@ mod schema;
 mod seals;
 #[cfg(test)]
 mod tests;
+mod upgrades;
 mod verdict;
 mod world;
 
@@ -53,6 +54,9 @@ pub struct Options {
     /// End each history with the loss of a whole ledger, and its sealing.
     #[arg(long, conflicts_with_all = ["calm", "absences"])]
     seals: bool,
+    /// Apply new SQL files too, and update the phones' games, among all else.
+    #[arg(long)]
+    upgrades: bool,
     /// Print all of a failed history, and not only its end.
     #[arg(long)]
     trace: bool,
@@ -84,7 +88,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let summary = (options.first_seed..options.first_seed + options.seeds)
         .into_par_iter()
         .progress_with(ProgressBar::new(options.seeds).with_style(style))
-        .map(|seed| play(seed, options.mix(seed)))
+        .map(|seed| play(seed, Mix { has_upgrades: options.upgrades, ..options.mix(seed) }))
         .reduce(Summary::default, Summary::plus);
     for (failure, lines) in &summary.stories {
         let skipped = if options.trace { 0 } else { lines.len().saturating_sub(LINES_SHOWN) };

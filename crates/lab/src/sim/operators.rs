@@ -22,6 +22,8 @@ pub(super) enum Job {
     Prepare(Vec<usize>),
     /// With how many more times to send it.
     Commit(Vec<usize>, Stamp, u32),
+    /// A new SQL file. Nobody waits for it.
+    Apply,
     /// With the number of reads before it.
     Read(u64),
     /// A script waits for the answer.
@@ -53,10 +55,14 @@ impl World {
                 self.tally_write(probe)
             }
             6 => {
-                let op = random_tally_op(&mut self.rng);
+                let click = self.version_at(edge).and_then(|it| self.random_click(&it.app));
+                let op = click.unwrap_or_else(|| random_tally_op(&mut self.rng));
                 self.tally_write(op)
             }
-            _ => (Write::Table(random_edit(&mut self.rng)), None),
+            _ => {
+                let edit = random_edit(&mut self.rng);
+                (self.adapt_edit(edge, edit), None)
+            }
         };
         let is_retried = self.rng.random_bool(0.5);
         self.write_at(edge, (write, effect), is_retried);

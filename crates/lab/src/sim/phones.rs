@@ -1,9 +1,11 @@
 //! Simulated phones: the shipped device core, each on a disk of its own.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use driftwood_flow::{RelationId, TallyOp};
-use driftwood_lattice::{DotSet, Lattice};
+use driftwood_flow::{App, RelationId, TallyOp};
+use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
     Caller, EdgeId, Refusal, Request, RequestId, Response, Start, SyncReply, SyncRequest,
     device::{Device, Exchange, Identity, Session, Stage, WriteId},
@@ -13,7 +15,7 @@ use rand::RngExt;
 use super::{
     disk::Disk,
     record::{Effect, Reading, Told},
-    schema::{APP, random_tally_op, relation},
+    schema::{APP, WIDEST, random_tally_op, relation},
     world::{Call, World},
 };
 
@@ -34,6 +36,8 @@ pub(super) struct Phone {
 #[derive(Clone, Default)]
 pub(super) struct Folder {
     pub disk: Disk,
+    /// What the game was built with, once it has been updated.
+    pub app: Option<Arc<App>>,
     /// The claims of the writes that are not folded yet.
     pub claims: Vec<(WriteId, usize)>,
     pub reading: Reading,
@@ -78,7 +82,7 @@ impl World {
         edge: EdgeId,
         mut folder: Folder,
     ) -> Result<()> {
-        let device = self.open_device(&identity, &mut folder.disk)?;
+        let device = self.open_device(&identity, folder.app.clone(), &mut folder.disk)?;
         let backups = Vec::new();
         self.phones.push(Phone {
             device,
@@ -93,9 +97,14 @@ impl World {
         Ok(())
     }
 
-    fn open_device(&mut self, identity: &Identity, disk: &mut Disk) -> Result<Device> {
+    fn open_device(
+        &mut self,
+        identity: &Identity,
+        app: Option<Arc<App>>,
+        disk: &mut Disk,
+    ) -> Result<Device> {
         let start = Start { vouched: disk.vouched, entropy: self.rng.random() };
-        let device = Device::open(APP.clone(), identity, start, disk)?;
+        let device = Device::open(app.unwrap_or(APP.clone()), identity, start, disk)?;
         // A device may be used even if this commit finds the disk full.
         _ = disk.commit();
         Ok(device)
@@ -105,7 +114,8 @@ impl World {
     pub fn relaunch(&mut self, number: usize) -> Result<()> {
         let mut disk = std::mem::take(&mut self.phones[number].folder.disk);
         disk.roll_back();
-        let device = self.open_device(&self.phones[number].identity.clone(), &mut disk)?;
+        let Phone { identity, folder, .. } = &self.phones[number];
+        let device = self.open_device(&identity.clone(), folder.app.clone(), &mut disk)?;
         let phone = &mut self.phones[number];
         (phone.device, phone.folder.disk, phone.is_syncing) = (device, disk, false);
         phone.launch += 1;
@@ -113,7 +123,7 @@ impl World {
     }
 
     /// Says whether the commit succeeded.
-    fn commit_phone(&mut self, number: usize) -> Result<bool> {
+    pub fn commit_phone(&mut self, number: usize) -> Result<bool> {
         let is_saved = self.phones[number].folder.disk.commit().is_ok();
         if is_saved { self.check_phone(number) } else { self.relaunch(number) }.map(|()| is_saved)
     }
@@ -122,7 +132,10 @@ impl World {
         let Phone { device, folder, .. } = &mut self.phones[number];
         let holder = device.holder();
         let dead = DotSet::join_all(device.subscribed().map(|id| holder.state(id).dead()));
-        let level = |tally, key: &_| holder.level(tally, key);
+        // A game cannot ask for a tally that it was built without.
+        let level = |tally, key: &_| {
+            holder.app().get(tally).map_or(Level::default(), |_| holder.level(tally, key))
+        };
         let reading = self.record.read(dead, level, holder.read(relation("tracers")));
         reading
             .and_then(|it| folder.reading.advance(it))
@@ -150,6 +163,8 @@ impl World {
             let is_probe = self.rng.random_bool(0.5);
             let op =
                 if is_probe { self.record.next_probe() } else { random_tally_op(&mut self.rng) };
+            let app = self.phones[number].device.holder().app().clone();
+            let op = self.random_click(&app).unwrap_or(op);
             self.write_on_phone(number, op)?;
         }
         Ok(())
@@ -167,7 +182,10 @@ impl World {
         let effect = effect
             .unwrap_or(Effect::Reaches((tally, key), device.holder().level(tally, &key.into())));
         if self.commit_phone(number)? && write.0 > before {
-            self.tell_story(format!("phone {number} writes {op:?} to {}[{key}]", APP[tally].name));
+            self.tell_story(format!(
+                "phone {number} writes {op:?} to {}[{key}]",
+                WIDEST[tally].name
+            ));
             // A stream's later updates rest on its earlier ones, so every lost disk may concern them.
             let claim = self.record.claim(effect, &self.phones[number].identity.subject, 0);
             self.phones[number].folder.claims.push((write, claim));
@@ -227,6 +245,12 @@ impl World {
                 return Ok(());
             }
             Some(Ok(Response::Synced(chunks))) => chunks,
+            // As the library does: the writes must wait, but the views need not.
+            Some(Err(Refusal::BehindVersion)) => {
+                let session = phone.device.begin_download();
+                *self.paths.entry("games_ahead_of_their_edge").or_default() += 1;
+                return self.send_exchange(number, edge, began, session);
+            }
             Some(other) => bail!("a sync was answered with {other:?}"),
         };
         let reply = SyncReply::decode(&Bytes::from(chunks.concat()))?;

@@ -7,7 +7,7 @@ use driftwood_flow::{Catalog, Key, RelationId, Rows, TallyKind, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{EdgeId, LedgerId, Millis, Update};
 
-use super::schema::{APP, relation};
+use super::schema::{WIDEST, relation};
 
 const PROBES_PER_KEY: u32 = 24;
 
@@ -106,7 +106,7 @@ impl Record {
     /// Allows for an operation that is about to be sent, and says what it does if that is known
     /// without the writer's level.
     pub fn allow(&mut self, tally: RelationId, key: i64, op: TallyOp) -> Option<Effect> {
-        let kind = APP[tally].tally_kind()?;
+        let kind = WIDEST[tally].tally_kind()?;
         let (lane, amount) = kind.amount(op, Level::default()).ok()?;
         let (place, level) = ((tally, key), Level::in_lane(lane, amount));
         let ceiling = self.ceilings.entry(place).or_default();
@@ -163,7 +163,7 @@ impl Record {
 
     /// Notes which table each edit is to. One dot of an edit is enough, since it is lost whole.
     pub fn note_tables(&mut self, catalog: &Catalog) {
-        for (id, _) in APP.relations() {
+        for (id, _) in WIDEST.relations() {
             let (table, dots) = (catalog.table(id), self.dots_of.entry(id).or_default());
             let updates = table.incarnations().flat_map(|(_, it)| it.updates());
             let cells = updates.chain(table.waiting().cloned()).map(|cell| cell.dot());
@@ -182,7 +182,7 @@ impl Record {
         let mut reading = Reading { dots, ..Reading::default() };
         let probes = relation("probes");
         for (&(tally, key), ceiling) in &self.ceilings {
-            let (name, level) = (&APP[tally].name, level(tally, &key.into()));
+            let (name, level) = (&WIDEST[tally].name, level(tally, &key.into()));
             ensure!(
                 ceiling.covers(&level),
                 "{name}[{key}] is {level:?}, above all written: {ceiling:?}"
@@ -243,7 +243,7 @@ impl Reading {
             self.dots.difference(&next.dots)
         );
         for (place @ (tally, key), before) in &self.levels {
-            let (name, after) = (&APP[*tally].name, next.levels[place]);
+            let (name, after) = (&WIDEST[*tally].name, next.levels[place]);
             ensure!(after.covers(before), "{name}[{key}] went back from {before:?} to {after:?}");
         }
         let back: Vec<_> = next.tracers.intersection(&self.dropped).collect();

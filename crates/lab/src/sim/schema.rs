@@ -5,11 +5,16 @@ use std::sync::{Arc, LazyLock};
 use driftwood_flow::{App, Edit, RelationId, Row, TallyOp, Value};
 use rand::{RngExt, rngs::StdRng};
 
+use super::upgrades::Shape;
+
 /// Few keys, so that writes collide.
-const KEYS: i64 = 5;
+pub(super) const KEYS: i64 = 5;
 
 pub(super) static APP: LazyLock<Arc<App>> =
     LazyLock::new(|| Arc::new(App::from_sql(include_str!("app.sql")).expect("app.sql is valid")));
+
+/// With all that any upgrade adds.
+pub(super) static WIDEST: LazyLock<Arc<App>> = LazyLock::new(|| Shape::WIDEST.app());
 
 pub(super) fn relation(name: &str) -> RelationId {
     APP.find(name).expect("app.sql has it")

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use driftwood_flow::Replica;
+use driftwood_flow::{Replica, Row};
 use driftwood_lattice::{Lattice, Level};
 use driftwood_protocol::{Edge, EdgeId, LedgerId};
 
@@ -11,7 +11,7 @@ use super::{
     disk::Disk,
     mix::Weather,
     record::{Claim, Effect, Reading, Told},
-    schema::{APP, relation},
+    schema::relation,
     world::World,
 };
 
@@ -30,6 +30,7 @@ impl World {
         self.run_for(stragglers_ms)?;
         let lost = loop {
             let round = self.now;
+            let is_reconciled = self.reconcile_versions()?;
             for number in 0..self.phones.len() {
                 let edge = self.any_edge();
                 self.sync(number, edge)?;
@@ -39,7 +40,8 @@ impl World {
             let mut lost = if is_late { self.lost_unfounded_ledgers() } else { Ledgers::new() };
             lost.extend(self.record.sealed);
             match self.judge(round, &lost) {
-                Ok(()) => break lost,
+                Ok(()) if is_reconciled => break lost,
+                Ok(()) => ensure!(!is_late, "30 s after healing, the last file is not in force"),
                 Err(why) if is_late => bail!("30 s after healing, {why:#}"),
                 Err(_) => {}
             }
@@ -85,6 +87,7 @@ impl World {
     fn judge(&self, round: u64, lost: &Ledgers) -> Result<()> {
         let edges = self.edges.iter().map(|node| Some(&node.process.as_ref()?.edge));
         let edges: Vec<&Edge> = edges.collect::<Option<_>>().context("an edge is down")?;
+        Self::judge_versions(&edges)?;
         let replica = edges[0].replica();
         let reading = self.read_edge(EdgeId(0))?;
         edges.iter().try_for_each(|edge| self.judge_edge(edge, replica, lost))?;
@@ -113,7 +116,7 @@ impl World {
             "edge {} has other edits than edge 0",
             status.id
         );
-        for (id, relation) in APP.relations() {
+        for (id, relation) in first.app().relations() {
             let agrees = edge.replica().read(id).iter().eq(first.read(id).iter());
             ensure!(agrees, "edge {} differs from edge 0 in {}", status.id, relation.name);
         }
@@ -216,17 +219,21 @@ impl World {
             self.record.disks_lost >= 2
                 && self.record.dots_of.get(&table).is_some_and(|it| it.intersects(&lost_edits))
         };
-        for (id, relation) in APP.relations() {
-            if APP.variables_of(id).iter().copied().any(has_lost_one) {
+        let (app, built) = (replica.app(), phone.device.holder().app());
+        for (id, relation) in built.relations().filter(|&(id, _)| app.get(id).is_some()) {
+            if app.variables_of(id).iter().copied().any(has_lost_one) {
                 continue;
             }
-            let reads_tallies = APP.variables_of(id).iter().any(|&v| APP[v].tally_kind().is_some());
+            let reads_tallies = app.variables_of(id).iter().any(|&v| app[v].tally_kind().is_some());
             let is_held = phone.device.subscribed().any(|held| held == id);
             if let Some(rows) =
                 phone.device.holder().read(id).filter(|_| is_held && !(knows_more && reads_tallies))
             {
-                let (mine, theirs) =
-                    (Vec::from_iter(rows.iter()), Vec::from_iter(replica.read(id).iter()));
+                let places = relation.columns.iter().filter_map(|it| app[id].column(&it.name));
+                let shown =
+                    |row: Row| Row::new(Vec::from_iter(places.clone().map(|at| row[at].clone())));
+                let theirs = BTreeSet::from_iter(replica.read(id).iter().map(shown));
+                let (mine, theirs) = (Vec::from_iter(rows.iter()), Vec::from_iter(theirs));
                 ensure!(
                     mine == theirs,
                     "its {} is {mine:?}, and the edges' {theirs:?}",
@@ -240,14 +247,14 @@ impl World {
 
 /// The views, which were kept up step by step, must equal those of a replica that is given the end.
 fn judge_views(replica: &Replica, reading: &Reading) -> Result<()> {
-    let mut fresh = Replica::new(APP.clone());
+    let mut fresh = Replica::new(replica.app().clone());
     fresh.merge(replica.catalog());
     reading
         .levels
         .iter()
         .for_each(|(&(tally, key), &level)| fresh.raise(tally, &key.into(), level));
     fresh.step();
-    for (id, relation) in APP.relations() {
+    for (id, relation) in replica.app().relations() {
         let agrees = fresh.read(id).iter().eq(replica.read(id).iter());
         ensure!(agrees, "{} differs from its recomputation", relation.name);
     }

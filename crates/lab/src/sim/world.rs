@@ -16,10 +16,12 @@ use super::{
     operators::{Job, Reader},
     phones::{OpenSync, Phone},
     record::Record,
+    upgrades::Upgrades,
 };
 
 /// After which a client gives up on a request.
 const CLIENT_PATIENCE_MS: u64 = 2500;
+const UPGRADE_GAP_MS: u64 = 1000;
 
 pub(super) struct World {
     pub now: Millis,
@@ -31,6 +33,7 @@ pub(super) struct World {
     pub reader: Reader,
     pub network: Network,
     pub record: Record,
+    pub upgrades: Upgrades,
     pub calls: BTreeMap<RequestId, Call>,
     /// What happened, for a person to read.
     pub story: Vec<String>,
@@ -51,6 +54,7 @@ pub(super) enum Event {
     /// Some client does something.
     Act,
     Strike,
+    Upgrade,
     /// Some edge goes away for long.
     Absence,
     Undo(Undo),
@@ -73,6 +77,7 @@ impl World {
             reader: Reader::default(),
             network: Network::default(),
             record: Record::default(),
+            upgrades: Upgrades::default(),
             calls: BTreeMap::new(),
             story: Vec::new(),
             faults: Counts::new(),
@@ -91,6 +96,9 @@ impl World {
     pub fn play(&mut self) -> Result<u64> {
         self.install_phones()?;
         self.act_and_strike();
+        if self.mix.has_upgrades {
+            self.after(1000, Event::Upgrade);
+        }
         if self.mix.has_absences {
             self.after(2000, Event::Absence);
         }
@@ -127,13 +135,17 @@ impl World {
             Event::Reply(id, response) => self.conclude(id, Some(response))?,
             Event::GiveUp(id) => self.conclude(id, None)?,
             Event::Undo(undo) => self.undo(undo),
-            Event::Act | Event::Strike if self.now >= self.mix.duration_ms => {}
+            Event::Act | Event::Upgrade | Event::Strike if self.now >= self.mix.duration_ms => {}
             Event::Absence if self.mix.has_absences => self.start_absence()?,
             Event::Absence => {}
             Event::Act => {
                 self.again(self.mix.action_gap_ms, event);
                 let phone = self.rng.random_range(0..self.phones.len());
                 if self.rng.random_bool(0.5) { self.use_phone(phone)? } else { self.operate() }
+            }
+            Event::Upgrade => {
+                self.again(UPGRADE_GAP_MS, event);
+                self.upgrade()?;
             }
             Event::Strike => {
                 self.again(self.mix.fault_gap_ms, event);

@@ -18,6 +18,9 @@ pub(super) struct Record {
     pub allowance: Allowance,
     pub homing: Homing,
     pub divergence: Divergence,
+    /// How long edges have had only an earlier version than the one that the device follows. That
+    /// one may have been lost with the only disk that had it.
+    pub version_doubt: Divergence,
     pub last_sync_ms: Option<u64>,
     /// The cluster's, once an edge has answered.
     pub restoration: Option<u64>,
@@ -33,6 +36,7 @@ impl Record {
             allowance: Allowance::default(),
             homing: Homing::new(identity.home),
             divergence: Divergence::default(),
+            version_doubt: Divergence::default(),
             last_sync_ms: None,
             restoration: None,
         }

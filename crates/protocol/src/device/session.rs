@@ -11,7 +11,7 @@ use super::{
     stream::Stream,
 };
 use crate::{
-    Receipt, Storage, SyncReply, SyncRequest, Update, Updates, Upload, Version,
+    Receipt, Storage, SyncReply, SyncRequest, Update, Updates, Upload, Version, VersionId,
     download::{DownloadError, Progress},
 };
 
@@ -104,6 +104,10 @@ impl Device {
         }
     }
 
+    fn followed_id(&self) -> VersionId {
+        self.subscriptions.version().map(Version::id).unwrap_or_default()
+    }
+
     /// A right that a new token or a new version has lost must not get the rest refused too.
     fn readable(&self) -> Vec<RelationId> {
         let app = self.subscriptions.followed();
@@ -148,7 +152,7 @@ impl Device {
         let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
         let downloads = due.map(|&relation| self.subscriptions.request(relation)).collect();
-        let version = self.subscriptions.version().map(Version::id).unwrap_or_default();
+        let version = self.followed_id();
         let insists = self.record.divergence.insists;
         Ok(Exchange { request: SyncRequest { version, uploads, downloads, insists }, ends })
     }
@@ -227,14 +231,14 @@ impl Device {
         session: &mut Session,
         reply: &SyncReply,
     ) -> Result<(), DeviceError> {
-        let known = self.subscriptions.version().map(Version::id);
-        // The version that it knows may have been lost with the only disk that had it.
-        let is_news = |it: &&Version| Some(it.id()) > known || self.record.divergence.insists;
+        let is_news =
+            |it: &&Version| it.id() > self.followed_id() || self.record.version_doubt.insists;
         let Some(version) = reply.version.as_ref().filter(is_news) else { return Ok(()) };
         if !version.app.is_related_to(&self.app) {
             return Err(DeviceError::OtherApp);
         }
         self.subscriptions.follow(disk, version.clone());
+        self.record.version_doubt = Divergence::default();
         session.downloads = self.readable();
         Ok(())
     }
@@ -249,7 +253,7 @@ impl Device {
         self.subscriptions.set_insists(self.record.divergence.insists);
         for (request, piece) in exchange.request.downloads.iter().zip(&reply.pieces) {
             let progress = match piece.is_empty() {
-                true if reply.version.is_some() => Ok(Progress::More),
+                true if self.followed_id() != exchange.request.version => Ok(Progress::More),
                 true => Ok(Progress::Behind),
                 false => self.subscriptions.receive(disk, request, piece.clone()),
             };
@@ -270,7 +274,13 @@ impl Device {
     }
 
     fn end_sync(&mut self, now_ms: u64, session: &Session, reply: &SyncReply) -> Outcome {
+        let is_ahead = reply.version.as_ref().is_some_and(|it| it.id() < self.followed_id());
         let record = &mut self.record;
+        if is_ahead {
+            record.version_doubt.turned_away(now_ms);
+        } else if !reply.catching_up {
+            record.version_doubt = Divergence::default();
+        }
         let folding = match (record.outbox.open_stream(), &session.before) {
             (None, _) => Folding::NoWriter,
             (Some(now), Some(before))

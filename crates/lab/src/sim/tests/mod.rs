@@ -93,6 +93,17 @@ fn a_sealed_ledger_reports_each_doubt_once_and_masks_nothing() {
 }
 
 #[test]
+fn new_files_among_every_fault_break_no_promise() {
+    let mix = |seed| Mix { has_upgrades: true, ..Mix::draw(seed) };
+    let histories = (0..150).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    for path in ["games_ahead_of_their_edge", "rivals_left", "rivals_met", "versions_taken_up"] {
+        assert!(summary.paths.get(path) > Some(&0), "no history reached {path}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let story = || {
         let mut world = World::new(7, Mix::draw(7));

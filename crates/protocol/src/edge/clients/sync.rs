@@ -115,7 +115,7 @@ impl OpenSync {
             io.note("devices_diverged");
         }
         let version = &parts.amendments.version;
-        let is_news = self.version < version.id() || self.insists && self.version != version.id();
+        let is_news = self.version != version.id();
         let (is_unready, catching_up) = (!has_lists, !has_lists || diverged);
         let reply = SyncReply {
             receipts: self.deliveries.iter().map(|d| d.receipt(&parts.ledgers)).collect(),
