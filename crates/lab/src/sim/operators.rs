@@ -1,10 +1,11 @@
 //! Simulated users of the HTTP API: writers, who retry what is safe to retry, and one reader who
 //! wanders between edges with a read token.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use driftwood_flow::{Edit, RelationId, Row, TallyOp};
 use driftwood_protocol::{
-    Caller, Durability, EdgeId, ReadToken, Refusal, Request, RequestId, Response, Stamp, Write,
+    Caller, Durability, EdgeId, ReadToken, Refusal, Request, RequestId, Response, Stamp, VersionId,
+    Write,
 };
 use rand::{RngExt, seq::IteratorRandom};
 
@@ -34,6 +35,7 @@ pub(super) enum Job {
 pub(super) struct Reader {
     token: ReadToken,
     reading: Reading,
+    version: Option<VersionId>,
     reads: u64,
 }
 
@@ -215,8 +217,13 @@ impl World {
             .with_context(|| format!("with a read token, at edge {edge}"))?;
         let process =
             self.edges[usize::from(edge.0)].process.as_mut().context("it has just answered")?;
+        let version = process.edge.charter().versions.current().map(|it| it.id());
+        ensure!(version >= self.reader.version, "a read token went back to version {version:?}");
+        self.reader.version = version;
+        // A view that reads a tally in every version of the application, so its token has them all.
+        let place = place.filter(|&(tally, _)| process.edge.replica().app().get(tally).is_some());
         let (read, key) =
-            place.map_or((relation("ads"), None), |(tally, key)| (tally, Some(key.into())));
+            place.map_or((relation("both_ways"), None), |(tally, key)| (tally, Some(key.into())));
         let token = process.edge.read_token(Some(&self.reader.token), read, key.as_ref());
         self.reader.token = ReadToken::decode(&token.encode())?;
         self.reader.reads += 1;

@@ -62,8 +62,10 @@ impl Amendments {
     }
 
     /// Whether a message of `era`, which is not this one, may be taken all the same.
-    pub fn subsumes(&self, era: u64) -> bool {
-        self.subsumed_eras.contains(&era)
+    ///
+    /// A hello may not: it draws messages that its sender answers with more hellos, without end.
+    pub fn subsumes(&self, era: u64, message: &Message) -> bool {
+        self.subsumed_eras.contains(&era) && !matches!(message, Message::Hello(_))
     }
 
     /// The charter, for an edge whose own has another digest.

@@ -248,7 +248,8 @@ impl Edge {
         if let Message::Answer(Answer { charter: Some(charter), .. }) = &message {
             self.amend(charter, now, disk);
         }
-        let is_understood = era == self.links.era() || self.parts.amendments.subsumes(era);
+        let is_understood =
+            era == self.links.era() || self.parts.amendments.subsumes(era, &message);
         if !is_understood && !message.is_timeless() {
             self.on_other_era(from, &message, now, disk);
             return Ok(());

@@ -45,24 +45,30 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(size: u16) -> Self {
         let mut cluster = Self::default();
-        cluster.edges = (0..size).map(|seat| cluster.empty_edge(size, seat)).collect();
+        cluster.edges = (0..size).map(|seat| cluster.empty_edge(size, seat, APP.clone())).collect();
         cluster.run(5_000);
         cluster
     }
 
     pub fn wipe(&mut self, seat: u16) {
-        self.edges[usize::from(seat)] = self.empty_edge(self.edges.len() as u16, seat);
+        self.wipe_with(seat, APP.clone());
     }
 
-    fn empty_edge(&mut self, size: u16, seat: u16) -> (Edge, MemoryStorage) {
+    /// Starts the edge again on an empty disk, with this file.
+    pub fn wipe_with(&mut self, seat: u16, app: Arc<App>) {
+        self.edges[usize::from(seat)] = self.empty_edge(self.edges.len() as u16, seat, app);
+    }
+
+    pub fn edge(&self, seat: u16) -> &Edge {
+        &self.edges[usize::from(seat)].0
+    }
+
+    fn empty_edge(&mut self, size: u16, seat: u16, app: Arc<App>) -> (Edge, MemoryStorage) {
         self.starts += 1;
         let start =
             Start { vouched: false, entropy: self.starts * 0x9e37_79b9_7f4a_7c15_f39c_c061 };
         let (layout, mut disk) = (Layout::for_edges(size), MemoryStorage::default());
-        (
-            Edge::open(APP.clone(), layout, EdgeId(seat), start, &mut disk, self.now_ms).unwrap(),
-            disk,
-        )
+        (Edge::open(app, layout, EdgeId(seat), start, &mut disk, self.now_ms).unwrap(), disk)
     }
 
     pub fn run(&mut self, duration_ms: u64) {

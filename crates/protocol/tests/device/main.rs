@@ -9,3 +9,4 @@ mod identity;
 mod limits;
 mod phone;
 mod reading;
+mod upgrades;

@@ -1,6 +1,8 @@
 //! A device's core, its disk, and the few lines that drive it.
 
-use driftwood_flow::{Key, TallyOp};
+use std::sync::Arc;
+
+use driftwood_flow::{App, Key, TallyOp};
 use driftwood_protocol::{
     Caller, LedgerId, MemoryStorage, Start, SyncReply,
     device::{Device, DeviceError, Exchange, Identity, Outcome, Session, WriteId},
@@ -38,6 +40,12 @@ impl Phone {
         self.entropy += 1;
         let start = Start { vouched, entropy: self.entropy << 32 };
         Self::open(self.identity.clone(), self.disk.clone(), start)
+    }
+
+    /// Starts a game that was built with `app`, on the same disk.
+    pub fn update(&mut self, app: Arc<App>) {
+        let start = Start { vouched: true, entropy: self.entropy };
+        self.device = Device::open(app, &self.identity, start, &mut self.disk).unwrap();
     }
 
     pub fn restart(&mut self) {

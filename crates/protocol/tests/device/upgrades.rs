@@ -1,0 +1,286 @@
+//! New SQL files, as edges and games of different ages meet them.
+
+use std::sync::Arc;
+
+use driftwood_flow::{App, Edit, Row, TallyOp, Value};
+use driftwood_lattice::{Lattice, laws};
+use driftwood_protocol::{
+    Caller, Charter, Durability, Refusal, Request, Response, Versions, Write,
+    device::{DeviceError, Outcome},
+};
+
+use crate::{
+    cluster::{APP, Cluster, id},
+    phone::Phone,
+};
+
+const CLICKS: &str = "CREATE TABLE clicks (campaign BIGINT PRIMARY KEY, count COUNTER);
+    GRANT ALL ON clicks TO phone, operator;";
+
+fn file(from: &str, to: &str, more: &str) -> Arc<App> {
+    Arc::new(App::from_sql(&(APP.source().replace(from, to) + more)).unwrap())
+}
+
+fn only_above(cap: i64) -> Arc<App> {
+    file("k.active AND", &format!("k.active AND c.cap > {cap} AND"), "")
+}
+
+fn with_column(column: &str, more: &str) -> Arc<App> {
+    file("payload  BYTEA NOT NULL", &format!("payload BYTEA NOT NULL, {column}"), more)
+}
+
+fn operator() -> Caller {
+    Caller { subject: "ops".into(), role: "operator".into() }
+}
+
+fn is_whole(outcome: Outcome) -> bool {
+    outcome.safe && outcome.current
+}
+
+impl Cluster {
+    /// Three edges, and campaigns 1 and 2 with caps of 10 and 20.
+    fn with_campaigns() -> Self {
+        let mut cluster = Self::new(3);
+        [1, 2].into_iter().for_each(|campaign| cluster.set_campaign(campaign, 10 * campaign));
+        cluster
+    }
+
+    fn versions(&self, seat: u16) -> &Versions {
+        &self.edge(seat).charter().versions
+    }
+
+    fn apply(&mut self, seat: u16, app: Arc<App>) {
+        let versions = self.versions(seat);
+        let versions = versions.propose(app, &versions.current().unwrap()).unwrap().versions;
+        let charter = Charter { versions, ..Charter::default() };
+        self.try_ask(seat, Request::Amend(charter.into())).unwrap();
+        self.run(3_000);
+    }
+
+    fn heal(&mut self) {
+        self.cut_off.clear();
+        self.run(10_000);
+    }
+
+    fn write(&mut self, seat: u16, write: Write) {
+        self.try_ask(seat, Request::Write(operator(), vec![write], Durability::Saved)).unwrap();
+    }
+
+    /// Sets the fifth column of campaign 1.
+    fn set_added(&mut self, seat: u16, value: Value) {
+        let columns = vec![(4, value)];
+        self.write(
+            seat,
+            Write::Table(Edit::Update { table: id("campaigns"), key: 1.into(), columns }),
+        );
+    }
+
+    fn first_row(&self, seat: u16, name: &str) -> Row {
+        let replica = self.edge(seat).replica();
+        replica.read(replica.app().find(name).unwrap()).iter().next().unwrap()
+    }
+}
+
+#[test]
+fn files_that_were_applied_apart_lose_nothing_and_one_with_both_shows_it_all() {
+    let mut cluster = Cluster::with_campaigns();
+    cluster.cut_off.insert(2);
+    cluster.apply(0, with_column("region TEXT", ""));
+    let apart = with_column("weight BIGINT", CLICKS);
+    cluster.apply(2, apart.clone());
+    cluster.set_added(0, "north".into());
+    cluster.set_added(2, 7.into());
+    let mut game = Phone::new("a");
+    game.update(apart.clone());
+    game.device
+        .write(&mut game.disk, [(apart.find("clicks").unwrap(), 1.into(), TallyOp::Add(3))])
+        .unwrap();
+    game.sync(&mut cluster, 2);
+
+    cluster.heal();
+    assert!((0..3).all(|seat| cluster.versions(seat) == cluster.versions(0)));
+    assert_eq!(cluster.versions(0).rivals().count(), 1);
+    game.drain(&mut cluster, 1);
+    cluster.apply(1, with_column("weight BIGINT, region TEXT", CLICKS));
+    for seat in 0..3 {
+        assert_eq!(cluster.versions(seat).rivals().count(), 0);
+        assert_eq!(cluster.first_row(seat, "campaigns")[4..], [7.into(), "north".into()]);
+        assert_eq!(*cluster.first_row(seat, "clicks"), [1.into(), 3.into()]);
+    }
+}
+
+#[test]
+fn one_name_that_was_given_two_meanings_keeps_the_data_of_both() {
+    let mut cluster = Cluster::with_campaigns();
+    cluster.cut_off.insert(2);
+    let sides = [(0, "x TEXT", Value::from("one")), (2, "x BIGINT", 1.into())];
+    for (seat, column, value) in &sides {
+        cluster.apply(*seat, with_column(column, ""));
+        cluster.set_added(*seat, value.clone());
+    }
+    cluster.heal();
+    for (_, column, value) in sides {
+        let (app, versions) = (with_column(column, ""), cluster.versions(1));
+        let base = versions.standing().find(|version| version.app == app).unwrap();
+        let proposal = versions.propose(app, &base).unwrap();
+        assert_eq!(proposal.rivals.len(), 1);
+        let charter = Charter { versions: proposal.versions, ..Charter::default() };
+        cluster.try_ask(1, Request::Amend(charter.into())).unwrap();
+        assert_eq!(cluster.first_row(1, "campaigns")[4], value);
+    }
+}
+
+#[test]
+fn a_lowered_limit_binds_new_writes_and_strands_no_old_one() {
+    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    phone.write("impressions", 1, TallyOp::Add(5000)).unwrap();
+    cluster.apply(0, file("max_amount = 10000000", "max_amount = 1000", ""));
+    assert!(is_whole(phone.sync(&mut cluster, 1)));
+    assert_eq!(cluster.settled_count(1), 5000);
+    let refusal = phone.write("impressions", 1, TallyOp::Add(1001));
+    assert_eq!(refusal, Err(DeviceError::OverLimit("impressions".into())));
+}
+
+#[test]
+fn a_game_that_is_ahead_of_its_edge_delivers_all_before_its_first_new_write_and_keeps_the_rest() {
+    let (mut cluster, mut game) = (Cluster::with_campaigns(), Phone::new("a"));
+    game.sync(&mut cluster, 0);
+    game.show(1, 4);
+    let app = file("-- Pinecrest", "--", CLICKS);
+    game.update(app.clone());
+    assert_eq!((game.ids("ads"), game.count(1)), (vec![1, 2], 4));
+    game.device
+        .write(&mut game.disk, [(app.find("clicks").unwrap(), 1.into(), TallyOp::Add(1))])
+        .unwrap();
+
+    let mut session = game.device.begin_sync();
+    game.exchange(&mut cluster, 0, &mut session);
+    let request = game.device.request(&mut game.disk, &session).unwrap().request;
+    let caller = Caller { subject: "a".into(), role: "phone".into() };
+    assert_eq!(
+        cluster.try_ask(0, Request::Sync(caller, request)).err(),
+        Some(Refusal::BehindVersion)
+    );
+    assert_eq!(cluster.settled_count(1), 4);
+
+    cluster.apply(2, app);
+    game.drain(&mut cluster, 0);
+    assert_eq!(*cluster.first_row(1, "clicks"), [1.into(), 1.into()]);
+}
+
+#[test]
+fn a_phone_shows_the_old_edition_until_the_new_is_whole_and_across_restarts() {
+    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    phone.device.set_piece_bytes(&mut phone.disk, id("ads"), 1);
+    phone.show(2, 3);
+    phone.sync(&mut cluster, 0);
+    (3..9).for_each(|campaign| cluster.set_campaign(campaign, 30));
+    cluster.apply(0, only_above(15));
+    let mut restarts = 0;
+    while phone.ids("ads") == [1, 2] {
+        let mut session = phone.device.begin_sync();
+        phone.exchange(&mut cluster, 1, &mut session);
+        phone.restart();
+        restarts += 1;
+    }
+    assert_eq!((phone.ids("ads"), phone.count(2)), (Vec::from_iter(2..9), 3));
+    assert!(restarts > 3, "it came in {restarts} pieces");
+}
+
+#[test]
+fn a_new_edition_does_not_bring_back_a_row_from_an_edge_that_lacks_its_removal() {
+    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    cluster.cut_off.insert(2);
+    cluster.set_campaign(3, 30);
+    phone.sync(&mut cluster, 0);
+    cluster.apply(2, only_above(15));
+    assert!(!phone.sync(&mut cluster, 2).current);
+    assert_eq!(phone.ids("ads"), [1, 2, 3]);
+    cluster.heal();
+    assert!(is_whole(phone.sync(&mut cluster, 2)));
+    assert_eq!(phone.ids("ads"), [2, 3]);
+}
+
+#[test]
+fn a_phone_goes_back_to_an_earlier_version_only_when_no_edge_has_had_its_own_for_long() {
+    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    cluster.cut_off.insert(2);
+    cluster.apply(2, only_above(15));
+    phone.sync(&mut cluster, 2);
+    cluster.wipe(2);
+    cluster.heal();
+    phone.show(2, 1);
+    let outcome = phone.sync(&mut cluster, 0);
+    assert_eq!((outcome.safe, outcome.current, phone.ids("ads")), (true, false, vec![2]));
+    for _ in 0..4 {
+        cluster.run(250_000);
+        phone.sync(&mut cluster, 0);
+    }
+    assert_eq!((phone.ids("ads"), phone.device.status().version), (vec![1, 2], Some(1)));
+}
+
+#[test]
+fn a_cursor_from_before_a_change_and_its_undoing_misses_nothing() {
+    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    phone.sync(&mut cluster, 0);
+    cluster.apply(0, only_above(15));
+    cluster.write(0, Write::Tally(id("impressions"), 1.into(), TallyOp::Add(10)));
+    (3..9).for_each(|campaign| cluster.set_campaign(campaign, 30));
+    cluster.apply(0, APP.clone());
+    assert!(is_whole(phone.sync(&mut cluster, 0)));
+    assert_eq!(phone.ids("ads"), Vec::from_iter(2..9));
+}
+
+#[test]
+fn stamps_and_tokens_outlive_their_version_and_wait_for_a_later_one() {
+    let mut cluster = Cluster::with_campaigns();
+    let prepare = |cluster: &mut Cluster, row: Row| {
+        let insert = Write::Table(Edit::Insert { table: id("campaigns"), row });
+        match cluster.try_ask(0, Request::Prepare(operator(), vec![insert])) {
+            Ok(Response::Prepared(stamp)) => Request::Commit(stamp, Durability::Saved),
+            other => panic!("{other:?}"),
+        }
+    };
+    let row = [0.into(), 1.into(), 5.into(), Value::from(&b"payload"[..])];
+    let early = prepare(&mut cluster, Row::new(row.clone()));
+    cluster.cut_off.insert(2);
+    cluster.apply(0, with_column("weight BIGINT NOT NULL DEFAULT 4", ""));
+    let Ok(Response::Written(_, token)) = cluster.try_ask(1, early) else { panic!("not written") };
+    assert_eq!(cluster.first_row(1, "campaigns")[4], 4.into());
+
+    let late = prepare(&mut cluster, Row::new([&row[..], &[9.into()]].concat()));
+    assert_eq!(cluster.try_ask(2, late.clone()).err(), Some(Refusal::BehindStamp));
+    assert_eq!(cluster.try_ask(2, Request::Reach(token.clone())).err(), Some(Refusal::BehindToken));
+    cluster.heal();
+    cluster.try_ask(2, Request::Reach(token)).unwrap();
+    cluster.try_ask(2, late).unwrap();
+    let outdated = Request::Under(APP.digest(), Request::Prepare(operator(), vec![]).into());
+    assert_eq!(cluster.try_ask(2, outdated).err(), Some(Refusal::Outdated));
+}
+
+#[test]
+fn an_edge_that_starts_empty_with_a_file_that_was_never_applied_changes_nothing() {
+    let mut cluster = Cluster::with_campaigns();
+    // One of these would win a tie with the true file.
+    for cap in 0..4 {
+        cluster.wipe_with(2, only_above(cap));
+        cluster.run(10_000);
+        assert!(cluster.edge(2).is_catching_up());
+        assert_eq!(*cluster.versions(0), Versions::founded(APP.clone()));
+    }
+    cluster.apply(0, only_above(3));
+    cluster.run(10_000);
+    assert!(!cluster.edge(2).is_catching_up());
+}
+
+#[test]
+fn versions_are_a_lattice() {
+    let after = |versions: &Versions, app| {
+        versions.propose(app, &versions.current().unwrap()).unwrap().versions
+    };
+    let first = Versions::founded(APP.clone());
+    let (left, right) = (after(&first, only_above(1)), after(&first, with_column("x TEXT", "")));
+    let (back, wiped) = (after(&left, APP.clone()), Versions::founded(only_above(1)));
+    let both = after(&left.joined(&right), with_column("x TEXT", CLICKS));
+    laws::check(&[first, left, right, back, wiped, both]).unwrap();
+}
