@@ -39,7 +39,7 @@ enum Command {
     Explain(explain::Options),
     /// Run an edge: alone, or as one of a cluster.
     Serve(driftwood_edge::ServeOptions),
-    /// Run a cluster on this machine, or make the files of one for many.
+    /// Run a cluster on this machine, make the files of one for many, or change one.
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Mint a token, or a whole profile for a device or a user.

@@ -1,6 +1,6 @@
 //! Numbers and paths, as people type and read them.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeSet, fmt::Display, path::Path, time::Duration};
 
 use indicatif::HumanCount;
 
@@ -13,6 +13,18 @@ pub fn seconds(text: &str) -> anyhow::Result<Duration> {
 pub fn counted(count: impl TryInto<u64>, noun: &str) -> String {
     let count = count.try_into().unwrap_or(u64::MAX);
     format!("{} {noun}{}", HumanCount(count), if count == 1 { "" } else { "s" })
+}
+
+/// Such as `edge 3`, or `edges 1, 2, 5 and 20 more`.
+pub fn listed<T: Display + Ord>(noun: &str, items: &[T]) -> String {
+    const SHOWN_MAX: usize = 8;
+    let items = BTreeSet::from_iter(items);
+    let shown = Vec::from_iter(items.iter().take(SHOWN_MAX).map(ToString::to_string)).join(", ");
+    match items.len() {
+        1 => format!("{noun} {shown}"),
+        count if count <= SHOWN_MAX => format!("{noun}s {shown}"),
+        count => format!("{noun}s {shown} and {} more", count - SHOWN_MAX),
+    }
 }
 
 /// A path as one word, for a command that is meant to be pasted into a shell.

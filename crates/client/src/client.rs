@@ -5,6 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rand::seq::IteratorRandom;
+
 use crate::{
     Error, Profile,
     api::{Charter, Digests, Doubts, EdgeStatus, Health, Schema, SealRequest, Testimony},
@@ -30,7 +32,7 @@ pub struct Client {
 impl Client {
     /// A client that starts at a random edge of the profile. Needs no network yet.
     pub fn new(profile: &Profile) -> Result<Self, Error> {
-        Self::starting_at(profile, rand::random_range(..profile.edges.len().max(1)))
+        Self::starting_at(profile, profile.seats().choose(&mut rand::rng()).unwrap_or(0))
     }
 
     /// A client that starts at the edge in `seat`, and moves on if that fails.
@@ -142,7 +144,8 @@ impl Client {
         mut attempt: impl FnMut(&mut Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let started = Instant::now();
-        let round = if self.may_move { self.profile.edges.len().min(EDGES_PER_ROUND) } else { 1 };
+        let round =
+            if self.may_move { self.profile.seats().count().min(EDGES_PER_ROUND) } else { 1 };
         let mut failures = 0;
         loop {
             let error = match attempt(self) {
@@ -162,7 +165,8 @@ impl Client {
 
     fn move_on(&mut self) -> Result<(), Error> {
         if self.may_move {
-            self.seat = (self.seat + 1) % self.profile.edges.len();
+            let later = self.profile.seats().find(|&seat| seat > self.seat);
+            self.seat = later.or_else(|| self.profile.seats().next()).unwrap_or(self.seat);
             self.endpoint = Endpoint::new(&self.profile, self.seat)?;
         }
         Ok(())

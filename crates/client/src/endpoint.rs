@@ -32,6 +32,9 @@ impl Endpoint {
             let count = profile.edges.len();
             Error::Profile(format!("there is no edge {seat}: the profile lists {count}, from 0"))
         })?;
+        if url.is_empty() {
+            return Err(Error::Profile(format!("edge {seat} has retired; use another")));
+        }
         let ca = Certificate::from_pem(profile.ca.as_bytes()).map_err(|_| {
             Error::Profile("the profile's `ca` is no certificate; give the text of ca.pem".into())
         })?;

@@ -14,6 +14,9 @@ pub struct Config {
     /// The edges' URLs, such as `https://edge-1.example.com:7400`. The device uses the first until
     /// that fails, so put the nearest first.
     pub edges: Vec<String>,
+    /// Whether the device learns of edges that join or retire, and remembers them. It does unless
+    /// this is cleared, as it should be if devices reach edges only through a proxy.
+    pub learns_edges: bool,
     /// The certificate of the cluster's CA, in PEM. No other is trusted.
     pub ca_pem: String,
     /// The device's token. An expired one is good for everything but syncing.
@@ -56,6 +59,7 @@ impl Config {
         Self {
             app: app.into(),
             edges: edges.into_iter().map(Into::into).collect(),
+            learns_edges: true,
             ca_pem: ca_pem.into(),
             token: token.into(),
             store: StoreOptions::default(),

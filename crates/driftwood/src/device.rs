@@ -52,6 +52,9 @@ impl Device {
         if let Some(bytes) = config.disk_bytes_max {
             store.limit_size(bytes)?;
         }
+        if config.learns_edges {
+            network.learn_from(&mut store);
+        }
         let state = Mutex::new(State::open(config.app.clone(), store, token)?);
         let Config { app, on_change, .. } = config;
         Ok(Self(Arc::new(Shared { app, state, changed: Condvar::new(), on_change, network })))

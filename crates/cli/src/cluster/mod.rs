@@ -1,10 +1,20 @@
 //! The commands that make or use a cluster's folder: `cluster up`, `cluster init` and `token`.
 
+mod address;
+pub mod change;
+mod grow;
 mod init;
 mod processes;
+mod replace;
+mod restart;
+mod retire;
 mod token;
 mod up;
 
+use std::path::Path;
+
+use anyhow::Context;
+use driftwood_edge::cluster::ClusterFolder;
 pub use token::TokenOptions;
 
 /// The folder that these commands use unless they are told another.
@@ -13,12 +23,23 @@ const FOLDER: &str = "driftwood-cluster";
 /// Where a cluster that was started from here keeps its files: that, and a lone edge's folder.
 pub const LOCAL_FOLDERS: [&str; 2] = [FOLDER, "driftwood-data"];
 
+/// Locked while `cluster up` runs the folder's edges.
+const UP_LOCK: &str = "up.lock";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run every edge on this machine, each as its own process, until interrupted.
     Up(up::Options),
     /// Make the description and the keys of a cluster on real machines.
     Init(init::Options),
+    /// Add edges to a running cluster.
+    Grow(grow::Options),
+    /// Put another machine in the seat of an edge that is lost.
+    Replace(replace::Options),
+    /// Take an edge out of a running cluster, with nothing lost.
+    Retire(retire::Options),
+    /// Restart the edges: one by one, or all at once.
+    Restart(restart::Options),
 }
 
 impl Command {
@@ -26,6 +47,19 @@ impl Command {
         match self {
             Self::Up(options) => up::run(&options),
             Self::Init(options) => init::run(options),
+            Self::Grow(options) => grow::run(options),
+            Self::Replace(options) => replace::run(&options),
+            Self::Retire(options) => retire::run(&options),
+            Self::Restart(options) => restart::run(&options),
         }
     }
+}
+
+/// The folder that was named, or else that of a cluster started from here.
+fn open_folder(path: Option<&Path>) -> anyhow::Result<ClusterFolder> {
+    let local = || LOCAL_FOLDERS.into_iter().map(Path::new).find(|it| ClusterFolder::exists(it));
+    let path = path.or_else(local);
+    Ok(ClusterFolder::open(
+        path.context("which cluster? Give --cluster DIR or set DRIFTWOOD_CLUSTER")?,
+    )?)
 }

@@ -1,15 +1,10 @@
 //! `driftwood token`. It needs the cluster's signing key, and no network.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
-use driftwood_edge::cluster::ClusterFolder;
+use anyhow::Result;
 use serde_json::json;
 
-use super::LOCAL_FOLDERS;
 use crate::{answer::Answer, text::counted};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -46,12 +41,7 @@ pub struct TokenOptions {
 impl TokenOptions {
     pub fn run(self) -> Result<()> {
         let Self { subject, role, days, home, save, cluster, json } = self;
-        let local =
-            || LOCAL_FOLDERS.into_iter().map(Path::new).find(|it| ClusterFolder::exists(it));
-        let path = cluster.as_deref().or_else(local);
-        let folder = ClusterFolder::open(
-            path.context("which cluster? Give --cluster DIR or set DRIFTWOOD_CLUSTER")?,
-        )?;
+        let folder = super::open_folder(cluster.as_deref())?;
 
         let ledgers = folder.file().ledgers.ledgers().len() as u16;
         let home = home.unwrap_or_else(|| rand::random_range(..ledgers));

@@ -38,7 +38,7 @@ pub struct Options {
     /// The folder for the keys, data and logs. One from an earlier run is used again.
     #[arg(long, value_name = "DIR", env = "DRIFTWOOD_CLUSTER", default_value = super::FOLDER)]
     cluster: PathBuf,
-    /// Print one line of JSON for each event: ready, died, stopped.
+    /// Print one line of JSON for each event: ready, started, died, stopped.
     #[arg(long)]
     json: bool,
 }
@@ -55,6 +55,9 @@ pub fn run(options: &Options) -> Result<()> {
     how_to_connect(&app, &folder, &processes).print(options.json)?;
     while interrupts.recv_timeout(POLL).is_err() {
         while let Some((seat, status)) = processes.reap() {
+            if status.success() {
+                continue;
+            }
             let (log, app, cluster) =
                 (processes.log_path(seat), shell_word(&app), shell_word(folder.path()));
             let text = format!(
@@ -67,6 +70,11 @@ pub fn run(options: &Options) -> Result<()> {
                 json!({ "event": "died", "edge": seat, "status": status.to_string(), "log": log });
             Answer::new(text, json).print(options.json)?;
         }
+        for (seat, id) in processes.start_missing()? {
+            let json = json!({ "event": "started", "edge": seat, "process": id });
+            Answer::new(format!("Edge {seat} has started, as process {id}."), json)
+                .print(options.json)?;
+        }
         ensure!(processes.running().len() > 0, "every edge has died; see their logs");
     }
     drop(processes);
@@ -77,7 +85,7 @@ pub fn run(options: &Options) -> Result<()> {
 /// With a lock, without which a second run would take the first one's edges for its own.
 fn open_folder(path: &Path, edges: Option<u16>) -> Result<(ClusterFolder, File)> {
     let shown = path.display();
-    let lock = fs::create_dir_all(path).and_then(|()| File::create(path.join("up.lock")));
+    let lock = fs::create_dir_all(path).and_then(|()| File::create(path.join(super::UP_LOCK)));
     let lock = lock.with_context(|| format!("cannot write in {shown}"))?;
     ensure!(
         lock.try_lock().is_ok(),
@@ -90,10 +98,10 @@ fn open_folder(path: &Path, edges: Option<u16>) -> Result<(ClusterFolder, File)>
             Addresses::loopback(edges.unwrap_or(EDGES_DEFAULT).into())?,
         )?,
     };
-    let count = folder.file().ledgers.edge_count();
+    let count = folder.file().ledgers.edges().count();
     ensure!(
-        edges.is_none_or(|edges| edges == count),
-        "the cluster in {shown} has {}; leave out --edges, or choose another --cluster",
+        edges.is_none_or(|edges| usize::from(edges) == count),
+        "the cluster in {shown} has {}; leave out --edges, and then use `cluster grow`, or choose another --cluster",
         counted(count, "edge")
     );
     Ok((folder, lock))
@@ -107,10 +115,12 @@ fn wait_until_ready(
     // Readiness needs no token, and the operator's may have expired.
     let profile = folder.profile(String::new())?;
     let style = ProgressStyle::with_template("{bar:40} {pos} of {len} edges ready")?;
-    let progress = ProgressBar::new(profile.edges.len() as u64)
+    let seats = folder.file().ledgers.edges().map(|edge| edge.0);
+    let seats = Vec::from_iter(seats.filter(|&seat| folder.is_issued(seat)));
+    let progress = ProgressBar::new(seats.len() as u64)
         .with_style(style)
         .with_finish(ProgressFinish::AndClear);
-    for seat in 0..folder.file().ledgers.edge_count() {
+    for seat in seats {
         let mut client = Client::only_at(&profile, seat.into())?.with_patience(Duration::ZERO);
         let started = Instant::now();
         while let Err(error) = client.ready() {
@@ -162,7 +172,7 @@ fn how_to_connect(app: &Path, folder: &ClusterFolder, processes: &Processes) -> 
         profile = shell_word(&profile),
         driftwood = program(),
         ca = shell_word(&folder.ca_path()),
-        first = url(0),
+        first = url(folder.file().ledgers.edges().next().map_or(0, |edge| edge.0)),
     );
     let edges = processes
         .running()

@@ -2,6 +2,7 @@
 
 mod apply;
 mod browser;
+mod changes;
 mod check;
 mod cluster;
 mod console;

@@ -14,6 +14,7 @@ use ureq::unversioned::transport::{Connector, RustlsConnector, TcpConnector};
 use ureq::{Agent, Body};
 
 use super::meter::Meter;
+use super::neighbourhood::Neighbourhood;
 use crate::Error;
 
 /// Even an edge that keeps trickling bytes must finish a reply in this time.
@@ -27,6 +28,8 @@ pub(super) struct Connection<'a> {
     agent: Agent,
     edge: &'a str,
     turned_uploads_down: Cell<bool>,
+    /// Of the cluster's edges, as the last reply had it.
+    pub(super) revision: Cell<u64>,
 }
 
 /// Settings that trust the certificates in `ca_pem`, and no others.
@@ -78,6 +81,7 @@ impl<'a> Connection<'a> {
             agent: Agent::with_parts(config.build(), connector, DefaultResolver::default()),
             edge,
             turned_uploads_down: Cell::new(false),
+            revision: Cell::new(0),
         }
     }
 
@@ -97,6 +101,8 @@ impl<'a> Connection<'a> {
             self.turned_uploads_down.set(blames_content && !request.uploads.is_empty());
             return Err(self.refusal(response));
         }
+        let revision = response.headers().get("edges-revision");
+        self.revision.set(revision.and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(0));
         let limit = OTHER_BYTES_MAX + request.downloads.len() as u64 * PIECE_BYTES_MAX;
         // A buffer that doubled as it went would leave as much again in holes.
         let mut body =
@@ -104,6 +110,15 @@ impl<'a> Connection<'a> {
         let mut reader = response.body_mut().with_config().limit(limit).reader();
         reader.read_to_end(&mut body).map_err(|cause| self.unavailable(cause))?;
         SyncReply::decode(&Bytes::from(body)).map_err(|cause| self.unavailable(cause))
+    }
+
+    pub(super) fn ask_for_edges(&self, token: &str) -> Result<Neighbourhood, Error> {
+        let request = self.agent.get(format!("{}/v1/edges", self.edge));
+        let response = request.header(header::AUTHORIZATION, format!("Bearer {token}")).call();
+        let body = response
+            .and_then(|it| it.into_body().with_config().limit(OTHER_BYTES_MAX).read_to_vec());
+        let body = body.map_err(|cause| self.unavailable(cause))?;
+        serde_json::from_slice(&body).map_err(|cause| self.unavailable(cause))
     }
 
     pub(super) fn unavailable(&self, cause: impl ToString) -> Error {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
 
+use super::neighbourhood::Neighbourhood;
 use crate::Error;
 
 /// No edge may send a device away for longer.
@@ -15,6 +16,9 @@ const RETRY_AFTER_MAX: Duration = Duration::from_secs(10 * 60);
 pub(super) struct Edges {
     edges: Vec<Edge>,
     current: usize,
+    configured: Vec<String>,
+    /// `None` if the device is not to learn.
+    learned: Option<Neighbourhood>,
 }
 
 struct Edge {
@@ -25,9 +29,44 @@ struct Edge {
 
 impl Edges {
     pub(super) fn new(urls: Vec<String>) -> Result<Self, Error> {
-        let ready_at = Instant::now();
-        let edge = |url: String| Ok(Edge { url: checked_url(&url)?.into(), ready_at });
-        Ok(Self { edges: urls.into_iter().map(edge).collect::<Result<_, Error>>()?, current: 0 })
+        let mut edges =
+            Self { edges: Vec::new(), current: 0, configured: Vec::new(), learned: None };
+        edges.configure(urls).map(|()| edges)
+    }
+
+    /// Starts again at the first of `urls`. Empty ones are a profile's retired edges.
+    pub(super) fn configure(&mut self, urls: Vec<String>) -> Result<(), Error> {
+        let urls = urls.iter().filter(|url| !url.is_empty());
+        self.configured =
+            urls.map(|url| checked_url(url).map(Into::into)).collect::<Result<_, _>>()?;
+        self.edges.clear();
+        self.rebuild();
+        Ok(())
+    }
+
+    /// Whether it should ask an edge that names `revision` for its list.
+    pub(super) fn is_older_than(&self, revision: u64) -> bool {
+        self.learned.as_ref().is_some_and(|learned| learned.revision < revision)
+    }
+
+    pub(super) fn learn(&mut self, learned: Neighbourhood) {
+        self.learned = Some(learned);
+        self.rebuild();
+    }
+
+    /// The configured edges and then the learned ones, but for those that have retired.
+    fn rebuild(&mut self) {
+        let Neighbourhood { serving, retired, .. } = self.learned.clone().unwrap_or_default();
+        let is_new = |url: &&String| !self.configured.contains(url) && checked_url(url).is_ok();
+        let urls = self.configured.iter().chain(serving.iter().filter(is_new));
+        let edge = |url: &String| {
+            let known = self.edges.iter().find(|edge| edge.url == *url);
+            Edge { url: url.clone(), ready_at: known.map_or_else(Instant::now, |it| it.ready_at) }
+        };
+        let edges = Vec::from_iter(urls.filter(|url| !retired.contains(url)).map(edge));
+        let in_use = self.edges.get(self.current).map(|edge| &edge.url);
+        self.current = edges.iter().position(|edge| Some(&edge.url) == in_use).unwrap_or(0);
+        self.edges = edges;
     }
 
     /// The edge to try, and how long to wait first.

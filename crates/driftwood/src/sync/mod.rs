@@ -5,6 +5,7 @@ mod backoff;
 mod connection;
 mod edges;
 mod meter;
+mod neighbourhood;
 mod run;
 mod signal;
 

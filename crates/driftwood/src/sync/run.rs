@@ -6,6 +6,7 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
+use driftwood_protocol::Storage;
 use driftwood_protocol::device::{Outcome, Session};
 use ureq::tls::TlsConfig;
 
@@ -13,6 +14,7 @@ use super::backoff::Backoff;
 use super::connection::{self, Connection};
 use super::edges::{self, Edges};
 use super::meter::Meter;
+use super::neighbourhood::Neighbourhood;
 use super::signal::{Call, Signal};
 use crate::device::lock;
 use crate::{Device, DeviceError, Error, Retry};
@@ -71,6 +73,11 @@ impl Network {
         let (tls, edges) = (connection::trusting(ca_pem)?, Mutex::new(Edges::new(edges)?));
         Ok(Self { tls, retry, edges, turn: Mutex::new(()) })
     }
+
+    /// Has the device learn of edges, starting from what it has learned before.
+    pub(crate) fn learn_from(&self, disk: &mut dyn Storage) {
+        lock(&self.edges).learn(Neighbourhood::load(disk));
+    }
 }
 
 impl Device {
@@ -101,8 +108,7 @@ impl Device {
 
     /// Replaces [`Config::edges`](crate::Config::edges). The next sync starts at the first.
     pub fn set_edges(&self, edges: impl IntoIterator<Item: Into<String>>) -> Result<(), Error> {
-        *lock(&self.network().edges) = Edges::new(edges.into_iter().map(Into::into).collect())?;
-        Ok(())
+        lock(&self.network().edges).configure(edges.into_iter().map(Into::into).collect())
     }
 
     pub(super) fn sync_until_stopped(
@@ -177,7 +183,24 @@ impl<'a> Run<'a> {
                 tracing::debug!(%error, "cannot download either");
             }
         }
+        let is_outdated = lock(&network.edges).is_older_than(connection.revision.get());
+        if is_outdated
+            && outcome.is_ok()
+            && let Err(error) = self.learn_edges(&connection)
+        {
+            tracing::debug!(%error, "cannot learn the cluster's edges");
+        }
         outcome
+    }
+
+    fn learn_edges(&self, connection: &Connection) -> Result<(), Error> {
+        let token = self.device.state().token.text.clone();
+        let learned = connection.ask_for_edges(&token)?;
+        lock(&self.device.network().edges).learn(learned.clone());
+        self.device.transact(|_, disk| {
+            learned.save(disk);
+            Ok(())
+        })
     }
 
     fn converse(

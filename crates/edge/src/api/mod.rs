@@ -25,7 +25,7 @@ pub use read::{
 };
 pub use schema::{ColumnSchema, RelationKind, RelationSchema, Schema};
 pub use sealing::{Doubts, KeyInDoubt, SealRequest, WriterInDoubt};
-pub use status::{EdgeStatus, Health, LedgerStatus, ProcessCost, Progress, Traffic};
+pub use status::{EdgeList, EdgeStatus, Health, LedgerStatus, ProcessCost, Progress, Traffic};
 pub(crate) use values::whole_key_from_json;
 pub use values::{JsonKey, JsonRow, key_from_json, row_to_json, value_from_text, value_to_json};
 pub(crate) use values::{columns_from_json, row_from_json, value_from_json};

@@ -12,6 +12,17 @@ pub struct Health {
     pub ok: bool,
 }
 
+/// Where a device may sync.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EdgeList {
+    /// Grows whenever an edge comes, goes or moves. A sync's reply has it too, as `Edges-Revision`.
+    pub revision: u64,
+    /// The URLs of some edges that serve, drawn at random.
+    pub serving: Vec<String>,
+    /// The URLs of the latest edges to have retired.
+    pub retired: Vec<String>,
+}
+
 /// One edge, for operators. Counts run from the start of its process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct EdgeStatus {
@@ -25,6 +36,10 @@ pub struct EdgeStatus {
     pub application: String,
     /// Versions that were applied apart from that one, and lost to it. Their data is kept.
     pub rivals: Vec<String>,
+    /// A number that is another after each start.
+    pub run: u64,
+    /// The version of the layout that it has.
+    pub layout_version: u32,
     /// How long the process has run.
     pub uptime_s: u64,
     /// What the process has cost, where the system tells.

@@ -84,25 +84,48 @@ impl ClusterFolder {
         Ok(folder)
     }
 
-    /// Brings `cluster.toml` up to `charter`. It never goes back, whoever else writes it meanwhile.
+    /// Brings `cluster.toml` and the operator's profile up to `charter`. They never go back, whoever
+    /// else writes them meanwhile.
     pub fn record(&mut self, charter: &Charter) -> Result<(), ClusterError> {
         let lock = fs::File::open(&self.path).and_then(|folder| folder.lock().map(|()| folder));
         let _lock = lock.map_err(|error| ClusterError::Io(self.path.clone(), error))?;
         let stored = Self::open(&self.path)?.file;
         *self = Self::new(&self.path, stored.under(stored.charter().joined(charter)))?;
-        if self.file == stored { Ok(()) } else { self.save() }
+        if self.file == stored {
+            return Ok(());
+        }
+        if let Ok(Profile { token, .. }) = Profile::load(&self.operator_profile_path()) {
+            self.profile(token)?.save(&self.operator_profile_path())?;
+        }
+        self.save()
     }
 
     /// Makes the keys of the machine that now holds `seat`, unless the folder has them.
     /// Needs `authority/ca.key`, and the keys of any other seat.
     pub fn issue(&self, seat: u16) -> Result<(), ClusterError> {
-        if crate::tls::is_issued(self, EdgeId(seat)) {
+        if self.is_issued(seat) {
             return Ok(());
         }
         let key = rcgen::KeyPair::from_pem(&read(&self.path.join(CA_KEY))?)?;
         let known = (0..self.file.ledgers.edge_count()).find_map(|seat| self.seal_key(seat).ok());
         let seal_key = known.map_or_else(|| self.seal_key(0), Ok)?;
         self.write_edge_keys(seat, &Authority::with_key(self.file.id, key)?, &seal_key)
+    }
+
+    /// Whether the folder has the keys of the machine that now holds `seat`.
+    pub fn is_issued(&self, seat: u16) -> bool {
+        crate::tls::is_issued(self, EdgeId(seat))
+    }
+
+    /// Takes the certificate of an edge that has left out of the folder.
+    pub fn withdraw(&self, seat: u16) -> Result<(), ClusterError> {
+        let path = self.certificate_path(seat);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(ClusterError::Io(path, error))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A profile that may change the charter, for one command. Needs `authority/token.key`.
@@ -160,7 +183,11 @@ impl ClusterFolder {
 
     /// A profile for the bearer of `token`.
     pub fn profile(&self, token: String) -> Result<Profile, ClusterError> {
-        let edges = self.file.edges.iter().map(Addresses::url).collect();
+        let url = |(seat, addresses): (_, &Addresses)| match self.file.ledgers.is_retired(seat) {
+            true => String::new(),
+            false => addresses.url(),
+        };
+        let edges = (0..).map(EdgeId).zip(&self.file.edges).map(url).collect();
         Ok(Profile { edges, token, ca: read(&self.ca_path())? })
     }
 
@@ -198,12 +225,9 @@ impl ClusterFolder {
         Ok(folder)
     }
 
-    /// By a rename, so that no reader finds half of it.
     fn save(&self) -> Result<(), ClusterError> {
         let text = toml::to_string(&self.file).map_err(|error| self.invalid(&error.to_string()))?;
-        let (draft, path) = (self.path.join("cluster.toml.new"), self.path.join(CLUSTER_FILE));
-        write_public(&draft, &text)?;
-        fs::rename(draft, &path).map_err(|error| ClusterError::Io(path, error))
+        write_public(&self.path.join(CLUSTER_FILE), &text)
     }
 
     fn invalid(&self, problem: &str) -> ClusterError {
@@ -257,14 +281,17 @@ pub(super) fn write_secret(path: &Path, text: &str) -> Result<(), ClusterError> 
     write(path, text, 0o600)
 }
 
-/// Synced, because data is of no use to a cluster that has lost its keys.
+/// Synced, because data is of no use to a cluster that has lost its keys. By a rename, so that no
+/// reader finds half of it.
 fn write(path: &Path, text: &str, mode: u32) -> Result<(), ClusterError> {
     let attempt = || {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let draft = path.with_added_extension("new");
         let mut options = fs::File::options();
-        let mut file = options.write(true).create(true).truncate(true).mode(mode).open(path)?;
+        let mut file = options.write(true).create(true).truncate(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()
+        file.sync_all()?;
+        fs::rename(draft, path)
     };
     attempt().map_err(|error| ClusterError::Io(path.to_owned(), error))
 }

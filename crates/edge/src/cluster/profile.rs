@@ -10,7 +10,7 @@ use super::folder::{ClusterError, read_toml, write_secret};
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Profile {
-    /// Each edge's URL, such as `https://127.0.0.1:7400`, by seat.
+    /// Each edge's URL, such as `https://127.0.0.1:7400`, by seat. A retired edge's is empty.
     pub edges: Vec<String>,
     /// The bearer token.
     pub token: String,
@@ -22,6 +22,11 @@ impl Profile {
     /// Reads a profile.
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
         read_toml(path)
+    }
+
+    /// The seats that have a URL.
+    pub fn seats(&self) -> impl Iterator<Item = usize> {
+        (0..self.edges.len()).filter(|&seat| !self.edges[seat].is_empty())
     }
 
     /// Writes the profile, for its owner's eyes only.

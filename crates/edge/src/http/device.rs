@@ -3,7 +3,7 @@
 use std::{convert::Infallible, time::Instant};
 
 use axum::{
-    Extension,
+    Extension, Json,
     body::Body,
     extract::State,
     http::{
@@ -13,10 +13,18 @@ use axum::{
     response::IntoResponse,
 };
 use bytes::Bytes;
-use driftwood_protocol::{Caller, Refusal, Request, Response, SyncRequest};
+use driftwood_protocol::{Caller, Charter, Refusal, Request, Response, Stage, SyncRequest};
+use rand::seq::SliceRandom;
 
 use super::{Service, Shared, turnstile::Turn};
-use crate::{api::ErrorCode, failure::Failure};
+use crate::{
+    api::{EdgeList, ErrorCode},
+    failure::Failure,
+};
+
+/// Enough for a device to find a live edge, however large the cluster is.
+const SERVING_LISTED_MAX: usize = 16;
+const RETIRED_LISTED_MAX: usize = 256;
 
 /// One request of a device's sync
 ///
@@ -45,7 +53,30 @@ pub(super) async fn sync(
         (CONTENT_LENGTH, length.into()),
     ];
     let chunks = futures_util::stream::iter(chunks.into_iter().map(Ok::<_, Infallible>));
-    Ok((headers, Body::from_stream(chunks)))
+    let revision = Some(service.charter.borrow().revision()).filter(|&revision| revision > 0);
+    let revision = revision.map(|revision| [("edges-revision", HeaderValue::from(revision))]);
+    Ok((headers, revision, Body::from_stream(chunks)))
+}
+
+/// Some edges at which to sync, and those at which not to
+#[utoipa::path(
+    get, path = "/v1/edges", tag = "devices",
+    responses((status = OK, description = "The edges", body = EdgeList)),
+)]
+pub(super) async fn edges(State(service): Shared) -> Json<EdgeList> {
+    let charter = service.charter.borrow().clone();
+    let Charter { layout, roster, .. } = &*charter;
+    let urls = |stage| {
+        let edges = roster.iter().filter(|&(edge, _)| layout.stage(edge) == Some(stage));
+        Vec::from_iter(edges.map(|(_, residence)| format!("https://{}", residence.client)))
+    };
+    let (mut serving, mut retired) = (urls(Stage::Serving), urls(Stage::Retired));
+    // A later edge may have been given the same address.
+    retired.retain(|url| !serving.contains(url));
+    retired.drain(..retired.len().saturating_sub(RETIRED_LISTED_MAX));
+    serving.shuffle(&mut rand::rng());
+    serving.truncate(SERVING_LISTED_MAX);
+    Json(EdgeList { revision: charter.revision(), serving, retired })
 }
 
 async fn answer(service: &Service, caller: Caller, body: Body) -> Result<Vec<Bytes>, Failure> {

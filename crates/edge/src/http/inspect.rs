@@ -156,6 +156,8 @@ impl Service {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             application: self.version().id().to_string(),
             rivals: self.charter.borrow().versions.rivals().map(|id| id.to_string()).collect(),
+            run: self.run,
+            layout_version: self.charter.borrow().layout.version(),
             uptime_s: self.started.elapsed().as_secs(),
             process: crate::process::cost(),
             caught_up: !core.catching_up,

@@ -80,6 +80,7 @@ pub(crate) struct Service {
     pub network: Arc<dyn Network>,
     pub metrics: Arc<Metrics>,
     pub started: Instant,
+    pub run: u64,
     pub stopping: CancellationToken,
 }
 
@@ -92,6 +93,7 @@ fn open_routes() -> OpenApiRouter<Arc<Service>> {
 fn closed_routes() -> OpenApiRouter<Arc<Service>> {
     OpenApiRouter::new()
         .routes(routes!(device::sync))
+        .routes(routes!(device::edges))
         .routes(routes!(write::write))
         .routes(routes!(write::prepare))
         .routes(routes!(write::commit))

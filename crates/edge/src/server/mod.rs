@@ -91,6 +91,8 @@ impl Server {
             network: options.network.clone().unwrap_or_else(|| Arc::new(Direct)),
             metrics: Metrics::new(),
             started: Instant::now(),
+            // Many JSON readers hold only 53 bits.
+            run: rand::random_range(..1 << 53),
             stopping: CancellationToken::new(),
         });
         let links = Arc::new(Links {

@@ -48,6 +48,12 @@ impl Charter {
         xxh3_64(&wire::encode(self))
     }
 
+    /// A number that grows whenever an edge comes, goes or moves.
+    pub fn revision(&self) -> u64 {
+        let replacements: u64 = self.roster.replaced().map(|(_, tenure)| tenure >> 32).sum();
+        u64::from(self.layout.version()) + replacements
+    }
+
     /// A digest of the parts on which the meaning of edges' messages rests.
     ///
     /// Edges of different eras tell each other nothing but their charters. So whatever an edge

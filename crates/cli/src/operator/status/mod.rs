@@ -32,7 +32,7 @@ pub struct Options {
 pub fn run(Options { wait, all, access }: &Options) -> Result<()> {
     let (profile, started) = (access.profile()?, Instant::now());
     let style = ProgressStyle::with_template("{bar:40} {pos} of {len} edges asked")?;
-    let progress = ProgressBar::new(profile.edges.len() as u64).with_style(style);
+    let progress = ProgressBar::new(profile.seats().count() as u64).with_style(style);
     let survey = loop {
         progress.reset();
         let survey =

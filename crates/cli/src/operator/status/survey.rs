@@ -16,10 +16,10 @@ use rayon::{ThreadPoolBuilder, prelude::*};
 const THREADS_MAX: usize = 256;
 
 pub fn take(profile: &Profile, progress: &ProgressBar) -> Result<ClusterStatus> {
-    let count = profile.edges.len();
+    let count = profile.seats().count();
     ensure!(count > 0, "the profile lists no edges");
     let threads = ThreadPoolBuilder::new().num_threads(count.min(THREADS_MAX)).build()?;
-    let seats = (0..count).into_par_iter().with_max_len(1);
+    let seats = Vec::from_iter(profile.seats()).into_par_iter().with_max_len(1);
     let answers: Vec<_> = threads
         .install(|| seats.map(|seat| ask(profile, seat)).inspect(|_| progress.inc(1)).collect());
     // A bad profile says nothing about the cluster.
@@ -28,11 +28,11 @@ pub fn take(profile: &Profile, progress: &ProgressBar) -> Result<ClusterStatus> 
     {
         bail!("{error}");
     }
-    let answering = answers.iter().position(Result::is_ok);
-    let charter = answering.and_then(|seat| client(profile, seat).ok()?.charter().ok());
-    let edges = (0..).zip(&profile.edges).zip(answers);
-    let report = |((seat, url), answer): ((u16, &String), Result<_, Error>)| {
-        EdgeReport::new(seat, url.clone(), answer.map_err(describe))
+    let answering = profile.seats().zip(&answers).find(|(_, answer)| answer.is_ok());
+    let charter = answering.and_then(|(seat, _)| client(profile, seat).ok()?.charter().ok());
+    let edges = profile.seats().zip(answers);
+    let report = |(seat, answer): (usize, Result<_, Error>)| {
+        EdgeReport::new(seat as u16, profile.edges[seat].clone(), answer.map_err(describe))
     };
     Ok(ClusterStatus::new(edges.map(report).collect(), &charter.unwrap_or_default().layout))
 }

@@ -1,0 +1,245 @@
+//! What the commands that change a running cluster share: its folder, its edges, and their progress.
+//!
+//! Each command repeats "look, then do the next thing", so it may be interrupted and run again.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use driftwood_client::{Client, Error, Profile, api::ErrorCode};
+use driftwood_edge::cluster::ClusterFolder;
+use driftwood_lattice::Lattice;
+use driftwood_protocol::{Charter, EdgeId, Goal, Progress, Steward, Testimony};
+use indicatif::ProgressBar;
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::Value as Json;
+
+use crate::{
+    answer::Answer,
+    text::{listed, program, seconds},
+};
+
+/// Silent edges each hold a thread until their timeout.
+const THREADS: usize = 64;
+const PAUSE_MS: std::ops::Range<u64> = 100..300;
+
+/// The options of every command that changes a cluster.
+#[derive(clap::Args)]
+pub struct Options {
+    /// The cluster's folder, with authority/ [default: that of a cluster started in this folder].
+    #[arg(long, value_name = "DIR", env = "DRIFTWOOD_CLUSTER")]
+    cluster: Option<PathBuf>,
+    /// Give up after this many seconds. The same command carries on later [default: never].
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    timeout: Option<Duration>,
+    /// Print JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+/// One run of such a command.
+pub struct Change {
+    pub folder: ClusterFolder,
+    /// The greatest that it has met.
+    pub charter: Charter,
+    profile: Profile,
+    threads: ThreadPool,
+    spinner: ProgressBar,
+    deadline: Option<Instant>,
+    json: bool,
+}
+
+impl Change {
+    /// Opens the folder, and brings it up to what the edges know.
+    pub fn open(options: &Options) -> Result<Self> {
+        let folder = super::open_folder(options.cluster.as_deref())?;
+        let profile = folder.administrator().context("this needs the cluster's authority/")?;
+        let mut change = Self {
+            charter: folder.file().charter(),
+            folder,
+            profile,
+            threads: ThreadPoolBuilder::new().num_threads(THREADS).build()?,
+            spinner: ProgressBar::new_spinner(),
+            deadline: options.timeout.and_then(|timeout| Instant::now().checked_add(timeout)),
+            json: options.json,
+        };
+        change.spinner.enable_steady_tick(Duration::from_millis(100));
+        for edges in Vec::from_iter(change.charter.layout.edges()).chunks(THREADS) {
+            if !change.amend(edges.iter().copied())?.is_empty() {
+                break;
+            }
+        }
+        Ok(change)
+    }
+
+    /// Takes the cluster to `goal`. `on_newcomers` is told which new edges it waits for.
+    pub fn pursue(
+        &mut self,
+        goal: Goal,
+        mut on_newcomers: impl FnMut(&Self, &[EdgeId]) -> Result<()>,
+    ) -> Result<Vec<EdgeId>> {
+        let mut steward = Steward::new(goal, self.charter.clone(), rand::random());
+        loop {
+            self.learn(steward.charter())?;
+            let audience = steward.audience();
+            let testimonies = self.ask(audience, |client| client.amend(steward.charter()))?;
+            let progress = steward.hear(&Vec::from_iter(testimonies.into_iter().map(|it| it.1)))?;
+            self.learn(steward.charter())?;
+            if let Progress::Newcomers(edges) = &progress {
+                on_newcomers(self, edges)?;
+            }
+            match describe(&progress) {
+                Some(what) => self.wait_for(&what)?,
+                None if progress == Progress::Done => return Ok(steward.subjects()),
+                None => {}
+            }
+        }
+    }
+
+    /// Gives its charter to `edges`, and takes in what those that answer know.
+    pub fn amend(&mut self, edges: impl IntoIterator<Item = EdgeId>) -> Result<Vec<Testimony>> {
+        let answers = self.ask(edges, |client| client.amend(&self.charter))?;
+        answers.iter().try_for_each(|(_, testimony)| self.learn(&testimony.charter))?;
+        Ok(answers.into_iter().map(|(_, testimony)| testimony).collect())
+    }
+
+    /// Merges `charter` into its own, and into the folder's files.
+    pub fn learn(&mut self, charter: &Charter) -> Result<()> {
+        if self.charter.merge(charter) {
+            self.folder.record(&self.charter)?;
+            self.profile = self.folder.administrator()?;
+        }
+        Ok(())
+    }
+
+    /// Asks each of `edges` once, all at a time, and gives the answers that came.
+    pub fn ask<T: Send>(
+        &self,
+        edges: impl IntoIterator<Item = EdgeId>,
+        question: impl Fn(&mut Client) -> Result<T, Error> + Sync,
+    ) -> Result<Vec<(EdgeId, T)>> {
+        let mut profile = self.profile.clone();
+        // A retired edge is in no profile, but may still be handing over.
+        profile.edges = self.folder.file().edges.iter().map(|edge| edge.url()).collect();
+        let ask = |edge: EdgeId| {
+            let client = Client::only_at(&profile, edge.0.into());
+            (edge, client.and_then(|it| question(&mut it.with_patience(Duration::ZERO))))
+        };
+        let edges = Vec::from_iter(edges).into_par_iter().with_max_len(1);
+        let mut answers = Vec::new();
+        for (edge, answer) in self.threads.install(|| edges.map(ask).collect::<Vec<_>>()) {
+            match answer {
+                Ok(answer) => answers.push((edge, answer)),
+                Err(
+                    error @ Error::Refused {
+                        code: ErrorCode::Invalid | ErrorCode::Forbidden, ..
+                    },
+                ) => {
+                    bail!("edge {edge}: {error}")
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(answers)
+    }
+
+    /// Says what it is waiting for, and pauses.
+    pub fn wait_for(&self, what: &str) -> Result<()> {
+        let message = format!("Waiting for {what}");
+        if self.spinner.is_hidden() && self.spinner.message() != message {
+            eprintln!("{message}");
+        }
+        self.spinner.set_message(message);
+        ensure!(
+            self.deadline.is_none_or(|deadline| Instant::now() < deadline),
+            "gave up waiting for {what}. Run the same command again to carry on"
+        );
+        thread::sleep(Duration::from_millis(rand::random_range(PAUSE_MS)));
+        Ok(())
+    }
+
+    /// Prints a step that stays on the screen.
+    pub fn say(&self, text: &str) {
+        self.spinner.suspend(|| eprintln!("{text}"));
+    }
+
+    /// Whether `driftwood cluster up` runs the edges, and so starts those that have keys.
+    pub fn is_local(&self) -> bool {
+        fs::File::open(self.path(super::UP_LOCK)).is_ok_and(|lock| lock.try_lock().is_err())
+    }
+
+    /// Makes an edge's keys, and says how to start it unless that happens by itself.
+    pub fn equip(&self, edge: EdgeId) -> Result<()> {
+        self.folder.issue(edge.0)?;
+        if !self.is_local() {
+            let address = &self.folder.file().edges[usize::from(edge.0)].client;
+            self.say(&format!(
+                "Give {address} your SQL file, and cluster.toml, ca.pem and edges/{edge}/ from {}. \
+                 Run there:\n  driftwood serve APP.sql --cluster FOLDER --edge {edge}",
+                self.folder.path().display(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// What an interrupted run noted under `name`, or else what `make` gives, noted now.
+    pub fn recall<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        make: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let path = self.note_path(name);
+        if let Some(noted) = fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok()) {
+            self.say("Carrying on from an earlier run.");
+            return Ok(noted);
+        }
+        let made = make()?;
+        let written = fs::write(&path, serde_json::to_vec(&made)?);
+        written.with_context(|| format!("cannot write {}", path.display())).map(|()| made)
+    }
+
+    /// Drops the note, so that the next run starts afresh.
+    pub fn forget(&self, name: &str) {
+        _ = fs::remove_file(self.note_path(name));
+    }
+
+    /// Prints the outcome.
+    pub fn conclude(self, text: impl Into<String>, json: Json) -> Result<()> {
+        self.spinner.finish_and_clear();
+        Answer::new(text, json).print(self.json)
+    }
+
+    fn note_path(&self, name: &str) -> PathBuf {
+        self.path(format!("unfinished-{name}.json"))
+    }
+
+    fn path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.folder.path().join(name)
+    }
+}
+
+/// `None` if nothing is waited for.
+fn describe(progress: &Progress) -> Option<String> {
+    let driftwood = program();
+    Some(match progress {
+        Progress::Moving | Progress::Done => return None,
+        Progress::Unheard => "any edge to answer".into(),
+        Progress::Electors(edges) => format!(
+            "a majority of {} to vote; if they are lost, `{driftwood} cluster replace` them",
+            listed("edge", edges)
+        ),
+        Progress::Rival => "another administrator's vote to end".into(),
+        Progress::Newcomers(edges) => format!("{} to start and catch up", listed("edge", edges)),
+        Progress::Copies(copies) => {
+            let (ledgers, edges): (Vec<_>, Vec<_>) = copies.iter().copied().unzip();
+            format!("{} to be whole at {}", listed("ledger", &ledgers), listed("edge", &edges))
+        }
+        Progress::Retiree(edge) => format!("edge {edge} to answer; if it never will, add --gone"),
+        Progress::Handover(edge) => format!("edge {edge} to hand over what it holds"),
+    })
+}

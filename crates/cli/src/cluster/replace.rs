@@ -1,0 +1,85 @@
+//! `driftwood cluster replace`: another machine in the seat of one that is lost.
+//!
+//! It takes no vote, so it works however many edges are dead.
+
+use anyhow::{Context, Result, ensure};
+use driftwood_client::Client;
+use driftwood_edge::cluster::Addresses;
+use driftwood_protocol::{Charter, EdgeId, Election, LedgerCopy, Residence};
+use serde_json::json;
+
+use super::{
+    address,
+    change::{self, Change},
+};
+use crate::text::listed;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The edge's seat.
+    #[arg(value_name = "N")]
+    edge: u16,
+    /// Where the new machine is: HOST[:PORT][,HOST[:PORT]] [default: where the old one was].
+    #[arg(value_name = "ADDRESS", value_parser = address::addresses)]
+    addresses: Option<Addresses>,
+    /// Replace it even though it answers. What is only on its disk is lost, unless that moves too.
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    change: change::Options,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let (mut change, edge) = (Change::open(&options.change)?, EdgeId(options.edge));
+    let note = format!("replace-{edge}");
+    let mut residence = change.recall(&note, || successor(&change, options))?;
+    let is_elsewhere = |it: &Addresses| it.residence(residence.tenure) != residence;
+    if options.addresses.as_ref().is_some_and(is_elsewhere) {
+        change.forget(&note);
+        residence = change.recall(&note, || successor(&change, options))?;
+    }
+    let roster = [(edge, residence.clone())].into_iter().collect();
+    change.learn(&Charter { roster, ..Charter::default() })?;
+    let layout = change.charter.layout.clone();
+    let mates = layout.ledgers_of(edge).flat_map(|ledger| layout.keepers(ledger));
+    change.amend(mates.chain(Election::electors(&layout)).copied())?;
+    change.equip(edge)?;
+
+    while let Some(what) = shortfall(&mut change, edge)? {
+        change.wait_for(&what)?;
+    }
+    change.forget(&note);
+    ensure!(
+        change.charter.roster.get(edge) == Some(&residence),
+        "another administrator has replaced edge {edge} meanwhile; keep your machine stopped"
+    );
+    let text = format!("Edge {edge} is at {}, and has caught up.", residence.client);
+    change
+        .conclude(text, json!({ "edge": edge, "client": residence.client, "peer": residence.peer }))
+}
+
+fn successor(change: &Change, options: &Options) -> Result<Residence> {
+    let (edge, file) = (EdgeId(options.edge), change.folder.file());
+    let present = file.edges.get(usize::from(edge.0)).filter(|_| !file.ledgers.is_retired(edge));
+    let present = present.with_context(|| format!("the cluster has no edge {edge}"))?;
+    ensure!(
+        options.force || change.ask([edge], Client::status)?.is_empty(),
+        "edge {edge} still answers. To move it and lose nothing, use `cluster grow` and then \
+         `cluster retire`; or add --force"
+    );
+    let addresses = options.addresses.as_ref().unwrap_or(present);
+    let others = file.ledgers.edges().filter(|&other| other != edge);
+    address::check_distinct(others.map(|it| &file.edges[usize::from(it.0)]).chain([addresses]))?;
+    Ok(addresses.residence(change.charter.roster.next_tenure(edge, rand::random())))
+}
+
+/// What the new machine has yet to do.
+fn shortfall(change: &mut Change, edge: EdgeId) -> Result<Option<String>> {
+    let Some(testimony) = change.amend([edge])?.pop().filter(|it| it.is_caught_up) else {
+        return Ok(Some(format!("edge {edge} to start and catch up")));
+    };
+    let lacking = testimony.ledgers.iter().filter(|(_, copy)| **copy != LedgerCopy::Whole);
+    let lacking = Vec::from_iter(lacking.map(|(&ledger, _)| ledger));
+    let what = || format!("{} to be whole at edge {edge}", listed("ledger", &lacking));
+    Ok((!lacking.is_empty()).then(what))
+}

@@ -1,0 +1,120 @@
+//! `driftwood cluster grow`, `replace`, `retire` and `restart`.
+
+use std::fs;
+
+use driftwood_edge::cluster::{Addresses, ClusterFolder};
+use driftwood_protocol::LedgerId;
+
+use crate::harness::{Desk, PINECREST, Running, assert_says, eventually};
+
+impl Desk {
+    #[track_caller]
+    fn counts(&self, count: u64) {
+        let line = format!("wait impressions 7 --at-least {count} --timeout 60");
+        assert_eq!(self.json(&line)["rows"][0]["count"], count);
+    }
+
+    /// Runs an edge from a copy of the files that it is told to have, as another machine would.
+    fn machine(&self, name: &str, seat: u16) -> Running {
+        let keys = format!("edges/{seat}");
+        eventually(|| self.folder().is_issued(seat));
+        fs::create_dir_all(self.path(name).join(&keys)).unwrap();
+        let keys = ["cert.pem", "key.pem", "seal.key"].map(|file| format!("{keys}/{file}"));
+        for file in keys.iter().map(String::as_str).chain(["cluster.toml", "ca.pem"]) {
+            fs::copy(self.folder().path().join(file), self.path(name).join(file)).unwrap();
+        }
+        self.serve(name, seat)
+    }
+
+    fn serve(&self, name: &str, seat: u16) -> Running {
+        self.start(&format!("serve app.sql --cluster {name} --edge {seat} --exit-with-parent"))
+    }
+
+    fn folder(&self) -> ClusterFolder {
+        ClusterFolder::open(&self.path("driftwood-cluster")).unwrap()
+    }
+}
+
+fn addresses(count: usize) -> Vec<String> {
+    let edges = Addresses::loopback(count).unwrap();
+    edges.iter().map(|it| format!("{},{}", it.client, it.peer)).collect()
+}
+
+#[test]
+fn a_device_follows_a_cluster_that_outgrows_and_retires_the_only_edge_that_it_was_given() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(1);
+    desk.run("token phone-1 --role phone --save phone.toml");
+    desk.run("device phone init app.sql --profile phone.toml");
+    desk.run("device phone add impressions 7 7");
+    desk.fails("cluster retire 0", "the last that serves");
+
+    assert_eq!(desk.json("cluster grow --to 4")["ledgers"], 2);
+    desk.run("device phone sync");
+    assert_eq!(desk.json("cluster retire 0")["handed_over"], true);
+    desk.run("cluster retire 0");
+    desk.run("device phone add impressions 7");
+    desk.run("device phone sync");
+    desk.counts(3);
+
+    desk.run("cluster restart");
+    desk.run("cluster restart --at-once");
+    drop(cluster);
+    let _again = desk.up(3);
+    assert_says(&desk.run("status --wait 60"), "All 3 edges agree");
+    desk.counts(3);
+}
+
+#[test]
+fn a_dead_edge_is_retired_only_when_said_to_be_gone_and_not_without_a_majority() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(5);
+    desk.run("write add impressions 7 --amount 5");
+    desk.run("status --wait 60");
+    cluster.kill(0);
+    desk.fails("cluster retire 0 --timeout 1", "add --gone");
+    desk.fails("cluster restart", "no answer from edge 0");
+    cluster.kill(1);
+    desk.fails("cluster retire 0 --gone --timeout 1", "a majority of edges 0, 1, 2");
+    assert_eq!(desk.folder().file().ledgers.version(), 0);
+
+    desk.fails("cluster replace 2", "still answers");
+    desk.fails("cluster replace 1 --timeout 1", "carry on");
+    desk.run("cluster replace 0");
+    desk.run("cluster replace 1");
+    assert_says(&desk.run("status --wait 60"), "All 5 edges agree");
+    desk.counts(5);
+}
+
+#[test]
+fn machines_that_others_run_are_added_replaced_and_kept_out_once_replaced() {
+    let (desk, at) = (Desk::new(PINECREST), addresses(5));
+    desk.run(&format!("cluster init {}@a {}@a {}@b", at[0], at[1], at[2]));
+    let mut machines = Vec::from_iter((0..3).map(|seat| desk.machine(&format!("m{seat}"), seat)));
+    desk.run("write add impressions 7 --amount 5");
+
+    let grow = format!("cluster grow {}@c", at[3]);
+    eventually(|| desk.feed(&format!("{grow} --timeout 1"), "").unwrap_err().contains("--edge 3"));
+    machines.push(desk.machine("m3", 3));
+    desk.run(&grow);
+    let layout = desk.folder().file().ledgers.clone();
+    let mut domains =
+        Vec::from_iter(layout.keepers(LedgerId(0)).iter().map(|&it| layout.domain(it)));
+    domains.sort();
+    assert_eq!(domains, ["a", "b", "c"].map(Some));
+
+    drop(machines.remove(2));
+    let replace = format!("cluster replace 2 {}", at[4]);
+    desk.fails(&format!("{replace} --timeout 0"), "--edge 2");
+    machines.push(desk.machine("new", 2));
+    desk.run(&replace);
+    let mut old = desk.serve("m2", 2);
+    eventually(|| old.child.try_wait().unwrap().is_some());
+    assert!(!old.child.wait().unwrap().success());
+
+    drop(machines.remove(0));
+    assert_eq!(desk.json("cluster retire 0 --gone")["handed_over"], false);
+    desk.run("write add impressions 7 --amount 2");
+    assert_says(&desk.run("status --wait 60"), "All 3 edges agree");
+    desk.counts(7);
+}

@@ -1,0 +1,28 @@
+//! What a device has learned of its cluster's edges, beyond those that it was configured with.
+//!
+//! A sync's reply names the revision of the cluster's edges, once they have ever changed. A device
+//! that has an older one asks for a few that serve, and for those that have retired.
+
+use driftwood_protocol::Storage;
+use serde::{Deserialize, Serialize};
+
+/// Beyond the protocol's keys.
+const KEY: &[u8] = b"\xffedges";
+
+/// The answer of `GET /v1/edges`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Neighbourhood {
+    pub revision: u64,
+    pub serving: Vec<String>,
+    pub retired: Vec<String>,
+}
+
+impl Neighbourhood {
+    pub(crate) fn load(disk: &mut dyn Storage) -> Self {
+        disk.get(KEY).and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default()
+    }
+
+    pub(super) fn save(&self, disk: &mut dyn Storage) {
+        disk.put(KEY, &serde_json::to_vec(self).expect("it is plain data"));
+    }
+}
