@@ -30,6 +30,7 @@ const PAUSE_MS: std::ops::Range<u64> = 100..300;
 
 /// The options of every command that changes a cluster.
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct Options {
     /// The cluster's folder, with authority/ [default: that of a cluster started in this folder].
     #[arg(long, value_name = "DIR", env = "DRIFTWOOD_CLUSTER")]
@@ -151,7 +152,7 @@ impl Change {
     /// Says what it is waiting for, and pauses.
     pub fn wait_for(&self, what: &str) -> Result<()> {
         let message = format!("Waiting for {what}");
-        if self.spinner.is_hidden() && self.spinner.message() != message {
+        if self.spinner.is_hidden() && !self.json && self.spinner.message() != message {
             eprintln!("{message}");
         }
         self.spinner.set_message(message);

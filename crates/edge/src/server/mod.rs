@@ -191,10 +191,11 @@ async fn hand_on(service: &Service) {
 
 /// So that an edge that loses its disk still knows whom to catch up with.
 async fn keep_file_current(folder: ClusterFolder, mut charters: watch::Receiver<Arc<Charter>>) {
-    let mut era = folder.file().charter().era();
+    let mut known = Arc::new(folder.file().charter());
     while charters.changed().await.is_ok() {
         let (charter, mut folder) = (charters.borrow_and_update().clone(), folder.clone());
-        if std::mem::replace(&mut era, charter.era()) != era {
+        let before = std::mem::replace(&mut known, charter.clone());
+        if (&before.layout, &before.roster) != (&charter.layout, &charter.roster) {
             tracing::info!(version = charter.layout.version(), "the layout has changed");
             if let Ok(Err(error)) = spawn_blocking(move || folder.record(&charter)).await {
                 tracing::warn!(%error, "cannot update cluster.toml; give this edge a current one");

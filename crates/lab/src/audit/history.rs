@@ -65,6 +65,8 @@ pub enum Event {
     /// A fault, which certainly held throughout `held_us`, and struck this replica `alone` or not.
     /// A phone's `old_disk` is a restore, which ends that folder.
     Fault { kind: FaultKind, held_us: Range<u64>, alone: bool },
+    /// This edge has been told to retire, so from now on it may turn everyone away.
+    Retiring,
     /// This phone's folder was copied `from` another's, without the witness: to run beside it at
     /// once, or else as a backup.
     Copied { from: usize, is_clone: bool },

@@ -46,6 +46,7 @@ impl Report {
                     report.count_fault(format!("phone_{kind}"))
                 }
                 Event::Fault { kind, .. } => report.count_fault(kind.to_string()),
+                Event::Retiring => report.count_fault("retired".into()),
                 Event::Copied { is_clone: true, .. } => report.count_fault("phone_cloned".into()),
                 Event::Settled { .. } => {
                     report.agree_s.push((during_us.end - during_us.start) as f64 / 1e6)

@@ -43,6 +43,7 @@ fn tell(event: &Event, key: &[Cell]) -> String {
         }
         Event::Fault { kind, alone: true, .. } => format!("FAULT {kind}"),
         Event::Fault { kind, .. } => format!("FAULT {kind}, with other edges"),
+        Event::Retiring => "told to retire".into(),
         Event::Copied { from, .. } => format!("copied from phone {from}"),
         Event::Settled { .. } => "no faults and no writes".into(),
     }

@@ -21,6 +21,11 @@ impl World {
         let (edge, for_ms) = (self.any_edge(), self.rng.random_range(3000..12_000));
         let gap_ms = self.rng.random_range(for_ms / 2..for_ms + 4000);
         self.after(gap_ms, Event::Absence);
+        self.go_away(edge, for_ms)
+    }
+
+    /// Has `edge` be down, paused or cut off.
+    pub fn go_away(&mut self, edge: EdgeId, for_ms: u64) -> Result<()> {
         if let Some(&Some(fault)) =
             [Some(Fault::Kill), Some(Fault::Pause), None].choose(&mut self.rng)
         {

@@ -21,6 +21,8 @@ pub(super) struct Debt {
     since: Millis,
     disks_lost: u32,
     readings: Vec<Reading>,
+    /// The charter's, if every edge had come that far.
+    revision: Option<u64>,
 }
 
 impl World {
@@ -50,13 +52,14 @@ impl World {
     }
 
     fn check_claim_is_safe(&mut self, claim: usize) -> Result<()> {
-        let claim = &self.record.claims[claim];
+        let (due, claim) = (self.record.copies_for_claim(claim), &self.record.claims[claim]);
         let holders = self.edges.iter().map(|node| &node.reading);
         match (claim.effect, Probe::of_effect(claim.effect)) {
             (_, Some(probe)) => self.check_probe_is_safe(probe),
             (Effect::Inserts(id), _) if !self.record.doomed.contains(&id) => {
                 let copies = holders.filter(|reading| reading.has_tracer(id)).count();
-                self.check_copies(copies, claim.disks_lost_before).context(format!("tracer {id}"))
+                self.check_copies(copies, due, claim.disks_lost_before)
+                    .context(format!("tracer {id}"))
             }
             _ => Ok(()),
         }
@@ -69,14 +72,21 @@ impl World {
         let has_it = |updates: &Vec<Update>| updates.iter().any(|update| probe.is_in(update));
         let disks = self.edges.iter_mut().map(|node| node.disk.updates());
         let copies = disks.filter(has_it).take(2).count();
-        self.check_copies(copies, self.record.disks_lost_before(probe))
-            .with_context(|| format!("{probe:?}"))
+        self.check_copies(
+            copies,
+            self.record.copies_for_probe(probe),
+            self.record.disks_lost_before(probe),
+        )
+        .with_context(|| format!("{probe:?}"))
     }
 
     /// No edge can know that a disk has just been lost, so each loss since the write excuses a copy.
-    fn check_copies(&mut self, copies: usize, disks_lost_before: u32) -> Result<()> {
+    fn check_copies(&mut self, copies: usize, due: usize, disks_lost_before: u32) -> Result<()> {
         let lost = (self.record.disks_lost - disks_lost_before) as usize;
-        ensure!(copies + lost >= self.edges.len().min(2), "called safe, but on {copies} disks");
+        ensure!(
+            copies + lost + usize::from(self.ghost.is_some()) >= due,
+            "called safe, but on {copies} disks"
+        );
         *self.paths.entry("safe_writes_checked").or_default() += 1;
         Ok(())
     }
@@ -113,12 +123,24 @@ impl World {
 
     pub fn debt(&self) -> Debt {
         let readings = self.edges.iter().map(|node| node.reading.clone()).collect();
-        Debt { since: self.now, disks_lost: self.record.disks_lost, readings }
+        let revision = self.administration.charter.revision();
+        let is_current = |edge: EdgeId| {
+            let process = self.edges[usize::from(edge.0)].process.as_ref();
+            process.is_none_or(|process| process.edge.charter().revision() >= revision)
+        };
+        let revision = self.present_edges().all(is_current).then_some(revision);
+        Debt { since: self.now, disks_lost: self.record.disks_lost, readings, revision }
     }
 
     /// An edge that has just caught up must have all that some other edge had when it began, all
     /// that each reachable mate had, and all that some edge of the reachable rest had.
     pub fn check_caught_up(&mut self, edge: EdgeId, debt: &Debt) -> Result<()> {
+        // Who its mates are is clear only while the layout stays as it was.
+        if debt.revision != Some(self.administration.charter.revision())
+            || self.layout.is_retired(edge)
+        {
+            return Ok(());
+        }
         let mine = &self.edges[usize::from(edge.0)].reading;
         let covers = |other: &EdgeId| mine.covers(&debt.readings[usize::from(other.0)]);
         let is_reachable = |&other: &EdgeId| self.is_untroubled((edge, other), debt.since);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use driftwood_protocol::{Edge, EdgeId, Millis, Output, Refusal, RequestId, Start};
+use driftwood_protocol::{Charter, Edge, EdgeId, Millis, Output, Refusal, RequestId, Start};
 use rand::RngExt;
 
 use super::{
@@ -24,6 +24,10 @@ const RESTART_MS: u64 = 200;
 pub(super) struct EdgeNode {
     pub process: Option<Process>,
     pub disk: Disk,
+    /// What its cluster file says.
+    pub file: Charter,
+    /// It has retired, and its disk has been thrown away.
+    pub is_released: bool,
     pub backups: Vec<Disk>,
     /// How many faults keep it from running.
     pub stopped: u32,
@@ -38,7 +42,7 @@ pub(super) struct EdgeNode {
     pub reading: Reading,
     /// When it was last down, paused or wrong about the time.
     pub troubled_until: Millis,
-    wakes_at: Option<Millis>,
+    pub wakes_at: Option<Millis>,
 }
 
 pub(super) struct Process {
@@ -102,6 +106,14 @@ impl World {
         self.record.unfounded.extend(self.layout.ledgers_of(edge).filter(is_unfounded));
     }
 
+    pub fn wipe_rotten_disks(&mut self) {
+        for edge in self.present_edges() {
+            if self.node(edge).disk.is_rotten() {
+                self.replace_disk(edge, Disk::default());
+            }
+        }
+    }
+
     pub fn run_edge(&mut self, id: EdgeId) -> Result<()> {
         let now = self.now;
         let node = self.node(id);
@@ -134,6 +146,7 @@ impl World {
                 if has_written || is_starting {
                     self.check_edge(id)?;
                 }
+                self.note_edges_charter(id);
                 outputs.into_iter().try_for_each(|output| self.release(id, output))?;
                 match &self.node(id).process {
                     Some(process) if !dies => {
@@ -147,12 +160,30 @@ impl World {
         Ok(())
     }
 
+    /// Even seats keep their files current. Odd ones cannot write them, and are given a new one
+    /// only when it matters: once they are no longer alone.
+    fn note_edges_charter(&mut self, id: EdgeId) {
+        let EdgeNode { process: Some(process), file, .. } = &mut self.edges[usize::from(id.0)]
+        else {
+            return;
+        };
+        let Charter { layout, roster, .. } = &**process.edge.charter();
+        if layout.is_alone(id) {
+            self.record.note_one_disk_is_safe();
+        }
+        if layout.version() > file.layout.version()
+            && (id.0.is_multiple_of(2) || file.layout.is_alone(id))
+        {
+            *file = Charter { roster: roster.clone(), ..layout.clone().into() };
+        }
+    }
+
     fn start(&mut self, id: EdgeId, clock: Millis) -> Result<()> {
         let app = self.file_for_start();
         let node = &mut self.edges[usize::from(id.0)];
         let start = Start { vouched: node.disk.vouched, entropy: self.rng.random() };
-        let (layout, tuning) = (self.layout.clone(), self.mix.tuning);
-        match Edge::open_tuned(app, layout, id, start, tuning, &mut node.disk, clock) {
+        let (charter, tuning) = (node.file.clone(), self.mix.tuning);
+        match Edge::open_tuned(app, charter, id, start, tuning, &mut node.disk, clock) {
             Ok(edge) => {
                 let debt = edge.is_catching_up().then(|| self.debt());
                 let process = Process { edge, inbox: Vec::new(), open: BTreeMap::new(), debt };
@@ -246,6 +277,7 @@ impl Process {
                 Err(Refusal::BehindVersion | Refusal::BehindStamp | Refusal::UnknownRelation) => {
                     mix.has_upgrades
                 }
+                Err(Refusal::Departed) => self.edge.is_retired(),
                 Err(_) => false,
             };
             ensure!(is_allowed, "an edge refused a request: {response:?}");

@@ -46,6 +46,7 @@ pub(super) enum Undo {
     FreeDisk(EdgeId),
     FreePhoneDisk(usize),
     Mend(Vec<Route>),
+    EndGhost,
 }
 
 impl World {
@@ -89,7 +90,7 @@ impl World {
             Fault::Kill => self.crash(edge, false, for_ms),
             Fault::PowerLoss => self.crash(edge, true, for_ms),
             Fault::TotalPowerCut => {
-                self.layout.edges().for_each(|edge| self.crash(edge, true, for_ms / 4))
+                self.present_edges().for_each(|edge| self.crash(edge, true, for_ms / 4))
             }
             Fault::CrashInTransaction => {
                 self.node(edge).doom =
@@ -149,22 +150,29 @@ impl World {
     }
 
     /// Whether each of the edge's ledgers would still have a keeper with all its data.
-    fn may_lose_disk(&self, edge: EdgeId) -> bool {
+    pub fn may_lose_disk(&self, edge: EdgeId) -> bool {
+        if self.ghost.is_some() || self.administration.is_giving_up() {
+            return false;
+        }
         self.layout.ledgers_of(edge).all(|ledger| {
             let keepers = self.layout.keepers(ledger);
             let is_bad =
                 |&&keeper: &&EdgeId| keeper == edge || self.edges[usize::from(keeper.0)].is_damaged;
-            keepers.iter().filter(is_bad).count() <= self.mix.bad_disks.min(keepers.len() - 1)
+            // A ledger that is being founded has all its keepers for established ones.
+            let established =
+                Some(self.layout.established(ledger).count()).filter(|&count| count > 0);
+            let copies = self.layout.staying(ledger).count().min(established.unwrap_or(usize::MAX));
+            keepers.iter().filter(is_bad).count() <= self.mix.bad_disks.min(copies - 1)
         })
     }
 
     fn routes_to_cut(&mut self, fault: Fault, edge: EdgeId) -> Vec<Route> {
         let share = *[0.0, 0.3, 0.5].choose(&mut self.rng).unwrap_or(&0.0);
         let side: Vec<_> =
-            self.layout.edges().map(|it| it == edge || self.rng.random_bool(share)).collect();
+            self.seats().map(|it| it == edge || self.rng.random_bool(share)).collect();
         let is_inside = |edge: EdgeId| side[usize::from(edge.0)];
-        let routes =
-            self.layout.edges().flat_map(|from| self.layout.edges().map(move |to| (from, to)));
+        let routes = self.seats().flat_map(|from| self.seats().map(move |to| (from, to)));
+        let routes = Vec::from_iter(routes).into_iter();
         routes
             .filter(|&(from, to)| match fault {
                 Fault::Partition => is_inside(from) != is_inside(to),
@@ -194,6 +202,7 @@ impl World {
             }
             Undo::FreeDisk(edge) => self.node(edge).disk.is_full = false,
             Undo::FreePhoneDisk(phone) => self.phones[phone].folder.disk.is_full = false,
+            Undo::EndGhost => self.end_ghost(),
             Undo::Mend(routes) => self.network.mend(&routes),
         }
     }

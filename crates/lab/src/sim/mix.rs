@@ -32,6 +32,8 @@ pub(super) struct Mix {
     pub has_absences: bool,
     /// In the end a ledger loses all its disks, and is sealed.
     pub has_a_seal: bool,
+    /// The mean time between changes of the layout, if there are any.
+    pub change_gap_ms: Option<u64>,
 }
 
 /// What the network does to each message. Shares run from 0 to 1.
@@ -68,6 +70,7 @@ impl Mix {
             has_upgrades: false,
             has_absences: false,
             has_a_seal: false,
+            change_gap_ms: None,
         }
     }
 
@@ -108,6 +111,18 @@ impl Mix {
 
     pub fn copies_phones(&self) -> bool {
         self.faults.contains(&Fault::PhoneRestored) || self.faults.contains(&Fault::PhoneCloned)
+    }
+
+    /// A small cluster that changes. In a third of them, pairs of keepers fold by themselves too.
+    pub fn with_changes(seed: u64) -> Self {
+        let mix = Self::draw(seed);
+        let pairs = Self { has_absences: false, ..Self::with_absences(seed) };
+        Self {
+            edges: mix.edges.min(9),
+            duration_ms: 3 * mix.duration_ms,
+            change_gap_ms: Some(if seed.is_multiple_of(2) { 1000 } else { 4000 }),
+            ..if seed.is_multiple_of(3) { pairs } else { mix }
+        }
     }
 
     pub fn draw(seed: u64) -> Self {

@@ -5,9 +5,11 @@
 
 mod absences;
 mod assurances;
+mod changes;
 mod disk;
 mod edges;
 mod faults;
+mod ghosts;
 mod mix;
 mod network;
 mod operators;
@@ -57,6 +59,9 @@ pub struct Options {
     /// Apply new SQL files too, and update the phones' games, among all else.
     #[arg(long)]
     upgrades: bool,
+    /// Have administrators grow the cluster, retire edges and replace machines, amid the faults.
+    #[arg(long, conflicts_with_all = ["calm", "absences", "seals"])]
+    changes: bool,
     /// Print all of a failed history, and not only its end.
     #[arg(long)]
     trace: bool,
@@ -121,6 +126,7 @@ impl Options {
             () if self.calm => Mix::calm(seed),
             () if self.absences => Mix::with_absences(seed),
             () if self.seals => Mix::with_a_seal(seed),
+            () if self.changes => Mix::with_changes(seed),
             () => Mix::draw(seed),
         }
     }

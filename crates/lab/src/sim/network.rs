@@ -31,6 +31,10 @@ impl Network {
         routes.iter().for_each(|&route| *self.cuts.entry(route).or_default() += 1);
     }
 
+    pub fn is_cut(&self, route: Route) -> bool {
+        self.cuts.get(&route).is_some_and(|&cuts| cuts > 0)
+    }
+
     pub fn mend(&mut self, routes: &[Route]) {
         for route in routes {
             self.cuts.entry(*route).and_modify(|cuts| *cuts = cuts.saturating_sub(1));
@@ -40,7 +44,7 @@ impl Network {
 
 impl World {
     pub fn isolate(&mut self, edge: EdgeId) -> Vec<Route> {
-        let routes = Vec::from_iter(self.layout.edges().flat_map(|it| [(it, edge), (edge, it)]));
+        let routes = Vec::from_iter(self.seats().flat_map(|it| [(it, edge), (edge, it)]));
         self.network.cut(&routes);
         routes
     }
@@ -50,8 +54,7 @@ impl World {
             held.push(message.clone());
             false
         } else {
-            self.network.cuts.get(&route).is_none_or(|&cuts| cuts == 0)
-                && self.travel(|| Event::Message(route, message.clone()))
+            !self.network.is_cut(route) && self.travel(|| Event::Message(route, message.clone()))
         };
         if !is_on_time {
             self.network.troubled_until.insert(route, self.now + STRAGGLE_MS);

@@ -240,7 +240,7 @@ impl World {
         let phone = &mut self.phones[number];
         let chunks = match response {
             _ if phone.launch != launch => return Ok(()),
-            None => {
+            None | Some(Err(Refusal::Departed)) => {
                 phone.is_syncing = false;
                 return Ok(());
             }

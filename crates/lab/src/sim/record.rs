@@ -30,6 +30,8 @@ pub(super) struct Record {
     /// For each probe, how many disks had been lost when it was made.
     probes: Vec<u32>,
     tracers: i64,
+    /// How many probes and claims there were when some edge last took itself to be alone.
+    made_alone: (usize, usize),
     /// How many edges' disks have been wiped, rolled back or damaged.
     pub disks_lost: u32,
     /// Ledgers that lost a disk when no other keeper had yet been whole.
@@ -96,6 +98,19 @@ impl Record {
 
     pub fn disks_lost_before(&self, probe: Probe) -> u32 {
         self.probes[probe.0 as usize]
+    }
+
+    pub fn note_one_disk_is_safe(&mut self) {
+        self.made_alone = (self.probes.len(), self.claims.len());
+    }
+
+    /// On how many disks a probe must be, to be safe.
+    pub fn copies_for_probe(&self, probe: Probe) -> usize {
+        if (probe.0 as usize) < self.made_alone.0 { 1 } else { 2 }
+    }
+
+    pub fn copies_for_claim(&self, claim: usize) -> usize {
+        if claim < self.made_alone.1 { 1 } else { 2 }
     }
 
     pub fn next_tracer(&mut self) -> i64 {

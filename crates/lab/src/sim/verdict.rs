@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_flow::{Replica, Row};
 use driftwood_lattice::{Lattice, Level};
-use driftwood_protocol::{Edge, EdgeId, LedgerId};
+use driftwood_protocol::{Edge, LedgerId};
 
 use super::{
-    disk::Disk,
     mix::Weather,
     record::{Claim, Effect, Reading, Told},
     schema::relation,
@@ -26,6 +25,7 @@ impl World {
     pub fn heal_and_judge(&mut self) -> Result<u64> {
         let stragglers_ms = if self.mix.weather.stragglers > 0.0 { 10_000 } else { ROUND_MS };
         self.heal();
+        self.finish_changes()?;
         let healed_at = self.now;
         self.run_for(stragglers_ms)?;
         let lost = loop {
@@ -73,23 +73,22 @@ impl World {
         self.tell_story("everything heals".into());
         self.mix.weather = Weather::CALM;
         self.undo_everything();
-        for edge in self.layout.edges() {
-            self.node(edge).doom = None;
-            if self.node(edge).disk.is_rotten() {
-                self.replace_disk(edge, Disk::default());
-            }
-        }
+        self.edges.iter_mut().for_each(|node| node.doom = None);
+        self.wipe_rotten_disks();
         for &(_, claim) in self.phones.iter().flat_map(|phone| &phone.folder.claims) {
             self.record.tell(claim, Told::Kept, self.now);
         }
     }
 
     fn judge(&self, round: u64, lost: &Ledgers) -> Result<()> {
-        let edges = self.edges.iter().map(|node| Some(&node.process.as_ref()?.edge));
+        let edges = self
+            .layout
+            .edges()
+            .map(|it| Some(&self.edges[usize::from(it.0)].process.as_ref()?.edge));
         let edges: Vec<&Edge> = edges.collect::<Option<_>>().context("an edge is down")?;
         Self::judge_versions(&edges)?;
         let replica = edges[0].replica();
-        let reading = self.read_edge(EdgeId(0))?;
+        let reading = self.read_edge(edges[0].status(self.now).id)?;
         edges.iter().try_for_each(|edge| self.judge_edge(edge, replica, lost))?;
         self.judge_batches(&edges, lost)?;
         judge_views(replica, &reading)?;
@@ -110,6 +109,7 @@ impl World {
                 is_short || !ledger.awaited.is_empty() || ledger.destroyed
             });
         ensure!(!is_waiting && status.unsafe_batches + status.unsafe_edits == 0, "{status:?}");
+        ensure!(edge.charter().layout == self.layout, "edge {} has an old layout", status.id);
         ensure!(!status.events.contains_key("messages_malformed"), "{status:?}");
         ensure!(
             edge.replica().catalog() == first.catalog(),

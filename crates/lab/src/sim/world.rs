@@ -9,8 +9,10 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
     Counts,
+    changes::Administration,
     edges::EdgeNode,
     faults::Undo,
+    ghosts::Ghost,
     mix::Mix,
     network::{Network, Route},
     operators::{Job, Reader},
@@ -27,7 +29,10 @@ pub(super) struct World {
     pub now: Millis,
     pub rng: StdRng,
     pub mix: Mix,
+    /// The latest that has been chosen.
     pub layout: Layout,
+    pub administration: Administration,
+    pub ghost: Option<Ghost>,
     pub edges: Vec<EdgeNode>,
     pub phones: Vec<Phone>,
     pub reader: Reader,
@@ -57,6 +62,10 @@ pub(super) enum Event {
     Upgrade,
     /// Some edge goes away for long.
     Absence,
+    /// Some administrator starts to change the cluster.
+    Change,
+    /// This administrator ends a round of questions.
+    Round(u64),
     Undo(Undo),
 }
 
@@ -64,15 +73,20 @@ pub(super) enum Event {
 pub(super) enum Call {
     Phone(Box<OpenSync>),
     Operator(Job),
+    /// With its number, and the round.
+    Administrator(u64, u64),
 }
 
 impl World {
     pub fn new(seed: u64, mix: Mix) -> Self {
         let layout = Layout::for_edges(mix.edges);
+        let node = |_| EdgeNode { file: layout.clone().into(), ..EdgeNode::default() };
         let mut world = Self {
             now: 0,
             rng: StdRng::seed_from_u64(seed),
-            edges: layout.edges().map(|_| EdgeNode::default()).collect(),
+            edges: layout.edges().map(node).collect(),
+            administration: Administration::new(layout.clone()),
+            ghost: None,
             phones: Vec::new(),
             reader: Reader::default(),
             network: Network::default(),
@@ -98,6 +112,9 @@ impl World {
         self.act_and_strike();
         if self.mix.has_upgrades {
             self.after(1000, Event::Upgrade);
+        }
+        if self.mix.change_gap_ms.is_some() {
+            self.after(1500, Event::Change);
         }
         if self.mix.has_absences {
             self.after(2000, Event::Absence);
@@ -130,12 +147,21 @@ impl World {
 
     fn handle(&mut self, event: Event) -> Result<()> {
         match event {
+            Event::Message(route, message) if self.reaches_ghost(route) => {
+                self.run_ghost(route.0, message)
+            }
             Event::Message((_, to), _) | Event::Request(to, ..) => self.arrive(to, event),
             Event::Wake(edge) => self.run_edge(edge)?,
             Event::Reply(id, response) => self.conclude(id, Some(response))?,
             Event::GiveUp(id) => self.conclude(id, None)?,
             Event::Undo(undo) => self.undo(undo),
-            Event::Act | Event::Upgrade | Event::Strike if self.now >= self.mix.duration_ms => {}
+            Event::Round(administrator) => self.turn_round(administrator)?,
+            Event::Act | Event::Upgrade | Event::Strike | Event::Change
+                if self.now >= self.mix.duration_ms => {}
+            Event::Change => {
+                self.again(self.mix.change_gap_ms.unwrap_or(1), event);
+                self.start_change()?;
+            }
             Event::Absence if self.mix.has_absences => self.start_absence()?,
             Event::Absence => {}
             Event::Act => {
@@ -163,6 +189,10 @@ impl World {
         match self.calls.remove(&id) {
             Some(Call::Phone(sync)) => self.on_synced(*sync, response),
             Some(Call::Operator(job)) => self.on_answered(job, response),
+            Some(Call::Administrator(number, round)) => {
+                response.into_iter().flatten().for_each(|it| self.on_testimony(number, round, it));
+                Ok(())
+            }
             None => Ok(()),
         }
     }
@@ -198,7 +228,19 @@ impl World {
     }
 
     pub fn any_edge(&mut self) -> EdgeId {
-        EdgeId(self.rng.random_range(0..self.mix.edges))
+        let edges = Vec::from_iter(self.present_edges());
+        edges[usize::from(self.rng.random_range(0..edges.len() as u16))]
+    }
+
+    /// Every seat that there has been.
+    pub fn seats(&self) -> impl Iterator<Item = EdgeId> + use<> {
+        (0..self.edges.len() as u16).map(EdgeId)
+    }
+
+    /// The edges that have not been thrown away. Some may have retired.
+    pub fn present_edges(&self) -> impl Iterator<Item = EdgeId> + use<> {
+        let is_present = |edge: &EdgeId| !self.edges[usize::from(edge.0)].is_released;
+        Vec::from_iter(self.seats().filter(is_present)).into_iter()
     }
 
     pub fn tell_story(&mut self, line: String) {

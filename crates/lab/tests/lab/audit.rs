@@ -38,3 +38,20 @@ fn real_edges_and_phones_keep_their_promises_through_every_fault() {
     }
     assert_eq!(audit("", "--check", &history), report);
 }
+
+#[test]
+fn a_cluster_keeps_its_promises_while_the_real_commands_change_it() {
+    let program = Path::new(env!("CARGO_BIN_EXE_driftwood-lab")).with_file_name("driftwood");
+    // The workspace's tests build it. This crate's alone do not.
+    if !program.exists() {
+        let built = Command::new(env!("CARGO")).args(["build", "-p", "driftwood-cli"]).status();
+        assert!(built.unwrap().success());
+    }
+    let history = Path::new(env!("CARGO_TARGET_TMPDIR")).join("audit-changes.jsonl");
+    let size = "--edges 5 --phones 3 --servers 6 --fault-ms 400 --rest-ms 60";
+    let report = audit(&format!("{size} --changes {}", program.display()), "--save", &history);
+
+    assert_eq!(report["passed"], true, "see the output");
+    assert_eq!(report["agree_s"].as_array().unwrap().len(), 6);
+    assert_eq!(report["faults"]["retired"], 1);
+}

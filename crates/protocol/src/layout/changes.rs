@@ -78,7 +78,14 @@ impl Layout {
             .collect()
     }
 
-    pub(super) fn staying(&self, ledger: LedgerId) -> impl Iterator<Item = EdgeId> {
+    /// The keepers of `ledger` that had it before the moves that are under way.
+    pub fn established(&self, ledger: LedgerId) -> impl Iterator<Item = EdgeId> {
+        let keepers = self.keepers(ledger).iter().copied();
+        keepers.filter(move |&edge| !self.arriving.contains(&(ledger, edge)))
+    }
+
+    /// The keepers of `ledger` that will have it after them.
+    pub fn staying(&self, ledger: LedgerId) -> impl Iterator<Item = EdgeId> {
         let keepers = self.keepers(ledger).iter().copied();
         keepers.filter(move |&edge| !self.leaving.contains(&(ledger, edge)))
     }

@@ -63,6 +63,7 @@ fn edge_may_fail(case: &Case, entry: usize, failure: &Failure) -> bool {
         |test: fn(&Op) -> bool| matches!(event, Event::Write { ops, .. } if ops.iter().any(test));
     match (&**code, event) {
         ("overloaded" | "slow_down" | "slow_request", _) => true,
+        ("unavailable", _) if timeline.is_retiring(*at, during_us.end) => true,
         ("disk_full" | "unavailable", Event::Write { .. }) => may_be_full(timeline, entry),
         ("catching_up", Event::Read { query, .. }) => {
             !query.stale && may_be_in_doubt(timeline, entry)

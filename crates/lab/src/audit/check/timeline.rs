@@ -14,6 +14,7 @@ pub(super) struct Timeline<'a> {
     pub entries: &'a [Entry],
     pub settlements: Vec<usize>,
     faults: Vec<usize>,
+    retirements: Vec<&'a Entry>,
     disk_losses: Vec<&'a Entry>,
     /// For each copy of a phone's folder, whose it was and when.
     originals: BTreeMap<Replica, (Replica, u64)>,
@@ -39,7 +40,8 @@ impl<'a> Timeline<'a> {
                 _ => {}
             }
         }
-        Self { entries, settlements, faults, disk_losses, originals }
+        let retirements = entries.iter().filter(|it| matches!(it.event, Event::Retiring)).collect();
+        Self { entries, settlements, faults, retirements, disk_losses, originals }
     }
 
     /// Whether `later` began after `earlier` had ended, on a disk that had all that one had.
@@ -68,6 +70,11 @@ impl<'a> Timeline<'a> {
         self.disk_losses.iter().any(|loss| {
             edge.is_none_or(|edge| edge == loss.at) && overlap(&loss.during_us, &during_us)
         })
+    }
+
+    /// Whether `edge` had been told to retire by then.
+    pub fn is_retiring(&self, edge: Replica, at_us: u64) -> bool {
+        self.retirements.iter().any(|it| it.at == edge && it.during_us.start <= at_us)
     }
 
     pub fn faults_during(&self, during_us: Range<u64>) -> impl Iterator<Item = usize> {

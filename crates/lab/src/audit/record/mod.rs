@@ -4,6 +4,7 @@
 
 mod author;
 mod caller;
+mod changes;
 mod follower;
 mod http;
 mod log;
@@ -16,7 +17,7 @@ mod server;
 mod settle;
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -26,10 +27,18 @@ use std::{
 };
 
 use driftwood_client::Client;
-use driftwood_edge::cluster::{OPERATOR_ROLE, Profile};
+use driftwood_edge::cluster::{Addresses, OPERATOR_ROLE, Profile};
+use parking_lot::Mutex;
 use rand::RngExt;
 
-use self::{author::Author, follower::Follower, log::Log, owner::Owner, server::Server};
+use self::{
+    author::Author,
+    changes::{Administrator, Change},
+    follower::Follower,
+    log::Log,
+    owner::Owner,
+    server::Server,
+};
 use super::{
     app::{APP_SQL, Relation},
     history::Entry,
@@ -73,10 +82,19 @@ pub struct Size {
     /// How long each caller and phone rests between two steps, on average.
     #[arg(long, value_name = "MS", default_value_t = 25)]
     pub rest_ms: u64,
+
+    /// In place of the edges' faults, change the cluster with this `driftwood` program: grow it from
+    /// one edge to three and to --edges, replace one, retire one, and restart them in both ways.
+    #[arg(long, value_name = "PROGRAM", conflicts_with = "rounds")]
+    pub changes: Option<PathBuf>,
 }
 
 /// What the threads of a run share.
 struct Run {
+    /// First, so that its edges end before their folders go.
+    administrator: Option<Administrator>,
+    /// The edges that callers try.
+    seats: Mutex<Vec<usize>>,
     cluster: Cluster,
     scratch: Arc<Scratch>,
     operator: Profile,
@@ -110,9 +128,14 @@ fn play(run: &Run, size: &Size, seed: u64, followers: &[Follower]) -> anyhow::Re
     let owner = |number| Owner::new(run, number, draws(seed, "owner", number as u64));
     let mut servers = Vec::from_iter((0..size.servers).map(server));
     let mut owners = (0..size.phones).map(owner).collect::<Result<Vec<_>, _>>()?;
-    for round in 0..size.rounds {
+    let changes = Change::plan(size.edges);
+    for round in 0..if size.changes.is_some() { changes.len() } else { size.rounds } {
         let mut dice = draws(seed, "round", round as u64);
-        let lanes = schedule::plan(size, round, &mut dice);
+        let lanes = if size.changes.is_some() {
+            Default::default()
+        } else {
+            schedule::plan(size, round, &mut dice)
+        };
         run.is_loading.store(true, Relaxed);
         thread::scope(|scope| {
             servers.iter_mut().for_each(|server| _ = scope.spawn(|| server.work()));
@@ -123,8 +146,15 @@ fn play(run: &Run, size: &Size, seed: u64, followers: &[Follower]) -> anyhow::Re
                 scope.spawn(|| nemesis::strike(run, lane, dice))
             });
             let struck = lanes.map(join);
+            let calm = Duration::from_millis(size.fault_ms);
+            let changed =
+                run.administrator.as_ref().map(|it| it.make(changes[round], run, calm, &mut dice));
             run.is_loading.store(false, Relaxed);
-            struck.into_iter().chain(owners.into_iter().map(join)).collect::<anyhow::Result<()>>()
+            struck
+                .into_iter()
+                .chain(changed)
+                .chain(owners.into_iter().map(join))
+                .collect::<anyhow::Result<()>>()
         })?;
         if !settle::settle(run, &mut owners, followers, &mut dice) {
             // The history shows that this edge is silent, and this says why.
@@ -137,22 +167,35 @@ fn play(run: &Run, size: &Size, seed: u64, followers: &[Follower]) -> anyhow::Re
 }
 
 impl Size {
-    /// The kinds of fault that make no sense with this many edges.
+    /// The kinds of fault that make no sense with this many edges, or are not injected in this run.
     pub fn faults_skipped(&self) -> Vec<FaultKind> {
-        FaultKind::ALL.into_iter().filter(|&it| !schedule::is_possible(it, self.edges)).collect()
+        let is_skipped =
+            |&kind: &_| self.changes.is_some() || !schedule::is_possible(kind, self.edges);
+        FaultKind::ALL.into_iter().filter(is_skipped).collect()
     }
 }
 
 impl Run {
     fn start(size: &Size, dir: &Path) -> anyhow::Result<Self> {
         let scratch = Arc::new(Scratch::create(dir)?);
-        let setup = Setup::new(size.edges, APP_SQL);
-        let cluster = Cluster::start(setup, scratch.clone(), Cores::split(size.edges)?)?;
-        let operator = profile(&cluster, "auditor", OPERATOR_ROLE, 0)?;
-        for edge in 0..size.edges {
+        let (setup, cores) = (Setup::new(size.edges, APP_SQL), Cores::split(size.edges)?);
+        let start = |program: &Path| Administrator::start(program, size.edges, scratch.clone());
+        let administrator = size.changes.as_deref().map(start).transpose()?;
+        let cluster = match &administrator {
+            Some(it) => Cluster::attach(it.folder.clone(), scratch.clone(), cores),
+            None => Cluster::start(setup, scratch.clone(), cores)?,
+        };
+        let mut operator = profile(&cluster, "auditor", OPERATOR_ROLE, 0)?;
+        let seats = Vec::from_iter(operator.seats());
+        if let Some(administrator) = &administrator {
+            operator.edges = administrator.addresses.iter().map(Addresses::url).collect();
+        }
+        for &edge in &seats {
             Client::only_at(&operator, edge)?.with_patience(START_PATIENCE).ready()?;
         }
         Ok(Self {
+            administrator,
+            seats: Mutex::new(seats),
             cluster,
             scratch,
             operator,
@@ -172,8 +215,23 @@ impl Run {
     }
 
     fn pick_edge(&self, dice: &mut Dice) -> usize {
-        let any = dice.random_range(0..self.operator.edges.len());
+        let seats = self.seats.lock();
+        let any = seats[dice.random_range(0..seats.len())];
         if dice.random_bool(0.25) { self.focus.load(Relaxed) } else { any }
+    }
+
+    /// With every edge that there will be.
+    fn profile(&self, subject: &str, role: &str, home: u16) -> anyhow::Result<Profile> {
+        let edges = self.operator.edges.clone();
+        Ok(Profile { edges, ..profile(&self.cluster, subject, role, home)? })
+    }
+
+    fn running(&self) -> Vec<usize> {
+        if self.administrator.is_some() {
+            self.seats.lock().clone()
+        } else {
+            self.cluster.running()
+        }
     }
 
     fn focus_on(&self, edge: usize) {

@@ -36,12 +36,7 @@ impl<'r> Owner<'r> {
             if number.is_multiple_of(2) { Relation::variables() } else { Relation::views() };
         let home = number % run.cluster.folder().file().ledgers.ledgers().len();
         let setup = Setup {
-            profile: super::profile(
-                &run.cluster,
-                &format!("phone-{number}"),
-                "phone",
-                home as u16,
-            )?,
+            profile: run.profile(&format!("phone-{number}"), "phone", home as u16)?,
             subscriptions: holds.to_vec(),
             syncs_in_background: number % 3 == 2,
         };

@@ -31,7 +31,7 @@ pub(super) fn settle(
     followers: &[Follower],
     dice: &mut Dice,
 ) -> bool {
-    let (healed_us, edges) = (run.log.now_us(), run.cluster.running());
+    let (healed_us, edges) = (run.log.now_us(), run.running());
     loop {
         let is_last = run.log.now_us() - healed_us >= AGREEMENT_US;
         let mut replicas = Vec::from_iter(edges.iter().copied().map(Replica::Edge));

@@ -1,5 +1,6 @@
 //! A fixed set of seeds, every seed that ever failed, and the histories that random search misses.
 
+mod changes;
 mod pacts;
 
 use anyhow::{Context, Result, bail};

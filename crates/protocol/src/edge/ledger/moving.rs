@@ -26,6 +26,8 @@ impl Ledgers {
         let kept = BTreeSet::from_iter(layout.ledgers_of(self.me));
         for (_, book) in self.books.extract_if(.., |ledger, _| !kept.contains(ledger)) {
             io.note("ledgers_given_up");
+            // What it has shown was on disk only in the book.
+            tree.save(io.disk);
             book.erase(io.disk);
         }
         for ledger in kept {

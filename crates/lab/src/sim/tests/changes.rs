@@ -1,0 +1,129 @@
+//! A cluster that changes: fixed seeds, and the histories that random search seldom finds.
+
+use driftwood_protocol::{Goal, Newcomer, Residence};
+
+use super::*;
+
+/// See `journal/changing-the-layout.md` for what each showed.
+const ONCE_FAILED: &[u64] = &[85];
+
+#[test]
+fn fixed_seeds_change_the_layout_amid_faults_and_keep_every_promise() {
+    let seeds = (0..60).into_par_iter().chain(ONCE_FAILED.par_iter().copied());
+    let histories = seeds.map(|seed| play(seed, Mix::with_changes(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    for path in [
+        "clusters_grown",
+        "edges_given_up",
+        "edges_retired",
+        "ledgers_given_up",
+        "ledgers_taken_on",
+        "messages_of_other_eras",
+        "messages_to_ghosts",
+        "votes_outbid",
+        "votes_short",
+    ] {
+        assert!(summary.paths.contains_key(path), "no history reached {path}");
+    }
+}
+
+fn three_more(name: &str) -> Goal {
+    let newcomer = |number| {
+        let residence = Residence { client: format!("{name} {number}"), ..Residence::default() };
+        Newcomer { residence, domain: name.into() }
+    };
+    Goal::Grow((0..3).map(newcomer).collect())
+}
+
+/// Faults and administrators go on, though no client acts by itself.
+fn unhealed(edges: u16) -> Result<World> {
+    let mut world = settled(edges)?;
+    world.mix.duration_ms = u64::MAX;
+    Ok(world)
+}
+
+/// From the edges that there are, and from those that there will be.
+fn cut_off_a(world: &mut World) -> Vec<Route> {
+    let routes = Vec::from_iter((1..9).map(EdgeId).flat_map(|it| [(it, A), (A, it)]));
+    world.network.cut(&routes);
+    routes
+}
+
+fn finish(mut world: World) -> Result<World> {
+    world.mix.duration_ms = 0;
+    world.heal_and_judge().map(|_| world)
+}
+
+#[test]
+fn of_two_administrators_across_a_partition_only_one_grows_the_cluster_and_writes_go_on()
+-> Result<()> {
+    let mut world = unhealed(3)?;
+    let routes = cut_off_a(&mut world);
+    world.appoint_beside(A, three_more("west"));
+    world.appoint_beside(B, three_more("east"));
+    world.run_for(8000)?;
+    world.hand_over_a_probe(0, A)?;
+    world.hand_over_a_probe(1, B)?;
+    world.run_for(3000)?;
+    assert_eq!(world.layout.edge_count(), 6);
+    assert_eq!(world.layout.domain(EdgeId(3)), Some("east"));
+    assert_eq!(world.told(), [Told::Nothing, Told::Safe]);
+
+    world.network.mend(&routes);
+    assert_eq!(finish(world)?.layout.ledgers().len(), 3);
+    Ok(())
+}
+
+#[test]
+fn an_elector_that_lost_its_disk_has_no_vote_until_both_others_have_answered() -> Result<()> {
+    let mut world = unhealed(3)?;
+    let routes = cut_off_a(&mut world);
+    world.wipe(B);
+    world.appoint_beside(C, three_more("east"));
+    world.run_for(15_000)?;
+    assert!(!world.status(B).catching_up);
+    assert_eq!(world.layout.version(), 0);
+
+    world.network.mend(&routes);
+    assert_eq!(finish(world)?.layout.edge_count(), 6);
+    Ok(())
+}
+
+#[test]
+fn a_retiring_edge_hands_over_what_only_it_holds() -> Result<()> {
+    let mut world = unhealed(4)?;
+    let routes = cut_off_a(&mut world);
+    world.appoint_beside(B, Goal::Retire { edge: A, may_be_gone: true });
+    world.run_for(15_000)?;
+    assert!(world.layout.is_retired(A));
+    let (probe, tracer) = (world.record.next_probe(), world.insert_tracer());
+    let probe = world.tally_write(probe);
+    world.write_at(A, probe, false);
+    world.write_at(A, tracer, false);
+    world.run_for(3000)?;
+    assert_eq!(world.told(), [Told::Saved; 2]);
+
+    world.network.mend(&routes);
+    finish(world).map(drop)
+}
+
+#[test]
+fn an_edge_that_has_not_heard_of_a_ledger_takes_its_batches() -> Result<()> {
+    let mut world = unhealed(3)?;
+    let routes = cut_off_a(&mut world);
+    world.appoint_beside(B, three_more(""));
+    world.run_for(10_000)?;
+    // Its first write goes to the ledger of the edge that it last used.
+    world.sync(0, EdgeId(4))?;
+    world.run_for(2000)?;
+    world.hand_over_a_probe(0, A)?;
+    world.run_for(3000)?;
+    assert_eq!(world.phones[0].device.status().home.0, 1);
+    assert_eq!(world.status(A).carried_batches, 1);
+
+    world.network.mend(&routes);
+    world.run_for(5000)?;
+    assert_eq!(world.status(EdgeId(4)).ledgers[0].writers, 1);
+    finish(world).map(drop)
+}
