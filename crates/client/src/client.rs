@@ -37,20 +37,22 @@ impl Client {
 
     /// A client that starts at the edge in `seat`, and moves on if that fails.
     pub fn starting_at(profile: &Profile, seat: usize) -> Result<Self, Error> {
-        Ok(Self {
-            endpoint: Endpoint::new(profile, seat)?,
-            profile: profile.clone(),
-            seat,
-            may_move: true,
-            patience: Duration::from_secs(30),
-            insists_on_safe: false,
-            tokens: Tokens::default(),
-        })
+        let is_retired = profile.edges.get(seat).is_some_and(String::is_empty);
+        let seat = if is_retired { seat_after(profile, seat) } else { seat };
+        Ok(Self { may_move: true, ..Self::only_at(profile, seat)? })
     }
 
     /// A client that asks only the edge in `seat`.
     pub fn only_at(profile: &Profile, seat: usize) -> Result<Self, Error> {
-        Ok(Self { may_move: false, ..Self::starting_at(profile, seat)? })
+        Ok(Self {
+            endpoint: Endpoint::new(profile, seat)?,
+            profile: profile.clone(),
+            seat,
+            may_move: false,
+            patience: Duration::from_secs(30),
+            insists_on_safe: false,
+            tokens: Tokens::default(),
+        })
     }
 
     /// Sets for how long a request is tried again: 30 s unless set.
@@ -165,12 +167,16 @@ impl Client {
 
     fn move_on(&mut self) -> Result<(), Error> {
         if self.may_move {
-            let later = self.profile.seats().find(|&seat| seat > self.seat);
-            self.seat = later.or_else(|| self.profile.seats().next()).unwrap_or(self.seat);
+            self.seat = seat_after(&self.profile, self.seat);
             self.endpoint = Endpoint::new(&self.profile, self.seat)?;
         }
         Ok(())
     }
+}
+
+fn seat_after(profile: &Profile, seat: usize) -> usize {
+    let later = profile.seats().find(|&other| other > seat);
+    later.or_else(|| profile.seats().next()).unwrap_or(seat)
 }
 
 /// Of a random length, so that clients that failed together do not return together.
