@@ -34,6 +34,8 @@ pub(super) struct Mix {
     pub has_a_seal: bool,
     /// The mean time between changes of the layout, if there are any.
     pub change_gap_ms: Option<u64>,
+    /// In the end every disk is lost, and the cluster is restored.
+    pub has_a_restore: bool,
 }
 
 /// What the network does to each message. Shares run from 0 to 1.
@@ -71,6 +73,7 @@ impl Mix {
             has_absences: false,
             has_a_seal: false,
             change_gap_ms: None,
+            has_a_restore: false,
         }
     }
 
@@ -107,6 +110,13 @@ impl Mix {
             has_a_seal: true,
             ..mix
         }
+    }
+
+    /// Nor is any phone copied: a copy may hold what its original has reported as lost.
+    pub fn with_a_restore(seed: u64) -> Self {
+        let mut mix = Self::with_a_seal(seed);
+        mix.faults.retain(|fault| ![Fault::PhoneRestored, Fault::PhoneCloned].contains(fault));
+        Self { has_a_seal: false, has_a_restore: true, ..mix }
     }
 
     pub fn copies_phones(&self) -> bool {

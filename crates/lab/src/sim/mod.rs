@@ -15,6 +15,7 @@ mod network;
 mod operators;
 mod phones;
 mod record;
+mod restores;
 mod schema;
 mod seals;
 #[cfg(test)]
@@ -62,6 +63,9 @@ pub struct Options {
     /// Have administrators grow the cluster, retire edges and replace machines, amid the faults.
     #[arg(long, conflicts_with_all = ["calm", "absences", "seals"])]
     changes: bool,
+    /// End each history with the loss of every disk, and a restore from a backup.
+    #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "changes"])]
+    restores: bool,
     /// Print all of a failed history, and not only its end.
     #[arg(long)]
     trace: bool,
@@ -127,6 +131,7 @@ impl Options {
             () if self.absences => Mix::with_absences(seed),
             () if self.seals => Mix::with_a_seal(seed),
             () if self.changes => Mix::with_changes(seed),
+            () if self.restores => Mix::with_a_restore(seed),
             () => Mix::draw(seed),
         }
     }

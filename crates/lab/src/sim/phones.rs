@@ -257,6 +257,12 @@ impl World {
         // A phone's clock is whatever its owner likes.
         let clock = self.rng.random_range(0..3_600_000);
         phone.device.receive(clock, &mut phone.folder.disk, &mut session, &exchange, &reply)?;
+        if phone.device.has_started_over() {
+            if phone.folder.disk.commit().is_ok() {
+                phone.folder.reading = Reading::default();
+            }
+            return self.relaunch(number);
+        }
         if !self.commit_phone(number)? {
             return Ok(());
         }

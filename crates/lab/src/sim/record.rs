@@ -38,6 +38,8 @@ pub(super) struct Record {
     pub unfounded: BTreeSet<LedgerId>,
     /// The ledger that has lost all its disks, and is to be sealed.
     pub sealed: Option<LedgerId>,
+    /// The whole cluster has gone back to a backup.
+    pub is_restored: bool,
     /// Devices that were cloned with their witness, and so may lose updates.
     pub forked: BTreeSet<String>,
 }

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use driftwood_flow::{Replica, Row};
+use driftwood_flow::{Combine, Replica, Row};
 use driftwood_lattice::{Lattice, Level};
 use driftwood_protocol::{Edge, LedgerId};
 
 use super::{
     mix::Weather,
-    record::{Claim, Effect, Reading, Told},
+    record::{Claim, Effect, Place, Reading, Told},
     schema::relation,
     world::World,
 };
@@ -129,7 +129,7 @@ impl World {
         let ledgers = statuses.iter().flat_map(|it| &it.ledgers);
         let with_gap =
             Ledgers::from_iter(ledgers.filter(|it| it.early_batches > 0).map(|it| it.id));
-        let has_lost_a_disk = self.record.disks_lost > 0;
+        let has_lost_a_disk = self.record.disks_lost > 0 || self.record.is_restored;
         for ledger in self.layout.ledgers().filter(|ledger| !lost.contains(ledger)) {
             let books = statuses.iter().flat_map(|it| &it.ledgers).filter(|it| it.id == ledger);
             let writers = BTreeSet::from_iter(books.map(|it| it.writers));
@@ -210,7 +210,19 @@ impl World {
         // It may know of a count that was never confirmed, and that died with an edge's disk.
         let knows_more =
             phone.folder.reading.levels.iter().any(|(at, level)| !edges.levels[at].covers(level));
-        let may_know_more = self.record.disks_lost > 0 || !self.record.forked.is_empty();
+        // After a restore it forgets its counts, but not what it made of sets and maxima.
+        let is_kept = |&(tally, _): &Place| {
+            replica.app()[tally].tally_kind().is_some_and(|it| it.combine() == Combine::Max)
+        };
+        let is_explained = phone
+            .folder
+            .reading
+            .levels
+            .iter()
+            .all(|(at, level)| is_kept(at) || edges.levels[at].covers(level));
+        let may_know_more = self.record.is_restored && is_explained
+            || self.record.disks_lost > 0
+            || !self.record.forked.is_empty();
         ensure!(!knows_more || may_know_more, "it has counts that the edges lack");
         // A safe edit whose two disks were both lost stays on the phones that were sent it.
         let lost_edits =

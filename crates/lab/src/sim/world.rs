@@ -125,7 +125,11 @@ impl World {
             self.outlast_a_keeper()?;
         }
         let agreement_ms = self.heal_and_judge()?;
-        if self.mix.has_a_seal { self.outlast_a_ledger() } else { Ok(agreement_ms) }
+        match () {
+            () if self.mix.has_a_seal => self.outlast_a_ledger(),
+            () if self.mix.has_a_restore => self.outlast_the_cluster(),
+            () => Ok(agreement_ms),
+        }
     }
 
     /// Sets the clients and the faults going, until the mix's duration is over.

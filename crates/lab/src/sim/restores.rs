@@ -1,0 +1,71 @@
+//! Histories in which every disk is lost, and the cluster is restored from a backup.
+//!
+//! The backup's snapshots are of different moments. All that was folded before it, and all that a
+//! phone still holds, must then count exactly once. So must every later write.
+
+use anyhow::{Context, Result};
+use driftwood_protocol::{EdgeId, prepare_restored};
+use rand::{RngExt, seq::IndexedRandom};
+
+use super::{
+    disk::Disk,
+    record::{Effect, Reading, Told},
+    world::World,
+};
+
+impl World {
+    /// Starts from a sound cluster, and returns how long the last agreement took.
+    pub fn outlast_the_cluster(&mut self) -> Result<u64> {
+        let faults = std::mem::take(&mut self.mix.faults);
+        self.run_for(5000)?;
+        let backed_up = self.record.claims.len();
+        let mut snapshots = Vec::new();
+        for ledger in self.layout.ledgers() {
+            let duration_ms = self.rng.random_range(1..2000);
+            self.act_for(duration_ms)?;
+            let keeper = *self.layout.keepers(ledger).choose(&mut self.rng).context("no keeper")?;
+            snapshots.push(self.node(keeper).disk.backup());
+        }
+        self.act_for(4000)?;
+
+        self.tell_story("FAULT every disk is lost, and the cluster is restored".into());
+        self.layout.edges().for_each(|edge| self.kill(edge));
+        self.layout.edges().for_each(|edge| self.node(edge).stopped += 1);
+        // A restore takes longer than any message or reply is under way.
+        self.run_for(12_000)?;
+        for edge in self.layout.edges() {
+            let ledger = self.layout.ledgers_of(edge).next().context("it keeps no ledger")?;
+            self.restore_edge(edge, snapshots[usize::from(ledger.0)].clone())?;
+        }
+        self.excuse_what_is_lost(backed_up);
+
+        self.mix.faults = faults;
+        self.mix.duration_ms = self.now + 10_000;
+        self.act_and_strike();
+        self.run_for(10_000)?;
+        self.heal_and_judge()
+    }
+
+    fn restore_edge(&mut self, edge: EdgeId, mut disk: Disk) -> Result<()> {
+        prepare_restored(&mut disk, edge, 1)?;
+        _ = disk.commit();
+        let node = self.node(edge);
+        (node.disk, node.reading, node.stopped) = (disk.backup(), Reading::default(), 0);
+        self.wake(edge, 0);
+        Ok(())
+    }
+
+    /// Takes back what writes since the backup were told, but for those that a phone has still.
+    fn excuse_what_is_lost(&mut self, backed_up: usize) {
+        let held = self.phones.iter().flat_map(|phone| &phone.folder.claims);
+        let held = Vec::from_iter(held.map(|&(_, claim)| claim));
+        for (number, claim) in self.record.claims.iter_mut().enumerate() {
+            let is_added = matches!(claim.effect, Effect::Adds(..));
+            if number >= backed_up && !(is_added && held.contains(&number)) {
+                claim.told = Told::Nothing;
+            }
+        }
+        self.record.is_restored = true;
+        self.drop_token();
+    }
+}
