@@ -12,6 +12,7 @@ design" is the document that the project began from. Entries say which of its ch
 
 **Counting once**
 - [ledgers](ledgers.md), [gossip](gossip.md): between edges
+- [dead-keepers](dead-keepers.md), [sealing](sealing.md): a keeper that is gone, a ledger that is lost, and backups
 - [device-outbox](device-outbox.md), [witness](witness.md): on a phone, and after a restore
 - [download-cursors](download-cursors.md): a download that resumes at any edge
 

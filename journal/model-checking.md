@@ -29,6 +29,8 @@ A fault is a kill, a power loss, a wipe, or any old disk.
 
 `LEDGER_MORE_FAULTS=1` goes one fault deeper. Two such runs did not finish in a minute, and we stopped them.
 
+Since then a keeper in doubt gives no evidence, so these counts are now a fifth to a half as large. [dead-keepers.md](dead-keepers.md) adds pacts to the model.
+
 ## Each rule is needed
 
 | Without | Shortest counterexample |
