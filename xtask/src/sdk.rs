@@ -18,7 +18,8 @@ const SQLITE_UNUSED: &str = "-USQLITE_ENABLE_FTS3 -USQLITE_ENABLE_FTS3_PARENTHES
 
 pub fn run() -> Result<()> {
     let sqlite = format!("{} {SQLITE_UNUSED}", env::var("LIBSQLITE3_FLAGS").unwrap_or_default());
-    let mut build = cargo("build --profile small --package driftwood-sdk");
+    // Cargo skips link-time optimisation if it is also to make a Rust library.
+    let mut build = cargo("rustc --profile small --package driftwood-sdk --crate-type cdylib");
     shell::run(build.env("LIBSQLITE3_FLAGS", sqlite.trim()))?;
     let library = target()?.join(format!("small/{DLL_PREFIX}driftwood_sdk{DLL_SUFFIX}"));
     let out = target()?.join("sdk");

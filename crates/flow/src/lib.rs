@@ -23,6 +23,7 @@ pub use app::{
     Relation, RelationId, Right,
 };
 pub use expr::{BinaryOp, Expr, Function, TypeError, UnaryOp};
+pub use graph::DenseMap;
 pub use holder::Holder;
 pub use inputs::{Author, Catalog, Edit, EditError};
 pub use plan::{Aggregate, Outline, OutlineNode, Plan, TooLarge};

@@ -236,8 +236,6 @@ macro_rules! shared_slice {
     };
 }
 
-pub(crate) use shared_slice;
-
 shared_slice!(
     /// Immutable bytes.
     Blob,

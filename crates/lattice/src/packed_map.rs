@@ -116,6 +116,25 @@ impl<K: Ord, V> PackedMap<K, V> {
         &mut self.chunks[chunk][place].1
     }
 
+    /// Replaces the value under `key`, or the lack of one, by what `change` makes of it. `change` is
+    /// also shown the keys on either side. All of this takes one search.
+    pub fn alter(&mut self, key: K, change: impl FnOnce(Option<&V>, [Option<&K>; 2]) -> Option<V>) {
+        let found = self.find(&key);
+        let (Ok((chunk, place)) | Err((chunk, place))) = found;
+        let (earlier, later) = self.chunks.split_at(chunk);
+        let (before, rest) = later.first().map_or((&[][..], &[][..]), |own| own.split_at(place));
+        let before = before.last().or_else(|| earlier.last()?.last());
+        let mut rest = rest.iter().chain(later.iter().skip(1).flatten());
+        let old = if found.is_ok() { rest.next() } else { None };
+        let beside = [before, rest.next()].map(|entry| entry.map(|(key, _)| key));
+        match (change(old.map(|(_, value)| value), beside), found.is_ok()) {
+            (Some(value), true) => self.chunks[chunk][place].1 = value,
+            (Some(value), false) => self.insert_at((chunk, place), (key, value)),
+            (None, true) => _ = self.remove_at((chunk, place)),
+            (None, false) => {}
+        }
+    }
+
     /// Takes out the value under `key`.
     pub fn remove(&mut self, key: &K) -> Option<V> {
         self.find(key).ok().map(|place| self.remove_at(place))

@@ -10,23 +10,32 @@ use std::hash::{BuildHasher as _, Hash};
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 
-pub(crate) struct DenseMap<K, V> {
+/// A hash map that takes little more room than its entries.
+pub struct DenseMap<K, V> {
     entries: Vec<(K, V)>,
     places: HashTable<u32>,
     hasher: RandomState,
 }
 
 impl<K: Hash + Eq, V> DenseMap<K, V> {
+    /// The value under `key`.
     #[inline]
     pub fn get(&self, key: &K) -> Option<&V> {
         self.place(key).map(|place| &self.entries[place].1)
     }
 
+    /// The value under `key`, to be changed.
     #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         self.place(key).map(|place| &mut self.entries[place].1)
     }
 
+    /// The entries. Each keeps its place until one is removed.
+    pub fn entries(&self) -> &[(K, V)] {
+        &self.entries
+    }
+
+    /// Whether there are no entries.
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
@@ -38,9 +47,24 @@ impl<K: Hash + Eq, V> DenseMap<K, V> {
         let place = u32::try_from(entries.len()).expect("fewer than 2^32 keys fit in memory");
         let rehash = |&place: &u32| hasher.hash_one(&entries[place as usize].0);
         places.insert_unique(hasher.hash_one(&key), place, rehash);
+        if entries.len() == entries.capacity() {
+            entries.reserve_exact(entries.len() / 4 + 4);
+        }
         entries.push((key, value));
     }
 
+    /// Asks of each entry, in order, whether to keep it. Costs all of them.
+    pub fn retain(&mut self, keep: impl FnMut(&(K, V)) -> bool) {
+        let Self { entries, places, hasher } = self;
+        entries.retain(keep);
+        if entries.len() < places.len() {
+            let hash = |&place: &u32| hasher.hash_one(&entries[place as usize].0);
+            places.clear();
+            (0..entries.len() as u32).for_each(|at| _ = places.insert_unique(hash(&at), at, hash));
+        }
+    }
+
+    /// Removes `key`. The last entry takes its place.
     pub fn remove(&mut self, key: &K) {
         let Self { entries, places, hasher } = self;
         let is_key = |&place: &u32| entries[place as usize].0 == *key;
@@ -58,12 +82,14 @@ impl<K: Hash + Eq, V> DenseMap<K, V> {
         self.entries.iter().map(|(key, _)| key)
     }
 
+    /// The values, to be changed.
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
         self.entries.iter_mut().map(|(_, value)| value)
     }
 
+    /// Where `key` stands among the entries.
     #[inline]
-    fn place(&self, key: &K) -> Option<usize> {
+    pub fn place(&self, key: &K) -> Option<usize> {
         let is_key = |&place: &u32| self.entries[place as usize].0 == *key;
         self.places.find(self.hasher.hash_one(key), is_key).map(|&place| place as usize)
     }

@@ -60,15 +60,24 @@ impl<K: Hash + Eq + Clone, T: Ord + Clone> Index<K, T> {
 impl<T: Ord + Clone> Bag<T> {
     /// Counts a change, and says whether `member` came or went by it.
     pub fn apply(&mut self, member: &T, sign: Sign) -> bool {
-        let count = match sign {
-            Sign::Added => self.0.get_or_insert(member.clone(), 0),
-            Sign::Removed => self.0.get_mut(member).expect("removed before added"),
-        };
-        *count = sign.applied_to(*count);
-        match *count {
-            0 => self.0.remove(member).is_some(),
-            count => count == 1 && sign == Sign::Added,
-        }
+        self.apply_beside(member.clone(), sign, |_| ()).is_some()
+    }
+
+    /// Counts a change. If `member` came or went by it, asks `look` about the members beside it.
+    pub fn apply_beside<R>(
+        &mut self,
+        member: T,
+        sign: Sign,
+        look: impl FnOnce([Option<&T>; 2]) -> R,
+    ) -> Option<R> {
+        let mut seen = None;
+        self.0.alter(member, |before, beside| {
+            assert!(before.is_some() || sign == Sign::Added, "removed before added");
+            let after = sign.applied_to(before.copied().unwrap_or(0));
+            seen = (before.is_none() || after == 0).then(|| look(beside));
+            (after > 0).then_some(after)
+        });
+        seen
     }
 
     /// The members, each once, in order.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 pub(crate) use batch::{Batch, Sign};
 pub(crate) use compile::Compiler;
-pub(crate) use dense_map::DenseMap;
+pub use dense_map::DenseMap;
 use foldhash::HashMap;
 pub(crate) use index::{Bag, Index};
 

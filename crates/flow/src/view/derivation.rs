@@ -2,12 +2,12 @@
 //!
 //! Invariant: a derivation is true for ever, unless a dot of its support dies.
 
-use std::{cmp::Ordering, fmt, hash, ops::Deref};
+use std::fmt;
 
-use driftwood_lattice::Dot;
-use triomphe::ThinArc;
+use driftwood_lattice::{Actor, Dot};
+use smallvec::SmallVec;
 
-use crate::{Row, graph::Tuple, value::shared_slice};
+use crate::{Blob, Row, graph::Tuple};
 
 /// One way of deriving one row.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,24 +18,58 @@ pub struct Derivation {
     pub support: Support,
 }
 
-shared_slice!(
-    /// The presence dot of each base row used, and the dot of each cell read. In order, each once.
-    Support,
-    Dot
-);
+/// The presence dot of each base row used, and the dot of each cell read. In order, each once.
+///
+/// Most dots lie close to the one before, so each is kept as the distance from it. A zero is
+/// followed by a whole dot. That takes about a quarter of the room of a list.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Support(Blob);
+
+impl Support {
+    /// The dots, in order.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = Dot> + Clone + '_ {
+        let (mut bytes, mut dot) = (&*self.0, Dot { actor: Actor(0), seq: 0 });
+        std::iter::from_fn(move || {
+            match postcard::take_from_bytes::<u64>(bytes).ok()? {
+                (0, rest) => (dot, bytes) = postcard::take_from_bytes(rest).ok()?,
+                (distance, rest) => (dot.seq, bytes) = (dot.seq + distance, rest),
+            }
+            Some(dot)
+        })
+    }
+
+    /// The dots, as a list.
+    pub fn dots(&self) -> SmallVec<[Dot; 16]> {
+        self.iter().collect()
+    }
+
+    /// A number that cannot be had without reading the memory of the dots. See `ahead.rs`.
+    pub(super) fn touch(&self) -> usize {
+        self.0.last().map_or(0, |&byte| byte.into())
+    }
+}
 
 impl FromIterator<Dot> for Support {
     fn from_iter<I: IntoIterator<Item = Dot>>(dots: I) -> Self {
-        let mut dots: smallvec::SmallVec<[Dot; 16]> = dots.into_iter().collect();
+        let mut dots: SmallVec<[Dot; 16]> = dots.into_iter().collect();
         dots.sort_unstable();
         dots.dedup();
-        Self(ThinArc::from_header_and_slice((), &dots))
+        let (mut bytes, mut room) = (SmallVec::<[u8; 128]>::new(), [0; 32]);
+        for (place, dot) in dots.iter().enumerate() {
+            let packed = match dots[..place].last().filter(|before| before.actor == dot.actor) {
+                Some(before) => postcard::to_slice(&(dot.seq - before.seq), &mut room),
+                None => postcard::to_slice(&(0_u64, dot), &mut room),
+            };
+            bytes.extend(packed.expect("a dot takes at most 19 bytes").iter().copied());
+        }
+        Self(bytes.as_slice().into())
     }
 }
 
 impl fmt::Debug for Support {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        (**self).fmt(f)
+        f.debug_list().entries(self.iter()).finish()
     }
 }
 
@@ -49,6 +83,23 @@ impl Tuple for Derivation {
     }
 
     fn derive_with(&self, other: &Self, row: Row) -> Self {
-        Self { row, support: self.support.iter().chain(&*other.support).copied().collect() }
+        Self { row, support: self.support.iter().chain(other.support.iter()).collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dots_come_back_in_order_and_once_each_however_far_apart() {
+        let numbers = [0, 1, 2, 129, 1 << 40, u64::MAX];
+        let of = |actor| numbers.map(|seq| Dot { actor: Actor(actor), seq });
+        let dots: Vec<_> = numbers.into_iter().flat_map(of).collect();
+        for start in 0..=dots.len() {
+            let support: Support =
+                dots[start..].iter().rev().chain(&dots[start..]).copied().collect();
+            assert_eq!(*support.dots(), dots[start..]);
+        }
     }
 }

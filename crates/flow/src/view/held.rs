@@ -63,5 +63,5 @@ impl Held {
 }
 
 fn is_hidden(derivation: &Derivation, losers: &[Dot]) -> bool {
-    !losers.is_empty() && derivation.support.iter().any(|dot| losers.binary_search(dot).is_ok())
+    !losers.is_empty() && derivation.support.iter().any(|dot| losers.binary_search(&dot).is_ok())
 }

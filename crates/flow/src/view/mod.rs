@@ -1,5 +1,6 @@
 //! Views: how they are kept for reading, and how they travel to replicas that lack their inputs.
 
+mod ahead;
 mod bounds;
 mod contents;
 pub(crate) mod cut;

@@ -35,10 +35,15 @@ impl Output {
     /// Takes in changes, and adds to `shown` what they do to the rows shown.
     pub fn apply(&mut self, changes: &Batch<Row>, shown: &mut Batch<Row>) {
         for (row, sign) in changes.iter() {
-            if !self.rows.apply(&entry(row.clone()), sign) {
+            // Rivals lie together, and nearly always there is none.
+            let is_near =
+                |(first, _): &(Value, Row)| self.key_len == Some(0) || Some(first) == row.first();
+            let look = |beside: [Option<&_>; 2]| beside.into_iter().flatten().any(is_near);
+            let Some(may_have_rival) = self.rows.apply_beside(entry(row.clone()), sign, look)
+            else {
                 continue;
-            }
-            let rival = self.greatest_rival(row).cloned();
+            };
+            let rival = if may_have_rival { self.greatest_rival(row).cloned() } else { None };
             if rival.as_ref().is_some_and(|rival| rival > row) {
                 continue;
             }

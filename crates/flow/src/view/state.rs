@@ -9,7 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftwood_lattice::{ActorTable, Dot, DotProbe, DotSet, Lattice, Level, PackedDot};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::ViewShape;
+use super::{
+    ViewShape,
+    ahead::{read_ahead, touch_all},
+};
 use crate::{App, Derivation, Key, RelationId, Row, graph::Sign};
 
 /// The state of one view, or a delta of it.
@@ -105,13 +108,14 @@ impl ViewState {
         // What comes in is alive by its own deaths, so it is tested only against those known here.
         let arriving: usize = other.carriers.iter().map(BTreeSet::len).sum();
         let probe = (arriving > self.dead.runs().len() / 32).then(|| DotProbe::new(&self.dead));
-        let is_alive = |&dot: &Dot| match &probe {
+        let is_alive = |dot: Dot| match &probe {
             Some(probe) => !probe.contains(dot),
             None => !self.dead.contains(dot),
         };
         let mut changed = false;
         for (place, derivations) in other.carriers.iter().enumerate() {
-            for derivation in derivations.iter().filter(|new| new.support.iter().all(is_alive)) {
+            let arrivals = read_ahead(derivations.iter(), |new| touch_all(new));
+            for derivation in arrivals.filter(|new| new.support.iter().all(is_alive)) {
                 self.carriers.resize_with(self.carriers.len().max(place + 1), BTreeSet::new);
                 if self.carriers[place].insert(derivation.clone()) {
                     observe(place, derivation, Sign::Added);
@@ -119,7 +123,7 @@ impl ViewState {
                 }
             }
         }
-        for pair in other.shadows.iter().filter(|(a, b)| is_alive(a) && is_alive(b)) {
+        for pair in other.shadows.iter().filter(|&&(a, b)| is_alive(a) && is_alive(b)) {
             changed |= self.shadows.insert(*pair);
         }
         for (key, level) in &other.bounds {
@@ -149,13 +153,15 @@ fn drop_dead(
 ) {
     if !(dead.is_empty() || carriers.is_empty() && shadows.is_empty()) {
         let probe = DotProbe::new(dead);
-        let is_dead = |dot: &Dot| probe.contains(*dot);
+        let is_dead = |dot| probe.contains(dot);
         for (place, derivations) in carriers.iter_mut().enumerate() {
-            let died =
-                derivations.extract_if(.., |derivation| derivation.support.iter().any(is_dead));
-            died.for_each(|derivation| dropped(place, &derivation));
+            let all = read_ahead(derivations.iter(), |derivation| derivation.support.touch());
+            let dies = |derivation: &Derivation| derivation.support.iter().any(is_dead);
+            let mut fates = Vec::from_iter(all.map(dies)).into_iter();
+            let died = derivations.extract_if(.., |_| fates.next() == Some(true));
+            read_ahead(died, touch_all).for_each(|derivation| dropped(place, &derivation));
         }
-        shadows.retain(|(loser, winner)| !is_dead(loser) && !is_dead(winner));
+        shadows.retain(|&(loser, winner)| !is_dead(loser) && !is_dead(winner));
     }
     while carriers.pop_if(|last| last.is_empty()).is_some() {}
 }
@@ -173,7 +179,7 @@ impl Serialize for ViewState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut actors = ActorTable::default();
         let mut pack = |Derivation { row, support }: &Derivation| {
-            (row.clone(), support.iter().map(|&dot| actors.pack(dot)).collect())
+            (row.clone(), support.iter().map(|dot| actors.pack(dot)).collect())
         };
         let carriers =
             self.carriers.iter().map(|all| all.iter().map(&mut pack).collect()).collect();

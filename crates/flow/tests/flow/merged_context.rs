@@ -24,7 +24,7 @@ impl MergedContext {
 
     fn merge(&mut self, other: &Self) {
         let removed = |side: &Self, row: &Support| {
-            !side.rows.contains(row) && row.iter().all(|&dot| side.seen.contains(dot))
+            !side.rows.contains(row) && row.iter().all(|dot| side.seen.contains(dot))
         };
         let all = self.rows.union(&other.rows);
         self.rows =

@@ -12,7 +12,14 @@ proptest! {
         let (mut packed, mut model) = (PackedMap::new(), BTreeMap::new());
         for (first, length, stride, inserts) in runs {
             for (value, key) in (0..length).map(|n| (n, first + n * stride)) {
-                if inserts {
+                if length % 2 == 0 {
+                    let beside = [model.range(..key).next_back(), model.range(key + 1..).next()];
+                    packed.alter(key, |old, keys| {
+                        assert_eq!((old, keys), (model.get(&key), beside.map(|it| it.map(|it| it.0))));
+                        inserts.then_some(value)
+                    });
+                    _ = if inserts { model.insert(key, value) } else { model.remove(&key) };
+                } else if inserts {
                     prop_assert_eq!(packed.get_or_insert(key, value), model.entry(key).or_insert(value));
                 } else {
                     prop_assert_eq!(packed.remove(&key), model.remove(&key));

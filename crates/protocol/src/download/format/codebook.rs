@@ -1,6 +1,6 @@
 //! Writing records. A codebook numbers the actors and the shapes that it has met, and only grows.
 
-use driftwood_flow::{Derivation, RelationId, Value};
+use driftwood_flow::{RelationId, Value};
 use driftwood_lattice::{Actor, Dot, Level};
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -55,7 +55,8 @@ impl Codebook {
     pub fn derivation<'a, 'cell, Cells: Iterator<Item = (Dot, &'cell Value)>>(
         &mut self,
         carrier: usize,
-        Derivation { row, support }: &'a Derivation,
+        row: &'a [Value],
+        support: &[Dot],
         cells: impl Fn() -> Cells,
     ) -> Record<'a> {
         let name = |value: &Value| {

@@ -116,15 +116,18 @@ impl Feed {
         let newest = |support: &[Dot]| newest(support, &before, catalog.seen());
         let mut births = Vec::new();
         for (carrier, derivations) in delta.carriers().enumerate() {
-            births.extend(derivations.iter().map(|born| (newest(&born.support), carrier, born)));
+            births.extend(
+                derivations.iter().map(|born| (newest(&born.support.dots()), carrier, born)),
+            );
         }
         births.sort_by_key(|&(newest, ..)| newest);
         let mut values = Vec::new();
         for (newest, carrier, born) in births {
-            let cells = || catalog.cells_under(&born.support);
-            let record = self.codebook.derivation(carrier, born, cells);
-            values.extend(record.named.iter().map(|&(index, value)| (born.support[index], value)));
-            self.add_row(&record, &born.support, newest);
+            let support = born.support.dots();
+            let cells = || catalog.cells_under(&support);
+            let record = self.codebook.derivation(carrier, &born.row, &support, cells);
+            values.extend(record.named.iter().map(|&(index, value)| (support[index], value)));
+            self.add_row(&record, &support, newest);
         }
         values.sort_by_key(|&(name, _)| name);
         values.into_iter().for_each(|(name, value)| self.add_value(name, value));

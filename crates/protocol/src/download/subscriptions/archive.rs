@@ -1,8 +1,8 @@
-//! One relation on a device's disk: the pieces as they came, in order, and a head that says how many
-//! of them are applied. The rest are staged.
+//! One relation on a device's disk: a snapshot, then the pieces as they came, and a head that says
+//! how many of them are applied. The rest are staged.
 //!
-//! A sync writes only its own pieces and the head. When the pieces have grown by a third, they are
-//! replaced by a snapshot, so each byte received is written about five times in all.
+//! A sync writes only its own pieces and the head. When all has grown by a third, the applied pieces
+//! are replaced by a new snapshot, so each byte received is written at most about five times.
 
 use std::ops::Range;
 
@@ -22,6 +22,9 @@ const PIECES: &[u8] = &[1];
 /// A piece is stored in parts of this size, because a store copies each value several times.
 const PART_BYTES: usize = 64 << 10;
 
+/// A snapshot's pieces are numbered from here. Others are numbered from zero, and never again.
+const SNAPSHOT_FIRST: u32 = 0xfff0_0000;
+
 /// What a piece costs to keep and to read, beyond its bytes.
 const PIECE_OVERHEAD_BYTES: u64 = 256;
 /// A small relation may grow by this much more before its snapshot.
@@ -31,9 +34,12 @@ const SLACK_BYTES: u64 = 16 << 10;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Archive {
     relation: RelationId,
+    snapshot: Extent,
+    /// The number of the first piece after the snapshot.
+    first: u32,
     applied: Extent,
     staged: Extent,
-    /// The size of the first download, or of the last snapshot.
+    /// The size of the first download, or of the last snapshot with the download that led to it.
     compact_bytes: u64,
     /// While the staged pieces are of another edition: the cursor of the applied ones.
     pub left_at: Option<Cursor>,
@@ -49,6 +55,8 @@ impl Archive {
     pub fn new(relation: RelationId) -> Self {
         Self {
             relation,
+            snapshot: Extent::default(),
+            first: 0,
             applied: Extent::default(),
             staged: Extent::default(),
             compact_bytes: 0,
@@ -74,27 +82,39 @@ impl Archive {
         disk.put(&self.head_key(), &head);
     }
 
-    /// The numbers of the applied pieces.
-    pub fn applied(&self) -> Range<u32> {
-        0..self.applied.pieces
+    /// The numbers of the snapshot's pieces, and of the applied ones.
+    pub fn applied(&self) -> impl Iterator<Item = u32> + use<> {
+        self.snapshot.numbers(SNAPSHOT_FIRST).chain(self.applied.numbers(self.first))
+    }
+
+    /// Whether it has no piece at all.
+    pub fn is_empty(&self) -> bool {
+        self.applied().chain(self.staged()).next().is_none()
     }
 
     /// The numbers of the staged pieces.
     pub fn staged(&self) -> Range<u32> {
-        self.applied.pieces..self.applied.pieces.saturating_add(self.staged.pieces)
+        self.staged.numbers(self.applied.numbers(self.first).end)
     }
 
     /// Visits the pieces with these numbers, in order.
     pub fn read(
         &self,
         disk: &mut dyn Storage,
-        numbers: Range<u32>,
+        numbers: impl Iterator<Item = u32>,
         mut visit: impl FnMut(&Piece<'_>) -> Result<(), DownloadError>,
     ) -> Result<(), DownloadError> {
+        // A buffer that doubled as it went would come to twice the largest piece.
+        let usual_bytes = Request::PIECE_BYTES as usize + PART_BYTES;
         let mut record = Vec::new();
         for number in numbers {
             record.clear();
-            disk.scan(&self.key(number), &mut |_, part| record.extend_from_slice(part));
+            disk.scan(&self.key(number), &mut |_, part| {
+                if record.len() > 4 * PART_BYTES {
+                    record.reserve_exact(usual_bytes.saturating_sub(record.len()));
+                }
+                record.extend_from_slice(part);
+            });
             let (request, bytes): (Request, _) =
                 postcard::take_from_bytes(&record).map_err(|_| DownloadError::Malformed)?;
             visit(&Piece::decode(&request, bytes)?)?;
@@ -104,14 +124,21 @@ impl Archive {
 
     /// Adds the answer to `request`.
     pub fn stage(&mut self, disk: &mut dyn Storage, request: &Request, piece: &[u8]) {
-        let request = postcard::to_stdvec(request).expect("a request serializes");
-        let (key, mut parts) = (self.key(self.staged().end), piece.chunks(PART_BYTES));
-        disk.put(&key, &[&request, parts.next().unwrap_or_default()].concat());
-        for (place, part) in (1_u32..).zip(parts) {
-            disk.put(&[&key[..], &place.to_be_bytes()].concat(), part);
-        }
-        self.staged.pieces += 1;
-        self.staged.bytes += (request.len() + piece.len()) as u64 + PIECE_OVERHEAD_BYTES;
+        let key = self.key(self.staged().end);
+        self.staged.add(disk, &key, request, piece);
+    }
+
+    /// Adds a piece to the snapshot.
+    pub fn add_to_snapshot(&mut self, disk: &mut dyn Storage, request: &Request, piece: &[u8]) {
+        let key = self.key(self.snapshot.numbers(SNAPSHOT_FIRST).end);
+        self.snapshot.add(disk, &key, request, piece);
+    }
+
+    /// Removes the snapshot and the applied pieces. The staged ones stay.
+    pub fn drop_applied(&mut self, disk: &mut dyn Storage) {
+        self.applied().for_each(|number| disk.delete_prefix(&self.key(number)));
+        self.first = self.staged().start;
+        (self.snapshot, self.applied) = Default::default();
     }
 
     /// Removes the staged pieces.
@@ -124,28 +151,23 @@ impl Archive {
     pub fn apply(&mut self) {
         let staged = std::mem::take(&mut self.staged);
         if self.applied.pieces == 0 {
-            self.compact_bytes = staged.bytes;
+            self.compact_bytes = self.snapshot.bytes.saturating_add(staged.bytes);
         }
         self.applied.pieces += staged.pieces;
         self.applied.bytes += staged.bytes;
     }
 
-    /// Whether a snapshot is better than applying the staged pieces and then `last`.
+    /// Whether a snapshot is due before the staged pieces and `last` are applied.
     pub fn would_bloat(&self, last: &[u8]) -> bool {
-        let bytes = self.applied.bytes.saturating_add(self.staged.bytes + last.len() as u64);
+        let extents = [self.snapshot, self.applied, self.staged].into_iter();
+        let bytes = extents.fold(last.len() as u64, |sum, it| sum.saturating_add(it.bytes));
         let growth = bytes.saturating_sub(self.compact_bytes);
         self.applied.pieces > 0 && growth > self.compact_bytes / 3 + SLACK_BYTES
     }
 
-    /// Removes every piece.
-    pub fn clear(&mut self, disk: &mut dyn Storage) {
-        disk.delete_prefix(&Space::Views.key(&[PIECES, &self.relation.0.to_be_bytes()]));
-        *self = Self::new(self.relation);
-    }
-
     /// Removes every piece, and the head.
-    pub fn erase(mut self, disk: &mut dyn Storage) {
-        self.clear(disk);
+    pub fn erase(self, disk: &mut dyn Storage) {
+        disk.delete_prefix(&Space::Views.key(&[PIECES, &self.relation.0.to_be_bytes()]));
         disk.delete(&self.head_key());
         source::erase(disk, self.relation);
     }
@@ -160,5 +182,22 @@ impl Archive {
 
     fn key(&self, number: u32) -> Vec<u8> {
         Space::Views.key(&[PIECES, &self.relation.0.to_be_bytes(), &number.to_be_bytes()])
+    }
+}
+
+impl Extent {
+    fn numbers(self, first: u32) -> Range<u32> {
+        first..first.saturating_add(self.pieces)
+    }
+
+    fn add(&mut self, disk: &mut dyn Storage, key: &[u8], request: &Request, piece: &[u8]) {
+        let request = postcard::to_stdvec(request).expect("a request serializes");
+        let mut parts = piece.chunks(PART_BYTES);
+        disk.put(key, &[&request, parts.next().unwrap_or_default()].concat());
+        for (place, part) in (1_u32..).zip(parts) {
+            disk.put(&[key, &place.to_be_bytes()].concat(), part);
+        }
+        self.pieces += 1;
+        self.bytes += (request.len() + piece.len()) as u64 + PIECE_OVERHEAD_BYTES;
     }
 }

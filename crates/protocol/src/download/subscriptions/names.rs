@@ -1,9 +1,9 @@
 //! The large values that a device has, by name.
 //!
-//! Invariant: the names are in order, each once. A hash table would take twice the room, and half
-//! as much again while it grew. Cost: logarithmic to find a name, and linear to add any number.
+//! Invariant: each of them is on the disk too. Cost: one hash probe to find or add a name, and all
+//! of them to drop any number.
 
-use driftwood_flow::Value;
+use driftwood_flow::{DenseMap, Value};
 use driftwood_lattice::Dot;
 
 /// Unused values are dropped once one in so many is new.
@@ -11,52 +11,58 @@ const SWEEP_SHARE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Names {
-    values: Vec<(Dot, Value)>,
+    values: DenseMap<Dot, Value>,
     added_since_sweep: usize,
 }
 
 impl Names {
     pub fn len(&self) -> usize {
-        self.values.len()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = Dot> {
-        self.values.iter().map(|&(name, _)| name)
+        self.values.entries().len()
     }
 
     pub fn get(&self, name: Dot) -> Option<&Value> {
-        self.place(name).map(|place| &self.values[place].1)
+        self.values.get(&name)
     }
 
-    /// Where `name` stands among all the names.
+    /// Where `name` stands among all the names, which are in the order of their coming.
     pub fn place(&self, name: Dot) -> Option<usize> {
-        self.values.binary_search_by_key(&name, |&(name, _)| name).ok()
+        self.values.place(&name)
     }
 
-    /// Adds values whose names are all new and different, but only those that a row uses by now.
-    pub fn add(&mut self, values: impl ExactSizeIterator<Item = (Dot, Value)>) {
-        self.values.reserve_exact(values.len());
-        let old = self.values.len();
-        self.values.extend(values.filter(|(_, value)| value.is_shared()));
-        self.values[old..].sort_unstable_by_key(|&(name, _)| name);
-        // This sort sees that there are two runs, and only merges them.
-        self.values.sort_by_key(|&(name, _)| name);
+    /// Adds a value whose name is new.
+    pub fn add(&mut self, name: Dot, value: Value) {
+        self.values.insert_new(name, value);
     }
 
-    /// Makes room for `arriving` values. It may drop any that no row uses, but for those `wanted`.
-    /// An edge sends a value again if a row comes to need it.
-    pub fn sweep(&mut self, arriving: usize, mut wanted: Vec<Dot>) {
+    /// Drops the values from the place `first` on that no row uses.
+    pub fn drop_unused_from(&mut self, first: usize) {
+        self.retain(|place, _, value| place < first || value.is_shared());
+    }
+
+    /// Drops the values whose names are dead, and makes room for `arriving` more. It may drop any
+    /// that no row uses, but for those `wanted`. An edge sends a value again if a row comes to need it.
+    pub fn sweep(&mut self, is_dead: impl Fn(Dot) -> bool, arriving: usize, wanted: &[Dot]) {
         self.added_since_sweep += arriving;
-        if self.added_since_sweep > self.values.len() / SWEEP_SHARE {
-            wanted.sort_unstable();
-            self.values
-                .retain(|(name, value)| value.is_shared() || wanted.binary_search(name).is_ok());
+        let is_due = self.added_since_sweep > self.len() / SWEEP_SHARE;
+        if is_due {
             self.added_since_sweep = 0;
         }
+        let is_wanted = self.flags(wanted.iter().copied());
+        self.retain(|place, name, value| {
+            !is_dead(name) && (!is_due || is_wanted[place] || value.is_shared())
+        });
     }
 
-    /// Asks of each name, in order, whether to keep it.
-    pub fn retain(&mut self, mut keep: impl FnMut(Dot) -> bool) {
-        self.values.retain(|&(name, _)| keep(name));
+    /// For each place, whether its name is among `names`.
+    pub fn flags(&self, names: impl Iterator<Item = Dot>) -> Vec<bool> {
+        let mut flags = vec![false; self.len()];
+        names.filter_map(|name| self.place(name)).for_each(|place| flags[place] = true);
+        flags
+    }
+
+    /// Asks of each place, with its name and value, whether to keep it.
+    pub fn retain(&mut self, mut keep: impl FnMut(usize, Dot, &Value) -> bool) {
+        let mut places = 0..;
+        self.values.retain(|(name, value)| places.next().is_some_and(|at| keep(at, *name, value)));
     }
 }

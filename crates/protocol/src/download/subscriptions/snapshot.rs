@@ -1,9 +1,12 @@
-//! Replacing an archive's pieces by new ones that hold only what is alive.
+//! Replacing an archive's applied pieces by new ones that hold only what is alive.
+//!
+//! It is done between a download's deaths and its rows, when least is alive. The download's own
+//! pieces stay as they are, so the more it changes, the less there is to write.
 
-use driftwood_flow::{Edition, ViewState};
-use driftwood_lattice::{Dot, DotProbe, DotSet};
+use driftwood_flow::{Derivation, Edition, ViewState};
+use driftwood_lattice::{Dot, DotSet};
 
-use super::{archive::Archive, names::Names};
+use super::{archive::Archive, names::Names, survey::Survey};
 use crate::{
     Storage,
     download::{
@@ -15,33 +18,31 @@ use crate::{
 /// Small enough that writing one piece, or reading it, takes little memory.
 const PIECE_BYTES: u32 = 128 << 10;
 
-/// Writes `state` as the whole of `archive`, and drops those of `names` that it does not use.
+/// Replaces the applied pieces by `state`, and by the values that it or the `coming` pieces need.
+/// Drops the other `names`. It relies on the values that those pieces bring, so they must be kept.
 pub(super) fn write(
     disk: &mut dyn Storage,
     archive: &mut Archive,
     state: &ViewState,
     names: &mut Names,
+    coming: &Survey,
 ) {
-    archive.clear(disk);
+    archive.drop_applied(disk);
     let (deaths, _) = encode_deaths(state.dead().runs(), usize::MAX);
-    let (codebook, writer, kept) =
-        (Codebook::default(), Writer::new(vec![deaths]), vec![false; names.len()]);
+    let (codebook, writer) = (Codebook::default(), Writer::new(vec![deaths]));
+    let kept = names.flags(coming.brought());
     let mut snapshot = Snapshot { disk, archive, codebook, writer, names, kept };
-    // Most dots of a support name nothing, which a probe tells sooner than a search.
-    let all_names: DotSet = names.iter().collect();
-    let is_name = DotProbe::new(&all_names);
     for (carrier, derivations) in state.carriers().enumerate() {
-        for derivation in derivations {
-            let cells = || {
-                derivation
-                    .support
-                    .iter()
-                    .filter(|&&dot| is_name.contains(dot))
-                    .filter_map(|&dot| Some((dot, names.get(dot)?)))
-            };
-            let record = snapshot.codebook.derivation(carrier, derivation, cells);
-            snapshot.add(&record, &derivation.support);
+        for Derivation { row, support } in derivations {
+            let support = support.dots();
+            let cells = || support.iter().filter_map(|&dot| Some((dot, names.get(dot)?)));
+            let record = snapshot.codebook.derivation(carrier, row, &support, cells);
+            snapshot.add(&record, &support);
         }
+    }
+    for &name in coming.reused() {
+        snapshot.add_value(name);
+        snapshot.flush_if_full();
     }
     for &(loser, winner) in state.shadows() {
         let record = snapshot.codebook.shadow(loser, winner);
@@ -52,9 +53,8 @@ pub(super) fn write(
         snapshot.add(&record, &[]);
     }
     snapshot.flush();
-    snapshot.archive.apply();
-    let mut kept = snapshot.kept.into_iter();
-    names.retain(|_| kept.next() == Some(true));
+    let kept = snapshot.kept;
+    names.retain(|place, _, _| kept[place]);
 }
 
 struct Snapshot<'a> {
@@ -63,21 +63,27 @@ struct Snapshot<'a> {
     codebook: Codebook,
     writer: Writer,
     names: &'a Names,
-    /// Whether each of the names has been written.
+    /// Whether each of the names is on the disk, or is about to be.
     kept: Vec<bool>,
 }
 
 impl Snapshot<'_> {
     fn add(&mut self, record: &Record<'_>, support: &[Dot]) {
         self.writer.records.copy(record.shape, [&record.bytes, &[]]);
-        for &(index, value) in &record.named {
-            let place = self.names.place(support[index]).expect("it was found among the names");
-            if !std::mem::replace(&mut self.kept[place], true) {
-                let start = self.codebook.value(support[index], value);
-                let bytes = string(value).unwrap_or_default();
-                self.writer.values.copy(start.shape, [&start.bytes, bytes]);
-            }
+        record.named.iter().for_each(|&(index, _)| self.add_value(support[index]));
+        self.flush_if_full();
+    }
+
+    fn add_value(&mut self, name: Dot) {
+        let Some((place, value)) = self.names.place(name).zip(self.names.get(name)) else { return };
+        if !std::mem::replace(&mut self.kept[place], true) {
+            let start = self.codebook.value(name, value);
+            let bytes = string(value).unwrap_or_default();
+            self.writer.values.copy(start.shape, [&start.bytes, bytes]);
         }
+    }
+
+    fn flush_if_full(&mut self) {
         if self.writer.bytes() >= PIECE_BYTES as usize {
             self.flush();
         }
@@ -89,6 +95,6 @@ impl Snapshot<'_> {
         let piece = std::mem::take(&mut self.writer).finish(&header, &self.codebook).concat();
         // A stored request serves only to decode its piece, which needs no form.
         let request = Request::first(Edition { relation, form: 0 }, Cursor::default(), PIECE_BYTES);
-        self.archive.stage(self.disk, &request, &piece);
+        self.archive.add_to_snapshot(self.disk, &request, &piece);
     }
 }

@@ -73,7 +73,7 @@ impl Subscription {
         let shape = ViewShape::of(&source, relation).ok_or(DownloadError::Malformed)?;
         if !source.has_edition(course.request().edition()) {
             // Only a program that was replaced before its first sync may differ so from its course.
-            if !archive.staged().is_empty() || !archive.applied().is_empty() {
+            if !archive.is_empty() {
                 return Err(DownloadError::Malformed);
             }
             course = course.moved_to(source.edition(relation), Cursor::default(), false);
@@ -84,7 +84,8 @@ impl Subscription {
         archive.read(disk, archive.applied(), |piece| {
             piece.deaths().map(|d| _ = applied.dead.merge(&d))
         })?;
-        merge(holder, &app, relation, applied, &mut names, |update| {
+        let deaths = merge_deaths(holder, relation, &mut applied, &mut names).0;
+        merge_rows(holder, &app, relation, deaths, &mut names, |update| {
             archive.read(disk, archive.applied(), |piece| update.read(piece))
         })?;
         let held = Holdings { shape: &shape, names: &names, dead: holder.state(relation).dead() };
@@ -194,7 +195,7 @@ impl Subscription {
     }
 
     /// Merges the staged pieces and `last`, which was decoded from `bytes` and is not yet on disk.
-    /// They are kept only if they say something new, which is returned.
+    /// They are kept only if they say something new or a snapshot relies on them, which is returned.
     ///
     /// They have been surveyed, so only the disk can fail here, and then so will the commit.
     fn apply(
@@ -209,20 +210,26 @@ impl Subscription {
             self.leave_old_edition(disk, holder);
         }
         let (archive, relation) = (&mut self.archive, self.course.request().relation);
-        let survey = std::mem::take(&mut self.staged);
-        let is_new = merge(holder, &self.source, relation, survey, &mut self.names, |update| {
-            archive.read(disk, archive.staged(), |piece| update.read(piece))?;
-            update.read(last)
-        })? || is_new_edition;
-        if !is_new {
-            archive.unstage(disk);
-        } else if is_new_edition || archive.would_bloat(bytes) {
-            snapshot::write(disk, archive, holder.state(relation), &mut self.names);
-        } else {
+        let mut survey = std::mem::take(&mut self.staged);
+        let (deaths, has_deaths) = merge_deaths(holder, relation, &mut survey, &mut self.names);
+        let takes_snapshot = is_new_edition || archive.would_bloat(bytes);
+        if takes_snapshot {
+            snapshot::write(disk, archive, holder.state(relation), &mut self.names, &survey);
+        }
+        drop(survey);
+        let has_rows =
+            merge_rows(holder, &self.source, relation, deaths, &mut self.names, |update| {
+                archive.read(disk, archive.staged(), |piece| update.read(piece))?;
+                update.read(last)
+            })?;
+        let is_kept = has_deaths || has_rows || takes_snapshot;
+        if is_kept {
             archive.stage(disk, self.course.request(), bytes);
             archive.apply();
+        } else {
+            archive.unstage(disk);
         }
-        Ok(is_new)
+        Ok(is_kept)
     }
 
     fn unstage(&mut self, disk: &mut dyn Storage) {
@@ -238,29 +245,38 @@ impl Subscription {
     }
 }
 
-/// Merges the survey's deaths, and then the rest, which `read` reads. Says whether any of it was new.
-fn merge(
+/// Takes the survey's deaths and merges them. Returns them, and whether any was new.
+fn merge_deaths(
+    holder: &mut Holder,
+    relation: RelationId,
+    survey: &mut Survey,
+    names: &mut Names,
+) -> (ViewState, bool) {
+    let (carriers, shadows, bounds) = Default::default();
+    let deaths = ViewState::from_parts(carriers, std::mem::take(&mut survey.dead), shadows, bounds);
+    let is_new = holder.merge(relation, &deaths);
+    if names.len() > 0 {
+        survey.make_room(names, &DotProbe::new(deaths.dead()));
+    }
+    (deaths, is_new)
+}
+
+/// Merges what `read` reads, whose `deaths` have been merged. Says whether any of it was new.
+fn merge_rows(
     holder: &mut Holder,
     source: &App,
     relation: RelationId,
-    mut survey: Survey,
+    deaths: ViewState,
     names: &mut Names,
     read: impl FnOnce(&mut Update<'_>) -> Result<(), DownloadError>,
 ) -> Result<bool, DownloadError> {
-    let (carriers, shadows, bounds) = Default::default();
-    let deaths = ViewState::from_parts(carriers, std::mem::take(&mut survey.dead), shadows, bounds);
-    let has_deaths = holder.merge(relation, &deaths);
-    let dead = DotProbe::new(deaths.dead());
-    names.retain(|name| !dead.contains(name));
-    survey.make_room(names);
-
     let shape = ViewShape::of(source, relation).expect("it is held");
-    let mut update = Update::new(dead, names, shape);
+    let mut update = Update::new(DotProbe::new(deaths.dead()), names, shape);
     read(&mut update)?;
     let brings_values = update.brings_values();
     let rows = update.finish(holder.state(relation).dead())?;
     drop(deaths);
     let has_rows = holder.merge(relation, &rows);
     // Later pieces may rely on the values, so they must reach the disk even if their rows did not stand.
-    Ok(has_deaths || has_rows || brings_values)
+    Ok(has_rows || brings_values)
 }

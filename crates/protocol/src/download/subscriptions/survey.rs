@@ -5,7 +5,7 @@
 //! Cost: one pass over each piece. It keeps a few bytes for each value, and none for a row.
 
 use driftwood_flow::{Support, Type, ViewShape};
-use driftwood_lattice::{Dot, DotSet, DotSetBuilder, Lattice};
+use driftwood_lattice::{Dot, DotProbe, DotSet, DotSetBuilder, Lattice};
 use foldhash::HashMap;
 
 use super::{names::Names, update::bound_key};
@@ -82,7 +82,7 @@ impl Survey {
     /// derivation does not fit it.
     pub fn lacking(&mut self, held: Holdings) -> Result<Vec<Dot>, DownloadError> {
         for need in std::mem::take(&mut self.unmet) {
-            if need.support.iter().any(|&dot| self.dead.contains(dot) || held.dead.contains(dot)) {
+            if need.support.iter().any(|dot| self.dead.contains(dot) || held.dead.contains(dot)) {
                 continue;
             }
             match self.brought.get(&need.name).copied() {
@@ -95,8 +95,18 @@ impl Survey {
     }
 
     /// Drops the `names` that are of no more use. Call it once the holder has merged the deaths.
-    pub fn make_room(self, names: &mut Names) {
-        names.sweep(self.brought.len(), self.reused);
+    pub fn make_room(&self, names: &mut Names, dead: &DotProbe) {
+        names.sweep(|name| dead.contains(name), self.brought.len(), &self.reused);
+    }
+
+    /// The names whose values the pieces bring, in no order that may reach a result.
+    pub fn brought(&self) -> impl Iterator<Item = Dot> {
+        self.brought.keys().copied()
+    }
+
+    /// The names whose values the pieces take from the device.
+    pub fn reused(&self) -> &[Dot] {
+        &self.reused
     }
 }
 

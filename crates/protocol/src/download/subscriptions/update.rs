@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::{Derivation, Key, RelationId, Row, Support, Value, ViewShape, ViewState};
 use driftwood_lattice::{Dot, DotProbe, DotSet, Lattice, Level};
-use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use super::names::Names;
@@ -17,8 +16,8 @@ pub(super) struct Update<'a> {
     dead: DotProbe<'a>,
     names: &'a mut Names,
     shape: ViewShape<'a>,
-    /// The values that are not yet in `names`. The first under a name stands.
-    brought: HashMap<Dot, Value>,
+    /// How many names there were before. The first value under a name stands.
+    old_names: usize,
     carriers: Vec<Vec<Derivation>>,
     waiting: Vec<Waiting>,
     shadows: BTreeSet<(Dot, Dot)>,
@@ -36,8 +35,8 @@ struct Waiting {
 impl<'a> Update<'a> {
     /// An update that leaves out whatever rests on `dead`.
     pub fn new(dead: DotProbe<'a>, names: &'a mut Names, shape: ViewShape<'a>) -> Self {
-        let (brought, carriers, waiting, shadows, bounds) = Default::default();
-        Self { dead, names, shape, brought, carriers, waiting, shadows, bounds }
+        let (carriers, waiting, shadows, bounds) = Default::default();
+        Self { dead, old_names: names.len(), names, shape, carriers, waiting, shadows, bounds }
     }
 
     /// Adds what `piece` says.
@@ -49,18 +48,18 @@ impl<'a> Update<'a> {
 
     /// Whether any value was new.
     pub fn brings_values(&self) -> bool {
-        !self.brought.is_empty()
+        self.names.len() > self.old_names
     }
 
-    /// The state of all that was read, for a holder that knows `dead`. Its values join the names.
+    /// The state of all that was read, for a holder that knows `dead`. Unused values are dropped.
     pub fn finish(mut self, dead: &DotSet) -> Result<ViewState, DownloadError> {
         for Waiting { carrier, row, support } in std::mem::take(&mut self.waiting) {
-            if !support.iter().any(|&dot| dead.contains(dot)) {
+            if !support.iter().any(|dot| dead.contains(dot)) {
                 let row = row.into_iter().map(|column| column.or_else(|name| self.find(name)));
                 self.admit(Waiting { carrier, row: row.collect(), support })?;
             }
         }
-        self.names.add(self.brought.into_iter());
+        self.names.drop_unused_from(self.old_names);
         let carriers = self.carriers.into_iter().map(in_order).collect();
         let state = ViewState::from_parts(carriers, DotSet::new(), self.shadows, self.bounds);
         self.waiting.is_empty().then_some(state).ok_or(DownloadError::Malformed)
@@ -71,9 +70,7 @@ impl<'a> Update<'a> {
             Item::Shadow { loser, winner } => _ = self.shadows.insert((loser, winner)),
             Item::Value { name, value } if !self.dead.contains(name) => {
                 if self.names.get(name).is_none() {
-                    self.brought
-                        .entry(name)
-                        .or_insert(value.to_value().or(Err(DownloadError::Malformed))?);
+                    self.names.add(name, value.to_value().or(Err(DownloadError::Malformed))?);
                 }
             }
             Item::Bound { tally, key, level } => {
@@ -91,7 +88,7 @@ impl<'a> Update<'a> {
     }
 
     fn find(&self, name: Dot) -> Result<Value, Dot> {
-        self.brought.get(&name).or_else(|| self.names.get(name)).cloned().ok_or(name)
+        self.names.get(name).cloned().ok_or(name)
     }
 
     fn admit(&mut self, waiting: Waiting) -> Result<(), DownloadError> {
