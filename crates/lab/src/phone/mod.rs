@@ -57,6 +57,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         let run = Arc::new(Run::start(plan, scratch.clone(), cores, None)?);
         tokio::select! {
             samples = journey::play(&run, &options.away) => samples,
+            never = run.gate.keep_turning() => match never {},
             _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
         }
     })?;
