@@ -26,6 +26,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod allocator;
 mod config;
 mod device;
 mod error;
@@ -36,6 +37,7 @@ mod sync;
 mod token;
 mod write;
 
+pub use allocator::Allocator;
 pub use config::{Config, Retry};
 pub use device::Device;
 pub use driftwood_flow::{self as flow, App, Changes, Key, Row, Rows, TallyOp, Value};

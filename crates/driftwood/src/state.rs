@@ -15,7 +15,7 @@ use crate::token::Token;
 use crate::{App, Error, StoreError};
 
 /// Less room than this is not worth an fsync to give back.
-const SPARE_KIB: u32 = 4096;
+const SPARE_KIB: u32 = 3072;
 
 /// One of the store's ways to commit.
 pub(crate) type Commit = fn(&mut Store) -> Result<(), StoreError>;

@@ -221,13 +221,21 @@ impl Database {
         Ok(self.0.pragma_update(None, "journal_size_limit", bytes + bytes / 4)?)
     }
 
-    /// Empties the log, after giving back the free pages if there are more than `spare_kib` of them.
+    /// Gives back the free pages if they come to more than `spare_kib`, and likewise the log.
     pub(crate) fn trim(&self, spare_kib: u32) -> Result<(), StoreError> {
-        let free_bytes = u64::from(self.number("PRAGMA freelist_count")?) * PAGE_BYTES;
-        if free_bytes > u64::from(spare_kib) << 10 {
-            self.0.pragma(None, "incremental_vacuum", 0, |_| Ok(()))?;
+        let spare_bytes = u64::from(spare_kib) << 10;
+        let free_pages = self.number("PRAGMA freelist_count")?;
+        let has_spare_pages = u64::from(free_pages) * PAGE_BYTES > spare_bytes;
+        if has_spare_pages {
+            // A few at a time, because the pages that take their places pass through the log.
+            for _ in 0..free_pages.div_ceil(SHRINK_PAGES) {
+                self.0.pragma(None, "incremental_vacuum", SHRINK_PAGES, |_| Ok(()))?;
+            }
         }
-        Ok(self.0.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+        if has_spare_pages || self.log_bytes() > spare_bytes {
+            self.0.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        }
+        Ok(())
     }
 
     pub(crate) fn log_bytes(&self) -> u64 {

@@ -138,11 +138,10 @@ impl Store {
         self.database.limit_log(kib)
     }
 
-    /// If a large transaction has left the log above `spare_kib`, empties it, and gives back free
-    /// pages beyond that much too. Call it between transactions. Failing loses nothing.
+    /// Empties the log if it has grown beyond `spare_kib`, and likewise gives back the free pages.
+    /// Call it between transactions. Failing loses nothing.
     pub fn trim(&mut self, spare_kib: u32) -> Result<(), StoreError> {
-        let is_due = self.database.log_bytes() > u64::from(spare_kib) << 10;
-        if is_due { self.database.trim(spare_kib) } else { Ok(()) }
+        self.database.trim(spare_kib)
     }
 
     fn try_commit(&mut self, term: Term) -> Result<(), StoreError> {

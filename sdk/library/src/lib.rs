@@ -21,4 +21,8 @@ pub use options::Options;
 pub use sync::{SyncReport, SyncWatch};
 pub use values::{Operation, Rows, Value, Write};
 
+/// It serves this library alone, and not the game.
+#[global_allocator]
+static ALLOCATOR: driftwood::Allocator = driftwood::Allocator;
+
 uniffi::setup_scaffolding!();

@@ -3,6 +3,10 @@
 
 use anyhow::Context;
 
+/// As in the library that games ship.
+#[global_allocator]
+static ALLOCATOR: driftwood::Allocator = driftwood::Allocator;
+
 fn main() -> anyhow::Result<()> {
     let mut arguments = std::env::args().skip(1);
     let (core, home) =
