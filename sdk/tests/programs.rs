@@ -13,6 +13,8 @@ use std::{
 use driftwood_sdk_bundle::{Language, sources};
 use tempfile::TempDir;
 
+use crate::cluster::LIMIT;
+
 /// An SDK in a folder, with the command lines of its two programs. `$SDK` stands for the folder.
 pub struct Programs {
     folder: TempDir,
@@ -58,7 +60,7 @@ impl Programs {
     }
 
     pub fn example(&self, home: &Path) -> Command {
-        self.shell(&format!("exec {} \"$@\"", self.example), home)
+        self.shell(&format!("exec timeout {} {} \"$@\"", LIMIT.as_secs(), self.example), home)
     }
 
     pub fn player(&self, home: &Path) -> Command {
@@ -76,6 +78,8 @@ impl Programs {
     fn shell(&self, script: &str, folder: &Path) -> Command {
         let mut command = Command::new("sh");
         command.args(["-c", script, "sh"]).env("SDK", self.folder.path()).current_dir(folder);
+        // Cargo points this at its own folders, where an older library may lie.
+        command.env_remove("LD_LIBRARY_PATH");
         command
     }
 }
