@@ -20,6 +20,9 @@ design" is the document that the project began from. Entries say which of its ch
 - [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [full-disk](full-disk.md)
 - [console](console.md): watching a thousand edges from one
 
+**In a game**
+- [sdks](sdks.md): events are fetched, never called back; and the library's size
+
 **Speed**
 - [baseline](baseline.md), [comparing](comparing.md): what we measure against
 - [counting](counting.md), [commits](commits.md): the upload, and the shell
