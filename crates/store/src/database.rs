@@ -31,6 +31,8 @@ const KEY_CHECK_BITS: u32 = 20;
 const FREE_PAGES_MAX: u32 = 4096;
 const SHRINK_PAGES: u32 = 512;
 const PAGE_BYTES: u64 = 4096;
+const CACHE_KIB: u32 = 8192;
+const CHECK_CACHE_KIB: u32 = 256;
 
 /// The log is folded into the database at 4 MB, and cut back to 8 MB after a large transaction.
 const SETTINGS: &str = "
@@ -38,7 +40,6 @@ const SETTINGS: &str = "
     PRAGMA synchronous = FULL;
     PRAGMA wal_autocheckpoint = 1000;
     PRAGMA journal_size_limit = 8388608;
-    PRAGMA cache_size = -8192;
     PRAGMA temp_store = MEMORY;
     PRAGMA cell_size_check = ON;";
 
@@ -86,7 +87,10 @@ impl Database {
             let create = format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT");
             database.0.execute_batch(&create)?;
         }
+        // The check reads each page about once, so a cache would only take memory.
+        database.limit_cache(CHECK_CACHE_KIB)?;
         database.verify()?;
+        database.limit_cache(CACHE_KIB)?;
         database.checkpoint();
         Ok(database)
     }
