@@ -11,7 +11,7 @@ a small program and one return: 49 MB. `driftwood-lab phone` plays 72 days again
 All figures are ours, one run each. The machine's 32 cores carried a load of 25 to 140, and the same work took up to twice the CPU time from one run
 to the next. So sizes are firm, and times are not. A return is the whole sync, with TLS and the upload, and some include a snapshot.
 
-## Where it stands
+## The first round
 
 | Median (worst) | Before | After | Target |
 |---|---|---|---|
@@ -66,3 +66,28 @@ the staged ones and the log still meet for a moment. Keeping the staged pieces i
 - We blamed the allocator when the peak was 50 MB at twelve days. Fixing its threshold gave 47.5.
 - The phone first ran inside the lab's own program, of which 19 MB was resident code.
 - The last row of the table gained next to nothing, though we expected 3 MB.
+
+## A second round
+
+Memory, disk and the worst times were all still over. A profile of a return was flat, and mostly waits on memory: pieces come in the order of dots, and rows are kept in their own.
+The machine was even busier than before. Each row is one run, with the changes of the rows above it.
+
+| | Memory, MB | Disk, MB | Return, CPU ms | Open, CPU ms |
+|---|---|---|---|---|
+| Before | 43.0 | 20.4 | 164 (257) | 114 (156) |
+| Packed supports, hashed names, reading ahead, one search for each change of the output, snapshots of survivors | 43.1 | 21.0 | 136 (204) | 122 (150) |
+| Large blocks are mapped; free pages go back in steps, whatever the log's size | **38.7** | **17.5** | 145 (232) | 116 (173) |
+
+- **Snapshots of survivors.** A snapshot is now taken between a download's deaths and its rows, and the download's pieces stay. After 30 days almost nothing survives, and that return's
+  peak fell from 20.4 to 15.3 MB. But its log was then too short to set off the trim, so the free pages stayed, and the *next* return reached 21.0.
+- **The allocator after all.** A heap profile showed 19.4 MB alive and 23.5 at the peak, while the process held about 30. Smaller supports had only left more holes.
+  We had said that glibc's threshold is not the library's to set. That is true of the process, but a shared library has its own Rust allocator. `driftwood::Allocator` maps
+  blocks of 128 KB or more, and the SDKs and the benchmark both use it. It costs some page faults. A Rust program must ask for it.
+- **Code** is 11.5 MB of the 38.7. The benchmark's phone is built for speed. The SDKs' library is 4.9 MB, and we have not timed that build.
+- **A small sync still scans every support.** The scan now reads ahead, and the whole sync takes 11 ms of CPU against 12. An index from dots to rows would take about 1.5 MB and six
+  more inserts a row, by our estimate, and the return and the memory have no room for that.
+- **The worst times are not met.** The worst return is, we think, one with a snapshot, which still writes 5 MB of payloads. Cleaning the oldest piece at each return would spread that. Opening gained nothing
+  that we could measure: its largest parts are building rows (33%), merging them (24%), checking the database (11%) and reading it (10%).
+
+**One run in four of that build stopped** at its first return: a campaign was listed with a count of 12 and a cap of 12. The run had the seed of those that passed. This check wants every confirmed batch
+reflected at once, which is more than the promise of 5 s, and an edge now shows other phones' batches a few times a second. That would explain it, but we have not shown that it does. The check is unchanged.

@@ -42,7 +42,7 @@ impl Replica {
             _ => &scan,
         };
         let mut search = Search::new(self);
-        let wanted = key.iter().cloned().take(app[relation].columns.len()).enumerate().collect();
+        let wanted = key.iter().take(app[relation].columns.len()).cloned().enumerate().collect();
         let mut paths = search.paths(plan, &wanted);
         paths.sort_by_key(|path| !path.holds());
         let trails = paths.iter().take(trails_max).map(|path| path.trail(app)).collect();
