@@ -56,7 +56,7 @@ impl Command {
 }
 
 /// The folder that was named, or else that of a cluster started from here.
-fn open_folder(path: Option<&Path>) -> anyhow::Result<ClusterFolder> {
+pub fn open_folder(path: Option<&Path>) -> anyhow::Result<ClusterFolder> {
     let local = || LOCAL_FOLDERS.into_iter().map(Path::new).find(|it| ClusterFolder::exists(it));
     let path = path.or_else(local);
     Ok(ClusterFolder::open(

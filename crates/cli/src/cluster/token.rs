@@ -3,6 +3,8 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
+use driftwood_protocol::LedgerId;
+use rand::seq::IteratorRandom;
 use serde_json::json;
 
 use crate::{answer::Answer, text::counted};
@@ -44,7 +46,10 @@ impl TokenOptions {
         let folder = super::open_folder(cluster.as_deref())?;
 
         let ledgers = folder.file().ledgers.ledgers().len() as u16;
-        let home = home.unwrap_or_else(|| rand::random_range(..ledgers));
+        let is_open = |&ledger: &u16| !folder.file().sealed.contains(&LedgerId(ledger));
+        let home =
+            home.or_else(|| (0..ledgers).filter(is_open).choose(&mut rand::rng())).unwrap_or(0);
+        anyhow::ensure!(is_open(&home), "ledger {home} is sealed; name another");
         anyhow::ensure!(
             home < ledgers,
             "there is no ledger {home}: the cluster has {ledgers}, from 0"

@@ -6,12 +6,12 @@ mod manifest;
 mod restore;
 mod seal;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use driftwood_edge::cluster::ClusterFolder;
 
-use crate::cluster::LOCAL_FOLDERS;
+use crate::cluster::open_folder;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -56,11 +56,6 @@ impl Command {
 
 impl Site {
     fn folder(&self) -> Result<ClusterFolder> {
-        let local =
-            || LOCAL_FOLDERS.into_iter().map(Path::new).find(|it| ClusterFolder::exists(it));
-        let path = self.cluster.as_deref().or_else(local);
-        Ok(ClusterFolder::open(
-            path.context("which cluster? Give --cluster DIR or set DRIFTWOOD_CLUSTER")?,
-        )?)
+        open_folder(self.cluster.as_deref())
     }
 }

@@ -156,6 +156,7 @@ fn a_sealed_ledger_keeps_its_totals_releases_its_phones_and_reports_what_they_he
     for _ in 0..2 {
         assert_says(&site.desk.run("ledger seal 0"), "Edge 0 now counts in ledger 2");
     }
+    site.desk.fails("token newcomer --role phone --home 0", "ledger 0 is sealed");
 
     for phone in [&holder, &idler] {
         drain(phone);

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, io};
 
-use driftwood_protocol::{Charter, EdgeId, Layout, Residence};
+use driftwood_protocol::{Charter, EdgeId, Layout, LedgerId, Residence};
 use serde::{Deserialize, Serialize};
 
 use super::ports;
@@ -22,6 +22,9 @@ pub struct ClusterFile {
     /// The seats whose machine has been replaced, each with the tenure of the present one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tenures: Vec<(EdgeId, u64)>,
+    /// The sealed ledgers, which no new token should name as its home.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub sealed: BTreeSet<LedgerId>,
     /// The keepers of each ledger, by seat.
     #[serde(rename = "layout")]
     pub ledgers: Layout,
@@ -41,13 +44,14 @@ impl ClusterFile {
     }
 
     /// The file with what `charter` says in place of what it said.
-    pub(super) fn under(&self, Charter { layout, roster, .. }: Charter) -> Self {
+    pub(super) fn under(&self, Charter { layout, roster, seals, .. }: Charter) -> Self {
         let addresses =
             |it: &Residence| Addresses { client: it.client.clone(), peer: it.peer.clone() };
         let tenures = roster.iter().map(|(seat, residence)| (seat, residence.tenure));
         Self {
             edges: roster.iter().map(|(_, residence)| addresses(residence)).collect(),
             tenures: tenures.filter(|&(_, tenure)| tenure > 0).collect(),
+            sealed: seals.ledgers().chain(self.sealed.iter().copied()).collect(),
             ledgers: layout,
             ..self.clone()
         }

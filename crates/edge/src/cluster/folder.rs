@@ -71,6 +71,7 @@ impl ClusterFolder {
             id: rand::random_range(1..1 << 53),
             token_key: BASE64_URL_SAFE_NO_PAD.encode(token_key.public_key_raw()),
             ledgers: layout,
+            sealed: Default::default(),
             tenures: Vec::new(),
             edges,
         };

@@ -125,6 +125,12 @@ impl World {
             self.run_for(500)?;
         }
         let Some(Ok(Response::Doubts(doubts))) = answer else { bail!("edge {keeper}: {answer:?}") };
+        let after = doubts.writers.first().map(|&(writer, _)| writer);
+        if let Some(Ok(Response::Doubts(rest))) =
+            self.call_and_wait(keeper, Request::Doubts(ledger, after))?
+        {
+            ensure!(rest.writers.iter().eq(doubts.writers.iter().skip(1)), "its pages differ");
+        }
         let sums = doubts.cells.into_iter().map(|(cell, amount)| Update { cell, amount });
         let sums = Vec::from_iter(sums.filter(|sum| Probe::of(sum).is_some()));
         let is_doubled = sums.iter().any(|sum| sum.amount & 0xaaaa_aaaa_aaaa_aaaa != 0);

@@ -110,6 +110,7 @@ impl Clients {
         if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Reach(_))) {
             parts.tree.settle(io.disk);
         }
+        self.pace.sweep(io.now);
         let answers = parts.ledgers.take_answers();
         for delivery in self.waiting.iter_mut().flat_map(|(_, _, open)| open.deliveries()) {
             delivery.poll(&answers, &mut parts.ledgers, io);

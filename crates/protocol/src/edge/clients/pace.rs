@@ -33,11 +33,13 @@ const GAP_MS: Millis = 10_000;
 const LENGTH_JUMP_MAX: u64 = 1 << 24;
 
 const DEBTORS_MAX: usize = 16_384;
+const SWEEP_MS: Millis = 10_000;
 
 #[derive(Default)]
 pub(super) struct Pace {
     /// When each will have paid for all that it sent.
     debtors: BTreeMap<Debtor, Millis>,
+    sweep_at: Millis,
 }
 
 /// A subject, in a fixed size.
@@ -59,6 +61,14 @@ impl Pace {
         }
         self.charge(debtor, price_ms, now);
         Ok(())
+    }
+
+    /// Forgets those who have paid, so that an edge keeps nothing for a device that has gone.
+    pub fn sweep(&mut self, now: Millis) {
+        if self.sweep_at <= now {
+            self.sweep_at = now + SWEEP_MS;
+            self.debtors.retain(|_, paid_at| now < *paid_at);
+        }
     }
 
     pub fn charge(&mut self, debtor: Debtor, price_ms: Millis, now: Millis) {
@@ -173,5 +183,7 @@ mod tests {
         }
         assert_eq!(pace.admit(hostile, 1, 0), Err(Refusal::TooFast { wait_s: CREDIT_MS / 1000 }));
         assert_eq!(pace.admit(hostile, 1, CREDIT_MS), Ok(()));
+        pace.sweep(CREDIT_MS);
+        assert_eq!(pace.debtors.len(), 1);
     }
 }
