@@ -1,6 +1,7 @@
 //! One running edge: a thread for the core, and a small runtime for the network.
 
 mod error;
+mod memory;
 mod process;
 mod seat;
 

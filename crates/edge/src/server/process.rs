@@ -21,6 +21,7 @@ pub fn serve(options: &ServeOptions) -> Result<(), ServeError> {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let server = Server::start(options)?;
+    server.runtime.spawn(super::memory::give_back_regularly());
     let stopping = server.service.stopping.clone();
     if options.exit_with_parent {
         let stop = stopping.clone().drop_guard();

@@ -16,6 +16,9 @@ use super::{
 };
 use crate::Storage;
 
+/// For how many rounds a part of a download is kept ready, at least, after a device last needed it.
+const SHED_ROUNDS: u64 = 12;
+
 pub(super) struct Parts {
     pub amendments: Amendments,
     pub edits: Edits,
@@ -25,6 +28,7 @@ pub(super) struct Parts {
     unread: SlotSet,
     prompt_cells: usize,
     show_at: Millis,
+    rounds: u64,
 }
 
 impl Parts {
@@ -37,8 +41,16 @@ impl Parts {
         now: Millis,
     ) -> Self {
         let (unread, prompt_cells) = (SlotSet::default(), tuning.prompt_cells);
-        let mut parts =
-            Self { amendments, edits, ledgers, tree, unread, prompt_cells, show_at: now };
+        let mut parts = Self {
+            amendments,
+            edits,
+            ledgers,
+            tree,
+            unread,
+            prompt_cells,
+            show_at: now,
+            rounds: 0,
+        };
         parts.step(now);
         parts
     }
@@ -53,6 +65,10 @@ impl Parts {
         self.tree.settle(disk);
         self.tree.save_some(disk);
         self.refresh();
+        self.rounds += 1;
+        if self.rounds.is_multiple_of(SHED_ROUNDS) {
+            self.edits.safe.shed();
+        }
     }
 
     /// When the next step is due, if anything waits to be shown.

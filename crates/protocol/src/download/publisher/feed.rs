@@ -40,11 +40,14 @@ pub(super) struct Feed {
     pub first_tick: u64,
     pub tick: u64,
     /// Each [`block`] in which each of `rows` has a dot, with that row's tick.
-    resting: PackedMap<(NumberedDot, u64), ()>,
+    resting: PackedMap<(Block, u64), ()>,
     /// The level and the tick of each of `bounds`.
     levels: HashMap<(RelationId, Key), (Level, u64)>,
     clutter_max: usize,
 }
+
+/// An actor's number, and a place among its dots.
+type Block = (u32, u32);
 
 /// How many of a row's dots, as its shelf has them, are first the names of its large values.
 #[derive(Default)]
@@ -217,11 +220,12 @@ fn newest(support: &[Dot], before: &DotSet, seen: &DotSet) -> Dot {
 }
 
 /// Dots are indexed eight at a time, since the cells of one insert have consecutive ones.
-fn block(dot: NumberedDot) -> NumberedDot {
-    NumberedDot { seq: dot.seq / 8, ..dot }
+/// An actor's last block has all its dots from 2^35 on.
+fn block(dot: NumberedDot) -> Block {
+    (dot.actor, u32::try_from(dot.seq / 8).unwrap_or(u32::MAX))
 }
 
-fn blocks(dots: &[NumberedDot]) -> impl Iterator<Item = NumberedDot> {
+fn blocks(dots: &[NumberedDot]) -> impl Iterator<Item = Block> {
     dots.chunk_by(|&a, &b| block(a) == block(b)).map(|dots| block(dots[0]))
 }
 

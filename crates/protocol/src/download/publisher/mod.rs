@@ -148,6 +148,12 @@ impl Publisher {
         self.replica.upgrade(app);
     }
 
+    /// Drops the copies of large values that no reply has needed since the last call. Only a new
+    /// device needs them all.
+    pub fn shed(&mut self) {
+        self.feeds.values_mut().for_each(|feed| feed.values.shelf.shed());
+    }
+
     /// One piece, in chunks. The caller has checked that the edition exists and may be read.
     ///
     /// The first request for a relation publishes it, unless that is done.

@@ -8,7 +8,10 @@
 //! Cost: a removal leaves a hole. Holes are closed when they are an eighth of the shelf, so a
 //! removal costs a binary search and, amortised, the copying of eight records.
 
-use std::{cell::OnceCell, ops::Range};
+use std::{
+    cell::{Cell, OnceCell},
+    ops::Range,
+};
 
 use super::{
     frontier::{Hull, NumberedDot},
@@ -69,6 +72,8 @@ pub(super) struct Span {
     pub hull: Hull,
     bytes: usize,
     segment: OnceCell<Segment>,
+    /// Whether a reply has wanted the segment since the last [`Shelf::shed`].
+    is_wanted: Cell<bool>,
 }
 
 impl<C: Cargo> Shelf<C> {
@@ -94,6 +99,7 @@ impl<C: Cargo> Shelf<C> {
         span.hull.add(newest, dots);
         span.segment.take();
         self.live_bytes += bytes;
+        make_room(&mut self.entries, 1);
         self.entries.push(Entry {
             tick,
             bucket: hash as u16 % BUCKETS,
@@ -141,7 +147,15 @@ impl<C: Cargo> Shelf<C> {
 
     /// The records of `span`, ready to be sent.
     pub fn segment<'a>(&self, span: &'a Span) -> &'a Segment {
+        span.is_wanted.set(true);
         span.segment.get_or_init(|| Segment::new(self, self.entries(span.ticks.clone()).collect()))
+    }
+
+    /// Drops the segments that no reply has wanted since the last call.
+    pub fn shed(&mut self) {
+        for span in self.spans.iter_mut().filter(|span| !span.is_wanted.take()) {
+            span.segment.take();
+        }
     }
 
     /// A record's own bytes, and its tail.
@@ -165,8 +179,8 @@ impl<C: Cargo> Shelf<C> {
         if self.spans.last().is_none_or(|span| span.bytes + bytes > bytes_max) {
             self.spans.retain(|span| span.bytes > 0);
             self.spans.dedup_by(|next, span| span.absorb(next, bytes_max));
-            let (hull, segment) = Default::default();
-            self.spans.push(Span { ticks: tick..tick, hull, bytes: 0, segment });
+            let (hull, segment, is_wanted) = Default::default();
+            self.spans.push(Span { ticks: tick..tick, hull, bytes: 0, segment, is_wanted });
         }
         self.spans.last_mut().expect("a span is open")
     }
@@ -205,8 +219,16 @@ impl Span {
     }
 }
 
+/// A shelf is megabytes long, so it grows by an eighth and does not double.
+fn make_room<T>(all: &mut Vec<T>, more: usize) {
+    if all.capacity() - all.len() < more {
+        all.reserve_exact(more.max(all.len() / 8));
+    }
+}
+
 fn append<T: Copy>(all: &mut Vec<T>, more: &[T]) -> Range<u32> {
     let start = all.len() as u32;
+    make_room(all, more.len());
     all.extend_from_slice(more);
     start..u32::try_from(all.len()).expect("a relation's records take less than 4 GiB")
 }

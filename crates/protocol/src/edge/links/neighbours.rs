@@ -10,11 +10,19 @@ use crate::{
 
 /// How many edges of a silent subtree are tried in each round of hellos.
 const PROBES: usize = 4;
+/// And how many in all: at first, and then in each round. A probe that is answered costs both ends
+/// two handshakes. Without a limit, edges that are only slow try ever more others, and get slower.
+const PROBES_AT_ONCE: usize = 12;
+const PROBES_PER_ROUND: usize = 2;
 
 pub(in crate::edge) struct Neighbours {
     /// An edge that keeps no ledger takes the keepers of one for its mates.
     pub mates: BTreeSet<EdgeId>,
     pub siblings: Vec<Sibling>,
+    /// `None` before the first round.
+    probes_left: Option<usize>,
+    /// The place of the sibling whose turn it is to be probed.
+    turn: usize,
 }
 
 /// A subtree whose totals this edge needs, and in which it keeps no ledger.
@@ -45,6 +53,8 @@ impl Neighbours {
         Self {
             mates: keepers.copied().filter(|&edge| edge != me).collect(),
             siblings: shape.siblings(me).map(sibling).collect(),
+            probes_left: None,
+            turn: 0,
         }
     }
 
@@ -88,16 +98,46 @@ impl Neighbours {
         self.mates.iter().copied().chain(contacts).collect()
     }
 
-    /// The next few edges to try in each silent subtree.
+    /// The next few edges to try in the silent subtrees, which take turns.
     pub fn probes(&mut self) -> Vec<EdgeId> {
         let mut probes = Vec::new();
-        for sibling in self.siblings.iter_mut().filter(|sibling| sibling.contact.is_none()) {
-            // The first round is the preferred edge's alone, which nearly always answers.
-            let count = if sibling.probed == 0 { 1 } else { PROBES };
-            let places = sibling.probed..sibling.probed + count;
-            probes.extend(places.map(|place| sibling.edges[place % sibling.edges.len()]));
-            sibling.probed += count;
+        // The first round is the preferred edges' alone, which nearly always answer.
+        let Some(left) = self.probes_left else {
+            self.probes_left = Some(PROBES_AT_ONCE);
+            return probes;
+        };
+        let left = PROBES_AT_ONCE.min(left + PROBES_PER_ROUND);
+        for _ in 0..PROBES * self.siblings.len() {
+            if probes.len() == left {
+                break;
+            }
+            self.turn = (self.turn + 1) % self.siblings.len();
+            let Sibling { edges, contact, probed, .. } = &mut self.siblings[self.turn];
+            let next = edges[1..].iter().cycle().nth(*probed % (edges.len() - 1).max(1));
+            if let Some(&edge) = next.filter(|edge| contact.is_none() && !probes.contains(*edge)) {
+                probes.push(edge);
+                *probed += 1;
+            }
         }
+        self.probes_left = Some(left - probes.len());
         probes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edge_that_hears_nobody_tries_few_others_at_a_time_and_all_of_them_in_the_end() {
+        let layout = Layout::for_edges(1000);
+        let mut neighbours = Neighbours::new(&layout, &Shape::new(&layout, 7), EdgeId(500));
+        let mut tried = neighbours.needed();
+        for round in 0..3000 {
+            let probes = neighbours.probes();
+            assert!(probes.len() <= if round == 1 { PROBES_AT_ONCE } else { PROBES_PER_ROUND });
+            tried.extend(probes);
+        }
+        assert_eq!(tried.len(), 999);
     }
 }

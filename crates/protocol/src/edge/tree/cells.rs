@@ -119,6 +119,7 @@ impl Cells {
         keys: &[K],
         slots: &mut Vec<Slot>,
     ) {
+        self.small_slots.get(tally).inspect(|lanes| lanes[lane as usize].warm(keys.len()));
         let (known, first) = (self.small(tally, lane), slots.len());
         let find = |key: i64| usize::try_from(key).ok().and_then(|key| known.get(key));
         slots.extend(keys.iter().map(|&key| find(key.into()).unwrap_or(&0).wrapping_sub(1)));
@@ -171,35 +172,38 @@ impl Cells {
     }
 
     /// The slot and number of each entry that suits the application. Totals only rise, so one that
-    /// no updates could come to is left out, and never merged or passed on.
-    pub fn resolve<'a>(
-        &mut self,
-        entries: &'a Entries,
-    ) -> impl Iterator<Item = (Slot, u64)> + use<'a> {
-        let runs = entries.0.iter().filter_map(|(names, numbers)| {
-            let (slots, kind) = self.named(names, numbers.capacity())?;
-            let most = kind.total_max();
-            Some(slots.into_iter().zip(numbers.iter()).filter(move |&(_, total)| total <= most))
-        });
-        Vec::from_iter(runs).into_iter().flatten()
+    /// no updates could come to reads as 0, and is never merged or passed on.
+    pub fn resolve(&mut self, entries: &Entries) -> impl Iterator<Item = (Slot, u64)> + use<> {
+        let (mut slots, mut totals) = (Vec::new(), Vec::new());
+        for (names, numbers) in &entries.0 {
+            if let Some(kind) = self.push_named(names, numbers.capacity(), &mut slots) {
+                let most = kind.total_max();
+                totals.extend(numbers.iter().map(|total| if total <= most { total } else { 0 }));
+                totals.resize(slots.len(), 0);
+            }
+        }
+        slots.into_iter().zip(totals)
     }
 
-    /// The slots of some keys, if there are no more than `most` of them.
-    fn named(&mut self, names: &Names, most: usize) -> Option<(Vec<Slot>, TallyKind)> {
-        let mut slots = Vec::new();
-        let kind = match *names {
-            Names::Listed(ref group) => self.push_slots(group, &mut slots)?,
+    /// Adds the slots of some keys. Bits are cheap to forge, so there may be at most `most` of them.
+    fn push_named(
+        &mut self,
+        names: &Names,
+        most: usize,
+        slots: &mut Vec<Slot>,
+    ) -> Option<TallyKind> {
+        match *names {
+            Names::Listed(ref group) => self.push_slots(group, slots),
             Names::Marked { tally, lane, ref bits } => {
                 let kind = Cell { tally, lane, key: 0.into() }.kind(&self.app)?;
                 let count = bits.iter().map(|byte| byte.count_ones() as usize).sum::<usize>();
                 (count <= most && bits.len() <= SMALL_KEYS as usize / 4).then_some(())?;
                 let mut keys = Vec::with_capacity(count);
                 each_marked(bits, |key| keys.push(key));
-                self.push_int_slots(tally, lane, kind, &keys, &mut slots);
-                kind
+                self.push_int_slots(tally, lane, kind, &keys, slots);
+                Some(kind)
             }
-        };
-        Some((slots, kind))
+        }
     }
 }
 
@@ -234,7 +238,7 @@ mod tests {
         [&count, &count, &member, &member].into_iter().for_each(|cell| cells.push(cell));
         let heard = Entries::listed(&cells, &[most + 1, most, 2, 1]);
         let resolved = Vec::from_iter(Cells::new(app.clone(), 0).resolve(&heard));
-        assert_eq!(resolved, [(0, most), (1, 1)]);
+        assert_eq!(resolved, [(0, 0), (0, most), (1, 0), (1, 1)]);
     }
 
     #[test]

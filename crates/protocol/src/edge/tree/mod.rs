@@ -197,12 +197,15 @@ impl Tree {
         let (below, above) = self.nodes.split_at_mut(place + 1);
         let node = &mut below[place];
         let has_risen = match node.parent.map(|parent| &mut above[parent - place - 1].sums) {
-            Some(sums) => node.raise(totals, self.tick, |slot, before, after| {
-                let combine = self.cells.combine(slot);
-                let amount = if combine == Combine::Sum { after - before } else { after };
-                sums.set(slot, combine.apply(sums.get(slot), amount));
-                note(slot);
-            }),
+            Some(sums) => {
+                sums.warm(totals.size_hint().0);
+                node.raise(totals, self.tick, |slot, before, after| {
+                    let combine = self.cells.combine(slot);
+                    let amount = if combine == Combine::Sum { after - before } else { after };
+                    sums.set(slot, combine.apply(sums.get(slot), amount));
+                    note(slot);
+                })
+            }
             None => node.raise(totals, self.tick, |slot, _, _| {
                 self.risen.insert(slot);
                 note(slot);

@@ -131,6 +131,7 @@ impl Tree {
     pub(super) fn save_node(&mut self, place: usize, disk: &mut dyn Storage) -> usize {
         let node: Node = *self.places.keys().nth(place).expect("each place has a node");
         let totals = &mut self.nodes[place];
+        totals.values.warm(usize::MAX);
         let entries = self.cells.entries(|slot| totals.values.get(slot));
         let record = wire::encode(&(node, &entries));
         disk.put(&Space::Tree.key(&[&wire::encode(&node)]), &record);

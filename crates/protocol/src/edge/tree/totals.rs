@@ -51,6 +51,8 @@ impl Totals {
         mut rose: impl FnMut(Slot, u64, u64),
     ) -> bool {
         let (mut has_risen, is_followed) = (false, self.followed_from.is_some());
+        self.values.warm(totals.size_hint().0);
+        self.changed_at.warm(totals.size_hint().0);
         totals.for_each(|(slot, after)| {
             let before = self.values.get(slot);
             if after > before {
@@ -77,17 +79,24 @@ impl Totals {
     pub fn changed_since(&mut self, tick: u32, now: u32, cells: &mut Cells) -> Option<Entries> {
         let is_unknown = self.follow(now) - 1 > tick;
         let has_changed = |slot| is_unknown | (self.changed_at.get(slot) > tick);
-        (self.last_changed_at > tick)
-            .then(|| cells.entries(|slot| u64::from(has_changed(slot)) * self.values.get(slot)))
+        (self.last_changed_at > tick).then(|| {
+            // In the order of the slots, which is that of the memory.
+            let changed = self.values.iter().map(|(slot, n)| u64::from(has_changed(slot)) * n);
+            let changed = Vec::from_iter(changed);
+            cells.entries(|slot| changed.get(slot as usize).copied().unwrap_or(0))
+        })
     }
 
     /// A digest of each bucket, and one of them all.
     pub fn digests(&mut self, cells: &Cells) -> &(Buckets, u64) {
         self.digests.get_or_insert_with(|| {
             let mut sums = vec![0_u64; Buckets::COUNT];
-            for (slot, value) in self.values.iter().filter(|&(_, value)| value > 0) {
+            for (slot, value) in self.values.iter().take(cells.len()) {
+                // One multiplication mixes well enough, since a fingerprint is a hash already.
                 let fingerprint = cells.fingerprint(slot);
-                sums[Buckets::of(fingerprint)] ^= mix(fingerprint, value);
+                let product = u128::from(fingerprint) * u128::from(value);
+                let sum = &mut sums[Buckets::of(fingerprint)];
+                *sum = sum.wrapping_add(product as u64 ^ (product >> 64) as u64);
             }
             let all = sums.iter().fold(0, |all, &sum| mix(all, sum));
             (Buckets(sums), all)

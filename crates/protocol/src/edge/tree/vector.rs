@@ -42,6 +42,16 @@ impl<T: Copy + Default> Vector<T> {
         self.0.resize(len, T::default());
     }
 
+    /// Reads the vector into the processor's cache, if it is about to be used in `uses` places.
+    ///
+    /// A round finds every vector cold. Read in order, one takes as long as a hundred stray misses.
+    pub fn warm(&self, uses: usize) {
+        let per_line = 64 / size_of::<T>();
+        if uses > self.0.len() / per_line / 8 {
+            self.0.iter().step_by(per_line).for_each(|&number| _ = std::hint::black_box(number));
+        }
+    }
+
     pub fn as_slice(&self) -> &[T] {
         &self.0
     }
@@ -59,6 +69,10 @@ impl Counts {
     #[inline]
     pub fn get(&self, slot: Slot) -> u64 {
         u64::from(self.high.get(slot)) << 32 | u64::from(self.low.get(slot))
+    }
+
+    pub fn warm(&self, uses: usize) {
+        self.low.warm(uses);
     }
 
     /// `count` may not be less than it was.
