@@ -3,6 +3,8 @@
 All figures are ours. Every one was taken while the machine was compiling, with a load average of 25 to 100 on 32 cores,
 so times are noisy and mostly too high.
 
+How phones are remembered and replies decoded has since changed: see [large-loads](large-loads.md).
+
 ## The problem
 
 A return gives a phone a list of about 30,000 campaigns, 500 times a second. There is no one right list: an edge may lag

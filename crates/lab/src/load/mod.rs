@@ -57,6 +57,10 @@ pub struct Options {
     #[arg(long, value_name = "F", value_parser = fraction, default_value = "1")]
     stretch: f64,
 
+    /// The fewest cores that the tool keeps for itself; a quarter of them by default.
+    #[arg(long, value_name = "N")]
+    tool_cores: Option<usize>,
+
     /// Lets delayed packets excuse no stale answer: for a delay that stands for distance.
     #[arg(long)]
     strict_delay: bool,
@@ -89,7 +93,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let overrides = Overrides { edges: options.edges, scale: options.scale, seed: options.seed };
     let plan = Plan::new(&workload, overrides)?.stretched(options.stretch)?;
     raise_file_limit()?;
-    let cores = Cores::split(plan.edges())?;
+    let cores = Cores::split_keeping(plan.edges(), options.tool_cores)?;
     cores.pin_tool()?;
 
     // Declared before the runtime, so that the folders go only after everything that uses them.

@@ -103,6 +103,8 @@ pub async fn load(run: &Arc<Run>, phones: Vec<Phone>) -> anyhow::Result<Played> 
         }
     }
 
+    // The history presses the edges as hard as it can, and its retries say nothing of the load.
+    run.score.totals().retries.clear();
     let (cpu_s, stretch) = (run.cluster.cpu_s(), run.plan.stretch());
     let start = Start { cpu_s, stretch, at: Instant::now() };
     faults::announce(run, start);

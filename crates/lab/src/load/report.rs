@@ -262,7 +262,7 @@ impl fmt::Display for ToolReport {
         let (cpu_ms, held_ms) = (shown(self.cpu_ms_per_sync, 2), shown(self.held_back_p99_ms, 0));
         write!(f, "{cpu_ms} ms of CPU a sync, {:.0} MB, p99 {held_ms} ms late", self.rss_max_mb)?;
         if self.was_the_limit {
-            write!(f, ". IT WAS THE LIMIT: give it more cores, or use --stretch")?;
+            write!(f, ". IT WAS THE LIMIT: use --tool-cores or --stretch")?;
         }
         Ok(())
     }

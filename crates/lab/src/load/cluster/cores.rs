@@ -15,12 +15,18 @@ pub struct Cores {
 impl Cores {
     /// Leaves the tool at least a quarter of the cores that this thread may use.
     pub fn split(edges: usize) -> io::Result<Self> {
+        Self::split_keeping(edges, None)
+    }
+
+    /// Leaves the tool at least so many cores, or else a quarter.
+    pub fn split_keeping(edges: usize, tool_cores: Option<usize>) -> io::Result<Self> {
         let allowed = sched_getaffinity(None)?;
         let mut tool: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         // So that runs side by side do not all choose the same cores.
         let first = rand::random_range(0..tool.len());
         tool.rotate_left(first);
-        let for_edges = edges.min(tool.len() * 3 / 4);
+        let kept = tool_cores.unwrap_or(tool.len().div_ceil(4)).clamp(1, tool.len());
+        let for_edges = edges.min(tool.len() - kept);
         let are_shared = for_edges < edges;
         let edges = if for_edges == 0 { tool.clone() } else { tool.drain(..for_edges).collect() };
         Ok(Self { edges, are_shared, tool })
