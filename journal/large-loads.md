@@ -52,7 +52,9 @@ on nothing, and finished every sync.
 - 200 edges with the full catalog, on cores shared with compilers, got through the history in 145 s. The load then collapsed, and lists were a minute old.
 - **A thousand edges on seven cores never became ready,** with a catalog of 1,000. Each had over 1,000 open files, and the time went to handshakes.
   Our reading: slow links look silent, an edge then dials four more edges in each silent subtree each round, and that slows links further.
-  Starting them in waves did not cure it. It is the edge's problem, and the tool found it.
+  Starting them in waves did not cure it. Seven cores were too few in any case, as the next run showed.
+- 300 edges on those cores passed a short `split.toml` with that small catalog, on a tmpfs: two sides, then ten with 30 edges killed. They agreed 8.5 s
+  after the healing. An *idle* edge used 14 ms of CPU a second, behind the relay that injects packet faults. So a thousand need 14 cores to stand still.
 - Ending them one at a time on those full cores ended 40 in five minutes. Now all are signalled before any is waited for.
 
 ## A delay excused too much
