@@ -32,7 +32,7 @@ The witness's folder has no default in the SDKs. The Rust default suits Linux, a
 |---|---|
 | Optimised for speed | 8.40 |
 | For size, but for the lattices; SQLite without search, R-trees and JSON | 6.49 |
-| With link-time optimisation | 4.91 |
+| With link-time optimisation | 4.94 |
 
 The first two asked for link-time optimisation too. Cargo skips it, without a word, for a package that is also a Rust library, so `cargo xtask sdk` asks for the one kind.
 The largest part is `sqlparser`, whose query parser reaches most statements that we refuse. Aborting on a panic would save more, and we did not: a bug in an ad library should not end the game.
