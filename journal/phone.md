@@ -90,4 +90,4 @@ The machine was even busier than before. Each row is one run, with the changes o
   that we could measure: its largest parts are building rows (33%), merging them (24%), checking the database (11%) and reading it (10%).
 
 **One run in four of that build stopped** at its first return: a campaign was listed with a count of 12 and a cap of 12. The run had the seed of those that passed. This check wants every confirmed batch
-reflected at once, which is more than the promise of 5 s, and an edge now shows other phones' batches a few times a second. That would explain it, but we have not shown that it does. The check is unchanged.
+reflected at once, which is more than the promise of 5 s, and an edge now shows other phones' batches a few times a second. The benchmark told its model that the edge showed everything, which had stopped being true. It now makes that true, with a read, and checks as exactly as before.

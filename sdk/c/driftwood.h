@@ -166,6 +166,8 @@ typedef struct DriftwoodStatus {
   uint64_t writers;
   // How many of them a clone used too. Above zero, a backup has reached the witness.
   uint64_t forks;
+  // How many writes will never be safe, because their ledger lost all its disks and was sealed.
+  uint64_t in_doubt;
 } DriftwoodStatus;
 
 // What one write or one download did. Free both lists of rows.

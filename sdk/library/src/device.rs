@@ -31,6 +31,8 @@ pub struct Status {
     pub writers: u64,
     /// How many of them a clone used too. Above zero, a backup has reached the witness.
     pub forks: u64,
+    /// How many writes will never be safe, because their ledger lost all its disks and was sealed.
+    pub in_doubt: u64,
 }
 
 #[uniffi::export]
@@ -115,9 +117,16 @@ impl Device {
 
     /// How far the writes have come.
     pub fn status(&self) -> Result<Status> {
-        let driftwood::Status { saved, safe, last_sync_ms, writers, forks, .. } =
+        let driftwood::Status { saved, safe, last_sync_ms, writers, forks, in_doubt, .. } =
             self.device.status()?;
-        Ok(Status { saved, safe, last_sync_ms: last_sync_ms.unwrap_or(0), writers, forks })
+        Ok(Status {
+            saved,
+            safe,
+            last_sync_ms: last_sync_ms.unwrap_or(0),
+            writers,
+            forks,
+            in_doubt,
+        })
     }
 
     /// Replaces the token, until the device is closed. The new one must name the same subject.

@@ -104,7 +104,7 @@ namespace Driftwood
     /// <summary>How far a device's writes have come. driftwood.h explains each field.</summary>
     public struct Status
     {
-        public ulong Saved, Safe, LastSyncMs, Writers, Forks;
+        public ulong Saved, Safe, LastSyncMs, Writers, Forks, InDoubt;
     }
 
     /// <summary>What to do about a failure. docs/sdk.md explains each.</summary>

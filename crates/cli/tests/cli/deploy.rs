@@ -32,7 +32,7 @@ fn prometheus_finds_every_metric_that_the_alerts_and_the_dashboard_use() {
     desk.run("device phone add impressions 7");
     desk.run("device phone sync");
     let prometheus = Prometheus::watching(&desk);
-    eventually(|| prometheus.ask("count(driftwood_updates_seen == 1) == 3") != "");
+    eventually(|| !prometheus.ask("count(driftwood_updates_seen == 1) == 3").is_empty());
 
     let texts = read("prometheus/alerts.yml") + &read("grafana/dashboard.json");
     let words = texts.split(|c: char| !c.is_alphanumeric() && c != '_');

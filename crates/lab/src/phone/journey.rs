@@ -53,21 +53,21 @@ pub(super) async fn play(run: &Arc<Run>, away: &[u32]) -> anyhow::Result<Vec<(Ev
         (Editor::load_catalog(run).await?, -DAY_S * f64::from(away.iter().sum::<u32>()));
     let mut journey = Journey { run, editor, now_s, batches: 0, samples: Vec::new() };
     let mut phones = [Remote::launch(run, NAMES[0])?.0, Remote::launch(run, NAMES[1])?.0];
-    journey.sync(&mut phones, Event::Install, 0)?;
+    journey.sync(&mut phones, Event::Install, 0).await?;
     for (absence, &days) in (0..).zip(away) {
         eprintln!("{:.0} days to go", -journey.now_s / DAY_S);
         journey.pass(f64::from(days) * DAY_S - SMALL_SYNC_AFTER_S).await?;
         journey.send_crowd(absence * CROWD).await?;
         let [relaunched, resident] = phones;
         phones = [journey.relaunch(relaunched)?, resident];
-        journey.sync(&mut phones, Event::Return { days }, RETURN_IMPRESSIONS)?;
+        journey.sync(&mut phones, Event::Return { days }, RETURN_IMPRESSIONS).await?;
         journey.pass(SMALL_SYNC_AFTER_S).await?;
-        journey.sync(&mut phones, Event::SmallSync, SMALL_SYNC_IMPRESSIONS)?;
+        journey.sync(&mut phones, Event::SmallSync, SMALL_SYNC_IMPRESSIONS).await?;
     }
     let [relaunched, _] = phones;
     let (mut phone, batch) = (journey.relaunch(relaunched)?, journey.batch(TIMED_IMPRESSIONS));
     journey.samples.push((Event::Impressions, phone.order(&Order::RecordEach(batch.clone()))?));
-    phone.sync(&batch)?;
+    phone.sync(&batch).await?;
     Ok(journey.samples)
 }
 
@@ -96,16 +96,16 @@ impl<'a> Journey<'a> {
         Ok(phone)
     }
 
-    fn sync(
+    async fn sync(
         &mut self,
-        phones: &mut [Remote],
+        phones: &mut [Remote<'_>],
         event: Event,
         impressions: u32,
     ) -> anyhow::Result<()> {
         for phone in phones {
             let batch = self.batch(impressions);
             phone.order(&Order::Record(batch.clone()))?;
-            self.samples.push((event, phone.sync(&batch)?));
+            self.samples.push((event, phone.sync(&batch).await?));
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::Context;
+use driftwood_edge::api::Digests;
 
 use super::handset::{Cost, DEVICE_FOLDER, LIST_FILE, Order};
 use crate::{
@@ -65,8 +66,10 @@ impl<'a> Remote<'a> {
     }
 
     /// Syncs a phone that has recorded `batch`. Its list must reflect everything before, exactly.
-    pub fn sync(&mut self, batch: &[CampaignId]) -> anyhow::Result<Cost> {
+    pub async fn sync(&mut self, batch: &[CampaignId]) -> anyhow::Result<Cost> {
         let (model, own) = (&self.run.model, Impressions::of(batch));
+        // An edge shows others' batches a few times a second, and all of them before it answers a read.
+        self.run.operator.get::<Digests>(0, "/v1/digests").await?;
         model.agreed();
         let floor = model.floor();
         model.send_impressions(&own);
