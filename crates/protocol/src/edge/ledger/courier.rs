@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Millis, batch::BatchId, edge::tuning::RETRY_MS};
 
-const WINDOW_BATCHES: usize = 256;
+/// Keepers fold at most this many batches a round trip, but for those that they took first.
+const WINDOW_BATCHES: usize = 2048;
 const WINDOW_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
