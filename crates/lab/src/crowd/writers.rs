@@ -1,8 +1,12 @@
 //! The crowd. To be quick, each request speaks for as many writers as a request may.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use driftwood_flow::App;
 use driftwood_lattice::Lane;
 use driftwood_protocol::{Cell, LedgerId, Mark, SyncRequest, Update, Updates, Upload, VersionId};
@@ -30,8 +34,15 @@ pub async fn play(cluster: &Cluster, phones: u64, impressions: u64) -> Result<()
             let token =
                 signer.mint(&format!("crowd {first}"), "phone", 0, Duration::from_secs(3600));
             let request = request(&app, first..first + WRITERS, impressions / phones)?;
-            let body = Some(("application/octet-stream", request.encode()));
-            connection.call(Call { path: "/v1/device/sync", token: &token, body }).await?;
+            let (body, began) =
+                (Some(("application/octet-stream", request.encode())), Instant::now());
+            let call = || Call { path: "/v1/device/sync", token: &token, body: body.clone() };
+            while let Err(error) = connection.call(call()).await {
+                ensure!(began.elapsed() < PATIENCE, "edge {edge} keeps refusing: {error}");
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                connection =
+                    https.connect(edge, PATIENCE, &Arc::default()).await.unwrap_or(connection);
+            }
             progress.inc(WRITERS);
         }
         anyhow::Ok(())

@@ -46,7 +46,7 @@ impl World {
         self.heal_and_judge()
     }
 
-    fn restore_edge(&mut self, edge: EdgeId, mut disk: Disk) -> Result<()> {
+    pub fn restore_edge(&mut self, edge: EdgeId, mut disk: Disk) -> Result<()> {
         prepare_restored(&mut disk, edge, 1)?;
         _ = disk.commit();
         let node = self.node(edge);

@@ -61,7 +61,7 @@ impl World {
         self.heal_and_judge()
     }
 
-    fn seal(&mut self, ledger: LedgerId) -> Result<Charter> {
+    pub fn seal(&mut self, ledger: LedgerId) -> Result<Charter> {
         for attempt in 0..ATTEMPTS {
             // A ledger that has counted all its published totals again cannot tell that it was lost.
             let (keeper, anyway) = (self.layout.keepers(ledger)[attempt % 3], attempt >= 20);
@@ -76,7 +76,7 @@ impl World {
         bail!("ledger {ledger} cannot be sealed")
     }
 
-    fn succeed(&mut self, ledger: LedgerId, charter: Charter) -> Result<()> {
+    pub fn succeed(&mut self, ledger: LedgerId, charter: Charter) -> Result<()> {
         let mut steward = Steward::new(Goal::Succeed(ledger), charter, self.rng.random());
         for _ in 0..ATTEMPTS {
             let mut testimonies = Vec::<Testimony>::new();
@@ -157,7 +157,7 @@ impl World {
     }
 
     /// Adds 1 to a count at each of `edges`, and checks that every edge then shows just that.
-    fn count_exactly_at(&mut self, edges: &[EdgeId]) -> Result<()> {
+    pub fn count_exactly_at(&mut self, edges: &[EdgeId]) -> Result<()> {
         self.run_for(8000)?;
         let (tally, key) = (relation("impressions"), 0);
         let count = |world: &Self, edge| -> Result<u64> {
