@@ -44,6 +44,10 @@ enum Command {
     Cluster(cluster::Command),
     /// Mint a token, or a whole profile for a device or a user.
     Token(cluster::TokenOptions),
+    /// Refuse the tokens of devices or users, at every edge.
+    Revoke(cluster::RevokeOptions),
+    /// Renew keys or certificates while the cluster serves.
+    Rotate(cluster::RotateOptions),
     #[command(flatten)]
     Operator(operator::Command),
     #[command(flatten)]
@@ -59,6 +63,8 @@ fn main() -> ExitCode {
         Command::Serve(options) => serve(&options),
         Command::Cluster(command) => command.run(),
         Command::Token(options) => options.run(),
+        Command::Revoke(options) => options.run(),
+        Command::Rotate(options) => options.run(),
         Command::Operator(command) => command.run(),
         Command::Recovery(command) => command.run(),
         Command::Device(options) => device::run(options),

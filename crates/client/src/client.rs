@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use driftwood_edge::cluster::Credentials;
 use rand::seq::IteratorRandom;
 
 use crate::{
@@ -133,6 +134,11 @@ impl Client {
     /// A snapshot of the database of the edge that is asked next. Needs the role `administrator`.
     pub fn snapshot(&mut self) -> Result<Box<dyn std::io::Read + Send>, Error> {
         self.endpoint.stream("/v1/backup", Vec::new())
+    }
+
+    /// Gives the edge that is asked next new keys. Needs the role `administrator`.
+    pub fn install(&mut self, credentials: &Credentials) -> Result<(), Error> {
+        self.endpoint.post("/v1/credentials", credentials).map(|_: Health| ())
     }
 
     /// Has the edge that is asked next stop gracefully. Needs the role `administrator`.

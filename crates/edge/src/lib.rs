@@ -16,6 +16,7 @@ mod door;
 mod driver;
 mod failure;
 mod http;
+mod keyring;
 mod links;
 mod metrics;
 pub mod network;

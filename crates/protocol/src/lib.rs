@@ -21,8 +21,8 @@ mod wire;
 pub use batch::{Mark, Update, WriterId};
 pub use cell::Cell;
 pub use charter::{
-    Charter, Election, Goal, LedgerCopy, Newcomer, Progress, Proposal, Residence, Roster, Seals,
-    Steward, StewardError, Testimony, Versions,
+    Charter, Election, Goal, Keys, LedgerCopy, Newcomer, Progress, Proposal, Residence,
+    Revocations, Roster, Seals, Steward, StewardError, Testimony, Versions,
 };
 pub use edge::{
     Caller, Doubts, Durability, Edge, LedgerStatus, Millis, Output, ReadToken, Request, RequestId,

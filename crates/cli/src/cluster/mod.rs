@@ -8,6 +8,8 @@ mod processes;
 mod replace;
 mod restart;
 mod retire;
+mod revoke;
+mod rotate;
 mod token;
 mod up;
 
@@ -15,6 +17,8 @@ use std::path::Path;
 
 use anyhow::Context;
 use driftwood_edge::cluster::ClusterFolder;
+pub use revoke::RevokeOptions;
+pub use rotate::RotateOptions;
 pub use token::TokenOptions;
 
 /// The folder that these commands use unless they are told another.

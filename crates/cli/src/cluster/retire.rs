@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use driftwood_client::Client;
-use driftwood_protocol::{EdgeId, Goal};
+use driftwood_protocol::{EdgeId, Election, Goal};
 use serde_json::json;
 
 use super::change::{self, Change};
@@ -21,22 +21,26 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let (mut change, edge) = (Change::open(&options.change)?, EdgeId(options.edge));
-    // Its keys go only once it has handed over, so then there is nothing left to wait for.
-    let is_released = change.charter.layout.is_retired(edge) && !change.folder.is_issued(edge.0);
-    let may_be_gone = options.gone || is_released;
+    // It is shut out only once it has handed over, so then there is nothing left to wait for.
+    let may_be_gone = options.gone || change.charter.keys.expelled.contains(&edge);
     change.pursue(Goal::Retire { edge, may_be_gone }, |_, _| Ok(()))?;
 
     let has_handed_over = change.amend([edge])?.iter().any(|it| it.has_handed_over);
     change.folder.withdraw(edge.0)?;
-    let text = if !has_handed_over {
-        format!("Edge {edge} has retired, and does not answer. Its ledgers have other keepers.")
-    } else if change.is_local() {
-        change.ask([edge], Client::stop_edge)?;
-        format!("Edge {edge} has retired, handed over all that it held, and stopped.")
-    } else {
-        format!(
-            "Edge {edge} has retired, and handed over all that it held. Stop it, and erase its disk."
-        )
-    };
-    change.conclude(text, json!({ "edge": edge, "handed_over": has_handed_over }))
+    if !has_handed_over {
+        let text = format!(
+            "Edge {edge} has retired, and does not answer. Its ledgers have other keepers."
+        );
+        return change.conclude(text, json!({ "edge": edge, "handed_over": false }));
+    }
+    let mut charter = change.charter.clone();
+    charter.keys.expelled.insert(edge);
+    change.learn(&charter)?;
+    change.ask([edge], Client::stop_edge)?;
+    change.amend(Election::electors(&charter.layout).iter().copied())?;
+    let text = format!(
+        "Edge {edge} has retired, handed over all that it held, and stopped. Its certificate is \
+         refused from now on, and its disk may be erased."
+    );
+    change.conclude(text, json!({ "edge": edge, "handed_over": true }))
 }

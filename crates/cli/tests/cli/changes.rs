@@ -9,13 +9,13 @@ use crate::harness::{Desk, PINECREST, Running, assert_says, eventually};
 
 impl Desk {
     #[track_caller]
-    fn counts(&self, count: u64) {
+    pub fn counts(&self, count: u64) {
         let line = format!("wait impressions 7 --at-least {count} --timeout 60");
         assert_eq!(self.json(&line)["rows"][0]["count"], count);
     }
 
     /// Runs an edge from a copy of the files that it is told to have, as another machine would.
-    fn machine(&self, name: &str, seat: u16) -> Running {
+    pub fn machine(&self, name: &str, seat: u16) -> Running {
         let keys = format!("edges/{seat}");
         eventually(|| self.folder().is_issued(seat));
         fs::create_dir_all(self.path(name).join(&keys)).unwrap();
@@ -26,16 +26,16 @@ impl Desk {
         self.serve(name, seat)
     }
 
-    fn serve(&self, name: &str, seat: u16) -> Running {
+    pub fn serve(&self, name: &str, seat: u16) -> Running {
         self.start(&format!("serve app.sql --cluster {name} --edge {seat} --exit-with-parent"))
     }
 
-    fn folder(&self) -> ClusterFolder {
+    pub fn folder(&self) -> ClusterFolder {
         ClusterFolder::open(&self.path("driftwood-cluster")).unwrap()
     }
 }
 
-fn addresses(count: usize) -> Vec<String> {
+pub fn addresses(count: usize) -> Vec<String> {
     let edges = Addresses::loopback(count).unwrap();
     edges.iter().map(|it| format!("{},{}", it.client, it.peer)).collect()
 }

@@ -17,4 +17,5 @@ mod operator;
 mod recovery;
 mod serve;
 mod status;
+mod trust;
 mod tutorial;

@@ -1,6 +1,9 @@
-//! The cluster's certificate authority. An edge's certificate names its seat and its hosts.
+//! The cluster's certificate authority. An edge's certificate names its seat, its machine's tenure
+//! of that seat, its generation and its hosts.
 //!
-//! Certificates do not expire: a device may be offline for months, with any time on its clock.
+//! Certificates do not expire: a device may be offline for months, with any time on its clock. For
+//! the same reason a new authority is *introduced* by the old one, which signs its key. Edges show
+//! that introduction with their certificates, so that whoever trusts the old one trusts them too.
 
 use std::collections::BTreeSet;
 
@@ -8,6 +11,9 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose,
 };
+use xxhash_rust::xxh3::xxh3_64;
+
+const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE-----";
 
 /// The name under which a certificate vouches for a machine's tenure of a seat. Every certificate
 /// has the name of the first tenure too. `.invalid` is never a real host.
@@ -18,55 +24,94 @@ pub(crate) fn seat_name(seat: u16, tenure: u64) -> String {
     }
 }
 
+/// The generation that a certificate has, if this is the one of its names that says so.
+pub(crate) fn generation_named(name: &str) -> Option<u32> {
+    name.strip_prefix("generation-")?.strip_suffix(".driftwood.invalid")?.parse().ok()
+}
+
 /// P-256, by name: the library's default is P-384, which is slow, and every sync needs a signature.
 fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
-/// A certificate and its private key, in PEM.
-pub(super) struct Credentials {
-    pub certificate: String,
-    pub key: String,
+/// Parts PEM into the key in front, and the certificates after it.
+pub(super) fn split_key(pem: &str) -> (&str, &str) {
+    pem.split_at(pem.find(CERTIFICATE_START).unwrap_or(pem.len()))
 }
 
 /// Signs edges' certificates.
-pub(super) struct Authority(CertifiedIssuer<'static, KeyPair>);
+pub(super) struct Authority {
+    cluster_id: u64,
+    issuer: CertifiedIssuer<'static, KeyPair>,
+    /// In PEM: this one's by the one before it, and so on back.
+    pub introductions: String,
+}
 
 impl Authority {
     pub fn generate(cluster_id: u64) -> Result<Self, rcgen::Error> {
-        Self::with_key(cluster_id, generate_key()?)
+        Self::new(cluster_id, generate_key()?, String::new())
     }
 
-    /// The authority that was generated with this key: a name and a key are all that signing needs.
-    pub fn with_key(cluster_id: u64, key: KeyPair) -> Result<Self, rcgen::Error> {
-        let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, format!("Driftwood {cluster_id}"));
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        CertifiedIssuer::self_signed(params, key).map(Self)
+    /// Reads what [`Self::to_pem`] wrote. A name and a key are all that signing needs.
+    pub fn from_pem(cluster_id: u64, pem: &str) -> Result<Self, rcgen::Error> {
+        let (key, introductions) = split_key(pem);
+        Self::new(cluster_id, KeyPair::from_pem(key)?, introductions.to_owned())
     }
 
-    pub fn credentials(&self) -> Credentials {
-        Credentials { certificate: self.0.pem(), key: self.0.key().serialize_pem() }
+    /// Its private key, and its introductions.
+    pub fn to_pem(&self) -> String {
+        self.issuer.key().serialize_pem() + &self.introductions
     }
 
+    /// Its own certificate, which is what clients trust.
+    pub fn root(&self) -> String {
+        self.issuer.pem()
+    }
+
+    /// A new authority, which this one introduces.
+    pub fn successor(&self) -> Result<Self, rcgen::Error> {
+        let key = generate_key()?;
+        let mut params = Self::params(self.cluster_id, &key);
+        params.use_authority_key_identifier_extension = true;
+        let introductions = params.signed_by(&key, &self.issuer)?.pem() + &self.introductions;
+        Self::new(self.cluster_id, key, introductions)
+    }
+
+    /// An edge's private key, its certificate and the introductions, in PEM.
     /// One certificate serves an edge both as a server and, on links that it dials, as a client.
     pub fn issue<'a>(
         &self,
-        seat: u16,
-        tenure: u64,
+        (seat, tenure): (u16, u64),
+        generation: u32,
         hosts: impl IntoIterator<Item = &'a str>,
-    ) -> Result<Credentials, rcgen::Error> {
-        let seat_names = BTreeSet::from([seat_name(seat, 0), seat_name(seat, tenure)]);
-        let names = hosts.into_iter().map(str::to_owned).chain(seat_names);
-        let mut params = CertificateParams::new(names.collect::<Vec<_>>())?;
+    ) -> Result<String, rcgen::Error> {
+        let mut names = BTreeSet::from([seat_name(seat, 0), seat_name(seat, tenure)]);
+        names.extend(hosts.into_iter().map(str::to_owned));
+        names
+            .extend((generation > 0).then(|| format!("generation-{generation}.driftwood.invalid")));
+        let mut params = CertificateParams::new(Vec::from_iter(names))?;
         params.distinguished_name.push(DnType::CommonName, seat_name(seat, tenure));
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = generate_key()?;
-        let certificate = params.signed_by(&key, &self.0)?.pem();
-        Ok(Credentials { certificate, key: key.serialize_pem() })
+        let certificate = params.signed_by(&key, &self.issuer)?.pem();
+        Ok(key.serialize_pem() + &certificate + &self.introductions)
+    }
+
+    fn new(cluster_id: u64, key: KeyPair, introductions: String) -> Result<Self, rcgen::Error> {
+        let issuer = CertifiedIssuer::self_signed(Self::params(cluster_id, &key), key)?;
+        Ok(Self { cluster_id, issuer, introductions })
+    }
+
+    fn params(cluster_id: u64, key: &KeyPair) -> CertificateParams {
+        let mut params = CertificateParams::default();
+        let name = format!("Driftwood {cluster_id} {:08x}", xxh3_64(key.public_key_raw()) as u32);
+        params.distinguished_name.push(DnType::CommonName, name);
+        // It may have to introduce its successors.
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        params
     }
 }

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, io};
 
-use driftwood_protocol::{Charter, EdgeId, Layout, LedgerId, Residence};
+use driftwood_protocol::{Charter, EdgeId, Keys, Layout, LedgerId, Residence};
 use serde::{Deserialize, Serialize};
 
 use super::ports;
@@ -15,8 +15,6 @@ use super::ports;
 pub struct ClusterFile {
     /// Tells this cluster's data from another's.
     pub id: u64,
-    /// The Ed25519 public key that checks tokens, in URL-safe base64.
-    pub token_key: String,
     /// The edges. An edge's place in this list is its seat.
     pub edges: Vec<Addresses>,
     /// The seats whose machine has been replaced, each with the tenure of the present one.
@@ -25,6 +23,8 @@ pub struct ClusterFile {
     /// The sealed ledgers, which no new token should name as its home.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub sealed: BTreeSet<LedgerId>,
+    /// The keys and certificates that are good. Those for tokens are Ed25519, in URL-safe base64.
+    pub keys: Keys,
     /// The keepers of each ledger, by seat.
     #[serde(rename = "layout")]
     pub ledgers: Layout,
@@ -35,7 +35,7 @@ impl ClusterFile {
     pub fn charter(&self) -> Charter {
         let residence = |(seat, at): (_, &Addresses)| (seat, at.residence(self.tenure(seat)));
         let roster = (0..).map(EdgeId).zip(&self.edges).map(residence).collect();
-        Charter { roster, ..self.ledgers.clone().into() }
+        Charter { roster, keys: self.keys.clone(), ..self.ledgers.clone().into() }
     }
 
     /// The tenure of the machine that holds `seat`.
@@ -44,7 +44,7 @@ impl ClusterFile {
     }
 
     /// The file with what `charter` says in place of what it said.
-    pub(super) fn under(&self, Charter { layout, roster, seals, .. }: Charter) -> Self {
+    pub(super) fn under(&self, Charter { layout, roster, seals, keys, .. }: Charter) -> Self {
         let addresses =
             |it: &Residence| Addresses { client: it.client.clone(), peer: it.peer.clone() };
         let tenures = roster.iter().map(|(seat, residence)| (seat, residence.tenure));
@@ -52,6 +52,7 @@ impl ClusterFile {
             edges: roster.iter().map(|(_, residence)| addresses(residence)).collect(),
             tenures: tenures.filter(|&(_, tenure)| tenure > 0).collect(),
             sealed: seals.ledgers().chain(self.sealed.iter().copied()).collect(),
+            keys,
             ledgers: layout,
             ..self.clone()
         }

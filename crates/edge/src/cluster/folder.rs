@@ -8,19 +8,18 @@ use std::{
     time::Duration,
 };
 
-use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use driftwood_lattice::Lattice;
-use driftwood_protocol::{Charter, EdgeId, Layout};
+use driftwood_protocol::{Charter, EdgeId, Keys, Layout};
 use serde::de::DeserializeOwned;
 
 use super::{
-    ADMINISTRATOR_ROLE, Addresses, ClusterFile, OPERATOR_ROLE, Profile, TokenSigner, TokenVerifier,
-    certificates::Authority,
+    ADMINISTRATOR_ROLE, Addresses, ClusterFile, OPERATOR_ROLE, Profile, TokenSigner,
+    certificates::Authority, credentials::new_seal_key, token,
 };
 
 const CLUSTER_FILE: &str = "cluster.toml";
-const TOKEN_KEY: &str = "authority/token.key";
-const CA_KEY: &str = "authority/ca.key";
+pub(super) const TOKEN_KEY: &str = "authority/token.key";
+pub(super) const CA_KEY: &str = "authority/ca.key";
 /// Longer than any one command runs.
 const ADMINISTRATOR_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const OPERATOR_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -65,21 +64,21 @@ impl ClusterFolder {
         if Self::exists(path) {
             return Err(ClusterError::Exists(path.to_owned()));
         }
-        let token_key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
+        let (token_key, mut keys) = (token::generate_key()?, Keys::default());
+        keys.add_token_key(&token::public_key(&token_key)?);
         let file = ClusterFile {
             // TOML's integers are signed, and many JSON readers hold only 53 bits.
             id: rand::random_range(1..1 << 53),
-            token_key: BASE64_URL_SAFE_NO_PAD.encode(token_key.public_key_raw()),
+            keys,
             ledgers: layout,
             sealed: Default::default(),
             tenures: Vec::new(),
             edges,
         };
         let folder = Self::new(path, file)?;
-        write_secret(&path.join(TOKEN_KEY), &token_key.serialize_pem())?;
+        write_secret(&path.join(TOKEN_KEY), &token_key)?;
         folder.write_certificates()?;
-        let operator = folder.signer()?.mint("operator", OPERATOR_ROLE, 0, OPERATOR_LIFETIME);
-        folder.profile(operator)?.save(&folder.operator_profile_path())?;
+        folder.mint_operator()?;
         // Last, so that a folder with this file is complete.
         folder.save()?;
         Ok(folder)
@@ -95,38 +94,8 @@ impl ClusterFolder {
         if self.file == stored {
             return Ok(());
         }
-        if let Ok(Profile { token, .. }) = Profile::load(&self.operator_profile_path()) {
-            self.profile(token)?.save(&self.operator_profile_path())?;
-        }
+        self.refresh_operator()?;
         self.save()
-    }
-
-    /// Makes the keys of the machine that now holds `seat`, unless the folder has them.
-    /// Needs `authority/ca.key`, and the keys of any other seat.
-    pub fn issue(&self, seat: u16) -> Result<(), ClusterError> {
-        if self.is_issued(seat) {
-            return Ok(());
-        }
-        let key = rcgen::KeyPair::from_pem(&read(&self.path.join(CA_KEY))?)?;
-        let known = (0..self.file.ledgers.edge_count()).find_map(|seat| self.seal_key(seat).ok());
-        let seal_key = known.map_or_else(|| self.seal_key(0), Ok)?;
-        self.write_edge_keys(seat, &Authority::with_key(self.file.id, key)?, &seal_key)
-    }
-
-    /// Whether the folder has the keys of the machine that now holds `seat`.
-    pub fn is_issued(&self, seat: u16) -> bool {
-        crate::tls::is_issued(self, EdgeId(seat))
-    }
-
-    /// Takes the certificate of an edge that has left out of the folder.
-    pub fn withdraw(&self, seat: u16) -> Result<(), ClusterError> {
-        let path = self.certificate_path(seat);
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                Err(ClusterError::Io(path, error))
-            }
-            _ => Ok(()),
-        }
     }
 
     /// A profile that may change the charter, for one command. Needs `authority/token.key`.
@@ -192,32 +161,6 @@ impl ClusterFolder {
         Ok(Profile { edges, token, ca: read(&self.ca_path())? })
     }
 
-    /// What checks tokens.
-    pub fn verifier(&self) -> Result<TokenVerifier, ClusterError> {
-        let verifier = TokenVerifier::new(&self.file.token_key);
-        verifier.ok_or_else(|| self.invalid("token_key is not an Ed25519 public key"))
-    }
-
-    /// An edge's certificate, in PEM.
-    pub fn certificate_path(&self, seat: u16) -> PathBuf {
-        self.path.join(format!("edges/{seat}/cert.pem"))
-    }
-
-    /// The private key of an edge's certificate, in PEM.
-    pub fn key_path(&self, seat: u16) -> PathBuf {
-        self.path.join(format!("edges/{seat}/key.pem"))
-    }
-
-    /// The secret with which every edge seals stamps and read tokens.
-    pub(crate) fn seal_key(&self, seat: u16) -> Result<String, ClusterError> {
-        let path = self.seal_key_path(seat);
-        let key = read(&path)?.trim().to_owned();
-        if key.len() < 32 {
-            return Err(ClusterError::Invalid(path, "the secret is too short".into()));
-        }
-        Ok(key)
-    }
-
     fn new(path: &Path, file: ClusterFile) -> Result<Self, ClusterError> {
         let folder = Self { path: path.to_owned(), file };
         if usize::from(folder.file.ledgers.edge_count()) != folder.file.edges.len() {
@@ -231,37 +174,31 @@ impl ClusterFolder {
         write_public(&self.path.join(CLUSTER_FILE), &text)
     }
 
-    fn invalid(&self, problem: &str) -> ClusterError {
+    pub(super) fn invalid(&self, problem: &str) -> ClusterError {
         ClusterError::Invalid(self.path.join(CLUSTER_FILE), problem.to_owned())
     }
 
-    fn seal_key_path(&self, seat: u16) -> PathBuf {
-        self.path.join(format!("edges/{seat}/seal.key"))
-    }
-
     fn write_certificates(&self) -> Result<(), ClusterError> {
-        let authority = Authority::generate(self.file.id)?;
-        let ca = authority.credentials();
-        write_public(&self.ca_path(), &ca.certificate)?;
-        write_secret(&self.path.join(CA_KEY), &ca.key)?;
-        let seal_key = BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>());
-        let mut seats = 0..self.file.ledgers.edge_count();
-        seats.try_for_each(|seat| self.write_edge_keys(seat, &authority, &seal_key))
+        let (authority, seal_key) = (Authority::generate(self.file.id)?, new_seal_key());
+        write_public(&self.ca_path(), &authority.root())?;
+        write_secret(&self.path.join(CA_KEY), &authority.to_pem())?;
+        (0..self.file.ledgers.edge_count()).try_for_each(|seat| {
+            write_secret(&self.seal_key_path(seat), &seal_key)?;
+            self.certify(seat, &authority)
+        })
     }
 
-    fn write_edge_keys(
-        &self,
-        seat: u16,
-        authority: &Authority,
-        seal_key: &str,
-    ) -> Result<(), ClusterError> {
-        let addresses = self.file.edges.get(usize::from(seat));
-        let hosts = addresses.ok_or_else(|| self.invalid("it lacks the seat"))?.hosts();
-        let edge = authority.issue(seat, self.file.tenure(EdgeId(seat)), hosts)?;
-        write_secret(&self.key_path(seat), &edge.key)?;
-        write_secret(&self.seal_key_path(seat), seal_key)?;
-        // Last, so that a seat with a certificate has all its keys.
-        write_public(&self.certificate_path(seat), &edge.certificate)
+    pub(super) fn mint_operator(&self) -> Result<(), ClusterError> {
+        let token = self.signer()?.mint("operator", OPERATOR_ROLE, 0, OPERATOR_LIFETIME);
+        self.profile(token)?.save(&self.operator_profile_path())
+    }
+
+    /// Gives the operator's profile, if it is here, the present edges and CA.
+    pub(super) fn refresh_operator(&self) -> Result<(), ClusterError> {
+        match Profile::load(&self.operator_profile_path()) {
+            Ok(Profile { token, .. }) => self.profile(token)?.save(&self.operator_profile_path()),
+            Err(_) => Ok(()),
+        }
     }
 }
 
@@ -274,7 +211,7 @@ pub(super) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterEr
         .map_err(|error| ClusterError::Invalid(path.to_owned(), error.message().to_owned()))
 }
 
-fn write_public(path: &Path, text: &str) -> Result<(), ClusterError> {
+pub(super) fn write_public(path: &Path, text: &str) -> Result<(), ClusterError> {
     write(path, text, 0o644)
 }
 

@@ -10,17 +10,22 @@
 //! ```
 
 mod certificates;
+mod credentials;
 mod file;
 mod folder;
 mod ports;
 mod profile;
+mod rotation;
 mod token;
 
-pub(crate) use certificates::seat_name;
+pub(crate) use certificates::{generation_named, seat_name};
+pub use credentials::Credentials;
 pub use file::{Addresses, ClusterFile};
 pub(crate) use folder::read;
 pub use folder::{ClusterError, ClusterFolder};
 pub use profile::Profile;
+pub use rotation::SealStep;
+pub(crate) use token::Pass;
 pub use token::{
     ADMINISTRATOR_ROLE, Claims, MONITOR_ROLE, OPERATOR_ROLE, TokenError, TokenSigner, TokenVerifier,
 };

@@ -5,8 +5,11 @@
 use std::time::Duration;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use driftwood_protocol::Charter;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind};
 use serde::{Deserialize, Serialize};
+
+use super::ClusterError;
 
 /// The role that may read an edge's status and metrics. Its rights to data come from `GRANT`s,
 /// like any other role's.
@@ -51,12 +54,60 @@ pub enum TokenError {
     /// Its time is over.
     #[error("the token has expired; get a new one")]
     Expired,
-    /// It is forged, or another cluster's.
-    #[error("the token was not signed by this cluster; get one that was")]
+    /// It is forged, or another cluster's, or its key has been dropped.
+    #[error("the token was not signed by this cluster, or not with a key in use; get one that was")]
     Foreign,
+    /// Its subject has been shut out.
+    #[error("this token's subject has been revoked; ask whoever runs the cluster")]
+    Revoked,
     /// It is not a token.
     #[error("the token is not an EdDSA JWT with the claims sub, role and exp")]
     Malformed,
+}
+
+/// A token whose signature has been checked, so that judging it again is cheap.
+#[derive(Clone, Debug)]
+pub(crate) struct Pass {
+    pub claims: Claims,
+    /// The key that signed it.
+    key: String,
+}
+
+impl Pass {
+    /// Tries the newest key first. While an old one is still good, its tokens cost two checks.
+    pub fn new(token: &str, charter: &Charter) -> Result<Self, TokenError> {
+        let verify = |key: &str| {
+            let claims = TokenVerifier::new(key).ok_or(TokenError::Foreign)?.verify(token)?;
+            Ok(Self { claims, key: key.to_owned() })
+        };
+        let mut outcomes = charter.keys.token_keys().map(verify);
+        let outcome = outcomes.find(|it| !matches!(it, Err(TokenError::Foreign)));
+        outcome.unwrap_or(Err(TokenError::Foreign))
+    }
+
+    /// Whether it is good now.
+    pub fn check(&self, charter: &Charter) -> Result<(), TokenError> {
+        let Claims { sub, role, .. } = &self.claims;
+        match () {
+            () if self.claims.time_left().is_zero() => Err(TokenError::Expired),
+            () if !charter.keys.token_keys().any(|key| key == self.key) => Err(TokenError::Foreign),
+            // An administrator could undo it, unless it locked them all out.
+            () if charter.revoked.contains(sub) && role != ADMINISTRATOR_ROLE => {
+                Err(TokenError::Revoked)
+            }
+            () => Ok(()),
+        }
+    }
+}
+
+/// A new key that signs tokens, in PEM.
+pub(super) fn generate_key() -> Result<String, ClusterError> {
+    Ok(rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519)?.serialize_pem())
+}
+
+/// Its public half, in URL-safe base64.
+pub(super) fn public_key(pem: &str) -> Result<String, ClusterError> {
+    Ok(BASE64_URL_SAFE_NO_PAD.encode(rcgen::KeyPair::from_pem(pem)?.public_key_raw()))
 }
 
 impl Claims {
@@ -87,7 +138,7 @@ impl TokenSigner {
 }
 
 impl TokenVerifier {
-    /// From the cluster file's `token_key`; `None` if that is no Ed25519 public key.
+    /// From one of the cluster file's keys; `None` if that is no Ed25519 public key.
     pub fn new(token_key: &str) -> Option<Self> {
         let key = BASE64_URL_SAFE_NO_PAD.decode(token_key).ok().filter(|key| key.len() == 32)?;
         let mut validation = Validation::new(Algorithm::EdDSA);

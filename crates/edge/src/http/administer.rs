@@ -2,12 +2,14 @@
 
 use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_protocol::{Caller, Charter, Request, Response, Testimony};
+use tokio::task::spawn_blocking;
 
 use super::{
     Shared,
     auth::{require_administrator, require_operator},
+    body::SMALL_BYTES,
 };
-use crate::{api::Health, failure::Failure};
+use crate::{api::Health, cluster::Credentials, failure::Failure};
 
 const CHARTER_BYTES_MAX: usize = 16 << 20;
 
@@ -45,6 +47,28 @@ pub(super) async fn amend(
         unreachable!("an amendment is answered by Amended");
     };
     Ok(Json(testimony))
+}
+
+/// Give this edge new keys, which it saves and uses for each connection from now on
+///
+/// Needs the role `administrator`. `driftwood rotate` does this in an order that is safe.
+#[utoipa::path(
+    post, path = "/v1/credentials", tag = "operate", request_body = Credentials,
+    responses((status = OK, description = "They are in use", body = Health)),
+)]
+pub(super) async fn credentials(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Json<Health>, Failure> {
+    require_administrator(&caller)?;
+    let (credentials, _charge) = service.receive_json::<Credentials>(body, SMALL_BYTES).await?;
+    let installed = spawn_blocking(move || service.keyring.install(&credentials)).await;
+    let advice = "if the edge cannot write its files, put them there yourself, and try again";
+    let installed = installed.map_err(|_| Failure::overloaded())?;
+    installed.map_err(|error| Failure::invalid(format!("{error}; {advice}")))?;
+    tracing::info!(by = caller.subject, "took new keys");
+    Ok(Json(Health { ok: true }))
 }
 
 /// Stop gracefully, as on SIGTERM

@@ -1,5 +1,7 @@
 //! Who is calling.
 
+use std::{future, sync::Arc};
+
 use axum::{
     Extension,
     extract::{Request, State},
@@ -8,15 +10,16 @@ use axum::{
     response::Response,
 };
 use driftwood_protocol::Caller;
+use tokio::time::timeout;
 
-use super::{Shared, visitor::Visitor};
+use super::{Service, Shared, visitor::Visitor};
 use crate::{
     api::ErrorCode,
-    cluster::{ADMINISTRATOR_ROLE, OPERATOR_ROLE},
+    cluster::{ADMINISTRATOR_ROLE, OPERATOR_ROLE, Pass, TokenError},
     failure::Failure,
 };
 
-/// Lets a request through only with a good token, and adds its [`Caller`] and its claims to it.
+/// Lets a request through only with a good token, and adds its [`Caller`] and its [`Pass`] to it.
 pub(super) async fn require_token(
     State(service): Shared,
     Extension(visitor): Extension<Visitor>,
@@ -28,15 +31,32 @@ pub(super) async fn require_token(
     let (_, token) = (header.and_then(|header| header.split_once(' ')))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .ok_or_else(|| unauthorized("send a token, as `Authorization: Bearer TOKEN`"))?;
-    let claims = visitor
-        .verify(&service.verifier, token)
-        .map_err(|error| unauthorized(&error.to_string()))?;
+    let charter = service.charter.borrow().clone();
+    let pass = visitor.verify(token, &charter).map_err(|error| unauthorized(&error.to_string()))?;
+    let claims = &pass.claims;
     let is_trusted = is_operator(&claims.role) || service.app.may_write_tables(&claims.role);
     visitor.admit((!is_trusted).then_some(&claims.sub))?;
     let caller = Caller { subject: claims.sub.clone(), role: claims.role.clone() };
     request.extensions_mut().insert(caller);
-    request.extensions_mut().insert(claims);
+    request.extensions_mut().insert(pass);
     Ok(next.run(request).await)
+}
+
+/// Ends once `pass` is no longer good, for a request that would otherwise go on.
+pub(super) fn refusal(service: &Service, pass: Pass) -> impl Future<Output = Failure> + use<> {
+    let mut charters = service.charter.clone();
+    async move {
+        let time_left = pass.claims.time_left();
+        let mut error = TokenError::Expired;
+        let is_refused = |charter: &Arc<_>| pass.check(charter).map_err(|it| error = it).is_err();
+        if let Ok(true) =
+            timeout(time_left, async { charters.wait_for(is_refused).await.is_err() }).await
+        {
+            // The core has ended, and so will the request.
+            future::pending().await
+        }
+        Failure::new(ErrorCode::Unauthorized, error.to_string())
+    }
 }
 
 fn is_operator(role: &str) -> bool {

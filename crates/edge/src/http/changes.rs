@@ -22,11 +22,11 @@ use driftwood_protocol::{Caller, ReadToken, Refusal};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
-use super::{Service, Shared, body};
+use super::{Service, Shared, auth, body};
 use crate::{
     api::{Change, ErrorBody, ErrorCode, row_to_json, split_event_id},
     budget::{Budget, Share},
-    cluster::Claims,
+    cluster::Pass,
     driver::{Committed, Cursor, Step},
     failure::Failure,
 };
@@ -81,7 +81,7 @@ enum Progress {
 pub(super) async fn changes(
     State(service): Shared,
     Extension(caller): Extension<Caller>,
-    Extension(claims): Extension<Claims>,
+    Extension(pass): Extension<Pass>,
     name: Result<Path<String>, PathRejection>,
     RawQuery(query): RawQuery,
     headers: HeaderMap,
@@ -109,12 +109,13 @@ pub(super) async fn changes(
         },
     );
 
+    let refusal = auth::refusal(&service, pass);
     let stopping = service.stopping.clone().cancelled_owned();
     let events = stream::once(ready(Ok(first)))
         .chain(rest)
         .flat_map(move |next| stream::iter(events(&service, relation, next)))
         .take_until(stopping)
-        .take_until(tokio::time::sleep(claims.time_left()));
+        .take_until(refusal);
     Ok(Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::new()))
 }
 
@@ -180,7 +181,7 @@ fn events(
             return Box::new(once(event("error", &ErrorBody { error: failure.detail })));
         }
     };
-    let token = service.seal.read_token(&token);
+    let token = service.keyring.keys().seal.read_token(&token);
     let id = move |cursor: &dyn Display| format!("{cursor}.{token}");
     let change = move |removed: &[Row], added: &[Row]| {
         let json = |rows: &[Row]| rows.iter().map(|row| row_to_json(&app[relation], row)).collect();

@@ -12,7 +12,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_rustls::server::TlsStream;
 
 use super::{
     Service, router,
@@ -37,18 +37,18 @@ const LINGER_LIMIT: Duration = Duration::from_secs(5);
 const BUFFER_BYTES: usize = WRITE_BYTES;
 
 /// Serves clients until the service is stopping, then waits for their open requests.
-pub(crate) async fn accept_clients(listener: TcpListener, tls: TlsAcceptor, service: Arc<Service>) {
+pub(crate) async fn accept_clients(listener: TcpListener, service: Arc<Service>) {
     let (router, door) = (router(service.clone()), Door::new(CONNECTIONS));
     let subjects = Subjects::default();
     while let Some((stream, place)) =
         service.stopping.run_until_cancelled(door.admit(&listener)).await
     {
-        let (tls, router, service) = (tls.clone(), router.clone(), service.clone());
+        let (router, service) = (router.clone(), service.clone());
         let guest = Guest { door: door.clone(), visitor: Visitor::new(subjects.clone()) };
         tokio::spawn(async move {
             service.metrics.client_connections.inc();
             tokio::select! {
-                outcome = serve(stream, tls, router, &guest, &service) => {
+                outcome = serve(stream, router, &guest, &service) => {
                     if let Err(error) = outcome {
                         tracing::debug!(%error, "a client's connection ended");
                     }
@@ -94,7 +94,6 @@ impl Guest {
 
 async fn serve(
     stream: TcpStream,
-    tls: TlsAcceptor,
     router: Router,
     guest: &Guest,
     service: &Service,
@@ -103,6 +102,7 @@ async fn serve(
     let turn = turn.inspect_err(|_| _ = service.metrics.turned_away_connections.inc())?;
     let stream = service.network.admit_client(network::stream(stream)?);
     let socket = Socket::new(stream, service.metrics.client_wire.clone(), None, WRITE_LIMIT);
+    let tls = service.keyring.keys().tls.clients.clone();
     let mut stream = within(HANDSHAKE_LIMIT, tls.accept(socket)).await?;
     stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
     let answered = answer_requests(&mut stream, router, turn, guest, service).await;

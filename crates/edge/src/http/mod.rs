@@ -53,9 +53,9 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use crate::{
     api::{Change, ErrorBody, ErrorCode},
     budget::Budget,
-    cluster::TokenVerifier,
     driver::Inbox,
     failure::Failure,
+    keyring::Keyring,
     metrics::Metrics,
     network::Network,
 };
@@ -70,8 +70,7 @@ pub(crate) struct Service {
     /// As it is on the disk. It changes just after the commit that changes it.
     pub charter: watch::Receiver<Arc<Charter>>,
     pub inbox: Inbox,
-    pub verifier: TokenVerifier,
-    pub seal: Seal,
+    pub keyring: Arc<Keyring>,
     pub buffers: Budget,
     pub turnstile: Turnstile,
     pub appointments: Appointments,
@@ -110,6 +109,7 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(survey::cluster))
         .routes(routes!(inspect::metrics))
         .routes(routes!(administer::charter, administer::amend))
+        .routes(routes!(administer::credentials))
         .routes(routes!(administer::stop))
         .routes(routes!(backup::backup))
         .routes(routes!(sealing::seal))

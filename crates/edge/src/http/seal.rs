@@ -17,12 +17,17 @@ const SALT_BYTES: usize = 16;
 /// A read token is bound to no caller: one service may pass it to another.
 const READ_TOKEN: &[u8] = b"read token";
 
-/// Seals and opens, for one cluster.
-pub(crate) struct Seal(hmac::Key);
+/// Seals and opens, for one cluster. The first key seals, and any opens.
+pub(crate) struct Seal(Vec<hmac::Key>);
 
 impl Seal {
-    pub fn new(secret: &str) -> Self {
-        Self(hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes()))
+    /// From a secret on each line. `None` if there is none, or one is too short.
+    pub fn new(secrets: &str) -> Option<Self> {
+        let key = |secret: &str| {
+            (secret.len() >= 32).then(|| hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes()))
+        };
+        let keys: Vec<_> = secrets.split_whitespace().map(key).collect::<Option<_>>()?;
+        (!keys.is_empty()).then_some(Self(keys))
     }
 
     pub fn stamp(&self, caller: &Caller, stamp: &Stamp) -> String {
@@ -51,7 +56,7 @@ impl Seal {
 
     fn close(&self, purpose: &[u8], plain: &[u8]) -> String {
         let salt: [u8; SALT_BYTES] = rand::random();
-        let (key, nonce) = self.key(&salt);
+        let (key, nonce) = derive(&self.0[0], &salt);
         let mut sealed = plain.to_vec();
         key.seal_in_place_append_tag(nonce, Aad::from(purpose), &mut sealed)
             .expect("a request is far shorter than the cipher's limit");
@@ -60,19 +65,21 @@ impl Seal {
     }
 
     fn open(&self, purpose: &[u8], text: &str) -> Option<Vec<u8>> {
-        let mut bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-        let (sealed, salt) = bytes.split_last_chunk_mut::<SALT_BYTES>()?;
-        let (key, nonce) = self.key(salt);
-        let length = key.open_in_place(nonce, Aad::from(purpose), sealed).ok()?.len();
-        bytes.truncate(length);
-        Some(bytes)
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+        let (sealed, salt) = bytes.split_last_chunk::<SALT_BYTES>()?;
+        self.0.iter().find_map(|secret| {
+            let ((key, nonce), mut plain) = (derive(secret, salt), sealed.to_vec());
+            let length = key.open_in_place(nonce, Aad::from(purpose), &mut plain).ok()?.len();
+            plain.truncate(length);
+            Some(plain)
+        })
     }
+}
 
-    fn key(&self, salt: &[u8]) -> (LessSafeKey, Nonce) {
-        let key = UnboundKey::new(&CHACHA20_POLY1305, hmac::sign(&self.0, salt).as_ref());
-        let key = LessSafeKey::new(key.expect("SHA-256 gives a key of the cipher's size"));
-        (key, Nonce::assume_unique_for_key(Default::default()))
-    }
+fn derive(secret: &hmac::Key, salt: &[u8]) -> (LessSafeKey, Nonce) {
+    let key = UnboundKey::new(&CHACHA20_POLY1305, hmac::sign(secret, salt).as_ref());
+    let key = LessSafeKey::new(key.expect("SHA-256 gives a key of the cipher's size"));
+    (key, Nonce::assume_unique_for_key(Default::default()))
 }
 
 fn stamp_purpose(caller: &Caller) -> Vec<u8> {

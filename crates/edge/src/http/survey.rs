@@ -5,6 +5,7 @@
 
 use std::{
     error::Error,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -25,12 +26,12 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tokio::{net::TcpStream, sync::Mutex, time::timeout};
-use tokio_rustls::TlsConnector;
 
 use super::{Shared, auth::require_operator};
 use crate::{
     api::{ClusterStatus, Digest, Digests, EdgeReport, EdgeStatus, ErrorBody, Survey},
     failure::Failure,
+    keyring::Keyring,
     tls,
 };
 
@@ -45,7 +46,7 @@ type Trouble = Box<dyn Error + Send + Sync>;
 
 /// Asks the other edges, and remembers what they said.
 pub(crate) struct Surveyor {
-    connector: TlsConnector,
+    keyring: Arc<Keyring>,
     /// The last survey as JSON, and until when it will do.
     last: Mutex<Option<(Instant, Bytes)>>,
 }
@@ -70,8 +71,8 @@ pub(super) async fn cluster(
 }
 
 impl Surveyor {
-    pub fn new(connector: TlsConnector) -> Self {
-        Self { connector, last: Mutex::default() }
+    pub fn new(keyring: Arc<Keyring>) -> Self {
+        Self { keyring, last: Mutex::default() }
     }
 
     async fn survey(
@@ -118,7 +119,8 @@ impl Surveyor {
     ) -> Result<(EdgeStatus, Vec<Digest>), Trouble> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let stream = self.connector.connect(tls::server_name(seat, 0), socket).await?;
+        let connector = self.keyring.keys().tls.dial_links.clone();
+        let stream = connector.connect(tls::server_name(seat, 0), socket).await?;
         let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
         let requests = async move {
             let status = get(&mut sender, address, "/v1/status", authorization).await?;

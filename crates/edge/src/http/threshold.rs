@@ -7,9 +7,10 @@ use axum::{Extension, body::Body, extract::State, response::Response};
 use driftwood_flow::{TallyKind, Value};
 use driftwood_protocol::Caller;
 
-use super::{Shared, body::SMALL_BYTES, read::Selection};
+use super::{Shared, auth, body::SMALL_BYTES, read::Selection};
 use crate::{
     api::{Condition, ErrorCode, Page, ThresholdRequest, whole_key_from_json},
+    cluster::Pass,
     failure::Failure,
 };
 
@@ -24,6 +25,7 @@ const TIMEOUT_MAX_MS: u32 = 60_000;
 pub(super) async fn threshold(
     State(service): Shared,
     Extension(caller): Extension<Caller>,
+    Extension(pass): Extension<Pass>,
     body: Body,
 ) -> Result<Response, Failure> {
     let (ThresholdRequest { variable, key, until, timeout_ms }, _charge) =
@@ -59,7 +61,11 @@ pub(super) async fn threshold(
         (holds(until, &value) && !committed.is_stale()).then(|| Ok(selection.pick(committed)))
     });
     let waited = tokio::time::timeout(Duration::from_millis(timeout_ms.into()), reached);
-    match service.stopping.run_until_cancelled(waited).await {
+    let outcome = tokio::select! {
+        outcome = service.stopping.run_until_cancelled(waited) => outcome,
+        refusal = auth::refusal(&service, pass) => return Err(refusal),
+    };
+    match outcome {
         Some(Ok(picked)) => service.page(picked??),
         _ => Err(Failure::new(
             ErrorCode::NotReached,

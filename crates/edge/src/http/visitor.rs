@@ -8,9 +8,11 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
+use driftwood_protocol::Charter;
+
 use crate::{
     api::ErrorCode,
-    cluster::{Claims, TokenError, TokenVerifier},
+    cluster::{Pass, TokenError},
     failure::Failure,
 };
 
@@ -28,7 +30,7 @@ pub(super) struct Visitor(Arc<Mutex<Visit>>);
 struct Visit {
     subjects: Subjects,
     /// The last good token, so that a connection pays for one signature check.
-    token: Option<(String, Claims)>,
+    token: Option<(String, Pass)>,
     /// The subject that this connection counts against.
     seated: Option<String>,
     requests: u64,
@@ -44,17 +46,13 @@ impl Visitor {
         lock(&self.0).requests
     }
 
-    pub fn verify(&self, verifier: &TokenVerifier, token: &str) -> Result<Claims, TokenError> {
+    pub fn verify(&self, token: &str, charter: &Charter) -> Result<Pass, TokenError> {
         let mut visit = lock(&self.0);
-        if let Some((known, claims)) = &visit.token
-            && known == token
-            && !claims.time_left().is_zero()
-        {
-            return Ok(claims.clone());
-        }
-        let claims = verifier.verify(token)?;
-        visit.token = Some((token.to_owned(), claims.clone()));
-        Ok(claims)
+        let pass = match &visit.token {
+            Some((known, pass)) if known == token => pass,
+            _ => &visit.token.insert((token.to_owned(), Pass::new(token, charter)?)).1,
+        };
+        pass.check(charter).map(|()| pass.clone())
     }
 
     /// Lets a request through. The connection counts against `subject`, if there is one.

@@ -54,7 +54,7 @@ pub(super) async fn prepare(
     let Response::Prepared(stamp) = service.ask_to_write(&caller, &ops, request).await? else {
         unreachable!("preparing is answered by Prepared");
     };
-    Ok(Json(PrepareReply { stamp: service.seal.stamp(&caller, &stamp) }))
+    Ok(Json(PrepareReply { stamp: service.keyring.keys().seal.stamp(&caller, &stamp) }))
 }
 
 /// Commit a stamped write
@@ -71,7 +71,8 @@ pub(super) async fn commit(
 ) -> Result<Json<WriteReply>, Failure> {
     let limit_bytes = BULK_BYTES.min(2 * service.write_limit_bytes(&caller));
     let (CommitRequest { stamp, wait }, _charge) = service.receive_json(body, limit_bytes).await?;
-    let request = Request::Commit(service.seal.open_stamp(&caller, &stamp)?, wait.into());
+    let request =
+        Request::Commit(service.keyring.keys().seal.open_stamp(&caller, &stamp)?, wait.into());
     service.written(service.inbox.request(request).await?)
 }
 
@@ -94,7 +95,10 @@ impl Pinned {
         let Response::Written(state, token) = response else {
             unreachable!("a write is answered by Written");
         };
-        Ok(Json(WriteReply { state: state.into(), token: self.seal.read_token(&token) }))
+        Ok(Json(WriteReply {
+            state: state.into(),
+            token: self.keyring.keys().seal.read_token(&token),
+        }))
     }
 
     fn write_limit_bytes(&self, caller: &Caller) -> usize {

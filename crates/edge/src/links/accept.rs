@@ -14,7 +14,12 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{HEARTBEAT, Links, PATIENCE, REPLACED, directory, frame::Header, hello::require};
+use super::{
+    HEARTBEAT, Links, PATIENCE, REPLACED,
+    directory::{self, Peer},
+    frame::Header,
+    hello::require,
+};
 use crate::{
     budget::Share,
     door::Door,
@@ -46,7 +51,7 @@ async fn serve(
     links: &Links,
     inbox: &Inbox,
 ) -> io::Result<()> {
-    let (stream, from, tenure) = tokio::select! {
+    let (mut stream, peer) = tokio::select! {
         identified = within(2 * PATIENCE, identify(stream, links)) => identified?,
         () = door.crowding() => {
             links.metrics.evicted_connections.inc();
@@ -54,18 +59,25 @@ async fn serve(
         }
     };
     drop(place);
-    let (reader, writer) = tokio::io::split(stream);
-    tokio::select! {
-        outcome = receive(reader, from, links, inbox) => outcome,
-        outcome = send_heartbeats(writer, || links.directory.is_replaced(from, tenure)) => outcome,
+    let (reader, writer) = tokio::io::split(&mut stream);
+    let outcome = tokio::select! {
+        // Not one message is taken from a peer that is shut out.
+        biased;
+        outcome = send_heartbeats(writer, peer, links) => outcome,
+        outcome = receive(reader, peer.seat, links, inbox) => outcome,
+    };
+    if links.directory.is_replaced(peer) {
+        stream.write_u8(REPLACED).await?;
+        stream.flush().await?;
+        // Closing with its messages unread would reset the connection before it has read this.
+        sleep(HEARTBEAT).await;
     }
+    outcome
 }
 
-async fn identify(
-    stream: TcpStream,
-    links: &Links,
-) -> io::Result<(TlsStream<Socket>, EdgeId, u64)> {
-    let mut stream = links.acceptor.accept(links.socket(network::stream(stream)?)).await?;
+async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Socket>, Peer)> {
+    let acceptor = links.keyring.keys().tls.accept_links.clone();
+    let mut stream = acceptor.accept(links.socket(network::stream(stream)?)).await?;
     let seat = links.hello.exchange(&mut stream).await?;
     let residence = directory::hear_introduction(&mut stream).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -73,8 +85,12 @@ async fn identify(
         .is_some_and(|certificate| tls::vouches_for(certificate, seat, residence.tenure));
     require(is_proven, "its certificate is for another seat")?;
     require(seat != links.hello.seat, "it has this edge's own seat")?;
-    links.directory.note(seat, &residence);
-    Ok((stream, seat, residence.tenure))
+    let generation = tls::generation(stream.get_ref().1);
+    let peer = Peer { seat, tenure: residence.tenure, generation };
+    if links.directory.check(peer).is_ok() {
+        links.directory.note(seat, &residence);
+    }
+    Ok((stream, peer))
 }
 
 async fn receive(
@@ -98,22 +114,19 @@ async fn receive(
     }
 }
 
-/// Until the sender is replaced. Its messages are of an earlier era by then, and do no harm.
+/// Fails within a heartbeat of the peer's being shut out.
 async fn send_heartbeats(
     mut writer: impl AsyncWrite + Unpin,
-    is_replaced: impl Fn() -> bool,
+    peer: Peer,
+    links: &Links,
 ) -> io::Result<()> {
     // All links beat together, which wakes the process once.
     static FIRST_BEAT: LazyLock<Instant> = LazyLock::new(Instant::now);
-    while !is_replaced() {
+    loop {
+        links.directory.check(peer)?;
         let beats = FIRST_BEAT.elapsed().div_duration_f64(HEARTBEAT) as u32;
         sleep_until(*FIRST_BEAT + HEARTBEAT * (beats + 1)).await;
         writer.write_u8(0).await?;
         writer.flush().await?;
     }
-    writer.write_u8(REPLACED).await?;
-    writer.flush().await?;
-    // Closing with its messages unread would reset the connection before it has read this.
-    sleep(HEARTBEAT).await;
-    Ok(())
 }

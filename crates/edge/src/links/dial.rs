@@ -14,8 +14,8 @@ use tokio_rustls::client::TlsStream;
 
 use super::{
     HEARTBEAT, Links, PATIENCE, REPLACED,
+    directory::Peer,
     frame::{Header, Label},
-    hello::require,
 };
 use crate::{
     budget::{Budget, Share},
@@ -123,11 +123,15 @@ impl Dialler {
     async fn connect_and_send(&mut self, first: Queued) -> io::Result<()> {
         let (links, to) = (self.links.clone(), self.to);
         let residence = links.directory.find(to).ok_or(io::ErrorKind::NotFound)?;
-        let (reader, writer) = tokio::io::split(self.connect(&residence).await?);
+        let stream = self.connect(&residence).await?;
+        let generation = tls::generation(stream.get_ref().1);
+        let peer = Peer { seat: to, tenure: residence.tenure, generation };
+        links.directory.check(peer)?;
+        let (reader, writer) = tokio::io::split(stream);
         tracing::debug!(edge = self.to.0, "linked");
         tokio::select! {
             outcome = self.send_from(first, BufWriter::with_capacity(RECORD_BYTES, writer)) => outcome,
-            outcome = hear_heartbeats(reader, &links, to, residence.tenure) => outcome,
+            outcome = hear_heartbeats(reader, &links, peer) => outcome,
         }
     }
 
@@ -135,9 +139,10 @@ impl Dialler {
         let (links, address) = (&self.links, &residence.peer);
         let socket =
             links.socket(within(CONNECT_LIMIT, links.network.dial(self.to, address)).await?);
+        let connector = links.keyring.keys().tls.dial_links.clone();
         // The handshake proves the seat: it is the name that the certificate must have.
         let mut stream =
-            links.connector.connect(tls::server_name(self.to, residence.tenure), socket).await?;
+            connector.connect(tls::server_name(self.to, residence.tenure), socket).await?;
         links.hello.exchange(&mut stream).await?;
         links.directory.introduce(&mut stream).await?;
         Ok(stream)
@@ -173,17 +178,16 @@ impl Dialler {
     }
 }
 
-/// Fails when the other end closes or falls silent, or either end is replaced.
+/// Fails when the other end closes or falls silent, or either end is shut out.
 async fn hear_heartbeats(
     mut reader: impl AsyncRead + Unpin,
     links: &Links,
-    to: EdgeId,
-    tenure: u64,
+    peer: Peer,
 ) -> io::Result<()> {
     loop {
         if reader.read_u8().await? == REPLACED {
             links.directory.on_replaced();
         }
-        require(!links.directory.is_replaced(to, tenure), "another machine has its seat")?;
+        links.directory.check(peer)?;
     }
 }

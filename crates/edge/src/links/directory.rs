@@ -18,6 +18,8 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
+use super::hello::require;
+
 /// The charter's roster, and what other edges have said of themselves beyond it.
 pub(crate) struct Directory {
     own: Residence,
@@ -25,6 +27,14 @@ pub(crate) struct Directory {
     introduced: Mutex<Roster>,
     was_replaced: AtomicBool,
     stopping: CancellationToken,
+}
+
+/// The other end of a link, as its certificate has proved it.
+#[derive(Clone, Copy)]
+pub(super) struct Peer {
+    pub seat: EdgeId,
+    pub tenure: u64,
+    pub generation: u32,
 }
 
 impl Directory {
@@ -45,8 +55,17 @@ impl Directory {
         known.max_by_key(|residence| residence.tenure).cloned()
     }
 
-    pub(super) fn is_replaced(&self, seat: EdgeId, tenure: u64) -> bool {
-        self.find(seat).is_some_and(|latest| latest.tenure > tenure)
+    /// Whether the peer's seat has gone to another machine, or has been closed for good.
+    pub(super) fn is_replaced(&self, peer: Peer) -> bool {
+        self.find(peer.seat).is_some_and(|latest| latest.tenure > peer.tenure)
+            || self.charter.borrow().keys.expelled.contains(&peer.seat)
+    }
+
+    /// Fails if a link with `peer` must not go on.
+    pub(super) fn check(&self, peer: Peer) -> io::Result<()> {
+        require(!self.is_replaced(peer), "it has been replaced, or has left the cluster")?;
+        let floor = self.charter.borrow().keys.generation_floor;
+        require(peer.generation >= floor, "its certificate is from before the last rotation")
     }
 
     /// Takes an introduction whose tenure a certificate has proved.

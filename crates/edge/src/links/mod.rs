@@ -19,9 +19,9 @@ pub(crate) use dial::{Letter, Outbox};
 pub(crate) use directory::Directory;
 pub(crate) use frame::Label;
 pub(crate) use hello::Hello;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{
+    keyring::Keyring,
     metrics::Metrics,
     network::{Network, Stream},
     socket::Socket,
@@ -33,7 +33,7 @@ const HEARTBEAT: Duration = Duration::from_secs(2);
 /// A link that is silent or blocked for this long is closed.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// In place of a heartbeat: "another machine has your seat".
+/// In place of a heartbeat: "your seat is no longer yours".
 const REPLACED: u8 = 1;
 
 /// What all of one edge's links share.
@@ -41,8 +41,7 @@ pub(crate) struct Links {
     pub hello: Hello,
     pub directory: Directory,
     pub network: Arc<dyn Network>,
-    pub acceptor: TlsAcceptor,
-    pub connector: TlsConnector,
+    pub keyring: Arc<Keyring>,
     pub metrics: Arc<Metrics>,
 }
 

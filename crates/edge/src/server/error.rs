@@ -25,9 +25,9 @@ pub enum ServeError {
         /// How many edges the cluster has.
         count: usize,
     },
-    /// The seat has been given to another machine.
+    /// The seat has been given to another machine, or closed.
     #[error(
-        "another machine has replaced edge {0}; keep this one stopped, or add it as a new edge"
+        "edge {0} has been replaced, or has retired; keep this one stopped, or add it as a new edge"
     )]
     Replaced(u16),
     /// An address cannot be listened on.

@@ -31,11 +31,11 @@ use crate::{
     budget::Budget,
     cluster::{self, ClusterFolder},
     driver::{Driver, Identity, Inbox},
-    http::{self, Appointments, Seal, Service, Surveyor, Turnstile},
+    http::{self, Appointments, Service, Surveyor, Turnstile},
+    keyring::Keyring,
     links::{self, Directory, Hello, Links, Outbox},
     metrics::Metrics,
     network::Direct,
-    tls::Tls,
 };
 
 /// How long open requests get to finish when the edge stops.
@@ -74,7 +74,7 @@ impl Server {
         let entered = runtime.enter();
         let Seat { folder, data, url, clients, peers } = Seat::take(options)?;
         let (file, seat) = (folder.file(), EdgeId(options.edge));
-        let tls = Tls::load(&folder, seat)?;
+        let keyring = Arc::new(Keyring::load(&folder, seat)?);
         let (inbox, events) = Inbox::new();
         let (publisher, charter) = watch::channel(Arc::new(file.charter()));
         let service = Arc::new(Service {
@@ -82,13 +82,12 @@ impl Server {
             seat,
             charter: charter.clone(),
             inbox,
-            verifier: folder.verifier()?,
+            keyring: keyring.clone(),
             turnstile: Turnstile::default(),
-            seal: Seal::new(&folder.seal_key(seat.0)?),
             buffers: Budget::new(http::BUFFERS_BYTES),
             appointments: Appointments::new(Instant::now()),
             snapshots: Arc::new(data.clone().into()),
-            surveyor: Surveyor::new(tls.dial_links.clone()),
+            surveyor: Surveyor::new(keyring.clone()),
             network: options.network.clone().unwrap_or_else(|| Arc::new(Direct)),
             metrics: Metrics::new(),
             started: Instant::now(),
@@ -100,8 +99,7 @@ impl Server {
             hello: Hello::new(seat, file),
             directory: Directory::new(seat, charter.clone(), service.stopping.clone()),
             network: service.network.clone(),
-            acceptor: tls.accept_links,
-            connector: tls.dial_links,
+            keyring,
             metrics: service.metrics.clone(),
         });
 
@@ -134,7 +132,7 @@ impl Server {
             runtime.spawn(links::accept_links(listener, links.clone(), service.inbox.clone()));
             runtime.spawn(keep_file_current(folder.clone(), charter));
         }
-        let clients = runtime.spawn(http::accept_clients(clients, tls.clients, service.clone()));
+        let clients = runtime.spawn(http::accept_clients(clients, service.clone()));
         tracing::info!(edge = seat.0, url, data = %data.display(), "serving");
         drop(entered);
         Ok(Self { url, folder, service, links, clients, core: Some(core), runtime })
@@ -190,14 +188,19 @@ async fn hand_on(service: &Service) {
     }
 }
 
-/// So that an edge that loses its disk still knows whom to catch up with.
+/// So that an edge that loses its disk still knows whom to catch up with, and to believe.
 async fn keep_file_current(folder: ClusterFolder, mut charters: watch::Receiver<Arc<Charter>>) {
     let mut known = Arc::new(folder.file().charter());
     while charters.changed().await.is_ok() {
         let (charter, mut folder) = (charters.borrow_and_update().clone(), folder.clone());
         let before = std::mem::replace(&mut known, charter.clone());
-        if (&before.layout, &before.roster) != (&charter.layout, &charter.roster) {
-            tracing::info!(version = charter.layout.version(), "the layout has changed");
+        if (&before.layout, &before.roster, &before.keys)
+            != (&charter.layout, &charter.roster, &charter.keys)
+        {
+            tracing::info!(
+                layout = charter.layout.version(),
+                "the cluster's edges or keys have changed"
+            );
             if let Ok(Err(error)) = spawn_blocking(move || folder.record(&charter)).await {
                 tracing::warn!(%error, "cannot update cluster.toml; give this edge a current one");
             }

@@ -2,20 +2,23 @@
 
 mod sealing;
 
-use std::{path::Path, sync::Arc};
+use std::sync::Arc;
 
 use driftwood_protocol::EdgeId;
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    ClientConfig, CommonState, RootCertStore, ServerConfig,
     client::{Resumption, verify_server_name},
     crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
     version::TLS13,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::cluster::{self, ClusterError, ClusterFolder};
+use crate::{
+    cluster::{self, ClusterError, ClusterFolder, Credentials},
+    keyring::Keyring,
+};
 
 /// How much of a reply is encrypted for one write: few calls, but still within the core's cache.
 pub const WRITE_BYTES: usize = 256 << 10;
@@ -28,28 +31,25 @@ pub(crate) struct Tls {
 }
 
 impl Tls {
-    pub fn load(folder: &ClusterFolder, seat: EdgeId) -> Result<Self, ClusterError> {
-        let path = folder.certificate_path(seat.0);
-        let certificate: CertificateDer = read_pem(&path)?;
-        if !is_issued(folder, seat) {
-            let problem = format!("it does not name edge {seat}, or that edge has been replaced");
-            return Err(ClusterError::Invalid(path, problem));
-        }
-        let (ca, key) = (read_pem(&folder.ca_path())?, read_pem(&folder.key_path(seat.0))?);
-        Self::new(ca, certificate, key)
-            .map_err(|error| ClusterError::Invalid(path, error.to_string()))
-    }
-
-    fn new(
-        ca: CertificateDer,
-        certificate: CertificateDer<'static>,
-        key: PrivateKeyDer<'static>,
+    /// Fails unless the certificate is for this tenure of this seat, and the CA stands behind it.
+    pub fn new(
+        credentials: &Credentials,
+        seat: EdgeId,
+        tenure: u64,
     ) -> Result<Self, Box<dyn std::error::Error>> {
+        if !names(&credentials.key, seat, tenure) {
+            Err(format!(
+                "its certificate does not name edge {seat}, or that edge has been replaced"
+            ))?;
+        }
+        let ca = CertificateDer::from_pem_slice(credentials.ca.as_bytes())?;
+        let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
+        let chain = CertificateDer::pem_slice_iter(credentials.key.as_bytes());
+        let chain: Vec<_> = chain.collect::<Result<_, _>>()?;
         let provider = Arc::new(provider());
         let mut roots = RootCertStore::empty();
         roots.add(ca)?;
         let roots = Arc::new(roots);
-        let chain = vec![certificate];
 
         let mut clients = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
@@ -58,9 +58,11 @@ impl Tls {
         clients.alpn_protocols = vec![b"http/1.1".to_vec()];
 
         let edges = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let edges = edges.build()?;
+        edges.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
         let accept_links = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(edges.build()?)
+            .with_client_cert_verifier(edges)
             .with_single_cert(chain.clone(), key.clone_key())?;
 
         let mut dial_links = ClientConfig::builder_with_provider(provider)
@@ -79,7 +81,7 @@ impl Tls {
 
 /// TLS exactly as the edge in `seat` offers it to clients, so that another server can match it.
 pub fn client_acceptor(folder: &ClusterFolder, seat: EdgeId) -> Result<TlsAcceptor, ClusterError> {
-    Ok(Tls::load(folder, seat)?.clients)
+    Ok(Keyring::load(folder, seat)?.keys().tls.clients.clone())
 }
 
 /// The name that the certificate of the edge in `seat` has.
@@ -87,10 +89,16 @@ pub(crate) fn server_name(seat: EdgeId, tenure: u64) -> ServerName<'static> {
     cluster::seat_name(seat.0, tenure).try_into().expect("a seat's name is a DNS name")
 }
 
-/// Whether the folder has a certificate for the machine that it says holds `seat`.
-pub(crate) fn is_issued(folder: &ClusterFolder, seat: EdgeId) -> bool {
-    let certificate = read_pem(&folder.certificate_path(seat.0));
-    certificate.is_ok_and(|it| vouches_for(&it, seat, folder.file().tenure(seat)))
+/// Whether the first certificate in `pem` names this tenure of `seat`.
+pub(crate) fn names(pem: &str, seat: EdgeId, tenure: u64) -> bool {
+    CertificateDer::from_pem_slice(pem.as_bytes()).is_ok_and(|it| vouches_for(&it, seat, tenure))
+}
+
+/// The generation of the certificate that the other end of `connection` has shown.
+pub(crate) fn generation(connection: &CommonState) -> u32 {
+    let certificate = connection.peer_certificates().and_then(<[_]>::first);
+    let parsed = certificate.and_then(|it| webpki::EndEntityCert::try_from(it).ok());
+    parsed.and_then(|it| it.valid_dns_names().find_map(cluster::generation_named)).unwrap_or(0)
 }
 
 /// Whether a certificate names `seat`. Who signed it is the handshake's business.
@@ -116,9 +124,4 @@ fn acceptor(mut config: ServerConfig) -> TlsAcceptor {
     config.send_tls13_tickets = 0;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     Arc::new(config).into()
-}
-
-fn read_pem<T: PemObject>(path: &Path) -> Result<T, ClusterError> {
-    T::from_pem_slice(cluster::read(path)?.as_bytes())
-        .map_err(|error| ClusterError::Invalid(path.to_owned(), error.to_string()))
 }

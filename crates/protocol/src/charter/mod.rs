@@ -11,6 +11,7 @@ mod election;
 mod roster;
 mod seals;
 mod steward;
+mod trust;
 mod versions;
 
 use driftwood_lattice::Lattice;
@@ -19,6 +20,7 @@ pub use roster::{Residence, Roster};
 pub use seals::Seals;
 use serde::{Deserialize, Serialize};
 pub use steward::{Goal, LedgerCopy, Newcomer, Progress, Steward, StewardError, Testimony};
+pub use trust::{Keys, Revocations};
 pub use versions::{Proposal, Versions};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -38,6 +40,10 @@ pub struct Charter {
     pub versions: Versions,
     /// The ledgers that count nothing more.
     pub seals: Seals,
+    /// The keys and certificates that are good.
+    pub keys: Keys,
+    /// The subjects whose tokens are refused.
+    pub revoked: Revocations,
     /// Rises whenever the whole cluster is restored from a backup.
     pub restoration: u64,
 }
@@ -79,6 +85,8 @@ impl Lattice for Charter {
             | self.layout.merge(&other.layout)
             | self.roster.merge(&other.roster)
             | self.versions.merge(&other.versions)
+            | self.keys.merge(&other.keys)
+            | self.revoked.merge(&other.revoked)
             | self.seals.merge(&other.seals)
             | self.election.merge_after(&self.layout, &other.election)
     }

@@ -1,0 +1,96 @@
+//! `driftwood revoke`: shuts out devices and users, or an edge that has retired.
+
+use std::{
+    collections::BTreeSet,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Result, ensure};
+use driftwood_protocol::EdgeId;
+use serde_json::json;
+
+use super::change::{self, Change};
+use crate::{
+    table::table,
+    text::{counted, listed},
+};
+
+const DAY_S: u64 = 24 * 3600;
+/// Each change sends the whole list to every edge. Beyond this, a new token key is the cheaper way.
+const SUBJECTS_MAX: usize = 100_000;
+
+/// The options of `driftwood revoke`.
+#[derive(clap::Args)]
+#[command(after_help = "With nobody named, it lists who is revoked.")]
+pub struct RevokeOptions {
+    /// The devices or users, as their tokens name them.
+    #[arg(value_name = "SUBJECT")]
+    subjects: Vec<String>,
+    /// Let them back in.
+    #[arg(long, requires = "subjects")]
+    undo: bool,
+    /// For how many days to remember it: longer than any of their tokens is good for.
+    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..))]
+    days: u32,
+    /// Refuse the certificate of this edge, which was retired with --gone, for good.
+    #[arg(long, value_name = "N", conflicts_with = "subjects")]
+    edge: Option<u16>,
+    #[command(flatten)]
+    change: change::Options,
+}
+
+impl RevokeOptions {
+    pub fn run(self) -> Result<()> {
+        let mut change = Change::open(&self.change)?;
+        let mut charter = change.charter.clone();
+        let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO).as_secs();
+        let done = if let Some(edge) = self.edge.map(EdgeId) {
+            ensure!(
+                charter.layout.is_retired(edge),
+                "edge {edge} has not retired; retire or replace it"
+            );
+            charter.keys.expelled.insert(edge);
+            format!("Shut out edge {edge}")
+        } else if self.subjects.is_empty() {
+            return list(change, now_s);
+        } else if self.undo {
+            self.subjects.iter().for_each(|subject| charter.revoked.readmit(subject));
+            format!("Let {} back in", listed("subject", &self.subjects))
+        } else {
+            let until_s = now_s + u64::from(self.days) * DAY_S;
+            self.subjects.iter().for_each(|subject| charter.revoked.revoke(subject, until_s));
+            format!("Revoked {}", listed("subject", &self.subjects))
+        };
+        charter.revoked.forget_expired(now_s);
+        ensure!(
+            charter.revoked.iter().count() <= SUBJECTS_MAX,
+            "at most {SUBJECTS_MAX} subjects can be revoked; use `driftwood rotate token-key`"
+        );
+        change.learn(&charter)?;
+        let mut unheard = BTreeSet::from_iter(charter.layout.edges());
+        let answers =
+            change.ask(unheard.clone(), |client| client.amend(&change.charter).map(drop))?;
+        ensure!(
+            !answers.is_empty(),
+            "no edge answers, so nothing has changed; see `driftwood status`"
+        );
+        answers.iter().for_each(|(edge, ())| _ = unheard.remove(edge));
+
+        let unheard = Vec::from_iter(unheard);
+        let mut text = format!("{done} at {}.", counted(answers.len(), "edge"));
+        if !unheard.is_empty() {
+            text += &format!(" The others will tell {} on its return.", listed("edge", &unheard));
+        }
+        change.conclude(text, json!({ "edges": answers.len(), "unheard": unheard }))
+    }
+}
+
+fn list(change: Change, now_s: u64) -> Result<()> {
+    let revoked = change.charter.revoked.clone();
+    let days_left = |until_s: u64| until_s.saturating_sub(now_s).div_ceil(DAY_S).to_string();
+    let rows = revoked.iter().map(|(subject, until_s)| [subject.to_owned(), days_left(until_s)]);
+    let json =
+        revoked.iter().map(|(subject, until_s)| json!({ "subject": subject, "until_s": until_s }));
+    change
+        .conclude(table(["subject", "days left"], rows), json!({ "revoked": Vec::from_iter(json) }))
+}
