@@ -14,6 +14,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use driftwood::flow::SqlError;
+use driftwood_edge::ServeError;
 
 /// Convergent shared state, and views of it that converge too.
 #[derive(Parser)]
@@ -70,6 +71,9 @@ fn main() -> ExitCode {
         Command::Device(options) => device::run(options),
     };
     let Err(error) = outcome else { return ExitCode::SUCCESS };
+    if let Some(ServeError::AskedToStop) = error.downcast_ref() {
+        return ExitCode::from(cluster::RESTART_CODE);
+    }
     match error.downcast::<SqlError>() {
         Ok(mistake) => eprint!("{:?}", miette::Report::new(mistake)),
         Err(error) => eprintln!("error: {error:#}"),

@@ -27,6 +27,9 @@ const FOLDER: &str = "driftwood-cluster";
 /// Where a cluster that was started from here keeps its files: that, and a lone edge's folder.
 pub const LOCAL_FOLDERS: [&str; 2] = [FOLDER, "driftwood-data"];
 
+/// What an edge exits with when it is to be started again: `EX_TEMPFAIL`.
+pub const RESTART_CODE: u8 = 75;
+
 /// Locked while `cluster up` runs the folder's edges.
 const UP_LOCK: &str = "up.lock";
 

@@ -1,7 +1,7 @@
 //! The edges of a cluster on this machine, as child processes.
 //!
 //! It runs every seat that the folder has keys for, so the commands that change the cluster start
-//! and stop edges just by changing the folder. An edge that stops cleanly is started again.
+//! and stop edges just by changing the folder. An edge that they stop is started again.
 //!
 //! Invariant: no edge outlives this process. Each reads from one pipe that only this process can
 //! write to, and stops when it closes, which the kernel sees to even after SIGKILL.
@@ -55,7 +55,7 @@ impl Processes {
         Ok(processes)
     }
 
-    /// Starts the edges that are new, replaced or cleanly stopped. Gives their seats and process ids.
+    /// Starts the edges that are new, replaced or restarting. Gives their seats and process ids.
     pub fn start_missing(&mut self) -> Result<Vec<(u16, u32)>> {
         let changed_at = fs::metadata(self.folder.path()).and_then(|it| it.modified()).ok();
         // Two changes may have the same time, so a recent one is read again.
@@ -98,16 +98,18 @@ impl Processes {
         self.running.iter().map(|(seat, child)| (*seat, child.id()))
     }
 
-    /// An edge that has ended and was not yet reported.
+    /// An edge that has ended, though no command asked it to, and was not yet reported.
     pub fn reap(&mut self) -> Option<(u16, ExitStatus)> {
-        let mut children = self.running.iter_mut();
-        let (seat, status) =
-            children.find_map(|(seat, child)| Some((*seat, child.try_wait().ok()??)))?;
-        self.running.remove(&seat);
-        if status.success() {
+        loop {
+            let mut children = self.running.iter_mut();
+            let (seat, status) =
+                children.find_map(|(seat, child)| Some((*seat, child.try_wait().ok()??)))?;
+            self.running.remove(&seat);
+            if status.code() != Some(super::RESTART_CODE.into()) {
+                return Some((seat, status));
+            }
             self.tenures.remove(&seat);
         }
-        Some((seat, status))
     }
 
     pub fn log_path(&self, seat: u16) -> PathBuf {

@@ -69,7 +69,7 @@ fn restart(change: &Change, edges: &[EdgeId], runs: &Runs, is_forced: bool) -> R
     let mut left = BTreeSet::from_iter(edges.iter().copied());
     loop {
         let statuses = change.ask(left.clone(), Client::status)?;
-        let mut what = "to start again (its supervisor must restart it after a clean exit)";
+        let mut what = "to start again (which is up to its supervisor)";
         let mut stopping = Vec::new();
         for (edge, status) in statuses {
             match (runs.get(&edge) != Some(&status.run), is_sound(&status)) {

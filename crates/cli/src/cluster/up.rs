@@ -55,9 +55,6 @@ pub fn run(options: &Options) -> Result<()> {
     how_to_connect(&app, &folder, &processes).print(options.json)?;
     while interrupts.recv_timeout(POLL).is_err() {
         while let Some((seat, status)) = processes.reap() {
-            if status.success() {
-                continue;
-            }
             let (log, app, cluster) =
                 (processes.log_path(seat), shell_word(&app), shell_word(folder.path()));
             let text = format!(

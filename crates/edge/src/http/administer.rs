@@ -1,5 +1,7 @@
 //! Routes that change the cluster. The `driftwood cluster` commands speak them.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_protocol::{Caller, Charter, Request, Response, Testimony};
 use tokio::task::spawn_blocking;
@@ -73,7 +75,7 @@ pub(super) async fn credentials(
 
 /// Stop gracefully, as on SIGTERM
 ///
-/// Needs the role `administrator`. Whatever supervises the edge may then start it again.
+/// Needs the role `administrator`. The edge exits with 75, for its supervisor to start it again.
 #[utoipa::path(
     post, path = "/v1/stop", tag = "operate",
     responses((status = OK, description = "It is stopping", body = Health)),
@@ -84,6 +86,7 @@ pub(super) async fn stop(
 ) -> Result<Json<Health>, Failure> {
     require_administrator(&caller)?;
     tracing::info!(by = caller.subject, "asked to stop");
+    service.was_asked_to_stop.store(true, Relaxed);
     service.stopping.cancel();
     Ok(Json(Health { ok: true }))
 }

@@ -25,7 +25,10 @@ mod turnstile;
 mod visitor;
 mod write;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Instant,
+};
 
 pub(crate) use appointments::Appointments;
 use axum::{
@@ -80,6 +83,7 @@ pub(crate) struct Service {
     pub metrics: Arc<Metrics>,
     pub started: Instant,
     pub run: u64,
+    pub was_asked_to_stop: AtomicBool,
     pub stopping: CancellationToken,
 }
 

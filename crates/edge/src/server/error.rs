@@ -30,6 +30,9 @@ pub enum ServeError {
         "edge {0} has been replaced, or has retired; keep this one stopped, or add it as a new edge"
     )]
     Replaced(u16),
+    /// Nothing is wrong: an administrator has had it stop, for its supervisor to start it again.
+    #[error("stopped at an administrator's request")]
+    AskedToStop,
     /// An address cannot be listened on.
     #[error(
         "cannot listen on {0}: {1}; free it, or choose another with --listen or --listen-peers"

@@ -93,6 +93,7 @@ impl Server {
             started: Instant::now(),
             // Many JSON readers hold only 53 bits.
             run: rand::random_range(..1 << 53),
+            was_asked_to_stop: false.into(),
             stopping: CancellationToken::new(),
         });
         let links = Arc::new(Links {

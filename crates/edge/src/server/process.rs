@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IsTerminal, Write},
+    sync::atomic::Ordering::Relaxed,
     thread,
 };
 
@@ -45,7 +46,8 @@ pub fn serve(options: &ServeOptions) -> Result<(), ServeError> {
         io::Result::Ok(())
     })?;
     tracing::info!("stopping");
-    server.stop()
+    let was_asked = server.service.was_asked_to_stop.load(Relaxed);
+    server.stop().and(if was_asked { Err(ServeError::AskedToStop) } else { Ok(()) })
 }
 
 fn start_logs(as_json: bool) {
