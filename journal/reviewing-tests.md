@@ -63,3 +63,40 @@ Someone else then read those changes, and the turnstile's test.
   connection which missed its turn has its sync refused and its other requests served.
 - **`http.md` promised more than `promises.md`:** that other edges see a write's adds together. No check looked for it, and by our reading
   it is false. Totals travel key by key, and a report is merged even if the one before it was lost. The sentence is corrected.
+
+## A third reading: pacts, seals, changing layouts and large loads
+
+Someone who wrote none of it read every change to the fault tests and their checkers. Verdicts come from reading, except where a figure is given.
+
+**Sound.** Nothing that used to fail can pass.
+
+- **Bundles that are read once.** The hash covers a bundle's bytes and its shape, a bundle that fails is not remembered, and a sabotaged run flips one bit in one.
+- **The rewritten holding and `Impressions::of`** compute what they did. **Digests as sums** are still compared with the oracle's rows.
+- **The sample of 24** only delays the full poll. **`--idle 1`** comes after every check. No test read **the history's retries**.
+- **The gate** keeps waits counted from when they were due. But no edge now sees a burst of more than 4,096 connections.
+- **The file-limit test's 1,000 syncs** describe its workload, and are no limit on the system. Nothing shows that it fails without the gate.
+- **The phone benchmark's read before each sync.** Its check is as exact as before. That one edge shows other phones' batches at once was never promised.
+- **The link test without its application.** An edge with a strange file now links, and another test shows that it changes nothing.
+
+**Weaker, or too wide.**
+
+| What | How | The fix that we asked for |
+|---|---|---|
+| The history waits 600 s for edits | It was 60 s, which is the promise | 600 s for the start and the catalog alone |
+| Edges are looked at once a second | A crash just before a planned kill is missed | The kill checks that the process was alive |
+| A delay on every edge excuses all staleness | Not new, but so `pinecrest.toml` checks no freshness | Strict by default |
+| An edge that is behind says `catching_up` | Every checker skips or retries that, even without faults | `--calm` fails on it. It did not happen in 120 seeds |
+| The simulator allows `Sealed`, and a phone that starts over | In every mode | Only after a seal, or a restore |
+| A ghost excuses one copy of every write | Even if it lacks the write | Look at its disk |
+| `attach check` and a destroyed machine | A batch that was called safe after the last `pack` may be lost, and the run passes | Stop and pack before destroying, or judge `oldest_uncounted_s` |
+| The mutant with rarer reports | Replaced by one that merges none, which is easier to catch | A slow one again |
+
+**The seeds that once failed guard little.** They keep their mix of faults, but not their history. Seeds 364 and 433 needed a forked writer, and neither has one now.
+Seeds 688 and 849 needed a batch behind a gap, and have none. Seed 10921 loses no unfounded ledger. A bug stays fixed only through a written history or a mutant.
+
+**Found by reading the new code.** None of these was run.
+
+- A keeper that was cut off during a pact cannot know that it is behind. If it alone answers, `backup` takes it for whole.
+- After a restore, one keeper can count a carried batch while another fills the same gap. Their totals then differ under one mark.
+- After a restore, a batch can be called safe while only the phone knows of the gap below it.
+- Nothing stops an edge from before a restore from coming back, and its totals then hide later counts.
