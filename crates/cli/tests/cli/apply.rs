@@ -120,7 +120,7 @@ fn apply_under_writes(desk: &Desk, phone: &Device, name: &str, sql: &str) -> i64
         println!(
             "{name}: took {took:.0?}; longest write {write:.0?}, read {read:.0?}, sync {sync:.0?}; {gossip} bytes of gossip"
         );
-        // The first contract's rows alone would be more than this.
+        // The payloads alone would be four times this, for each edge.
         assert!(gossip < 100_000, "{gossip} bytes of gossip");
         impressions
     })
@@ -139,7 +139,8 @@ fn a_cluster_under_writes_takes_new_files_and_phones_of_every_age_catch_up() {
     away.write(&vec![Write::add("impressions", 0, 1); 5000]).unwrap();
     updated.add("impressions", 0, 7).unwrap();
 
-    let mut impressions = apply_under_writes(&desk, &busy, "additions", &widened());
+    let mut impressions = apply_under_writes(&desk, &busy, "the same file", PINECREST);
+    impressions += apply_under_writes(&desk, &busy, "additions", &widened());
     let unchanged = sync(&idle);
     assert!(unchanged < quiet + 3000, "{unchanged} bytes, against {quiet} with no change");
 
