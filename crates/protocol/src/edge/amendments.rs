@@ -12,7 +12,7 @@ use driftwood_lattice::Lattice;
 use super::{
     Edge, Io, Millis, Parts,
     links::Neighbours,
-    message::{Message, Topic},
+    message::{Envelope, Message, Topic},
     tree::{Reports, Shape},
     tuning::DETOUR_MS,
 };
@@ -31,6 +31,8 @@ pub(super) struct Amendments {
     pub version: Version,
     /// Earlier eras that differ from this one only in their versions. What was said in them holds.
     subsumed_eras: VecDeque<u64>,
+    /// The digest of the last charter that was of another application.
+    foreign: Option<u64>,
     covered: VecDeque<u64>,
     fetch_at: Millis,
 }
@@ -57,15 +59,16 @@ impl Amendments {
         if !version.app.is_related_to(app) {
             return Err(OpenError::Foreign("application"));
         }
-        let (digest, (subsumed_eras, covered)) = (charter.digest(), Default::default());
-        Ok(Self { charter: charter.into(), digest, version, subsumed_eras, covered, fetch_at: 0 })
-    }
-
-    /// Whether a message of `era`, which is not this one, may be taken all the same.
-    ///
-    /// A hello may not: it draws messages that its sender answers with more hellos, without end.
-    pub fn subsumes(&self, era: u64, message: &Message) -> bool {
-        self.subsumed_eras.contains(&era) && !matches!(message, Message::Hello(_))
+        let (digest, (subsumed_eras, foreign, covered)) = (charter.digest(), Default::default());
+        Ok(Self {
+            charter: charter.into(),
+            digest,
+            version,
+            subsumed_eras,
+            foreign,
+            covered,
+            fetch_at: 0,
+        })
     }
 
     /// The charter, for an edge whose own has another digest.
@@ -109,6 +112,7 @@ impl Edge {
     pub(super) fn amend(&mut self, other: &Charter, now: Millis, disk: &mut dyn Storage) {
         if !self.charter().versions.admits(&other.versions) {
             *self.counts.events.entry("charters_of_other_applications").or_default() += 1;
+            self.parts.amendments.foreign = Some(other.digest());
             return;
         }
         let Some(before) = self.parts.amendments.merge(other, disk) else { return };
@@ -209,6 +213,17 @@ impl Edge {
             .for_each(|edge| catch_up.request(edge));
     }
 
+    /// Whether a message means here what it meant to its sender.
+    ///
+    /// A hello of an earlier era is not taken: it would draw messages that its sender cannot read,
+    /// and answers with more hellos, without end.
+    pub(super) fn understands(&self, Envelope { era, message, .. }: &Envelope) -> bool {
+        *era == self.links.era()
+            || message.is_timeless()
+            || self.parts.amendments.subsumed_eras.contains(era)
+                && !matches!(message, Message::Hello(_))
+    }
+
     /// What to do with a message from an edge of another era, but for those that bring a charter.
     pub(super) fn on_other_era(
         &mut self,
@@ -222,6 +237,9 @@ impl Edge {
         // Only a hello shows which of the two is behind, and only the other answers it.
         let should_hear_us = match message {
             Message::Hello(hello) => {
+                if hello.hears_you && self.parts.amendments.foreign != Some(hello.charter_digest) {
+                    self.catch_up.note_reachable();
+                }
                 self.parts.amendments.on_digest(from, hello.charter_digest, io)
             }
             _ => true,

@@ -66,6 +66,11 @@ impl CatchUp {
         *self = Self { questions: self.questions, ..Self::default() };
     }
 
+    /// An edge of another era answers. Its link is not alive yet, but it must not be given up on.
+    pub fn note_reachable(&mut self) {
+        self.rounds = 0;
+    }
+
     pub fn on_round(&mut self, io: &Io) {
         let is_connected = io.links.alive(io.now).next().is_some();
         self.rounds = if is_connected { self.rounds.saturating_add(1) } else { 0 };

@@ -6,6 +6,7 @@
 mod amendments;
 mod catch_up;
 mod clients;
+mod early;
 mod edits;
 mod handover;
 mod identity;
@@ -29,6 +30,7 @@ use catch_up::CatchUp;
 use clients::{Clients, Footing};
 use driftwood_flow::{App, Definition, Key, RelationId, Replica};
 use driftwood_lattice::{Lane, Lattice};
+use early::Early;
 use edits::Edits;
 use handover::Heirs;
 use identity::Identity;
@@ -66,6 +68,7 @@ pub struct Edge {
     neighbours: Neighbours,
     reports: Reports,
     catch_up: CatchUp,
+    early: Early,
     lag: Lag,
     clients: Clients,
     heirs: Heirs,
@@ -162,6 +165,7 @@ impl Edge {
             neighbours,
             reports: Reports::default(),
             catch_up: CatchUp::default(),
+            early: Early::default(),
             lag: Lag::new(now),
             clients: Clients::default(),
             heirs: Heirs::default(),
@@ -217,6 +221,9 @@ impl Edge {
                 true => &mut self.counts.batch_bytes_in,
                 false => &mut self.counts.gossip_bytes_in,
             } += message.len() as u64;
+            if !self.understands(&envelope) && !matches!(envelope.message, Message::Hello(_)) {
+                self.early.keep(self.links.era(), from, message.clone(), now);
+            }
             if from != self.identity.seat {
                 self.dispatch(now, disk, from, envelope)
             } else {
@@ -238,19 +245,18 @@ impl Edge {
         now: Millis,
         disk: &mut dyn Storage,
         from: EdgeId,
-        Envelope { run, era, message }: Envelope,
+        envelope: Envelope,
     ) -> Result<(), WireError> {
-        let is_new_session = self.links.hear(from, run, now);
+        let is_new_session = self.links.hear(from, envelope.run, now);
         self.lag.note_message(from, is_new_session, now);
         if is_new_session {
             self.parts.ledgers.on_new_session(from, now);
         }
-        if let Message::Answer(Answer { charter: Some(charter), .. }) = &message {
+        if let Message::Answer(Answer { charter: Some(charter), .. }) = &envelope.message {
             self.amend(charter, now, disk);
         }
-        let is_understood =
-            era == self.links.era() || self.parts.amendments.subsumes(era, &message);
-        if !is_understood && !message.is_timeless() {
+        let (is_understood, message) = (self.understands(&envelope), envelope.message);
+        if !is_understood {
             self.on_other_era(from, &message, now, disk);
             return Ok(());
         }
@@ -348,6 +354,9 @@ impl Edge {
     /// Does what is due, and returns what the shell must do after it has committed.
     pub fn flush(&mut self, now: Millis, disk: &mut dyn Storage) -> Vec<Output> {
         self.lag.note_delay(now.saturating_sub(self.next_timer), now);
+        for (from, message) in self.early.take(self.links.era(), now) {
+            self.handle_message(now, disk, from, message);
+        }
         let is_new_round = self.hello_at <= now;
         if is_new_round {
             self.lag.note_round();
