@@ -8,6 +8,7 @@ design" is the document that the project began from. Entries say which of its ch
 - [sets](sets.md), [removing-from-maps](removing-from-maps.md), [tables](tables.md): the types
 - [view-metadata](view-metadata.md): views carry dead dots, not pairs of contexts, and what that cost
 - [engine](engine.md), [sql](sql.md): the operators' speed and memory, and the optimiser
+- [upgrades](upgrades.md): a new SQL file in a running cluster, with no vote and no migration
 - [why](why.md): explaining a row without recording anything
 
 **Counting once**

@@ -40,7 +40,7 @@ impl Early {
     pub fn take(&mut self, era: u64, now: Millis) -> Vec<(EdgeId, Bytes)> {
         let mut readable = Vec::new();
         let is_due = |(until, ..): &mut (Millis, _, _)| *until <= now || era != self.era;
-        while let Some((until, from, message)) = self.messages.pop_front_if(&is_due) {
+        while let Some((until, from, message)) = self.messages.pop_front_if(is_due) {
             self.bytes -= message.len() + OVERHEAD_BYTES;
             readable.extend((now < until).then_some((from, message)));
         }
