@@ -203,6 +203,7 @@ fn an_honest_run_passes_and_each_doctored_record_of_it_fails() {
     let report = world.check(all, &[], |_, _| {});
     assert_eq!(report["passed"], true, "{report}");
     assert_eq!(report["real_phones"], 6);
+    assert!(report["removal_lag_calm_p99_ms"].is_number());
     for figure in ["/syncs_finished", "/cap_lag_p99_ms", "/cohorts/returns/bytes_down_mean"] {
         assert!(report.pointer(figure).unwrap().as_f64() > Some(0.0), "{figure}");
     }

@@ -143,9 +143,8 @@ impl<'a> Replay<'a> {
         if at_ms < 0 { self.start - distance } else { self.start + distance }
     }
 
-    /// Time always moves, as it does for the model in a live run.
     fn set_time(&mut self, at_ms: i64) {
-        self.now = self.time(at_ms).max(self.now + Duration::from_nanos(1));
+        self.now = self.time(at_ms);
         replay_at(self.now);
     }
 
