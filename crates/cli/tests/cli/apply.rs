@@ -177,6 +177,10 @@ fn a_cluster_under_writes_takes_new_files_and_phones_of_every_age_catch_up() {
     );
     while !watch.line().contains(r#""contract":"#) {}
 
+    // Rows that rest on a default are not taken for new, even by an edge that never met the phone.
+    let elsewhere = idle.sync_at(&desk.profile().edges[2]).unwrap().bytes_down;
+    assert!(elsewhere < quiet + 2000, "{elsewhere} bytes, against {quiet} with no change");
+
     let _ = [&busy, &away, &updated].map(sync);
     for old in [&busy, &away] {
         assert_eq!(old.rows("ads").unwrap(), idle.rows("ads").unwrap());
