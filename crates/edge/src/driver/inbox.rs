@@ -3,7 +3,13 @@
 //! The queue has no bound of its own: each event holds a share of a budget. Other edges and
 //! clients have separate budgets, so a storm of devices cannot crowd out replication.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Instant,
+};
 
 use bytes::Bytes;
 use driftwood_protocol::{EdgeId, Request, Response};
@@ -43,11 +49,17 @@ pub(crate) struct Inbox {
     reads: Budget,
     waits: Budget,
     replies: Replies,
+    is_catching_up: Arc<AtomicBool>,
     /// Those that have no answer yet. It refuses none: it only shows when the core is busy.
     open_syncs: Budget,
 }
 
-pub(crate) type Events = Receiver<(Event, Option<Share>)>;
+/// The core's side.
+pub(crate) struct Events {
+    pub queue: Receiver<(Event, Option<Share>)>,
+    /// As of the core's last turn.
+    pub is_catching_up: Arc<AtomicBool>,
+}
 
 pub(crate) enum Event {
     /// This and the next have the time when they arrived.
@@ -83,11 +95,21 @@ pub(super) type Read = Box<dyn FnMut(&mut Committed) -> bool + Send>;
 
 impl Inbox {
     pub fn new() -> (Self, Events) {
-        let (sender, events) = queue();
+        let (sender, queue) = queue();
+        let is_catching_up = Arc::<AtomicBool>::default();
+        let events = Events { queue, is_catching_up: is_catching_up.clone() };
         let [messages, requests, reads, waits, open_syncs] =
             [MESSAGES_BYTES, REQUESTS, READS, WAITS, BUSY_OPEN_SYNCS].map(Budget::new);
         let (sender, replies) = (Arc::new(sender), Replies::default());
-        (Self { sender, messages, requests, reads, waits, replies, open_syncs }, events)
+        (
+            Self { sender, messages, requests, reads, waits, replies, is_catching_up, open_syncs },
+            events,
+        )
+    }
+
+    /// Whether the core was catching up when it last finished a turn.
+    pub fn is_catching_up(&self) -> bool {
+        self.is_catching_up.load(Ordering::Relaxed)
     }
 
     pub fn replies(&self) -> &Replies {

@@ -17,7 +17,7 @@ mod replies;
 use std::{
     collections::BTreeMap,
     ops::ControlFlow,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -125,6 +125,7 @@ impl Driver {
                 }
             }
             self.shell.metrics.group_seconds.observe(began.elapsed().as_secs_f64());
+            self.shell.events.is_catching_up.store(self.edge.is_catching_up(), Ordering::Relaxed);
             self.serve_reads();
             if flow.is_break() {
                 return Ok(());
@@ -136,7 +137,7 @@ impl Driver {
     /// Sleeps until an event or a timer, then handles all that waits. Returns when it woke.
     fn handle_group(&mut self) -> (Instant, ControlFlow<()>) {
         self.shell.hurry = Hurry::default();
-        let mut next = self.shell.events.next(self.rest());
+        let mut next = self.shell.events.queue.next(self.rest());
         let (began, mut count) = (Instant::now(), 0);
         if next.is_some() {
             self.shell.pace.note_turn(began);
@@ -151,7 +152,7 @@ impl Driver {
                 self.shell.pace = Pace::new(began);
                 break;
             }
-            next = self.shell.events.next(Duration::ZERO);
+            next = self.shell.events.queue.next(Duration::ZERO);
         }
         self.shell.metrics.group_events.observe(count.into());
         (began, ControlFlow::Continue(()))
@@ -162,7 +163,7 @@ impl Driver {
         if !self.shell.backlog.is_empty() {
             return Duration::ZERO;
         }
-        self.shell.events.pause(self.shell.pace.pause(Instant::now()));
+        self.shell.events.queue.pause(self.shell.pace.pause(Instant::now()));
         let due_ms = self.edge.next_timer().saturating_sub(self.shell.now());
         Duration::from_millis(due_ms).min(Outage::PROBE_EVERY)
     }

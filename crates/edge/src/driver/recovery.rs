@@ -136,7 +136,7 @@ impl Shell {
             self.reads.clear();
             let until = Instant::now() + 4 * Outage::PROBE_EVERY;
             while let Some(left) = until.checked_duration_since(Instant::now()) {
-                if let Some((Event::Stop, _)) = self.events.next(left) {
+                if let Some((Event::Stop, _)) = self.events.queue.next(left) {
                     return Ok(None);
                 }
             }

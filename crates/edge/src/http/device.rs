@@ -1,6 +1,10 @@
 //! A device's sync: the hot path. The reply's chunks go from the core to TLS without a copy.
 
-use std::{convert::Infallible, time::Instant};
+use std::{
+    convert::Infallible,
+    future,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Extension, Json,
@@ -15,6 +19,7 @@ use axum::{
 use bytes::Bytes;
 use driftwood_protocol::{Caller, Charter, Refusal, Request, Response, Stage, SyncRequest};
 use rand::seq::SliceRandom;
+use tokio::time::sleep;
 
 use super::{Service, Shared, turnstile::Turn};
 use crate::{
@@ -25,6 +30,7 @@ use crate::{
 /// Enough for a device to find a live edge, however large the cluster is.
 const SERVING_LISTED_MAX: usize = 16;
 const RETIRED_LISTED_MAX: usize = 256;
+const CATCHING_UP_PATIENCE: Duration = Duration::from_millis(50);
 
 /// One request of a device's sync
 ///
@@ -82,9 +88,25 @@ pub(super) async fn edges(State(service): Shared) -> Json<EdgeList> {
 async fn answer(service: &Service, caller: Caller, body: Body) -> Result<Vec<Bytes>, Failure> {
     let body = service.receive(body, SyncRequest::BYTES_MAX).await?;
     let request = SyncRequest::decode(&body).map_err(Refusal::from)?;
-    let Response::Synced(chunks) = service.inbox.request(Request::Sync(caller, request)).await?
-    else {
-        unreachable!("a sync is answered by Synced");
+    let wants_lists = !request.downloads.is_empty();
+    let response = tokio::select! {
+        response = service.inbox.request(Request::Sync(caller, request)) => response?,
+        () = is_stuck_catching_up(service), if wants_lists => {
+            return Err(Failure::from(Refusal::CatchingUp).retry_after(0));
+        }
     };
+    let Response::Synced(chunks) = response else { unreachable!("a sync is answered by Synced") };
     Ok(chunks)
+}
+
+/// Ends if a core that has no lists to give is slow to say so. Merging a whole state takes it a
+/// second, which a device had better spend at another edge. Its uploads stay in the core's queue.
+async fn is_stuck_catching_up(service: &Service) {
+    if service.inbox.is_catching_up() {
+        sleep(CATCHING_UP_PATIENCE).await;
+        if service.inbox.is_catching_up() {
+            return;
+        }
+    }
+    future::pending().await
 }

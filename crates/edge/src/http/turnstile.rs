@@ -86,7 +86,7 @@ mod tests {
             inbox.request(Request::Reach(ReadToken::default())).now_or_never();
         }
         assert_eq!(turnstile.pass(&inbox).await.unwrap(), Turn::Missed);
-        drop(events.next(Duration::ZERO));
+        drop(events.queue.next(Duration::ZERO));
         assert_eq!(turnstile.pass(&inbox).await.unwrap(), Turn::Taken);
     }
 

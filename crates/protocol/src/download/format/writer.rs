@@ -41,6 +41,11 @@ impl Writer {
         length(&self.deaths) + self.answers.len() + self.values.bytes() + self.records.bytes()
     }
 
+    /// Makes room for answers.
+    pub fn reserve_answers(&mut self, bytes: usize) {
+        self.answers.reserve(bytes);
+    }
+
     /// Answers the next wanted name.
     pub fn answer(&mut self, value: Option<&Value>) {
         let bytes = value.and_then(string).unwrap_or_default();

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::download::{
     Request,
-    format::{Header, Seen, Writer},
+    format::{Header, Seen, Writer, string},
     request::{Position, Resume},
 };
 
@@ -77,9 +77,13 @@ fn answer_wanted(
     request: &Request,
     budget_bytes: usize,
 ) -> usize {
+    // The values lie all over the heap. Loops that each do one thing let the misses overlap.
+    let values = Vec::from_iter(request.wanted.iter().map(|name| feed.value(name)));
+    let sizes = values.iter().map(|value| value.and_then(string).map_or(0, <[u8]>::len) + 2);
+    writer.reserve_answers(sizes.sum::<usize>().min(budget_bytes));
     let mut answers = 0;
-    for name in request.wanted.iter() {
-        writer.answer(feed.value(name));
+    for value in values {
+        writer.answer(value);
         answers += 1;
         if writer.bytes() >= budget_bytes {
             break;

@@ -24,8 +24,9 @@ type Absences = SmallVec<[Range<u64>; 1]>;
 #[derive(Default)]
 pub(super) struct Values {
     pub shelf: Shelf<Stay>,
-    /// Each value's tick on the shelf, and how many rows use it.
-    present: HashMap<NumberedDot, (u64, u32)>,
+    /// Each value's tick on the shelf, how many rows use it, and the value. After a start, each
+    /// device asks for thousands by name.
+    present: HashMap<NumberedDot, (u64, u32, Value)>,
     /// The last absence of each is still open.
     gone: BTreeMap<NumberedDot, Absences>,
 }
@@ -52,7 +53,7 @@ impl Cargo for Stay {
 impl Values {
     /// Counts one more use of the value with this name, and says whether it is there.
     pub fn use_again(&mut self, name: NumberedDot) -> bool {
-        self.present.get_mut(&name).map(|(_, uses)| *uses += 1).is_some()
+        self.present.get_mut(&name).map(|(_, uses, _)| *uses += 1).is_some()
     }
 
     /// Adds a value that is not there, with its first use.
@@ -63,13 +64,13 @@ impl Values {
         if absences.len() > ABSENCES_MAX {
             absences.remove(1);
         }
-        self.present.insert(name, (tick, 1));
+        self.present.insert(name, (tick, 1, value.clone()));
         self.shelf.push(tick, hash, record, &[], name, Stay { value: value.clone(), absences });
     }
 
     /// Counts one use less.
     pub fn release(&mut self, name: NumberedDot, tick: u64) {
-        let (came, uses) = self.present.get_mut(&name).expect("a row's value is present");
+        let (came, uses, _) = self.present.get_mut(&name).expect("a row's value is present");
         *uses -= 1;
         if *uses == 0 {
             let mut absences = self.shelf.remove(*came).absences;
@@ -86,6 +87,6 @@ impl Values {
 
     /// The value with this name, if a row uses it.
     pub fn named(&self, name: NumberedDot) -> Option<&Value> {
-        self.present.get(&name).map(|&(came, _)| &self.shelf.get(came).cargo.value)
+        self.present.get(&name).map(|(.., value)| value)
     }
 }

@@ -9,6 +9,7 @@ use foldhash::{SharedSeed, fast::SeedableRandomState};
 use super::{
     Entries, Vector,
     entries::{Names, each_marked},
+    vector::Counts,
 };
 use crate::{
     Cell,
@@ -169,6 +170,19 @@ impl Cells {
             }
         }
         entries
+    }
+
+    /// As [`Self::entries`], for numbers that are listed. A few of them cost only their own sorting.
+    pub fn entries_of(&mut self, mut numbers: Vec<(Slot, u64)>) -> Entries {
+        if numbers.len() > self.len() / 64 {
+            let mut all = Counts::zeros(self.len());
+            numbers.into_iter().for_each(|(slot, number)| all.set(slot, number));
+            return self.entries(|slot| all.get(slot));
+        }
+        numbers.sort_by_key(|&(slot, _)| self.cell(slot));
+        let mut cells = CellList::default();
+        numbers.iter().for_each(|&(slot, _)| cells.push(self.cell(slot)));
+        Entries::listed(&cells, &Vec::from_iter(numbers.iter().map(|&(_, number)| number)))
     }
 
     /// The slot and number of each entry that suits the application. Totals only rise, so one that

@@ -45,20 +45,21 @@ impl Floor {
         cells: &mut Cells,
         disk: &mut dyn Storage,
     ) {
-        let mut rises = Counts::zeros(cells.len());
+        let mut rises = Vec::new();
         for (slot, total) in totals {
             if let rise @ 1.. = total.saturating_sub(self.values.get(slot)) {
                 self.values.set(slot, total);
-                rises.set(slot, rise);
+                rises.push((slot, rise));
             }
         }
         // A run begins a log of its own: it may have skipped tallies that its application lacks.
         if self.records == 0 || self.bytes > self.least_bytes.max(GROWTH * self.first_bytes) {
-            rises = self.values.clone();
+            let values = std::mem::take(&mut self.values);
             self.clear(disk);
-            self.values = rises.clone();
+            (rises, self.values) =
+                (values.iter().filter(|&(_, total)| total > 0).collect(), values);
         }
-        self.append(&cells.entries(|slot| rises.get(slot)), disk);
+        self.append(&cells.entries_of(rises), disk);
     }
 
     pub fn clear(&mut self, disk: &mut dyn Storage) {
