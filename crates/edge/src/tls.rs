@@ -1,7 +1,5 @@
 //! TLS for clients, and mutual TLS for links. Only the cluster's own CA is trusted.
 
-mod sealing;
-
 use std::sync::Arc;
 
 use driftwood_protocol::EdgeId;
@@ -112,9 +110,8 @@ pub(crate) fn vouches_for(certificate: &CertificateDer, seat: EdgeId, tenure: u6
 fn provider() -> CryptoProvider {
     let mut provider = aws_lc_rs::default_provider();
     provider.kx_groups = vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1];
-    let preferred = sealing::suite();
-    provider.cipher_suites.retain(|suite| suite.suite() != preferred.suite());
-    provider.cipher_suites.insert(0, preferred);
+    let preferred = aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    provider.cipher_suites.sort_by_key(|suite| *suite != preferred);
     provider
 }
 
