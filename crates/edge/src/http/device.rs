@@ -2,7 +2,7 @@
 
 use std::{
     convert::Infallible,
-    future,
+    future, iter,
     time::{Duration, Instant},
 };
 
@@ -21,7 +21,7 @@ use driftwood_protocol::{Caller, Charter, Refusal, Request, Response, Stage, Syn
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::{Service, Shared, turnstile::Turn};
+use super::{Service, Shared, listener::BUFFER_BYTES, turnstile::Turn};
 use crate::{
     api::{EdgeList, ErrorCode},
     failure::Failure,
@@ -58,7 +58,7 @@ pub(super) async fn sync(
         (CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
         (CONTENT_LENGTH, length.into()),
     ];
-    let chunks = futures_util::stream::iter(chunks.into_iter().map(Ok::<_, Infallible>));
+    let chunks = futures_util::stream::iter(cut_at_writes(chunks).map(Ok::<_, Infallible>));
     let revision = Some(service.charter.borrow().revision()).filter(|&revision| revision > 0);
     let revision = revision.map(|revision| [("edges-revision", HeaderValue::from(revision))]);
     Ok((headers, revision, Body::from_stream(chunks)))
@@ -97,6 +97,20 @@ async fn answer(service: &Service, caller: Caller, body: Body) -> Result<Vec<Byt
     };
     let Response::Synced(chunks) = response else { unreachable!("a sync is answered by Synced") };
     Ok(chunks)
+}
+
+/// The same bytes, with a cut wherever the connection's buffer is full. A chunk that overfilled it
+/// would cost a second, small write, and wake the device twice.
+fn cut_at_writes(chunks: Vec<Bytes>) -> impl Iterator<Item = Bytes> {
+    let (mut chunks, mut rest, mut queued_bytes) = (chunks.into_iter(), Bytes::new(), 0);
+    iter::from_fn(move || {
+        while rest.is_empty() {
+            rest = chunks.next()?;
+        }
+        let chunk = rest.split_to(rest.len().min(BUFFER_BYTES - queued_bytes));
+        queued_bytes = (queued_bytes + chunk.len()) % BUFFER_BYTES;
+        Some(chunk)
+    })
 }
 
 /// Ends if a core that has no lists to give is slow to say so. Merging a whole state takes it a

@@ -33,8 +33,9 @@ const HEADERS_LIMIT: Duration = Duration::from_secs(30);
 /// For a client that has stopped reading.
 const WRITE_LIMIT: Duration = Duration::from_secs(30);
 const LINGER_LIMIT: Duration = Duration::from_secs(5);
-/// For headers, and for a reply's bytes that are queued to be written.
-const BUFFER_BYTES: usize = WRITE_BYTES;
+/// For headers, and for a reply's bytes that are queued to be written. TLS takes it in one write,
+/// with a reply's headers.
+pub(super) const BUFFER_BYTES: usize = WRITE_BYTES - (16 << 10);
 
 /// Serves clients until the service is stopping, then waits for their open requests.
 pub(crate) async fn accept_clients(listener: TcpListener, service: Arc<Service>) {

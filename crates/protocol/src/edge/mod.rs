@@ -429,7 +429,7 @@ impl Edge {
         &self.parts.amendments.charter
     }
 
-    /// Has the next flush bring [`Self::replica`] up to date. Under load it otherwise lags by 0.4 s.
+    /// Has the next flush bring [`Self::replica`] up to date. Under load it otherwise lags by 0.8 s.
     pub fn refresh(&mut self) {
         self.parts.refresh();
     }

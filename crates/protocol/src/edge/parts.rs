@@ -2,7 +2,7 @@
 //!
 //! In a storm each batch touches thousands of totals, and the next touches many of the same. So only
 //! what a client waits for is shown at once: its own batch, where that changes what devices are sent.
-//! The rest is shown a few times a second, with each edit, and whenever a reader asks.
+//! The rest is shown once a round, with each edit, and whenever a reader asks.
 
 use driftwood_lattice::Level;
 

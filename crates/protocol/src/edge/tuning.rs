@@ -37,7 +37,7 @@ pub(super) const ROUND_MS: u64 = 800;
 /// Silence after which a peer counts as unreachable: three lost hellos.
 pub(super) const SILENCE_MS: u64 = 3200;
 /// The longest that a total waits to be shown, if nobody is waiting for it.
-pub(super) const SHOW_MS: u64 = 400;
+pub(super) const SHOW_MS: u64 = ROUND_MS;
 /// After which an unanswered message counts as lost.
 pub(super) const RETRY_MS: u64 = 1000;
 /// After which a client's batch is tried at another edge, so that one paused peer costs little.
