@@ -15,7 +15,7 @@ use bytes::Bytes;
 
 use crate::tls::WRITE_BYTES;
 
-const ALL_BYTES: usize = 64 << 20;
+const ALL_BYTES: usize = 48 << 20;
 /// With less room than this, a sync is refused before the work rather than after.
 const SPARE_BYTES: usize = ALL_BYTES / 8;
 

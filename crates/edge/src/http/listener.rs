@@ -101,6 +101,17 @@ async fn serve(
 ) -> io::Result<()> {
     let turn = service.turnstile.pass(&service.inbox).await;
     let turn = turn.inspect_err(|_| _ = service.metrics.turned_away_connections.inc())?;
+    // Boxed, so that the thousands who may wait at the turnstile are small.
+    Box::pin(converse(stream, router, turn, guest, service)).await
+}
+
+async fn converse(
+    stream: TcpStream,
+    router: Router,
+    turn: Turn,
+    guest: &Guest,
+    service: &Service,
+) -> io::Result<()> {
     let stream = service.network.admit_client(network::stream(stream)?);
     let socket = Socket::new(stream, service.metrics.client_wire.clone(), None, WRITE_LIMIT);
     let tls = service.keyring.keys().tls.clients.clone();

@@ -19,7 +19,7 @@ use crate::{driver::Inbox, socket::within};
 const WAIT_LIMIT: Duration = Duration::from_millis(750);
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// Refusals over TLS are this far apart, after a first burst.
-const REFUSAL_GAP: Duration = Duration::from_micros(2500);
+const REFUSAL_GAP: Duration = Duration::from_millis(5);
 const REFUSAL_BURST: u32 = 32;
 
 /// The queue of connections that have not begun their handshakes.

@@ -69,7 +69,6 @@ impl Server {
             .worker_threads(options.network_threads.map_or(1, NonZero::get))
             .max_blocking_threads(4)
             .thread_name("network")
-            .on_thread_start(yield_to_core)
             .enable_all()
             .build()?;
         let entered = runtime.enter();
@@ -213,15 +212,6 @@ async fn keep_file_current(folder: ClusterFolder, mut charters: watch::Receiver<
 fn load_app(path: &Path) -> Result<Arc<App>, ServeError> {
     let app = App::from_sql(&cluster::read(path)?);
     app.map(Arc::new).map_err(|error| ServeError::Sql(path.to_owned(), Box::new(error)))
-}
-
-/// On one processor, lets the core finish a turn before the network's thread goes on. Other edges
-/// wait for that turn, and each switch costs it its cache. Only Linux has a priority for each thread.
-fn yield_to_core() {
-    #[cfg(target_os = "linux")]
-    if thread::available_parallelism().is_ok_and(|count| count.get() == 1) {
-        _ = rustix::process::nice(6);
-    }
 }
 
 fn open_store(data: &Path, options: &ServeOptions) -> Result<Store, ServeError> {
