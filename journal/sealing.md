@@ -60,7 +60,11 @@ copy of a mate's disk is an old disk like any other.
 in doubt must be in each keeper's report, once. Then every edge is wiped in turn. Where the loss came in a quiet moment, later counts must add up exactly.
 `--restores` takes snapshots up to 2 s apart under traffic. SEALRESULT
 
-Neither copies a phone across a whole restore. A copy may hold updates that its original has reported as lost. They then count at most once, and perhaps at only some keepers.
+The first 2,000 histories with a seal found one bug, twice (seeds 1452 and 1530). The edge that made the seal got its old disk back before the seal had spread. The
+ledger lived again for a moment, and released a phone that had already been told of the seal. Its updates were counted, but not reported. Now only an edge that has
+the seal can release such a phone.
+
+No history copies a phone across a whole restore. A copy may hold updates that its original has reported as lost. They then count at most once, and perhaps at only some keepers.
 
 ## Two stops that stay
 

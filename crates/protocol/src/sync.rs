@@ -67,7 +67,7 @@ pub struct SyncReply {
 }
 
 /// What became of an [`Upload`]. Whatever it says, the updates are on this edge's disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// These updates are on two edges' disks. It says nothing of the writer's earlier ones.
     pub safe: bool,

@@ -177,7 +177,7 @@ impl Device {
             self.conclude(disk);
             return Ok(());
         }
-        let received = (self.receive_receipts(disk, session, exchange, &reply.receipts))
+        let received = (self.receive_receipts(disk, session, exchange, reply))
             .and_then(|()| self.receive_version(disk, session, reply))
             .and_then(|()| self.receive_pieces(disk, session, exchange, reply));
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
@@ -195,12 +195,16 @@ impl Device {
         disk: &mut dyn Storage,
         session: &mut Session,
         exchange: &Exchange,
-        receipts: &[Receipt],
+        reply: &SyncReply,
     ) -> Result<(), DeviceError> {
         let outbox = &mut self.record.outbox;
         for ((upload, &end), &receipt) in
-            exchange.request.uploads.iter().zip(&exchange.ends).zip(receipts)
+            exchange.request.uploads.iter().zip(&exchange.ends).zip(&reply.receipts)
         {
+            // An edge that lacks the seal would release the device from what nobody has recorded.
+            let is_sealed = outbox.stream(upload.nonce).is_some_and(|stream| stream.is_sealed);
+            let is_void = is_sealed && !reply.sealed.contains(&upload.ledger);
+            let receipt = if is_void { Receipt::default() } else { receipt };
             outbox.note(disk, upload.nonce, (upload.base.seq, end), receipt)?;
             let Some(stream) = outbox.stream(upload.nonce) else { continue };
             // What was safe can still be lost, one disk after another. Then only the device has it.

@@ -9,6 +9,8 @@ use crate::{
 pub(super) struct Delivery {
     id: BatchId,
     forked: bool,
+    /// Whether its ledger was sealed when it came.
+    was_sealed: bool,
     /// For another ledger's batch: this edge's totals reflect it only once a keeper has answered.
     inquiry: Option<Inquiry>,
     answer: Option<Standing>,
@@ -49,7 +51,7 @@ impl Delivery {
             let untried = parts.ledgers.keepers_to_try(id.ledger, io).into_iter().rev().collect();
             Inquiry { batch, untried, asked: None }
         });
-        Self { id, forked, inquiry, answer: None }
+        Self { id, forked, was_sealed: parts.ledgers.is_sealed(id.ledger), inquiry, answer: None }
     }
 
     /// Takes its keeper's answer if that is among `answers`, or else tries the next keeper in time.
@@ -82,6 +84,10 @@ impl Delivery {
     }
 
     pub fn receipt(&self, ledgers: &Ledgers) -> Receipt {
+        if self.was_sealed != ledgers.is_sealed(self.id.ledger) {
+            // A keeper's answer from before the seal would pass for one from after it.
+            return Receipt::default();
+        }
         let own = ledgers.standing(self.id, self.forked);
         let standing = own.filter(|_| ledgers.speaks_for(self.id.ledger)).or(self.answer);
         Receipt { safe: ledgers.is_safe(self.id), standing }
