@@ -46,6 +46,13 @@ stands above the ledger, and the next updates of that key do not move it, though
 So every message with totals waits until the batches under it are on a second disk. If no mate answers, any
 other edge stands in. It costs a report one round trip, and only under load.
 
+## Safe behind a gap
+
+A keeper once called a batch safe as soon as a mate had it on disk. Seed 2562 of `sim --upgrades` showed that this is too soon: the mate lacked the writer's batch
+before it, whose second copy had been wiped. One more lost disk, and the later batch could never count. Now a keeper that has counted a batch waits until a mate
+has counted it too. Our first fix held back the batch's totals as well, and deadlocked: a wiped mate needs an answer with totals in it to close its gap. The fixed
+seeds caught that at once. A stand-in still holds only the one batch, so there it remains a case of two lost disks.
+
 ## A roaming phone's own batch
 
 The list must reflect the phone's own batch, but a carrier's totals hear of it only a second later, through

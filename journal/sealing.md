@@ -66,6 +66,17 @@ the seal can release such a phone.
 
 No history copies a phone across a whole restore. A copy may hold updates that its original has reported as lost. They then count at most once, and perhaps at only some keepers.
 
+A reviewer and the audit then found five more faults, which these histories do not reach. Each now has a test, but the second.
+
+- A backup could copy a keeper that had been left behind without knowing it. It now takes only keepers that can fold.
+- A batch that one snapshot only carried could race with the filler of the same gap. Each ledger now comes whole from one snapshot, with nothing else.
+- One edge from before a restore could raise the totals again. It now stops.
+- A phone could be told "safe" before any keeper had filled its gap.
+- A restore went back to the backup's layout, and phones of newer ledgers were stuck for good. It now keeps the layout.
+
+We planted a bug that makes a sealed book publish its doubts, and no check caught it. None can: totals merge by max, and the doubts are a lower bound too, so
+nothing is doubled. We dropped that mutant. Another, for pacts, did not compile as first written, and became `any-mate-vouches`.
+
 ## Two stops that stay
 
 **A new cluster.** A keeper that has never caught up looks like a wiped one, so two lost disks can end a ledger. A mark on a newborn disk would not help: a

@@ -141,6 +141,7 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
         ("ledger_writers", "Writers with a mark in the ledgers kept here", writers),
         ("unfolded_batches", "Batches that some keeper may still lack", unfolded),
         ("carried_batches", "Batches held for other ledgers", status.carried_batches),
+        ("stray_batches", "Batches held for ledgers that do not exist", status.stray_batches),
         ("unsafe_batches", "Batches on no other edge's disk", status.unsafe_batches),
         ("unsafe_edits", "Edits on no other edge's disk", status.unsafe_edits),
     ] {

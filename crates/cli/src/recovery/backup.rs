@@ -1,7 +1,7 @@
 //! `driftwood backup`: a snapshot of one whole keeper of each ledger. Each has all the tables too.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -28,17 +28,20 @@ pub struct Options {
     /// A folder that does not exist yet.
     #[arg(value_name = "DIR")]
     backup: PathBuf,
+    /// Also copy keepers that reach no mate, and so may lack something that was folded.
+    #[arg(long)]
+    anyway: bool,
     #[command(flatten)]
     site: Site,
 }
 
-pub fn run(Options { backup, site }: &Options) -> Result<()> {
+pub fn run(Options { backup, anyway, site }: &Options) -> Result<()> {
     let (mut folder, began_ms, began) = (site.folder()?, now_ms(), Instant::now());
     let profile = folder.administrator()?;
     let mut client = Client::starting_at(&profile, 0)?;
     let charter = client.charter()?;
     ensure!(charter.layout.is_settled(), "seats are moving; finish that change first");
-    let sources = choose_sources(&survey::take(&profile, &ProgressBar::hidden())?)?;
+    let sources = choose_sources(&survey::take(&profile, &ProgressBar::hidden())?, *anyway)?;
     fs::create_dir(backup).with_context(|| format!("cannot make {}", backup.display()))?;
 
     let style = ProgressStyle::with_template("{bar:40} {pos} of {len} snapshots, {eta} left")?;
@@ -71,16 +74,24 @@ pub fn run(Options { backup, site }: &Options) -> Result<()> {
 }
 
 /// The edges to copy, each with the ledgers that it is chosen for.
-fn choose_sources(survey: &ClusterStatus) -> Result<BTreeMap<u16, Vec<u16>>> {
+fn choose_sources(survey: &ClusterStatus, anyway: bool) -> Result<BTreeMap<u16, Vec<u16>>> {
     let well = survey.edges.iter().filter(|edge| edge.trouble.is_none());
-    let well = BTreeSet::from_iter(well.map(|edge| edge.edge));
+    let books = well
+        .flat_map(|edge| &edge.status)
+        .flat_map(|it| it.ledgers.iter().map(|book| (it.edge, book)));
+    let books = Vec::from_iter(books);
     let mut sources = BTreeMap::<_, Vec<_>>::new();
     for (&id, ledger) in &survey.ledgers {
-        let lacking = &(&ledger.recovering | &ledger.behind) | &ledger.destroyed;
-        let whole = &(&ledger.keepers & &well) - &lacking;
-        let edge = whole.iter().find(|edge| sources.contains_key(*edge)).or(whole.last());
-        let edge = edge
-            .with_context(|| format!("no keeper has all of ledger {id}; see `driftwood status`"))?;
+        // A keeper that is cut off cannot know that its mates have folded without it.
+        let whole = books.iter().filter(|(edge, book)| {
+            book.ledger == id && (book.folding || anyway) && !ledger.behind.contains(edge)
+        });
+        let best = whole.max_by_key(|(edge, book)| {
+            (book.folding, book.writers > 0, sources.contains_key(edge))
+        });
+        let (edge, _) = best.with_context(|| {
+            format!("no keeper is known to have all of ledger {id}; see `driftwood status`, or use --anyway")
+        })?;
         sources.entry(*edge).or_default().push(id);
     }
     Ok(sources)

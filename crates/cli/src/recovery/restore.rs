@@ -6,11 +6,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftwood_edge::cluster::ClusterFolder;
-use driftwood_protocol::{EdgeId, prepare_restored};
+use driftwood_lattice::Lattice;
+use driftwood_protocol::{Charter, EdgeId, copy_ledger, prepare_restored};
 use driftwood_store::{Options as StoreOptions, Store};
 use indicatif::{ProgressBar, ProgressIterator};
 use serde_json::json;
+use tempfile::TempDir;
 
 use super::{
     Site,
@@ -40,19 +41,19 @@ pub struct Options {
 pub fn run(Options { backup, edge, all, data, site }: &Options) -> Result<()> {
     let (folder, manifest) = (site.folder()?, Manifest::load(backup)?);
     ensure!(manifest.cluster == folder.file().id, "this is a backup of another cluster");
-    let (seats, restoration) = match *edge {
-        Some(seat) => {
-            ensure!(manifest.layout.edges().count() > 1, "this is the only edge; use --all");
-            (vec![seat], 0)
-        }
-        None => {
-            check_is_lost(&folder, &manifest)?;
-            (
-                manifest.layout.edges().map(|it| it.0).collect(),
-                now_ms().max(manifest.restoration + 1),
-            )
-        }
-    };
+    let mut since = folder.file().charter().joined(&manifest.layout.clone().into());
+    let mut seats = Vec::from_iter(since.layout.edges().map(|it| it.0));
+    if let Some(seat) = *edge {
+        ensure!(seats.contains(&seat), "the cluster has no edge {seat}");
+        ensure!(seats.len() > 1, "this is the only edge; use --all");
+        seats = vec![seat];
+    } else {
+        // A ledger that lives on would be told to skip updates that it has.
+        let survey = survey::take(&folder.administrator()?, &ProgressBar::hidden())?;
+        let is_lost = survey.edges.iter().all(|edge| edge.status.is_none());
+        ensure!(is_lost, "some edges still run; stop them all, or restore with --edge");
+        since.restoration = now_ms().max(manifest.restoration + 1);
+    }
     let target = |&seat: &u16| match data {
         Some(data) if *all => data.join(seat.to_string()),
         data => data.clone().unwrap_or_else(|| folder.data_path(seat)),
@@ -64,7 +65,7 @@ pub fn run(Options { backup, edge, all, data, site }: &Options) -> Result<()> {
     }
     let progress = ProgressBar::new(seats.len() as u64);
     for (&seat, target) in seats.iter().zip(&targets).progress_with(progress) {
-        restore(backup, source(&manifest, seat)?, seat, restoration, target)?;
+        restore(backup, &manifest, EdgeId(seat), &since, target)?;
     }
     let next = match edge {
         Some(_) => {
@@ -80,43 +81,36 @@ pub fn run(Options { backup, edge, all, data, site }: &Options) -> Result<()> {
         .print(site.json)
 }
 
-/// A ledger that lives on would be told to skip updates that it has.
-fn check_is_lost(folder: &ClusterFolder, manifest: &Manifest) -> Result<()> {
-    let survey = survey::take(&folder.administrator()?, &ProgressBar::hidden())?;
-    let running = survey.edges.iter().find(|edge| edge.status.is_some());
-    ensure!(running.is_none(), "some edges still run; stop them all, or restore with --edge");
-    ensure!(
-        folder.file().ledgers == manifest.layout,
-        "the layout has changed since the backup; copy its cluster.toml into the cluster's folder first"
-    );
-    Ok(())
-}
-
-/// The snapshot with the most of the ledgers that `seat` keeps, the edge's own if there is one.
-fn source(manifest: &Manifest, seat: u16) -> Result<&Snapshot> {
-    let kept = Vec::from_iter(manifest.layout.ledgers_of(EdgeId(seat)).map(|it| it.0));
-    let worth = |it: &&Snapshot| {
-        (it.edge == seat, kept.iter().filter(|id| it.ledgers.contains(id)).count())
-    };
-    manifest.snapshots.iter().max_by_key(worth).context("the backup is empty")
-}
-
-/// The folder appears whole, or not at all.
+/// The folder appears whole, or not at all. A ledger that is newer than the backup starts empty.
 fn restore(
     backup: &Path,
-    snapshot: &Snapshot,
-    seat: u16,
-    restoration: u64,
+    manifest: &Manifest,
+    seat: EdgeId,
+    since: &Charter,
     target: &Path,
 ) -> Result<()> {
     let target = std::path::absolute(target)?;
     let parent = target.parent().context("the data folder cannot be the root")?;
     fs::create_dir_all(parent)?;
-    let (draft, witnesses) = (tempfile::tempdir_in(parent)?, tempfile::tempdir()?);
-    snapshot.copy(backup, draft.path())?;
-    let mut store =
-        Store::open(draft.path(), StoreOptions { witness_folder: witnesses.path().into() })?;
-    prepare_restored(&mut store, EdgeId(seat), restoration)?;
+    let witnesses = tempfile::tempdir()?;
+    let open = |snapshot: &Snapshot| -> Result<(Store, TempDir)> {
+        let copy = tempfile::tempdir_in(parent)?;
+        snapshot.copy(backup, copy.path())?;
+        let options = StoreOptions { witness_folder: witnesses.path().into() };
+        Ok((Store::open(copy.path(), options)?, copy))
+    };
+    let source = |ledger: u16| manifest.snapshots.iter().find(|it| it.ledgers.contains(&ledger));
+    let sources =
+        Vec::from_iter(since.layout.ledgers_of(seat).filter_map(|it| Some((it, source(it.0)?))));
+    let first = sources.first().map(|&(_, snapshot)| snapshot).or(manifest.snapshots.first());
+    let (mut store, draft) = open(first.context("the backup is empty")?)?;
+    prepare_restored(&mut store, since)?;
+    for (ledger, snapshot) in sources {
+        let (mut source, _copy) = open(snapshot)?;
+        copy_ledger(ledger, &mut source, &mut store);
+        // That is how a store reports a read that failed.
+        source.commit()?;
+    }
     store.commit()?;
     drop(store);
     fs::rename(draft.path(), &target)

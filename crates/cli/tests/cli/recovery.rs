@@ -58,7 +58,8 @@ impl Site {
         self.desk.run(&format!("token {name} --role phone --home {} --save {name}.toml", seat / 3));
         let Profile { mut edges, ca, token } =
             Profile::load(&self.desk.path(&format!("{name}.toml"))).unwrap();
-        edges.rotate_left(seat);
+        let first = seat % edges.len();
+        edges.rotate_left(first);
         let mut config = Config::new(App::from_sql(PINECREST).unwrap(), edges, ca, token);
         config.store.witness_folder = self.desk.path("witnesses");
         let phone = Device::open(self.desk.path(name), config).unwrap();
@@ -269,4 +270,29 @@ fn a_ledger_that_is_restored_alone_is_found_short_and_sealed_without_masking() {
     bytes[5000] ^= 1;
     fs::write(&file, bytes).unwrap();
     site.desk.fails("restore saved --edge 2 --data elsewhere", "is damaged");
+}
+
+#[test]
+fn a_backup_from_before_a_seal_counts_the_phones_of_newer_ledgers_and_shuts_out_an_old_disk() {
+    let mut site = Site::new(3);
+    add_singly(&site.desk.profile(), 0, 20);
+    site.desk.run("backup saved");
+    site.desk.run("ledger seal 0 --anyway");
+    let phone = site.phone("newcomer", 3);
+    phone.add("impressions", 7, 100).unwrap();
+    drain(&phone);
+    phone.add("impressions", 7, 3).unwrap();
+
+    site.destroy(0..2);
+    eventually(|| site.ledger(1)["folding"] == false);
+    site.desk.fails("backup lacking", "no keeper is known to have all of ledger");
+    site.kill(2);
+    fs::rename(site.desk.path("driftwood-cluster/data/2"), site.desk.path("old")).unwrap();
+    site.desk.run("restore saved --all");
+    site.start(0..2);
+    let serve = "serve app.sql --cluster driftwood-cluster --edge 2 --data old";
+    site.desk.fails(serve, "from before the cluster was restored");
+    site.start([2]);
+    drain(&phone);
+    site.assert_counts(7, 23);
 }

@@ -56,6 +56,8 @@ pub struct EdgeStatus {
     pub ledgers: Vec<LedgerStatus>,
     /// Batches that it holds for other ledgers.
     pub carried_batches: usize,
+    /// Those of them whose ledgers are not in the layout.
+    pub stray_batches: usize,
     /// Batches that are on no other edge's disk yet.
     pub unsafe_batches: usize,
     /// Edits that are on no other edge's disk yet.

@@ -92,6 +92,9 @@ impl Shell {
     /// Tells the rest of the shell if the charter has changed. Fails if it replaces this machine.
     pub(super) fn publish_charter(&self, edge: &Edge) -> Result<(), ServeError> {
         let Identity { charter, seat, tenure, .. } = &self.identity;
+        if edge.is_outlived() {
+            return Err(ServeError::Outlived);
+        }
         if Arc::ptr_eq(&charter.borrow(), edge.charter()) {
             return Ok(());
         }

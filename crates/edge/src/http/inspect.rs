@@ -166,6 +166,7 @@ impl Service {
             silent: links(false),
             ledgers: ledgers.collect(),
             carried_batches: core.carried_batches,
+            stray_batches: core.stray_batches,
             unsafe_batches: core.unsafe_batches,
             unsafe_edits: core.unsafe_edits,
             progress,

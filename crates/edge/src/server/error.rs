@@ -30,6 +30,11 @@ pub enum ServeError {
         "edge {0} has been replaced, or has retired; keep this one stopped, or add it as a new edge"
     )]
     Replaced(u16),
+    /// The cluster has been restored from a backup, and this edge was not.
+    #[error(
+        "this edge's data is from before the cluster was restored; start it on an empty folder"
+    )]
+    Outlived,
     /// Nothing is wrong: an administrator has had it stop, for its supervisor to start it again.
     #[error("stopped at an administrator's request")]
     AskedToStop,

@@ -273,7 +273,7 @@ impl Process {
                 Err(
                     Refusal::BehindToken | Refusal::IssuerSilent(_) | Refusal::IssuerReplaced(_),
                 ) => true,
-                Err(Refusal::Sealed(_) | Refusal::NotDestroyed(_)) => true,
+                Err(Refusal::Sealed(_) | Refusal::NotDestroyed(_)) => mix.has_a_seal,
                 Err(Refusal::BehindVersion | Refusal::BehindStamp | Refusal::UnknownRelation) => {
                     mix.has_upgrades
                 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use driftwood_flow::{App, RelationId, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
@@ -258,6 +258,7 @@ impl World {
         let clock = self.rng.random_range(0..3_600_000);
         phone.device.receive(clock, &mut phone.folder.disk, &mut session, &exchange, &reply)?;
         if phone.device.has_started_over() {
+            ensure!(self.record.is_restored, "phone {number} forgets its views, with no restore");
             if phone.folder.disk.commit().is_ok() {
                 phone.folder.reading = Reading::default();
             }

@@ -4,7 +4,7 @@
 //! phone still holds, must then count exactly once. So must every later write.
 
 use anyhow::{Context, Result};
-use driftwood_protocol::{EdgeId, prepare_restored};
+use driftwood_protocol::{Charter, EdgeId, copy_ledger, prepare_restored};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
@@ -34,8 +34,7 @@ impl World {
         // A restore takes longer than any message or reply is under way.
         self.run_for(12_000)?;
         for edge in self.layout.edges() {
-            let ledger = self.layout.ledgers_of(edge).next().context("it keeps no ledger")?;
-            self.restore_edge(edge, snapshots[usize::from(ledger.0)].clone())?;
+            self.restore_edge(edge, &mut snapshots)?;
         }
         self.excuse_what_is_lost(backed_up);
 
@@ -46,8 +45,15 @@ impl World {
         self.heal_and_judge()
     }
 
-    pub fn restore_edge(&mut self, edge: EdgeId, mut disk: Disk) -> Result<()> {
-        prepare_restored(&mut disk, edge, 1)?;
+    /// There is one of `snapshots` for each ledger.
+    pub fn restore_edge(&mut self, edge: EdgeId, snapshots: &mut [Disk]) -> Result<()> {
+        let first = self.layout.ledgers_of(edge).next().context("it keeps no ledger")?;
+        let mut disk = snapshots[usize::from(first.0)].clone();
+        prepare_restored(&mut disk, &Charter { restoration: 1, ..Charter::default() })?;
+        for ledger in self.layout.ledgers_of(edge) {
+            copy_ledger(ledger, &mut snapshots[usize::from(ledger.0)], &mut disk);
+        }
+        self.record.is_restored = true;
         _ = disk.commit();
         let node = self.node(edge);
         (node.disk, node.reading, node.stopped) = (disk.backup(), Reading::default(), 0);
@@ -65,7 +71,6 @@ impl World {
                 claim.told = Told::Nothing;
             }
         }
-        self.record.is_restored = true;
         self.drop_token();
     }
 }

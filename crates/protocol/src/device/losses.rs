@@ -16,12 +16,12 @@ impl Device {
     ) -> Result<bool, OpenError> {
         let record = &mut self.record;
         record.homing.flee(&reply.sealed, &reply.homes);
-        let is_sealed = record.outbox.seal(disk, &reply.sealed)?;
         let is_restored = record.restoration.is_some_and(|known| known < reply.restoration);
         if is_restored {
             record.outbox.note_restoration(disk)?;
             self.start_over(disk)?;
         }
+        let is_sealed = self.record.outbox.seal(disk, &reply.sealed)?;
         self.record.restoration = self.record.restoration.max(Some(reply.restoration));
         Ok(is_sealed || is_restored)
     }

@@ -58,9 +58,18 @@ impl Outbox {
         Ok(is_news)
     }
 
-    /// Every ledger has gone back to a backup.
+    /// Every ledger has gone back to a backup, perhaps to before it was sealed.
     pub fn note_restoration(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
-        self.streams.iter_mut().try_for_each(|stream| stream.note_loss(disk))
+        for stream in &mut self.streams {
+            stream.note_loss(disk)?;
+            let end = stream.offset + stream.head.seq;
+            let doubt = self.doubts.iter_mut().find(|(_, last)| stream.is_sealed && *last == end);
+            if let Some((_, last)) = doubt.filter(|_| !stream.is_folded()) {
+                *last = stream.offset + stream.folded;
+            }
+            stream.is_sealed = false;
+        }
+        Ok(())
     }
 
     /// Takes in the receipt for the updates of stream `nonce` above `base`, up to `end`.
@@ -83,7 +92,11 @@ impl Outbox {
             stream.fold(disk, standing.folded);
         }
         // Safe includes all that came before, and what was folded cannot be sent again.
-        let has_gap = receipt.standing.is_some_and(|it| it.applied.seq < stream.folded);
+        // After a loss, only a keeper can say that the gap has been filled.
+        let has_gap = match receipt.standing {
+            Some(standing) => standing.applied.seq < stream.folded,
+            None => stream.lost_up_to.is_some_and(|lost| lost.seq > 0),
+        };
         if receipt.safe && base <= stream.safe && !has_gap {
             stream.safe = end.clamp(stream.safe, stream.head.seq);
         }

@@ -115,6 +115,10 @@ impl Edge {
             self.parts.amendments.foreign = Some(other.digest());
             return;
         }
+        if other.restoration > self.charter().restoration && !self.parts.tree.is_empty() {
+            self.is_outlived = true;
+            return;
+        }
         let Some(before) = self.parts.amendments.merge(other, disk) else { return };
         *self.counts.events.entry("charters_amended").or_default() += 1;
         self.hello_at = now;

@@ -22,9 +22,15 @@ impl Edge {
         self.charter().layout.is_retired(self.identity.seat)
     }
 
-    /// Whether another machine has been given this edge's seat.
+    /// Whether its disk is from before a restore of the whole cluster. Its totals would hide later
+    /// counts, so it does nothing more.
+    pub fn is_outlived(&self) -> bool {
+        self.is_outlived
+    }
+
+    /// Whether another machine or disk has been given this edge's seat.
     pub fn is_replaced(&self) -> bool {
-        self.charter().roster.tenure(self.identity.seat) != self.identity.tenure
+        self.is_outlived || self.charter().roster.tenure(self.identity.seat) != self.identity.tenure
     }
 
     /// For a retired edge: learns what it can from a message, and says whether to handle it too.

@@ -42,7 +42,7 @@ use message::{Answer, Envelope, Hello, Message};
 use parts::Parts;
 pub use read_token::ReadToken;
 pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stamp, Write};
-pub use restoring::prepare_restored;
+pub use restoring::{copy_ledger, prepare_restored};
 pub use status::{LedgerStatus, Status};
 use tree::{Reports, Tree};
 pub use tuning::Tuning;
@@ -74,6 +74,8 @@ pub struct Edge {
     heirs: Heirs,
     tuning: Tuning,
     counts: Counts,
+    /// The cluster has been restored from a backup, and this disk is from before that.
+    is_outlived: bool,
     opened_at: Millis,
     hello_at: Millis,
     next_timer: Millis,
@@ -171,6 +173,7 @@ impl Edge {
             heirs: Heirs::default(),
             tuning,
             counts,
+            is_outlived: false,
             opened_at: now,
             hello_at: now,
             next_timer: now,
@@ -488,6 +491,7 @@ impl Edge {
             catching_up: self.identity.catching_up,
             links: links.into_iter().map(|edge| (edge, self.links.is_alive(edge, now))).collect(),
             carried_batches: batches - ledgers.iter().map(|l| l.unfolded_batches).sum::<usize>(),
+            stray_batches: self.parts.ledgers.stray_count(),
             ledgers,
             unsafe_batches,
             unsafe_edits: self.parts.edits.lone_count(),

@@ -1,30 +1,36 @@
-//! Making a copy of one edge's disk fit for any seat of the same cluster.
+//! Making a disk for any seat of a cluster, out of snapshots of other edges' disks.
 //!
-//! The copy is an old disk like any other: the edge takes new names, and catches up. It keeps no
-//! totals that it heard from others, since copies of different moments would mask each other's counts.
+//! The result is an old disk like any other: the edge takes new names, and catches up. Snapshots are
+//! of different moments, so it keeps nothing that one of them had only heard or carried. Each ledger
+//! comes whole from one snapshot, and so is the same at all its keepers.
 
-use super::{ledger, tree::Tree};
-use crate::{Charter, EdgeId, OpenError, Storage, storage::Space, wire};
+use driftwood_lattice::Lattice;
 
-/// Prepares `disk` for `seat`. A commit must follow, and no witness may vouch for it.
+use super::tree::Tree;
+use crate::{Charter, LedgerId, OpenError, Storage, storage::Space, wire};
+
+const LEDGER_SPACES: [Space; 3] = [Space::Ledgers, Space::Marks, Space::Batches];
+
+/// Leaves the tables and the charter on `disk`, and merges `since` into that. Then
+/// [copy](copy_ledger) each ledger that the seat keeps, and commit. No witness may vouch for it.
 ///
-/// If every edge is restored, give them all one `restoration`, above any before it. Ledgers then stop
-/// waiting for what was folded after the backup, and devices forget their views. Otherwise give 0.
-pub fn prepare_restored(
-    disk: &mut dyn Storage,
-    seat: EdgeId,
-    restoration: u64,
-) -> Result<(), OpenError> {
+/// If every edge is restored, give `since` a `restoration` above any before it. Ledgers then stop
+/// waiting for what was folded after the backup, and devices forget their views.
+pub fn prepare_restored(disk: &mut dyn Storage, since: &Charter) -> Result<(), OpenError> {
     let record = disk.get(&Space::Charter.key(&[])).and_then(|it| wire::decode(&it).ok());
-    let mut charter: Charter = record.ok_or(OpenError::Damaged("charter"))?;
-    let layout = &charter.layout;
-    layout.stage(seat).ok_or(OpenError::NoSuchSeat(seat))?;
-    for id in layout.ledgers().filter(|&id| !layout.keepers(id).contains(&seat)) {
-        ledger::erase_book(id, disk);
+    let charter: Charter = record.ok_or(OpenError::Damaged("charter"))?;
+    disk.put(&Space::Charter.key(&[]), &wire::encode(&charter.joined(since)));
+    for space in LEDGER_SPACES.into_iter().chain([Space::Edge]) {
+        disk.delete_prefix(&space.key(&[]));
     }
-    disk.delete_prefix(&Space::Edge.key(&[]));
     Tree::erase(disk);
-    charter.restoration = charter.restoration.max(restoration);
-    disk.put(&Space::Charter.key(&[]), &wire::encode(&charter));
     Ok(())
+}
+
+/// Copies `ledger` from a snapshot of one of its keepers.
+pub fn copy_ledger(ledger: LedgerId, snapshot: &mut dyn Storage, disk: &mut dyn Storage) {
+    for space in LEDGER_SPACES {
+        snapshot
+            .scan(&space.key(&[&ledger.0.to_be_bytes()]), &mut |key, value| disk.put(key, value));
+    }
 }

@@ -17,6 +17,8 @@ pub struct Status {
     pub ledgers: Vec<LedgerStatus>,
     /// Batches that it holds for other ledgers.
     pub carried_batches: usize,
+    /// Those of them whose ledgers are not in the layout.
+    pub stray_batches: usize,
     /// Batches that are on no other edge's disk yet.
     pub unsafe_batches: usize,
     /// Edits that are on no other edge's disk yet.
@@ -52,6 +54,8 @@ pub struct LedgerStatus {
     pub partner: Option<EdgeId>,
     /// Whether that pact is in force, so that batches cannot pile up.
     pub is_bound: bool,
+    /// A mate has said that this keeper lacks something, and it has yet to get that.
+    pub is_behind: bool,
     /// The mates that lack something that was folded without them.
     pub behind: Vec<EdgeId>,
     /// By how much, summed over its keys, the ledger's published totals exceed what is counted here.
@@ -69,6 +73,6 @@ impl LedgerStatus {
             Some(partner) => self.is_bound && !self.silent.contains(&partner),
             None => self.silent.is_empty(),
         };
-        has_witnesses && self.awaited.is_empty() && !self.destroyed
+        has_witnesses && self.awaited.is_empty() && !self.is_behind && !self.destroyed
     }
 }

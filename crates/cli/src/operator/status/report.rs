@@ -36,6 +36,7 @@ pub fn text(survey: &ClusterStatus, shows_all: bool) -> String {
         ),
         (!survey.digests.is_empty()).then(|| digests_table(&survey.digests)),
         advice(&ledgers),
+        strays(survey),
     ];
     Vec::from_iter(sections.into_iter().flatten()).join("\n\n")
 }
@@ -61,6 +62,18 @@ fn summary(survey: &ClusterStatus) -> String {
             )
         }
     }
+}
+
+/// No shortfall, since any device can make one up.
+fn strays(survey: &ClusterStatus) -> Option<String> {
+    let count: usize =
+        survey.edges.iter().flat_map(|edge| &edge.status).map(|it| it.stray_batches).sum();
+    (count > 0).then(|| {
+        format!(
+            "Batches that wait for ledgers that do not exist: {count}. If the cluster was larger \
+             before a restore, `driftwood cluster grow` it again, and they will count."
+        )
+    })
 }
 
 /// What to do about the first few of `ledgers` that need anything.

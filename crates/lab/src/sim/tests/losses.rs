@@ -28,11 +28,11 @@ fn a_keeper_in_doubt_fills_no_gap_over_what_its_mates_have() -> Result<()> {
         world.run_for(1000)
     };
     fold_a_probe(&mut world)?;
-    let snapshot = world.node(A).disk.backup();
+    let mut snapshots = [world.node(A).disk.backup()];
     fold_a_probe(&mut world)?;
     for edge in [A, B, C] {
         world.kill(edge);
-        world.restore_edge(edge, snapshot.clone())?;
+        world.restore_edge(edge, &mut snapshots)?;
     }
     world.run_for(8000)?;
     world.sync(0, A)?;
@@ -50,5 +50,56 @@ fn a_keeper_in_doubt_fills_no_gap_over_what_its_mates_have() -> Result<()> {
     world.run_for(5000)?;
     let ledger = world.status(A).ledgers.remove(0);
     assert_eq!((ledger.uncounted, ledger.unfolded_batches), (0, 0));
+    Ok(())
+}
+
+#[test]
+fn after_a_restore_a_phone_is_not_safe_until_a_keeper_has_filled_its_gap() -> Result<()> {
+    let mut world = settled(6)?;
+    let mut snapshots = [A, EdgeId(3)].map(|edge| world.node(edge).disk.backup());
+    for _ in 0..2 {
+        world.hand_over_a_probe(0, A)?;
+        world.run_for(1000)?;
+    }
+    for edge in world.layout.edges() {
+        world.kill(edge);
+        world.restore_edge(edge, &mut snapshots)?;
+    }
+    world.run_for(8000)?;
+    [A, B, C].into_iter().for_each(|edge| drop(world.isolate(edge)));
+    for _ in 0..3 {
+        world.hand_over_a_probe(0, EdgeId(4))?;
+        world.run_for(4000)?;
+    }
+    assert_eq!(world.told()[2..], [Told::Nothing; 3]);
+    Ok(())
+}
+
+/// Seed 2562 of `--upgrades`.
+#[test]
+fn a_write_is_not_safe_on_a_mate_that_lacks_the_one_before_it() -> Result<()> {
+    let mut world = settled(3)?;
+    let operator = Caller { subject: "me".into(), role: "operator".into() };
+    let routes = world.isolate(C);
+    let probe = world.record.next_probe();
+    let first = world.tally_write(probe);
+    world.write_at(A, first, false);
+    world.run_for(500)?;
+    world.isolate(B);
+    world.network.mend(&routes);
+    // C hears only the next batch, and A hears what C says of it.
+    world.hold((A, C));
+    let probe = world.record.next_probe();
+    let (second, _) = world.tally_write(probe);
+    let (script, answer) = std::sync::mpsc::channel();
+    let request = Request::Write(operator, vec![second], Durability::Safe);
+    world.call(A, request, Call::Operator(Job::Script(script)));
+    world.run_for(20)?;
+    let held = world.stop_holding((A, C));
+    world.network.cut(&[(A, C)]);
+    held.into_iter().for_each(|it| world.after(1, crate::sim::world::Event::Message((A, C), it)));
+    world.run_for(2000)?;
+    assert_eq!(world.status(C).ledgers[0].early_batches, 1, "the script has gone astray");
+    assert!(matches!(answer.try_recv()?, Some(Ok(Response::Written(Durability::Saved, _)))));
     Ok(())
 }

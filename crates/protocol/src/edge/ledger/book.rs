@@ -149,7 +149,8 @@ impl Book {
 
     /// Takes the book off the disk, with the batches that have gone into it.
     pub fn erase(self, disk: &mut dyn Storage) {
-        erase_book(self.id, disk);
+        disk.delete(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));
+        disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
         self.unsaved.batches.into_iter().for_each(|id| Pile::erase(id, disk));
     }
 
@@ -323,10 +324,4 @@ impl Book {
         }
         batches.into_iter().for_each(|id| Pile::erase(id, disk));
     }
-}
-
-/// Takes a book's folded part off the disk.
-pub(in crate::edge) fn erase_book(id: LedgerId, disk: &mut dyn Storage) {
-    disk.delete(&Space::Ledgers.key(&[&id.0.to_be_bytes()]));
-    disk.delete_prefix(&Space::Marks.key(&[&id.0.to_be_bytes()]));
 }

@@ -121,11 +121,13 @@ impl Ledgers {
                 (batch.id, forked, totals)
             }
         };
-        self.pile.confirm_copy(id);
         let standing = self.standing(id, forked);
         let is_counted = standing.is_some_and(|standing| standing.applied.seq >= id.last);
         let on_disk = is_counted || self.pile.get(id).is_some();
         let book = self.books.get(&id.ledger);
+        // A mate may hold it behind a gap, which only its answer will show.
+        let may_be_stranded = is_counted && book.is_some_and(|book| book.mates.contains(&from));
+        self.pile.note_copy(id, may_be_stranded);
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
         let folded =
             book.filter(|it| !it.behind.contains(&from)).map_or(0, |it| it.folded(id.writer).seq);
@@ -144,8 +146,11 @@ impl Ledgers {
     ) {
         for holding in holdings {
             let Holding { id, on_disk, standing, is_destroyed, ref totals, .. } = holding;
+            // Safe includes all that came before. A mate that lacks that gets it from here.
+            let is_counted_here = self.pile.get(id).is_some_and(|held| held.counted_from.is_some());
             if on_disk {
-                self.pile.confirm_copy(id);
+                let is_stranded = standing.is_some_and(|it| it.applied.seq < id.last);
+                self.pile.note_copy(id, is_counted_here && is_stranded);
             }
             let Some(standing) = standing else { continue };
             self.served_until.insert(id.ledger, io.now + DETOUR_MS);

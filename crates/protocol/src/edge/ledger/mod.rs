@@ -28,7 +28,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) use adoption::{FoldedAnswer, FoldedAsk};
 use book::Book;
-pub(super) use book::erase_book;
 use courier::{Courier, Errand};
 pub(super) use exchange::{Holding, Offered};
 pub(super) use gaps::Gap;
@@ -132,8 +131,11 @@ impl Ledgers {
 
     /// Whether it takes a device's batch for `ledger`, which may be newer than its layout.
     pub fn has_room_for(&self, ledger: LedgerId) -> bool {
-        let first_unknown = LedgerId(self.layout.ledgers().len() as u16);
-        self.exists(ledger) || self.pile.starting_at(first_unknown).nth(STRAYS_MAX - 1).is_none()
+        self.exists(ledger) || self.stray_count() < STRAYS_MAX
+    }
+
+    pub fn stray_count(&self) -> usize {
+        self.pile.starting_at(LedgerId(self.layout.ledgers().len() as u16)).count()
     }
 
     /// The ledger for this edge's own writes: `present` while it is as good as any.
@@ -261,7 +263,11 @@ impl Ledgers {
 
     /// Whether a batch that this edge took is on another edge's disk too, and can be counted.
     pub fn is_safe(&self, id: BatchId) -> bool {
-        !self.pile.is_lone(id) && self.exists(id.ledger) && !self.is_destroyed(id.ledger)
+        let is_stranded = self.pile.get(id).is_some_and(|held| held.is_stranded);
+        !self.pile.is_lone(id)
+            && !is_stranded
+            && self.exists(id.ledger)
+            && !self.is_destroyed(id.ledger)
     }
 
     fn is_destroyed(&self, ledger: LedgerId) -> bool {
@@ -369,6 +375,7 @@ impl Ledgers {
             awaited: book.awaited.iter().copied().collect(),
             partner: book.pact.partner(),
             is_bound: matches!(book.pact, Pact::Bound(_)),
+            is_behind: !book.talks.pursued.is_empty(),
             behind: book.behind.iter().copied().collect(),
             uncounted: book.uncounted(tree),
             sealed: self.is_sealed(book.id),

@@ -43,6 +43,8 @@ pub(super) struct Held {
     pub asking: Option<EdgeId>,
     /// How often the answer has been "not yet".
     pub waits: u8,
+    /// Its only other copies are at mates that lack the batch before it.
+    pub is_stranded: bool,
     weight_bytes: usize,
 }
 
@@ -176,6 +178,15 @@ impl Pile {
     ) -> impl Iterator<Item = (BatchId, &Held)> {
         let from = self.held.range(BatchId::start(ledger, writer)..).map(|(&id, held)| (id, held));
         from.take_while(move |(id, _)| (id.ledger, id.writer) == (ledger, writer))
+    }
+
+    /// As [`Self::confirm_copy`]. A copy that `is_stranded` lets totals go, since the mate may need
+    /// them to close its gap, but does not make the batch safe.
+    pub fn note_copy(&mut self, id: BatchId, is_stranded: bool) {
+        if let Some(held) = self.held.get_mut(&id) {
+            held.is_stranded = is_stranded && (held.is_stranded || held.place.is_some());
+        }
+        self.confirm_copy(id);
     }
 
     /// Notes that another edge has the batch on disk.

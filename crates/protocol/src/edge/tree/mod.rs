@@ -227,6 +227,10 @@ impl Tree {
         self.nodes[place].values.iter()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.nodes[self.nodes.len() - 1].values.iter().all(|(_, total)| total == 0)
+    }
+
     pub fn total(&self, cell: &Cell) -> u64 {
         self.cells.find(cell).map_or(0, |slot| self.total_at(slot))
     }
