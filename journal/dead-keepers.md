@@ -63,9 +63,14 @@ The rule that a keeper in doubt gives no evidence comes from a history with thre
 
 **The simulator.** `driftwood-lab sim --absences` keeps keepers away for 3 to 12 s, with overlaps, on top of the usual faults. Mates fold at once,
 and in three histories of four no phone keeps a copy. Then one edge goes for good, and the others are killed, rebooted, wiped and restored in
-turn. After each, every pile must drain. SIMRESULT
+turn. After each, every pile must drain. Two runs, of 4,400 and 6,000 histories, had no failure. The second made 22,652 pacts.
 
-MEASURED
+**Real processes.** `driftwood-lab load workloads/scale/keeper-gone.toml` gives one ledger of three edges 450 returns a second for 90 s, and destroys a keeper at 15 s.
+One run, on a machine that was busy with builds: all 40,500 syncs finished, with nothing lost, doubled or wrong. The disk peaked at 37 MB an edge, from 20 MB before the
+load. Without the pact, the 33,750 batches of 10.5 KB would have come to 354 MB, by arithmetic.
+
+Memory peaked at 130 MB, which is over the 80 MB that we aim for among 1,000 edges. It was up to 117 MB before the load began, with nothing piled up, so most of it is
+not the ledger's. We have no clean run without the fault to say how much: the one that we tried fell far behind its load.
 
 ## What it does not do
 

@@ -58,7 +58,7 @@ copy of a mate's disk is an old disk like any other.
 
 `driftwood-lab sim --seals` destroys a ledger under traffic, seals it amid faults, and half the time brings an old disk back. Each update that a phone is told is
 in doubt must be in each keeper's report, once. Then every edge is wiped in turn. Where the loss came in a quiet moment, later counts must add up exactly.
-`--restores` takes snapshots up to 2 s apart under traffic. SEALRESULT
+`--restores` takes snapshots up to 2 s apart under traffic. 2,000 of those had no failure, before the fixes below. Since the fixes, only the fixed seeds of both mixes have been run.
 
 The first 2,000 histories with a seal found one bug, twice (seeds 1452 and 1530). The edge that made the seal got its old disk back before the seal had spread. The
 ledger lived again for a moment, and released a phone that had already been told of the seal. Its updates were counted, but not reported. Now only an edge that has
