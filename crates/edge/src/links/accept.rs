@@ -52,7 +52,7 @@ async fn serve(
     inbox: &Inbox,
 ) -> io::Result<()> {
     let (mut stream, peer) = tokio::select! {
-        identified = within(2 * PATIENCE, identify(stream, links)) => identified?,
+        identified = within(PATIENCE, identify(stream, links)) => identified?,
         () = door.crowding() => {
             links.metrics.evicted_connections.inc();
             return Ok(());

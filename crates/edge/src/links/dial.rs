@@ -104,7 +104,7 @@ impl Dialler {
             let began = Instant::now();
             // Boxed, so that the task of an idle link is small.
             let Err(error) = Box::pin(self.connect_and_send(first)).await else { continue };
-            if began.elapsed() > 2 * PATIENCE {
+            if began.elapsed() > PATIENCE + HEARTBEAT {
                 backoff = BACKOFF_FIRST;
             }
             // The first failures are usual while a cluster starts, and later ones say nothing new.

@@ -2,7 +2,7 @@
 //!
 //! A link promises nothing but who is at its other end. The core repeats what matters, so a
 //! message is dropped when its queue is full or its edge cannot be reached, and the core never
-//! waits for the network. Both ends speak at least every two seconds, so silence means a dead link.
+//! waits for the network. Both ends speak at least every three seconds, so silence means a dead link.
 //!
 //! Cost: a small task for each edge ever written to, and a connection for each written to lately.
 
@@ -29,9 +29,10 @@ use crate::{
 
 /// The longest that either end of a healthy link stays silent. Hellos come more often, so only the
 /// end that listens ever needs it.
-const HEARTBEAT: Duration = Duration::from_secs(2);
-/// A link that is silent or blocked for this long is closed.
-const PATIENCE: Duration = Duration::from_secs(5);
+const HEARTBEAT: Duration = Duration::from_secs(3);
+/// A link that is silent or blocked for this long is closed. Closing those that are only slow
+/// would add handshakes to whatever made them slow.
+const PATIENCE: Duration = Duration::from_secs(9);
 
 /// In place of a heartbeat: "your seat is no longer yours".
 const REPLACED: u8 = 1;

@@ -114,6 +114,12 @@ impl Slots {
         }
     }
 
+    /// The count in each slot, in no order that may reach a result.
+    pub fn counts(&self) -> impl Iterator<Item = u64> {
+        let hashed = self.hashed.keys().filter_map(|key| self.hashed.get(key));
+        self.pages.iter().chain(hashed).map(|slot| slot.up)
+    }
+
     /// The keys that have a slot, in no order that may reach a result.
     pub fn keys(&self) -> impl Iterator<Item = Key> {
         let pages = self.page_starts.iter().enumerate().filter(|(_, start)| **start != NO_PAGE);

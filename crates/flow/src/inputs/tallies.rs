@@ -172,8 +172,8 @@ impl Tally {
 
     /// The sum of all levels, wrapping.
     pub fn volume(&self) -> u64 {
-        let levels = self.slots.keys().map(|key| self.level(&key));
-        levels.fold(0, |sum, level| sum.wrapping_add(level.up).wrapping_add(level.down))
+        let downs = self.downs.keys().filter_map(|key| self.downs.get(key)).copied();
+        self.slots.counts().chain(downs).fold(0, u64::wrapping_add)
     }
 
     /// The sum of its rows' hashes. Levels rise too often for that to be kept.

@@ -71,9 +71,11 @@ impl CatchUp {
         self.rounds = 0;
     }
 
-    pub fn on_round(&mut self, io: &Io) {
+    /// Says whether the edge has just found its first live link.
+    pub fn on_round(&mut self, io: &Io) -> bool {
         let is_connected = io.links.alive(io.now).next().is_some();
         self.rounds = if is_connected { self.rounds.saturating_add(1) } else { 0 };
+        self.rounds == 1
     }
 
     /// The reachable mates that have not answered, and the contacts of such subtrees.

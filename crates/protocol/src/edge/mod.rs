@@ -370,7 +370,10 @@ impl Edge {
         let Self { identity, parts, neighbours, catch_up, clients, .. } = self;
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
         if is_new_round {
-            catch_up.on_round(io);
+            // Catching up will soon take a silent subtree for unreachable.
+            if catch_up.on_round(io) && identity.catching_up {
+                neighbours.probe_afresh();
+            }
             parts.on_round(io.disk);
         }
         if identity.catching_up && catch_up.is_complete(neighbours, io) {

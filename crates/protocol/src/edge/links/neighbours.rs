@@ -10,17 +10,18 @@ use crate::{
 
 /// How many edges of a silent subtree are tried in each round of hellos.
 const PROBES: usize = 4;
-/// And how many in all: at first, and then in each round. A probe that is answered costs both ends
+/// And how many in all, in the first rounds of a silence. A probe that is answered costs both ends
 /// two handshakes. Without a limit, edges that are only slow try ever more others, and get slower.
-const PROBES_AT_ONCE: usize = 12;
-const PROBES_PER_ROUND: usize = 2;
+const FIRST_PROBES: [usize; 8] = [0, 12, 6, 4, 4, 2, 2, 2];
+/// After those, one edge is tried in this many rounds. Healing needs none: see `needed`.
+const ROUNDS_PER_PROBE: usize = 4;
 
 pub(in crate::edge) struct Neighbours {
     /// An edge that keeps no ledger takes the keepers of one for its mates.
     pub mates: BTreeSet<EdgeId>,
     pub siblings: Vec<Sibling>,
-    /// `None` before the first round.
-    probes_left: Option<usize>,
+    /// Rounds in which some subtree had no contact, less those since in which all had one.
+    silent_rounds: usize,
     /// The place of the sibling whose turn it is to be probed.
     turn: usize,
 }
@@ -53,7 +54,7 @@ impl Neighbours {
         Self {
             mates: keepers.copied().filter(|&edge| edge != me).collect(),
             siblings: shape.siblings(me).map(sibling).collect(),
-            probes_left: None,
+            silent_rounds: 0,
             turn: 0,
         }
     }
@@ -98,17 +99,25 @@ impl Neighbours {
         self.mates.iter().copied().chain(contacts).collect()
     }
 
+    /// Allows as many probes as at the start of a silence.
+    pub fn probe_afresh(&mut self) {
+        self.silent_rounds = self.silent_rounds.min(1);
+    }
+
     /// The next few edges to try in the silent subtrees, which take turns.
     pub fn probes(&mut self) -> Vec<EdgeId> {
         let mut probes = Vec::new();
-        // The first round is the preferred edges' alone, which nearly always answer.
-        let Some(left) = self.probes_left else {
-            self.probes_left = Some(PROBES_AT_ONCE);
+        if self.siblings.iter().all(|sibling| sibling.contact.is_some()) {
+            // A round at a time, so that links which come and go earn no new burst.
+            self.silent_rounds = self.silent_rounds.clamp(2, 2 * FIRST_PROBES.len()) - 1;
             return probes;
-        };
-        let left = PROBES_AT_ONCE.min(left + PROBES_PER_ROUND);
+        }
+        // The very first round is the preferred edges' alone, which nearly always answer.
+        let later = usize::from(self.silent_rounds.is_multiple_of(ROUNDS_PER_PROBE));
+        let limit = FIRST_PROBES.get(self.silent_rounds).copied().unwrap_or(later);
+        self.silent_rounds += 1;
         for _ in 0..PROBES * self.siblings.len() {
-            if probes.len() == left {
+            if probes.len() == limit {
                 break;
             }
             self.turn = (self.turn + 1) % self.siblings.len();
@@ -119,7 +128,6 @@ impl Neighbours {
                 *probed += 1;
             }
         }
-        self.probes_left = Some(left - probes.len());
         probes
     }
 }
@@ -133,9 +141,9 @@ mod tests {
         let layout = Layout::for_edges(1000);
         let mut neighbours = Neighbours::new(&layout, &Shape::new(&layout, 7), EdgeId(500));
         let mut tried = neighbours.needed();
-        for round in 0..3000 {
+        for round in 0..20_000 {
             let probes = neighbours.probes();
-            assert!(probes.len() <= if round == 1 { PROBES_AT_ONCE } else { PROBES_PER_ROUND });
+            assert!(probes.len() <= FIRST_PROBES.get(round).copied().unwrap_or(1));
             tried.extend(probes);
         }
         assert_eq!(tried.len(), 999);

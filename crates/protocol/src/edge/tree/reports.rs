@@ -24,6 +24,8 @@ use crate::{
 const QUIET_MS: u64 = 3 * ROUND_MS;
 /// A report is acknowledged by the next hello, and by the one after if the two crossed.
 const OVERDUE_MS: u64 = 2 * ROUND_MS;
+/// A watcher that is so many rounds behind gets one report in that many, and its queues stay short.
+const WINDOW: u32 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::edge) struct Watch {
@@ -65,6 +67,9 @@ struct Watcher {
     /// A tick that was sent, and when its acknowledgement will be overdue.
     awaited: (u32, Millis),
     expires: Millis,
+    /// Its last acknowledgement, and how many rounds ago it was first sent anything beyond that.
+    acknowledged: u32,
+    owed_rounds: u32,
 }
 
 impl Reports {
@@ -103,8 +108,15 @@ impl Reports {
         let &Watch { node, session, ref has } = watch;
         let Some(&place) = tree.places.get(&node) else { return };
         let known = self.watchers.remove(&(from, node)).filter(|known| known.session == session);
+        let acknowledged = if let Has::UpTo(tick) = *has { tick } else { 0 };
+        let stalled = known.as_ref().filter(|known| known.acknowledged >= acknowledged);
+        let owed_rounds = stalled.map_or(0, |known| known.owed_rounds);
         let (sent, awaited) = match (has, known) {
             (Has::Totals(_), _) if io.links.is_sending(from, Topic::Totals) => return,
+            // The whole answer is probably on its way still.
+            (Has::Totals(_), Some(Watcher { sent, awaited, .. })) if io.now < awaited.1 => {
+                (sent, Some(awaited))
+            }
             (Has::Totals(theirs), _) => {
                 let (up_to, entries) =
                     (tree.tick, tree.nodes[place].unlike(theirs, &mut tree.cells));
@@ -125,7 +137,8 @@ impl Reports {
             (&Has::UpTo(tick), None) => (tick, None),
         };
         let awaited = awaited.unwrap_or((sent, io.now + OVERDUE_MS));
-        let watcher = Watcher { session, sent, awaited, expires: io.now + SILENCE_MS };
+        let expires = io.now + SILENCE_MS;
+        let watcher = Watcher { session, sent, awaited, expires, acknowledged, owed_rounds };
         self.watchers.insert((from, node), watcher);
     }
 
@@ -150,7 +163,9 @@ impl Reports {
         self.watchers.retain(|_, watcher| io.now < watcher.expires);
         let mut changes = BTreeMap::new();
         for (&(edge, node), watcher) in &mut self.watchers {
-            if io.links.is_sending(edge, Topic::Totals) {
+            watcher.owed_rounds += u32::from(watcher.owed_rounds > 0);
+            let rests = watcher.owed_rounds > WINDOW && !watcher.owed_rounds.is_multiple_of(WINDOW);
+            if rests || io.links.is_sending(edge, Topic::Totals) {
                 continue;
             }
             let changed = changes.entry((node, watcher.sent)).or_insert_with(|| {
@@ -160,6 +175,7 @@ impl Reports {
             if let Some(entries) = changed.clone() {
                 let after = std::mem::replace(&mut watcher.sent, tree.tick);
                 let session = watcher.session;
+                watcher.owed_rounds = watcher.owed_rounds.max(1);
                 let report = Report { node, session, after, up_to: tree.tick, entries };
                 io.links.send_totals(edge, Message::Report(report));
             }
