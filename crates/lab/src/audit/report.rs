@@ -78,7 +78,7 @@ impl fmt::Display for Report {
         }
         writeln!(out, "{:<20}{}", "faults", counts(&self.faults))?;
         if !self.faults_skipped.is_empty() {
-            writeln!(out, "{:<20}{:?}", "too few edges for", self.faults_skipped)?;
+            writeln!(out, "{:<20}{:?}", "not injected", self.faults_skipped)?;
         }
         writeln!(out, "{:<20}{:.1?} s", "agreed after", self.agree_s)?;
         writeln!(out, "{:<20}{}", "excused", counts(&self.verdict.excused))?;

@@ -135,10 +135,11 @@ impl World {
     /// An edge that has just caught up must have all that some other edge had when it began, all
     /// that each reachable mate had, and all that some edge of the reachable rest had.
     pub fn check_caught_up(&mut self, edge: EdgeId, debt: &Debt) -> Result<()> {
-        // Who its mates are is clear only while the layout stays as it was.
-        if debt.revision != Some(self.administration.charter.revision())
-            || self.layout.is_retired(edge)
-        {
+        // Who its mates are is clear only while the layout stays as it was, and it knows that layout.
+        let revision = self.administration.charter.revision();
+        let process = self.edges[usize::from(edge.0)].process.as_ref();
+        let is_current = process.is_some_and(|it| it.edge.charter().revision() >= revision);
+        if debt.revision != Some(revision) || !is_current || self.layout.is_retired(edge) {
             return Ok(());
         }
         let mine = &self.edges[usize::from(edge.0)].reading;

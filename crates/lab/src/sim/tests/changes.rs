@@ -3,9 +3,10 @@
 use driftwood_protocol::{Goal, Newcomer, Residence};
 
 use super::*;
+use crate::sim::record::Effect;
 
 /// See `journal/changing-the-layout.md` for what each showed.
-const ONCE_FAILED: &[u64] = &[85];
+const ONCE_FAILED: &[u64] = &[85, 248, 278];
 
 #[test]
 fn fixed_seeds_change_the_layout_amid_faults_and_keep_every_promise() {
@@ -28,12 +29,12 @@ fn fixed_seeds_change_the_layout_amid_faults_and_keep_every_promise() {
     }
 }
 
-fn three_more(name: &str) -> Goal {
+fn more(name: &str, count: usize) -> Goal {
     let newcomer = |number| {
         let residence = Residence { client: format!("{name} {number}"), ..Residence::default() };
         Newcomer { residence, domain: name.into() }
     };
-    Goal::Grow((0..3).map(newcomer).collect())
+    Goal::Grow((0..count).map(newcomer).collect())
 }
 
 /// Faults and administrators go on, though no client acts by itself.
@@ -60,8 +61,8 @@ fn of_two_administrators_across_a_partition_only_one_grows_the_cluster_and_write
 -> Result<()> {
     let mut world = unhealed(3)?;
     let routes = cut_off_a(&mut world);
-    world.appoint_beside(A, three_more("west"));
-    world.appoint_beside(B, three_more("east"));
+    world.appoint_beside(A, more("west", 3));
+    world.appoint_beside(B, more("east", 3));
     world.run_for(8000)?;
     world.hand_over_a_probe(0, A)?;
     world.hand_over_a_probe(1, B)?;
@@ -80,7 +81,7 @@ fn an_elector_that_lost_its_disk_has_no_vote_until_both_others_have_answered() -
     let mut world = unhealed(3)?;
     let routes = cut_off_a(&mut world);
     world.wipe(B);
-    world.appoint_beside(C, three_more("east"));
+    world.appoint_beside(C, more("east", 3));
     world.run_for(15_000)?;
     assert!(!world.status(B).catching_up);
     assert_eq!(world.layout.version(), 0);
@@ -90,29 +91,61 @@ fn an_elector_that_lost_its_disk_has_no_vote_until_both_others_have_answered() -
     Ok(())
 }
 
-#[test]
-fn a_retiring_edge_hands_over_what_only_it_holds() -> Result<()> {
+/// An edge that was given up while it was cut off takes `write`, and is then retired in earnest.
+/// Its links are slow, in the way that `hinder` makes them, but the administrator's are not.
+fn hands_over(
+    write: fn(&mut World) -> (Write, Option<Effect>),
+    hinder: fn(&mut World),
+) -> Result<()> {
     let mut world = unhealed(4)?;
     let routes = cut_off_a(&mut world);
     world.appoint_beside(B, Goal::Retire { edge: A, may_be_gone: true });
     world.run_for(15_000)?;
     assert!(world.layout.is_retired(A));
-    let (probe, tracer) = (world.record.next_probe(), world.insert_tracer());
-    let probe = world.tally_write(probe);
-    world.write_at(A, probe, false);
-    world.write_at(A, tracer, false);
+    let write = write(&mut world);
+    world.write_at(A, write, false);
     world.run_for(3000)?;
-    assert_eq!(world.told(), [Told::Saved; 2]);
+    assert_eq!(world.told(), [Told::Saved]);
 
+    hinder(&mut world);
     world.network.mend(&routes);
+    world.run_for(10_000)?;
+    assert!(!world.node(A).is_released);
+    world.network.drops_batches = false;
+    world.network.held.clear();
     finish(world).map(drop)
+}
+
+#[test]
+fn a_retiring_edge_hands_over_what_only_it_holds() -> Result<()> {
+    let probe = |world: &mut World| {
+        let probe = world.record.next_probe();
+        world.tally_write(probe)
+    };
+    hands_over(probe, |world| world.network.drops_batches = true)?;
+    hands_over(World::insert_tracer, |world| (1..4).for_each(|to| world.hold((A, EdgeId(to)))))
+}
+
+#[test]
+fn a_keeper_that_gives_up_a_ledger_still_shows_its_totals_after_a_restart() -> Result<()> {
+    let mut world = unhealed(5)?;
+    let probe = world.record.next_probe();
+    let write = world.tally_write(probe);
+    world.write_at(EdgeId(4), write, false);
+    world.run_for(3000)?;
+    world.appoint_beside(A, more("", 1));
+    world.run_for(10_000)?;
+    assert_eq!(world.layout.ledgers_of(C).count(), 1);
+    world.isolate(C);
+    world.inject(Fault::Kill, C, 0, 100)?;
+    world.run_for(1000)
 }
 
 #[test]
 fn an_edge_that_has_not_heard_of_a_ledger_takes_its_batches() -> Result<()> {
     let mut world = unhealed(3)?;
     let routes = cut_off_a(&mut world);
-    world.appoint_beside(B, three_more(""));
+    world.appoint_beside(B, more("", 3));
     world.run_for(10_000)?;
     // Its first write goes to the ledger of the edge that it last used.
     world.sync(0, EdgeId(4))?;
