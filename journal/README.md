@@ -14,11 +14,13 @@ design" is the document that the project began from. Entries say which of its ch
 **Counting once**
 - [ledgers](ledgers.md), [gossip](gossip.md): between edges
 - [dead-keepers](dead-keepers.md), [sealing](sealing.md): a keeper that is gone, a ledger that is lost, and backups
+- [changing-the-layout](changing-the-layout.md): the charter, seats that move, and the one vote
 - [device-outbox](device-outbox.md), [witness](witness.md): on a phone, and after a restore
 - [download-cursors](download-cursors.md): a download that resumes at any edge
 
 **The server**
 - [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [full-disk](full-disk.md)
+- [rotation](rotation.md): revoking subjects, and new keys with no restart
 - [console](console.md): watching a thousand edges from one
 
 **In a game**

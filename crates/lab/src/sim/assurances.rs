@@ -148,13 +148,15 @@ impl World {
         let shares_ledger =
             |a, b| self.layout.ledgers_of(a).any(|l| self.layout.keepers(l).contains(&b));
         let others = self.layout.edges().filter(|&other| other != edge);
-        let (mates, rest): (Vec<_>, Vec<_>) = others.partition(|&it| shares_ledger(edge, it));
+        let (mates, mut rest): (Vec<_>, Vec<_>) = others.partition(|&it| shares_ledger(edge, it));
 
         let may_all_be_lost = self.record.disks_lost > debt.disks_lost;
         ensure!(may_all_be_lost || mates.iter().chain(&rest).any(covers), "it has no edge's state");
         for mate in mates.iter().filter(|mate| is_reachable(mate)) {
             ensure!(covers(mate), "it lacks something that its mate {mate} had");
         }
+        // An edge that keeps no ledger is in no subtree.
+        rest.retain(|&it| self.layout.ledgers_of(it).next().is_some());
         // A mate that keeps a second ledger may answer for that one's subtree.
         let is_apart = rest.iter().all(|&it| mates.iter().all(|&mate| !shares_ledger(mate, it)));
         if !rest.is_empty() && is_apart && rest.iter().all(is_reachable) {

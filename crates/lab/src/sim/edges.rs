@@ -102,7 +102,10 @@ impl World {
         node.was_whole = false;
         self.record.disks_lost += 1;
         let was_whole = |keeper: &EdgeId| self.edges[usize::from(keeper.0)].was_whole;
-        let is_unfounded = |&ledger: &_| !self.layout.keepers(ledger).iter().any(was_whole);
+        let is_unfounded = |&ledger: &_| {
+            let is_new = self.layout.established(ledger).next().is_none();
+            is_new || !self.layout.keepers(ledger).iter().any(was_whole)
+        };
         self.record.unfounded.extend(self.layout.ledgers_of(edge).filter(is_unfounded));
     }
 

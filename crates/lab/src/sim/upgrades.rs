@@ -115,14 +115,15 @@ impl World {
     /// After healing: has the file in force add all that any file did, as games may have been built
     /// with one that lost, or that was lost. Says whether it already does.
     pub fn reconcile_versions(&mut self) -> Result<bool> {
-        let Some(version) = self.version_at(EdgeId(0)) else {
+        let first = self.layout.edges().next().unwrap_or(EdgeId(0));
+        let Some(version) = self.version_at(first) else {
             return Ok(self.upgrades.0.is_empty());
         };
         let shape = self.upgrades.shape(&version);
         let additions = self.upgrades.0.values().fold(0, |all, shape| all | shape.additions);
         let is_whole = shape.additions == additions;
-        if !is_whole && self.edge(EdgeId(0)).is_some_and(|edge| !edge.is_catching_up()) {
-            self.apply(EdgeId(0), Shape { additions, ..shape })?;
+        if !is_whole && self.edge(first).is_some_and(|edge| !edge.is_catching_up()) {
+            self.apply(first, Shape { additions, ..shape })?;
         }
         Ok(is_whole)
     }

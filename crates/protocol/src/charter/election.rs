@@ -117,3 +117,54 @@ impl Vote {
         Count::Open
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Goal, Newcomer, Residence, Steward};
+
+    fn steward(name: &str, entropy: u64) -> Steward {
+        let residence = Residence { client: name.into(), ..Residence::default() };
+        let goal = Goal::Grow(vec![Newcomer { residence, domain: name.into() }]);
+        Steward::new(goal, Layout::for_edges(3).into(), entropy)
+    }
+
+    /// One round with the electors in `seats`, each of which is only a charter.
+    fn round(steward: &mut Steward, electors: &mut [Charter], seats: [u16; 2], lineage: u64) {
+        let testimonies = seats.map(|seat| {
+            let charter = &mut electors[usize::from(seat)];
+            charter.merge(steward.charter());
+            Testimony {
+                edge: EdgeId(seat),
+                lineage,
+                charter: charter.clone(),
+                is_caught_up: true,
+                may_vote: true,
+                ledgers: Default::default(),
+                has_handed_over: false,
+            }
+        });
+        steward.hear(&testimonies).unwrap();
+    }
+
+    #[test]
+    fn a_layout_that_only_its_proposer_knows_to_be_chosen_is_chosen_again() {
+        let mut electors = vec![Charter::from(Layout::for_edges(3)); 3];
+        let chosen = [("first", [0, 1]), ("second", [1, 2])].map(|(name, seats)| {
+            let mut steward = steward(name, seats[0].into());
+            while steward.charter().layout.version() == 0 {
+                round(&mut steward, &mut electors, seats, 0);
+            }
+            steward.charter().clone()
+        });
+        assert_eq!(chosen[0], chosen[1]);
+    }
+
+    #[test]
+    fn electors_that_lose_their_disks_between_rounds_choose_nothing() {
+        let mut electors = vec![Charter::from(Layout::for_edges(3)); 3];
+        let mut steward = steward("first", 0);
+        (0..20).for_each(|lineage| round(&mut steward, &mut electors, [0, 1], lineage));
+        assert_eq!(steward.charter().layout.version(), 0);
+    }
+}

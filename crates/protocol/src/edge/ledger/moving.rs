@@ -20,14 +20,13 @@ use crate::{
 };
 
 impl Ledgers {
-    /// Gives up and takes on ledgers, and asks about every batch afresh. The tree has its new shape.
+    /// Gives up and takes on ledgers, and asks about every batch afresh. The tree has its new shape,
+    /// and has saved what was on disk only in the books that go.
     pub fn rearrange(&mut self, layout: &Layout, is_in_doubt: bool, tree: &mut Tree, io: &mut Io) {
         self.layout = layout.clone();
         let kept = BTreeSet::from_iter(layout.ledgers_of(self.me));
         for (_, book) in self.books.extract_if(.., |ledger, _| !kept.contains(ledger)) {
             io.note("ledgers_given_up");
-            // What it has shown was on disk only in the book.
-            tree.save(io.disk);
             book.erase(io.disk);
         }
         for ledger in kept {
