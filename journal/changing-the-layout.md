@@ -62,7 +62,7 @@ excuses nothing. A replaced machine may go on answering whoever has not heard.
 | 26, 11614, 12931, 12782 | "Caught up" without some edge's state | The check. The edge had an old charter and heard a replaced machine, or the other edge kept no ledger. It now applies only where mates are well defined. |
 | 12110 | A new ledger called itself destroyed | Stop 3 of the promises: two of its disks were lost before any keeper was whole. That held of new clusters, and now holds of new ledgers. |
 
-Seeds replay only at the commit that they were found at. RESULTS
+Seeds replay only at the commit that they were found at.
 
 `driftwood-lab audit --edges 30 --changes` drives the real commands under load, and kills each once on its way. Six runs of six broke no promise.
 Other work had the machine's load above 100, so these times are noisy:

@@ -128,10 +128,13 @@ fn play(run: &Run, size: &Size, seed: u64, followers: &[Follower]) -> anyhow::Re
     let owner = |number| Owner::new(run, number, draws(seed, "owner", number as u64));
     let mut servers = Vec::from_iter((0..size.servers).map(server));
     let mut owners = (0..size.phones).map(owner).collect::<Result<Vec<_>, _>>()?;
-    let changes = Change::plan(size.edges);
-    for round in 0..if size.changes.is_some() { changes.len() } else { size.rounds } {
+    let changes = match size.changes {
+        Some(_) => Change::plan(size.edges).map(Some).to_vec(),
+        None => vec![None; size.rounds],
+    };
+    for (round, change) in changes.into_iter().enumerate() {
         let mut dice = draws(seed, "round", round as u64);
-        let lanes = if size.changes.is_some() {
+        let lanes = if change.is_some() {
             Default::default()
         } else {
             schedule::plan(size, round, &mut dice)
@@ -147,8 +150,11 @@ fn play(run: &Run, size: &Size, seed: u64, followers: &[Follower]) -> anyhow::Re
             });
             let struck = lanes.map(join);
             let calm = Duration::from_millis(size.fault_ms);
-            let changed =
-                run.administrator.as_ref().map(|it| it.make(changes[round], run, calm, &mut dice));
+            let changed = run
+                .administrator
+                .as_ref()
+                .zip(change)
+                .map(|(it, change)| it.make(change, run, calm, &mut dice));
             run.is_loading.store(false, Relaxed);
             struck
                 .into_iter()
