@@ -64,3 +64,9 @@ totals for the batch's keys, which the carrier merges by max like any others.
 A running hash beside each mark shows a writer that was cloned together with its witness. Keepers still
 count by sequence alone, and report the fork. Refusing the batch was the first plan, but two keepers that
 had counted different sides would then refuse each other for ever, and never fold.
+
+## Four million marks
+
+Marks were in a B-tree in memory. They are now in 1,024 sorted arrays, at 28 bytes each: [docs/scale.md](../docs/scale.md#bytes-for-each-phone) has the figures.
+Filling one ledger with tiny batches, thousands a second, showed something else. The keeper that took them had 116 MB, and its mates 380 MB. A mate folds a batch only
+after asking about it, and asked about 256 at a time. With 2,048, all three had about 90 MB at a similar point. The machine was busy, and the second run was slower.
