@@ -62,17 +62,18 @@ excuses nothing. A replaced machine may go on answering whoever has not heard.
 | 26, 11614, 12931, 12782 | "Caught up" without some edge's state | The check. The edge had an old charter and heard a replaced machine, or the other edge kept no ledger. It now applies only where mates are well defined. |
 | 12110 | A new ledger called itself destroyed | Stop 3 of the promises: two of its disks were lost before any keeper was whole. That held of new clusters, and now holds of new ledgers. |
 
-Seeds replay only at the commit that they were found at.
+Seeds replay only at the commit that they were found at. After those changes, 3,000 histories (from seed 10,000) and 400 with `--upgrades` too had no failure.
+Eleven planted bugs each fail a test. But letting eras mix fails only because a path is no longer reached: none of the suite's histories loses data by it.
 
-`driftwood-lab audit --edges 30 --changes` drives the real commands under load, and kills each once on its way. Six runs of six broke no promise.
+`driftwood-lab audit --edges 30 --changes` drives the real commands under load, and kills each once on its way. Seven runs of seven broke no promise.
 Other work had the machine's load above 100, so these times are noisy:
 
 | Change | Seconds, least to most |
 |---|---|
-| 1 edge to 3 | 1.1 to 2.0 |
-| 3 to 30 | 1.7 to 5.0 |
-| Replace a destroyed edge | 0.7 to 2.7 |
-| Retire one | 2.1 to 19.8 |
+| 1 edge to 3 | 0.6 to 2.0 |
+| 3 to 30 | 1.4 to 5.0 |
+| Replace a destroyed edge | 0.6 to 2.7 |
+| Retire one | 1.5 to 19.8 |
 | Restart 29, one by one | 13.8 to 53.8 |
 | Restart them all at once | 1.7 to 6.7 |
 
