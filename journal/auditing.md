@@ -53,3 +53,42 @@ Its first eight full runs, on 1 to 9 edges, checked 42 million facts. Nothing wa
 ## What it cannot see
 
 That an edit is unsafe, unless its edge is cut off alone. A phone's coarse bounds. Reals and bytes. Duplicate packets, which TCP drops.
+
+## An independent check
+
+Clusters could by now grow, shrink, seal, restore, rotate their keys and take new SQL. Each feature had its own tests. So this check, again made from the
+documents by someone who wrote none of it, went after the features *together*, and with faults.
+
+**The audit** ran six times on new seeds: 8101, 8102, 7000 and 7002, and with `--changes` on 7 edges, 8103 and 7001. It checked 22 million facts, and none was broken.
+
+**Stories.** A script, which is not in the repository, then played about a hundred runs of a minute or two, on one to about a dozen edges. Each edge had a network
+namespace, so that partitions were real. Six phones and five HTTP callers wrote and read throughout. Each kind of writer had keys of its own, which pins a wrong count on it.
+After each story, every count had to lie between what was confirmed and what was sent, and every list had to be what the SQL gives. Then everyone wrote again, and the
+counts had to rise by exactly that, since a total that hides later writes passes the first test. One write more or less in the record made it fail.
+
+| Story | Result |
+|---|---|
+| Two keepers fold without the third. Then one is wiped or put on an old disk, both reboot, or the third returns first, stale or replaced: eight variants | Exact |
+| Both of those two lose their disks, and phones are the third copy | Exact |
+| An edge is replaced, or retired as gone, while it still runs beside one mate and folds | Exact. The other side did not fold meanwhile |
+| Two of grow, retire, replace, restart, apply, backup and rotate at once, killed midway, amid kills, reboots, pauses and partitions. Then old phones and old stamps return | Exact |
+| One edge grows to four, and shrinks to another one | Exact |
+| Two files and a revocation, on two sides of a partition | Exact |
+| Two keepers are restored from an old backup while the third is down; an import amid faults | Exact |
+| A seal amid faults, or of a live ledger while its keeper retires | Found 3 |
+| The whole cluster is restored, with phones that are ahead of it: sixteen variants | Found 1 |
+| Every route with forged tokens and with each role; rights that are taken away | Found 2 and 4 |
+
+1. **After a restore to a backup from before a grow or a seal, phones of the newer ledgers were stuck for good.** Nothing that they held or later wrote was counted, and
+   `status` said that all was well. `restore` now takes the latest layout, and such a ledger starts empty.
+2. **A dropped token key could take the cluster back.** An empty edge with an old `cluster.toml` admitted the old administrator until it caught up. It took a charter that
+   made the old key the newest, and spread it. The rightful key was then refused everywhere.
+3. **A write was called safe, and never counted,** by an edge on a disk from before a seal (1 run of 6). It was reported as in doubt.
+4. **A stamp outlives its grant.** It can be committed after a new file has taken the right away. That is a stated stop.
+
+Three short tests came of it: `rights.rs` and `combined.rs`, among the command's tests. [promises.md](../docs/promises.md#what-no-check-guards) lists what only the script checked.
+
+**Wrong guesses.** Several runs failed by the script's own fault, and it was mended. It copied a new edge's keys before the command said to. It wrote on phones that had
+not yet heard of a seal, and expected that to count. It expected a stamp from a lost version to commit before that file was applied again, and a backup while seats moved.
+
+**What it did not see.** Its reboots erase the witness, but keep unsynced writes. It has no full disk, and no skewed clock. The machine was far too busy to judge the five seconds.
