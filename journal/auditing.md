@@ -80,13 +80,15 @@ counts had to rise by exactly that, since a total that hides later writes passes
 | Every route with forged tokens and with each role; rights that are taken away | Found 2 and 4 |
 
 1. **After a restore to a backup from before a grow or a seal, phones of the newer ledgers were stuck for good.** Nothing that they held or later wrote was counted, and
-   `status` said that all was well. `restore` now takes the latest layout, and such a ledger starts empty.
+   `status` said that all was well. `restore` now takes the latest layout, and such a ledger starts empty. Seven variants were then played again, with
+   the seeds that had failed, and were exact.
 2. **A dropped token key could take the cluster back.** An empty edge with an old `cluster.toml` admitted the old administrator until it caught up. It took a charter that
    made the old key the newest, and spread it. The rightful key was then refused everywhere.
-3. **A write was called safe, and never counted,** by an edge on a disk from before a seal (1 run of 6). It was reported as in doubt.
+3. **A write was called safe, and never counted,** by an edge on a disk from before a seal (1 run of 6). It was reported as in doubt. That is now a stated stop.
 4. **A stamp outlives its grant.** It can be committed after a new file has taken the right away. That is a stated stop.
 
-Three short tests came of it: `rights.rs` and `combined.rs`, among the command's tests. [promises.md](../docs/promises.md#what-no-check-guards) lists what only the script checked.
+Three short tests came of it: `rights.rs` and `combined.rs`, among the command's tests. Each failed when it was doctored: a right too many, an add too many, a disk too few.
+[promises.md](../docs/promises.md#what-no-check-guards) lists what only the script checked.
 
 **Wrong guesses.** Several runs failed by the script's own fault, and it was mended. It copied a new edge's keys before the command said to. It wrote on phones that had
 not yet heard of a seal, and expected that to count. It expected a stamp from a lost version to commit before that file was applied again, and a backup while seats moved.
