@@ -16,6 +16,7 @@ const FILES_PER_EDGE: usize = 6;
 /// For real phones' folders, and the tool's own few.
 const FILES_RESERVED: usize = 1024;
 const CONNECTIONS_MIN: usize = 64;
+const NARROW_PER_CORE: usize = 16;
 
 /// Turns are handed out so many at a time, for each of the tool's cores.
 const TURNS_PER_CORE: usize = 8;
@@ -33,7 +34,16 @@ impl Gate {
     pub fn new(edges: usize) -> Self {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         let spare = files.saturating_sub(FILES_RESERVED + FILES_PER_EDGE * edges);
-        let width = spare.clamp(CONNECTIONS_MIN, CONNECTIONS_MAX);
+        Self::of_width(spare.clamp(CONNECTIONS_MIN, CONNECTIONS_MAX))
+    }
+
+    /// A gate for a tool that shares its machine with edges, and so has little memory to spare.
+    pub fn narrow() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self::of_width(CONNECTIONS_MIN.max(NARROW_PER_CORE * cores))
+    }
+
+    fn of_width(width: usize) -> Self {
         let connections = Semaphore::new(width);
         Self { width, connections, turns: Semaphore::new(0), ran_out: Notify::new() }
     }

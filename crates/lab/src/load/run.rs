@@ -83,7 +83,7 @@ impl Run {
     ) -> anyhow::Result<Self> {
         let cores = Cores::split(0)?;
         let cluster = Cluster::attach(folder, scratch.clone(), cores.clone());
-        Self::on(cluster, plan, scratch, cores, sabotage)
+        Ok(Self { gate: Gate::narrow(), ..Self::on(cluster, plan, scratch, cores, sabotage)? })
     }
 
     fn on(

@@ -272,14 +272,15 @@ fn a_machine_that_crashes_resumes_and_one_that_is_destroyed_hides_no_error() {
     players.insert(1, world.play(1, &[]));
 
     until(|| count(&world.events(4), |event| matches!(event, Event::Finished { .. })) > 10);
-    let destroyed_s = now_s();
     drop(players.pop());
     let _destroyed = inject(FaultKind::Destroy, 4);
     let until_s = now_s();
     world.end(players);
 
     let faults = world.scratch.disk("faults.toml");
-    let destroy = format!("{{kind='destroy', machines=[4], from={destroyed_s}, over={until_s}}}");
+    let destroyed =
+        |from, over| format!("{{kind='destroy', machines=[4], from={from}, over={over}}}");
+    let destroy = destroyed(from_s, until_s);
     let crash = format!("{{kind='kill', machines=[1], from={from_s}, until={until_s}}}");
     let (options, survivors) = (&["--faults", faults.to_str().unwrap()], &[0, 1, 2, 3]);
     fs::write(&faults, format!("fault = [{destroy}, {crash}]")).unwrap();
@@ -296,6 +297,20 @@ fn a_machine_that_crashes_resumes_and_one_that_is_destroyed_hides_no_error() {
     assert!(report["batches_in_doubt"][0].as_u64() > Some(10), "{report}");
     // The counters seldom leave a batch's fate open, and only such a one can hide an impression.
     assert!(report["doubled"] == 1 || report["batches_in_doubt"][2] != 0, "{report}");
+
+    // A whole batch is lost, and the machine is said to have lasted a minute longer.
+    let late = destroyed(until_s + 60.0, until_s + 60.0);
+    fs::write(&faults, format!("fault = [{late}, {crash}]")).unwrap();
+    let report = world.check(survivors, options, |histories, tables| {
+        let plan = histories[0].header.terms.plan().unwrap();
+        let syncs = plan.phones().filter(|phone| phone.home == 4).flat_map(|phone| phone.syncs);
+        let simple =
+            syncs.filter(|sync| sync.edge == 4 && !sync.lose_reply && sync.impressions > 99);
+        for id in plan.batch(&simple.min_by(|a, b| a.due_s.total_cmp(&b.due_s)).unwrap()) {
+            tables.counts[id as usize] = tables.counts[id as usize].saturating_sub(1);
+        }
+    });
+    assert_finds(&report, "is not counted that may have been safe");
 
     fs::write(&faults, format!("fault = [{destroy}]")).unwrap();
     assert_finds(&world.check(survivors, options, |_, _| {}), "no fault explains a restart");

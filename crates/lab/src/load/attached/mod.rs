@@ -5,6 +5,7 @@
 //! the model that `load` uses. `docs/lab.md` says what is checked.
 
 mod check;
+mod end;
 pub mod history;
 mod journal;
 mod machine;

@@ -16,25 +16,23 @@ use parking_lot::Mutex;
 use tokio::{
     signal::unix::{SignalKind, signal},
     task::JoinSet,
-    time::{sleep_until, timeout},
+    time::sleep_until,
 };
 
 use super::{
     Folder,
-    history::{self, Event, Try},
+    end::end,
+    history::{Event, Try},
     journal::{Entry, Journal},
     machine::Machine,
     observe::Observers,
-    prepare::persist,
     share::first_list,
 };
 use crate::{
     load::{
         https::CallError,
-        model::List,
-        operator::{operation, parse_list},
+        operator::operation,
         phone::{Errand, Installed, Phone, SavedView, Synced},
-        settle::{AGREE_MAX, read_tables},
     },
     workload::{PhoneId, PlannedSync},
 };
@@ -67,7 +65,7 @@ pub struct Player {
     view: SavedView,
     before: Progress,
     /// The phones that will sync once more.
-    kept: Mutex<Vec<Phone>>,
+    pub kept: Mutex<Vec<Phone>>,
 }
 
 /// How far earlier processes came.
@@ -86,8 +84,9 @@ pub async fn play(options: &Options) -> anyhow::Result<()> {
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let player = Arc::new(Player::open(options)?);
     if !player.before.has_ended {
-        let observers = Observers::start(&player);
-        let end = player.journal.at(player.machine.duration_s() + options.settle_s);
+        let (observers, run) = (Observers::start(&player), player.machine.run.clone());
+        tokio::spawn(async move { run.gate.keep_turning().await });
+        let end_at = player.journal.at(player.machine.duration_s() + options.settle_s);
         let load = async {
             tokio::join!(player.clone().start_phones(), player.clone().start_writes());
             println!("played");
@@ -95,11 +94,11 @@ pub async fn play(options: &Options) -> anyhow::Result<()> {
         };
         tokio::select! {
             () = load => {}
-            () = sleep_until(end.into()) => {}
+            () = sleep_until(end_at.into()) => {}
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
-        player.end(&observers).await?;
+        end(&player, &observers).await?;
     }
     Journal::pack(&player.machine.dir)?;
     println!("ended");
@@ -229,52 +228,11 @@ impl Player {
         Ok(())
     }
 
-    /// Reads each edge's tables. Its list, its stream and the phones must show what those give.
-    async fn end(&self, observers: &Observers) -> anyhow::Result<()> {
-        let (run, mut hashes, mut lists) = (&self.machine.run, Vec::new(), Vec::new());
-        for &edge in &self.machine.share.edges {
-            let read = async || {
-                anyhow::Ok((read_tables(run, edge).await?, run.operator.rows(edge, "ads").await?))
-            };
-            // An edge that gives nothing has no hash, which fails the check.
-            let Ok(Ok((tables, ads))) = timeout(AGREE_MAX, persist(read)).await else { continue };
-            let (list, shown) = (tables.list(), parse_list(&run.plan, &run.model, &ads));
-            if let Err(wrong) = shown.and_then(|shown| shown.check_equals(&list)) {
-                self.wrong(format!("the operator, at edge {edge}, at the end"), wrong);
-            }
-            if let Err(wrong) = observers.check_stream(edge, &list).await {
-                self.wrong(format!("the change stream of edge {edge}"), wrong);
-            }
-            if hashes.is_empty() {
-                history::save(&self.machine.dir.join("tables"), &tables)?;
-            }
-            hashes.push((edge, history::hash(&tables)));
-            lists.push((edge, list));
-        }
-        let phones = std::mem::take(&mut *self.kept.lock());
-        for (mut phone, (edge, list)) in phones.into_iter().zip(lists.iter().cycle()) {
-            let synced = timeout(AGREE_MAX, self.last_sync(&mut phone, *edge, list)).await;
-            if let Err(error) = synced.context("its sync did not finish").flatten() {
-                self.wrong(format!("{phone}, at the end"), error);
-            }
-        }
-        observers.note_score(self);
-        self.journal.note(Event::Ended { tables: hashes });
-        self.journal.sync().await
-    }
-
-    async fn last_sync(&self, phone: &mut Phone, edge: usize, list: &List) -> anyhow::Result<()> {
-        let (run, sync) = (&self.machine.run, PlannedSync::empty(phone.id(), u32::MAX, edge));
-        phone.begin(run, &sync, Vec::new(), Errand::before(None)).await?;
-        let synced = phone.finish(run, &sync).await?.context("it gave up")?;
-        Ok(synced.list.check_equals(list)?)
-    }
-
     fn planned(&self, index: u32) -> &PlannedSync {
         &self.machine.share.syncs[index as usize]
     }
 
-    fn wrong(&self, reader: String, what: impl std::fmt::Display) {
+    pub fn wrong(&self, reader: String, what: impl std::fmt::Display) {
         self.machine.run.score.wrong(reader, what);
     }
 }

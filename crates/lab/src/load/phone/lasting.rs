@@ -75,10 +75,9 @@ impl Phone {
         let (meter, mut began) = (Arc::<Meter>::default(), Vec::new());
         let note = |edge| began.push((edge, Instant::now(), meter.down.load(Relaxed)));
         // A real phone's reply is cut by a relay, for which only a certificate of loopback is good.
-        let lose_reply = sync.lose_reply && !self.is_real();
-        // Like a sync of the history, it passes no gate: nothing here hands out the turns.
-        let sync = PlannedSync { number: 0, lose_reply, ..*sync };
-        let Some((list, _)) = self.retry(run, &sync, None, &meter, note).await?.flatten() else {
+        let sync = PlannedSync { lose_reply: sync.lose_reply && !self.is_real(), ..*sync };
+        let pass = self.pass(run, &sync, Instant::now()).await;
+        let Some((list, _)) = self.retry(run, &sync, pass, &meter, note).await?.flatten() else {
             return Ok(None);
         };
         // The library does not say what a failed attempt received.

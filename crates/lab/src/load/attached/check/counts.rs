@@ -11,11 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftwood_protocol::Updates;
 use rayon::prelude::*;
 
-use super::{Event, Part, Record};
+use super::{Event, Part, Record, to_ms};
 use crate::{
     load::model::{Impressions, Miscount},
     workload::PlannedSync,
 };
+
+/// A batch that was due, and unwatched, for longer than this may well have been called safe.
+const UNWATCHED_MAX_MS: i64 = 5000;
 
 /// What the counters show.
 pub struct Counted {
@@ -26,6 +29,9 @@ pub struct Counted {
     pub fates: BTreeMap<(usize, u32), Fate>,
     /// The impressions of those whose fate is unknown.
     pub unknown: u64,
+    /// The longest that an absent batch may have been safe, with no record of it, when its machine
+    /// was destroyed.
+    pub unwatched_ms: Option<i64>,
 }
 
 /// What became of a batch in doubt.
@@ -60,7 +66,27 @@ pub fn check(record: &Record) -> Counted {
         fates.entry(name).and_modify(|so_far| *so_far = fate.max(*so_far)).or_insert(fate);
         unknown += piece.iter().filter(|_| fate == Fate::Unknown).map(|it| it.1).sum::<u64>();
     }
-    Counted { miscount, confirmed: confirmed.iter().sum::<i64>() as u64, fates, unknown }
+    let (confirmed, unwatched_ms) = (confirmed.iter().sum::<i64>(), judge_absent(record, &fates));
+    Counted { miscount, confirmed: confirmed as u64, fates, unknown, unwatched_ms }
+}
+
+/// A safe batch outlives its machine. So one that is absent is wrong, unless the history shows that
+/// it was not safe until the last few seconds, or it was not even due before them.
+fn judge_absent(record: &Record, fates: &BTreeMap<(usize, u32), Fate>) -> Option<i64> {
+    let unwatched = |(&(machine, sync), _): (&(usize, u32), _)| {
+        let fault = record.faults.iter().find(|fault| fault.destroys(machine))?;
+        let (part, from_ms) = (&record.machines[machine], fault.from_ms);
+        let due_ms = to_ms(part.share.syncs[sync as usize].due_s);
+        let watched_ms = part.events().last().map_or(due_ms, |&(at_ms, _)| at_ms.max(due_ms));
+        Some(((from_ms - watched_ms).max(0), machine))
+    };
+    let absent = fates.iter().filter(|(_, fate)| **fate == Fate::Absent);
+    let (longest_ms, machine) = absent.filter_map(unwatched).max()?;
+    if longest_ms > UNWATCHED_MAX_MS {
+        let what = format!("a batch is not counted that may have been safe for {longest_ms} ms");
+        record.score.wrong(format_args!("machine {machine}"), what);
+    }
+    Some(longest_ms)
 }
 
 /// The syncs that may have left their phones, and whether each is known to have finished.

@@ -10,7 +10,6 @@ use super::{
     counts::{Counted, Fate},
     replay::Lags,
     sums::Sums,
-    to_ms,
 };
 use crate::{
     load::{
@@ -47,9 +46,8 @@ pub struct Report {
     batches_in_doubt: [usize; 3],
     /// The impressions of the last kind. An error could hide only among these.
     impressions_in_doubt: u64,
-    /// How long before its machine was destroyed the oldest that is not counted was due.
-    /// Beyond a sync's usual wait, it may have been called safe.
-    oldest_uncounted_s: Option<f64>,
+    /// Of those that are not counted, the longest that one may have been safe with no record of it.
+    uncounted_unwatched_s: Option<f64>,
     /// How many machines each kind hit, summed over the faults.
     faults_declared: BTreeMap<FaultKind, usize>,
     caps_reached: usize,
@@ -108,7 +106,7 @@ impl Report {
             doubled: counted.miscount.doubled,
             batches_in_doubt: [Fate::Counted, Fate::Absent, Fate::Unknown].map(with_fate),
             impressions_in_doubt: counted.unknown,
-            oldest_uncounted_s: oldest_uncounted_ms(record, counted).map(|ms| ms as f64 / 1e3),
+            uncounted_unwatched_s: counted.unwatched_ms.map(|ms| ms as f64 / 1e3),
             faults_declared,
             caps_reached: caps.lags.len(),
             cap_lag_p50_ms: quantile_ms(&caps.lags, 0.5),
@@ -127,15 +125,6 @@ impl Report {
             retries: sums.retries,
         }
     }
-}
-
-fn oldest_uncounted_ms(record: &Record, counted: &Counted) -> Option<i64> {
-    let absent = counted.fates.iter().filter(|(_, fate)| **fate == Fate::Absent);
-    let age_ms = |(&(machine, sync), _): (&(usize, u32), _)| {
-        let part = &record.machines[machine];
-        Some(part.destroyed_ms? - to_ms(part.share.syncs[sync as usize].due_s))
-    };
-    absent.filter_map(age_ms).max()
 }
 
 impl fmt::Display for Report {
@@ -183,7 +172,9 @@ impl Report {
 
     fn doubts(&self) -> String {
         let ([counted, absent, either], slack) = (self.batches_in_doubt, self.impressions_in_doubt);
-        let age = self.oldest_uncounted_s.map(|age_s| format!(" (from the last {age_s:.1} s)"));
+        let age = self
+            .uncounted_unwatched_s
+            .map(|age_s| format!(" (unwatched for {age_s:.1} s at most)"));
         let age = age.unwrap_or_default();
         format!("{counted} counted, {absent} not{age}, {either} either ({slack} impressions)")
     }
