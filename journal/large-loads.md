@@ -60,11 +60,11 @@ on nothing, and finished every sync.
 ## A delay excused too much
 
 A fault excuses stale answers at the edges that it hits, and `pinecrest.toml` delays every edge throughout. So during its load no list had to be
-fresh. `--strict-delay` removes that excuse. It is not the default, because the job promises five seconds only without faults.
+fresh. An option first removed that excuse. After a review it is gone for good, wherever a delay lasts for the whole load.
 
 ## What the whole of `pinecrest.toml` should cost
 
-The largest run that passed had 1,000,060 phones on 24 edges. It played the first 12 s, stretched five times, with `--strict-delay`: 20,313 syncs,
+The largest run that passed had 1,000,060 phones on 24 edges. It played the first 12 s, stretched five times, with no excuse for the delay: 20,313 syncs,
 8.8 ms of edges and 8.1 ms of the tool for each, and 3.2 GB in the tool at its furthest behind. The rest is arithmetic, and edges will cost more at 300.
 
 | | Tool | Edges |

@@ -34,12 +34,13 @@ enum Step {
 /// Tells the model of every fault. It must know beforehand: a fault can hold up an update that was
 /// accepted just before it.
 pub fn announce(run: &Run, start: Start) {
-    let is_harmless = |kind| match kind {
+    let is_harmless = |fault: &PlannedFault| match fault.kind {
         FaultKind::ClockSkew | FaultKind::PacketDuplicate => true,
-        FaultKind::PacketDelay => run.is_strict_about_delay,
+        // One that lasts for the whole load stands for distance.
+        FaultKind::PacketDelay => fault.at_s == 0.0 && fault.for_s >= run.plan.duration_s(),
         _ => false,
     };
-    for fault in run.plan.faults().iter().filter(|fault| !is_harmless(fault.kind)) {
+    for fault in run.plan.faults().iter().filter(|fault| !is_harmless(fault)) {
         // An edge that is left alone can make nothing safe, so it is hit too.
         let spares_two = fault.edges.len() + 2 <= run.plan.edges();
         let edges = if spares_two { fault.edges.clone() } else { (0..run.plan.edges()).collect() };

@@ -34,6 +34,8 @@ const SCOUTS_AT_ONCE: usize = 128;
 const VISITS_PER_EDGE: usize = 256;
 /// A thousand edges on one machine take minutes to start, and to merge the catalog.
 const PATIENCE: Duration = Duration::from_secs(600);
+/// For later edits to reach an edge: as long as is promised.
+const SPREAD_MAX: Duration = Duration::from_secs(60);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 /// Plays the history, and gives every phone as it is when the load starts.
@@ -65,7 +67,7 @@ pub async fn play(run: &Arc<Run>, real_phones: usize) -> anyhow::Result<Vec<Phon
     // The tool numbers each row the first time that it sees it, under a lock. Left to the load's
     // first replies, that would stall every phone for half a second.
     let last_scout = Phone::light(run, run.plan.phone_count() + run.plan.edges() as PhoneId, 0);
-    await_edits(run, 0..run.plan.edges(), &editor.read_token).await?;
+    await_edits(run, 0..run.plan.edges(), &editor.read_token, SPREAD_MAX).await?;
     scout_edge(run.clone(), 0, last_scout).await?;
     settle::await_agreement(run).await?.context("the edges do not agree after the history")?;
     run.model.agreed();
@@ -160,6 +162,7 @@ impl<'a> Editor<'a> {
         editor.write(contracts).await?;
         let campaigns = (0..).zip(run.plan.campaigns()).map(|(id, &row)| Change::Insert(id, row));
         editor.write(campaigns.map(|change| (change, operation(&run.plan, change)))).await?;
+        await_edits(run, 0..run.plan.edges(), &editor.read_token, PATIENCE).await?;
         Ok(editor)
     }
 
@@ -200,7 +203,7 @@ async fn send_scouts(
         let recruit = || Phone::light(run, run.plan.phone_count() + home as PhoneId, home);
         going.entry(home).or_insert_with(|| scouts.remove(&home).unwrap_or_else(recruit));
     }
-    await_edits(run, going.keys().copied().collect::<Vec<_>>(), read_token).await?;
+    await_edits(run, going.keys().copied().collect::<Vec<_>>(), read_token, SPREAD_MAX).await?;
     let trips = going.into_iter().map(|(edge, scout)| scout_edge(run.clone(), edge, scout));
     let mut views = BTreeMap::new();
     for (edge, mut scout) in concurrently(SCOUTS_AT_ONCE, trips).await? {
@@ -215,6 +218,7 @@ async fn await_edits(
     run: &Run,
     edges: impl IntoIterator<Item = usize>,
     token: &str,
+    patience: Duration,
 ) -> anyhow::Result<()> {
     let (relation, limit, token) = ("contracts".into(), Some(1), Some(token.to_owned()));
     let request = &ReadRequest { relation, limit, token, ..ReadRequest::default() };
@@ -224,7 +228,7 @@ async fn await_edits(
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         };
-        let caught_up = tokio::time::timeout(PATIENCE, caught_up).await;
+        let caught_up = tokio::time::timeout(patience, caught_up).await;
         caught_up.with_context(|| format!("edge {edge} does not get the history's edits"))
     };
     try_join_all(edges.into_iter().map(await_edge)).await.map(drop)

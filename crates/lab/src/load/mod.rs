@@ -61,10 +61,6 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     tool_cores: Option<usize>,
 
-    /// Lets delayed packets excuse no stale answer: for a delay that stands for distance.
-    #[arg(long)]
-    strict_delay: bool,
-
     /// How long to measure the edges at rest, after they have settled.
     #[arg(long, value_name = "SECONDS", default_value = "10")]
     idle: u64,
@@ -104,8 +100,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let blank = Census::blank();
-        let run = Run::start(plan, scratch.clone(), cores, options.sabotage)?;
-        let run = Arc::new(Run { is_strict_about_delay: options.strict_delay, ..run });
+        let run = Arc::new(Run::start(plan, scratch.clone(), cores, options.sabotage)?);
         tokio::select! {
             report = phases(&run, blank, Duration::from_secs(options.idle)) => report,
             error = run.keep_time() => Err(error),

@@ -46,8 +46,6 @@ pub struct Run {
     pub facts: Facts,
     pub shelf: Shelf,
     pub sabotage: Option<Sabotage>,
-    /// Whether delayed packets excuse nothing.
-    pub is_strict_about_delay: bool,
     /// Tells syncs that are still retrying to stop.
     pub give_up: CancellationToken,
 }
@@ -106,7 +104,6 @@ impl Run {
             app: Pinecrest::compile()?,
             facts: Facts::default(),
             shelf: Shelf::default(),
-            is_strict_about_delay: false,
             give_up: CancellationToken::new(),
             plan,
             cluster,

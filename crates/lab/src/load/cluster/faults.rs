@@ -69,6 +69,8 @@ impl Cluster {
         let &Fault { kind, amount, .. } = fault;
         ensure!(self.setup.faults.contains(&kind), "the cluster was not set up for {kind:?}");
         ensure!(kind != OldDisk || fault.backup.is_some(), "an old disk needs a backup");
+        // Killing an edge would hide that it had crashed.
+        self.check_alive()?;
         let mut in_force = self.in_force.lock();
         let mut bit = 0;
         if matches!(kind, Partition | PartitionOneWay) {

@@ -72,6 +72,7 @@ fn without_faults_a_sync_reflects_its_own_batch_and_all_that_is_five_seconds_old
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
     assert!(summary.paths.contains_key("fresh_totals_checked"));
+    assert_eq!(summary.paths.get("syncs_while_behind"), None, "a sync was sent elsewhere");
 }
 
 #[test]
