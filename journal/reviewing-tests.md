@@ -100,3 +100,47 @@ Seeds 688 and 849 needed a batch behind a gap, and have none. Seed 10921 loses n
 - After a restore, one keeper can count a carried batch while another fills the same gap. Their totals then differ under one mark.
 - After a restore, a batch can be called safe while only the phone knows of the gap below it.
 - Nothing stops an edge from before a restore from coming back, and its totals then hide later counts.
+
+## A fourth reading: the fixes after the third
+
+Someone who wrote none of it read the later changes. All verdicts come from reading. No history was run.
+
+**The check was wrong, and the new one stands.** The simulator's ordinary mode loses nothing by these.
+
+- **"Caught up" with an old charter.** Such an edge has other mates than the checker has in mind. The skip needs a changed layout or a replaced machine.
+  An edge that keeps no ledger is in no subtree, so nobody owes its state.
+- **One disk is safe for writes made while an edge was alone.** That is the promise. It also covers a phone's write that is first sent after the cluster has grown.
+- **The last version of the application, and phones in their own columns.** A column that the edges lack still fails. With one file, nothing changes.
+  A token from `both_ways` that covered too little would fail a history, not pass one.
+- **`Sealed`, and a phone that starts over,** are now allowed only with a seal, or after a restore. `--calm` fails if a sync is sent elsewhere.
+- **The load tool** has its 60 s back, looks for crashes before each fault, and lets a delay that lasts the whole load excuse nothing.
+- **The audit allows `unavailable`** only from the edge that retires, and only once it has been told to. That is some seconds before it must.
+- **A phone's bytes on disk** leave out exactly two copies of the SQL, and the limits are the same. **The damaged request** skips the relation's id, as it did.
+- **The model withholds evidence** just where the code does. Nothing shows that the rule is needed: the model does not reach its history.
+
+**Weaker, or too wide.**
+
+| What | How | The fix that we asked for |
+|---|---|---|
+| The seal test lost seeds 30 to 39 | They went in the commit that added two others, with no reason given | All forty, and the two |
+| A ghost still excuses one copy of every write | A write from before the replacement can be called safe on no disk at all | Look at its disk |
+| Any disk lost while a ledger is new makes it unfounded | Even if its other keepers are whole. Stop 3 says less | Only if no other keeper has that ledger whole |
+| Every damaged disk is wiped at each change of layout | The old histories did lose all of a ledger's disks, which is stop 3. But now no old damage is met during a handover | Wipe only where that disk could not be lost under the new layout |
+| The mutant with rarer reports | Its line has changed, so it matches nothing | Follow the line |
+| `attach check` and a destroyed machine | Far stricter. But its 5 s end at `from`, and a batch can become safe until `over`. Its test now dates the destruction from before the load, so there the new rule cannot fail | The true time, with a last `pack` |
+
+**Stop 3 is a smaller promise, and not a fix.** Two disks that are lost while a ledger is founded can end it, though the cluster is old. The ledger says so,
+and then calls nothing safe.
+
+**Found by reading the new code.**
+
+- **After a restore, new disks can be taken for old ones.** `cluster.toml` does not name the restore. Two wiped edges that are cut off together catch up from each
+  other, and call a write safe. When the partition heals, each has totals and no restore in its charter. So both stop, and ask to be wiped.
+- **A phone believes an edge from before a restore,** if that edge has not yet met the others. It takes its counts, its receipts and its seals.
+- **"Safe with all before it" holds only between keepers.** A carrier, or a keeper with a stand-in, can still call a write over HTTP safe behind a gap.
+  It takes one disk lost before the write and one after. Stop 2 does not say that the later write is lost too.
+
+We found no lost, doubled or wrong count in the changes for speed. While one subtree stays silent, an edge probes only once in four rounds, even for another that
+has just lost its contact. That costs time, and no answer.
+
+The table's fixes were applied as the reader wrote them, and so was one for the first finding. A phone now refuses such an edge, and stop 2 names the third.

@@ -39,7 +39,7 @@ pub struct Options {
 }
 
 pub fn run(Options { backup, edge, all, data, site }: &Options) -> Result<()> {
-    let (folder, manifest) = (site.folder()?, Manifest::load(backup)?);
+    let (mut folder, manifest) = (site.folder()?, Manifest::load(backup)?);
     ensure!(manifest.cluster == folder.file().id, "this is a backup of another cluster");
     let mut since = folder.file().charter().joined(&manifest.layout.clone().into());
     let mut seats = Vec::from_iter(since.layout.edges().map(|it| it.0));
@@ -47,12 +47,14 @@ pub fn run(Options { backup, edge, all, data, site }: &Options) -> Result<()> {
         ensure!(seats.contains(&seat), "the cluster has no edge {seat}");
         ensure!(seats.len() > 1, "this is the only edge; use --all");
         seats = vec![seat];
+        // A backup from before the last restore must stay known for one.
+        since.restoration = 0;
     } else {
         // A ledger that lives on would be told to skip updates that it has.
         let survey = survey::take(&folder.administrator()?, &ProgressBar::hidden())?;
         let is_lost = survey.edges.iter().all(|edge| edge.status.is_none());
         ensure!(is_lost, "some edges still run; stop them all, or restore with --edge");
-        since.restoration = now_ms().max(manifest.restoration + 1);
+        since.restoration = now_ms().max(manifest.restoration.max(since.restoration) + 1);
     }
     let target = |&seat: &u16| match data {
         Some(data) if *all => data.join(seat.to_string()),
@@ -66,6 +68,9 @@ pub fn run(Options { backup, edge, all, data, site }: &Options) -> Result<()> {
     let progress = ProgressBar::new(seats.len() as u64);
     for (&seat, target) in seats.iter().zip(&targets).progress_with(progress) {
         restore(backup, &manifest, EdgeId(seat), &since, target)?;
+    }
+    if *all {
+        folder.record(&since)?;
     }
     let next = match edge {
         Some(_) => {

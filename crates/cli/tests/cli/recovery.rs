@@ -243,6 +243,24 @@ fn a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exact
 }
 
 #[test]
+fn disks_that_are_wiped_after_a_restore_are_not_taken_for_ones_from_before_it() {
+    let mut site = Site::new(3);
+    site.desk.run("backup saved");
+    site.destroy(0..3);
+    site.desk.run("restore saved --all");
+    site.start(0..3);
+    eventually(|| site.ledger(0)["copies"] == 3);
+
+    site.kill(0);
+    site.destroy(1..3);
+    site.start(1..3);
+    eventually(|| site.count_at(1, 7).is_some());
+    site.desk.run("write add impressions 7 --amount 5 --at 1");
+    site.start([0]);
+    site.assert_counts(7, 5);
+}
+
+#[test]
 fn a_ledger_that_is_restored_alone_is_found_short_and_sealed_without_masking() {
     let mut site = Site::new(6);
     add_singly(&site.desk.profile(), 0, 20);

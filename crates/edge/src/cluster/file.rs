@@ -23,6 +23,9 @@ pub struct ClusterFile {
     /// The sealed ledgers, which no new token should name as its home.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub sealed: BTreeSet<LedgerId>,
+    /// Names the last restore of the whole cluster, so that a new disk is not taken for one before it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restoration: Option<u64>,
     /// The keys and certificates that are good. Those for tokens are Ed25519, in URL-safe base64.
     pub keys: Keys,
     /// The keepers of each ledger, by seat.
@@ -35,7 +38,8 @@ impl ClusterFile {
     pub fn charter(&self) -> Charter {
         let residence = |(seat, at): (_, &Addresses)| (seat, at.residence(self.tenure(seat)));
         let roster = (0..).map(EdgeId).zip(&self.edges).map(residence).collect();
-        Charter { roster, keys: self.keys.clone(), ..self.ledgers.clone().into() }
+        let restoration = self.restoration.unwrap_or(0);
+        Charter { roster, restoration, keys: self.keys.clone(), ..self.ledgers.clone().into() }
     }
 
     /// The tenure of the machine that holds `seat`.
@@ -44,7 +48,8 @@ impl ClusterFile {
     }
 
     /// The file with what `charter` says in place of what it said.
-    pub(super) fn under(&self, Charter { layout, roster, seals, keys, .. }: Charter) -> Self {
+    pub(super) fn under(&self, charter: Charter) -> Self {
+        let Charter { layout, roster, seals, keys, restoration, .. } = charter;
         let addresses =
             |it: &Residence| Addresses { client: it.client.clone(), peer: it.peer.clone() };
         let tenures = roster.iter().map(|(seat, residence)| (seat, residence.tenure));
@@ -52,6 +57,7 @@ impl ClusterFile {
             edges: roster.iter().map(|(_, residence)| addresses(residence)).collect(),
             tenures: tenures.filter(|&(_, tenure)| tenure > 0).collect(),
             sealed: seals.ledgers().chain(self.sealed.iter().copied()).collect(),
+            restoration: (restoration > 0).then_some(restoration),
             keys,
             ledgers: layout,
             ..self.clone()

@@ -72,6 +72,7 @@ impl ClusterFolder {
             keys,
             ledgers: layout,
             sealed: Default::default(),
+            restoration: None,
             tenures: Vec::new(),
             edges,
         };

@@ -3,11 +3,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::{Extension, Json, body::Body, extract::State};
+use driftwood_lattice::Lattice;
 use driftwood_protocol::{Caller, Charter, Request, Response, Testimony};
 use tokio::task::spawn_blocking;
 
 use super::{
-    Shared,
+    Service, Shared,
     auth::{require_administrator, require_operator},
     body::SMALL_BYTES,
 };
@@ -44,7 +45,11 @@ pub(super) async fn amend(
     body: Body,
 ) -> Result<Json<Box<Testimony>>, Failure> {
     require_administrator(&caller)?;
-    let (charter, _charge) = service.receive_json(body, CHARTER_BYTES_MAX).await?;
+    let (charter, _charge) = service.receive_json::<Box<Charter>>(body, CHARTER_BYTES_MAX).await?;
+    let mut known = Charter::clone(&service.charter.borrow());
+    if known.merge(&charter) {
+        service.check_keys_are_current().await?;
+    }
     let Response::Amended(testimony) = service.inbox.request(Request::Amend(charter)).await? else {
         unreachable!("an amendment is answered by Amended");
     };
@@ -64,6 +69,7 @@ pub(super) async fn credentials(
     body: Body,
 ) -> Result<Json<Health>, Failure> {
     require_administrator(&caller)?;
+    service.check_keys_are_current().await?;
     let (credentials, _charge) = service.receive_json::<Credentials>(body, SMALL_BYTES).await?;
     let installed = spawn_blocking(move || service.keyring.install(&credentials)).await;
     let advice = "if the edge cannot write its files, put them there yourself, and try again";
@@ -89,4 +95,11 @@ pub(super) async fn stop(
     service.was_asked_to_stop.store(true, Relaxed);
     service.stopping.cancel();
     Ok(Json(Health { ok: true }))
+}
+
+impl Service {
+    /// Until it has caught up, an edge may still trust a key that was dropped because it leaked.
+    pub(super) async fn check_keys_are_current(&self) -> Result<(), Failure> {
+        self.inbox.read(|committed| committed.check_stale(false).map(drop)).await
+    }
 }

@@ -40,6 +40,7 @@ pub(super) async fn backup(
     Extension(caller): Extension<Caller>,
 ) -> Result<impl IntoResponse, Failure> {
     require_administrator(&caller)?;
+    service.check_keys_are_current().await?;
     let folder = service.snapshots.clone().try_lock_owned().map_err(|_| Failure::overloaded())?;
     let taken = spawn_blocking(move || take(&folder).map(|(file, bytes)| (file, bytes, folder)));
     let (file, bytes, folder) =

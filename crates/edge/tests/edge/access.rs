@@ -148,3 +148,17 @@ fn secrets_are_for_their_owner_alone_and_edges_need_no_signing_key() {
     cluster.start_edge(0);
     cluster.operator(0).write([contract(1)]);
 }
+
+#[test]
+fn an_edge_that_has_not_caught_up_obeys_no_administrator_since_the_key_may_have_been_dropped() {
+    let mut cluster = Cluster::make(PINECREST, 2);
+    cluster.start_edge(0);
+    let administrator = cluster.client(0, "thief", "administrator");
+    let known = administrator.get("/v1/charter").ok();
+    let mut takeover = known.clone();
+    takeover["roster"]["1"]["tenure"] = 1.into();
+    administrator.post("/v1/charter", takeover).fails(503, "catching_up");
+    administrator.post("/v1/credentials", json!({})).fails(503, "catching_up");
+    administrator.get("/v1/backup").fails(503, "catching_up");
+    assert_eq!(administrator.post("/v1/charter", known.clone()).ok()["charter"], known);
+}

@@ -57,7 +57,8 @@ impl World {
         match (claim.effect, Probe::of_effect(claim.effect)) {
             (_, Some(probe)) => self.check_probe_is_safe(probe),
             (Effect::Inserts(id), _) if !self.record.doomed.contains(&id) => {
-                let copies = holders.filter(|reading| reading.has_tracer(id)).count();
+                let copies = holders.filter(|reading| reading.has_tracer(id)).count()
+                    + self.ghost.iter().filter(|ghost| ghost.has_tracer(id)).count();
                 self.check_copies(copies, due, claim.disks_lost_before)
                     .context(format!("tracer {id}"))
             }
@@ -71,6 +72,7 @@ impl World {
         }
         let has_it = |updates: &Vec<Update>| updates.iter().any(|update| probe.is_in(update));
         let disks = self.edges.iter_mut().map(|node| node.disk.updates());
+        let disks = disks.chain(self.ghost.iter_mut().map(|ghost| ghost.updates()));
         let copies = disks.filter(has_it).take(2).count();
         self.check_copies(
             copies,
@@ -83,10 +85,7 @@ impl World {
     /// No edge can know that a disk has just been lost, so each loss since the write excuses a copy.
     fn check_copies(&mut self, copies: usize, due: usize, disks_lost_before: u32) -> Result<()> {
         let lost = (self.record.disks_lost - disks_lost_before) as usize;
-        ensure!(
-            copies + lost + usize::from(self.ghost.is_some()) >= due,
-            "called safe, but on {copies} disks"
-        );
+        ensure!(copies + lost >= due, "called safe, but on {copies} disks");
         *self.paths.entry("safe_writes_checked").or_default() += 1;
         Ok(())
     }

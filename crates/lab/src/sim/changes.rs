@@ -219,7 +219,12 @@ impl World {
             self.wake(EdgeId(seat), delay_ms);
         }
         // Damage that lay unmet through many layouts could take every disk of a later ledger.
-        self.wipe_rotten_disks();
+        // So it stays only where it could have struck under this one.
+        for edge in self.present_edges() {
+            if self.node(edge).disk.is_rotten() && !self.may_lose_disk(edge) {
+                self.replace_disk(edge, Disk::default());
+            }
+        }
         self.tell_story(format!("the layout is {:?}", self.layout));
         Ok(())
     }

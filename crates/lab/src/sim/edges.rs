@@ -101,10 +101,18 @@ impl World {
         (node.disk, node.is_damaged, node.reading) = (disk, true, Reading::default());
         node.was_whole = false;
         self.record.disks_lost += 1;
-        let was_whole = |keeper: &EdgeId| self.edges[usize::from(keeper.0)].was_whole;
         let is_unfounded = |&ledger: &_| {
+            // A keeper of a new ledger may have been whole only in its older ones.
             let is_new = self.layout.established(ledger).next().is_none();
-            is_new || !self.layout.keepers(ledger).iter().any(was_whole)
+            let has_it = |process: &Process| {
+                let status = process.edge.status(0);
+                let mut books = status.ledgers.iter().filter(|_| !status.catching_up);
+                books.any(|it| it.id == ledger && it.awaited.is_empty() && !it.destroyed)
+            };
+            let keepers = self.layout.keepers(ledger).iter();
+            !keepers.map(|keeper| &self.edges[usize::from(keeper.0)]).any(|node| {
+                node.was_whole && (!is_new || node.process.as_ref().is_some_and(has_it))
+            })
         };
         self.record.unfounded.extend(self.layout.ledgers_of(edge).filter(is_unfounded));
     }

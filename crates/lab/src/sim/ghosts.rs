@@ -3,13 +3,14 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use driftwood_protocol::{Charter, Edge, EdgeId, Output, Residence};
+use driftwood_protocol::{Charter, Edge, EdgeId, Output, Residence, Update};
 use rand::RngExt;
 
 use super::{
     disk::Disk,
     faults::Undo,
     network::Route,
+    schema::relation,
     world::{Event, World},
 };
 
@@ -19,6 +20,16 @@ pub(super) struct Ghost {
     disk: Disk,
     tenure: u64,
     clock_ahead_ms: u64,
+}
+
+impl Ghost {
+    pub fn updates(&mut self) -> Vec<Update> {
+        self.disk.updates()
+    }
+
+    pub fn has_tracer(&self, id: i64) -> bool {
+        self.edge.replica().read(relation("tracers")).iter().any(|row| row[0].as_int() == Some(id))
+    }
 }
 
 impl World {

@@ -171,6 +171,10 @@ impl Device {
         if reply.receipts.len() != uploads.len() || reply.pieces.len() != pieces {
             return Err(DeviceError::WrongReply);
         }
+        // An edge from before a restore speaks of counts and ledgers that are no more.
+        if self.record.restoration > Some(reply.restoration) {
+            return Err(DeviceError::WrongReply);
+        }
         if self.receive_losses(disk, reply)? {
             // The request was made in ignorance, so the reply is of no other use.
             session.deliveries.iter_mut().for_each(|delivery| delivery.next = 0);
