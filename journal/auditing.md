@@ -83,12 +83,12 @@ counts had to rise by exactly that, since a total that hides later writes passes
    `status` said that all was well. `restore` now takes the latest layout, and such a ledger starts empty. Seven variants were then played again, with
    the seeds that had failed, and were exact.
 2. **A dropped token key could take the cluster back.** An empty edge with an old `cluster.toml` admitted the old administrator until it caught up. It took a charter that
-   made the old key the newest, and spread it. The rightful key was then refused everywhere.
+   made the old key the newest, and spread it. The rightful key was then refused everywhere. An edge now takes no such change until it has caught up.
 3. **A write was called safe, and never counted,** by an edge on a disk from before a seal (1 run of 6). It was reported as in doubt. That is now a stated stop.
 4. **A stamp outlives its grant.** It can be committed after a new file has taken the right away. That is a stated stop.
 
 It missed one, which a review of the fix for 1 found by reading. No story had lost a disk *after* a restore. Two keepers that then start empty, cut off together, call writes safe.
-When the network heals they are taken for disks from before the restore, and stop. A new story confirmed it in 2 runs of 2.
+When the network heals they are taken for disks from before the restore, and stop. A new story confirmed it in 2 runs of 2. `cluster.toml` now names the restore.
 
 Three short tests came of it: `rights.rs` and `combined.rs`, among the command's tests. Each failed when it was doctored: a right too many, an add too many, a disk too few.
 [promises.md](../docs/promises.md#what-no-check-guards) lists what only the script checked.
