@@ -277,7 +277,8 @@ impl Edits {
             }
             source.asked.iter().for_each(|(dots, _)| _ = coming.merge(dots));
         }
-        for (&peer, source) in self.sources.iter_mut().filter(|(_, s)| s.asked.is_none()) {
+        let is_ready = |source: &Source| source.asked.is_none() && !source.has.is_empty();
+        for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| is_ready(source)) {
             source.has = source.has.difference(seen);
             let wanted = source.has.difference(&coming);
             if coming.merge(&wanted) {
