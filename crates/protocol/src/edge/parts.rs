@@ -64,6 +64,7 @@ impl Parts {
     pub fn on_round(&mut self, disk: &mut dyn Storage) {
         self.tree.settle(disk);
         self.tree.save_some(disk);
+        self.edits.news.on_round();
         self.refresh();
         self.rounds += 1;
         if self.rounds.is_multiple_of(SHED_ROUNDS) {

@@ -10,9 +10,10 @@
 //! edge once. A digest in every hello finds whatever was lost, and the repair is the same question.
 
 mod log;
+mod news;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
 
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use driftwood_flow::{App, Catalog, Replica};
 use driftwood_lattice::{DotSet, Lattice};
 use log::{EditLog, Origin, decode_catalog};
+use news::News;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -41,8 +43,7 @@ pub(super) struct Edits {
     is_alone: bool,
     /// Clients' edits that `safe` still lacks, oldest first.
     lone: VecDeque<Lone>,
-    /// Dots that the links have not been told about, by the peer that they came from, if any.
-    news: BTreeMap<Option<EdgeId>, DotSet>,
+    pub news: News,
     digest: Option<u64>,
     sources: BTreeMap<EdgeId, Source>,
 }
@@ -94,7 +95,7 @@ impl Edits {
             piece_bytes: tuning.piece_bytes,
             is_alone,
             lone,
-            news: BTreeMap::new(),
+            news: News::default(),
             digest: None,
             sources: BTreeMap::new(),
         };
@@ -149,7 +150,7 @@ impl Edits {
 
     fn note_news(&mut self, from: Option<EdgeId>, edit: &Catalog) {
         let new = edit.seen().difference(self.seen());
-        self.news.entry(from).or_default().merge(&new);
+        self.news.note(from, &new);
     }
 
     fn record(
@@ -294,19 +295,7 @@ impl Edits {
 
     /// Tells the links what is new, which is also how an edit is acknowledged; and checkpoints.
     pub fn poll(&mut self, neighbours: &Neighbours, io: &mut Io) {
-        for (from, news) in std::mem::take(&mut self.news).into_iter().filter(|n| !n.1.is_empty()) {
-            let peers = match from {
-                Some(from) => {
-                    BTreeSet::from_iter(neighbours.downstream(from).into_iter().chain([from]))
-                }
-                None => io.links.alive(io.now).collect(),
-            };
-            for peer in peers {
-                if io.links.is_heard(peer, io.now) {
-                    io.send(peer, Message::News(news.clone()));
-                }
-            }
-        }
+        self.news.tell(neighbours, io);
         if self.log.is_checkpoint_due() {
             io.note("tables_checkpointed");
             let lone = self.lone.iter().map(|lone| lone.position).collect();

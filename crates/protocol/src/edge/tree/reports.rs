@@ -24,6 +24,8 @@ use crate::{
 const QUIET_MS: u64 = 3 * ROUND_MS;
 /// A report is acknowledged by the next hello, and by the one after if the two crossed.
 const OVERDUE_MS: u64 = 2 * ROUND_MS;
+/// An answer may be every vector whole, and the first usually leaves nothing for the next.
+const COMPARISONS_PER_ROUND: u32 = 1;
 /// A watcher that is so many rounds behind gets one report in that many, and its queues stay short.
 const WINDOW: u32 = 3;
 
@@ -59,6 +61,8 @@ pub(in crate::edge) struct Reports {
     watchers: BTreeMap<(EdgeId, Node), Watcher>,
     changes: u64,
     quiet_at: Millis,
+    /// How many it has begun in this round.
+    comparisons: u32,
 }
 
 struct Watcher {
@@ -97,9 +101,11 @@ impl Reports {
         self.watchers.retain(|&(edge, node), _| edge != from || is_watched(node));
         hello.watches.iter().for_each(|watch| self.on_watch(from, watch, tree, io));
         if let Some(theirs) = hello.totals_digest
+            && self.comparisons < COMPARISONS_PER_ROUND
             && self.digest(from, tree, io.now).is_some_and(|mine| mine != theirs)
         {
             io.note("totals_compared");
+            self.comparisons += 1;
             io.send(from, Message::Compare(tree.describe(from)));
         }
     }
@@ -161,6 +167,7 @@ impl Reports {
     /// Tells each watcher what has changed. Those that are equally far share one encoding.
     pub fn on_round(&mut self, tree: &mut Tree, io: &mut Io) {
         self.watchers.retain(|_, watcher| io.now < watcher.expires);
+        self.comparisons = 0;
         let mut changes = BTreeMap::new();
         for (&(edge, node), watcher) in &mut self.watchers {
             watcher.owed_rounds += u32::from(watcher.owed_rounds > 0);
