@@ -34,6 +34,7 @@ design" is the document that the project began from. Entries say which of its ch
 
 **Checks, and the bugs that they found**
 - [checking-flow](checking-flow.md), [checking-replies](checking-replies.md), [large-loads](large-loads.md), [simulation](simulation.md), [model-checking](model-checking.md)
+- [many-machines](many-machines.md): checking a load that a thousand machines play
 - [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
 - [mutants](mutants.md), [reviewing-tests](reviewing-tests.md): whether the checks can fail
 - [last-check](last-check.md): everything again, after the last fix
