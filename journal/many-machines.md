@@ -62,7 +62,8 @@ and its memory grew by 2 GB every five seconds. Then its phones called edges sil
 there were 2.7 million retries, and 311,000 of 867,000 syncs never finished. The run failed.
 
 Our reading is that the tool was the limit: each open sync holds 2 MB, and more of them made each slower. `load` has a gate against exactly that, and we had
-left it out to save its timer's cost on one core. That was wrong. The gate is back, and narrower.
+left it out to save its timer's cost on one core. That was wrong. The gate is back, and narrower. With it, and a tool for each edge, 45 edges on four such machines had
+no retry at all. That does not prove the cure: those were offered about 270 syncs/s each, and 300 edges have not been tried again.
 
 The same run showed a false finding. The last check read an edge's tables and then its list while counts were still arriving, and called the
 difference wrong. It now reads until the digests are the same before and after.
