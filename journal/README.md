@@ -28,13 +28,13 @@ design" is the document that the project began from. Entries say which of its ch
 
 **Speed**
 - [baseline](baseline.md), [comparing](comparing.md): what we measure against
-- [counting](counting.md), [commits](commits.md): the upload, and the shell
+- [counting](counting.md), [commits](commits.md), [counting-less](counting-less.md): the upload, and the shell
 - [download-bytes](download-bytes.md), [shared-segments](shared-segments.md), [view-or-inputs](view-or-inputs.md): the download
 - [phone](phone.md): a real phone's time, memory and disk
 
 **Checks, and the bugs that they found**
 - [checking-flow](checking-flow.md), [checking-replies](checking-replies.md), [large-loads](large-loads.md), [simulation](simulation.md), [model-checking](model-checking.md)
 - [many-machines](many-machines.md): checking a load that a thousand machines play
-- [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
+- [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
 - [mutants](mutants.md), [reviewing-tests](reviewing-tests.md): whether the checks can fail
 - [last-check](last-check.md): everything again, after the last fix

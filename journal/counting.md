@@ -46,5 +46,5 @@ At 800 returns a second (`4590da9`, Intel, 3.5 ms a return) the core's thread to
 has since been made about three times cheaper ([engine.md](engine.md)). The tree was 200, counting 100, folding 65, and decoding,
 checking and pacing a batch about 150. The rest is spread thin over SQLite, the allocator and the kernel.
 
-**Not built: headroom.** The devices' replica knows the next count at which each key matters. Kept beside the totals, that would let
+**Headroom,** [since built](counting-less.md). The devices' replica knows the next count at which each key matters. Kept beside the totals, that would let
 the first edge be as lazy as its mates. We reckon it at 200 µs a return, less what each edit would cost in resetting it.

@@ -54,7 +54,9 @@ been made cheaper. But seed 4101 met a worse backlog than the one that had been 
 That stall began with the packet delay, but also while a test suite was loading the same disk. Seed 4102 had the delay and no stall,
 so we blame the disk. When commits take longer than 400 ms, every queued sync is turned away.
 
-## Still open
+## Left open then
+
+[falling-behind.md](falling-behind.md) has what was done about it.
 
 An edge that is starved of its core does not know that it is behind, and still calls its lists current. A run at a tenth of the scale,
 before the fixes, gave three lists that were 11 s old while the first failed run was flooding the machine. We did not repeat it.
