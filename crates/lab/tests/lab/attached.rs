@@ -272,6 +272,7 @@ fn a_machine_that_crashes_resumes_and_one_that_is_destroyed_hides_no_error() {
     players.insert(1, world.play(1, &[]));
 
     until(|| count(&world.events(4), |event| matches!(event, Event::Finished { .. })) > 10);
+    let destroyed_s = now_s();
     drop(players.pop());
     let _destroyed = inject(FaultKind::Destroy, 4);
     let until_s = now_s();
@@ -280,7 +281,7 @@ fn a_machine_that_crashes_resumes_and_one_that_is_destroyed_hides_no_error() {
     let faults = world.scratch.disk("faults.toml");
     let destroyed =
         |from, over| format!("{{kind='destroy', machines=[4], from={from}, over={over}}}");
-    let destroy = destroyed(from_s, until_s);
+    let destroy = destroyed(destroyed_s, until_s);
     let crash = format!("{{kind='kill', machines=[1], from={from_s}, until={until_s}}}");
     let (options, survivors) = (&["--faults", faults.to_str().unwrap()], &[0, 1, 2, 3]);
     fs::write(&faults, format!("fault = [{destroy}, {crash}]")).unwrap();
