@@ -3,6 +3,9 @@
 **Confirms** the starting design's links and its tree of totals. **Overturns** its acknowledged intervals
 for edits, and needs neither of the libraries that it kept in reserve (foca, negentropy).
 
+At 1,000 edges, who is told of an edit, how often a subtree is probed and how totals are merged all changed: see
+[a-thousand-edges](a-thousand-edges.md) and [tree-of-totals](tree-of-totals.md).
+
 ## Edits
 
 The starting design floods deltas over about 20 links, forwarding what was new. Then each edge receives each
