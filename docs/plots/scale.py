@@ -11,8 +11,8 @@ PANELS = [
     ("At the ordinary peak, KB/s", 240, 200, [("tree", TREE, [74, 83, 92]), ("columns", COLUMNS, [85, 152])]),
     ("Idle, KB/s", 12, 5, [("tree", TREE, [0.9, 1.8, 2.3]), ("columns", COLUMNS, [1.2, 11.0])]),
     ("Latest in the storm, s", 6, 5, [("a total", TREE, [2.2, 3.2, 3.1]), ("an edit", OTHER, [0.2, 0.26, 0.26])]),
-    ("Exact after ten sides, s", 24, 15, [("simulated", TREE, [3.3, 4.8, 5.2]), ("processes", OTHER, [None, None, HEAL])]),
-    ("Memory of a process, MB", 120, 80, [("its own", TREE, OWN), ("with the program", OTHER, RSS)]),
+    ("Exact after ten sides, s", 24, 15, [("simulated", TREE, [3.3, 4.8, 5.2]), ("processes", OTHER, [None, None, 11.8])]),
+    ("Mean memory under load, MB", 120, 80, [("its own", TREE, [89, 80, 76]), ("with the program", OTHER, [114, 105, 102])]),
 ]
 
 
