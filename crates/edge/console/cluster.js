@@ -56,6 +56,9 @@ function state(edge) {
   if (edge.trouble) return { tone: edge.status.disk_error ? "bad" : "warn", text: edge.trouble };
   if (edge.lag > LAG_MAX_S) return { tone: "warn", text: "behind" };
   if (edge.differs_in.length) return { tone: "busy", text: `differs in ${edge.differs_in.join(", ")}` };
+  // When all differ, the others are compared with one of them, which agrees with nobody.
+  const isAlike = (other) => other.status && other !== edge && !other.differs_in.length;
+  if (!cluster.edges.some(isAlike) && cluster.edges.some((other) => other.differs_in.length)) return { tone: "busy", text: "differs" };
   return { tone: "good", text: "agrees" };
 }
 
