@@ -113,7 +113,9 @@ impl Cluster {
 
     /// Reads everything at one edge, and gives the digests.
     pub fn read(&self, seat: u16) -> Vec<u64> {
-        let rows = APP.relations().map(|(id, _)| self.edges[&seat].0.replica().read(id));
+        // A disk holds its application, so a damaged one may have another.
+        let replica = self.edges[&seat].0.replica();
+        let rows = replica.app().relations().map(|(id, _)| replica.read(id));
         rows.inspect(library::read).map(|rows| rows.digest()).collect()
     }
 }
