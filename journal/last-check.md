@@ -66,3 +66,23 @@ We stopped two other runs, in which the tool could not keep up: `--scale 0.5` on
    and the column stayed 1. Now every offer travels with its value. The audit is unchanged. Only 1 run in 90 had met this, and a seed does not fix how
    processes interleave, so the 45 clean runs prove little about it: `an_offer_to_a_max_column_survives_the_loss_of_what_beat_it` does.
    Someone else read the change to the dataflow tests' model, which now keeps every offer and so asks for more.
+
+## The second round
+
+After clusters had learned to change, and after the fixes that [the reviews](reviewing-tests.md) and [the independent check](auditing.md#an-independent-check) asked for.
+All ran on the runtime of `8763f37`, which no later commit of the round changes but for the console's page. Seeds were new, and chosen beforehand.
+
+| Check | Result |
+|---|---|
+| The independent check's audits and stories again, 35 runs | All passed, the two that had found holes among them |
+| `storm-with-faults.toml --seed 9211`, on a quiet machine | All 93,841 syncs finished, and nothing was wrong, lost or doubled. Agreed in 1.6 s. 183 MB an edge at most |
+| `sim`, 3,000 histories each: plain, `--absences`, `--seals`, `--upgrades`, `--restores`; and 500 `--calm` | None failed |
+| `sim --changes`, 3,000 histories | **One failed, and is open** |
+| 14 fuzz targets, a minute each | `edge-disk` failed in its own harness, which read a fixed application from an edge whose damaged disk held another. Mended, read by someone else, and then clean |
+
+**The open one:** `driftwood-lab sim --changes --first-seed 300101 --seeds 1 --trace`. The cluster shrinks to edge 1 alone, and grows again. Edge 1, which cannot write its
+`cluster.toml`, is then wiped. For half a second it knows of no edge 5, and calls an add safe within 5 ms. Afterwards its folded state and its mate's each have what the other lacks,
+so neither can adopt: the ledger stays short, and the retirement that was under way never ends. We read this as stop 9, reached through the old charter of a retired edge.
+We have not confirmed that, or fixed it. An edge that is catching up should probably never conclude that it is alone from a charter that it was told.
+
+**Not run:** most of this round's planted bugs through `cargo xtask mutants`. Nothing asserts that carriers let go of their batches while a keeper stays dead.
