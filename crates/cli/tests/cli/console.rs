@@ -9,7 +9,7 @@ use crate::{
 };
 
 fn signed_in(desk: &Desk) -> Browser {
-    Browser::open(desk.json("console")["url"].as_str().unwrap())
+    Browser::open(desk.json("console --at 0 --patience 60")["url"].as_str().unwrap())
 }
 
 #[test]

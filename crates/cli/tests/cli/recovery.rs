@@ -283,7 +283,9 @@ fn a_ledger_that_is_restored_alone_is_found_short_and_sealed_without_masking() {
     site.desk.run("write add impressions 7 --at 1");
     site.assert_counts(7, 61);
 
-    let file = site.desk.path("saved/edge-2/driftwood.db");
+    // Any of the ledger's keepers may have given its snapshot.
+    let mut files = (0..3).map(|seat| site.desk.path(&format!("saved/edge-{seat}/driftwood.db")));
+    let file = files.find(|file| file.exists()).unwrap();
     let mut bytes = fs::read(&file).unwrap();
     bytes[5000] ^= 1;
     fs::write(&file, bytes).unwrap();
