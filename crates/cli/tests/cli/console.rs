@@ -9,7 +9,7 @@ use crate::{
 };
 
 fn signed_in(desk: &Desk) -> Browser {
-    Browser::open(desk.json("console --at 0 --patience 60")["url"].as_str().unwrap())
+    Browser::open(desk.json("console")["url"].as_str().unwrap())
 }
 
 #[test]
@@ -51,7 +51,11 @@ fn the_console_finds_one_edge_among_a_thousand() {
     let addresses = Addresses::loopback(1000).unwrap();
     ClusterFolder::create(&desk.path("driftwood-cluster"), addresses).unwrap();
     let serve = "serve app.sql --cluster driftwood-cluster --exit-with-parent --edge";
-    let _edges = [0, 1, 2, 777].map(|seat| desk.start(&format!("{serve} {seat}")));
+    let _edges = [0, 1, 2, 777].map(|seat| {
+        let edge = desk.start(&format!("{serve} {seat}"));
+        desk.run(&format!("schema --at {seat} --patience 60"));
+        edge
+    });
     let browser = signed_in(&desk);
     browser.sees("#tiles", "4 of 1,000");
     assert!(browser.count("#map .dot") >= 1000 && browser.count("#edges tr") < 20);
