@@ -97,16 +97,10 @@ impl Cluster {
         std::fs::write(scratch.disk("app.sql"), &setup.app_sql)?;
         let addresses = Addresses::loopback(setup.edges)?;
         let folder = ClusterFolder::create(&scratch.disk("cluster"), addresses)?;
-        let seat = |edge: usize| {
-            let memory = scratch.witness(MACHINES).join(edge.to_string());
-            let machine = Machine::new(&folder.data_path(edge as u16), &memory)?;
-            if setup.faults.contains(&FaultKind::PowerLoss) {
-                machine.expect_power_loss();
-            }
-            Ok(Mutex::new(Seat { machine, earlier: Usage::default(), disk_peak_bytes: 0 }))
-        };
-        let seats = (0..setup.edges).map(seat).collect::<std::io::Result<_>>()?;
-        let cluster = Self { seats, in_force: Mutex::default(), setup, folder, scratch, cores };
+        let mut cluster =
+            Self { seats: Vec::new(), in_force: Mutex::default(), setup, folder, scratch, cores };
+        // Every machine comes first, since an edge looks at the faults of those that it dials.
+        (0..cluster.setup.edges).try_for_each(|_| cluster.add_seat())?;
         let wave = WAVE_PER_CORE * cluster.cores.for_edges();
         for (edge, seat) in cluster.seats.iter().enumerate() {
             if edge >= FIRST_WAVE && edge % wave == 0 {
@@ -115,6 +109,29 @@ impl Cluster {
             cluster.launch(edge, &mut seat.lock())?;
         }
         Ok(cluster)
+    }
+
+    /// Starts an edge in the next seat, for which `driftwood cluster grow` has made keys. The edges
+    /// must share their cores.
+    pub fn start_newcomer(&mut self) -> anyhow::Result<()> {
+        let edge = self.seats.len();
+        self.add_seat()?;
+        self.launch(edge, &mut self.seats[edge].lock())
+    }
+
+    fn add_seat(&mut self) -> std::io::Result<()> {
+        let edge = self.seats.len();
+        let memory = self.scratch.witness(MACHINES).join(edge.to_string());
+        let machine = Machine::new(&self.data_path(edge), &memory)?;
+        if self.setup.faults.contains(&FaultKind::PowerLoss) {
+            machine.expect_power_loss();
+        }
+        self.seats.push(Mutex::new(Seat {
+            machine,
+            earlier: Usage::default(),
+            disk_peak_bytes: 0,
+        }));
+        Ok(())
     }
 
     /// Waits until the edges leave some of their cores idle. Each opens dozens of links, and a

@@ -1,0 +1,136 @@
+//! A phone that moves between the sides of a partition, each of which has edits that the other lacks.
+//!
+//! A row that both sides and their merge list never leaves the phone, and a removal that the merge
+//! keeps reaches it at its next sync. No disk is lost here, so no listener is ever reset.
+
+use std::collections::BTreeSet;
+
+use driftwood::Value;
+use driftwood_client::api::Operation;
+use serde_json::json;
+
+use crate::{phone::Phone, scene::*};
+
+/// Splits `AB|CD`. A edits campaign 3. C inserts its contract again, and deletes campaign 4.
+fn diverge(scene: &mut Scene, edit_at_a: Operation) {
+    scene.split("AB|CD");
+    scene.write_safely(A, [edit_at_a]);
+    scene.write_safely(C, [insert_contract(3)]);
+    scene.write_safely(C, [delete_campaign(4)]);
+}
+
+fn raise_cap() -> Operation {
+    update_campaign(3, json!({ "cap": 20 }))
+}
+
+/// The phone must show `ads` after one sync at each edge in turn.
+#[track_caller]
+fn roam(phone: &mut Phone, edges: &[Edge], ads: &[i64]) {
+    for &edge in edges {
+        let report = phone.sync(edge);
+        assert_eq!(phone.ads(), ads, "after {report:?} at edge {edge}");
+    }
+}
+
+/// After healing, the phone equals the edges, and has never dropped a row that they list.
+#[track_caller]
+fn heal_and_check(scene: &mut Scene, phone: &mut Phone, ads: &[i64]) {
+    scene.heal();
+    scene.agree_on(ads);
+    for edge in scene.edges() {
+        phone.sync_fully(edge);
+        assert_eq!(phone.ads(), ads);
+    }
+    assert!(phone.dropped.is_disjoint(&ads.iter().copied().collect()), "{:?}", phone.dropped);
+    assert_eq!(phone.resets, 0);
+}
+
+#[test]
+#[ignore = "not fixed yet"]
+fn a_phone_that_crosses_a_partition_hears_of_a_delete_and_keeps_a_row_that_both_sides_edited() {
+    let mut scene = Scene::new(4);
+    let mut phone = scene.phone();
+    phone.sync_fully(A);
+    diverge(&mut scene, raise_cap());
+    roam(&mut phone, &[A], &ALL_ADS);
+    roam(&mut phone, &[C, C, D, A, B, C], &[1, 2, 3]);
+    heal_and_check(&mut scene, &mut phone, &[1, 2, 3]);
+}
+
+#[test]
+#[ignore = "not fixed yet"]
+fn a_phone_that_crosses_the_other_way_hears_of_that_sides_delete_too() {
+    let mut scene = Scene::new(4);
+    diverge(&mut scene, raise_cap());
+    scene.write_safely(A, [delete_campaign(1)]);
+    let mut phone = scene.phone();
+    roam(&mut phone, &[C], &[1, 2, 3]);
+    roam(&mut phone, &[A, A, B, C, D, A], &[2, 3]);
+    heal_and_check(&mut scene, &mut phone, &[2, 3]);
+}
+
+#[test]
+#[ignore = "not fixed yet"]
+fn a_phone_that_crosses_a_partition_keeps_the_newer_payload() {
+    let mut scene = Scene::new(4);
+    let mut phone = scene.phone();
+    phone.sync_fully(A);
+    diverge(&mut scene, update_campaign(3, json!({ "payload": "bmV3" })));
+    let payload = |phone: &Phone| phone.device.get("ads", 3).unwrap().unwrap()[1].clone();
+    roam(&mut phone, &[A], &ALL_ADS);
+    for edge in [C, D, B, C] {
+        roam(&mut phone, &[edge], &[1, 2, 3]);
+        assert_eq!(payload(&phone), Value::from(&b"new"[..]));
+    }
+    heal_and_check(&mut scene, &mut phone, &[1, 2, 3]);
+    assert_eq!(payload(&phone), Value::from(&b"new"[..]));
+}
+
+#[test]
+#[ignore = "not fixed yet"]
+fn a_phone_that_crosses_a_partition_keeps_a_lowered_cap() {
+    let mut scene = Scene::new(4);
+    let mut phone = scene.phone();
+    phone.sync_fully(A);
+    diverge(&mut scene, update_campaign(3, json!({ "cap": 5 })));
+    roam(&mut phone, &[A], &ALL_ADS);
+    roam(&mut phone, &[C], &[1, 2, 3]);
+    phone.add(3, 4);
+    roam(&mut phone, &[C, A], &[1, 2, 3]);
+    // C still has the cap of 10, and lists the campaign.
+    phone.add(3, 1);
+    roam(&mut phone, &[C, D, A, C], &[1, 2]);
+    heal_and_check(&mut scene, &mut phone, &[1, 2]);
+}
+
+#[test]
+#[ignore = "not fixed yet"]
+fn a_phone_that_restarts_as_it_crosses_a_partition_shows_the_same() {
+    let mut scene = Scene::new(4);
+    diverge(&mut scene, raise_cap());
+    let mut phone = scene.phone();
+    roam(&mut phone, &[A], &ALL_ADS);
+    for edge in [C, C, A, D] {
+        phone.restart();
+        roam(&mut phone, &[edge], &[1, 2, 3]);
+    }
+    phone.restart();
+    heal_and_check(&mut scene, &mut phone, &[1, 2, 3]);
+}
+
+#[test]
+#[ignore = "not fixed yet"]
+fn a_phone_that_stays_across_a_partition_goes_on_hearing_of_removals() {
+    let mut scene = Scene::new(4);
+    diverge(&mut scene, raise_cap());
+    let mut phone = scene.phone();
+    roam(&mut phone, &[A], &ALL_ADS);
+    roam(&mut phone, &[C], &[1, 2, 3]);
+    scene.write_safely(C, [delete_campaign(1)]);
+    roam(&mut phone, &[C], &[2, 3]);
+    // Campaign 3 is the row that neither side has as the phone has it.
+    scene.write_safely(C, [delete_campaign(3)]);
+    roam(&mut phone, &[C, A, D], &[2]);
+    heal_and_check(&mut scene, &mut phone, &[2]);
+    assert_eq!(phone.dropped, BTreeSet::from([1, 3, 4]));
+}
