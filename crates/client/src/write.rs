@@ -13,15 +13,22 @@ impl Client {
     ///
     /// An edge that is cut off replies `Saved` even when asked for `Safe`: look at the reply.
     pub fn write(&mut self, ops: Vec<Operation>, wait: Durability) -> Result<WriteReply, Error> {
+        let stamp = self.prepare(ops)?;
+        self.commit(stamp, wait)
+    }
+
+    /// Has an edge check and stamp `ops`. Nothing changes until the stamp is [committed](Self::commit).
+    pub fn prepare(&mut self, ops: Vec<Operation>) -> Result<String, Error> {
         let request = PrepareRequest { ops };
         let PrepareReply { stamp } = self.retrying(|client| {
             client.tokens.before_write(&client.endpoint)?;
             client.endpoint.post("/v1/write/prepare", &request)
         })?;
-        self.commit(stamp, wait)
+        Ok(stamp)
     }
 
-    /// Settles a write that ended in [`Error::InDoubt`]. However often, it counts once.
+    /// Applies a stamp, or settles a write that ended in [`Error::InDoubt`]. However often, it counts
+    /// once.
     pub fn commit(&mut self, stamp: String, wait: Durability) -> Result<WriteReply, Error> {
         let (request, started) = (CommitRequest { stamp, wait }, Instant::now());
         let commit = |client: &mut Self| client.endpoint.post("/v1/write/commit", &request);

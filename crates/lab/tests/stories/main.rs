@@ -3,9 +3,16 @@
 //! Each test asserts only what a client can see: HTTP, the library, and the `driftwood` command.
 //! `journal/stories.md` has what each printed before its fix.
 
-#![allow(dead_code, reason = "the other stories follow")]
-
+mod carried_counts;
+mod catching_up;
 mod diverged_edges;
+mod full_disk;
+mod lost_disks;
 mod phone;
+#[allow(dead_code, reason = "the library's own tests use the rest")]
+#[path = "../../../driftwood/tests/device/relay.rs"]
+mod relay;
 mod scene;
+mod sealed_ledger;
+mod stamps;
 mod waiting;

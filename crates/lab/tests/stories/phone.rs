@@ -91,6 +91,23 @@ impl Phone {
         until(|| self.sync(edge), |report| report.safe && report.current);
     }
 
+    /// Syncs until this edge says "safe".
+    #[track_caller]
+    pub fn hand_over(&mut self, edge: Edge) {
+        until(|| self.sync(edge), |report| report.safe);
+    }
+
+    /// Syncs at this edge until it shows `ads`.
+    #[track_caller]
+    pub fn await_ads(&mut self, edge: Edge, ads: &[i64]) {
+        until(|| (self.try_sync(edge).ok(), self.ads()), |(_, shown)| shown == ads);
+    }
+
+    /// What it knows of a campaign's impressions. Unless it holds the counter, that may be coarse.
+    pub fn count(&self, campaign: i64) -> i64 {
+        int(&self.device.value("impressions", campaign).unwrap())
+    }
+
     /// The campaigns that it may show.
     pub fn ads(&self) -> Vec<i64> {
         self.heard.iter().map(id).collect()
@@ -143,6 +160,10 @@ fn listen(device: &Device) -> (Listener, BTreeSet<Row>) {
 }
 
 fn id(ad: &Row) -> i64 {
-    let Value::Int(id) = ad[0] else { panic!("an ad starts with its id") };
-    id
+    int(&ad[0])
+}
+
+fn int(value: &Value) -> i64 {
+    let &Value::Int(int) = value else { panic!("{value:?} is no integer") };
+    int
 }

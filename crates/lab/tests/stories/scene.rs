@@ -8,6 +8,7 @@ use std::{
     path::{Path, PathBuf},
     process::{Command, Stdio},
     sync::{Arc, LazyLock},
+    thread,
     time::Duration,
 };
 
@@ -24,17 +25,17 @@ use serde_json::{Value as Json, json};
 
 use crate::{
     phone::Phone,
+    relay::Relay,
     waiting::{until, until_ok},
 };
 
-/// An edge's seat. A, B and C keep the first ledger; of six edges, D, E and F keep the second.
+/// An edge's seat. A, B and C keep the first ledger; of six edges, the others keep the second.
 pub type Edge = usize;
 pub const A: Edge = 0;
 pub const B: Edge = 1;
 pub const C: Edge = 2;
 pub const D: Edge = 3;
 pub const E: Edge = 4;
-pub const F: Edge = 5;
 
 pub const CAP: i64 = 10;
 pub const ALL_ADS: [i64; 4] = [1, 2, 3, 4];
@@ -81,6 +82,13 @@ impl Scene {
         self.device("phone", 0, &["ads"])
     }
 
+    /// A new phone of the first ledger, which has recorded these impressions offline.
+    pub fn phone_with(&self, campaign: i64, amount: i64) -> Phone {
+        let mut phone = self.phone();
+        phone.add(campaign, amount);
+        phone
+    }
+
     /// A new device of ledger `home`.
     pub fn device(&self, role: &str, home: u16, subscriptions: &[&str]) -> Phone {
         let name = format!("phone-{}", self.phones.replace(self.phones.get() + 1));
@@ -104,11 +112,33 @@ impl Scene {
         self.partitions = partitions;
     }
 
+    /// Splits, and waits until no edge has a link across the cut. Otherwise what an edge sends just
+    /// before its disk is lost may wait in the network, and arrive at the healing.
+    pub fn sever(&mut self, sides: &str) {
+        self.split(sides);
+        for side in sides.split('|').map(|side| Vec::from_iter(side.bytes().map(seat_of))) {
+            let is_inside = |other: &u16| side.contains(&usize::from(*other));
+            for &edge in &side {
+                until(|| self.status(edge).linked, |linked| linked.iter().all(is_inside));
+            }
+        }
+    }
+
     /// Ends the partition.
     pub fn heal(&mut self) {
         for partition in std::mem::take(&mut self.partitions) {
             self.end(partition);
         }
+    }
+
+    /// Has the phone sync at `edge`, whose reply never reaches it.
+    pub fn lose_reply(&self, phone: &Phone, edge: Edge) {
+        let (relay, syncs) = (Relay::losing_replies(phone.url(edge)), self.status(edge).syncs);
+        let (device, url) = (phone.device.clone(), relay.url.clone());
+        let sync = thread::spawn(move || device.sync_at(&url));
+        until(|| self.status(edge).syncs, |&now| now > syncs);
+        relay.cut();
+        sync.join().unwrap().unwrap_err();
     }
 
     /// Starts a fault, which lasts until it is given to [`Self::end`].

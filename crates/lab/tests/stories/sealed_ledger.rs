@@ -1,0 +1,134 @@
+//! Updates for a sealed ledger count wherever no restored or copied folder can make them count
+//! twice. The others are in doubt, and are never called safe.
+
+use crate::{
+    phone::Phone,
+    scene::*,
+    waiting::{for_a_while, until},
+};
+
+/// Six edges, whose first ledger has published something, though not of campaign 1.
+fn six_edges() -> Scene {
+    let scene = Scene::new(6);
+    scene.phone_with(4, 1).sync_fully(A);
+    scene.await_count(&scene.edges(), 4, 1);
+    scene
+}
+
+/// Wipes and restarts the three keepers of the first ledger, and seals it.
+fn lose_and_seal(scene: &mut Scene) {
+    scene.wipe(&[A, B, C]);
+    scene.heal();
+    scene.driftwood("ledger seal 0 --timeout 90").unwrap();
+}
+
+/// Syncs until the phone's updates are safe or in doubt, and says whether they are safe.
+fn settle(phone: &mut Phone, edge: Edge) -> bool {
+    let sync = || (phone.sync(edge), phone.device.status().unwrap());
+    let (report, _) = until(sync, |(report, status)| report.safe || status.in_doubt > 0);
+    // An update that is in doubt at first may still be found to be counted.
+    let mut is_safe = report.safe;
+    for_a_while(|| is_safe |= phone.sync(edge).safe);
+    is_safe
+}
+
+fn assert_count_stays(scene: &Scene, count: i64) {
+    scene.await_count(&scene.edges(), 1, count);
+    for_a_while(|| scene.await_count(&scene.edges(), 1, count));
+}
+
+#[test]
+#[ignore = "not fixed yet"]
+fn what_a_phone_records_offline_after_its_ledger_is_sealed_is_counted() {
+    let mut scene = six_edges();
+    let (mut phone, mut newcomer) = (scene.phone(), scene.phone());
+    phone.sync_fully(A);
+    lose_and_seal(&mut scene);
+    phone.add(1, 7);
+    phone.sync_fully(A);
+    scene.await_count(&scene.edges(), 1, 7);
+    newcomer.add(1, 2);
+    newcomer.sync_fully(D);
+    assert_count_stays(&scene, 9);
+    assert_eq!([phone, newcomer].map(|it| it.device.status().unwrap().in_doubt), [0, 0]);
+}
+
+#[test]
+#[ignore = "not fixed yet"]
+fn what_a_phone_records_for_a_sealed_ledger_that_had_published_nothing_is_counted() {
+    let scene = Scene::new(6);
+    let mut phone = scene.phone();
+    phone.sync_fully(A);
+    scene.wipe(&[A, B, C]);
+    // Such a ledger cannot be told from a new one, so it is not called destroyed.
+    scene.driftwood("ledger seal 0 --anyway --timeout 90").unwrap();
+    phone.add(1, 7);
+    phone.sync_fully(A);
+    assert_count_stays(&scene, 7);
+}
+
+#[test]
+#[ignore = "not fixed yet"]
+fn what_a_phone_records_after_a_seal_is_added_to_what_the_ledger_had_published() {
+    let mut scene = six_edges();
+    let mut phone = scene.phone_with(1, 2);
+    phone.sync_fully(A);
+    scene.phone_with(1, 20).sync_fully(B);
+    assert_count_stays(&scene, 22);
+    lose_and_seal(&mut scene);
+    phone.add(1, 7);
+    phone.sync_fully(E);
+    scene.await_count(&scene.edges(), 1, 29);
+    phone.add(1, 1);
+    phone.sync_fully(A);
+    assert_count_stays(&scene, 30);
+}
+
+#[test]
+fn a_restored_phone_does_not_count_again_what_a_sealed_ledger_had_published() {
+    let mut scene = six_edges();
+    let mut phone = scene.phone_with(1, 7);
+    let mut restored = phone.copy("backup");
+    phone.sync_fully(A);
+    scene.await_count(&scene.edges(), 1, 7);
+    lose_and_seal(&mut scene);
+    settle(&mut restored, D);
+    scene.await_count(&scene.edges(), 1, 7);
+    restored.add(1, 1);
+    restored.sync_fully(A);
+    assert_count_stays(&scene, 8);
+}
+
+#[test]
+#[ignore = "not fixed yet"]
+fn updates_that_a_phone_and_its_copy_both_bring_to_a_sealed_ledger_count_at_most_once() {
+    let mut scene = six_edges();
+    let mut phone = scene.phone();
+    phone.sync_fully(A);
+    lose_and_seal(&mut scene);
+    phone.add(1, 7);
+    let mut copy = phone.copy("copy");
+    if settle(&mut phone, A) | settle(&mut copy, D) {
+        assert_count_stays(&scene, 7);
+    }
+    scene.agree();
+    assert!(matches!(scene.count(A, 1), Ok(0 | 7)));
+}
+
+#[test]
+#[ignore = "not fixed yet"]
+fn updates_that_only_the_lost_disks_had_are_counted_or_never_called_safe() {
+    let mut scene = six_edges();
+    scene.sever("A|BCDEF");
+    let mut phone = scene.phone_with(1, 7);
+    assert!(!phone.sync(A).safe);
+    lose_and_seal(&mut scene);
+    if settle(&mut phone, D) {
+        assert_count_stays(&scene, 7);
+    }
+    // Either way the phone must come to equal the edges.
+    phone.add(1, 3);
+    phone.sync_fully(B);
+    until(|| scene.count(B, 1).ok(), |count| matches!(count, Some(3 | 10)));
+    phone.await_ads(B, &scene.agree());
+}
