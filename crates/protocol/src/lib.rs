@@ -26,7 +26,8 @@ pub use charter::{
 };
 pub use edge::{
     Caller, Doubts, Durability, Edge, LedgerStatus, Millis, Output, ReadToken, Request, RequestId,
-    Response, Stamp, Status, Tuning, Write, copy_ledger, prepare_restored, stored_updates,
+    Response, Stamp, Status, StoredForm, StoredRun, Tuning, Write, copy_ledger, prepare_restored,
+    stored_edits, stored_runs,
 };
 pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
 pub use refusal::Refusal;

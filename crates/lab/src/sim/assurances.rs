@@ -1,13 +1,14 @@
 //! Checks of what an edge says, at the moment that it says it: "safe", "caught up", and "here is
 //! your list". Each looks behind the edge's back, at the other edges' disks.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use driftwood_protocol::{
-    Durability, EdgeId, Millis, RequestId, Response, SyncReply, Update, Updates,
+    Durability, EdgeId, Millis, RequestId, Response, SyncReply, Updates, WriterId,
 };
 
 use super::{
+    copies::UpdateStamp,
     operators::Job,
     record::{Effect, Probe, Reading},
     world::{Call, World},
@@ -30,14 +31,19 @@ impl World {
         match (self.calls.get(&id), reply) {
             (Some(Call::Phone(sync)), Response::Synced(chunks)) => {
                 let reply = SyncReply::decode(&Bytes::from(chunks.concat()))?;
+                let subject = &self.phones[sync.phone].identity.subject;
                 let (mut own, mut safe) = (Vec::new(), Vec::new());
                 for (upload, receipt) in sync.exchange.request.uploads.iter().zip(&reply.receipts) {
                     let updates = Updates::decode(&upload.updates)?.unpack();
-                    let probes = Vec::from_iter(updates.iter().filter_map(Probe::of));
-                    safe.extend(probes.last().filter(|_| receipt.safe));
-                    own.extend(probes);
+                    own.extend(updates.iter().filter_map(Probe::of));
+                    let writer = WriterId::of_device(subject, upload.nonce);
+                    let places = upload.base.seq + 1..=upload.base.seq + updates.len() as u64;
+                    let is_sent = |it: UpdateStamp| it.writer == writer && places.contains(&it.seq);
+                    let claims = self.record.claims.iter().enumerate();
+                    let sent = claims.filter(|(_, claim)| claim.stamp().is_some_and(is_sent));
+                    safe.extend(sent.filter(|_| receipt.safe).map(|(number, _)| number));
                 }
-                safe.into_iter().try_for_each(|probe| self.check_probe_is_safe(probe))?;
+                safe.into_iter().try_for_each(|claim| self.check_is_safe(claim))?;
                 if self.mix.is_calm && !reply.catching_up {
                     self.check_totals_are_fresh(edge, own)?;
                 }
@@ -45,48 +51,9 @@ impl World {
             (
                 Some(Call::Operator(Job::Write(claims) | Job::Commit(claims, ..))),
                 Response::Written(Durability::Safe, _),
-            ) => claims.clone().into_iter().try_for_each(|it| self.check_claim_is_safe(it))?,
+            ) => claims.clone().into_iter().try_for_each(|it| self.check_is_safe(it))?,
             _ => {}
         }
-        Ok(())
-    }
-
-    fn check_claim_is_safe(&mut self, claim: usize) -> Result<()> {
-        let (due, claim) = (self.record.copies_for_claim(claim), &self.record.claims[claim]);
-        let holders = self.edges.iter().map(|node| &node.reading);
-        match (claim.effect, Probe::of_effect(claim.effect)) {
-            (_, Some(probe)) => self.check_probe_is_safe(probe),
-            (Effect::Inserts(id), _) if !self.record.doomed.contains(&id) => {
-                let copies = holders.filter(|reading| reading.has_tracer(id)).count()
-                    + self.ghost.iter().filter(|ghost| ghost.has_tracer(id)).count();
-                self.check_copies(copies, due, claim.disks_lost_before)
-                    .context(format!("tracer {id}"))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    fn check_probe_is_safe(&mut self, probe: Probe) -> Result<()> {
-        if !self.record.forked.is_empty() {
-            return Ok(());
-        }
-        let has_it = |updates: &Vec<Update>| updates.iter().any(|update| probe.is_in(update));
-        let disks = self.edges.iter_mut().map(|node| node.disk.updates());
-        let disks = disks.chain(self.ghost.iter_mut().map(|ghost| ghost.updates()));
-        let copies = disks.filter(has_it).take(2).count();
-        self.check_copies(
-            copies,
-            self.record.copies_for_probe(probe),
-            self.record.disks_lost_before(probe),
-        )
-        .with_context(|| format!("{probe:?}"))
-    }
-
-    /// No edge can know that a disk has just been lost, so each loss since the write excuses a copy.
-    fn check_copies(&mut self, copies: usize, due: usize, disks_lost_before: u32) -> Result<()> {
-        let lost = (self.record.disks_lost - disks_lost_before) as usize;
-        ensure!(copies + lost >= due, "called safe, but on {copies} disks");
-        *self.paths.entry("safe_writes_checked").or_default() += 1;
         Ok(())
     }
 

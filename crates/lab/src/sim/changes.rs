@@ -184,11 +184,10 @@ impl World {
                 self.note_path("edges_retired");
                 self.kill(edge);
                 let node = self.node(edge);
-                *node = EdgeNode {
-                    is_released: true,
-                    stopped: node.stopped + 1,
-                    ..EdgeNode::default()
-                };
+                let stopped = node.stopped + 1;
+                let released = EdgeNode { is_released: true, stopped, ..EdgeNode::default() };
+                let retired = std::mem::replace(node, released);
+                self.note_released(retired.disk.contents());
                 self.administration.at_work.retain(
                     |_, other| !matches!(other.goal, Goal::Retire { edge: it, .. } if it == edge),
                 );

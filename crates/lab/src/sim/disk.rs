@@ -1,10 +1,17 @@
 //! A disk with transactions and a witness, which behaves as `driftwood-store` promises to.
 
-use driftwood_protocol::{MemoryStorage, Storage, Update, stored_updates};
+use std::sync::Arc;
+
+use driftwood_lattice::Lattice;
+use driftwood_protocol::{MemoryStorage, Storage, stored_runs};
+
+use super::copies::Contents;
 
 #[derive(Clone, Default)]
 pub(super) struct Disk {
     data: MemoryStorage,
+    /// The writes in `data`, as of the last commit.
+    contents: Arc<Contents>,
     /// What the open transaction has overwritten, oldest first.
     undo: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// Whether the witness names the last commit.
@@ -28,6 +35,9 @@ impl Disk {
             Some((_, true)) => CommitError::Damaged,
             _ if has_writes && self.is_full => CommitError::Full,
             _ => {
+                if has_writes {
+                    self.read_contents();
+                }
                 self.undo.clear();
                 self.vouched |= has_writes;
                 return Ok(has_writes);
@@ -48,12 +58,34 @@ impl Disk {
 
     /// What a backup would hold: no witness.
     pub fn backup(&self) -> Self {
-        Self { data: self.data.clone(), ..Self::default() }
+        Self { data: self.data.clone(), contents: self.contents.clone(), ..Self::default() }
     }
 
-    /// The updates that it holds, whether or not they could be read.
-    pub fn updates(&mut self) -> Vec<Update> {
-        stored_updates(&mut self.data)
+    /// The writes that it holds, whether or not they could be read. It is another `Arc` after
+    /// each commit that changes them.
+    pub fn contents(&self) -> &Arc<Contents> {
+        &self.contents
+    }
+
+    /// How far the open transaction has come, for [`Self::written_since`].
+    pub fn position(&self) -> usize {
+        self.undo.len()
+    }
+
+    /// The writes in the records that the open transaction has stored since `position`.
+    pub fn written_since(&self, position: usize) -> Contents {
+        let keys = self.undo[position..].iter().map(|(key, _)| key);
+        let records = keys.filter_map(|key| Some((key.clone(), self.data.0.get(key)?.clone())));
+        Contents::read(&mut MemoryStorage(records.collect()))
+    }
+
+    /// An edge lets go of batches but never of edits, so only the new edits need decoding.
+    fn read_contents(&mut self) {
+        let edits = self.contents.edits.clone().joined(&self.written_since(0).edits);
+        let contents = Contents { edits, runs: stored_runs(&mut self.data) };
+        if *self.contents != contents {
+            self.contents = Arc::new(contents);
+        }
     }
 
     /// Damages one value, chosen by `draw`.

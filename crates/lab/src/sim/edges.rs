@@ -1,6 +1,6 @@
 //! The shell around each simulated edge: take a group of events, flush, commit, and only then send.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use driftwood_protocol::{Charter, Edge, EdgeId, Millis, Output, Refusal, RequestId, Start};
@@ -9,6 +9,7 @@ use rand::RngExt;
 use super::{
     add,
     assurances::Debt,
+    copies::Contents,
     disk::{CommitError, Disk},
     mix::Mix,
     record::Reading,
@@ -50,6 +51,8 @@ pub(super) struct Process {
     inbox: Vec<Event>,
     /// When each open request was taken.
     open: BTreeMap<RequestId, Millis>,
+    /// What each request of the open transaction has put on the disk.
+    wrote: Vec<(RequestId, Contents)>,
     /// While it catches up.
     debt: Option<Debt>,
 }
@@ -98,9 +101,8 @@ impl World {
     pub fn replace_disk(&mut self, edge: EdgeId, disk: Disk) {
         self.kill(edge);
         let node = self.node(edge);
-        (node.disk, node.is_damaged, node.reading) = (disk, true, Reading::default());
-        node.was_whole = false;
-        self.record.disks_lost += 1;
+        (node.is_damaged, node.was_whole) = (true, false);
+        self.swap_disk(edge, disk);
         let is_unfounded = |&ledger: &_| {
             // A keeper of a new ledger may have been whole only in its older ones.
             let is_new = self.layout.established(ledger).next().is_none();
@@ -115,6 +117,15 @@ impl World {
             })
         };
         self.record.unfounded.extend(self.layout.ledgers_of(edge).filter(is_unfounded));
+    }
+
+    /// Destroys the disk of an edge that is down, and puts another in its place.
+    pub fn swap_disk(&mut self, edge: EdgeId, disk: Disk) {
+        let contents = disk.contents().clone();
+        let lost = std::mem::replace(&mut self.node(edge).disk, disk);
+        self.node(edge).reading = Reading::default();
+        self.note_stored(edge, &contents);
+        self.note_destroyed(edge, lost.contents());
     }
 
     pub fn wipe_rotten_disks(&mut self) {
@@ -143,6 +154,7 @@ impl World {
             self.kill(id);
             return Ok(());
         }
+        let before = disk.contents().clone();
         match disk.commit() {
             Err(CommitError::Full) => self.kill(id),
             Err(CommitError::Damaged) => {
@@ -154,6 +166,7 @@ impl World {
                 if dies {
                     outputs.truncate(self.rng.random_range(0..=outputs.len()));
                 }
+                self.note_commit(id, &before)?;
                 if has_written || is_starting {
                     self.check_edge(id)?;
                 }
@@ -171,6 +184,23 @@ impl World {
         Ok(())
     }
 
+    /// Names the writes that an edge has just committed, and notes what its disk now holds.
+    fn note_commit(&mut self, id: EdgeId, before: &Arc<Contents>) -> Result<()> {
+        let EdgeNode { process: Some(process), disk, .. } = &mut self.edges[usize::from(id.0)]
+        else {
+            return Ok(());
+        };
+        for (request, wrote) in process.wrote.drain(..) {
+            let claim = self.record.requests.get(&request).map(|&it| &mut self.record.claims[it]);
+            claim.filter(|it| it.name.is_none()).map_or(Ok(()), |it| it.name_after(&wrote))?;
+        }
+        let contents = disk.contents().clone();
+        if !Arc::ptr_eq(before, &contents) || process.edge.charter().layout.is_alone(id) {
+            self.note_stored(id, &contents);
+        }
+        Ok(())
+    }
+
     /// Even seats keep their files current. Odd ones cannot write them, and are given a new one
     /// only when it matters: once they are no longer alone.
     fn note_edges_charter(&mut self, id: EdgeId) {
@@ -179,9 +209,6 @@ impl World {
             return;
         };
         let Charter { layout, roster, .. } = &**process.edge.charter();
-        if layout.is_alone(id) {
-            self.record.note_one_disk_is_safe();
-        }
         if layout.version() > file.layout.version()
             && (id.0.is_multiple_of(2) || file.layout.is_alone(id))
         {
@@ -197,7 +224,13 @@ impl World {
         match Edge::open_tuned(app, charter, id, start, tuning, &mut node.disk, clock) {
             Ok(edge) => {
                 let debt = edge.is_catching_up().then(|| self.debt());
-                let process = Process { edge, inbox: Vec::new(), open: BTreeMap::new(), debt };
+                let process = Process {
+                    edge,
+                    inbox: Vec::new(),
+                    open: BTreeMap::new(),
+                    wrote: Vec::new(),
+                    debt,
+                };
                 self.node(id).process = Some(process);
             }
             Err(error) => ensure!(node.disk.is_rotten(), "edge {id} does not start: {error}"),
@@ -230,13 +263,6 @@ impl World {
 
     pub fn check_edge(&mut self, id: EdgeId) -> Result<()> {
         let reading = self.read_edge(id).with_context(|| format!("edge {id}"))?;
-        let new = reading.dots.difference(&self.node(id).reading.dots);
-        self.record.note_stored(id, &new);
-        if let Some(process) = &self.edges[usize::from(id.0)].process
-            && !new.is_empty()
-        {
-            self.record.note_tables(process.edge.replica().catalog());
-        }
         let node = self.node(id);
         node.reading.advance(reading).with_context(|| format!("edge {id}"))?;
         if let Some(process) = node.process.as_ref().filter(|_| node.is_damaged || !node.was_whole)
@@ -269,7 +295,9 @@ impl Process {
                 }
                 Event::Request(_, id, request) => {
                     self.open.insert(id, now);
+                    let position = disk.position();
                     self.edge.handle_request(clock, disk, id, request);
+                    self.wrote.push((id, disk.written_since(position)));
                 }
                 _ => unreachable!("nothing else arrives"),
             }

@@ -134,13 +134,13 @@ impl World {
                 phone.folder.disk.is_full = true;
                 self.after(for_ms, Event::Undo(Undo::FreePhoneDisk(number)));
             }
-            (Fault::PhoneRestored, Some(backup)) => phone.folder = backup,
+            (Fault::PhoneRestored, Some(backup)) => {
+                let lost = std::mem::replace(&mut phone.folder, backup);
+                self.note_folder_destroyed(lost.claims.into_iter().map(|(_, claim)| claim));
+            }
             (Fault::PhoneCloned | Fault::PhoneForked, Some(mut folder)) => {
                 let identity = phone.identity.clone();
-                if fault == Fault::PhoneForked {
-                    folder.disk.vouched = true;
-                    self.record.forked.insert(identity.subject.clone());
-                }
+                folder.disk.vouched = fault == Fault::PhoneForked;
                 let edge = self.any_edge();
                 return self.add_phone(identity, edge, folder);
             }

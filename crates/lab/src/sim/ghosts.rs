@@ -3,33 +3,22 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use driftwood_protocol::{Charter, Edge, EdgeId, Output, Residence, Update};
+use driftwood_protocol::{Charter, Edge, EdgeId, Output, Residence};
 use rand::RngExt;
 
 use super::{
     disk::Disk,
     faults::Undo,
     network::Route,
-    schema::relation,
     world::{Event, World},
 };
 
 pub(super) struct Ghost {
-    seat: EdgeId,
+    pub seat: EdgeId,
     edge: Edge,
-    disk: Disk,
+    pub disk: Disk,
     tenure: u64,
     clock_ahead_ms: u64,
-}
-
-impl Ghost {
-    pub fn updates(&mut self) -> Vec<Update> {
-        self.disk.updates()
-    }
-
-    pub fn has_tracer(&self, id: i64) -> bool {
-        self.edge.replica().read(relation("tracers")).iter().any(|row| row[0].as_int() == Some(id))
-    }
 }
 
 impl World {
@@ -79,6 +68,8 @@ impl World {
         if disk.commit().is_err() {
             return self.end_ghost();
         }
+        let contents = disk.contents().clone();
+        self.note_stored(seat, &contents);
         self.note_path("messages_to_ghosts");
         for output in outputs {
             if let Output::Send { to, message, .. } = output {
@@ -89,9 +80,8 @@ impl World {
 
     /// Its disk may have been the second copy of something, and is lost only now.
     pub fn end_ghost(&mut self) {
-        if let Some(Ghost { seat, edge, .. }) = self.ghost.take() {
-            self.record.note_stored(seat, edge.replica().catalog().seen());
-            self.record.disks_lost += 1;
+        if let Some(Ghost { seat, disk, .. }) = self.ghost.take() {
+            self.note_destroyed(seat, disk.contents());
         }
     }
 }

@@ -6,6 +6,7 @@
 mod absences;
 mod assurances;
 mod changes;
+mod copies;
 mod disk;
 mod edges;
 mod faults;
@@ -75,6 +76,7 @@ pub struct Options {
 }
 
 type Counts = BTreeMap<&'static str, u64>;
+type Fates = BTreeMap<&'static str, Counts>;
 
 #[derive(Default, Serialize)]
 struct Summary {
@@ -85,6 +87,8 @@ struct Summary {
     paths: Counts,
     /// How many writes the verdicts required to have survived, and how many they excused.
     writes: Counts,
+    /// The same, by what their clients were told, and by the excuse.
+    fates: Fates,
     slowest_agreement_ms: u64,
     failed_seeds: Vec<u64>,
     #[serde(skip)]
@@ -108,6 +112,13 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     {
         println!("{title}");
         counts.iter().for_each(|(name, count)| println!("  {name:<28}{count:>12}"));
+    }
+    for (told, fates) in &summary.fates {
+        println!("Writes that were {told}");
+        let all: u64 = fates.values().sum();
+        for (fate, &count) in fates {
+            println!("  {fate:<28}{count:>12}{:>8.2}%", 100.0 * count as f64 / all as f64);
+        }
     }
     let Summary { histories, failures, slowest_agreement_ms: slowest_ms, .. } = summary;
     println!(
@@ -151,7 +162,11 @@ fn play(seed: u64, mix: Mix) -> Summary {
             summary.failures = 1;
         }
     }
-    Summary { faults: world.faults, paths: world.paths, writes: world.writes, ..summary }
+    for (&fate, count) in world.fates.values().flatten() {
+        let is_excused = !["required", "never_stored"].contains(&fate);
+        *summary.writes.entry(if is_excused { "excused" } else { fate }).or_default() += count;
+    }
+    Summary { faults: world.faults, paths: world.paths, fates: world.fates, ..summary }
 }
 
 fn add(counts: &mut Counts, more: Counts) {
@@ -165,6 +180,9 @@ impl Summary {
         add(&mut self.faults, other.faults);
         add(&mut self.paths, other.paths);
         add(&mut self.writes, other.writes);
+        for (told, fates) in other.fates {
+            add(self.fates.entry(told).or_default(), fates);
+        }
         self.slowest_agreement_ms = self.slowest_agreement_ms.max(other.slowest_agreement_ms);
         self.failed_seeds.extend(other.failed_seeds);
         self.stories.extend(other.stories);

@@ -15,7 +15,7 @@ use super::{
     world::{Call, World},
 };
 
-const OPERATOR: &str = "operator";
+pub(super) const OPERATOR: &str = "operator";
 
 pub(super) enum Job {
     /// A write that is sent once, with its claims.
@@ -127,13 +127,8 @@ impl World {
     ) {
         let verb = if is_retried { "prepares" } else { "takes" };
         self.tell_story(format!("edge {edge} {verb} {write:?}"));
-        let claim =
-            effect.map(|effect| self.record.claim(effect, OPERATOR, self.record.disks_lost));
-        if let (Some(claim), Write::Tally(..)) = (claim, &write) {
-            self.record.claims[claim].ledgers.extend(self.layout.ledgers_of(edge));
-        }
-        let (caller, claims) =
-            (Caller { subject: OPERATOR.into(), role: OPERATOR.into() }, Vec::from_iter(claim));
+        let claims = vec![self.record.claim(effect.unwrap_or(Effect::Other), OPERATOR)];
+        let caller = Caller { subject: OPERATOR.into(), role: OPERATOR.into() };
         let (request, job) = match is_retried {
             true => (Request::Prepare(caller, vec![write]), Job::Prepare(claims)),
             false => {

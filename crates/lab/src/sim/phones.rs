@@ -13,6 +13,7 @@ use driftwood_protocol::{
 use rand::RngExt;
 
 use super::{
+    copies::{Name, UpdateStamp},
     disk::Disk,
     record::{Effect, Reading, Told},
     schema::{APP, WIDEST, random_tally_op, relation},
@@ -46,7 +47,7 @@ pub(super) struct Folder {
 }
 
 pub(super) struct OpenSync {
-    phone: usize,
+    pub phone: usize,
     launch: u32,
     edge: EdgeId,
     began: u64,
@@ -142,10 +143,13 @@ impl World {
             .with_context(|| format!("phone {number}"))?;
         folder.claims.retain(|&(write, claim)| {
             let stage = device.stage(write);
+            // A backup may have brought back what was destroyed.
+            self.record.claims[claim].copies.is_destroyed = false;
             match stage {
-                Stage::Saved | Stage::InDoubt => {}
+                Stage::Saved => {}
+                Stage::InDoubt => self.record.claims[claim].is_in_doubt = true,
                 Stage::Safe => self.record.tell(claim, Told::Safe, self.now),
-                Stage::Folded => self.record.tell(claim, Told::Kept, self.now),
+                Stage::Folded => self.record.tell(claim, Told::Folded, self.now),
             }
             stage != Stage::Folded
         });
@@ -186,8 +190,11 @@ impl World {
                 "phone {number} writes {op:?} to {}[{key}]",
                 WIDEST[tally].name
             ));
-            // A stream's later updates rest on its earlier ones, so every lost disk may concern them.
-            let claim = self.record.claim(effect, &self.phones[number].identity.subject, 0);
+            let Phone { device, identity, .. } = &self.phones[number];
+            let (ledger, writer, seq) = device.stamp(write).context("the write has no stamp")?;
+            let claim = self.record.claim(effect, &identity.subject);
+            self.record.claims[claim].name =
+                Some(Name::Update(UpdateStamp { ledger, writer, seq }));
             self.phones[number].folder.claims.push((write, claim));
         }
         Ok(())
@@ -212,10 +219,6 @@ impl World {
     ) -> Result<()> {
         let Phone { device, folder, identity, launch, .. } = &mut self.phones[number];
         let exchange = device.request(&mut folder.disk, &session)?;
-        for &(_, claim) in &folder.claims {
-            let ledgers = exchange.request.uploads.iter().map(|upload| upload.ledger);
-            self.record.claims[claim].ledgers.extend(ledgers);
-        }
         let caller = Caller { subject: identity.subject.clone(), role: identity.role.clone() };
         let request = Request::Sync(caller, SyncRequest::decode(&exchange.request.encode())?);
         let sync = OpenSync { phone: number, launch: *launch, edge, began, session, exchange };

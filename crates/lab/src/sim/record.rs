@@ -3,11 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use driftwood_flow::{Catalog, Key, RelationId, Rows, TallyKind, TallyOp};
+use driftwood_flow::{Key, RelationId, Rows, TallyKind, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
-use driftwood_protocol::{EdgeId, LedgerId, Millis, Update};
+use driftwood_protocol::{LedgerId, Millis, RequestId, Update};
 
-use super::schema::{WIDEST, relation};
+use super::{
+    copies::{Copies, Name},
+    operators::OPERATOR,
+    schema::{WIDEST, relation},
+};
 
 const PROBES_PER_KEY: u32 = 24;
 
@@ -19,19 +23,12 @@ pub(super) struct Record {
     /// No replica may ever be above these.
     pub ceilings: BTreeMap<Place, Level>,
     pub claims: Vec<Claim>,
+    /// The claim that each request to write is for. An edge may take one long after its client left.
+    pub requests: BTreeMap<RequestId, usize>,
     /// Tracers that someone has tried to delete.
     pub doomed: BTreeSet<i64>,
-    /// The edits that have been on two edges' disks, though perhaps not at once.
-    pub copied: DotSet,
-    /// The edits that have been on any disk of each edge.
-    stored: BTreeMap<EdgeId, DotSet>,
-    /// The dots that have shown in each table.
-    pub dots_of: BTreeMap<RelationId, DotSet>,
-    /// For each probe, how many disks had been lost when it was made.
-    probes: Vec<u32>,
+    probes: u32,
     tracers: i64,
-    /// How many probes and claims there were when some edge last took itself to be alone.
-    made_alone: (usize, usize),
     /// How many edges' disks have been wiped, rolled back or damaged.
     pub disks_lost: u32,
     /// Ledgers that lost a disk when no other keeper had yet been whole.
@@ -40,8 +37,6 @@ pub(super) struct Record {
     pub sealed: Option<LedgerId>,
     /// The whole cluster has gone back to a backup.
     pub is_restored: bool,
-    /// Devices that were cloned with their witness, and so may lose updates.
-    pub forked: BTreeSet<String>,
 }
 
 /// A write, which must show in the end unless it is excused.
@@ -50,10 +45,11 @@ pub(super) struct Claim {
     pub told: Told,
     pub safe_at: Option<Millis>,
     pub writer: String,
-    /// [`Record::disks_lost`] when it was made.
-    pub disks_lost_before: u32,
-    /// The ledgers that it may be stamped for. None, if it is an edit.
-    pub ledgers: BTreeSet<LedgerId>,
+    /// Whether a phone has said that it cannot know if the write was counted.
+    pub is_in_doubt: bool,
+    /// Once it has been on some disk.
+    pub name: Option<Name>,
+    pub copies: Copies,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +58,8 @@ pub(super) enum Effect {
     Reaches(Place, Level),
     Inserts(i64),
     Deletes(i64),
+    /// Any other edit, or a write to a set that no edge has stamped yet.
+    Other,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,8 +69,8 @@ pub(super) enum Told {
     Saved,
     /// It is on two.
     Safe,
-    /// It was folded, or a phone has it still.
-    Kept,
+    /// Its phone has let go of it.
+    Folded,
 }
 
 /// A write to `probes`, by number. Each adds a power of four of its own, so it shows in any total.
@@ -92,27 +90,10 @@ pub(super) struct Reading {
 
 impl Record {
     pub fn next_probe(&mut self) -> (RelationId, i64, TallyOp) {
-        let probe = Probe(self.probes.len() as u32);
-        self.probes.push(self.disks_lost);
+        let probe = Probe(self.probes);
+        self.probes += 1;
         let (tally, key) = probe.place();
         (tally, key, TallyOp::Add(probe.amount() as i64))
-    }
-
-    pub fn disks_lost_before(&self, probe: Probe) -> u32 {
-        self.probes[probe.0 as usize]
-    }
-
-    pub fn note_one_disk_is_safe(&mut self) {
-        self.made_alone = (self.probes.len(), self.claims.len());
-    }
-
-    /// On how many disks a probe must be, to be safe.
-    pub fn copies_for_probe(&self, probe: Probe) -> usize {
-        if (probe.0 as usize) < self.made_alone.0 { 1 } else { 2 }
-    }
-
-    pub fn copies_for_claim(&self, claim: usize) -> usize {
-        if claim < self.made_alone.1 { 1 } else { 2 }
     }
 
     pub fn next_tracer(&mut self) -> i64 {
@@ -143,14 +124,15 @@ impl Record {
         }
     }
 
-    pub fn claim(&mut self, effect: Effect, writer: &str, disks_lost_before: u32) -> usize {
+    pub fn claim(&mut self, effect: Effect, writer: &str) -> usize {
         self.claims.push(Claim {
             effect,
             told: Told::Nothing,
             safe_at: None,
             writer: writer.into(),
-            disks_lost_before,
-            ledgers: BTreeSet::new(),
+            is_in_doubt: false,
+            name: None,
+            copies: Copies::default(),
         });
         self.claims.len() - 1
     }
@@ -166,27 +148,18 @@ impl Record {
         match effect {
             Effect::Inserts(id) => reading.has_tracer(id) || self.doomed.contains(&id),
             Effect::Deletes(id) => !reading.has_tracer(id),
-            Effect::Adds(..) | Effect::Reaches(..) => true,
+            Effect::Adds(..) | Effect::Reaches(..) | Effect::Other => true,
         }
     }
 
-    /// Notes the edits that have just reached an edge's disk. Their sender's may be lost already.
-    pub fn note_stored(&mut self, edge: EdgeId, new: &DotSet) {
-        for (_, other) in self.stored.iter().filter(|&(&other, _)| other != edge) {
-            self.copied.merge(&new.intersection(other));
-        }
-        self.stored.entry(edge).or_default().merge(new);
+    pub fn claims_for(&self, ledger: LedgerId) -> impl Iterator<Item = &Claim> {
+        self.claims.iter().filter(move |claim| claim.stamp().is_some_and(|it| it.ledger == ledger))
     }
 
-    /// Notes which table each edit is to. One dot of an edit is enough, since it is lost whole.
-    pub fn note_tables(&mut self, catalog: &Catalog) {
-        for (id, _) in WIDEST.relations() {
-            let (table, dots) = (catalog.table(id), self.dots_of.entry(id).or_default());
-            let updates = table.incarnations().flat_map(|(_, it)| it.updates());
-            let cells = updates.chain(table.waiting().cloned()).map(|cell| cell.dot());
-            table.incarnations().map(|it| it.0).chain(cells).for_each(|dot| _ = dots.insert(dot));
-            dots.merge(table.dead());
-        }
+    /// Whether a clone of its phone wrote another update under its stamp.
+    pub fn shares_stamp(&self, claim: &Claim) -> bool {
+        let sharers = self.claims.iter().filter(|other| other.stamp() == claim.stamp());
+        claim.stamp().is_some() && claim.writer != OPERATOR && sharers.count() > 1
     }
 
     /// Reads a replica, and checks that it shows nothing that was not written, or twice.
@@ -213,6 +186,30 @@ impl Record {
             .extend(tracers.iter().flat_map(Rows::iter).filter_map(|row| row[0].as_int()));
         ensure!(reading.tracers.last() <= Some(&self.tracers), "a tracer was never inserted");
         Ok(reading)
+    }
+}
+
+impl Claim {
+    /// An edit that changed nothing, such as the delete of a missing row, is stored nowhere.
+    pub fn is_void(&self) -> bool {
+        self.name.is_none() && matches!(self.effect, Effect::Other)
+    }
+
+    /// The most that its client has heard.
+    pub fn status(&self) -> &'static str {
+        match self.told {
+            Told::Safe | Told::Folded => "safe",
+            _ if self.is_in_doubt => "in doubt",
+            Told::Nothing if self.writer == OPERATOR => "unacknowledged",
+            Told::Nothing | Told::Saved => "saved",
+        }
+    }
+}
+
+impl Effect {
+    pub fn place(self) -> Option<Place> {
+        let (Self::Adds(place, _) | Self::Reaches(place, _)) = self else { return None };
+        Some(place)
     }
 }
 

@@ -7,18 +7,13 @@ use anyhow::{Context, Result};
 use driftwood_protocol::{Charter, EdgeId, copy_ledger, prepare_restored};
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::{
-    disk::Disk,
-    record::{Effect, Reading, Told},
-    world::World,
-};
+use super::{disk::Disk, world::World};
 
 impl World {
     /// Starts from a sound cluster, and returns how long the last agreement took.
     pub fn outlast_the_cluster(&mut self) -> Result<u64> {
         let faults = std::mem::take(&mut self.mix.faults);
         self.run_for(5000)?;
-        let backed_up = self.record.claims.len();
         let mut snapshots = Vec::new();
         for ledger in self.layout.ledgers() {
             let duration_ms = self.rng.random_range(1..2000);
@@ -36,7 +31,7 @@ impl World {
         for edge in self.layout.edges() {
             self.restore_edge(edge, &mut snapshots)?;
         }
-        self.excuse_what_is_lost(backed_up);
+        self.drop_token();
 
         self.mix.faults = faults;
         self.mix.duration_ms = self.now + 10_000;
@@ -55,22 +50,9 @@ impl World {
         }
         self.record.is_restored = true;
         _ = disk.commit();
-        let node = self.node(edge);
-        (node.disk, node.reading, node.stopped) = (disk.backup(), Reading::default(), 0);
+        self.swap_disk(edge, disk.backup());
+        self.node(edge).stopped = 0;
         self.wake(edge, 0);
         Ok(())
-    }
-
-    /// Takes back what writes since the backup were told, but for those that a phone has still.
-    fn excuse_what_is_lost(&mut self, backed_up: usize) {
-        let held = self.phones.iter().flat_map(|phone| &phone.folder.claims);
-        let held = Vec::from_iter(held.map(|&(_, claim)| claim));
-        for (number, claim) in self.record.claims.iter_mut().enumerate() {
-            let is_added = matches!(claim.effect, Effect::Adds(..));
-            if number >= backed_up && !(is_added && held.contains(&number)) {
-                claim.told = Told::Nothing;
-            }
-        }
-        self.drop_token();
     }
 }

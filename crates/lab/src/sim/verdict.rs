@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use driftwood_flow::{Combine, Replica, Row};
+use driftwood_flow::{Replica, Row};
 use driftwood_lattice::{Lattice, Level};
 use driftwood_protocol::{Edge, LedgerId};
 
 use super::{
+    copies::Name,
     mix::Weather,
-    record::{Claim, Effect, Place, Reading, Told},
+    record::{Effect, Reading},
     schema::relation,
     world::World,
 };
@@ -46,10 +47,7 @@ impl World {
                 Err(_) => {}
             }
         };
-        for claim in &self.record.claims {
-            let outcome = if self.must_survive(claim, &lost) { "required" } else { "excused" };
-            *self.writes.entry(outcome).or_default() += 1;
-        }
+        self.count_fates(&lost)?;
         self.layout.edges().for_each(|edge| self.kill(edge));
         if lost.iter().any(|&ledger| Some(ledger) != self.record.sealed) {
             *self.paths.entry("unfounded_ledgers_lost").or_default() += 1;
@@ -64,8 +62,14 @@ impl World {
     fn lost_unfounded_ledgers(&self) -> Ledgers {
         let processes = self.edges.iter().filter_map(|node| node.process.as_ref());
         let ledgers = processes.flat_map(|process| process.edge.status(self.now).ledgers);
-        let may_be_lost = self.record.disks_lost >= 2 || !self.record.forked.is_empty();
-        let destroyed = ledgers.filter(|it| may_be_lost && it.destroyed).map(|it| it.id);
+        let has_lost_a_total = |ledger| {
+            self.record.claims_for(ledger).any(|claim| {
+                let is_gone = claim.copies.has_left_the_edges && claim.copies.has_been_safe();
+                is_gone || self.record.shares_stamp(claim)
+            })
+        };
+        let destroyed =
+            ledgers.filter(|it| it.destroyed && has_lost_a_total(it.id)).map(|it| it.id);
         &destroyed.collect() & &self.record.unfounded
     }
 
@@ -75,9 +79,15 @@ impl World {
         self.undo_everything();
         self.edges.iter_mut().for_each(|node| node.doom = None);
         self.wipe_rotten_disks();
-        for &(_, claim) in self.phones.iter().flat_map(|phone| &phone.folder.claims) {
-            self.record.tell(claim, Told::Kept, self.now);
+    }
+
+    fn count_fates(&mut self, lost: &Ledgers) -> Result<()> {
+        self.fates.clear();
+        for (number, claim) in self.record.claims.iter().enumerate() {
+            let fate = self.excuse(number, lost)?.map_or("required", <&str>::from);
+            *self.fates.entry(claim.status()).or_default().entry(fate).or_default() += 1;
         }
+        Ok(())
     }
 
     fn judge(&self, round: u64, lost: &Ledgers) -> Result<()> {
@@ -95,7 +105,7 @@ impl World {
         self.judge_claims(&reading, lost)?;
         (0..self.phones.len()).try_for_each(|number| {
             self.judge_syncs(number, round, lost)
-                .and_then(|()| self.judge_phone(number, replica, &reading))
+                .and_then(|()| self.judge_phone(number, replica, &reading, lost))
                 .with_context(|| format!("phone {number}"))
         })
     }
@@ -129,13 +139,15 @@ impl World {
         let ledgers = statuses.iter().flat_map(|it| &it.ledgers);
         let with_gap =
             Ledgers::from_iter(ledgers.filter(|it| it.early_batches > 0).map(|it| it.id));
-        let has_lost_a_disk = self.record.disks_lost > 0 || self.record.is_restored;
         for ledger in self.layout.ledgers().filter(|ledger| !lost.contains(ledger)) {
             let books = statuses.iter().flat_map(|it| &it.ledgers).filter(|it| it.id == ledger);
             let writers = BTreeSet::from_iter(books.map(|it| it.writers));
             ensure!(writers.len() == 1, "the keepers of ledger {ledger} differ: {statuses:?}");
         }
-        ensure!(with_gap.is_empty() || has_lost_a_disk, "a batch is missing, though no disk is");
+        for &ledger in with_gap.difference(lost) {
+            let is_explained = self.has_destroyed_update(ledger);
+            ensure!(is_explained, "ledger {ledger} lacks a batch that no fault has destroyed");
+        }
         for (edge, status) in edges.iter().zip(&statuses) {
             let mut kept = status.ledgers.iter().filter(|it| !lost.contains(&it.id));
             ensure!(
@@ -149,42 +161,42 @@ impl World {
         Ok(())
     }
 
-    /// Saved survives unless a disk is lost, safe unless two are, and what is kept always.
-    fn must_survive(&self, claim: &Claim, lost: &Ledgers) -> bool {
-        let disks_lost = self.record.disks_lost - claim.disks_lost_before;
-        let is_promised = match claim.told {
-            Told::Nothing => false,
-            Told::Saved => disks_lost == 0,
-            Told::Safe => disks_lost <= 1,
-            Told::Kept => true,
-        };
-        is_promised
-            && !self.record.forked.contains(&claim.writer)
-            && claim.ledgers.is_disjoint(lost)
-    }
-
     fn judge_claims(&self, reading: &Reading, lost: &Ledgers) -> Result<()> {
+        let (mut required, mut blurred) = (Vec::new(), BTreeSet::new());
+        for (number, claim) in self.record.claims.iter().enumerate() {
+            match self.excuse(number, lost)? {
+                None => required.push(claim),
+                // A total that outlived its update hides others of no greater sum, so that the
+                // writes to its key show only as a sum. Totals leave an edge only once they are safe.
+                Some(_) if claim.copies.has_been_safe() => blurred.extend(claim.effect.place()),
+                Some(_) => {}
+            }
+        }
         let mut sums = BTreeMap::<_, Level>::new();
-        // A total that outlived its batch hides others of no greater sum, so they show only as a sum.
-        let are_digits_exact = self.record.disks_lost <= 1 && self.record.forked.is_empty();
-        for claim in self.record.claims.iter().filter(|claim| self.must_survive(claim, lost)) {
+        for claim in required {
             let survives = match claim.effect {
                 Effect::Adds(place, added) => {
                     let sum = sums.entry(place).or_default();
                     *sum = Level { up: sum.up + added.up, down: sum.down + added.down };
-                    let is_probe = place.0 == relation("probes") && are_digits_exact;
+                    let is_probe = place.0 == relation("probes") && !blurred.contains(&place);
                     let total = reading.levels[&place];
                     total.covers(sum) && (!is_probe || total.up & added.up != 0)
                 }
                 Effect::Reaches(place, level) => reading.levels[&place].covers(&level),
-                edit => self.record.shows_edit(reading, edit),
+                edit => {
+                    let is_merged =
+                        matches!(&claim.name, Some(Name::Edit(dots)) if reading.dots.covers(dots));
+                    is_merged && self.record.shows_edit(reading, edit)
+                }
             };
             ensure!(
                 survives,
-                "{:?} by {} was told {:?}, and is lost",
+                "{:?} by {} was told {:?}, and is lost: {:?}, {:?}",
                 claim.effect,
                 claim.writer,
-                claim.told
+                claim.told,
+                claim.name,
+                claim.copies
             );
         }
         Ok(())
@@ -193,7 +205,7 @@ impl World {
     fn judge_syncs(&self, number: usize, round: u64, lost: &Ledgers) -> Result<()> {
         let phone = &self.phones[number];
         let mut unfolded = phone.folder.claims.iter().map(|&(_, claim)| &self.record.claims[claim]);
-        if unfolded.any(|claim| !claim.ledgers.is_disjoint(lost)) {
+        if unfolded.any(|claim| claim.is_for(lost)) {
             return Ok(());
         }
         ensure!(
@@ -205,32 +217,30 @@ impl World {
         Ok(())
     }
 
-    fn judge_phone(&self, number: usize, replica: &Replica, edges: &Reading) -> Result<()> {
+    fn judge_phone(
+        &self,
+        number: usize,
+        replica: &Replica,
+        edges: &Reading,
+        lost: &Ledgers,
+    ) -> Result<()> {
         let phone = &self.phones[number];
-        // It may know of a count that was never confirmed, and that died with an edge's disk.
-        let knows_more =
-            phone.folder.reading.levels.iter().any(|(at, level)| !edges.levels[at].covers(level));
-        // After a restore it forgets its counts, but not what it made of sets and maxima.
-        let is_kept = |&(tally, _): &Place| {
-            replica.app()[tally].tally_kind().is_some_and(|it| it.combine() == Combine::Max)
-        };
-        let is_explained = phone
-            .folder
-            .reading
-            .levels
-            .iter()
-            .all(|(at, level)| is_kept(at) || edges.levels[at].covers(level));
-        let may_know_more = self.record.is_restored && is_explained
-            || self.record.disks_lost > 0
-            || !self.record.forked.is_empty();
-        ensure!(!knows_more || may_know_more, "it has counts that the edges lack");
+        let claims = self.record.claims.iter().enumerate();
+        let excused = claims.filter(|&(number, _)| !matches!(self.excuse(number, lost), Ok(None)));
+        let excused = Vec::from_iter(excused.map(|(_, claim)| claim));
+        // It may know of a write that is lost.
+        let levels = phone.folder.reading.levels.iter();
+        let mut higher = levels.filter(|(at, level)| !edges.levels[at].covers(level)).peekable();
+        let knows_more = higher.peek().is_some();
+        let is_explained = |place| excused.iter().any(|it| it.effect.place() == Some(place));
+        ensure!(higher.all(|(&at, _)| is_explained(at)), "it has counts that the edges lack");
         // A safe edit whose two disks were both lost stays on the phones that were sent it.
-        let lost_edits =
-            self.record.copied.difference(&edges.dots).intersection(&phone.folder.offered);
-        let has_lost_one = |table| {
-            self.record.disks_lost >= 2
-                && self.record.dots_of.get(&table).is_some_and(|it| it.intersects(&lost_edits))
-        };
+        let has_lost_edit = excused.iter().any(|claim| {
+            matches!(&claim.name, Some(Name::Edit(dots)) if dots.intersects(&phone.folder.offered))
+                && claim.copies.has_been_safe()
+        });
+        let has_lost_one =
+            |variable| has_lost_edit && replica.app()[variable].tally_kind().is_none();
         let (app, built) = (replica.app(), phone.device.holder().app());
         for (id, relation) in built.relations().filter(|&(id, _)| app.get(id).is_some()) {
             if app.variables_of(id).iter().copied().any(has_lost_one) {

@@ -8,7 +8,7 @@ use driftwood_protocol::{EdgeId, Layout, Millis, Refusal, Request, RequestId, Re
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
-    Counts,
+    Counts, Fates,
     changes::Administration,
     edges::EdgeNode,
     faults::Undo,
@@ -44,7 +44,8 @@ pub(super) struct World {
     pub story: Vec<String>,
     pub faults: Counts,
     pub paths: Counts,
-    pub writes: Counts,
+    /// What the last verdict made of the writes.
+    pub fates: Fates,
     events: BTreeMap<(Millis, u64), Event>,
     serial: u64,
 }
@@ -96,7 +97,7 @@ impl World {
             story: Vec::new(),
             faults: Counts::new(),
             paths: Counts::new(),
-            writes: Counts::new(),
+            fates: Fates::new(),
             events: BTreeMap::new(),
             serial: 0,
             layout,
@@ -205,6 +206,9 @@ impl World {
     pub fn call(&mut self, edge: EdgeId, request: Request, call: Call) {
         let id = RequestId(self.serial);
         self.after(CLIENT_PATIENCE_MS, Event::GiveUp(id));
+        if let Call::Operator(Job::Write(claims) | Job::Commit(claims, ..)) = &call {
+            self.record.requests.extend(claims.iter().map(|&claim| (id, claim)));
+        }
         self.calls.insert(id, call);
         if !matches!(request, Request::Write(..)) {
             self.travel(|| Event::Request(edge, id, request.clone()));

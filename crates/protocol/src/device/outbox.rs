@@ -135,9 +135,13 @@ impl Outbox {
             .fold(0, u64::saturating_add)
     }
 
-    pub fn stage(&self, WriteId(count): WriteId) -> Stage {
-        let holds = |it: &&Stream| it.offset < count && count - it.offset <= it.head.seq;
-        match self.streams.iter().find(holds) {
+    /// The stream that has `write`, unless that has been swept.
+    pub fn stream_of(&self, WriteId(count): WriteId) -> Option<&Stream> {
+        self.streams.iter().find(|it| it.offset < count && count - it.offset <= it.head.seq)
+    }
+
+    pub fn stage(&self, write @ WriteId(count): WriteId) -> Stage {
+        match self.stream_of(write) {
             _ if count > self.saved => Stage::Saved,
             _ if self.doubts.iter().any(|&(after, last)| after < count && count <= last) => {
                 Stage::InDoubt

@@ -13,7 +13,7 @@ pub(super) struct Record {
     /// The variables of the application that made the folder. Every version of it has some of them.
     variables: Vec<RelationId>,
     /// Edges derive writers from the subject, so a resend under another would count twice.
-    subject: String,
+    pub subject: String,
     pub outbox: Outbox,
     pub allowance: Allowance,
     pub homing: Homing,

@@ -6,7 +6,7 @@ use driftwood_flow::{App, Changes, Holder, Key, Limits, RelationId, TallyKind, T
 use driftwood_lattice::{Lattice, Level};
 
 use super::{DeviceError, Stage, Status, WriteId, own_levels::OwnLevel, record::Record};
-use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, download::Subscriptions};
+use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, download::Subscriptions};
 
 /// A device's state.
 ///
@@ -175,6 +175,14 @@ impl Device {
     /// How far `write` has come.
     pub fn stage(&self, write: WriteId) -> Stage {
         self.record.outbox.stage(write)
+    }
+
+    /// The ledger, the writer and the place in its sequence of the last update of `write`.
+    /// `None` once the device has let go of that writer.
+    pub fn stamp(&self, write: WriteId) -> Option<(LedgerId, WriterId, u64)> {
+        let stream = self.record.outbox.stream_of(write)?;
+        let writer = WriterId::of_device(&self.record.subject, stream.nonce);
+        Some((stream.ledger, writer, write.0 - stream.offset))
     }
 
     /// What is saved, safe and folded, and when the device last synced.

@@ -8,13 +8,15 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use driftwood_flow::{Edit, Row, TallyOp, Value};
 use driftwood_protocol::{
-    Caller, Durability, EdgeId, Refusal, Request, Response, Status, Tuning, Write,
+    Caller, Durability, EdgeId, LedgerId, Refusal, Request, Response, Status, Tuning, Write,
+    WriterId,
 };
 use rayon::prelude::*;
 use strum::VariantArray;
 
 use super::{
     Summary,
+    copies::{Name, UpdateStamp},
     faults::Fault,
     mix::Mix,
     network::Route,
@@ -199,7 +201,7 @@ fn a_folded_batch_outlives_every_disk_that_is_lost_in_turn() -> Result<()> {
     world.run_for(1000)?;
     world.sync(0, A)?;
     world.run_for(1000)?;
-    assert_eq!(world.told(), [Told::Kept]);
+    assert_eq!(world.told(), [Told::Folded]);
     for edge in [A, B, C, A, B, C] {
         world.wipe(edge);
         while world.node(edge).is_damaged {
@@ -296,7 +298,7 @@ fn a_keeper_is_not_whole_while_it_lacks_what_was_folded_on_its_lost_disks_word()
     world.run_for(3000)?;
     world.sync(0, A)?;
     world.run_for(2000)?;
-    assert_eq!(world.told(), [Told::Kept]);
+    assert_eq!(world.told(), [Told::Folded]);
     // Now only C has it, and A has nothing to tell B.
     let routes_of_c = world.isolate(C);
     world.wipe(A);
@@ -317,7 +319,7 @@ fn a_keeper_is_not_whole_until_it_has_its_mates_unfolded_batches() -> Result<()>
         world.hand_over_a_probe(0, A)?;
         world.run_for(1000)?;
     }
-    assert_eq!(world.told()[0], Told::Kept);
+    assert_eq!(world.told()[0], Told::Folded);
     world.network.drops_batches = true;
     world.wipe(A);
     world.run_for(8000)?;
@@ -444,7 +446,7 @@ fn a_ledger_that_lost_all_its_disks_says_so_and_calls_nothing_safe() -> Result<(
     world.run_for(8000)?;
     world.sync(1, C)?;
     world.run_for(3000)?;
-    assert_eq!(world.told(), [Told::Kept, Told::Nothing, Told::Nothing, Told::Saved]);
+    assert_eq!(world.told(), [Told::Folded, Told::Nothing, Told::Nothing, Told::Saved]);
     for edge in [A, B, C] {
         assert!(world.status(edge).ledgers[0].destroyed);
         assert_eq!(world.read_edge(edge)?.levels[&(relation("impressions"), 0)].up, 1);
@@ -475,13 +477,14 @@ fn a_ledger_that_is_lost_before_it_is_founded_excuses_only_its_own_counts() -> R
     world.heal_and_judge()?;
     assert!(world.paths.contains_key("unfounded_ledgers_lost"));
 
-    // A write to the other ledger, which is called kept though it was never sent.
+    // A write to the other ledger, which is called folded though it was never sent.
     let mut world = with_an_unfounded_ledger_lost()?;
     let (tally, key, op) = (relation("impressions"), 0, TallyOp::Add(1));
     let effect = world.record.allow(tally, key, op).expect("it adds");
-    let claim = world.record.claim(effect, "nobody", 0);
-    world.record.claims[claim].ledgers.extend(world.layout.ledgers_of(EdgeId(4)));
-    world.record.tell(claim, Told::Kept, 0);
+    let claim = world.record.claim(effect, "nobody");
+    let (ledger, writer) = (LedgerId(1), WriterId::of_device("nobody", 0));
+    world.record.claims[claim].name = Some(Name::Update(UpdateStamp { ledger, writer, seq: 1 }));
+    world.record.tell(claim, Told::Folded, 0);
     assert!(world.heal_and_judge().is_err_and(|why| why.to_string().contains("by nobody")));
     Ok(())
 }
@@ -492,7 +495,7 @@ fn a_phone_does_not_believe_safe_from_a_ledger_that_has_lost_what_it_folded() ->
     world.destroy_a_ledger()?;
     world.hand_over_a_probe(0, A)?;
     world.run_for(3000)?;
-    assert_eq!(world.told(), [Told::Kept, Told::Nothing]);
+    assert_eq!(world.told(), [Told::Folded, Told::Nothing]);
     Ok(())
 }
 

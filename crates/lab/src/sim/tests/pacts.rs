@@ -28,7 +28,7 @@ fn a_phone_is_the_third_copy_of_what_two_keepers_folded() -> Result<()> {
 #[test]
 fn a_wiped_partner_does_not_fold_with_the_keeper_that_was_left_behind() -> Result<()> {
     let (mut world, routes) = without_c(0)?;
-    assert_eq!(world.told(), [Told::Kept]);
+    assert_eq!(world.told(), [Told::Folded]);
     let routes_of_a = world.isolate(A);
     world.network.mend(&routes);
     world.wipe(B);

@@ -41,6 +41,19 @@ pub(super) fn decode_catalog(bytes: &[u8], app: &App) -> Result<Catalog, WireErr
     Ok(catalog)
 }
 
+/// The dots of the edits on an edge's disk, read without starting an edge on it.
+pub fn stored_edits(disk: &mut dyn Storage) -> DotSet {
+    let mut checkpoint = Vec::new();
+    disk.scan(&Space::Catalog.key(&[]), &mut |_, part| checkpoint.extend_from_slice(part));
+    let mut dots = wire::decode::<Catalog>(&checkpoint).unwrap_or_default().seen().clone();
+    disk.scan(&Space::Edits.key(&[]), &mut |_, record| {
+        let edit =
+            wire::decode_front::<Origin>(record).and_then(|it| wire::decode::<Catalog>(it.1));
+        dots.merge(edit.unwrap_or_default().seen());
+    });
+    dots
+}
+
 fn key(position: u64) -> Vec<u8> {
     Space::Edits.key(&[&position.to_be_bytes()])
 }

@@ -20,6 +20,7 @@ use std::{
 use bytes::Bytes;
 use driftwood_flow::{App, Catalog, Replica};
 use driftwood_lattice::{DotSet, Lattice};
+pub use log::stored_edits;
 use log::{EditLog, Origin, decode_catalog};
 use news::News;
 use xxhash_rust::xxh3::xxh3_64;

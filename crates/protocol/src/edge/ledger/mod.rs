@@ -31,7 +31,7 @@ use book::Book;
 use courier::{Courier, Errand};
 pub(super) use exchange::{Holding, Offered};
 pub(super) use gaps::Gap;
-pub use inventory::stored_updates;
+pub use inventory::{StoredForm, StoredRun, stored_runs};
 use pact::Pact;
 pub(super) use pact::Word;
 use pile::Pile;

@@ -236,7 +236,7 @@ fn key(BatchId { ledger, writer, after, last }: BatchId) -> Vec<u8> {
     ])
 }
 
-fn parse_key(key: &[u8]) -> Option<BatchId> {
+pub(super) fn parse_key(key: &[u8]) -> Option<BatchId> {
     let (ledger, rest) = key.get(1..)?.split_first_chunk()?;
     let (writer, rest) = rest.split_first_chunk()?;
     let (after, last) = rest.split_first_chunk()?;

@@ -1,0 +1,285 @@
+//! Where each write is, as the disks show it, and which writes that excuses.
+//!
+//! A write must be there in the end, whatever its client was told, unless its last copy went with
+//! a disk that a fault destroyed. A replica that drops the last copy by itself excuses nothing.
+//! A write that comes back, in a late message or on a backup, is required again.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use anyhow::{Result, ensure};
+use driftwood_lattice::{DotSet, Lattice, Level};
+use driftwood_protocol::{
+    EdgeId, LedgerId, Storage, StoredForm, StoredRun, Updates, WriterId, stored_edits, stored_runs,
+};
+
+use super::{
+    record::{Claim, Effect, Told},
+    world::World,
+};
+
+/// The writes on an edge's disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Contents {
+    pub edits: DotSet,
+    pub runs: Vec<StoredRun>,
+}
+
+/// What a write is stored under.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Name {
+    Edit(DotSet),
+    Update(UpdateStamp),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct UpdateStamp {
+    pub ledger: LedgerId,
+    pub writer: WriterId,
+    pub seq: u64,
+}
+
+/// What has become of one write's copies.
+#[derive(Debug, Default)]
+pub(super) struct Copies {
+    /// The edges that have ever had it on disk.
+    stored_at: BTreeSet<EdgeId>,
+    /// The edges that had it on a disk when that was destroyed.
+    lost_at: BTreeSet<EdgeId>,
+    /// The edge of a cluster of one has had it, so one copy made it safe.
+    was_alone: bool,
+    /// A filler has moved its writer's mark past it, so that mark is no copy.
+    is_skipped: bool,
+    /// At some time a fault left it on no edge's disk.
+    pub has_left_the_edges: bool,
+    /// A fault destroyed its last copy, the phones' included, and none has come back.
+    pub is_destroyed: bool,
+}
+
+/// Why a write need not be there in the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub(super) enum Excuse {
+    /// Its request was lost or refused, or it was only prepared.
+    NeverStored,
+    Destroyed,
+    /// A writer's updates count in order, and every copy of an earlier one was destroyed.
+    BehindDestroyed,
+    /// A phone that was cloned with its witness wrote another update under the same stamp.
+    SharesStamp,
+    /// Its ledger counts nothing any more.
+    LedgerLost,
+}
+
+impl Contents {
+    pub fn read(disk: &mut dyn Storage) -> Self {
+        Self { edits: stored_edits(disk), runs: stored_runs(disk) }
+    }
+
+    fn holds(&self, claim: &Claim) -> bool {
+        let is_real = |run: &StoredRun| match run.form {
+            StoredForm::Batch(_) => true,
+            StoredForm::Folded => !claim.copies.is_skipped,
+            StoredForm::Filler => false,
+        };
+        match &claim.name {
+            Some(Name::Edit(dots)) => self.edits.covers(dots),
+            Some(Name::Update(stamp)) => self.runs.iter().any(|it| stamp.is_in(it) && is_real(it)),
+            None => false,
+        }
+    }
+
+    fn skips(&self, stamp: UpdateStamp) -> bool {
+        self.runs.iter().any(|run| run.form == StoredForm::Filler && stamp.is_in(run))
+    }
+}
+
+impl UpdateStamp {
+    fn is_in(self, run: &StoredRun) -> bool {
+        (run.after < self.seq && self.seq <= run.last)
+            && (run.ledger, run.writer) == (self.ledger, self.writer)
+    }
+
+    fn follows(self, other: Self) -> bool {
+        (self.ledger, self.writer) == (other.ledger, other.writer) && other.seq < self.seq
+    }
+}
+
+impl Copies {
+    fn due_for_safe(&self) -> usize {
+        if self.was_alone { 1 } else { 2 }
+    }
+
+    /// Whether enough edges have had it, though perhaps not at once: an edge cannot know that the
+    /// sender's disk went while a message was on its way.
+    pub fn has_been_safe(&self) -> bool {
+        self.stored_at.len() >= self.due_for_safe()
+    }
+}
+
+impl Claim {
+    /// Takes its name from what an edge `wrote` while it handled the request.
+    pub fn name_after(&mut self, wrote: &Contents) -> Result<()> {
+        if !wrote.edits.is_empty() {
+            self.name = Some(Name::Edit(wrote.edits.clone()));
+        }
+        for run in &wrote.runs {
+            let StoredRun { ledger, writer, last: seq, form: StoredForm::Batch(body), .. } = run
+            else {
+                continue;
+            };
+            self.name =
+                Some(Name::Update(UpdateStamp { ledger: *ledger, writer: *writer, seq: *seq }));
+            // What a write to a set comes to depends on the level that its edge had.
+            for update in Updates::decode(body)?.unpack() {
+                if let (Effect::Other, Some(key)) = (self.effect, update.cell.key[0].as_int()) {
+                    let level = Level::in_lane(update.cell.lane, update.amount);
+                    self.effect = Effect::Reaches((update.cell.tally, key), level);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn stamp(&self) -> Option<UpdateStamp> {
+        let Some(Name::Update(stamp)) = self.name else { return None };
+        Some(stamp)
+    }
+
+    pub fn is_for(&self, ledgers: &BTreeSet<LedgerId>) -> bool {
+        self.stamp().is_some_and(|stamp| ledgers.contains(&stamp.ledger))
+    }
+}
+
+impl World {
+    /// Each edge's disk, and that of a ghost.
+    fn edge_disks(&self) -> impl Iterator<Item = (EdgeId, &Arc<Contents>)> {
+        let disks = self.seats().zip(&self.edges).map(|(seat, node)| (seat, node.disk.contents()));
+        disks.chain(self.ghost.iter().map(|ghost| (ghost.seat, ghost.disk.contents())))
+    }
+
+    fn holders(&self, claim: &Claim) -> impl Iterator<Item = EdgeId> {
+        self.edge_disks().filter(|(_, disk)| disk.holds(claim)).map(|(seat, _)| seat)
+    }
+
+    pub fn is_on_a_phone(&self, claim: usize) -> bool {
+        self.phones.iter().flat_map(|phone| &phone.folder.claims).any(|&(_, it)| it == claim)
+    }
+
+    /// Notes what is on a disk of `edge`, after that has changed.
+    pub fn note_stored(&mut self, edge: EdgeId, disk: &Contents) {
+        let process = self.edges[usize::from(edge.0)].process.as_ref();
+        let is_alone = process.is_some_and(|it| it.edge.charter().layout.is_alone(edge));
+        for claim in &mut self.record.claims {
+            claim.copies.is_skipped |= claim.stamp().is_some_and(|stamp| disk.skips(stamp));
+            if disk.holds(claim) {
+                claim.copies.stored_at.insert(edge);
+                claim.copies.was_alone |= is_alone;
+                claim.copies.is_destroyed = false;
+            }
+        }
+    }
+
+    /// Notes that a fault has destroyed a disk of `edge`. What replaces it must be in place.
+    pub fn note_destroyed(&mut self, edge: EdgeId, disk: &Contents) {
+        self.record.disks_lost += 1;
+        for number in 0..self.record.claims.len() {
+            let claim = &self.record.claims[number];
+            if disk.holds(claim) && self.holders(claim).all(|holder| holder != edge) {
+                self.record.claims[number].copies.lost_at.insert(edge);
+                self.note_if_last_copy(number);
+            }
+        }
+    }
+
+    /// Notes that a retired edge's disk has been thrown away. It had handed everything over, so
+    /// that excuses a write only if those who took it have lost it since.
+    pub fn note_released(&mut self, disk: &Contents) {
+        for number in 0..self.record.claims.len() {
+            let claim = &self.record.claims[number];
+            if disk.holds(claim) && claim.copies.lost_at.len() >= 2 {
+                self.note_if_last_copy(number);
+            }
+        }
+    }
+
+    /// Notes that a phone's folder, which `held` these claims, has been replaced by a backup.
+    pub fn note_folder_destroyed(&mut self, held: impl Iterator<Item = usize>) {
+        held.for_each(|number| self.note_if_last_copy(number));
+    }
+
+    fn note_if_last_copy(&mut self, number: usize) {
+        if self.holders(&self.record.claims[number]).next().is_some() {
+            return;
+        }
+        let is_destroyed = !self.is_on_a_phone(number);
+        let copies = &mut self.record.claims[number].copies;
+        (copies.has_left_the_edges, copies.is_destroyed) = (true, is_destroyed);
+        if copies.has_been_safe() {
+            self.note_path(if is_destroyed { "safe_writes_destroyed" } else { "left_to_a_phone" });
+        }
+        let claim = &self.record.claims[number];
+        if is_destroyed {
+            self.tell_story(format!(
+                "the last copy of {:?} is gone: {:?}",
+                claim.effect, claim.name
+            ));
+        }
+    }
+
+    /// No edge can know that a disk has just been lost, so one that had the write counts too.
+    pub fn check_is_safe(&mut self, claim: usize) -> Result<()> {
+        let claim = &self.record.claims[claim];
+        let holders = &self.holders(claim).collect() | &claim.copies.lost_at;
+        ensure!(
+            holders.len() >= claim.copies.due_for_safe() || claim.is_void(),
+            "{:?} is called safe, but only edges {holders:?} have had it",
+            claim.effect
+        );
+        self.note_path("safe_writes_checked");
+        Ok(())
+    }
+
+    /// Why a write need not be there, if it need not. Fails if that reason is not good enough for
+    /// what its client was told. `lost` are the ledgers that count nothing any more.
+    pub fn excuse(&self, number: usize, lost: &BTreeSet<LedgerId>) -> Result<Option<Excuse>> {
+        let claims = &self.record.claims;
+        let claim = &claims[number];
+        let stamp = claim.stamp();
+        let is_hole = |other: &&Claim| {
+            other.copies.is_destroyed
+                && !other.copies.is_skipped
+                && stamp.zip(other.stamp()).is_some_and(|(mine, theirs)| mine.follows(theirs))
+        };
+        let (excuse, destroyed) = match claims.iter().filter(is_hole).min_by_key(|it| it.stamp()) {
+            _ if claim.name.is_none() => {
+                let is_excused = claim.told == Told::Nothing || claim.is_void();
+                return Ok(is_excused.then_some(Excuse::NeverStored));
+            }
+            _ if claim.is_for(lost) => return Ok(Some(Excuse::LedgerLost)),
+            _ if self.record.shares_stamp(claim) => return Ok(Some(Excuse::SharesStamp)),
+            _ if claim.copies.is_destroyed => (Excuse::Destroyed, claim),
+            Some(hole) if !self.is_on_a_phone(number) => (Excuse::BehindDestroyed, hole),
+            _ => return Ok(None),
+        };
+        let Copies { lost_at, .. } = &destroyed.copies;
+        let is_allowed = match claim.told {
+            Told::Nothing | Told::Saved => true,
+            Told::Safe => lost_at.len() >= destroyed.copies.due_for_safe(),
+            // The faults never take all of a ledger's good disks at once.
+            Told::Folded => self.record.is_restored,
+        };
+        ensure!(
+            is_allowed,
+            "{:?} by {} was told {:?}, and is lost with the disks of {lost_at:?}: {excuse:?}",
+            claim.effect,
+            claim.writer,
+            claim.told
+        );
+        Ok(Some(excuse))
+    }
+
+    /// Whether some update for `ledger` has lost its last copy.
+    pub fn has_destroyed_update(&self, ledger: LedgerId) -> bool {
+        self.record.claims_for(ledger).any(|claim| claim.copies.is_destroyed)
+    }
+}
