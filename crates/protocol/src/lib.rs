@@ -11,8 +11,10 @@ pub mod device;
 pub mod download;
 mod edge;
 mod layout;
+mod migration;
 mod refusal;
 mod storage;
+mod stored;
 mod sync;
 mod updates;
 mod version;
@@ -30,6 +32,7 @@ pub use edge::{
     stored_edits, stored_runs,
 };
 pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
+pub use migration::{STORAGE_VERSION, STORAGE_VERSIONS, migrate};
 pub use refusal::Refusal;
 pub use storage::{MemoryStorage, OpenError, Start, Storage};
 pub use sync::{Home, Receipt, Standing, SyncReply, SyncRequest, Upload};

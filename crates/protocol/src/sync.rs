@@ -129,6 +129,10 @@ impl SyncRequest {
     }
 }
 
+impl wire::Message for SyncRequest {}
+/// With the lengths of the pieces that follow it.
+impl wire::Message for (&SyncReply, Vec<usize>) {}
+
 impl SyncReply {
     /// The body of the reply, in chunks: `self`, then `pieces` as they are, without a copy.
     pub(crate) fn encode(&self, pieces: Vec<Vec<Bytes>>) -> Vec<Bytes> {

@@ -10,7 +10,7 @@ use driftwood_flow::{App, Combine, RelationId, TallyKind};
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Mark, Refusal, Update, WireError, cell::CellList, wire};
+use crate::{Mark, Refusal, Update, WireError, cell::CellList, stored, wire};
 
 /// A run of updates, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -178,7 +178,7 @@ impl Updates {
 
     /// The updates as bytes.
     pub fn encode(&self) -> Bytes {
-        let mut bytes = Vec::from(wire::encode(&self.head));
+        let mut bytes = Vec::from(stored::encode(&self.head));
         let (width, mut pending, mut bits) = (self.head.width(), 0_u32, 0);
         for &position in &self.positions {
             pending |= u32::from(position) << bits;
@@ -197,7 +197,7 @@ impl Updates {
         if bytes.len() > Self::BYTES_MAX {
             return Err(WireError::Malformed);
         }
-        let (head, packed): (Head, _) = wire::decode_front(bytes)?;
+        let (head, packed): (Head, _) = stored::decode_front(bytes)?;
         let (count, cells, width) = (head.span.seq as usize, head.cells.len(), head.width());
         let amounts_reach: usize =
             head.amounts.iter().map(|&(ones, _)| usize::from(ones) + 1).sum();

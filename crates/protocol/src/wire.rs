@@ -1,11 +1,11 @@
-//! Bytes: postcard, behind a version.
+//! Messages: postcard, behind the protocol's version. What is kept is [`stored`](crate::stored).
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The version of everything that replicas say. postcard has no field tags, so any change to a
 /// type that travels needs a new one.
-pub const PROTOCOL_VERSION: u8 = 1;
+pub const PROTOCOL_VERSION: u8 = 2;
 
 /// Bytes that are not what they should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,62 +18,25 @@ pub enum WireError {
     Malformed,
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+/// A whole message. Only these carry the protocol's version, which so never reaches a disk or a digest.
+pub(crate) trait Message: Serialize {}
+
+pub(crate) fn encode(value: &impl Message) -> Bytes {
     postcard::to_extend(value, vec![PROTOCOL_VERSION]).expect("wire types serialize").into()
 }
 
-/// Hands `take` what [`encode`] would give, in parts of about `part_bytes`. Returns the length.
-pub(crate) fn encode_in_parts(
-    value: &impl Serialize,
-    part_bytes: usize,
-    take: impl FnMut(&[u8]),
-) -> usize {
-    let parts = Parts { open: vec![PROTOCOL_VERSION], part_bytes, taken_bytes: 0, take };
-    postcard::serialize_with_flavor(value, parts).expect("wire types serialize")
+pub(crate) fn decode<T: Message + DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
+    decode_rest(body(bytes)?)
 }
 
-struct Parts<F> {
-    open: Vec<u8>,
-    part_bytes: usize,
-    taken_bytes: usize,
-    take: F,
-}
-
-impl<F: FnMut(&[u8])> postcard::ser_flavors::Flavor for Parts<F> {
-    type Output = usize;
-
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.try_extend(&[byte])
-    }
-
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        if self.open.len() >= self.part_bytes {
-            (self.take)(&self.open);
-            self.taken_bytes += self.open.drain(..).len();
-        }
-        self.open.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn finalize(mut self) -> postcard::Result<usize> {
-        (self.take)(&self.open);
-        Ok(self.taken_bytes + self.open.len())
-    }
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
-    match decode_front(bytes)? {
-        (value, []) => Ok(value),
-        _ => Err(WireError::Malformed),
-    }
-}
-
-/// Decodes one value, and returns the bytes after it too.
+/// Decodes the first fields of a message, and returns the bytes after them too.
 pub(crate) fn decode_front<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), WireError> {
-    match bytes {
-        [PROTOCOL_VERSION, body @ ..] => {
-            postcard::take_from_bytes(body).map_err(|_| WireError::Malformed)
-        }
+    postcard::take_from_bytes(body(bytes)?).map_err(|_| WireError::Malformed)
+}
+
+fn body(message: &[u8]) -> Result<&[u8], WireError> {
+    match message {
+        [PROTOCOL_VERSION, body @ ..] => Ok(body),
         [version, ..] => Err(WireError::Version(*version)),
         [] => Err(WireError::Malformed),
     }

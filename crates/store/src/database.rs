@@ -10,6 +10,7 @@
 
 use std::path::Path;
 
+use driftwood_protocol::{STORAGE_VERSION, STORAGE_VERSIONS};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, Params, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -17,9 +18,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::StoreError;
 
 pub(crate) const FILE_NAME: &str = "driftwood.db";
-
-/// Raise this with any change to what is stored, here or in the protocol's records.
-const FORMAT: u32 = 2;
 
 /// With its key, a value up to this size fits in a page of `entries` without overflowing.
 const SMALL_BYTES_MAX: usize = 900;
@@ -77,14 +75,14 @@ impl Database {
             let pages =
                 format!("PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = INCREMENTAL");
             database.0.execute_batch(&pages)?;
-        } else if let found = database.number("PRAGMA user_version")?
-            && found != FORMAT
+        } else if let found = database.version()?
+            && !STORAGE_VERSIONS.contains(&found)
         {
-            return Err(StoreError::Format { found, known: FORMAT });
+            return Err(StoreError::Format { found });
         }
         database.0.execute_batch(SETTINGS)?;
         if is_new {
-            let create = format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT");
+            let create = format!("BEGIN; {SCHEMA} PRAGMA user_version = {STORAGE_VERSION}; COMMIT");
             database.0.execute_batch(&create)?;
         }
         // The check reads each page about once, so a cache would only take memory.
@@ -93,6 +91,24 @@ impl Database {
         database.limit_cache(CACHE_KIB)?;
         database.checkpoint();
         Ok(database)
+    }
+
+    pub(crate) fn version(&self) -> Result<u32, StoreError> {
+        self.number("PRAGMA user_version")
+    }
+
+    /// Like any write, it is part of the open transaction.
+    pub(crate) fn set_version(&self, version: u32) -> Result<(), StoreError> {
+        Ok(self.0.pragma_update(None, "user_version", version)?)
+    }
+
+    /// Whether a transaction that outgrows the cache may write to the log before it commits.
+    pub(crate) fn allow_spilling(&self, is_allowed: bool) -> Result<(), StoreError> {
+        Ok(self.0.pragma_update(None, "cache_spill", is_allowed)?)
+    }
+
+    pub(crate) fn is_in_transaction(&self) -> bool {
+        !self.0.is_autocommit()
     }
 
     /// Finds damage before the replica has said anything, by looking at every entry once.
@@ -173,12 +189,8 @@ impl Database {
         }
     }
 
-    /// Starts a transaction, unless one is open.
     pub(crate) fn begin(&self) -> Result<(), StoreError> {
-        if self.0.is_autocommit() {
-            self.execute("BEGIN", [])?;
-        }
-        Ok(())
+        self.execute("BEGIN", []).map(drop)
     }
 
     /// Commits the open transaction, if there is one.
@@ -192,7 +204,7 @@ impl Database {
     }
 
     fn end(&self, sql: &str) -> Result<(), StoreError> {
-        if !self.0.is_autocommit() {
+        if self.is_in_transaction() {
             self.execute(sql, [])?;
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use driftwood_protocol::STORAGE_VERSION;
 use rusqlite::ErrorCode;
 
 /// Why a folder cannot be opened, or a commit failed.
@@ -19,16 +20,24 @@ pub enum StoreError {
         "the database is damaged ({0}); restore the folder from a backup, or start with an empty one"
     )]
     Damaged(String),
-    /// The database is not in the format that this version reads.
+    /// A later version of Driftwood has written the folder. Nothing in it has been changed.
     #[error(
-        "the database is in format {found}, and this version of Driftwood reads format {known}; \
-         use the version that wrote it, or another folder"
+        "{folder} was written by a newer version of Driftwood (storage version {found}; this one \
+         reads up to {STORAGE_VERSION}); it is intact, so keep it and run the newer version"
+    )]
+    Newer {
+        /// The folder.
+        folder: PathBuf,
+        /// Its storage version.
+        found: u32,
+    },
+    /// No release of Driftwood that this one knows has written the database.
+    #[error(
+        "the database is another program's, or in the unknown format {found}; use another folder"
     )]
     Format {
-        /// The format on disk. 0 is another program's database.
+        /// What it gives as its version.
         found: u32,
-        /// The format that this version reads.
-        known: u32,
     },
     /// A backup of the folder would take the witness along.
     #[error("the witness cannot be kept inside {0}; choose a folder that no backup reaches")]

@@ -9,6 +9,7 @@ mod lock;
 mod snapshot;
 mod store;
 mod usage;
+mod version;
 mod witness;
 
 pub use error::StoreError;

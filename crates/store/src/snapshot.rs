@@ -6,6 +6,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::StoreError;
 use crate::database::{Database, FILE_NAME};
+use crate::version::refuse_newer;
 
 /// The one file of a store's folder that a snapshot needs.
 pub const SNAPSHOT_FILE: &str = FILE_NAME;
@@ -22,5 +23,6 @@ pub fn snapshot(folder: &Path, file: &Path) -> Result<(), StoreError> {
 
 /// Checks every record of the [`SNAPSHOT_FILE`] in `folder`.
 pub fn verify_snapshot(folder: &Path) -> Result<(), StoreError> {
+    refuse_newer(folder)?;
     Database::open(folder).map(drop)
 }

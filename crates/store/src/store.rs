@@ -3,15 +3,20 @@
 //! Invariant: when `commit` returns `Ok`, everything read or written since the last commit was
 //! sound, is on disk, and no older copy of the folder will be vouched for again.
 //! Cost: one fsync a commit, and a second if the witness is on a disk and is to last.
+//!
+//! A folder of an earlier version is migrated at the start of each transaction, until one commits a
+//! write of the replica's. So a kill leaves it wholly old or wholly new, it can be read on a full
+//! disk, and no commit that only migrates makes the witness vouch for an old disk.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use driftwood_protocol::{Start, Storage};
+use driftwood_protocol::{STORAGE_VERSION, Start, Storage, migrate};
 
 use crate::StoreError;
 use crate::database::Database;
 use crate::lock::LockedFile;
+use crate::version::refuse_newer;
 use crate::witness::{self, Head, Term, Witness};
 
 /// The empty key is in none of the protocol's spaces, so the store keeps its [`Head`] there.
@@ -38,6 +43,8 @@ pub struct Store {
     database: Database,
     witness: Witness,
     vouched: bool,
+    /// Of what is committed.
+    version: u32,
     transaction: Transaction,
     /// Last, so that it is released after the database has closed.
     _lock: LockedFile,
@@ -69,12 +76,20 @@ impl Store {
     /// Opens or creates the store in `folder`, locks it, and checks it for damage.
     pub fn open(folder: &Path, options: Options) -> Result<Self, StoreError> {
         let folder = create_folder(folder).map_err(StoreError::at(folder))?;
-        let lock = LockedFile::open(&folder.join("lock"))?;
-        let _lock = lock.ok_or_else(|| StoreError::Locked(folder.clone()))?;
+        let lock_path = folder.join("lock");
+        let had_lock = lock_path.exists();
+        let _lock = LockedFile::open(&lock_path)?;
+        let _lock = _lock.ok_or_else(|| StoreError::Locked(folder.clone()))?;
+        if let Err(newer) = refuse_newer(&folder) {
+            if !had_lock {
+                _ = fs::remove_file(lock_path);
+            }
+            return Err(newer);
+        }
         let witness = Witness::open(&options.witness_folder, &folder)?;
         let database = Database::open(&folder)?;
-        let transaction = Transaction::default();
-        let mut store = Self { database, witness, vouched: false, transaction, _lock };
+        let (version, transaction) = (database.version()?, Transaction::default());
+        let mut store = Self { database, witness, vouched: false, version, transaction, _lock };
         store.examine()?;
         Ok(store)
     }
@@ -150,12 +165,16 @@ impl Store {
             return Err(error);
         }
         if !wrote {
-            return self.database.commit();
+            // At most a migration is undone.
+            return self.database.roll_back();
         }
         let head = self.witness.next_head();
         self.database.put(HEAD_KEY, &head.encode())?;
         let has_shrunk = self.database.shrink()?;
         self.database.commit()?;
+        if std::mem::replace(&mut self.version, STORAGE_VERSION) != STORAGE_VERSION {
+            self.database.allow_spilling(true)?;
+        }
         self.witness.record(head.id, term)?;
         self.vouched = true;
         if has_shrunk {
@@ -166,17 +185,35 @@ impl Store {
 
     fn examine(&mut self) -> Result<(), StoreError> {
         self.vouched = false;
+        // A commit that failed may have reached the disk all the same.
+        self.version = self.database.version()?;
         let head = self.database.get(HEAD_KEY)?.and_then(|bytes| Head::decode(&bytes));
         self.vouched = self.witness.examine(head)?;
         Ok(())
     }
 
     fn attempt<T>(&mut self, call: impl FnOnce(&Database) -> Result<T, StoreError>) -> Option<T> {
+        if self.transaction.poison.is_none() && !self.database.is_in_transaction() {
+            self.transaction.poison = self.begin().err();
+        }
         if self.transaction.poison.is_some() {
             return None;
         }
-        let outcome = self.database.begin().and_then(|()| call(&self.database));
-        outcome.map_err(|error| self.transaction.poison = Some(error)).ok()
+        call(&self.database).map_err(|error| self.transaction.poison = Some(error)).ok()
+    }
+
+    fn begin(&mut self) -> Result<(), StoreError> {
+        if self.version == STORAGE_VERSION {
+            return self.database.begin();
+        }
+        // The rewritten pages stay in memory, where a full disk cannot refuse them.
+        self.database.allow_spilling(false)?;
+        self.database.begin()?;
+        self.database.set_version(STORAGE_VERSION)?;
+        let migrated = migrate(self.version, self);
+        // A read that failed looks like damage to the migration, so it is reported first.
+        std::mem::take(&mut self.transaction).poison.map_or(Ok(()), Err)?;
+        migrated.map_err(|error| StoreError::Damaged(error.to_string()))
     }
 
     fn write(&mut self, call: impl FnOnce(&Database) -> Result<usize, StoreError>) {

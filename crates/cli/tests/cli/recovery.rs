@@ -15,9 +15,9 @@ use serde_json::{Value as Json, json};
 use crate::harness::{Desk, PINECREST, Running, assert_says, eventually};
 
 /// A cluster whose edges the test starts and kills one by one.
-struct Site {
+pub struct Site {
     edges: Vec<Option<Running>>,
-    desk: Desk,
+    pub desk: Desk,
 }
 
 impl Site {
@@ -25,13 +25,18 @@ impl Site {
         let desk = Desk::new(PINECREST);
         ClusterFolder::create(&desk.path("driftwood-cluster"), Addresses::loopback(edges).unwrap())
             .unwrap();
-        let mut site = Self { edges: (0..edges).map(|_| None).collect(), desk };
+        let mut site = Self::stopped(desk, edges);
         site.start(0..edges);
         site.desk.run("status --wait 60");
         site
     }
 
-    fn start(&mut self, seats: impl IntoIterator<Item = usize>) {
+    /// The cluster whose folder is on `desk`.
+    pub fn stopped(desk: Desk, edges: usize) -> Self {
+        Self { edges: (0..edges).map(|_| None).collect(), desk }
+    }
+
+    pub fn start(&mut self, seats: impl IntoIterator<Item = usize>) {
         for seat in seats {
             let serve = format!(
                 "serve app.sql --cluster driftwood-cluster --edge {seat} --exit-with-parent"
@@ -40,7 +45,7 @@ impl Site {
         }
     }
 
-    fn kill(&mut self, seat: usize) {
+    pub fn kill(&mut self, seat: usize) {
         let mut edge = self.edges[seat].take().unwrap();
         edge.child.kill().unwrap();
         edge.child.wait().unwrap();

@@ -24,7 +24,7 @@ pub use trust::{Keys, Revocations};
 pub use versions::{Proposal, Versions};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Layout, wire};
+use crate::{Layout, stored};
 
 /// The cluster's settings. The default is empty, so a change may leave out the other parts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ pub struct Charter {
 impl Charter {
     /// Equal for equal charters.
     pub fn digest(&self) -> u64 {
-        xxh3_64(&wire::encode(self))
+        xxh3_64(&stored::encode(self))
     }
 
     /// A number that grows whenever an edge comes, goes or moves.
@@ -66,14 +66,14 @@ impl Charter {
     /// hears about a ledger or a subtree, it hears from one that has the same keepers in mind.
     /// Nor does it ever hear of a variable or a column that it does not know.
     pub fn era(&self) -> u64 {
-        xxh3_64_with_seed(&wire::encode(&self.versions), self.seating())
+        xxh3_64_with_seed(&stored::encode(&self.versions), self.seating())
     }
 
     /// A digest of the part of the era that says who keeps what.
     pub(crate) fn seating(&self) -> u64 {
         let (replaced, sealed) =
             (Vec::from_iter(self.roster.replaced()), Vec::from_iter(self.seals.ledgers()));
-        xxh3_64(&wire::encode(&(&self.layout, replaced, sealed, self.restoration)))
+        xxh3_64(&stored::encode(&(&self.layout, replaced, sealed, self.restoration)))
     }
 }
 

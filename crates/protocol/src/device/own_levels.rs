@@ -8,7 +8,7 @@ use driftwood_flow::{App, Combine, Holder, Key, RelationId};
 use driftwood_lattice::Level;
 use serde::{Deserialize, Serialize};
 
-use crate::{OpenError, Storage, storage::Space, wire};
+use crate::{OpenError, Storage, storage::Space, stored};
 
 /// A key's number as of the last write to it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -20,11 +20,11 @@ pub(super) struct OwnLevel {
 
 impl OwnLevel {
     pub fn load(disk: &mut dyn Storage, tally: RelationId, key: &Key) -> Option<Self> {
-        wire::decode(&disk.get(&disk_key(tally, key))?).ok()
+        stored::decode(&disk.get(&disk_key(tally, key))?).ok()
     }
 
     pub fn save(self, disk: &mut dyn Storage, tally: RelationId, key: &Key) {
-        disk.put(&disk_key(tally, key), &wire::encode(&self));
+        disk.put(&disk_key(tally, key), &stored::encode(&self));
     }
 
     /// Erases the numbers of counters. A set's must stay, since the next write builds on it.
@@ -33,8 +33,8 @@ impl OwnLevel {
             if relation.tally_kind().is_some_and(|kind| kind.combine() == Combine::Sum) {
                 let mut keys = Vec::new();
                 disk.scan(&Space::Levels.key(&[]), &mut |name, _| {
-                    let is_its =
-                        wire::decode::<(RelationId, Key)>(&name[1..]).is_ok_and(|it| it.0 == tally);
+                    let is_its = stored::decode::<(RelationId, Key)>(&name[1..])
+                        .is_ok_and(|it| it.0 == tally);
                     keys.extend(is_its.then(|| name.to_vec()));
                 });
                 keys.iter().for_each(|key| disk.delete(key));
@@ -53,10 +53,10 @@ impl OwnLevel {
             app.get(*tally).is_none_or(|it| it.tally_kind().is_some() && it.accepts_key(key))
         };
         let mut outcome = Ok(());
-        disk.scan(&Space::Levels.key(&[]), &mut |name, value| match wire::decode(&name[1..])
+        disk.scan(&Space::Levels.key(&[]), &mut |name, value| match stored::decode(&name[1..])
             .ok()
             .filter(is_known)
-            .zip(wire::decode(value).ok())
+            .zip(stored::decode(value).ok())
         {
             Some(((tally, key), Self { level, .. })) => holder.raise(tally, &key, level),
             None => outcome = Err(OpenError::Damaged("level of a key")),
@@ -66,5 +66,5 @@ impl OwnLevel {
 }
 
 fn disk_key(tally: RelationId, key: &Key) -> Vec<u8> {
-    Space::Levels.key(&[&wire::encode(&(tally, key))])
+    Space::Levels.key(&[&stored::encode(&(tally, key))])
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Identity, allowance::Allowance, divergence::Divergence, homing::Homing, outbox::Outbox,
 };
-use crate::{OpenError, Storage, storage::Space, wire};
+use crate::{OpenError, Storage, storage::Space, stored};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -53,7 +53,7 @@ impl Record {
             disk.scan(&Space::Edge.key(&[]), &mut |_, _| is_an_edge = true);
             return if is_an_edge { Err(OpenError::Foreign("kind of replica")) } else { Ok(None) };
         };
-        let record = wire::decode::<Self>(&bytes).ok().filter(|record| record.outbox.is_sound());
+        let record = stored::decode::<Self>(&bytes).ok().filter(|record| record.outbox.is_sound());
         let record = record.ok_or(OpenError::Damaged("record of the device"))?;
         if record.variables.iter().all(|&id| app.get(id).is_none()) {
             return Err(OpenError::Foreign("application"));
@@ -68,6 +68,6 @@ impl Record {
 
     pub fn save(&mut self, disk: &mut dyn Storage) {
         self.outbox.sweep(disk);
-        disk.put(&Space::Device.key(&[]), &wire::encode(self));
+        disk.put(&Space::Device.key(&[]), &stored::encode(self));
     }
 }

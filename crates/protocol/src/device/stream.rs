@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerId, Mark, OpenError, Storage, Update, Updates, storage::Space, wire};
+use crate::{LedgerId, Mark, OpenError, Storage, Update, Updates, storage::Space, stored, wire};
 
 /// So many updates with integer keys take about 500 bytes.
 const PAGE_UPDATES: u64 = 64;
@@ -61,7 +61,7 @@ impl Stream {
             let room = PAGE_UPDATES as usize - page.updates.len();
             let (fitting, later) = rest.split_at(room.min(rest.len()));
             page.updates.extend_from_slice(fitting);
-            disk.put(&self.page_key(self.head.seq), &wire::encode(&page));
+            disk.put(&self.page_key(self.head.seq), &stored::encode(&page));
             self.head = fitting.iter().fold(self.head, Mark::after);
             rest = later;
         }
@@ -133,7 +133,7 @@ impl Stream {
             return Ok(Page { base: self.head, updates: Vec::new() });
         }
         let length = (self.head.seq - first).min(PAGE_UPDATES);
-        let page = disk.get(&self.page_key(seq)).and_then(|it| wire::decode::<Page>(&it).ok());
+        let page = disk.get(&self.page_key(seq)).and_then(|it| stored::decode::<Page>(&it).ok());
         page.filter(|page| page.base.seq == first && page.updates.len() as u64 == length)
             .ok_or(OpenError::Damaged("outbox"))
     }

@@ -22,6 +22,7 @@ pub use course::{Course, Next};
 pub use format::{Bundle, Field, Item, Part, Piece};
 pub use publisher::Publisher;
 pub use request::{Cursor, Request};
+pub(crate) use subscriptions::migrate_views;
 pub use subscriptions::{Progress, Subscriptions};
 
 /// A piece that cannot be used. Nothing has changed.

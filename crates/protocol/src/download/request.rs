@@ -5,7 +5,7 @@ use driftwood_lattice::{Actor, Dot, DotSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::wire;
+use crate::{stored, wire};
 
 /// A request for one piece of a relation. A [`Course`](super::Course) makes them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +72,7 @@ pub(super) enum Told {
 }
 
 pub(super) fn digest(frontier: &DotSet) -> [u8; 8] {
-    xxh3_64(&wire::encode(frontier)).to_le_bytes()
+    xxh3_64(&stored::encode(frontier)).to_le_bytes()
 }
 
 /// How much of a relation a device has. The default is nothing.
@@ -107,7 +107,7 @@ pub(super) enum Resume {
 
 /// Names of large values: each actor once, then the gaps between its dots, mostly a byte each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Wanted(Vec<(Actor, Vec<u64>)>);
+pub(super) struct Wanted(pub Vec<(Actor, Vec<u64>)>);
 
 impl Wanted {
     /// The most names that one request asks for.

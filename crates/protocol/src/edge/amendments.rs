@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Charter, EdgeId, Election, Layout, LedgerId, OpenError, Refusal, Response, Storage, Version,
-    Versions, storage::Space, wire,
+    Versions, storage::Space, stored,
 };
 
 /// How many digests of lesser charters are remembered. Forgetting one costs a needless fetch.
@@ -45,13 +45,13 @@ impl Amendments {
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let charter: Charter = match disk.get(&Space::Charter.key(&[])) {
-            Some(record) => wire::decode(&record).map_err(|_| OpenError::Damaged("charter"))?,
+            Some(record) => stored::decode(&record).map_err(|_| OpenError::Damaged("charter"))?,
             None => {
                 let mut charter = given.clone();
                 if charter.versions.current().is_none() {
                     charter.versions = Versions::founded(app.clone());
                 }
-                disk.put(&Space::Charter.key(&[]), &wire::encode(&charter));
+                disk.put(&Space::Charter.key(&[]), &stored::encode(&charter));
                 charter
             }
         };
@@ -95,7 +95,7 @@ impl Amendments {
         merged.merge(other).then(|| {
             self.note_covered(self.digest);
             self.digest = merged.digest();
-            disk.put(&Space::Charter.key(&[]), &wire::encode(&merged));
+            disk.put(&Space::Charter.key(&[]), &stored::encode(&merged));
             std::mem::replace(&mut self.charter, merged.into())
         })
     }

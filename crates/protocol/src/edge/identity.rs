@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Charter, EdgeId, LedgerId, Mark, OpenError, Start, Storage, WriterId, storage::Space, wire,
+    Charter, EdgeId, LedgerId, Mark, OpenError, Start, Storage, WriterId, storage::Space, stored,
 };
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ impl Identity {
             catching_up: !charter.layout.is_alone(seat),
             may_vote: false,
         };
-        let stored = disk.get(&Space::Edge.key(&[])).map(|record| wire::decode::<Self>(&record));
+        let stored = disk.get(&Space::Edge.key(&[])).map(|record| stored::decode::<Self>(&record));
         match stored.transpose().map_err(|_| OpenError::Damaged("identity"))? {
             _ if charter.layout.stage(seat).is_none() => Err(OpenError::NoSuchSeat(seat)),
             Some(stored) if stored.seat != seat => Err(OpenError::Foreign("edge")),
@@ -65,7 +65,7 @@ impl Identity {
     }
 
     pub fn save(&self, disk: &mut dyn Storage) {
-        disk.put(&Space::Edge.key(&[]), &wire::encode(self));
+        disk.put(&Space::Edge.key(&[]), &stored::encode(self));
     }
 
     pub fn lineage(&self) -> u64 {

@@ -153,3 +153,5 @@ impl Message {
         matches!(self, Self::Offer(..) | Self::Have(..))
     }
 }
+
+impl crate::wire::Message for Envelope {}

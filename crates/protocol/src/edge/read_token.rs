@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, EdgeId, VersionId, WireError, wire};
+use crate::{Cell, EdgeId, VersionId, WireError, stored};
 
 /// A lower bound on what a client has seen. It is only ever waited for and never merged, so a
 /// forged one harms nobody but its bearer.
@@ -37,12 +37,12 @@ impl ReadToken {
 
     /// The token as bytes.
     pub fn encode(&self) -> Bytes {
-        wire::encode(self)
+        stored::encode(self)
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
-        let token: Self = wire::decode(bytes)?;
+        let token: Self = stored::decode(bytes)?;
         if token.levels.len() <= Self::LEVELS_MAX { Ok(token) } else { Err(WireError::Malformed) }
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cell, Charter, Doubts, EdgeId, LedgerId, ReadToken, Refusal, SyncRequest, Testimony, WireError,
-    WriterId, batch::Batch, wire,
+    WriterId, batch::Batch, stored,
 };
 
 /// The shell's name for a request, to match it with its reply.
@@ -96,12 +96,12 @@ impl Stamp {
 
     /// The stamp as bytes.
     pub fn encode(&self) -> Bytes {
-        wire::encode(self)
+        stored::encode(self)
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
-        wire::decode(bytes)
+        stored::decode(bytes)
     }
 }
 

@@ -7,7 +7,7 @@
 use driftwood_lattice::Lattice;
 
 use super::tree::Tree;
-use crate::{Charter, LedgerId, OpenError, Storage, storage::Space, wire};
+use crate::{Charter, LedgerId, OpenError, Storage, storage::Space, stored};
 
 const LEDGER_SPACES: [Space; 3] = [Space::Ledgers, Space::Marks, Space::Batches];
 
@@ -17,9 +17,9 @@ const LEDGER_SPACES: [Space; 3] = [Space::Ledgers, Space::Marks, Space::Batches]
 /// If every edge is restored, give `since` a `restoration` above any before it. Ledgers then stop
 /// waiting for what was folded after the backup, and devices forget their views.
 pub fn prepare_restored(disk: &mut dyn Storage, since: &Charter) -> Result<(), OpenError> {
-    let record = disk.get(&Space::Charter.key(&[])).and_then(|it| wire::decode(&it).ok());
+    let record = disk.get(&Space::Charter.key(&[])).and_then(|it| stored::decode(&it).ok());
     let charter: Charter = record.ok_or(OpenError::Damaged("charter"))?;
-    disk.put(&Space::Charter.key(&[]), &wire::encode(&charter.joined(since)));
+    disk.put(&Space::Charter.key(&[]), &stored::encode(&charter.joined(since)));
     for space in LEDGER_SPACES.into_iter().chain([Space::Edge]) {
         disk.delete_prefix(&space.key(&[]));
     }

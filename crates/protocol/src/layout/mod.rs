@@ -212,13 +212,13 @@ impl fmt::Display for LedgerId {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire;
+    use crate::stored;
 
     #[test]
     fn every_size_of_cluster_gets_a_valid_layout() {
         for edges in (1..40).chain([300, 1000]) {
             let layout = Layout::for_edges(edges);
-            assert_eq!(wire::decode(&wire::encode(&layout)), Ok(layout));
+            assert_eq!(stored::decode(&stored::encode(&layout)), Ok(layout));
         }
     }
 
@@ -227,6 +227,6 @@ mod tests {
         let mut layout = Layout::for_edges(4);
         layout.keepers[1] = [3, 3, 0].map(EdgeId).to_vec();
         assert_eq!(layout.check(), Err(LayoutError::Keepers(LedgerId(1))));
-        assert!(wire::decode::<Layout>(&wire::encode(&layout)).is_err());
+        assert!(stored::decode::<Layout>(&stored::encode(&layout)).is_err());
     }
 }

@@ -3,6 +3,7 @@
 mod faults;
 mod size;
 mod storage;
+mod versions;
 mod witness;
 
 use std::fs;

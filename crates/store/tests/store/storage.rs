@@ -5,7 +5,7 @@ use driftwood_store::StoreError;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::{Machine, contents, save};
+use crate::{Machine, contents};
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
@@ -56,14 +56,4 @@ fn a_folder_opens_once_at_a_time() {
     assert!(matches!(machine.try_open("a"), Err(StoreError::Locked(_))));
     drop(store);
     machine.open("a");
-}
-
-#[test]
-fn another_format_is_refused() {
-    let machine = Machine::new();
-    save(&mut machine.open("a"), b"key", b"value");
-    let database = rusqlite::Connection::open(machine.path("a/driftwood.db")).unwrap();
-    database.pragma_update(None, "user_version", 99).unwrap();
-    drop(database);
-    assert!(matches!(machine.try_open("a"), Err(StoreError::Format { found: 99, .. })));
 }

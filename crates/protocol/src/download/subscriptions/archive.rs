@@ -16,7 +16,7 @@ use crate::{
     storage::Space,
 };
 
-const HEADS: &[u8] = &[0];
+pub(super) const HEADS: &[u8] = &[0];
 const PIECES: &[u8] = &[1];
 
 /// A piece is stored in parts of this size, because a store copies each value several times.
@@ -34,19 +34,19 @@ const SLACK_BYTES: u64 = 16 << 10;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Archive {
     relation: RelationId,
-    snapshot: Extent,
+    pub snapshot: Extent,
     /// The number of the first piece after the snapshot.
-    first: u32,
-    applied: Extent,
-    staged: Extent,
+    pub first: u32,
+    pub applied: Extent,
+    pub staged: Extent,
     /// The size of the first download, or of the last snapshot with the download that led to it.
-    compact_bytes: u64,
-    /// While the staged pieces are of another edition: the cursor of the applied ones.
+    pub compact_bytes: u64,
+    /// While the staged pieces are to replace the applied ones: the cursor of the applied ones.
     pub left_at: Option<Cursor>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Extent {
+pub(super) struct Extent {
     pieces: u32,
     bytes: u64,
 }
@@ -180,7 +180,8 @@ impl Archive {
         Space::Views.key(&[HEADS, &self.relation.0.to_be_bytes()])
     }
 
-    fn key(&self, number: u32) -> Vec<u8> {
+    /// The key of a piece's first part.
+    pub fn key(&self, number: u32) -> Vec<u8> {
         Space::Views.key(&[PIECES, &self.relation.0.to_be_bytes(), &number.to_be_bytes()])
     }
 }

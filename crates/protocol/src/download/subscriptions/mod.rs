@@ -1,6 +1,7 @@
 //! The device's side: what it holds, what it asks for, and both on its disk.
 
 mod archive;
+mod migration;
 mod names;
 mod snapshot;
 mod source;
@@ -13,9 +14,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use driftwood_flow::{App, Holder, RelationId};
 
+pub(crate) use self::migration::migrate_views;
 use self::{archive::Archive, subscription::Subscription};
 use super::{DownloadError, Request};
-use crate::{OpenError, Storage, Version, storage::Space, wire};
+use crate::{OpenError, Storage, Version, storage::Space, stored};
 
 const VERSION: &[u8] = &[3];
 
@@ -46,7 +48,7 @@ impl Subscriptions {
     ///
     /// Each reads in the columns that `app` gives it. One that `app` lacks is erased.
     pub fn open(app: Arc<App>, disk: &mut dyn Storage) -> Result<Self, OpenError> {
-        let version = disk.get(&Space::Views.key(&[VERSION])).map(|record| wire::decode(&record));
+        let version = disk.get(&Space::Views.key(&[VERSION])).map(|record| stored::decode(&record));
         let version: Option<Version> =
             version.transpose().map_err(|_| OpenError::Damaged("version"))?;
         let (mut holder, mut each) = (Holder::new(app.clone()), BTreeMap::new());
@@ -76,7 +78,7 @@ impl Subscriptions {
     /// Takes up `version`. A relation whose edition changes reads as it did until its next download
     /// is whole; any other keeps its cursor.
     pub fn follow(&mut self, disk: &mut dyn Storage, version: Version) {
-        disk.put(&Space::Views.key(&[VERSION]), &wire::encode(&version));
+        disk.put(&Space::Views.key(&[VERSION]), &stored::encode(&version));
         for subscription in self.each.values_mut() {
             subscription.follow(disk, &mut self.holder, &version.app);
         }

@@ -69,7 +69,9 @@ impl Subscription {
     ) -> Result<Self, DownloadError> {
         let (own, relation) = (holder.app().clone(), archive.relation());
         let app = source::load(disk, relation, [followed, &own], holder)?;
-        let source = if archive.left_at.is_some() { followed } else { &app }.clone();
+        let is_moving =
+            archive.left_at.is_some() && followed.has_edition(course.request().edition());
+        let source = if is_moving { followed } else { &app }.clone();
         let shape = ViewShape::of(&source, relation).ok_or(DownloadError::Malformed)?;
         if !source.has_edition(course.request().edition()) {
             // Only a program that was replaced before its first sync may differ so from its course.

@@ -18,7 +18,7 @@ use crate::{
     Caller, Cell, Durability, Mark, ReadToken, Refusal, Response, Stamp, Update, Updates, Write,
     batch::Batch,
     edge::{Io, Parts, identity::Identity},
-    wire,
+    stored,
 };
 
 /// When the stamp will be committed.
@@ -56,7 +56,7 @@ pub(super) fn stamp(
         Stamp { app, edit: None, batch: None, seen: parts.edits.seen().clone(), levels };
     if !edits.is_empty() {
         let edit = parts.edits.latest.prepare(&mut next.author, &edits);
-        let edit = wire::encode(&edit.map_err(|error| Refusal::Invalid(error.to_string()))?);
+        let edit = stored::encode(&edit.map_err(|error| Refusal::Invalid(error.to_string()))?);
         if edit.len() > Stamp::EDIT_BYTES_MAX {
             return Err(Refusal::TooLarge);
         }

@@ -8,7 +8,7 @@ use driftwood_flow::{App, Catalog};
 use driftwood_lattice::{Dot, DotSet, Lattice};
 use serde::{Deserialize, Serialize};
 
-use crate::{OpenError, Storage, WireError, storage::Space, wire};
+use crate::{OpenError, Storage, WireError, storage::Space, stored};
 
 /// The checkpoint is stored in parts, so that writing it takes little memory.
 const PART_BYTES: usize = 256 << 10;
@@ -36,7 +36,7 @@ pub(super) enum Origin {
 
 /// Decodes a catalog from the network or the disk.
 pub(super) fn decode_catalog(bytes: &[u8], app: &App) -> Result<Catalog, WireError> {
-    let catalog: Catalog = wire::decode(bytes)?;
+    let catalog: Catalog = stored::decode(bytes)?;
     catalog.check(app).map_err(|_| WireError::Malformed)?;
     Ok(catalog)
 }
@@ -45,10 +45,10 @@ pub(super) fn decode_catalog(bytes: &[u8], app: &App) -> Result<Catalog, WireErr
 pub fn stored_edits(disk: &mut dyn Storage) -> DotSet {
     let mut checkpoint = Vec::new();
     disk.scan(&Space::Catalog.key(&[]), &mut |_, part| checkpoint.extend_from_slice(part));
-    let mut dots = wire::decode::<Catalog>(&checkpoint).unwrap_or_default().seen().clone();
+    let mut dots = stored::decode::<Catalog>(&checkpoint).unwrap_or_default().seen().clone();
     disk.scan(&Space::Edits.key(&[]), &mut |_, record| {
         let edit =
-            wire::decode_front::<Origin>(record).and_then(|it| wire::decode::<Catalog>(it.1));
+            stored::decode_front::<Origin>(record).and_then(|it| stored::decode::<Catalog>(it.1));
         dots.merge(edit.unwrap_or_default().seen());
     });
     dots
@@ -82,7 +82,7 @@ impl EditLog {
         }
         let mut result = Ok(());
         disk.scan(&Space::Edits.key(&[]), &mut |key, record| {
-            let entry = wire::decode_front(record)
+            let entry = stored::decode_front(record)
                 .and_then(|(origin, bytes)| Ok((origin, decode_catalog(bytes, app)?)));
             // Positions count from 1, so one with a high byte is damage, and could wrap.
             match (key.last_chunk::<8>(), entry) {
@@ -104,7 +104,7 @@ impl EditLog {
         edit: &[u8],
         disk: &mut dyn Storage,
     ) -> u64 {
-        let record = [&wire::encode(&origin), edit].concat();
+        let record = [&stored::encode(&origin), edit].concat();
         disk.put(&key(self.next), &record);
         self.index(origin, dots, record.len())
     }
@@ -112,7 +112,7 @@ impl EditLog {
     /// Stores an entry again, now that a peer has it.
     pub fn confirm(position: u64, disk: &mut dyn Storage) {
         if let Some(edit) = Self::load(position, disk) {
-            disk.put(&key(position), &[wire::encode(&Origin::Peer), edit].concat());
+            disk.put(&key(position), &[stored::encode(&Origin::Peer), edit].concat());
         }
     }
 
@@ -128,7 +128,7 @@ impl EditLog {
 
     fn load(position: u64, disk: &mut dyn Storage) -> Option<Bytes> {
         let record = Bytes::from(disk.get(&key(position))?);
-        let (_, edit): (Origin, _) = wire::decode_front(&record).ok()?;
+        let (_, edit): (Origin, _) = stored::decode_front(&record).ok()?;
         Some(record.slice_ref(edit))
     }
 
@@ -174,7 +174,7 @@ impl EditLog {
     pub fn checkpoint(&mut self, safe: &Catalog, lone: &BTreeSet<u64>, disk: &mut dyn Storage) {
         disk.delete_prefix(&Space::Catalog.key(&[]));
         let mut numbers = 0_u32..;
-        let checkpoint_bytes = wire::encode_in_parts(safe, PART_BYTES, |part| {
+        let checkpoint_bytes = stored::encode_in_parts(safe, PART_BYTES, |part| {
             let number = numbers.next().expect("parts can be numbered");
             disk.put(&Space::Catalog.key(&[&number.to_be_bytes()]), part);
         });

@@ -31,7 +31,7 @@ use super::{
     message::{Message, Missing, Topic},
     tuning::RETRY_MS,
 };
-use crate::{EdgeId, Millis, OpenError, Storage, WireError, download::Publisher, wire};
+use crate::{EdgeId, Millis, OpenError, Storage, WireError, download::Publisher, stored};
 
 pub(super) struct Edits {
     pub latest: Replica,
@@ -182,7 +182,7 @@ impl Edits {
     }
 
     pub fn digest(&mut self) -> u64 {
-        *self.digest.get_or_insert_with(|| xxh3_64(&wire::encode(self.latest.catalog().seen())))
+        *self.digest.get_or_insert_with(|| xxh3_64(&stored::encode(self.latest.catalog().seen())))
     }
 
     pub fn on_hello(&mut self, from: EdgeId, digest: u64, is_first: bool, io: &mut Io) {
@@ -247,7 +247,7 @@ impl Edits {
             Some(edits) => Missing::Logged(edits),
             None => {
                 io.note("tables_sent_whole");
-                Missing::State(wire::encode(&self.latest.catalog().since(theirs)))
+                Missing::State(stored::encode(&self.latest.catalog().since(theirs)))
             }
         }
     }

@@ -29,7 +29,7 @@ use crate::{
         tree::{Cells, Entries, Tree},
     },
     storage::Space,
-    wire,
+    stored,
 };
 
 /// The longest that folded batches stay on disk.
@@ -93,7 +93,7 @@ impl Book {
         let damaged = || OpenError::Damaged("ledger");
         let record = io.disk.get(&Space::Ledgers.key(&[&id.0.to_be_bytes()]));
         let record =
-            record.map(|record| wire::decode(&record)).transpose().map_err(|_| damaged())?;
+            record.map(|record| stored::decode(&record)).transpose().map_err(|_| damaged())?;
         let Record { mut awaited, past, pact, mut behind, totals } = record.unwrap_or_default();
         // The disk may be a copy of a mate's.
         [&mut awaited, &mut behind]
@@ -103,7 +103,7 @@ impl Book {
         io.disk.scan(&Space::Marks.key(&[&id.0.to_be_bytes()]), &mut |key, mark| match (
             &mut marks,
             key.last_chunk(),
-            wire::decode::<Mark>(mark),
+            stored::decode::<Mark>(mark),
         ) {
             (Some(marks), Some(&writer), Ok(mark)) => marks.set(WriterId(writer), mark),
             _ => marks = None,
@@ -317,10 +317,13 @@ impl Book {
         let totals = cells.entries(|slot| totals.get(slot));
         let (awaited, behind) = (self.awaited.clone(), self.behind.clone());
         let record = Record { awaited, past: self.past, pact: self.pact, behind, totals };
-        disk.put(&Space::Ledgers.key(&[&ledger]), &wire::encode(&record));
+        disk.put(&Space::Ledgers.key(&[&ledger]), &stored::encode(&record));
         let Unsaved { writers, batches, .. } = std::mem::take(&mut self.unsaved);
         for writer in writers {
-            disk.put(&Space::Marks.key(&[&ledger, &writer.0]), &wire::encode(&self.folded(writer)));
+            disk.put(
+                &Space::Marks.key(&[&ledger, &writer.0]),
+                &stored::encode(&self.folded(writer)),
+            );
         }
         batches.into_iter().for_each(|id| Pile::erase(id, disk));
     }

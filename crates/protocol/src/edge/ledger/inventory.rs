@@ -4,7 +4,7 @@
 use bytes::Bytes;
 
 use super::pile::{Header, parse_key};
-use crate::{LedgerId, Mark, Storage, WriterId, batch::BatchId, storage::Space, wire};
+use crate::{LedgerId, Mark, Storage, WriterId, batch::BatchId, storage::Space, stored};
 
 /// The updates of one writer that lie above `after`, up to and including `last`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +37,7 @@ pub fn stored_runs(disk: &mut dyn Storage) -> Vec<StoredRun> {
     let mut runs = Vec::new();
     disk.scan(&Space::Marks.key(&[]), &mut |key, mark| {
         if let (&[_, high, low, ..], Some(&writer), Ok(Mark { seq: last, .. })) =
-            (key, key.last_chunk(), wire::decode(mark))
+            (key, key.last_chunk(), stored::decode(mark))
         {
             let (ledger, writer) = (LedgerId(u16::from_be_bytes([high, low])), WriterId(writer));
             runs.push(StoredRun { ledger, writer, after: 0, last, form: StoredForm::Folded });
@@ -45,7 +45,7 @@ pub fn stored_runs(disk: &mut dyn Storage) -> Vec<StoredRun> {
     });
     disk.scan(&Space::Batches.key(&[]), &mut |key, record| {
         if let (Some(BatchId { ledger, writer, after, last }), Ok((_, body))) =
-            (parse_key(key), wire::decode::<(Header, Bytes)>(record))
+            (parse_key(key), stored::decode::<(Header, Bytes)>(record))
         {
             let form = if body.is_empty() { StoredForm::Filler } else { StoredForm::Batch(body) };
             runs.push(StoredRun { ledger, writer, after, last, form });

@@ -11,7 +11,7 @@ use crate::{
     EdgeId, LedgerId, Millis, OpenError, Storage, WriterId,
     batch::{Batch, BatchId},
     storage::Space,
-    wire,
+    stored,
 };
 
 /// What a batch weighs beside its size, so that a budget of bytes also bounds their number.
@@ -63,7 +63,7 @@ impl Pile {
         let mut result = Ok(());
         disk.scan(&Space::Batches.key(&[]), &mut |key, record| match (
             parse_key(key),
-            wire::decode_front::<Header>(record),
+            stored::decode_front::<Header>(record),
         ) {
             (Some(id), Ok((Header { is_copy, counted_from, .. }, _))) => {
                 pile.index(id, record.len(), counted_from, (!is_copy).then_some(now));
@@ -103,7 +103,7 @@ impl Pile {
     fn store(&self, batch: &Batch, disk: &mut dyn Storage) {
         let counted_from = self.get(batch.id).and_then(|held| held.counted_from);
         let header = Header { chain: batch.chain, is_copy: !self.is_lone(batch.id), counted_from };
-        disk.put(&key(batch.id), &wire::encode(&(header, &batch.body)));
+        disk.put(&key(batch.id), &stored::encode(&(header, &batch.body)));
     }
 
     fn index(
@@ -124,7 +124,7 @@ impl Pile {
     }
 
     pub fn load(id: BatchId, disk: &mut dyn Storage) -> Option<Batch> {
-        let (Header { chain, .. }, body): (_, Bytes) = wire::decode(&disk.get(&key(id))?).ok()?;
+        let (Header { chain, .. }, body): (_, Bytes) = stored::decode(&disk.get(&key(id))?).ok()?;
         Some(Batch { id, chain, body })
     }
 

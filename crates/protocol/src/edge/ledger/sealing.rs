@@ -16,7 +16,7 @@ use crate::{
         Io,
         tree::{Entries, Tree, Vector},
     },
-    wire,
+    stored,
 };
 
 /// How many writers a page of [`Doubts`] names at most.
@@ -61,7 +61,7 @@ impl Ledgers {
         let mut published = Vector::default();
         tree.published(ledger.into()).for_each(|(slot, total)| *published.entry(slot) = total);
         let totals = tree.cells.entries(|slot| published.get(slot));
-        Ok(Seals([(ledger, wire::encode(&totals))].into()))
+        Ok(Seals([(ledger, stored::encode(&totals))].into()))
     }
 
     /// Takes up the charter's seals, at a start or in a new era.
@@ -69,7 +69,7 @@ impl Ledgers {
         self.sealed = seals.ledgers().collect();
         for (&ledger, totals) in &seals.0 {
             let Some(book) = self.books.get_mut(&ledger) else { continue };
-            let totals: Entries = wire::decode(totals).unwrap_or_default();
+            let totals: Entries = stored::decode(totals).unwrap_or_default();
             let totals = Vec::from_iter(tree.cells.resolve(&totals));
             tree.count(ledger.into(), totals.into_iter());
             if book.past != Past::Sealed {

@@ -6,7 +6,7 @@
 //! Invariant: the records add up to the vector. Cost: about a byte for each total that has risen.
 
 use super::{Cells, Entries, Slot, vector::Counts};
-use crate::{OpenError, Storage, storage::Space, wire};
+use crate::{OpenError, Storage, storage::Space, stored};
 
 /// The log is replaced by one record when it is this many times as long as that.
 const GROWTH: usize = 4;
@@ -28,7 +28,7 @@ impl Floor {
     ) -> Result<Self, OpenError> {
         let mut floor = Self { least_bytes, ..Self::default() };
         let mut result = Ok(());
-        disk.scan(&Space::Floor.key(&[]), &mut |_, record| match wire::decode(record) {
+        disk.scan(&Space::Floor.key(&[]), &mut |_, record| match stored::decode(record) {
             Ok(rises) => {
                 for (slot, rise) in cells.resolve(&rises) {
                     floor.values.set(slot, floor.values.get(slot).saturating_add(rise));
@@ -69,7 +69,7 @@ impl Floor {
 
     fn append(&mut self, rises: &Entries, disk: &mut dyn Storage) {
         if !rises.is_empty() {
-            let record = wire::encode(rises);
+            let record = stored::encode(rises);
             disk.put(&Space::Floor.key(&[&self.records.to_be_bytes()]), &record);
             self.records += 1;
             self.bytes += record.len();

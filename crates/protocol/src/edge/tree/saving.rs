@@ -7,7 +7,7 @@
 use driftwood_flow::Combine;
 
 use super::{Node, Slot, Tree};
-use crate::{OpenError, Storage, Tuning, storage::Space, wire};
+use crate::{OpenError, Storage, Tuning, storage::Space, stored};
 
 /// How far the leisurely saving has come.
 #[derive(Default)]
@@ -32,7 +32,7 @@ impl Saving {
 impl Tree {
     pub(super) fn load(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
         let mut result = Ok(());
-        disk.scan(&Space::Tree.key(&[]), &mut |_, record| match wire::decode(record) {
+        disk.scan(&Space::Tree.key(&[]), &mut |_, record| match stored::decode(record) {
             Ok((node, entries)) => {
                 if let Some(&place) = self.places.get(&node) {
                     self.merge(place, &entries);
@@ -133,8 +133,8 @@ impl Tree {
         let totals = &mut self.nodes[place];
         totals.values.warm(usize::MAX);
         let entries = self.cells.entries(|slot| totals.values.get(slot));
-        let record = wire::encode(&(node, &entries));
-        disk.put(&Space::Tree.key(&[&wire::encode(&node)]), &record);
+        let record = stored::encode(&(node, &entries));
+        disk.put(&Space::Tree.key(&[&stored::encode(&node)]), &record);
         (totals.is_stored, totals.is_unsaved) = (!entries.is_empty(), false);
         record.len()
     }

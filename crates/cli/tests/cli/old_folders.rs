@@ -1,0 +1,181 @@
+//! Folders of other versions. `../folders/make.py` tells what those of storage version 2 hold.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use driftwood_edge::cluster::Addresses;
+use driftwood_protocol::STORAGE_VERSION;
+use serde_json::{Value as Json, json};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{
+    harness::{Desk, PINECREST, eventually},
+    recovery::Site,
+};
+
+const EDGES: usize = 6;
+const PHONES: [&str; 2] = ["phone", "new-phone"];
+/// The campaigns that were in the download which broke off.
+const LARGE_ADS: std::ops::Range<u64> = 100..172;
+
+/// The folders of version 2, with free ports, and new tokens in place of those that have expired.
+fn unpack() -> Site {
+    let desk = Desk::new(PINECREST);
+    desk.shell(&format!("tar -xf '{}/tests/folders/version-2.tar.xz'", env!("CARGO_MANIFEST_DIR")));
+    let path = desk.path("driftwood-cluster/cluster.toml");
+    let mut text = fs::read_to_string(&path).unwrap();
+    for (seat, free) in Addresses::loopback(EDGES).unwrap().iter().enumerate() {
+        text = text.replace(&format!("127.0.0.10:{}", 7400 + 2 * seat), &free.client);
+        text = text.replace(&format!("127.0.0.1:{}", 7401 + 2 * seat), &free.peer);
+    }
+    fs::write(path, text).unwrap();
+    desk.run("token operator --role operator --save driftwood-cluster/operator.toml");
+    for phone in PHONES {
+        desk.run(&format!("token {phone} --role phone --home 0 --save {phone}/profile.toml"));
+    }
+    Site::stopped(desk, EDGES)
+}
+
+/// A witness is named for its folder's path, which follows its id in the file.
+fn move_witnesses(desk: &Desk) {
+    for (path, contents) in files(&desk.path("witnesses")) {
+        let (id, old_path) = contents.split_at(16);
+        // The folders were made in one below /tmp.
+        let below = PathBuf::from_iter(Path::new(str::from_utf8(old_path).unwrap()).iter().skip(3));
+        let folder = desk.path("").join(below).canonicalize().unwrap();
+        let folder = folder.as_os_str().as_encoded_bytes();
+        let name = format!("{:032x}.witness", xxh3_128(folder));
+        fs::write(path.with_file_name(name), [id, folder].concat()).unwrap();
+        fs::remove_file(path).unwrap();
+    }
+}
+
+fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn column(desk: &Desk, line: &str, name: &str) -> Vec<u64> {
+    desk.json(line)["rows"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|row| row[name].as_u64().unwrap())
+        .collect()
+}
+
+/// Waits until every edge has exactly these campaigns and counts.
+#[track_caller]
+fn assert_counts(desk: &Desk, counts: &[(u64, u64)]) {
+    let rows = Json::from_iter(counts.iter().map(|(id, n)| json!({ "campaign": id, "count": n })));
+    desk.run("status --wait 60");
+    eventually(|| {
+        (0..EDGES).all(|seat| desk.json(&format!("read impressions --at {seat}"))["rows"] == rows)
+    });
+}
+
+/// Syncs until the ledger has folded all that the phone wrote.
+fn deliver(desk: &Desk, phone: &str) {
+    eventually(|| {
+        let is_current = desk.feed(&format!("device {phone} sync --at 1"), "").is_ok();
+        let status = desk.json(&format!("device {phone} status"));
+        is_current && status["folded"] == status["saved"]
+    });
+}
+
+fn assert_everything_counts_once(site: &mut Site) {
+    // With no edge running, the phone shows what it did before its download broke off.
+    for _ in 0..2 {
+        assert_eq!(column(&site.desk, "device phone list ads", "id"), [1, 2, 3, 4]);
+        assert_eq!(column(&site.desk, "device phone list either", "id"), [1, 2]);
+        assert_eq!(column(&site.desk, "device phone list seen", "campaign"), [1, 2]);
+        site.desk.run("device phone add impressions 5");
+    }
+    assert_eq!(site.desk.json("device phone get impressions 2")["value"], 90);
+
+    site.start(0..EDGES);
+    let desk = &site.desk;
+    assert_counts(desk, &[(1, 5 + 100), (2, 20), (3, 7), (5, 9)]);
+
+    let held: Json =
+        fs::read_to_string(desk.path("held-by-clients.json")).unwrap().parse().unwrap();
+    let held = |name: &str| held[name].as_str().unwrap();
+    desk.run(&format!("read impressions 3 --at 4 --read-token={}", held("token")));
+    desk.start(&format!("watch contracts --json --cursor={}", held("cursor"))).event("reset");
+    for stamp in ["committed", "prepared", "prepared"] {
+        fs::write(desk.path("stamp"), held(stamp)).unwrap();
+        desk.run("write commit stamp");
+    }
+    PHONES.iter().for_each(|phone| deliver(desk, phone));
+    let counts = [(1, 5 + 100), (2, 20 + 70), (3, 7 + 30 + 400), (5, 9 + 2)];
+    assert_counts(desk, &counts);
+
+    let ads = Vec::from_iter([1, 2, 3, 5].into_iter().chain(LARGE_ADS));
+    let at_edge = desk.run("read ads --all --json");
+    let at_edge = Vec::from_iter(at_edge.lines().map(|row| row.parse::<Json>().unwrap()));
+    assert_eq!(Vec::from_iter(at_edge.iter().map(|row| row["id"].as_u64().unwrap())), ads);
+    assert_eq!(column(desk, "read contracts", "id"), [1, 2, 9]);
+    assert_eq!(column(desk, "read seen", "campaign"), [1, 2]);
+    for phone in PHONES {
+        assert!(desk.json(&format!("device {phone} list ads"))["rows"] == json!(at_edge));
+    }
+
+    // And so do the folders as this version has left them.
+    (0..EDGES).for_each(|seat| site.kill(seat));
+    site.start(0..EDGES);
+    assert_counts(&site.desk, &counts);
+}
+
+#[test]
+fn folders_of_version_2_count_exactly_with_their_witnesses() {
+    let mut site = unpack();
+    move_witnesses(&site.desk);
+    // It is vouched for, so it answers alone.
+    site.start([0]);
+    assert_eq!(column(&site.desk, "read impressions --at 0", "count"), [105, 20, 7, 9]);
+    site.kill(0);
+    assert_everything_counts_once(&mut site);
+    assert_eq!(site.desk.json("device phone status")["writers"], 1);
+}
+
+#[test]
+fn folders_of_version_2_count_exactly_without_their_witnesses() {
+    let mut site = unpack();
+    fs::remove_dir_all(site.desk.path("witnesses")).unwrap();
+    assert_everything_counts_once(&mut site);
+}
+
+#[test]
+fn a_backup_of_version_2_is_restored() {
+    let mut site = unpack();
+    fs::remove_dir_all(site.desk.path("driftwood-cluster/data")).unwrap();
+    site.desk.run("restore backup --all");
+    site.start(0..EDGES);
+    assert_counts(&site.desk, &[(1, 5 + 100)]);
+    deliver(&site.desk, "phone");
+    assert_counts(&site.desk, &[(1, 5 + 100), (2, 20 + 70)]);
+    assert_eq!(column(&site.desk, "read ads", "id"), [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_folder_from_a_newer_version_is_refused_as_such_and_left_as_it_is() {
+    let desk = unpack().desk;
+    move_witnesses(&desk);
+    let serve = "serve app.sql --cluster driftwood-cluster --edge 0";
+    for (folder, line) in [("driftwood-cluster/data/0", serve), ("phone", "device phone status")] {
+        // The edge's log still holds a page with the old version, so it goes.
+        _ = fs::remove_file(desk.path(&format!("{folder}/driftwood.db-wal")));
+        let path = desk.path(&format!("{folder}/driftwood.db"));
+        let mut database = fs::read(&path).unwrap();
+        database[60..64].copy_from_slice(&(STORAGE_VERSION + 1).to_be_bytes());
+        fs::write(path, database).unwrap();
+
+        let all_files = || [folder, "witnesses"].map(|name| files(&desk.path(name)));
+        let before = all_files();
+        desk.fails(line, "written by a newer version");
+        assert!(all_files() == before);
+    }
+}

@@ -1,0 +1,70 @@
+//! Bytes that outlive a process: records on disk, and the stamps and tokens that clients keep.
+//!
+//! Some of them also travel inside messages, unchanged: a batch's updates, an edit, a seal's totals.
+//! None depends on the [protocol's version](crate::PROTOCOL_VERSION), and nor does any digest.
+//! postcard has no field tags, so a change to a stored type needs a [`migration`](crate::migration).
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::WireError;
+
+/// The first byte of every value. A folder has one version for all its records, so there this says
+/// nothing. No migration reaches what clients keep: a new form of that would take another tag.
+const TAG: u8 = 1;
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, vec![TAG]).expect("stored types serialize").into()
+}
+
+/// Hands `take` what [`encode`] would give, in parts of about `part_bytes`. Returns the length.
+pub(crate) fn encode_in_parts(
+    value: &impl Serialize,
+    part_bytes: usize,
+    take: impl FnMut(&[u8]),
+) -> usize {
+    let parts = Parts { open: vec![TAG], part_bytes, taken_bytes: 0, take };
+    postcard::serialize_with_flavor(value, parts).expect("stored types serialize")
+}
+
+struct Parts<F> {
+    open: Vec<u8>,
+    part_bytes: usize,
+    taken_bytes: usize,
+    take: F,
+}
+
+impl<F: FnMut(&[u8])> postcard::ser_flavors::Flavor for Parts<F> {
+    type Output = usize;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if self.open.len() >= self.part_bytes {
+            (self.take)(&self.open);
+            self.taken_bytes += self.open.drain(..).len();
+        }
+        self.open.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(mut self) -> postcard::Result<usize> {
+        (self.take)(&self.open);
+        Ok(self.taken_bytes + self.open.len())
+    }
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
+    match decode_front(bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(WireError::Malformed),
+    }
+}
+
+/// Decodes one value, and returns the bytes after it too.
+pub(crate) fn decode_front<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), WireError> {
+    let body = bytes.strip_prefix(&[TAG]).ok_or(WireError::Malformed)?;
+    postcard::take_from_bytes(body).map_err(|_| WireError::Malformed)
+}
