@@ -38,4 +38,5 @@ design" is the document that the project began from. Entries say which of its ch
 - [many-machines](many-machines.md): checking a load that a thousand machines play
 - [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
 - [mutants](mutants.md), [reviewing-tests](reviewing-tests.md): whether the checks can fail
+- [stories](stories.md): fault histories that gave wrong answers, as tests of real processes
 - [last-check](last-check.md): everything again, after the last fix

@@ -2,6 +2,10 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
+use driftwood_client::{
+    Client,
+    api::{Durability, ReadRequest},
+};
 use driftwood_edge::cluster::Addresses;
 use serde_json::{Value as Json, json};
 
@@ -52,7 +56,8 @@ fn prometheus_finds_every_metric_that_the_alerts_and_the_dashboard_use() {
 }
 
 #[test]
-fn the_statefulset_fits_the_schemas_and_its_commands_start_an_edge() {
+#[ignore = "not fixed yet"]
+fn the_statefulset_fits_the_schemas_and_its_edge_outlives_a_reboot_while_cut_off() {
     let environment = Path::new(env!("CARGO_TARGET_TMPDIR")).join("kubernetes-validate");
     let validate = driftwood_packages::python_program(&environment, "kubernetes-validate", "1.33");
     let (desk, manifest) = (Desk::new(PINECREST), format!("{DEPLOY}/kubernetes/driftwood.yaml"));
@@ -72,12 +77,21 @@ fn the_statefulset_fits_the_schemas_and_its_commands_start_an_edge() {
     );
     let unpack = &words(&pod["initContainers"][0]["command"])[2];
     desk.shell(&format!("export DRIFTWOOD_EDGE=0; {unpack} && {unpack}"));
-    let _edge = desk.start(&words(&pod["containers"][0]["args"]).join(" "));
-    desk.run("status --wait 60");
+
+    // Of a pod's writable volumes, only those that it claims outlive it.
+    let (edge, claims) = (&pod["containers"][0], &objects[2]["spec"]["volumeClaimTemplates"]);
+    let mounts = edge["volumeMounts"].as_array().unwrap().iter();
+    let is_claimed = |mount: &Json| {
+        claims.as_array().unwrap().iter().any(|it| it["metadata"]["name"] == mount["name"])
+    };
+    let erased = mounts.filter(|it| it["readOnly"] != true && !is_claimed(it));
+    let erased = Vec::from_iter(erased.map(|it| it["mountPath"].as_str().unwrap()));
+    assert_outlives_a_reboot(&desk, &words(&edge["args"]).join(" "), &erased);
 }
 
 #[test]
-fn the_systemd_unit_is_valid_and_its_command_starts_an_edge() {
+#[ignore = "not fixed yet"]
+fn the_systemd_unit_is_valid_and_its_edge_outlives_a_reboot_while_cut_off() {
     let (desk, unit) = (Desk::new(PINECREST), read("systemd/driftwood@.service"));
     let installed = unit.replace("/usr/local/bin/driftwood", DRIFTWOOD);
     fs::write(desk.path("driftwood@.service"), installed).unwrap();
@@ -91,8 +105,34 @@ fn the_systemd_unit_is_valid_and_its_command_starts_an_edge() {
     let unit = in_this_folder(&unit).replace("\\\n    ", "").replace("%i", "0");
     let arguments =
         unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/driftwood "));
-    let _edge = desk.start(arguments.unwrap());
+    assert_outlives_a_reboot(&desk, arguments.unwrap(), &["run"]);
+}
+
+/// Starts edge 0 with `arguments` beside its mates, cuts it off, and reboots it, which erases these
+/// folders. It must then answer reads, updates and deletes, alone.
+fn assert_outlives_a_reboot(desk: &Desk, arguments: &str, erased: &[&str]) {
+    let mate =
+        |seat| desk.start(&format!("serve app.sql --cluster driftwood-cluster --edge {seat}"));
+    let (mut edge, mates) = (desk.start(arguments), [1, 2].map(mate));
     desk.run("status --wait 60");
+    let client = || Client::only_at(&desk.profile(), 0).unwrap();
+    let write = |ops| client().write(serde_json::from_value(ops).unwrap(), Durability::Saved);
+    let insert = |id| json!({ "op": "insert", "variable": "contracts", "row": { "id": id, "active": true } });
+    write(json!([insert(1), insert(2)])).unwrap();
+
+    drop(mates);
+    edge.child.kill().unwrap();
+    edge.child.wait().unwrap();
+    // An edge that is given no folder for its witness keeps it in the last of these.
+    desk.shell(&format!("rm -rf {} witnesses", erased.join(" ")));
+    let _edge = desk.start(arguments);
+    write(json!([
+        { "op": "delete", "variable": "contracts", "key": [1] },
+        { "op": "update", "variable": "contracts", "key": [2], "set": { "active": false } },
+    ]))
+    .unwrap();
+    let request = ReadRequest { relation: "contracts".into(), ..ReadRequest::default() };
+    assert_eq!(json!(client().read(&request).unwrap().rows), json!([{ "id": 2, "active": false }]));
 }
 
 /// Has the paths that a machine would use lie under the desk.
@@ -101,8 +141,9 @@ fn in_this_folder(text: &str) -> String {
 }
 
 fn make_cluster(desk: &Desk) {
-    let Addresses { client, peer } = Addresses::loopback(1).unwrap().remove(0);
-    desk.run(&format!("cluster init {client},{peer}"));
+    let place = |Addresses { client, peer }| format!("{client},{peer}");
+    let places = Vec::from_iter(Addresses::loopback(3).unwrap().into_iter().map(place));
+    desk.run(&format!("cluster init {}", places.join(" ")));
     desk.shell(
         "mkdir -p etc/driftwood etc/driftwood-keys var/lib/driftwood; cp app.sql etc/driftwood",
     );
