@@ -15,7 +15,6 @@ fn assert_shows_everywhere(scene: &Scene, phone: &mut Phone, ads: &[i64]) {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_is_not_sent_a_count_that_one_lost_disk_can_take_back() {
     let mut scene = Scene::new(3);
     let (mut phone, mut analyst) =
@@ -39,7 +38,6 @@ fn a_phone_is_not_sent_a_count_that_one_lost_disk_can_take_back() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_at_a_cut_off_edge_counts_its_own_impressions_and_not_another_phones() {
     let mut scene = Scene::new(3);
     scene.sever("A|BC");

@@ -3,6 +3,8 @@
 //! In a storm each batch touches thousands of totals, and the next touches many of the same. So only
 //! what a client waits for is shown at once: its own batch, where that changes what devices are sent.
 //! The rest is shown once a round, with each edit, and whenever a reader asks.
+//!
+//! The edge's own readers see the tree's root. Devices see only the part of it that is safe.
 
 use driftwood_lattice::Level;
 
@@ -26,9 +28,12 @@ pub(super) struct Parts {
     pub tree: Tree,
     /// Where the tree is ahead of the latest replica.
     unread: SlotSet,
+    /// Where the tree is ahead of the safe replica, by batches that only this disk has.
+    withheld: SlotSet,
     prompt_cells: usize,
     show_at: Millis,
     rounds: u64,
+    is_new_round: bool,
 }
 
 impl Parts {
@@ -47,9 +52,11 @@ impl Parts {
             ledgers,
             tree,
             unread,
+            withheld: SlotSet::default(),
             prompt_cells,
             show_at: now,
             rounds: 0,
+            is_new_round: false,
         };
         parts.step(now);
         parts
@@ -67,6 +74,7 @@ impl Parts {
         self.edits.news.on_round();
         self.refresh();
         self.rounds += 1;
+        self.is_new_round = true;
         if self.rounds.is_multiple_of(SHED_ROUNDS) {
             self.edits.safe.shed();
         }
@@ -91,16 +99,26 @@ impl Parts {
             self.show_at = now + SHOW_MS;
             self.ledgers.show_all(&mut self.tree);
         }
-        let risen = self.tree.take_risen();
-        let Self { edits: Edits { latest, safe, .. }, tree, unread, .. } = self;
-        let level = |slot| {
-            let cell = tree.cells.cell(slot);
-            (cell.tally, &cell.key, Level::in_lane(cell.lane, tree.total_at(slot)))
-        };
+        let mut risen = self.tree.take_risen();
+        let Self { edits: Edits { latest, safe, .. }, ledgers, tree, unread, withheld, .. } = self;
         risen.iter().for_each(|&slot| unread.insert(slot));
-        safe.raise_all(risen.into_iter().map(level));
+        // Behind a withheld maximum, a safe one rises unnoticed. So each round looks again.
+        if ledgers.take_has_released() || std::mem::take(&mut self.is_new_round) {
+            risen.extend(withheld.take());
+        }
+        let level = |slot, total| {
+            let cell = tree.cells.cell(slot);
+            (cell.tally, &cell.key, Level::in_lane(cell.lane, total))
+        };
+        safe.raise_all(risen.into_iter().map(|slot| {
+            let total = ledgers.safe_total(slot, tree);
+            if total < tree.total_at(slot) {
+                withheld.insert(slot);
+            }
+            level(slot, total)
+        }));
         if shows_all {
-            latest.raise_all(unread.take().into_iter().map(level));
+            latest.raise_all(unread.take().into_iter().map(|it| level(it, tree.total_at(it))));
         }
         safe.step();
         let changes = latest.step().changes;

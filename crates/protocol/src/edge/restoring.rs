@@ -9,7 +9,7 @@ use driftwood_lattice::Lattice;
 use super::tree::Tree;
 use crate::{Charter, LedgerId, OpenError, Storage, storage::Space, stored};
 
-const LEDGER_SPACES: [Space; 3] = [Space::Ledgers, Space::Marks, Space::Batches];
+const LEDGER_SPACES: [Space; 4] = [Space::Ledgers, Space::Marks, Space::Batches, Space::Copied];
 
 /// Leaves the tables and the charter on `disk`, and merges `since` into that. Then
 /// [copy](copy_ledger) each ledger that the seat keeps, and commit. No witness may vouch for it.

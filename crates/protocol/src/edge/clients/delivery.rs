@@ -44,7 +44,7 @@ impl Delivery {
         let forked = parts.ledgers.take(&batch, updates, None, &mut parts.tree, io);
         let Parts { edits, ledgers, tree, .. } = parts;
         match reflection {
-            Reflection::Counts => drop(ledgers.reflect(id.ledger, updates, tree)),
+            Reflection::Counts => drop(ledgers.reflect(id, updates, tree)),
             Reflection::Published => ledgers.reflect_beyond(id, updates, &edits.safe, tree),
         }
         let inquiry = (!parts.ledgers.speaks_for(id.ledger)).then(|| {
@@ -75,6 +75,11 @@ impl Delivery {
     /// Whether this edge's totals reflect the batch, or cannot be made to.
     pub fn is_reflected(&self) -> bool {
         self.inquiry.is_none()
+    }
+
+    /// Whether it is safe, and devices are sent all that it has added here.
+    pub fn is_published(&self, ledgers: &Ledgers) -> bool {
+        self.is_reflected() && self.receipt(ledgers).safe && !ledgers.withholds(self.id)
     }
 
     /// Whether it cannot be counted yet: a keeper lacks what comes before it, or none is known.

@@ -98,7 +98,7 @@ impl OpenSync {
             return true;
         }
         let is_level = |download| parts.edits.safe.compare(download).is_some_and(Ordering::is_ge);
-        self.deliveries.iter().all(|d| d.is_reflected() && d.receipt(&parts.ledgers).safe)
+        self.deliveries.iter().all(|delivery| delivery.is_published(&parts.ledgers))
             && (self.patient_until <= now || self.downloads.iter().all(is_level))
     }
 

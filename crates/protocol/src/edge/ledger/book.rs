@@ -20,13 +20,14 @@ use super::{
     showing::Unshown,
     slice::{RecentSlices, Slice},
     totals::Totals,
+    withheld::Withheld,
 };
 use crate::{
     EdgeId, LedgerId, Mark, Millis, OpenError, Standing, Storage, Updates, WriterId,
     batch::{Batch, BatchId},
     edge::{
         Io,
-        tree::{Cells, Entries, Tree},
+        tree::{Cells, Entries, Tree, Vector},
     },
     storage::Space,
     stored,
@@ -56,7 +57,9 @@ pub(super) struct Book {
     pub closing: BTreeMap<EdgeId, Closing>,
     /// Only the marks that are above the folded ones.
     pub applied_marks: BTreeMap<WriterId, Mark>,
+    /// Of the updates up to the applied marks, but for those that are `withheld`.
     pub applied_totals: Totals,
+    pub withheld: Withheld,
     pub unshown: Unshown,
     pub recent: RecentSlices,
     /// Batches that start above their writer's applied mark.
@@ -140,6 +143,7 @@ impl Book {
             closing: BTreeMap::new(),
             applied_marks: BTreeMap::new(),
             applied_totals: Totals::default(),
+            withheld: Withheld::default(),
             unshown: Unshown::default(),
             recent: RecentSlices::default(),
             early: BTreeSet::new(),
@@ -158,17 +162,25 @@ impl Book {
     pub fn recount(&mut self, pile: &mut Pile, tree: &mut Tree, disk: &mut dyn Storage) {
         self.applied_marks.clear();
         self.applied_totals = Totals::followed(self.folded_totals.to_vector());
+        self.withheld = Withheld::default();
         self.publish_all(tree);
         let counted_from = |id| pile.get(id).and_then(|held| held.counted_from);
         self.early = pile.of_ledger(self.id).filter(|&id| counted_from(id).is_none()).collect();
         let counted = pile.of_ledger(self.id).filter_map(|id| Some((counted_from(id)?, id)));
         for (_, id) in BTreeSet::from_iter(counted) {
-            self.count_stored(id, tree, disk);
+            self.count_stored(id, pile, tree, disk);
         }
         for writer in BTreeSet::from_iter(self.early.iter().map(|id| id.writer)) {
             self.apply_early(writer, pile, tree, disk);
         }
         self.show_all(tree);
+    }
+
+    /// The totals of all the updates up to the applied marks, safe or not.
+    pub fn counted_totals(&self, cells: &Cells) -> Vector<u64> {
+        let mut totals = self.applied_totals.to_vector();
+        self.withheld.add_to(&mut totals, cells);
+        totals
     }
 
     pub fn early_count(&self) -> usize {
@@ -205,12 +217,12 @@ impl Book {
             self.early.insert(batch.id);
             return false;
         }
-        let forked = self.count(batch, updates, tree);
+        let forked = self.count(batch, updates, pile, tree);
         self.apply_early(batch.id.writer, pile, tree, io.disk);
         forked
     }
 
-    fn count(&mut self, batch: &Batch, updates: &Updates, tree: &mut Tree) -> bool {
+    fn count(&mut self, batch: &Batch, updates: &Updates, pile: &Pile, tree: &mut Tree) -> bool {
         let mark = self.applied(batch.id.writer);
         if !(batch.id.after..=batch.id.last).contains(&mark.seq) {
             return false;
@@ -219,8 +231,15 @@ impl Book {
         let forked = slice.start != mark && self.past != Past::Sealed && !batch.is_filler();
         if mark.seq < batch.id.last {
             let slice = Arc::new(slice);
-            self.applied_totals.add(slice.clone());
-            self.unshown.note(batch.id, mark.seq);
+            if self.withheld.is_full() {
+                self.show_all(tree);
+            }
+            let follows_withheld = self.withheld.has_writer_of(batch.id);
+            match follows_withheld || pile.is_lone(batch.id) {
+                true => self.withheld.add(batch.id, slice.clone()),
+                false => self.applied_totals.add(slice.clone()),
+            }
+            self.unshown.note(batch.id, mark.seq == batch.id.after && !follows_withheld);
             self.applied_marks.insert(batch.id.writer, self.mark_after(mark, &slice));
             self.recent.keep(batch.id, slice);
         }
@@ -230,11 +249,12 @@ impl Book {
     fn count_stored(
         &mut self,
         id: BatchId,
+        pile: &Pile,
         tree: &mut Tree,
         disk: &mut dyn Storage,
     ) -> Option<Batch> {
         let batch = Pile::load(id, disk)?;
-        self.count(&batch, &batch.updates().ok()?, tree);
+        self.count(&batch, &batch.updates().ok()?, pile, tree);
         Some(batch)
     }
 
@@ -251,7 +271,7 @@ impl Book {
         {
             self.early.remove(&id);
             let from = self.applied(writer).seq;
-            if let Some(batch) = self.count_stored(id, tree, disk) {
+            if let Some(batch) = self.count_stored(id, pile, tree, disk) {
                 pile.note_counted(&batch, from, disk);
             }
         }

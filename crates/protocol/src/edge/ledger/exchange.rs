@@ -114,7 +114,7 @@ impl Ledgers {
                 let is_answered = matches!(offer, Offered::Inquiry(_))
                     && self.books.get(&batch.id.ledger).is_some_and(Book::is_publishing);
                 let totals = is_answered.then(|| {
-                    let slots = self.reflect(batch.id.ledger, &updates, tree);
+                    let slots = self.reflect(batch.id, &updates, tree);
                     let values = tree.totals_for(from, batch.id.ledger, &slots);
                     Entries::listed(updates.cells(), &values)
                 });
@@ -127,7 +127,9 @@ impl Ledgers {
         let book = self.books.get(&id.ledger);
         // A mate may hold it behind a gap, which only its answer will show.
         let may_be_stranded = is_counted && book.is_some_and(|book| book.mates.contains(&from));
-        self.pile.note_copy(id, may_be_stranded);
+        self.pile.note_copy(id, may_be_stranded, io.disk);
+        self.release(id.ledger, id.writer, tree, io.disk);
+        let book = self.books.get(&id.ledger);
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
         let folded =
             book.filter(|it| !it.behind.contains(&from)).map_or(0, |it| it.folded(id.writer).seq);
@@ -150,7 +152,8 @@ impl Ledgers {
             let is_counted_here = self.pile.get(id).is_some_and(|held| held.counted_from.is_some());
             if on_disk {
                 let is_stranded = standing.is_some_and(|it| it.applied.seq < id.last);
-                self.pile.note_copy(id, is_counted_here && is_stranded);
+                self.pile.note_copy(id, is_counted_here && is_stranded, io.disk);
+                self.release(id.ledger, id.writer, tree, io.disk);
             }
             let Some(standing) = standing else { continue };
             self.served_until.insert(id.ledger, io.now + DETOUR_MS);

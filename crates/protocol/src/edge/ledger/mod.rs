@@ -23,6 +23,7 @@ mod sealing;
 mod showing;
 mod slice;
 mod totals;
+mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,6 +37,7 @@ use pact::Pact;
 pub(super) use pact::Word;
 use pile::Pile;
 pub use sealing::Doubts;
+use withheld::Withheld;
 
 use super::{
     Io, Tuning,
@@ -59,6 +61,9 @@ pub(super) struct Ledgers {
     tuning: Tuning,
     books: BTreeMap<LedgerId, Book>,
     pile: Pile,
+    /// What books that are gone had counted and withheld.
+    former: Withheld,
+    has_released: bool,
     couriers: BTreeMap<EdgeId, Courier>,
     /// What the next flush will send.
     offers: BTreeMap<EdgeId, Vec<Offered>>,
@@ -100,6 +105,8 @@ impl Ledgers {
             tuning,
             books,
             pile,
+            former: Withheld::default(),
+            has_released: false,
             couriers: BTreeMap::new(),
             offers: BTreeMap::new(),
             served_until: BTreeMap::new(),
@@ -108,6 +115,9 @@ impl Ledgers {
             sealed: BTreeSet::new(),
             answers: Vec::new(),
         };
+        for ledger in ledgers.carried() {
+            ledgers.withhold_former(ledger, tree, io.disk);
+        }
         for id in Vec::from_iter(ledgers.pile.ids()) {
             match ledgers.keeps(id.ledger) {
                 true => ledgers.fold(id.ledger, id.writer, tree, io),
@@ -242,6 +252,8 @@ impl Ledgers {
         for id in book.fold(writer, &mut self.pile, &mut tree.cells, io) {
             self.cancel(id, mates.iter().copied());
         }
+        // A lone batch is dropped too, if the same updates have been folded from another.
+        self.release(ledger, writer, tree, io.disk);
     }
 
     /// A peer has started again, perhaps without its disk: forgets what it said, and asks afresh.
@@ -280,7 +292,7 @@ impl Ledgers {
     /// A carried batch is in no total until a keeper has it too. If totals waited for it, keepers'
     /// answers would wait for each other, all around the cluster.
     pub fn progress(&self) -> (u64, u64) {
-        self.pile.progress(|ledger| self.keeps(ledger))
+        self.pile.progress(|id| self.keeps(id.ledger) || self.former.has_writer_of(id))
     }
 
     pub fn standing(&self, id: BatchId, forked: bool) -> Option<Standing> {

@@ -25,9 +25,11 @@ impl Ledgers {
     pub fn rearrange(&mut self, layout: &Layout, is_in_doubt: bool, tree: &mut Tree, io: &mut Io) {
         self.layout = layout.clone();
         let kept = BTreeSet::from_iter(layout.ledgers_of(self.me));
-        for (_, book) in self.books.extract_if(.., |ledger, _| !kept.contains(ledger)) {
+        let given_up = self.books.extract_if(.., |ledger, _| !kept.contains(ledger));
+        for (ledger, book) in Vec::from_iter(given_up) {
             io.note("ledgers_given_up");
             book.erase(io.disk);
+            self.withhold_former(ledger, tree, io.disk);
         }
         for ledger in kept {
             let mates = self.mates_in(ledger);
@@ -40,7 +42,7 @@ impl Ledgers {
         self.offers.clear();
         for id in Vec::from_iter(self.pile.ids()) {
             if layout.is_alone(self.me) {
-                self.pile.confirm_copy(id);
+                self.pile.note_copy(id, false, io.disk);
             }
             self.ask_afresh(id, tree, io);
         }

@@ -35,7 +35,7 @@ impl Book {
         if self.may_fold() || self.past == Past::Inherited && !self.awaited.is_empty() {
             return false;
         }
-        let counted = self.applied_totals.settle();
+        let counted = self.counted_totals(&tree.cells);
         let is_short =
             tree.published(self.id.into()).any(|(slot, total)| total > counted.get(slot));
         if is_short && !self.is_publishing() {
@@ -62,7 +62,7 @@ impl Book {
 
     /// What other edges know of and this book lacks, summed over the cells.
     pub(super) fn uncounted(&self, tree: &Tree) -> u64 {
-        let counted = self.applied_totals.to_vector();
+        let counted = self.counted_totals(&tree.cells);
         let published = tree.published(self.id.into()).filter(|_| self.past != Past::Sealed);
         published
             .map(|(slot, total)| total.saturating_sub(counted.get(slot)))

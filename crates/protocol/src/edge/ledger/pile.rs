@@ -2,7 +2,10 @@
 //!
 //! Their updates stay on disk. Memory holds about a hundred bytes for each.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -61,11 +64,14 @@ impl Pile {
     pub fn open(disk: &mut dyn Storage, now: Millis) -> Result<Self, OpenError> {
         let mut pile = Self::default();
         let mut result = Ok(());
+        let mut copied = BTreeSet::new();
+        disk.scan(&Space::Copied.key(&[]), &mut |key, _| copied.extend(parse_key(key)));
         disk.scan(&Space::Batches.key(&[]), &mut |key, record| match (
             parse_key(key),
             stored::decode_front::<Header>(record),
         ) {
             (Some(id), Ok((Header { is_copy, counted_from, .. }, _))) => {
+                let is_copy = is_copy || copied.contains(&id);
                 pile.index(id, record.len(), counted_from, (!is_copy).then_some(now));
             }
             _ => result = Err(OpenError::Damaged("list of batches")),
@@ -138,6 +144,7 @@ impl Pile {
 
     pub fn erase(id: BatchId, disk: &mut dyn Storage) {
         disk.delete(&key(id));
+        disk.delete(&key_in(Space::Copied, id));
     }
 
     pub fn get(&self, id: BatchId) -> Option<&Held> {
@@ -176,21 +183,24 @@ impl Pile {
         ledger: LedgerId,
         writer: WriterId,
     ) -> impl Iterator<Item = (BatchId, &Held)> {
-        let from = self.held.range(BatchId::start(ledger, writer)..).map(|(&id, held)| (id, held));
-        from.take_while(move |(id, _)| (id.ledger, id.writer) == (ledger, writer))
+        self.held.range(BatchId::all_of(ledger, writer)).map(|(&id, held)| (id, held))
     }
 
-    /// As [`Self::confirm_copy`]. A copy that `is_stranded` lets totals go, since the mate may need
-    /// them to close its gap, but does not make the batch safe.
-    pub fn note_copy(&mut self, id: BatchId, is_stranded: bool) {
-        if let Some(held) = self.held.get_mut(&id) {
-            held.is_stranded = is_stranded && (held.is_stranded || held.place.is_some());
+    /// Notes that another edge has the batch on disk. A copy that `is_stranded` lets totals go, since
+    /// the mate may need them to close its gap, but does not make the batch safe.
+    pub fn note_copy(&mut self, id: BatchId, is_stranded: bool, disk: &mut dyn Storage) {
+        if let Some(held) = self.held.get_mut(&id).filter(|it| it.is_stranded || it.place.is_some())
+        {
+            held.is_stranded = is_stranded;
+            if !is_stranded {
+                // Or an edge that restarts while cut off would send devices less than it had before.
+                disk.put(&key_in(Space::Copied, id), &[]);
+            }
         }
         self.confirm_copy(id);
     }
 
-    /// Notes that another edge has the batch on disk.
-    pub fn confirm_copy(&mut self, id: BatchId) {
+    fn confirm_copy(&mut self, id: BatchId) {
         if let Some(place) = self.held.get_mut(&id).and_then(|held| held.place.take()) {
             self.lone.remove(&place);
         }
@@ -212,10 +222,10 @@ impl Pile {
         pressing
     }
 
-    /// How many batches have been lone, and how many came before the first of a `kept` ledger that
-    /// still is.
-    pub fn progress(&self, kept: impl Fn(LedgerId) -> bool) -> (u64, u64) {
-        let first = self.lone.iter().find(|(_, (id, _))| kept(id.ledger));
+    /// How many batches have been lone, and how many came before the first that still is, and
+    /// `is_counted`.
+    pub fn progress(&self, is_counted: impl Fn(BatchId) -> bool) -> (u64, u64) {
+        let first = self.lone.iter().find(|(_, (id, _))| is_counted(*id));
         (self.taken, first.map_or(self.taken, |(&place, _)| place))
     }
 }
@@ -225,15 +235,19 @@ impl BatchId {
     pub(super) fn start(ledger: LedgerId, writer: WriterId) -> Self {
         Self { ledger, writer, after: 0, last: 0 }
     }
+
+    /// Every id that the writer may have.
+    pub(super) fn all_of(ledger: LedgerId, writer: WriterId) -> RangeInclusive<Self> {
+        Self::start(ledger, writer)..=Self { ledger, writer, after: u64::MAX, last: u64::MAX }
+    }
 }
 
-fn key(BatchId { ledger, writer, after, last }: BatchId) -> Vec<u8> {
-    Space::Batches.key(&[
-        &ledger.0.to_be_bytes(),
-        &writer.0,
-        &after.to_be_bytes(),
-        &last.to_be_bytes(),
-    ])
+fn key(id: BatchId) -> Vec<u8> {
+    key_in(Space::Batches, id)
+}
+
+fn key_in(space: Space, BatchId { ledger, writer, after, last }: BatchId) -> Vec<u8> {
+    space.key(&[&ledger.0.to_be_bytes(), &writer.0, &after.to_be_bytes(), &last.to_be_bytes()])
 }
 
 pub(super) fn parse_key(key: &[u8]) -> Option<BatchId> {

@@ -79,6 +79,7 @@ impl Ledgers {
                 tree.save(io.disk);
                 let mates = book.mates.clone();
                 self.books.remove(&ledger).into_iter().for_each(|book| book.erase(io.disk));
+                self.withhold_former(ledger, tree, io.disk);
                 self.take_on(ledger, mates, Past::Sealed, tree, io);
                 for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
                     self.ask_afresh(id, tree, io);
@@ -103,7 +104,8 @@ impl Ledgers {
             return Err(Refusal::CatchingUp);
         }
         // Batches behind a gap are in doubt too, though the gap may never close.
-        let (mut totals, mut marks) = (book.applied_totals.to_vector(), book.applied_marks.clone());
+        let (mut totals, mut marks) =
+            (book.counted_totals(&tree.cells), book.applied_marks.clone());
         for id in self.pile.of_ledger(ledger) {
             let mark = marks.get(&id.writer).copied().unwrap_or(book.folded(id.writer));
             if mark.seq < id.last

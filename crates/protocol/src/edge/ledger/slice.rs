@@ -75,6 +75,16 @@ impl Slice {
         }
     }
 
+    /// Undoes [`Self::add_to`] for the sums. Maxima stay as they are.
+    pub fn take_from(&self, totals: &mut Vector<u64>) {
+        let combines = self.combines.iter().flat_map(|&(count, it)| std::iter::repeat_n(it, count));
+        for ((&slot, &amount), combine) in self.slots.iter().zip(&self.amounts).zip(combines) {
+            if combine == Combine::Sum {
+                *totals.entry(slot) = totals.get(slot).saturating_sub(amount);
+            }
+        }
+    }
+
     /// What it comes to for each of its batch's cells, in their order.
     pub fn amounts(&self) -> &[u64] {
         &self.amounts
@@ -99,6 +109,11 @@ impl RecentSlices {
     }
 
     /// The slice of the batch that starts above `after`, if it is still here.
+    pub fn get(&self, id: BatchId, after: u64) -> Option<Arc<Slice>> {
+        self.newer.get(&id).or(self.older.get(&id)).filter(|it| it.start.seq == after).cloned()
+    }
+
+    /// As [`Self::get`], for the last time.
     pub fn take(&mut self, id: BatchId, after: u64) -> Option<Arc<Slice>> {
         let newer = self.newer.remove(&id).inspect(|it| self.newer_cells -= it.weight_cells());
         newer.or_else(|| self.older.remove(&id)).filter(|slice| slice.start.seq == after)

@@ -64,6 +64,13 @@ impl Totals {
         self.waiting.last().map(|slice| &**slice)
     }
 
+    /// Has [`Self::take_changed`] give these slots too.
+    pub fn note_changed(&mut self, slots: &[Slot]) {
+        if let Some(changed) = &mut self.changed {
+            slots.iter().for_each(|&slot| changed.insert(slot));
+        }
+    }
+
     /// At least as many as [`Self::take_changed`] would give.
     pub fn changed_count(&self) -> usize {
         self.changed.as_ref().map_or(0, SlotSet::len) + self.waiting_cells

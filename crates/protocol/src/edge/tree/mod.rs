@@ -240,6 +240,11 @@ impl Tree {
         self.nodes[self.nodes.len() - 1].values.get(slot)
     }
 
+    /// The total at a node that this edge holds.
+    pub fn total_of(&self, node: Node, slot: Slot) -> u64 {
+        self.nodes[self.places[&node]].values.get(slot)
+    }
+
     /// The totals of `slots` at the node through which `edge` sees one of this edge's ledgers.
     /// Two ledgers' answers then add up there, where two roots would only merge by max.
     pub fn totals_for(&self, edge: EdgeId, ledger: LedgerId, slots: &[Slot]) -> Vec<u64> {

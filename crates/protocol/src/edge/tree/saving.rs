@@ -78,11 +78,17 @@ impl Tree {
         self.raise(self.nodes.len() - 1, higher.into_iter(), |_| {});
     }
 
-    /// What the siblings come to. A maximum counts nothing twice, so there the root will do.
+    /// What the ledgers that this edge does not keep are known to have counted.
+    pub fn heard_total(&self, slot: Slot) -> u64 {
+        self.others(slot).max(self.floor.values.get(slot))
+    }
+
+    /// What the siblings come to.
     #[inline]
     fn others(&self, slot: Slot) -> u64 {
         if self.cells.combine(slot) == Combine::Max {
-            return self.total_at(slot);
+            let siblings = self.nodes.iter().filter(|node| !node.is_own);
+            return siblings.map(|node| node.values.get(slot)).max().unwrap_or(0);
         }
         // Each own node below the root is in its parent's sums, and is taken out again.
         let (mut sums, mut own) = (0_u128, 0_u128);

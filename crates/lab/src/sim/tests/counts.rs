@@ -1,0 +1,143 @@
+//! Which counts a phone is sent.
+
+use driftwood_protocol::LedgerId;
+
+use super::*;
+
+const D: EdgeId = EdgeId(3);
+
+/// A settled cluster that lists campaign 0, with a cap of 10.
+fn with_a_campaign(edges: u16, tuning: Tuning) -> Result<World> {
+    let mut world = settled_with(edges, tuning)?;
+    let rows: [(_, &[Value]); 2] = [
+        ("contracts", &[0.into(), true.into()]),
+        ("campaigns", &[0.into(), 0.into(), 10.into(), 1.into(), b""[..].into()]),
+    ];
+    for (table, row) in rows {
+        let insert = Edit::Insert { table: relation(table), row: Row::new(row.to_vec()) };
+        world.write_at(A, (Write::Table(insert), None), false);
+    }
+    world.run_for(2000)?;
+    Ok(world)
+}
+
+impl World {
+    fn write_over_http(&mut self, edge: EdgeId, tally: &str, op: TallyOp) -> Result<()> {
+        let write = self.tally_write((relation(tally), 0, op));
+        self.write_at(edge, write, false);
+        self.run_for(2000)
+    }
+
+    /// Installs a phone of the first ledger, which subscribes to one relation.
+    fn install_phone(&mut self, name: &str) -> Result<usize> {
+        let number = self.phones.len();
+        let mut identity = self.phones[0].identity.clone();
+        (identity.subject, identity.home) = (format!("phone {number}"), LedgerId(0));
+        self.add_phone(identity, A, Default::default())?;
+        let Phone { device, folder, .. } = &mut self.phones[number];
+        device.subscribe(&mut folder.disk, relation(name))?;
+        self.commit_phone(number)?;
+        Ok(number)
+    }
+
+    /// The level of key 0 that `edge` sends to a new phone.
+    fn sent_level(&mut self, edge: EdgeId, tally: &str) -> Result<u64> {
+        let phone = self.install_phone(tally)?;
+        self.sync(phone, edge)?;
+        self.run_for(500)?;
+        assert!(self.phones[phone].synced_from.is_some(), "its sync was not current");
+        Ok(self.phones[phone].device.holder().level(relation(tally), &0.into()).up)
+    }
+
+    fn read_level(&self, edge: EdgeId, tally: &str) -> Result<u64> {
+        Ok(self.read_edge(edge)?.levels[&(relation(tally), 0)].up)
+    }
+
+    fn lists_the_ad(&self, phone: usize) -> bool {
+        self.phones[phone].device.holder().read(relation("ads")).is_some_and(|it| !it.is_empty())
+    }
+}
+
+#[test]
+fn a_phone_is_not_sent_a_count_that_dies_with_its_edge() -> Result<()> {
+    let mut world = with_a_campaign(3, Tuning::default())?;
+    let phone = world.install_phone("ads")?;
+    let routes = world.isolate(A);
+    world.write_over_http(A, "impressions", TallyOp::Add(10))?;
+    assert_eq!(world.read_level(A, "impressions")?, 10);
+    world.sync(phone, A)?;
+    world.run_for(2000)?;
+    assert!(world.lists_the_ad(phone));
+    world.wipe(A);
+    world.network.mend(&routes);
+    world.heal_and_judge()?;
+    assert!(world.lists_the_ad(phone));
+    Ok(())
+}
+
+#[test]
+fn an_edge_that_restarts_cut_off_sends_all_that_was_safe_and_no_more() -> Result<()> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
+    // Without C nothing is folded, so A starts on its batches.
+    let routes = world.isolate(C);
+    world.write_over_http(D, "impressions", TallyOp::Add(1))?;
+    world.write_over_http(A, "impressions", TallyOp::Add(2))?;
+    world.write_over_http(D, "shown", TallyOp::Insert)?;
+    world.write_over_http(A, "liked", TallyOp::Insert)?;
+    let routes = [routes, world.isolate(A)].concat();
+    world.write_over_http(A, "impressions", TallyOp::Add(4))?;
+    world.write_over_http(A, "shown", TallyOp::Insert)?;
+    world.write_over_http(A, "liked", TallyOp::Remove)?;
+    let tallies = ["impressions", "shown", "liked"];
+    for _ in 0..2 {
+        for (tally, (read, sent)) in tallies.into_iter().zip([(7, 3), (1, 1), (2, 1)]) {
+            assert_eq!((world.read_level(A, tally)?, world.sent_level(A, tally)?), (read, sent));
+        }
+        world.kill(A);
+        world.run_for(1000)?;
+    }
+    world.network.mend(&routes);
+    world.run_for(8000)?;
+    assert_eq!((world.sent_level(A, "impressions")?, world.sent_level(A, "liked")?), (7, 2));
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_lone_batch_does_not_hold_back_what_others_have_counted() -> Result<()> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
+    // A hears its mate B, but nobody hears A.
+    let routes = Vec::from_iter((1..6).map(|to| (A, EdgeId(to))));
+    world.network.cut(&routes);
+    world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(1)))?;
+    world.write_over_http(A, "impressions", TallyOp::Add(4))?;
+    world.sync(0, B)?;
+    world.run_for(1000)?;
+    assert_eq!((world.read_level(A, "impressions")?, world.sent_level(A, "impressions")?), (5, 1));
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_list_reflects_its_own_batch_at_a_busy_edge_beside_a_lone_one() -> Result<()> {
+    for has_lone_batch in [false, true] {
+        let mut world = with_a_campaign(3, Tuning { prompt_cells: 0, ..Tuning::default() })?;
+        let phone = world.install_phone("ads")?;
+        world.write_over_http(B, "impressions", TallyOp::Add(7))?;
+        if has_lone_batch {
+            world.network.drops_batches = true;
+            let write = world.tally_write((relation("impressions"), 0, TallyOp::Add(20)));
+            world.write_at(A, write, false);
+            world.run_for(50)?;
+            world.network.drops_batches = false;
+        }
+        // The phone has never heard of the seven.
+        world.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(3)))?;
+        world.sync(phone, A)?;
+        world.run_for(100)?;
+        assert!(world.phones[phone].synced_from.is_some() && !world.lists_the_ad(phone));
+        let level = world.phones[phone].device.holder().level(relation("impressions"), &0.into());
+        assert_eq!(level.up, 10);
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}

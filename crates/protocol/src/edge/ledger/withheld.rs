@@ -1,0 +1,227 @@
+//! Counts that are kept from devices, because only this disk has their batches.
+//!
+//! A device merges counts by max, so one that died with this disk would stay on it for good. The
+//! edge's own readers must see such counts all the same, and they read the tree. So wherever the
+//! tree holds a withheld count, devices are sent a sum of their own: what has been heard, and what
+//! the books have counted safely. All that is safe gets through, however long one batch stays lone.
+//!
+//! A writer's updates count in order, so a lone batch holds back that writer's later ones too.
+//!
+//! Cost: nearly every batch is safe before the tree is next shown, and then it has only waited here.
+//! One that was shown first is added to one more vector, and later taken out of it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeBounds,
+    sync::Arc,
+};
+
+use super::{Ledgers, pile::Pile, slice::Slice};
+use crate::{
+    LedgerId, Storage, WriterId,
+    batch::BatchId,
+    edge::tree::{Cells, Slot, Tree, Vector},
+};
+
+/// About 6 MB of slices. With more, they are shown before their time.
+const UNSHOWN_CELLS_MAX: usize = 1 << 19;
+
+/// The counted parts of batches that are not safe yet.
+#[derive(Default)]
+pub(super) struct Withheld {
+    /// The batch of each part that is in the tree. A part is named as a batch of just its updates
+    /// would be. A writer's parts never overlap, and its shown ones come before the others.
+    shown: BTreeMap<BatchId, BatchId>,
+    unshown: BTreeMap<BatchId, Unshown>,
+    unshown_cells: usize,
+    /// What the shown parts come to. A maximum cannot be taken back, and stays until none is left.
+    shown_totals: Vector<u64>,
+}
+
+/// A part that is not in the tree yet.
+pub(super) struct Unshown {
+    pub batch: BatchId,
+    pub slice: Arc<Slice>,
+    /// The amounts that its client's list must reflect, as soon as it is safe.
+    pub urgent: Vec<(Slot, u64)>,
+}
+
+impl Withheld {
+    pub fn is_full(&self) -> bool {
+        self.unshown_cells >= UNSHOWN_CELLS_MAX
+    }
+
+    pub fn unshown_cells(&self) -> usize {
+        self.unshown_cells
+    }
+
+    /// Whether it holds anything of this batch's writer.
+    pub fn has_writer_of(&self, BatchId { ledger, writer, .. }: BatchId) -> bool {
+        let parts = BatchId::all_of(ledger, writer);
+        self.shown.range(parts.clone()).next().is_some()
+            || self.unshown.range(parts).next().is_some()
+    }
+
+    pub fn add(&mut self, batch: BatchId, slice: Arc<Slice>) {
+        self.unshown_cells += slice.weight_cells();
+        let part = BatchId { after: slice.start.seq, ..batch };
+        self.unshown.insert(part, Unshown { batch, slice, urgent: Vec::new() });
+    }
+
+    /// A batch that was counted whole, if it is here and has not been shown.
+    pub fn unshown_mut(&mut self, batch: BatchId) -> Option<&mut Unshown> {
+        self.unshown.get_mut(&batch)
+    }
+
+    /// What the tree may hold at `slot` that is not safe.
+    #[inline]
+    pub fn shown_total(&self, slot: Slot) -> u64 {
+        self.shown_totals.get(slot)
+    }
+
+    /// Takes the `parts` as shown, and tells `note` of the slots at which the tree must be raised.
+    pub fn show(&mut self, parts: impl RangeBounds<BatchId>, mut note: impl FnMut(&[Slot])) {
+        for (part, Unshown { batch, slice, .. }) in self.unshown.extract_if(parts, |_, _| true) {
+            self.unshown_cells -= slice.weight_cells();
+            slice.add_to(&mut self.shown_totals);
+            self.shown.insert(part, batch);
+            note(&slice.slots);
+        }
+    }
+
+    /// Adds all that it holds to `totals`.
+    pub fn add_to(&self, totals: &mut Vector<u64>, cells: &Cells) {
+        for (slot, shown) in self.shown_totals.iter().filter(|&(_, shown)| shown > 0) {
+            *totals.entry(slot) = cells.combine(slot).apply(totals.get(slot), shown);
+        }
+        self.unshown.values().for_each(|it| it.slice.add_to(totals));
+    }
+
+    /// Lets go of a writer's first part, if that has been shown and is now safe. `load` gives the
+    /// updates of a batch that lie above a place.
+    pub fn release_shown(
+        &mut self,
+        (ledger, writer): (LedgerId, WriterId),
+        pile: &Pile,
+        load: impl FnOnce(BatchId, u64) -> Option<Arc<Slice>>,
+    ) -> Option<Arc<Slice>> {
+        let (&part, &batch) = self.shown.range(BatchId::all_of(ledger, writer)).next()?;
+        if pile.is_lone(batch) {
+            return None;
+        }
+        let slice = load(batch, part.after)?;
+        self.shown.remove(&part);
+        match self.shown.is_empty() {
+            true => self.shown_totals = Vector::default(),
+            false => slice.take_from(&mut self.shown_totals),
+        }
+        Some(slice)
+    }
+
+    /// Lets go of a writer's first part, if that has not been shown and is now safe.
+    pub fn release_unshown(
+        &mut self,
+        (ledger, writer): (LedgerId, WriterId),
+        pile: &Pile,
+    ) -> Option<Unshown> {
+        let parts = BatchId::all_of(ledger, writer);
+        let (&part, first) = self.unshown.range(parts.clone()).next()?;
+        if pile.is_lone(first.batch) || self.shown.range(parts).next().is_some() {
+            return None;
+        }
+        self.unshown_cells -= first.slice.weight_cells();
+        self.unshown.remove(&part)
+    }
+}
+
+impl Ledgers {
+    /// The total that devices may be sent.
+    #[inline]
+    pub fn safe_total(&self, slot: Slot, tree: &Tree) -> u64 {
+        if self.former.shown_total(slot) > 0 {
+            // It is among the totals that pass for heard. Devices keep what they were sent before.
+            return 0;
+        }
+        if self.books.values().all(|book| book.withheld.shown_total(slot) == 0) {
+            return tree.total_at(slot);
+        }
+        let combine = tree.cells.combine(slot);
+        let own = self.books.values().map(|book| {
+            let leaf = tree.total_of(book.id.into(), slot);
+            let safe = book.applied_totals.at_least(slot);
+            let withheld = book.withheld.shown_total(slot);
+            // A leaf that stands above its book came from other edges, which send only what is safe.
+            let is_heard = leaf > combine.apply(safe, withheld) || !book.is_publishing();
+            if withheld == 0 || is_heard { leaf } else { safe }
+        });
+        own.fold(tree.heard_total(slot), |sum, own| combine.apply(sum, own))
+    }
+
+    /// Whether devices are not yet sent all that has been counted of this batch's writer.
+    pub fn withholds(&self, id: BatchId) -> bool {
+        self.books.get(&id.ledger).is_some_and(|book| book.withheld.has_writer_of(id))
+    }
+
+    /// Whether a safe total may have risen where the tree has not, since the last call.
+    pub fn take_has_released(&mut self) -> bool {
+        std::mem::take(&mut self.has_released)
+    }
+
+    /// Lets devices have as much of a writer's updates as is now safe.
+    pub(super) fn release(
+        &mut self,
+        ledger: LedgerId,
+        writer: WriterId,
+        tree: &mut Tree,
+        disk: &mut dyn Storage,
+    ) {
+        let mut load = |id: BatchId, after| {
+            Slice::load(id, after, id.last, &mut tree.cells, disk).map(Arc::new)
+        };
+        while self.former.release_shown((ledger, writer), &self.pile, &mut load).is_some() {
+            self.has_released = true;
+        }
+        let Some(book) = self.books.get_mut(&ledger) else { return };
+        while let Some(slice) =
+            book.withheld.release_shown((ledger, writer), &self.pile, |id, after| {
+                book.recent.get(id, after).or_else(|| load(id, after))
+            })
+        {
+            // The tree has it already, so the totals that later batches build on must have it too.
+            book.applied_totals.add(slice);
+            book.applied_totals.settle();
+            self.has_released = true;
+        }
+        while let Some(Unshown { slice, urgent, .. }) =
+            book.withheld.release_unshown((ledger, writer), &self.pile)
+        {
+            book.show_more(urgent.iter().copied(), tree);
+            book.applied_totals.add(slice);
+            // Where something else is withheld, the safe total is read from the book.
+            if urgent.iter().any(|&(slot, _)| book.withheld.shown_total(slot) > 0) {
+                book.applied_totals.settle();
+                self.has_released = true;
+            }
+        }
+    }
+
+    /// Goes on withholding what a book that is gone had counted. The tree still has that.
+    pub(super) fn withhold_former(
+        &mut self,
+        ledger: LedgerId,
+        tree: &mut Tree,
+        disk: &mut dyn Storage,
+    ) {
+        let counted_from = |id| self.pile.get(id).and_then(|held| held.counted_from);
+        let counted = self.pile.of_ledger(ledger).filter_map(|id| Some((counted_from(id)?, id)));
+        for (from, id) in BTreeSet::from_iter(counted) {
+            if from < id.last
+                && (self.pile.is_lone(id) || self.former.has_writer_of(id))
+                && let Some(slice) = Slice::load(id, from, id.last, &mut tree.cells, disk)
+            {
+                self.former.add(id, Arc::new(slice));
+                self.former.show(.., |_| {});
+            }
+        }
+    }
+}
