@@ -6,10 +6,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_lattice::Level;
+use driftwood_lattice::{DotSet, Level};
 
 use crate::{
-    App, Definition, Key, Relation, RelationId, Row, Rows, Step, ViewState,
+    App, Definition, Key, Overlay, Relation, RelationId, Row, Rows, Shown, Step, ViewState,
     graph::{Batch, PASS_CHANGES_MAX, Sign},
     inputs::tallies::Tallies,
     read::Watches,
@@ -113,19 +113,58 @@ impl Holder {
     pub fn merge(&mut self, relation: RelationId, state: &ViewState) -> bool {
         self.hold(relation);
         state.bounds().iter().for_each(|((tally, key), level)| self.raise(*tally, key, *level));
+        self.change(relation, |held, tallies, listener| held.merge(state, tallies, listener))
+    }
+
+    /// What `relation` shows now, for [`Self::reconcile`]. Say whether its state `is_replaced` next,
+    /// by that of another source, or only added to.
+    pub fn shown(&mut self, relation: RelationId, is_replaced: bool) -> Shown {
+        self.pass_on_rises();
+        self.held[&relation].shown(is_replaced, &self.tallies)
+    }
+
+    /// The overlay that keeps what was `shown`, for a state whose source lacks some of the edits
+    /// behind that. Both must be of the edition that `source` has.
+    pub fn reconcile(&self, relation: RelationId, source: &App, shown: Shown) -> Overlay {
+        self.held[&relation].reconcile(shown, source, relation, &self.tallies)
+    }
+
+    /// Reads `relation` through `overlay` from now on. Take it off again before the next merge.
+    pub fn set_overlay(&mut self, relation: RelationId, overlay: Option<Overlay>) {
+        self.change(relation, |held, tallies, listener| {
+            held.set_overlay(overlay, tallies, listener)
+        });
+    }
+
+    /// The overlay that `relation` is read through, if any.
+    pub fn overlay(&self, relation: RelationId) -> Option<&Overlay> {
+        self.held.get(&relation)?.overlay.as_ref()
+    }
+
+    /// Every dot of the tables under `relation` that is known to be dead, from whichever source.
+    pub fn dead(&self, relation: RelationId) -> &DotSet {
+        self.overlay(relation).map_or(self.state(relation).dead(), Overlay::dead)
+    }
+
+    /// Changes a held relation, and passes that on to its watchers and to the views computed from it.
+    fn change<T>(
+        &mut self,
+        relation: RelationId,
+        change: impl FnOnce(&mut Held, &mut Tallies, &mut dyn Listener) -> T,
+    ) -> T {
         self.pass_on_rises();
         let held = self.held.get_mut(&relation).expect("it is held");
         let is_table = matches!(self.app[relation].definition, Definition::Table(_));
         if !is_table || self.computed.is_empty() {
-            return held.merge(state, &mut self.tallies, &mut self.watches);
+            return change(held, &mut self.tallies, &mut self.watches);
         }
         let mut changes = Batch::default();
-        let changed = held.merge(state, &mut self.tallies, &mut changes);
+        let outcome = change(held, &mut self.tallies, &mut changes);
         self.watches.rows_changed(relation, 0, &changes);
         for views in &mut self.computed {
             views.table_changed(relation, &changes, &mut self.tallies, &mut self.watches);
         }
-        changed
+        outcome
     }
 
     /// All that has been merged of `relation`: the bottom, if it is not held.

@@ -20,8 +20,6 @@ pub struct SyncRequest {
     /// At most [`Self::DOWNLOADS_MAX`], each for another relation.
     /// They are answered after the uploads, and reflect them.
     pub downloads: Vec<download::Request>,
-    /// Answer the downloads even if the edge has [diverged](SyncReply::diverged) from the device.
-    pub insists: bool,
 }
 
 /// Some of one writer's updates. With none, it only asks how the writer stands.
@@ -55,8 +53,8 @@ pub struct SyncReply {
     /// The edge took the uploads, but cannot answer downloads yet, or knows that it is behind the
     /// others: ask another.
     pub catching_up: bool,
-    /// It is catching up only with this device: each has edits that the other lacks. Merged, the two
-    /// could hide a row that both have, since each knows that the other's version of it is dead.
+    /// It answers no download only because each of the two has edits that the other lacks. Merged,
+    /// their states could lose a row that both have. Ask again for the whole, or ask another edge.
     pub diverged: bool,
     /// The edge's version, unless that is the one that the device has.
     pub version: Option<Version>,
@@ -119,13 +117,13 @@ impl SyncRequest {
         if uploads.len() > Self::UPLOADS_MAX || rest.len() > Self::DOWNLOADS_BYTES_MAX {
             return Err(WireError::Malformed);
         }
-        let (downloads, insists): (Vec<download::Request>, _) = wire::decode_rest(rest)?;
+        let downloads: Vec<download::Request> = wire::decode_rest(rest)?;
         // Asking for one relation twice would only multiply the reply.
         let relations = BTreeSet::from_iter(downloads.iter().map(|download| download.relation));
         if downloads.len() > relations.len().min(Self::DOWNLOADS_MAX) {
             return Err(WireError::Malformed);
         }
-        Ok(Self { version, uploads, downloads, insists })
+        Ok(Self { version, uploads, downloads })
     }
 }
 

@@ -11,6 +11,7 @@ use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 
 /// A hash map that takes little more room than its entries.
+#[derive(Clone)]
 pub struct DenseMap<K, V> {
     entries: Vec<(K, V)>,
     places: HashTable<u32>,

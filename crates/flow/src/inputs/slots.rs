@@ -9,6 +9,7 @@
 use crate::{Key, graph::DenseMap};
 
 /// The slots of one tally. A key without a slot is at zero, and so are many with one.
+#[derive(Clone)]
 pub(super) struct Slots {
     /// For each run of `PAGE_SLOTS` small keys, where its page starts in `pages`.
     page_starts: Vec<u32>,

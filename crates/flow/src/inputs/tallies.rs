@@ -18,6 +18,7 @@ use crate::{
 };
 
 /// Every tally of an application, by relation.
+#[derive(Clone)]
 pub(crate) struct Tallies {
     tallies: ByRelation<Tally>,
     /// Each key once, with the level that it had just before its alarm rang.
@@ -33,6 +34,7 @@ pub(crate) struct Rise {
 }
 
 /// The levels of one tally.
+#[derive(Clone)]
 pub(crate) struct Tally {
     kind: TallyKind,
     key_len: usize,

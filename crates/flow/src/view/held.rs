@@ -1,12 +1,16 @@
 //! One view, kept without its inputs.
 //!
 //! Invariant: the graph above the cut has been fed the row of every live derivation that does not
-//! rest on a shadowed incarnation. Cost: that of the state's merge, and one more scan of the
-//! supports when a shadow comes or goes.
+//! rest on a shadowed incarnation, and then the overlay's differences. Cost: that of the state's
+//! merge, and one more scan of the supports when a shadow comes or goes.
 
 use driftwood_lattice::Dot;
 
-use super::maintained::{Listener, Maintained};
+use super::{
+    Overlay, Shown,
+    maintained::{Listener, Maintained},
+    overlay::CarrierKeys,
+};
 use crate::{
     App, Derivation, Relation, RelationId, ViewState, graph::Sign, inputs::tallies::Tallies,
 };
@@ -15,6 +19,8 @@ use crate::{
 pub(crate) struct Held {
     pub state: ViewState,
     pub view: Maintained,
+    pub overlay: Option<Overlay>,
+    keys: CarrierKeys,
     /// The presence dots that are shadowed, in order.
     losers: Vec<Dot>,
 }
@@ -22,16 +28,48 @@ pub(crate) struct Held {
 impl Held {
     pub fn new(app: &App, relation: RelationId, shown: &Relation, tallies: &mut Tallies) -> Self {
         let view = Maintained::of_carriers(app, relation, shown, tallies);
-        Self { state: ViewState::default(), view, losers: Vec::new() }
+        let keys = CarrierKeys::of(app, relation);
+        Self { state: ViewState::default(), view, overlay: None, keys, losers: Vec::new() }
     }
 
-    /// Merges `other`, whose bounds are already in `tallies`.
+    pub fn shown(&self, is_replaced: bool, tallies: &Tallies) -> Shown {
+        let none = Overlay::default();
+        let overlay = self.overlay.as_ref().unwrap_or(&none);
+        Shown::new(&self.state, overlay, is_replaced, &self.keys, tallies.clone())
+    }
+
+    pub fn reconcile(&self, shown: Shown, app: &App, id: RelationId, tallies: &Tallies) -> Overlay {
+        shown.reconcile(app, id, &self.state, &self.keys, tallies)
+    }
+
+    pub fn set_overlay(
+        &mut self,
+        overlay: Option<Overlay>,
+        tallies: &mut Tallies,
+        listener: &mut dyn Listener,
+    ) {
+        let Self { state, view, keys, .. } = self;
+        if let Some(old) = &self.overlay {
+            old.differences(state, keys, |carrier, row, sign| {
+                let undone = if sign == Sign::Added { Sign::Removed } else { Sign::Added };
+                view.carrier(carrier).push(row.clone(), undone);
+            });
+        }
+        if let Some(new) = &overlay {
+            new.differences(state, keys, |at, row, sign| view.carrier(at).push(row.clone(), sign));
+        }
+        view.run(tallies, &[], listener);
+        self.overlay = overlay;
+    }
+
+    /// Merges `other`, whose bounds are already in `tallies`. There must be no overlay.
     pub fn merge(
         &mut self,
         other: &ViewState,
         tallies: &mut Tallies,
-        listener: &mut impl Listener,
+        listener: &mut dyn Listener,
     ) -> bool {
+        assert!(self.overlay.is_none(), "an overlay fits only the state that it was made for");
         let mut feed = |carrier: usize, derivation: &Derivation, sign| {
             self.view.carrier(carrier).push(derivation.row.clone(), sign);
             if self.view.carrier(carrier).is_full() {

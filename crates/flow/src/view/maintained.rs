@@ -118,7 +118,7 @@ impl Maintained {
     }
 
     /// Runs a pass, with `rises` and whatever has been fed.
-    pub fn run(&mut self, tallies: &mut Tallies, rises: &[Rise], listener: &mut impl Listener) {
+    pub fn run(&mut self, tallies: &mut Tallies, rises: &[Rise], listener: &mut dyn Listener) {
         for (&tally, &source) in &self.scans {
             tallies.push_changes(tally, rises, self.graph.source(source));
         }

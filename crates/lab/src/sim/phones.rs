@@ -132,7 +132,7 @@ impl World {
     fn check_phone(&mut self, number: usize) -> Result<()> {
         let Phone { device, folder, .. } = &mut self.phones[number];
         let holder = device.holder();
-        let dead = DotSet::join_all(device.subscribed().map(|id| holder.state(id).dead()));
+        let dead = DotSet::join_all(device.subscribed().map(|id| holder.dead(id)));
         // A game cannot ask for a tally that it was built without.
         let level = |tally, key: &_| {
             holder.app().get(tally).map_or(Level::default(), |_| holder.level(tally, key))

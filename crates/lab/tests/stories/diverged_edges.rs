@@ -46,7 +46,6 @@ fn heal_and_check(scene: &mut Scene, phone: &mut Phone, ads: &[i64]) {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_that_crosses_a_partition_hears_of_a_delete_and_keeps_a_row_that_both_sides_edited() {
     let mut scene = Scene::new(4);
     let mut phone = scene.phone();
@@ -58,7 +57,6 @@ fn a_phone_that_crosses_a_partition_hears_of_a_delete_and_keeps_a_row_that_both_
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_that_crosses_the_other_way_hears_of_that_sides_delete_too() {
     let mut scene = Scene::new(4);
     diverge(&mut scene, raise_cap());
@@ -70,7 +68,6 @@ fn a_phone_that_crosses_the_other_way_hears_of_that_sides_delete_too() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_that_crosses_a_partition_keeps_the_newer_payload() {
     let mut scene = Scene::new(4);
     let mut phone = scene.phone();
@@ -87,7 +84,6 @@ fn a_phone_that_crosses_a_partition_keeps_the_newer_payload() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_that_crosses_a_partition_keeps_a_lowered_cap() {
     let mut scene = Scene::new(4);
     let mut phone = scene.phone();
@@ -104,7 +100,6 @@ fn a_phone_that_crosses_a_partition_keeps_a_lowered_cap() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_that_restarts_as_it_crosses_a_partition_shows_the_same() {
     let mut scene = Scene::new(4);
     diverge(&mut scene, raise_cap());
@@ -119,7 +114,6 @@ fn a_phone_that_restarts_as_it_crosses_a_partition_shows_the_same() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_that_stays_across_a_partition_goes_on_hearing_of_removals() {
     let mut scene = Scene::new(4);
     diverge(&mut scene, raise_cap());

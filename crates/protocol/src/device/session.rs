@@ -153,8 +153,7 @@ impl Device {
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
         let downloads = due.map(|&relation| self.subscriptions.request(relation)).collect();
         let version = self.followed_id();
-        let insists = self.record.divergence.insists;
-        Ok(Exchange { request: SyncRequest { version, uploads, downloads, insists }, ends })
+        Ok(Exchange { request: SyncRequest { version, uploads, downloads }, ends })
     }
 
     /// Takes in the edge's reply to `exchange`. After an error, begin again at another edge.
@@ -185,7 +184,7 @@ impl Device {
             .and_then(|()| self.receive_version(disk, session, reply))
             .and_then(|()| self.receive_pieces(disk, session, exchange, reply));
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
-        let is_over = session.downloads.is_empty() || reply.catching_up;
+        let is_over = session.downloads.is_empty() || reply.catching_up && !reply.diverged;
         if received.is_ok() && session.outcome.is_none() && session.deliveries.is_empty() && is_over
         {
             session.outcome = Some(self.end_sync(now_ms, session, reply));
@@ -259,6 +258,9 @@ impl Device {
         reply: &SyncReply,
     ) -> Result<(), DeviceError> {
         self.subscriptions.set_insists(self.record.divergence.insists);
+        for request in exchange.request.downloads.iter().filter(|_| reply.diverged) {
+            self.subscriptions.refetch(disk, request.relation);
+        }
         for (request, piece) in exchange.request.downloads.iter().zip(&reply.pieces) {
             let progress = match piece.is_empty() {
                 true if self.followed_id() != exchange.request.version => Ok(Progress::More),
@@ -305,7 +307,7 @@ impl Device {
         let current = session.downloads.is_empty() && !session.is_edge_behind;
         if current {
             record.divergence = Divergence::default();
-        } else if reply.diverged || session.is_edge_behind {
+        } else if session.is_edge_behind {
             record.divergence.turned_away(now_ms);
         }
         if safe && current {

@@ -41,7 +41,7 @@ fn sync(uploads: impl IntoIterator<Item = Upload>) -> Request {
     let uploads = uploads.into_iter().collect();
     Request::Sync(
         mallory(),
-        SyncRequest { version: VersionId::first(&APP), uploads, downloads: vec![], insists: false },
+        SyncRequest { version: VersionId::first(&APP), uploads, downloads: vec![] },
     )
 }
 
@@ -166,7 +166,6 @@ fn a_small_request_cannot_ask_for_one_view_many_times() {
         version: VersionId::default(),
         uploads: vec![],
         downloads: vec![download; 2],
-        insists: false,
     };
     assert_eq!(SyncRequest::decode(&request.encode()).unwrap_err(), WireError::Malformed);
 }
@@ -181,7 +180,6 @@ fn a_cursor_that_would_decode_to_millions_of_runs_is_refused() {
             version: VersionId::default(),
             uploads: vec![],
             downloads: vec![course.request().clone()],
-            insists: false,
         }
         .encode()
     };

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::world::{Edge, Phone, delete, insert, update};
 
-const APP: &str = "
+pub const APP: &str = "
 CREATE TABLE owners (id BIGINT PRIMARY KEY, active BOOLEAN NOT NULL, logo TEXT NOT NULL);
 CREATE TABLE notes (id BIGINT PRIMARY KEY, text TEXT NOT NULL) ON CONFLICT KEEP ALL;
 CREATE TABLE items (
@@ -90,36 +90,13 @@ impl History {
     }
 
     fn edit(&mut self, edge: usize) {
-        let edits: Vec<_> = (0..self.random.random_range(1..4)).map(|_| self.draw_edit()).collect();
+        let count = self.random.random_range(1..4);
+        let edits: Vec<_> = (0..count).map(|_| draw_edit(&self.app, &mut self.random)).collect();
         let (edge, author) = &mut self.edges[edge];
         // An update of an absent row is refused.
         if let Ok(delta) = edge.replica.prepare(author, &edits) {
             edge.merge(&delta);
             self.deltas.push(delta);
-        }
-    }
-
-    fn draw_edit(&mut self) -> Edit {
-        let [owners, items, notes] =
-            ["owners", "items", "notes"].map(|name| self.app.find(name).unwrap());
-        let random = &mut self.random;
-        let (owner, item) = (random.random_range(0..3_i64), random.random_range(-2..5_i64));
-        let cap = random.random_range(1..20_i64);
-        // Few enough that different cells are often equal, and on both sides of being large.
-        let text = ["é", "x"].choose(random).unwrap().repeat(*[0, 20, 33].choose(random).unwrap());
-        let (logo, body) = (Value::from(&*text), Value::from(text.as_bytes()));
-        let weight = if random.random() { Value::Null } else { (cap as f64 / -8.0).into() };
-        match random.random_range(0..15) {
-            0..2 => insert(owners, [owner.into(), random.random_bool(0.8).into(), logo]),
-            2..6 => insert(items, [item.into(), owner.into(), cap.into(), body, weight]),
-            6..8 => update(owners, owner, 1, random.random::<bool>()),
-            8 => update(owners, owner, 2, logo),
-            9 => update(items, item, 1, owner),
-            10 => update(items, item, 2, cap),
-            11 => update(items, item, 3, body),
-            12 => delete(items, item),
-            13 => insert(notes, [owner.into(), logo]),
-            _ => delete(owners, owner),
         }
     }
 
@@ -200,6 +177,28 @@ impl History {
 
     fn held(&self) -> ViewState {
         self.phone.views.holder().state(self.phone.relation).clone()
+    }
+}
+
+pub fn draw_edit(app: &App, random: &mut StdRng) -> Edit {
+    let [owners, items, notes] = ["owners", "items", "notes"].map(|name| app.find(name).unwrap());
+    let (owner, item) = (random.random_range(0..3_i64), random.random_range(-2..5_i64));
+    let cap = random.random_range(1..20_i64);
+    // Few enough that different cells are often equal, and on both sides of being large.
+    let text = ["é", "x"].choose(random).unwrap().repeat(*[0, 20, 33].choose(random).unwrap());
+    let (logo, body) = (Value::from(&*text), Value::from(text.as_bytes()));
+    let weight = if random.random() { Value::Null } else { (cap as f64 / -8.0).into() };
+    match random.random_range(0..15) {
+        0..2 => insert(owners, [owner.into(), random.random_bool(0.8).into(), logo]),
+        2..6 => insert(items, [item.into(), owner.into(), cap.into(), body, weight]),
+        6..8 => update(owners, owner, 1, random.random::<bool>()),
+        8 => update(owners, owner, 2, logo),
+        9 => update(items, item, 1, owner),
+        10 => update(items, item, 2, cap),
+        11 => update(items, item, 3, body),
+        12 => delete(items, item),
+        13 => insert(notes, [owner.into(), logo]),
+        _ => delete(owners, owner),
     }
 }
 

@@ -30,7 +30,7 @@ pub fn delete(table: RelationId, id: i64) -> Edit {
 pub struct Edge {
     pub replica: Replica,
     pub publisher: Publisher,
-    raised: Vec<(RelationId, Key, Level)>,
+    pub raised: Vec<(RelationId, Key, Level)>,
 }
 
 impl Edge {

@@ -176,7 +176,6 @@ impl OpenSync {
             version: run.app.version,
             uploads,
             downloads: downloads.into_iter().collect(),
-            insists: false,
         }
     }
 }

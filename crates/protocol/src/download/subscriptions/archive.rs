@@ -9,7 +9,7 @@ use std::ops::Range;
 use driftwood_flow::RelationId;
 use serde::{Deserialize, Serialize};
 
-use super::source;
+use super::{ahead, source};
 use crate::{
     OpenError, Storage,
     download::{Course, Cursor, DownloadError, Piece, Request},
@@ -170,6 +170,7 @@ impl Archive {
         disk.delete_prefix(&Space::Views.key(&[PIECES, &self.relation.0.to_be_bytes()]));
         disk.delete(&self.head_key());
         source::erase(disk, self.relation);
+        ahead::erase(disk, self.relation);
     }
 
     pub fn relation(&self) -> RelationId {

@@ -1,5 +1,6 @@
 //! The device's side: what it holds, what it asks for, and both on its disk.
 
+mod ahead;
 mod archive;
 mod migration;
 mod names;
@@ -120,6 +121,13 @@ impl Subscriptions {
     pub fn set_piece_bytes(&mut self, disk: &mut dyn Storage, relation: RelationId, bytes: u32) {
         if let Some(subscription) = self.each.get_mut(&relation) {
             subscription.set_piece_bytes(disk, bytes);
+        }
+    }
+
+    /// Fetches the whole of `relation` again, to replace what is held once it is all there.
+    pub fn refetch(&mut self, disk: &mut dyn Storage, relation: RelationId) {
+        if let Some(subscription) = self.each.get_mut(&relation) {
+            subscription.refetch(disk);
         }
     }
 

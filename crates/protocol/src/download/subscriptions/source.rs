@@ -16,7 +16,7 @@ const SOURCES: &[u8] = &[2];
 #[derive(Default, Serialize, Deserialize)]
 struct Record {
     sql: String,
-    /// Bounds of tallies that the relation no longer reads. The device has shown them.
+    /// Bounds that the device has shown, and that a state which it fetched anew did not reach.
     levels: Vec<((RelationId, Key), Level)>,
 }
 

@@ -5,19 +5,18 @@
 //! in the same transaction. So a reader never sees half of an edit, or a row without its bound.
 //!
 //! A new edition is staged in the same way, beside the old one, and replaces it in one such step.
+//! So is the state of an edge that has diverged from the device. What the device knew besides then
+//! stays as an [`Overlay`](driftwood_flow::Overlay), until an edge has all of that too.
 //!
 //! Cost: the deaths are merged before any new row is built, so old and new rows never meet in memory.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use driftwood_flow::{App, Holder, RelationId, ViewShape, ViewState};
-use driftwood_lattice::{DotProbe, Lattice};
+use driftwood_lattice::{DotProbe, DotSet, Lattice};
 
 use super::{
-    Progress,
+    Progress, ahead,
     archive::Archive,
     names::Names,
     snapshot, source,
@@ -36,6 +35,8 @@ pub(super) struct Subscription {
     held: Arc<App>,
     pub insists: bool,
     course: Course,
+    /// While the holder has an overlay: every edit that it has shown, from whichever edge.
+    ahead: DotSet,
     archive: Archive,
     /// The large values in the archive's applied pieces, but for most that no row uses.
     names: Names,
@@ -55,8 +56,17 @@ impl Subscription {
             (Archive::new(relation), Course::new(app.edition(relation), Cursor::default()));
         archive.save(disk, &course);
         source::save(disk, relation, &app, BTreeMap::new());
-        let (names, staged) = Default::default();
-        Self { source: app.clone(), held: app, insists: false, course, archive, names, staged }
+        let (ahead, names, staged) = Default::default();
+        Self {
+            source: app.clone(),
+            held: app,
+            insists: false,
+            course,
+            ahead,
+            archive,
+            names,
+            staged,
+        }
     }
 
     /// Merges the archive's applied pieces into `holder`, and surveys the rest.
@@ -90,9 +100,12 @@ impl Subscription {
         merge_rows(holder, &app, relation, deaths, &mut names, |update| {
             archive.read(disk, archive.applied(), |piece| update.read(piece))
         })?;
-        let held = Holdings { shape: &shape, names: &names, dead: holder.state(relation).dead() };
+        let held = Holdings { shape: &shape, names: &names, dead: deaths_kept(&archive, holder) };
         archive.read(disk, archive.staged(), |piece| staged.add(piece, held))?;
-        Ok(Self { source, held: app, insists: false, course, archive, names, staged })
+        let (ahead, overlay) = ahead::load(disk, relation, &app)?.unzip();
+        holder.set_overlay(relation, overlay);
+        let ahead = ahead.unwrap_or_default();
+        Ok(Self { source, held: app, insists: false, course, ahead, archive, names, staged })
     }
 
     /// Fetches the edition that `app` has from now on, if it has one.
@@ -115,26 +128,28 @@ impl Subscription {
         if self.archive.left_at.is_none() {
             if !self.source.reads_alike(&self.held, relation) || !is_held {
                 let state = holder.state(relation).clone();
+                let overlay = holder.overlay(relation).cloned();
                 holder.hold_as(relation, &self.source);
                 holder.merge(relation, &state);
+                holder.set_overlay(relation, overlay);
             }
             self.held = self.source.clone();
             source::save(disk, relation, &self.held, BTreeMap::new());
         }
     }
 
-    /// Drops the rows of the old edition. Its deaths and bounds are true of any, so they stay.
-    fn leave_old_edition(&mut self, disk: &mut dyn Storage, holder: &mut Holder) {
-        let relation = self.archive.relation();
-        let shape = ViewShape::of(&self.source, relation).expect("the source has it");
-        let old = holder.state(relation);
-        let (bounds, unread) = (old.bounds().clone().into_iter())
-            .partition(|((tally, key), _)| shape.fits_bound(*tally, key));
-        let kept = ViewState::from_parts(Vec::new(), old.dead().clone(), BTreeSet::new(), bounds);
-        holder.hold_as(relation, &self.source);
-        holder.merge(relation, &kept);
-        source::save(disk, relation, &self.source, unread);
-        self.held = self.source.clone();
+    /// Fetches the whole relation, but for the large values that the device has.
+    pub fn refetch(&mut self, disk: &mut dyn Storage) {
+        self.archive.left_at.get_or_insert_with(|| self.course.cursor().clone());
+        let edition = self.course.request().edition();
+        self.course = self.course.moved_to(edition, Cursor::default(), self.names.len() > 0);
+        self.start_over(disk);
+    }
+
+    /// Every edit whose effect the holder has shown.
+    pub fn shown_frontier(&self) -> DotSet {
+        let applied = self.archive.left_at.as_ref().unwrap_or(self.course.cursor());
+        self.ahead.clone().joined(&applied.frontier)
     }
 
     /// Removes all of it from `disk`.
@@ -161,17 +176,18 @@ impl Subscription {
     ) -> Result<Progress, DownloadError> {
         let piece = Piece::decode(request, bytes)?;
         let shape = ViewShape::of(&self.source, request.relation).expect("it is held");
-        let dead = holder.state(request.relation).dead();
+        let dead = deaths_kept(&self.archive, holder);
         let held = Holdings { shape: &shape, names: &self.names, dead };
         self.staged.add(&piece, held)?;
         let lacking = self.staged.lacking(held).inspect_err(|_| self.start_over(disk))?;
 
         let mut course = self.course.clone();
         let next = course.advance(&piece, || lacking);
-        let goes_back = |shown: &Cursor| !course.cursor().frontier.covers(&shown.frontier);
+        // Rows of two editions cannot be compared, so there an overlay cannot keep what was shown.
         if next == Next::Apply
             && !self.insists
-            && self.archive.left_at.as_ref().is_some_and(goes_back)
+            && !self.held.has_edition(request.edition())
+            && !course.cursor().frontier.covers(&self.shown_frontier())
         {
             self.start_over(disk);
             return Ok(Progress::Behind);
@@ -186,7 +202,8 @@ impl Subscription {
                 true
             }
             Next::Apply => {
-                self.apply(disk, holder, &piece, bytes).inspect_err(|_| self.start_over(disk))?
+                let applied = self.apply(disk, holder, &course.cursor().frontier, &piece, bytes);
+                applied.inspect_err(|_| self.start_over(disk))?
             }
         };
         if changed || course != self.course {
@@ -196,25 +213,80 @@ impl Subscription {
         Ok(if next == Next::Apply { Progress::Done } else { Progress::More })
     }
 
+    /// Shows a whole download, which brings the state to `frontier`. Says whether the head has changed.
+    ///
+    /// The pieces have been surveyed, so only the disk can fail here, and then so will the commit.
+    fn apply(
+        &mut self,
+        disk: &mut dyn Storage,
+        holder: &mut Holder,
+        frontier: &DotSet,
+        last: &Piece<'_>,
+        bytes: &[u8],
+    ) -> Result<bool, DownloadError> {
+        let (relation, shown_frontier) = (self.archive.relation(), self.shown_frontier());
+        let is_replaced = self.archive.left_at.take().is_some();
+        let is_ahead = !frontier.covers(&shown_frontier)
+            && self.held.has_edition(self.course.request().edition());
+        let shown = is_ahead.then(|| holder.shown(relation, is_replaced));
+        // Deaths are true of any edition. Those that the edge lacks are the overlay's to keep.
+        let known_dead = (is_replaced && !is_ahead).then(|| holder.dead(relation).clone());
+        if holder.overlay(relation).is_some() {
+            holder.set_overlay(relation, None);
+            ahead::erase(disk, relation);
+            self.ahead = DotSet::new();
+        }
+        let is_changed = match is_replaced {
+            true => {
+                self.replace_state(disk, holder, known_dead.unwrap_or_default(), last, bytes)?
+            }
+            false => self.merge_pieces(disk, holder, last, bytes, false)?,
+        };
+        if let Some(shown) = shown {
+            let overlay = holder.reconcile(relation, &self.source, shown);
+            self.ahead = shown_frontier.joined(frontier);
+            ahead::save(disk, relation, &self.ahead, &overlay);
+            holder.set_overlay(relation, Some(overlay));
+        }
+        Ok(is_changed)
+    }
+
+    /// Holds the staged pieces and `last`, beside the deaths of `dead`. The levels that were shown
+    /// stay, since they are true of any edition, and on both sides of a partition.
+    fn replace_state(
+        &mut self,
+        disk: &mut dyn Storage,
+        holder: &mut Holder,
+        dead: DotSet,
+        last: &Piece<'_>,
+        bytes: &[u8],
+    ) -> Result<bool, DownloadError> {
+        let relation = self.archive.relation();
+        let mut levels = holder.state(relation).bounds().clone();
+        holder.hold_as(relation, &self.source);
+        self.held = self.source.clone();
+        self.staged.dead.merge(&dead);
+        self.merge_pieces(disk, holder, last, bytes, true)?;
+        let bounds = holder.state(relation).bounds();
+        levels.retain(|key, level| bounds.get(key).is_none_or(|bound| !bound.covers(level)));
+        source::save(disk, relation, &self.source, levels);
+        Ok(true)
+    }
+
     /// Merges the staged pieces and `last`, which was decoded from `bytes` and is not yet on disk.
     /// They are kept only if they say something new or a snapshot relies on them, which is returned.
-    ///
-    /// They have been surveyed, so only the disk can fail here, and then so will the commit.
-    fn apply(
+    fn merge_pieces(
         &mut self,
         disk: &mut dyn Storage,
         holder: &mut Holder,
         last: &Piece<'_>,
         bytes: &[u8],
+        needs_snapshot: bool,
     ) -> Result<bool, DownloadError> {
-        let is_new_edition = self.archive.left_at.take().is_some();
-        if is_new_edition {
-            self.leave_old_edition(disk, holder);
-        }
         let (archive, relation) = (&mut self.archive, self.course.request().relation);
         let mut survey = std::mem::take(&mut self.staged);
         let (deaths, has_deaths) = merge_deaths(holder, relation, &mut survey, &mut self.names);
-        let takes_snapshot = is_new_edition || archive.would_bloat(bytes);
+        let takes_snapshot = needs_snapshot || archive.would_bloat(bytes);
         if takes_snapshot {
             snapshot::write(disk, archive, holder.state(relation), &mut self.names, &survey);
         }
@@ -245,6 +317,12 @@ impl Subscription {
         self.unstage(disk);
         self.archive.save(disk, &self.course);
     }
+}
+
+/// The deaths that the staged pieces will meet: none, if they replace the state.
+fn deaths_kept<'a>(archive: &Archive, holder: &'a Holder) -> &'a DotSet {
+    static NONE: DotSet = DotSet::new();
+    if archive.left_at.is_some() { &NONE } else { holder.state(archive.relation()).dead() }
 }
 
 /// Takes the survey's deaths and merges them. Returns them, and whether any was new.

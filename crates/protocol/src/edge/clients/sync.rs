@@ -28,7 +28,6 @@ pub(super) struct OpenSync {
     downloads: Vec<download::Request>,
     role: String,
     version: VersionId,
-    insists: bool,
     /// Until when to wait for edits that the device has and this edge lacks.
     patient_until: Millis,
 }
@@ -87,7 +86,6 @@ impl OpenSync {
             downloads: request.downloads,
             role: caller.role.clone(),
             version: request.version,
-            insists: request.insists,
             patient_until: io.now + DETOUR_MS,
         })
     }
@@ -110,7 +108,7 @@ impl OpenSync {
 
     pub fn finish(&self, has_lists: bool, parts: &mut Parts, io: &mut Io) -> Vec<Bytes> {
         let diverges = |download| parts.edits.safe.compare(download).is_none();
-        let diverged = has_lists && !self.insists && self.downloads.iter().any(diverges);
+        let diverged = has_lists && self.downloads.iter().any(diverges);
         if diverged {
             io.note("devices_diverged");
         }

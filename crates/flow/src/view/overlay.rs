@@ -1,0 +1,262 @@
+//! What a holder shows while it knows of edits that its source lacks, as after crossing a partition.
+//!
+//! Merging the two states would lose rows. If one side changed a campaign and the other its contract,
+//! each knows that the other's derivation is dead, and nobody has derived the row with both changes.
+//! So the holder keeps its source's state as it is, and an *overlay* of what it knows besides.
+//! The two are compared key by key, in each carrier:
+//!
+//! | The holder showed the key | The source has it | Shown |
+//! |---|---|---|
+//! | yes | no | The holder's row, unless the source has removed something that it rests on |
+//! | no | yes | The source's row, unless the holder knows that something it rests on is removed |
+//! | yes | yes | One of the two rows, even if both are dead: see `Judge::prefers_own` |
+//!
+//! Invariant: every row shown is one that some replica derived, and no key is shown twice.
+//! Cost: a pass over the view for each download. The overlay grows with the edits that the source lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftwood_lattice::{Dot, DotSet, Lattice};
+use serde::{Deserialize, Serialize};
+
+use super::{cut::Cut, maintained::Maintained};
+use crate::{
+    App, Derivation, RelationId, Row, ViewState, ViewStateError,
+    graph::{Batch, Sign},
+    inputs::tallies::Tallies,
+    plan::Keys,
+};
+
+/// How the rows that a holder shows differ from those of its state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overlay {
+    /// The deaths and shadows of every source so far. It has no rows.
+    removals: ViewState,
+    /// The derivations that are shown besides the state's. It has no deaths, as some of them are dead.
+    kept: ViewState,
+    /// The keys under which the state's derivations are not shown.
+    hidden: BTreeSet<CarrierKey>,
+}
+
+/// What a holder showed of one relation, just before it took in more.
+pub struct Shown {
+    removals: ViewState,
+    /// The rows that did not come from the state which the source goes on to add to.
+    own: Versions,
+    /// The rows that did. The source's later versions replace these.
+    followed: BTreeMap<CarrierKey, Row>,
+    tallies: Tallies,
+}
+
+/// A carrier's place, and the key of one of its rows.
+type CarrierKey = (usize, Row);
+type Versions = BTreeMap<CarrierKey, Vec<Derivation>>;
+
+/// For each carrier, the columns that identify its rows. If none are known to, that is all of them.
+pub(super) struct CarrierKeys(Vec<Vec<usize>>);
+
+impl CarrierKeys {
+    pub fn of(app: &App, relation: RelationId) -> Self {
+        let key_of = |keys: Keys| {
+            let mut key = Vec::from_iter(0..keys.width());
+            for column in (0..keys.width()).rev() {
+                if keys.is_key(key.iter().copied().filter(|&other| other != column)) {
+                    key.retain(|&other| other != column);
+                }
+            }
+            key
+        };
+        let carriers = Cut::of(app, relation).carriers;
+        Self(carriers.iter().map(|plan| key_of(Keys::of(plan, app))).collect())
+    }
+
+    fn key(&self, carrier: usize, row: &Row) -> CarrierKey {
+        (carrier, Row::new(self.0[carrier].iter().map(|&column| row[column].clone())))
+    }
+
+    /// The derivations of `state` that its own shadows do not hide, each with its key.
+    fn visible<'a>(
+        &'a self,
+        state: &'a ViewState,
+    ) -> impl Iterator<Item = (CarrierKey, &'a Derivation)> {
+        let losers = losers(state);
+        let all =
+            state.carriers().enumerate().flat_map(|(at, all)| all.iter().map(move |d| (at, d)));
+        all.filter(move |(_, derivation)| !derivation.support.iter().any(|d| losers.contains(&d)))
+            .map(|(carrier, derivation)| (self.key(carrier, &derivation.row), derivation))
+    }
+}
+
+impl Overlay {
+    pub(crate) fn dead(&self) -> &DotSet {
+        self.removals.dead()
+    }
+
+    /// Checks that an overlay from the disk suits `view`.
+    pub fn check(&self, app: &App, view: RelationId) -> Result<(), ViewStateError> {
+        self.kept.check(app, view)
+    }
+
+    /// Tells `feed` what to add to the rows of `state`, and take from them.
+    pub(super) fn differences(
+        &self,
+        state: &ViewState,
+        keys: &CarrierKeys,
+        mut feed: impl FnMut(usize, &Row, Sign),
+    ) {
+        for ((carrier, _), kept) in keys.visible(&self.kept) {
+            feed(carrier, &kept.row, Sign::Added);
+        }
+        if !self.hidden.is_empty() {
+            let hidden = keys.visible(state).filter(|(key, _)| self.hidden.contains(key));
+            hidden.for_each(|((carrier, _), it)| feed(carrier, &it.row, Sign::Removed));
+        }
+    }
+}
+
+impl Shown {
+    /// What `state` shows under `overlay`. If it `is_replaced`, the next comes from another source.
+    pub(super) fn new(
+        state: &ViewState,
+        overlay: &Overlay,
+        is_replaced: bool,
+        keys: &CarrierKeys,
+        tallies: Tallies,
+    ) -> Self {
+        let (mut own, mut followed) = (Versions::new(), BTreeMap::new());
+        for (key, derivation) in keys.visible(state).filter(|it| !overlay.hidden.contains(&it.0)) {
+            match is_replaced {
+                true => own.entry(key).or_default().push(derivation.clone()),
+                false => _ = followed.insert(key, derivation.row.clone()),
+            }
+        }
+        for (key, derivation) in keys.visible(&overlay.kept) {
+            own.entry(key).or_default().push(derivation.clone());
+        }
+        Self { removals: removals_of(state).joined(&overlay.removals), own, followed, tallies }
+    }
+
+    /// The overlay for the source's new `state`, whose bounds have been raised in `tallies`.
+    pub(super) fn reconcile(
+        self,
+        app: &App,
+        relation: RelationId,
+        state: &ViewState,
+        keys: &CarrierKeys,
+        tallies: &Tallies,
+    ) -> Overlay {
+        let removals = self.removals.joined(&removals_of(state));
+        let losers = losers(&removals);
+        let stands = |derivation: &Derivation| {
+            !derivation.support.iter().any(|d| removals.dead().contains(d) || losers.contains(&d))
+        };
+        let mut judge = Judge::new(app, relation, self.tallies, state, tallies.clone());
+        let mut theirs = BTreeMap::<_, Vec<_>>::new();
+        keys.visible(state).for_each(|(key, it)| theirs.entry(key).or_default().push(it));
+
+        let (mut kept, mut hidden) = (vec![BTreeSet::new(); keys.0.len()], BTreeSet::new());
+        for (key, mut own) in self.own {
+            let carrier = key.0;
+            let theirs = theirs.remove(&key).unwrap_or_default();
+            let (own_stands, theirs_stand) =
+                (own.iter().any(stands), theirs.iter().copied().any(stands));
+            // A dead row is kept only while the source has the key and offers nothing that stands.
+            if own_stands || theirs_stand || theirs.is_empty() {
+                own.retain(stands);
+            }
+            if let Some((mine, other)) = own.first().zip(theirs.first())
+                && mine.row != other.row
+            {
+                let is_newer = own_stands && !theirs_stand;
+                match is_newer || judge.prefers_own(carrier, &mine.row, &other.row) {
+                    true => _ = hidden.insert(key),
+                    false => own.clear(),
+                }
+            }
+            kept[carrier].extend(own.into_iter().filter(|mine| !theirs.contains(&mine)));
+        }
+        // A dead row of the source's may take the place of one that was shown, but adds nothing.
+        for (key, theirs) in theirs.into_iter().filter(|(_, it)| !it.iter().copied().any(stands)) {
+            let shown = self.followed.get(&key);
+            if shown.is_none_or(|shown| judge.would_list(key.0, shown, &theirs[0].row)) {
+                hidden.insert(key);
+            }
+        }
+        let kept = ViewState::from_parts(kept, DotSet::new(), BTreeSet::new(), BTreeMap::new());
+        Overlay { removals, kept, hidden }
+    }
+}
+
+/// Chooses between two versions of a row when both sides have changed it, so neither is the newer.
+struct Judge {
+    before: Probe,
+    at_source: Probe,
+    now: Probe,
+}
+
+impl Judge {
+    fn new(
+        app: &App,
+        relation: RelationId,
+        before: Tallies,
+        source: &ViewState,
+        now: Tallies,
+    ) -> Self {
+        let mut at_source = Tallies::new(app);
+        for ((tally, key), &level) in source.bounds() {
+            at_source.raise(*tally, key, level);
+        }
+        let [before, at_source, now] =
+            [before, at_source, now].map(|tallies| Probe::new(app, relation, tallies));
+        Self { before, at_source, now }
+    }
+
+    /// A condition on a tally, such as a cap, may keep a version out of the view. The row is then
+    /// listed just if both sides list it. Where that leaves a choice, it stays as it was shown.
+    fn prefers_own(&mut self, carrier: usize, own: &Row, theirs: &Row) -> bool {
+        !self.before.lists(carrier, own)
+            || self.at_source.lists(carrier, theirs) && self.now.lists(carrier, own)
+    }
+
+    /// Whether a row that was kept out of the view would enter it as `theirs`.
+    fn would_list(&mut self, carrier: usize, shown: &Row, theirs: &Row) -> bool {
+        !self.before.lists(carrier, shown) && self.now.lists(carrier, theirs)
+    }
+}
+
+/// A view with no rows, to try one row at a time against some levels.
+struct Probe {
+    view: Maintained,
+    tallies: Tallies,
+}
+
+impl Probe {
+    fn new(app: &App, relation: RelationId, mut tallies: Tallies) -> Self {
+        tallies.declare(app);
+        tallies.take_rises();
+        Self { view: Maintained::of_carriers(app, relation, &app[relation], &mut tallies), tallies }
+    }
+
+    /// Whether this row of a carrier makes any difference to the view.
+    fn lists(&mut self, carrier: usize, row: &Row) -> bool {
+        let mut changes = Batch::default();
+        for sign in [Sign::Added, Sign::Removed] {
+            self.view.carrier(carrier).push(row.clone(), sign);
+            self.view.run(&mut self.tallies, &[], &mut changes);
+        }
+        !changes.is_empty()
+    }
+}
+
+fn removals_of(state: &ViewState) -> ViewState {
+    ViewState::from_parts(
+        Vec::new(),
+        state.dead().clone(),
+        state.shadows().clone(),
+        BTreeMap::new(),
+    )
+}
+
+fn losers(state: &ViewState) -> BTreeSet<Dot> {
+    state.shadows().iter().map(|&(loser, _)| loser).collect()
+}
