@@ -46,6 +46,27 @@ impl Catalog {
         self.tables.get(&id).unwrap_or(&EMPTY)
     }
 
+    /// Every live row, as its table, its key and its presence dot.
+    pub fn rows(&self) -> impl Iterator<Item = (RelationId, Key, Dot)> {
+        self.tables.iter().flat_map(|(&id, table)| {
+            let key = |row: &Row| Row::key(&row[..table.key_len().unwrap_or(0)]);
+            table.incarnations().map(move |(presence, it)| (id, key(it.row()), presence))
+        })
+    }
+
+    /// For a delta: the dots of the earlier edits whose rows and cells it removes or updates.
+    pub fn predecessors(&self) -> DotSet {
+        let mut dots = DotSet::join_all(self.tables.values().map(Table::dead));
+        self.tables.values().flat_map(Table::awaited).for_each(|dot| _ = dots.insert(dot));
+        dots.difference(&self.seen)
+    }
+
+    /// Has a delta repeat that some dots of `table` are dead.
+    pub fn repeat_deaths(&mut self, table: RelationId, dead: DotSet) {
+        let deaths = [(table, Table::of_deaths(dead))].into_iter();
+        self.merge(&Self::from_parts(deaths, DotSet::default()));
+    }
+
     /// The live cells, each with its dot, of the rows whose presence dots are in `support`.
     pub fn cells_under(&self, support: &[Dot]) -> impl Iterator<Item = (Dot, &Value)> {
         let places =

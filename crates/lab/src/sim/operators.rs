@@ -22,7 +22,7 @@ pub(super) enum Job {
     Write(Vec<usize>),
     Prepare(Vec<usize>),
     /// With how many more times to send it.
-    Commit(Vec<usize>, Stamp, u32),
+    Commit(Vec<usize>, Box<Stamp>, u32),
     /// A new SQL file. Nobody waits for it.
     Apply,
     /// With the number of reads before it.
@@ -159,7 +159,7 @@ impl World {
         // Commits are repeated whatever the answer, and late ones race with deletes.
         let (claims, stamp, repeats) = match (job, response) {
             (Job::Prepare(claims), Some(Ok(Response::Prepared(stamp)))) => {
-                (claims, stamp, self.rng.random_range(0..3))
+                (claims, stamp.into(), self.rng.random_range(0..3))
             }
             (Job::Commit(claims, stamp, repeats @ 1..), _) => (claims, stamp, repeats - 1),
             (Job::Script(script), response) => return Ok(script.send(response)?),

@@ -33,19 +33,16 @@ fn holds_if_called_safe(removal: Operation) {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_safe_delete_holds_though_the_insert_that_it_saw_is_lost() {
     holds_if_called_safe(delete_campaign(1));
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_safe_update_holds_though_the_insert_that_it_saw_is_lost() {
     holds_if_called_safe(update_campaign(1, json!({ "cap": 0 })));
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_stamp_that_saw_an_unsafe_insert_becomes_safe_when_the_partition_heals() {
     for removal in [delete_campaign(1), update_campaign(1, json!({ "cap": 0 }))] {
         let mut scene = Scene::new(3);

@@ -95,6 +95,11 @@ impl<R: Record> Table<R> {
         }
     }
 
+    /// The delta that only says that `dead` are dead.
+    pub fn of_deaths(dead: DotSet) -> Self {
+        Self { dead, ..Self::new() }
+    }
+
     /// The live incarnations of `key` with their presence dots, in dot order. All are concurrent.
     pub fn get(&self, key: &R::Key) -> impl Iterator<Item = (Dot, &Incarnation<R>)> {
         self.presences(key.clone()).map(|presence| (presence, self.indexed(presence)))
@@ -125,6 +130,11 @@ impl<R: Record> Table<R> {
     /// The updates that wait, invisible, for their insert.
     pub fn waiting(&self) -> impl Iterator<Item = &Cell<R::Value>> {
         self.waiting_cells().map(|(_, cell)| cell)
+    }
+
+    /// The presence dots of the inserts that updates wait for.
+    pub fn awaited(&self) -> impl Iterator<Item = Dot> {
+        self.waiting.iter().map(|(presence, _)| *presence)
     }
 
     /// Every dot known to be dead.

@@ -3,6 +3,8 @@
 //! A reused dot or stamp makes a new write vanish. So an edge's names outlive a start only if the
 //! witness vouches for the disk; otherwise it begins a new *lineage*, and has to catch up.
 
+use std::collections::VecDeque;
+
 use driftwood_flow::Author;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,6 +21,9 @@ pub(super) struct Identity {
     lineage: u128,
     pub author: Author,
     pub stream: Stream,
+    /// The other writers that this run has used for the same ledger, in the order of their last use.
+    #[serde(skip)]
+    resting: VecDeque<Stream>,
     writers: u64,
     /// Kept on disk, so that a start in the middle of catching up does not end it.
     pub catching_up: bool,
@@ -48,6 +53,7 @@ impl Identity {
             lineage: start.entropy,
             author: Author::new(start.entropy),
             stream: Stream { number: 0, home: LedgerId(0), mark: Mark::default() },
+            resting: VecDeque::new(),
             writers: 0,
             catching_up: !charter.layout.is_alone(seat),
             may_vote: false,
@@ -72,14 +78,30 @@ impl Identity {
         xxh3_64(&self.lineage.to_le_bytes())
     }
 
-    /// The writer of the updates that this edge stamps for `home` and applies in one go.
-    /// A sequence lives in one ledger, so another home takes another writer.
-    pub fn stream_to(&mut self, home: LedgerId) -> WriterId {
-        if self.stream.home != home {
-            self.writers += 1;
-            self.stream = Stream { number: self.writers, home, mark: Mark::default() };
+    /// The writer of the next updates that this edge stamps for `home` and applies in one go.
+    ///
+    /// A writer's batches count in order, and no client keeps these to send them again. So none
+    /// follows a batch that `is_unfolded`, which could be lost and strand it. Writers take turns
+    /// instead, and a run needs as many as it ever has such batches at once.
+    pub fn stream_to(
+        &mut self,
+        home: LedgerId,
+        is_unfolded: impl Fn(WriterId) -> bool,
+    ) -> WriterId {
+        let lineage = self.lineage;
+        let is_free = |it: &Stream| !is_unfolded(WriterId::of_edge(lineage, it.number));
+        if self.stream.home != home || !is_free(&self.stream) {
+            self.resting.push_back(self.stream.clone());
+            if self.stream.home != home {
+                // A sequence lives in one ledger.
+                self.resting.clear();
+            }
+            self.stream = self.resting.pop_front_if(|it| is_free(it)).unwrap_or_else(|| {
+                self.writers += 1;
+                Stream { number: self.writers, home, mark: Mark::default() }
+            });
         }
-        WriterId::of_edge(self.lineage, self.stream.number)
+        WriterId::of_edge(lineage, self.stream.number)
     }
 
     /// A writer for one prepared write. Its client may never commit it, and the gap would block

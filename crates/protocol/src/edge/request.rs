@@ -84,8 +84,11 @@ pub struct Stamp {
     /// An encoded catalog delta.
     pub(crate) edit: Option<Bytes>,
     pub(crate) batch: Option<Batch>,
-    /// The edits that the stamping edge had, on which the write's meaning rests.
+    /// The edits that the stamping edge had. A read that reflects the write has them too.
     pub(crate) seen: DotSet,
+    /// Those of them without which its updates would not show. It is safe only when they are.
+    #[serde(skip)]
+    pub(crate) rests_on: DotSet,
     /// What that edge's totals come to with this write, for the keys that it writes.
     pub(crate) levels: BTreeMap<Cell, u64>,
 }
@@ -96,12 +99,15 @@ impl Stamp {
 
     /// The stamp as bytes.
     pub fn encode(&self) -> Bytes {
-        stored::encode(self)
+        [stored::encode(self), stored::encode(&self.rests_on)].concat().into()
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
-        stored::decode(bytes)
+        let (stamp, rest): (Self, _) = stored::decode_front(bytes)?;
+        // The first release's stamps do not say what they rest on, so it may be anything.
+        let rests_on = if rest.is_empty() { stamp.seen.clone() } else { stored::decode(rest)? };
+        Ok(Self { rests_on, ..stamp })
     }
 }
 

@@ -79,27 +79,20 @@ fn after_a_restore_a_phone_is_not_safe_until_a_keeper_has_filled_its_gap() -> Re
 #[test]
 fn a_write_is_not_safe_on_a_mate_that_lacks_the_one_before_it() -> Result<()> {
     let mut world = settled(3)?;
-    let operator = Caller { subject: "me".into(), role: "operator".into() };
     let routes = world.isolate(C);
-    let probe = world.record.next_probe();
-    let first = world.tally_write(probe);
-    world.write_at(A, first, false);
+    world.hand_over_a_probe(0, A)?;
     world.run_for(500)?;
     world.isolate(B);
     world.network.mend(&routes);
     // C hears only the next batch, and A hears what C says of it.
     world.hold((A, C));
-    let probe = world.record.next_probe();
-    let (second, _) = world.tally_write(probe);
-    let (script, answer) = std::sync::mpsc::channel();
-    let request = Request::Write(operator, vec![second], Durability::Safe);
-    world.call(A, request, Call::Operator(Job::Script(script)));
+    world.hand_over_a_probe(0, A)?;
     world.run_for(20)?;
     let held = world.stop_holding((A, C));
     world.network.cut(&[(A, C)]);
     held.into_iter().for_each(|it| world.after(1, crate::sim::world::Event::Message((A, C), it)));
     world.run_for(2000)?;
     assert_eq!(world.status(C).ledgers[0].early_batches, 1, "the script has gone astray");
-    assert!(matches!(answer.try_recv()?, Some(Ok(Response::Written(Durability::Saved, _)))));
+    assert_eq!(world.told(), [Told::Safe, Told::Nothing]);
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! A fixed set of seeds, every seed that ever failed, and the histories that random search misses.
 
 mod changes;
+mod confirmed;
 mod counts;
 mod losses;
 mod pacts;

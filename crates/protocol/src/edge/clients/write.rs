@@ -31,6 +31,7 @@ pub(super) enum Commit {
 pub(super) struct OpenWrite {
     pub delivery: Option<Delivery>,
     wanted: Durability,
+    /// Its own, and those that it rests on.
     dots: DotSet,
     /// What a read must have reached to reflect it. An edge that only carries it may not have.
     seen: DotSet,
@@ -50,17 +51,19 @@ pub(super) fn stamp(
 ) -> Result<Stamp, Refusal> {
     let mut levels = BTreeMap::new();
     let (edits, updates) = sort(caller, writes, identity.catching_up, &mut levels, parts)?;
-    let mut next = identity.clone();
+    // A refused write must use up no dots.
+    let mut author = identity.author.clone();
     let app = parts.edits.latest.app().digest();
-    let mut stamp =
-        Stamp { app, edit: None, batch: None, seen: parts.edits.seen().clone(), levels };
+    let (seen, rests_on) = (parts.edits.seen().clone(), DotSet::default());
+    let mut stamp = Stamp { app, edit: None, batch: None, seen, rests_on, levels };
     if !edits.is_empty() {
-        let edit = parts.edits.latest.prepare(&mut next.author, &edits);
-        let edit = stored::encode(&edit.map_err(|error| Refusal::Invalid(error.to_string()))?);
+        let prepared = parts.edits.prepare(&mut author, &edits);
+        let prepared = prepared.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let edit = stored::encode(&prepared.delta);
         if edit.len() > Stamp::EDIT_BYTES_MAX {
             return Err(Refusal::TooLarge);
         }
-        stamp.edit = Some(edit);
+        (stamp.edit, stamp.rests_on) = (Some(edit), prepared.rests_on);
     }
     if !updates.is_empty() {
         let packed = Updates::pack(&updates);
@@ -75,15 +78,16 @@ pub(super) fn stamp(
         let home = parts.ledgers.own_home(identity.stream.home);
         let (writer, base) = match commit {
             Commit::Now => {
-                let (writer, base) = (next.stream_to(home), next.stream.mark);
-                next.stream.mark = packed.end(base);
+                let writer = identity.stream_to(home, |it| parts.ledgers.holds_any(home, it));
+                let base = identity.stream.mark;
+                identity.stream.mark = packed.end(base);
                 (writer, base)
             }
-            Commit::PerhapsLater => (next.lend_writer(), Mark::default()),
+            Commit::PerhapsLater => (identity.lend_writer(), Mark::default()),
         };
         stamp.batch = Some(Batch::stamp(home, writer, base, &packed, packed.encode())?);
     }
-    *identity = next;
+    identity.author = author;
     identity.save(io.disk);
     Ok(stamp)
 }
@@ -157,7 +161,8 @@ impl OpenWrite {
         }
         let edit = stamp.edit.as_ref().map(|bytes| parts.edits.decode(bytes)).transpose()?;
         let updates = stamp.batch.as_ref().map(Batch::updates).transpose()?.unwrap_or_default();
-        let dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();
+        let mut dots = stamp.rests_on;
+        edit.iter().for_each(|edit| _ = dots.merge(edit.seen()));
         if let Some((edit, bytes)) = edit.zip(stamp.edit) {
             parts.edits.commit(edit, &bytes, io.disk);
         }

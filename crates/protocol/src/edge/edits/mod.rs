@@ -10,18 +10,17 @@
 //! edge once. A digest in every hello finds whatever was lost, and the repair is the same question.
 
 mod log;
+mod lone;
 mod news;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Catalog, Replica};
+use driftwood_flow::{App, Author, Catalog, Edit, EditError, Key, RelationId, Replica};
 use driftwood_lattice::{DotSet, Lattice};
 pub use log::stored_edits;
 use log::{EditLog, Origin, decode_catalog};
+use lone::LoneEdits;
 use news::News;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -42,17 +41,18 @@ pub(super) struct Edits {
     piece_bytes: usize,
     /// In a cluster of one, saved is safe.
     is_alone: bool,
-    /// Clients' edits that `safe` still lacks, oldest first.
-    lone: VecDeque<Lone>,
+    /// Clients' edits that `safe` still lacks.
+    lone: LoneEdits,
     pub news: News,
     digest: Option<u64>,
     sources: BTreeMap<EdgeId, Source>,
 }
 
-struct Lone {
-    position: u64,
-    edit: Catalog,
-    is_copied: bool,
+/// Edits that have their dots, and are merged nowhere yet.
+pub(super) struct Prepared {
+    pub delta: Catalog,
+    /// The earlier edits without which its updates would not show.
+    pub rests_on: DotSet,
 }
 
 /// A peer, as somewhere to get edits from.
@@ -74,7 +74,7 @@ impl Edits {
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let (mut latest, mut safe) = (Replica::new(app.clone()), Publisher::new(app.clone(), run));
-        let mut lone = VecDeque::new();
+        let mut lone = LoneEdits::default();
         let log =
             EditLog::open(
                 vocabulary,
@@ -83,7 +83,7 @@ impl Edits {
                 |position, origin, edit| match origin {
                     Origin::Client => {
                         latest.merge(&edit);
-                        lone.push_back(Lone { position, edit, is_copied: false });
+                        lone.push(position, edit);
                     }
                     Origin::Peer | Origin::Difference => safe.merge_with_twin(&mut latest, &edit),
                 },
@@ -137,6 +137,39 @@ impl Edits {
         decode_catalog(edit, &self.vocabulary)
     }
 
+    /// Drafts a client's `edits` against the latest tables, so that they outlive the [`lone`] ones.
+    pub fn prepare(&self, author: &mut Author, edits: &[Edit]) -> Result<Prepared, EditError> {
+        let mut delta = self.latest.prepare(author, edits)?;
+        let (mut rests_on, mut has_unsafe_rival) = (DotSet::default(), false);
+        let mut deaths = BTreeMap::<RelationId, DotSet>::new();
+        for edit in edits {
+            let table = edit.table();
+            let key = match edit {
+                Edit::Insert { row, .. } => {
+                    Key::new(row[..self.latest.app()[table].key_len].iter().cloned())
+                }
+                Edit::Update { key, .. } | Edit::Delete { key, .. } => key.clone(),
+            };
+            // The rows of this key that are dead here, but may be alive on other edges.
+            let latest = self.latest.catalog().table(table);
+            let safe_rows = self.safe.catalog().table(table).get(&key).map(|(dot, _)| dot);
+            let rows = safe_rows.chain(self.lone.rows(table, &key));
+            let mut removed = rows.filter(|&presence| latest.dead().contains(presence));
+            if let Edit::Update { .. } = edit {
+                latest.get(&key).for_each(|(presence, _)| _ = rests_on.insert(presence));
+                // Such a row could hide the updated one. But to remove it could leave no row at all.
+                has_unsafe_rival |= removed.next().is_some();
+            } else {
+                removed.for_each(|presence| _ = deaths.entry(table).or_default().insert(presence));
+            }
+        }
+        deaths.into_iter().for_each(|(table, dead)| delta.repeat_deaths(table, dead));
+        if has_unsafe_rival {
+            rests_on.merge(&self.lone.dots());
+        }
+        Ok(Prepared { delta, rests_on })
+    }
+
     /// Takes a client's edit, whose encoding is `bytes`.
     pub fn commit(&mut self, edit: Catalog, bytes: &[u8], disk: &mut dyn Storage) {
         self.note_news(None, &edit);
@@ -145,7 +178,7 @@ impl Edits {
         } else if !self.seen().covers(edit.seen()) {
             let position = self.record(Origin::Client, &edit, bytes, disk);
             self.latest.merge(&edit);
-            self.lone.push_back(Lone { position, edit, is_copied: false });
+            self.lone.push(position, edit);
         }
     }
 
@@ -172,10 +205,10 @@ impl Edits {
         }
     }
 
-    /// Notes that a peer has `dots` on disk. Edits become safe in the order they were made.
+    /// Notes that a peer has `dots` on disk.
     fn confirm(&mut self, dots: &DotSet, disk: &mut dyn Storage) {
-        self.lone.iter_mut().for_each(|lone| lone.is_copied |= dots.covers(lone.edit.seen()));
-        while let Some(lone) = self.lone.pop_front_if(|lone| lone.is_copied) {
+        self.lone.note_copied(dots);
+        while let Some(lone) = self.lone.pop_safe() {
             self.safe.merge(&lone.edit);
             EditLog::confirm(lone.position, disk);
         }
@@ -213,27 +246,34 @@ impl Edits {
         edits: &[Bytes],
         io: &mut Io,
     ) -> Result<(), WireError> {
-        if let Some(source) = self.sources.get_mut(&from) {
-            source.asked = None;
-            if edits.is_empty() {
-                source.has = DotSet::default();
-            }
+        let source = self.sources.entry(from).or_default();
+        let asked = source.asked.take().map(|(dots, _)| dots).unwrap_or_default();
+        if edits.is_empty() {
+            source.has = DotSet::default();
         }
-        edits.iter().try_for_each(|bytes| self.on_edit(from, Origin::Peer, bytes, io))
+        for bytes in edits {
+            let edit = self.decode(bytes)?;
+            // Without the edit before it, a delete could uncover a row which that one had replaced.
+            // So ask for both, once: what was asked for and has not come, the peer lacks too.
+            let mut lacking = edit.predecessors().difference(self.seen());
+            if !asked.covers(&lacking) && !self.seen().covers(edit.seen()) {
+                io.note("edits_asked_for_in_order");
+                let source = self.sources.entry(from).or_default();
+                [edit.seen(), &asked, &source.has].iter().for_each(|dots| _ = lacking.merge(dots));
+                let wanted = lacking.difference(self.latest.catalog().seen());
+                source.asked = Some((wanted.clone(), io.now + RETRY_MS));
+                io.send(from, Message::Want(wanted));
+                break;
+            }
+            self.on_edit(from, Origin::Peer, &edit, bytes, io);
+        }
+        Ok(())
     }
 
-    fn on_edit(
-        &mut self,
-        from: EdgeId,
-        origin: Origin,
-        bytes: &[u8],
-        io: &mut Io,
-    ) -> Result<(), WireError> {
-        let edit = self.decode(bytes)?;
+    fn on_edit(&mut self, from: EdgeId, origin: Origin, edit: &Catalog, bytes: &[u8], io: &mut Io) {
         self.confirm(edit.seen(), io.disk);
-        self.note_news(Some(from), &edit);
-        self.merge_safe(origin, &edit, bytes, io.disk);
-        Ok(())
+        self.note_news(Some(from), edit);
+        self.merge_safe(origin, edit, bytes, io.disk);
     }
 
     /// What to tell a peer when asking for all that is missing. Its answer goes to both replicas,
@@ -259,10 +299,14 @@ impl Edits {
         io: &mut Io,
     ) -> Result<(), WireError> {
         self.sources.remove(&from);
-        match missing {
-            Missing::Logged(edits) => self.on_edits(from, edits, io),
-            Missing::State(bytes) => self.on_edit(from, Origin::Difference, bytes, io),
+        let (origin, edits) = match missing {
+            Missing::Logged(edits) => (Origin::Peer, &edits[..]),
+            Missing::State(bytes) => (Origin::Difference, std::slice::from_ref(bytes)),
+        };
+        for bytes in edits {
+            self.on_edit(from, origin, &self.decode(bytes)?, bytes, io);
         }
+        Ok(())
     }
 
     /// Asks for edits that peers have, each from one of them.
@@ -299,8 +343,7 @@ impl Edits {
         self.news.tell(neighbours, io);
         if self.log.is_checkpoint_due() {
             io.note("tables_checkpointed");
-            let lone = self.lone.iter().map(|lone| lone.position).collect();
-            self.log.checkpoint(self.safe.catalog(), &lone, io.disk);
+            self.log.checkpoint(self.safe.catalog(), &self.lone.positions(), io.disk);
         }
     }
 }

@@ -135,6 +135,11 @@ impl Ledgers {
         self.pile.get(id).is_some()
     }
 
+    /// Whether any batch of `writer` here has yet to be folded.
+    pub fn holds_any(&self, ledger: LedgerId, writer: WriterId) -> bool {
+        self.pile.of_writer(ledger, writer).next().is_some()
+    }
+
     pub fn exists(&self, ledger: LedgerId) -> bool {
         !self.layout.keepers(ledger).is_empty()
     }

@@ -1,0 +1,152 @@
+//! A write that is called safe keeps its effect, whichever one disk is then lost.
+
+use driftwood_protocol::Stamp;
+
+use super::*;
+
+const KEY: i64 = 1;
+
+fn operator() -> Caller {
+    Caller { subject: "me".into(), role: "operator".into() }
+}
+
+fn insert(value: i64) -> Edit {
+    Edit::Insert { table: relation("contracts"), row: Row::new([KEY.into(), (value > 0).into()]) }
+}
+
+fn update(value: i64) -> Edit {
+    let columns = vec![(1, (value > 0).into())];
+    Edit::Update { table: relation("contracts"), key: KEY.into(), columns }
+}
+
+fn delete() -> Edit {
+    Edit::Delete { table: relation("contracts"), key: KEY.into() }
+}
+
+impl World {
+    fn durability(&mut self, edge: EdgeId, request: Request) -> Result<Durability> {
+        match self.ask(edge, request)?? {
+            Response::Written(durability, _) => Ok(durability),
+            other => bail!("a write was answered with {other:?}"),
+        }
+    }
+
+    fn edit_contract(&mut self, edge: EdgeId, edit: Edit) -> Result<Durability> {
+        let writes = vec![Write::Table(edit)];
+        self.durability(edge, Request::Write(operator(), writes, Durability::Safe))
+    }
+
+    fn prepare_edit(&mut self, edge: EdgeId, edit: Edit) -> Result<Stamp> {
+        match self.ask(edge, Request::Prepare(operator(), vec![Write::Table(edit)]))?? {
+            Response::Prepared(stamp) => Ok(stamp),
+            other => bail!("a write was prepared as {other:?}"),
+        }
+    }
+
+    /// The contract's `active` column at `edge`, if it has the row.
+    fn contract_at(&mut self, edge: EdgeId) -> Option<Value> {
+        let replica = self.node(edge).process.as_ref().expect("it runs").edge.replica();
+        replica.read(relation("contracts")).iter().next().map(|row| row[1].clone())
+    }
+}
+
+/// Every chain of up to two edits at a cut-off edge, and then a stamp that is committed elsewhere.
+#[test]
+fn a_stamp_that_is_called_safe_outlives_the_unsafe_edits_of_the_edge_that_prepared_it() -> Result<()>
+{
+    let unsafe_edits = [insert(1), update(1), delete()];
+    let pairs = unsafe_edits.iter().flat_map(|a| unsafe_edits.iter().map(move |b| vec![a, b]));
+    let chains = Vec::from_iter(pairs.chain(unsafe_edits.iter().map(|edit| vec![edit])));
+    let stamped = [(delete(), None), (insert(0), Some(false)), (update(0), Some(false))];
+    let cases = chains.iter().flat_map(|chain| stamped.iter().map(move |last| (chain, last)));
+    Vec::from_iter(cases).into_par_iter().try_for_each(|(chain, (last, expected))| {
+        let edits = Vec::from_iter(chain.iter().copied().chain([last]));
+        if edits.windows(2).any(|it| matches!(it, [Edit::Delete { .. }, Edit::Update { .. }])) {
+            return Ok(());
+        }
+        let mut world = settled(3)?;
+        assert_eq!(world.edit_contract(C, insert(1))?, Durability::Safe);
+        let routes = world.isolate(A);
+        for &edit in chain {
+            assert_eq!(world.edit_contract(A, edit.clone())?, Durability::Saved);
+        }
+        let stamp = world.prepare_edit(A, last.clone())?;
+        let told = world.durability(B, Request::Commit(stamp, Durability::Safe))?;
+        let updates_a_lone_row = matches!(last, Edit::Update { .. })
+            && chain.iter().any(|edit| matches!(edit, Edit::Insert { .. }));
+        assert_eq!(told == Durability::Saved, updates_a_lone_row, "{edits:?}");
+
+        world.wipe(A);
+        world.network.mend(&routes);
+        world.run_for(10_000)?;
+        for edge in [A, B, C].into_iter().filter(|_| told == Durability::Safe) {
+            assert_eq!(world.contract_at(edge), expected.map(Value::from), "{edits:?}");
+        }
+        // A later delete must find no older row under the one that it removes.
+        assert_eq!(world.edit_contract(C, delete())?, Durability::Safe);
+        assert_eq!(world.contract_at(B), None);
+        Ok(())
+    })
+}
+
+#[test]
+fn an_update_of_a_row_that_one_edge_has_is_safe_once_the_row_is() -> Result<()> {
+    let mut world = settled(3)?;
+    let routes = world.isolate(A);
+    world.edit_contract(A, insert(1))?;
+    let commit = Request::Commit(world.prepare_edit(A, update(0))?, Durability::Safe);
+    assert_eq!(world.durability(B, commit.clone())?, Durability::Saved);
+    world.network.mend(&routes);
+    world.run_for(5000)?;
+    assert_eq!(world.durability(B, commit)?, Durability::Safe);
+    assert_eq!(world.contract_at(B), Some(false.into()));
+    Ok(())
+}
+
+#[test]
+fn an_edge_that_fetches_a_delete_first_fetches_the_insert_that_it_removes() -> Result<()> {
+    let mut world = settled(3)?;
+    world.edit_contract(A, insert(1))?;
+    // B misses the news of the second insert, and hears of the delete before any digest differs.
+    world.network.cut(&[(C, B)]);
+    world.hold((A, B));
+    let write = |edit| Request::Write(operator(), vec![Write::Table(edit)], Durability::Safe);
+    world.call_and_wait(A, write(insert(0)))?.context("no answer")??;
+    world.stop_holding((A, B));
+    world.call_and_wait(A, write(delete()))?.context("no answer")??;
+    world.run_for(200)?;
+    assert_eq!(world.contract_at(B), None);
+    Ok(())
+}
+
+#[test]
+fn an_add_is_not_lost_with_an_earlier_one_of_its_edge() -> Result<()> {
+    let mut world = settled(6)?;
+    let [d, e, f] = [3, 4, 5].map(EdgeId);
+    let add = |world: &mut World, edge, amount| {
+        let (write, _) = world.tally_write((relation("impressions"), KEY, TallyOp::Add(amount)));
+        world.durability(edge, Request::Write(operator(), vec![write], Durability::Safe))
+    };
+    // A's mates are out of reach, and each add has its second copy on another stand-in.
+    let both_ways = |pairs: &[Route]| pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).collect();
+    let apart = [A, d, e, f].into_iter().flat_map(|edge| [(edge, B), (edge, C)]);
+    let apart: Vec<Route> = both_ways(&Vec::from_iter(apart.chain([(A, f)])));
+    let (from_d, from_e): (Vec<Route>, Vec<Route>) = (both_ways(&[(A, d)]), both_ways(&[(A, e)]));
+    world.network.cut(&[apart.clone(), from_e.clone()].concat());
+    world.run_for(6000)?;
+    assert_eq!(add(&mut world, A, 1)?, Durability::Safe);
+    world.network.cut(&from_d);
+    world.wipe(d);
+    // E carries what it is given, but cannot hand it on yet.
+    world.network.mend(&from_e);
+    world.run_for(15_000)?;
+    assert_eq!(add(&mut world, A, 10)?, Durability::Safe);
+
+    world.wipe(A);
+    world.network.mend(&[apart, from_d].concat());
+    world.run_for(20_000)?;
+    // A had reported its total, which would pass for the add until a later one showed it missing.
+    assert_eq!(add(&mut world, B, 100)?, Durability::Safe);
+    assert_eq!(world.read_edge(B)?.levels[&(relation("impressions"), KEY)].up, 110);
+    Ok(())
+}
