@@ -66,8 +66,8 @@ pub(super) enum Excuse {
     BehindDestroyed,
     /// A phone that was cloned with its witness wrote another update under the same stamp.
     SharesStamp,
-    /// Its ledger counts nothing any more.
-    LedgerLost,
+    /// It has outlived its ledger's disks, and nobody can know whether they had counted it.
+    LedgerSealed,
 }
 
 impl Contents {
@@ -174,7 +174,9 @@ impl World {
             if disk.holds(claim) {
                 claim.copies.stored_at.insert(edge);
                 claim.copies.was_alone |= is_alone;
-                claim.copies.is_destroyed = false;
+                if std::mem::take(&mut claim.copies.is_destroyed) {
+                    *self.paths.entry("writes_come_back").or_default() += 1;
+                }
             }
         }
     }
@@ -240,11 +242,12 @@ impl World {
     }
 
     /// Why a write need not be there, if it need not. Fails if that reason is not good enough for
-    /// what its client was told. `lost` are the ledgers that count nothing any more.
-    pub fn excuse(&self, number: usize, lost: &BTreeSet<LedgerId>) -> Result<Option<Excuse>> {
+    /// what its client was told.
+    pub fn excuse(&self, number: usize) -> Result<Option<Excuse>> {
         let claims = &self.record.claims;
         let claim = &claims[number];
         let stamp = claim.stamp();
+        let is_sealed = stamp.is_some_and(|it| Some(it.ledger) == self.record.sealed);
         let is_hole = |other: &&Claim| {
             other.copies.is_destroyed
                 && !other.copies.is_skipped
@@ -255,9 +258,9 @@ impl World {
                 let is_excused = claim.told == Told::Nothing || claim.is_void();
                 return Ok(is_excused.then_some(Excuse::NeverStored));
             }
-            _ if claim.is_for(lost) => return Ok(Some(Excuse::LedgerLost)),
             _ if self.record.shares_stamp(claim) => return Ok(Some(Excuse::SharesStamp)),
             _ if claim.copies.is_destroyed => (Excuse::Destroyed, claim),
+            _ if is_sealed => return Ok(Some(Excuse::LedgerSealed)),
             Some(hole) if !self.is_on_a_phone(number) => (Excuse::BehindDestroyed, hole),
             _ => return Ok(None),
         };
@@ -265,8 +268,8 @@ impl World {
         let is_allowed = match claim.told {
             Told::Nothing | Told::Saved => true,
             Told::Safe => lost_at.len() >= destroyed.copies.due_for_safe(),
-            // The faults never take all of a ledger's good disks at once.
-            Told::Folded => self.record.is_restored,
+            // No other fault takes all of a ledger's good disks at once.
+            Told::Folded => (is_sealed || self.record.is_restored) && lost_at.len() >= 3,
         };
         ensure!(
             is_allowed,

@@ -36,6 +36,8 @@ pub(super) struct Mix {
     pub change_gap_ms: Option<u64>,
     /// In the end every disk is lost, and the cluster is restored.
     pub has_a_restore: bool,
+    /// In the end pairs of edges lose their disks, with what only they had.
+    pub has_double_losses: bool,
 }
 
 /// What the network does to each message. Shares run from 0 to 1.
@@ -74,6 +76,7 @@ impl Mix {
             has_a_seal: false,
             change_gap_ms: None,
             has_a_restore: false,
+            has_double_losses: false,
         }
     }
 
@@ -117,6 +120,13 @@ impl Mix {
         let mut mix = Self::with_a_seal(seed);
         mix.faults.retain(|fault| ![Fault::PhoneRestored, Fault::PhoneCloned].contains(fault));
         Self { has_a_seal: false, has_a_restore: true, ..mix }
+    }
+
+    /// Every ledger has a third keeper, which outlives the two.
+    pub fn with_double_losses(seed: u64) -> Self {
+        let mix = Self::draw(seed);
+        let edges = mix.edges.clamp(3, 12);
+        Self { edges, duration_ms: 4000, bad_disks: 2, has_double_losses: true, ..mix }
     }
 
     pub fn copies_phones(&self) -> bool {

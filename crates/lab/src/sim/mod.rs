@@ -8,6 +8,7 @@ mod assurances;
 mod changes;
 mod copies;
 mod disk;
+mod double_losses;
 mod edges;
 mod faults;
 mod ghosts;
@@ -67,6 +68,9 @@ pub struct Options {
     /// End each history with the loss of every disk, and a restore from a backup.
     #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "changes"])]
     restores: bool,
+    /// End each history with two edges that are cut off together, and then both lose their disks.
+    #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "changes", "restores"])]
+    double_losses: bool,
     /// Print all of a failed history, and not only its end.
     #[arg(long)]
     trace: bool,
@@ -143,6 +147,7 @@ impl Options {
             () if self.seals => Mix::with_a_seal(seed),
             () if self.changes => Mix::with_changes(seed),
             () if self.restores => Mix::with_a_restore(seed),
+            () if self.double_losses => Mix::with_double_losses(seed),
             () => Mix::draw(seed),
         }
     }

@@ -47,7 +47,7 @@ impl World {
                 Err(_) => {}
             }
         };
-        self.count_fates(&lost)?;
+        self.count_fates()?;
         self.layout.edges().for_each(|edge| self.kill(edge));
         if lost.iter().any(|&ledger| Some(ledger) != self.record.sealed) {
             *self.paths.entry("unfounded_ledgers_lost").or_default() += 1;
@@ -58,7 +58,7 @@ impl World {
 
     /// A keeper that has never been whole cannot be told from a wiped one. If published updates then
     /// die with two other disks, or with one and a fork, the ledger rightly says that it is destroyed.
-    /// That excuses its own batches and counts, and nothing else.
+    /// That excuses its batches from folding, and no write from counting.
     fn lost_unfounded_ledgers(&self) -> Ledgers {
         let processes = self.edges.iter().filter_map(|node| node.process.as_ref());
         let ledgers = processes.flat_map(|process| process.edge.status(self.now).ledgers);
@@ -81,10 +81,10 @@ impl World {
         self.wipe_rotten_disks();
     }
 
-    fn count_fates(&mut self, lost: &Ledgers) -> Result<()> {
+    fn count_fates(&mut self) -> Result<()> {
         self.fates.clear();
         for (number, claim) in self.record.claims.iter().enumerate() {
-            let fate = self.excuse(number, lost)?.map_or("required", <&str>::from);
+            let fate = self.excuse(number)?.map_or("required", <&str>::from);
             *self.fates.entry(claim.status()).or_default().entry(fate).or_default() += 1;
         }
         Ok(())
@@ -102,10 +102,10 @@ impl World {
         edges.iter().try_for_each(|edge| self.judge_edge(edge, replica, lost))?;
         self.judge_batches(&edges, lost)?;
         judge_views(replica, &reading)?;
-        self.judge_claims(&reading, lost)?;
+        self.judge_claims(&reading)?;
         (0..self.phones.len()).try_for_each(|number| {
             self.judge_syncs(number, round, lost)
-                .and_then(|()| self.judge_phone(number, replica, &reading, lost))
+                .and_then(|()| self.judge_phone(number, replica, &reading))
                 .with_context(|| format!("phone {number}"))
         })
     }
@@ -161,10 +161,10 @@ impl World {
         Ok(())
     }
 
-    fn judge_claims(&self, reading: &Reading, lost: &Ledgers) -> Result<()> {
+    fn judge_claims(&self, reading: &Reading) -> Result<()> {
         let (mut required, mut blurred) = (Vec::new(), BTreeSet::new());
         for (number, claim) in self.record.claims.iter().enumerate() {
-            match self.excuse(number, lost)? {
+            match self.excuse(number)? {
                 None => required.push(claim),
                 // A total that outlived its update hides others of no greater sum, so that the
                 // writes to its key show only as a sum. Totals leave an edge only once they are safe.
@@ -217,16 +217,10 @@ impl World {
         Ok(())
     }
 
-    fn judge_phone(
-        &self,
-        number: usize,
-        replica: &Replica,
-        edges: &Reading,
-        lost: &Ledgers,
-    ) -> Result<()> {
+    fn judge_phone(&self, number: usize, replica: &Replica, edges: &Reading) -> Result<()> {
         let phone = &self.phones[number];
         let claims = self.record.claims.iter().enumerate();
-        let excused = claims.filter(|&(number, _)| !matches!(self.excuse(number, lost), Ok(None)));
+        let excused = claims.filter(|&(number, _)| !matches!(self.excuse(number), Ok(None)));
         let excused = Vec::from_iter(excused.map(|(_, claim)| claim));
         // It may know of a write that is lost.
         let levels = phone.folder.reading.levels.iter();

@@ -129,6 +129,7 @@ impl World {
         match () {
             () if self.mix.has_a_seal => self.outlast_a_ledger(),
             () if self.mix.has_a_restore => self.outlast_the_cluster(),
+            () if self.mix.has_double_losses && agreement_ms > 0 => self.outlast_double_losses(),
             () => Ok(agreement_ms),
         }
     }

@@ -3,6 +3,7 @@
 mod changes;
 mod confirmed;
 mod counts;
+mod excuses;
 mod losses;
 mod pacts;
 
@@ -18,8 +19,8 @@ use strum::VariantArray;
 
 use super::{
     Summary,
-    copies::{Name, UpdateStamp},
-    faults::Fault,
+    copies::{Excuse, Name, UpdateStamp},
+    faults::{Fault, Undo},
     mix::Mix,
     network::Route,
     operators::Job,
@@ -27,7 +28,7 @@ use super::{
     play,
     record::Told,
     schema::relation,
-    world::{Call, World},
+    world::{Call, Event, World},
 };
 
 /// See `journal/simulation.md` for what each showed.
@@ -270,7 +271,7 @@ fn an_old_disk_that_folded_more_than_its_mate_still_gets_the_rest_from_it() -> R
     world.run_for(20)?;
     let second = world.stop_holding((B, C));
     world.network.cut(&[(B, C)]);
-    second.into_iter().for_each(|it| world.after(1, super::world::Event::Message((B, C), it)));
+    second.into_iter().for_each(|it| world.after(1, Event::Message((B, C), it)));
     world.run_for(500)?;
     let routes = world.isolate(C);
     world.replace_disk(A, backup);

@@ -1,0 +1,64 @@
+//! Histories in which two edges are cut off together, serve phones, and then both lose their disks.
+//!
+//! That is the one way to lose a safe write, and random faults seldom line up for it.
+
+use anyhow::Result;
+use driftwood_protocol::EdgeId;
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+use super::{faults::Fault, network::Route, world::World};
+
+impl World {
+    /// Starts from a sound cluster, and returns how long the last agreement took.
+    pub fn outlast_double_losses(&mut self) -> Result<u64> {
+        let faults = std::mem::take(&mut self.mix.faults);
+        self.run_for(5000)?;
+        for _ in 0..self.rng.random_range(1..=2) {
+            self.lose_a_pair()?;
+        }
+        self.mix.faults = faults;
+        self.mix.duration_ms = self.now + self.rng.random_range(1..8000);
+        self.act_and_strike();
+        self.run_for(self.mix.duration_ms - self.now)?;
+        self.heal_and_judge()
+    }
+
+    fn lose_a_pair(&mut self) -> Result<()> {
+        let pair = self.layout.edges().sample(&mut self.rng, 2);
+        self.tell_story(format!("FAULT edges {pair:?} are cut off together"));
+        let routes = self.cut_off(&pair);
+        for _ in 0..self.rng.random_range(1..4) {
+            self.act_for(1500)?;
+            for number in 0..self.phones.len() {
+                let visited = pair.choose(&mut self.rng).filter(|_| self.rng.random_bool(0.6));
+                visited.map_or(Ok(()), |&edge| self.sync(number, edge))?;
+            }
+        }
+        // A backup from now is an old disk that has some of what is about to be lost.
+        let backup = self.node(pair[0]).disk.backup();
+        self.node(pair[0]).backups.push(backup);
+        for &edge in &pair {
+            // With a pause, the first may get it all back from the second before that goes too.
+            let pause_ms = if self.rng.random_bool(0.7) { 0 } else { 2000 };
+            self.act_for(pause_ms)?;
+            let fault = if self.rng.random_bool(0.7) { Fault::WipeDisk } else { Fault::OldDisk };
+            self.inject(fault, edge, 0, 0)?;
+        }
+        let healed_after_ms = self.rng.random_range(0..4000);
+        self.act_for(healed_after_ms)?;
+        self.network.mend(&routes);
+        self.act_for(5000)
+    }
+
+    /// Cuts every route between `side` and the other edges.
+    pub fn cut_off(&mut self, side: &[EdgeId]) -> Vec<Route> {
+        let routes = self.seats().flat_map(|from| self.seats().map(move |to| (from, to)));
+        let routes = routes.filter(|(from, to)| side.contains(from) != side.contains(to));
+        let routes = Vec::from_iter(routes);
+        self.network.cut(&routes);
+        routes
+    }
+}

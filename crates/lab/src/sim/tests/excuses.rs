@@ -1,0 +1,162 @@
+//! What the verdict excuses, and what it does not. These also keep the histories of old bugs, which
+//! their seeds stop playing whenever the protocol changes.
+
+use driftwood_protocol::Storage;
+
+use super::*;
+
+const D: EdgeId = EdgeId(3);
+
+impl World {
+    fn add_a_probe_at(&mut self, edge: EdgeId) -> Result<()> {
+        let probe = self.record.next_probe();
+        let write = self.tally_write(probe);
+        self.write_at(edge, write, false);
+        self.run_for(1600)
+    }
+
+    fn insert_a_tracer_at(&mut self, edge: EdgeId) -> Result<()> {
+        let insert = self.insert_tracer();
+        self.write_at(edge, insert, false);
+        self.run_for(1600)
+    }
+
+    /// Heals, and says which of the writes were excused, and why.
+    fn excuses(&mut self) -> Result<Vec<Option<Excuse>>> {
+        self.heal_and_judge()?;
+        (0..self.record.claims.len()).map(|it| self.excuse(it)).collect()
+    }
+}
+
+/// Only A and B have an add and an insert, and the add has been called safe.
+fn with_writes_on_a_pair() -> Result<(World, Vec<Route>)> {
+    let mut world = settled(6)?;
+    let routes = world.cut_off(&[A, B]);
+    world.add_a_probe_at(A)?;
+    world.insert_a_tracer_at(A)?;
+    assert_eq!(world.told()[0], Told::Safe);
+    Ok((world, routes))
+}
+
+#[test]
+fn a_safe_write_is_excused_only_by_the_loss_of_the_two_disks_that_held_it() -> Result<()> {
+    for (lost, excuse) in [([A, B], Some(Excuse::Destroyed)), ([A, C], None), ([C, D], None)] {
+        let (mut world, routes) = with_writes_on_a_pair()?;
+        lost.into_iter().for_each(|edge| world.wipe(edge));
+        world.network.mend(&routes);
+        assert_eq!(world.excuses()?, [excuse; 2], "{lost:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_that_comes_back_on_a_backup_is_required_again() -> Result<()> {
+    let (mut world, routes) = with_writes_on_a_pair()?;
+    let backup = world.node(A).disk.backup();
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.run_for(1000)?;
+    world.replace_disk(A, backup);
+    world.network.mend(&routes);
+    assert_eq!(world.excuses()?, [None; 2]);
+    Ok(())
+}
+
+#[test]
+fn an_edge_that_drops_the_last_copy_itself_is_not_excused_by_any_number_of_lost_disks() -> Result<()>
+{
+    let (mut world, routes) = with_writes_on_a_pair()?;
+    [A, C, D].into_iter().for_each(|edge| world.wipe(edge));
+    world.kill(B);
+    let node = world.node(B);
+    node.disk.delete_prefix(&[]);
+    assert_eq!(node.disk.commit(), Ok(true));
+    (node.disk.vouched, node.reading) = (false, Default::default());
+    world.network.mend(&routes);
+    assert!(world.heal_and_judge().is_err_and(|why| why.to_string().contains("and is lost")));
+    Ok(())
+}
+
+/// Seeds 364 and 433: after a restart, a keeper took the other of two batches with one stamp.
+#[test]
+fn a_fork_excuses_only_the_updates_that_share_a_stamp_and_no_count_goes_back() -> Result<()> {
+    let mut world = settled(3)?;
+    world.hand_over_a_probe(0, A)?;
+    world.run_for(1000)?;
+    let folder = world.phones[0].folder.clone();
+    world.phones[0].backups.push(folder);
+    world.inject(Fault::PhoneForked, A, 0, 0)?;
+    // With C away nothing folds. The clone's batch comes second, but its name sorts first.
+    let routes = world.isolate(C);
+    for (phone, writes) in [(0, 2), (2, 1)] {
+        for _ in 0..writes {
+            let probe = world.record.next_probe();
+            world.write_on_phone(phone, probe)?;
+        }
+        world.sync(phone, A)?;
+        world.run_for(1000)?;
+    }
+    world.inject(Fault::Kill, A, 0, 100)?;
+    world.run_for(1000)?;
+    world.network.mend(&routes);
+    let shared = Some(Excuse::SharesStamp);
+    assert_eq!(world.excuses()?, [None, shared, None, shared]);
+    Ok(())
+}
+
+/// Seed 2024137.
+#[test]
+fn the_two_disks_of_a_safe_edit_need_not_hold_it_at_the_same_time() -> Result<()> {
+    let mut world = settled(3)?;
+    let routes = world.cut_off(&[A, B]);
+    // B hears of the edit and asks for it. A's answer arrives after A has been wiped.
+    world.hold((A, B));
+    world.insert_a_tracer_at(A)?;
+    let deliver = |world: &mut World| {
+        let held = world.network.held.insert((A, B), Vec::new()).unwrap_or_default();
+        held.into_iter().for_each(|it| world.after(1, Event::Message((A, B), it)));
+        world.run_for(100)
+    };
+    deliver(&mut world)?;
+    world.wipe(A);
+    world.node(A).stopped += 1;
+    deliver(&mut world)?;
+    world.sync(0, B)?;
+    world.run_for(1000)?;
+    assert!(world.phones[0].folder.reading.has_tracer(1), "the script has gone astray");
+    world.wipe(B);
+    world.undo(Undo::Resume(A));
+    world.stop_holding((A, B));
+    world.network.mend(&routes);
+    assert_eq!(world.excuses()?, [Some(Excuse::Destroyed)]);
+    Ok(())
+}
+
+/// Seeds 688, 849 and 894.
+#[test]
+fn a_phones_updates_wait_behind_one_whose_copies_were_all_destroyed() -> Result<()> {
+    let mut world = settled(3)?;
+    let backup = world.phones[0].folder.clone();
+    world.phones[0].backups.push(backup);
+    let routes = world.cut_off(&[A, B]);
+    world.hand_over_a_probe(0, A)?;
+    world.run_for(1000)?;
+    // C's answer, which would have the phone send the first again, does not arrive in time.
+    world.hand_over_a_probe(0, C)?;
+    world.run_for(25)?;
+    world.inject(Fault::PhoneRestored, A, 0, 0)?;
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    assert_eq!(world.excuses()?, [Excuse::Destroyed, Excuse::BehindDestroyed].map(Some));
+    Ok(())
+}
+
+#[test]
+fn phones_that_synced_between_two_losses_end_as_the_edges_do() {
+    let mix = Mix::with_double_losses;
+    let histories = (0..80).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    for path in ["left_to_a_phone", "safe_writes_destroyed", "writes_come_back"] {
+        assert!(summary.paths.get(path) >= Some(&10), "few histories reached {path}");
+    }
+}
