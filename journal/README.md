@@ -18,6 +18,7 @@ design" is the document that the project began from. Entries say which of its ch
 - [changing-the-layout](changing-the-layout.md): the charter, seats that move, and the one vote
 - [device-outbox](device-outbox.md), [witness](witness.md): on a phone, and after a restore
 - [download-cursors](download-cursors.md): a download that resumes at any edge
+- [crossing-a-partition](crossing-a-partition.md): a phone at an edge that has diverged from it
 
 **The server**
 - [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [full-disk](full-disk.md)
