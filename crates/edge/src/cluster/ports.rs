@@ -6,10 +6,12 @@
 
 use std::{
     io,
-    net::{Ipv4Addr, TcpListener, UdpSocket},
+    net::{Ipv4Addr, UdpSocket},
     ops::Range,
     sync::{Mutex, PoisonError},
 };
+
+use tokio::net::TcpSocket;
 
 const FIRST: u16 = 10_000;
 const BLOCKS: u16 = 680;
@@ -22,9 +24,7 @@ static CLAIMS: Mutex<(Vec<UdpSocket>, Range<u16>)> = Mutex::new((Vec::new(), 0..
 pub(super) fn take() -> io::Result<u16> {
     let (blocks, left) = &mut *CLAIMS.lock().unwrap_or_else(PoisonError::into_inner);
     loop {
-        if let Some(port) =
-            left.find(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
-        {
+        if let Some(port) = left.find(|&port| try_bind(port).is_ok()) {
             return Ok(port);
         }
         let start = rand::random_range(0..BLOCKS);
@@ -35,4 +35,12 @@ pub(super) fn take() -> io::Result<u16> {
         blocks.push(claim);
         *left = first..first + BLOCK_PORTS;
     }
+}
+
+/// Binds without listening. A process that another thread is starting holds a copy of this socket
+/// until it runs its program, and a copy that listened would keep the edge off its port.
+fn try_bind(port: u16) -> io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())
 }
