@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use driftwood_edge::cluster::ClusterFolder;
-use driftwood_protocol::Layout;
+use driftwood_protocol::{Layout, LedgerId};
 use serde_json::json;
 
 use super::address::{self, Place};
@@ -44,6 +44,7 @@ pub fn run(Options { edges, cluster, json }: Options) -> Result<()> {
     let (edges, profile) = (&folder.file().edges, folder.operator_profile_path());
     let rows =
         edges.iter().enumerate().map(|(seat, it)| [seat.to_string(), it.url(), it.peer.clone()]);
+    let warnings = warnings(&folder.file().ledgers);
     let text = format!(
         "{table}\n\n\
          Made a cluster of {count} in {path}.\n\n\
@@ -54,10 +55,41 @@ pub fn run(Options { edges, cluster, json }: Options) -> Result<()> {
          3. Run here:\n     \
               driftwood status --wait 60 --profile {word}\n\n\
          Keep authority/ and operator.toml off the edges: they give every right.",
-        table = table(["edge", "for clients", "for edges"], rows),
+        table = [vec![table(["edge", "for clients", "for edges"], rows)], warnings.clone()]
+            .concat()
+            .join("\n\n"),
         count = counted(edges.len(), "edge"),
         path = cluster.display(),
         word = shell_word(&profile),
     );
-    Answer::new(text, json!({ "cluster": cluster, "profile": profile, "edges": edges })).print(json)
+    let made =
+        json!({ "cluster": cluster, "profile": profile, "edges": edges, "warnings": warnings });
+    Answer::new(text, made).print(json)
+}
+
+/// What no placement in these failure domains could avoid.
+fn warnings(layout: &Layout) -> Vec<String> {
+    let has_clash = |&ledger: &LedgerId| {
+        let keepers = layout.keepers(ledger);
+        keepers.iter().any(|&a| keepers.iter().any(|&b| a < b && layout.share_domain(a, b)))
+    };
+    let (exposed, idle) = (
+        layout.ledgers().filter(has_clash).count(),
+        layout.edges().filter(|&edge| layout.ledgers_of(edge).next().is_none()).count(),
+    );
+    let mut warnings = Vec::new();
+    if exposed > 0 {
+        warnings.push(format!(
+            "warning: there are fewer than three failure domains, so one has several keepers of {}.",
+            counted(exposed, "ledger")
+        ));
+    }
+    if idle > 0 {
+        warnings.push(format!(
+            "warning: one failure domain has too many of the edges, which leaves {} with no ledger \
+             to keep, and others with more.",
+            counted(idle, "edge")
+        ));
+    }
+    warnings
 }

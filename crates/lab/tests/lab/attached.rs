@@ -39,8 +39,13 @@ struct Player(Child);
 
 impl World {
     fn new(edges: usize, machines: usize, options: &[&str]) -> Self {
+        Self::in_domains(&vec![""; edges], machines, options)
+    }
+
+    fn in_domains(domains: &[&str], machines: usize, options: &[&str]) -> Self {
+        let (edges, domains) = (domains.len(), domains.iter().map(|&it| it.into()).collect());
         let scratch = Arc::new(Scratch::create(Path::new(env!("CARGO_TARGET_TMPDIR"))).unwrap());
-        let setup = Setup { program: LAB.into(), ..Setup::new(edges, APP_SQL) };
+        let setup = Setup { program: LAB.into(), domains, ..Setup::new(edges, APP_SQL) };
         let cluster = Cluster::start(setup, scratch.clone(), Cores::split(edges).unwrap()).unwrap();
         let world = Self { cluster, scratch, machines };
         let workload = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/lab/small.toml");
@@ -194,6 +199,14 @@ fn go_back(history: &mut History) {
             *list = Changes::from_iter(std::mem::take(&mut changed));
         }
     }
+}
+
+#[test]
+fn phones_play_at_edges_that_keep_no_ledger() {
+    // There are two ledgers, and each has one keeper in zone a.
+    let world = World::in_domains(&["a", "a", "a", "a", "b", "c"], 2, &[]);
+    world.end(world.start());
+    assert_eq!(world.check(&[0, 1], &[], |_, _| {})["passed"], true);
 }
 
 #[test]

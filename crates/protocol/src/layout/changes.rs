@@ -121,6 +121,8 @@ impl Layout {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use proptest::{collection::vec, prelude::*};
 
     use super::*;
@@ -154,8 +156,47 @@ mod tests {
         vec("[a-d]", 1..7)
     }
 
+    /// The least sum of the edges' squared loads that any placement has, by counting seats.
+    ///
+    /// With three domains or more, a domain has at most one seat of each ledger, and with two, at
+    /// most two. Within that, each seat in turn goes to the edge that has the fewest.
+    fn least_squares(layout: &Layout) -> usize {
+        let (edges, ledgers) = (Vec::from_iter(layout.edges()), layout.ledgers().len());
+        let domains = BTreeSet::from_iter(edges.iter().map(|&edge| layout.domain(edge)));
+        let domain_seats_max = ledgers * (4 - domains.len().min(3));
+        let (mut loads, mut domain_seats) = (vec![0; edges.len()], BTreeMap::new());
+        for _ in 0..ledgers * edges.len().min(3) {
+            let has_room = |&at: &usize| {
+                domain_seats.get(&layout.domain(edges[at])).unwrap_or(&0) < &domain_seats_max
+                    && loads[at] < ledgers
+            };
+            let at = (0..edges.len()).filter(has_room).min_by_key(|&at| loads[at]).unwrap();
+            loads[at] += 1;
+            *domain_seats.entry(layout.domain(edges[at])).or_insert(0) += 1;
+        }
+        loads.iter().map(|load| load * load).sum()
+    }
+
+    #[test]
+    fn equal_zones_are_loaded_evenly_at_first_and_after_growing_and_retiring() {
+        for (edges, zones) in [(300, 4), (300, 5), (1000, 4), (999, 7)] {
+            let zoned =
+                |edges| Vec::from_iter((0..edges).map(|at| (at * zones / edges).to_string()));
+            let layout = Layout::for_domains(zoned(edges)).unwrap();
+            check_placement(&layout);
+            let layout = grown(&layout, zoned(60)).settled();
+            check_placement(&layout);
+            let moving = layout.retiring(EdgeId(7)).unwrap();
+            assert!(moving.arriving.len() <= 3, "{:?}", moving.arriving);
+            check_placement(&moving.settled());
+        }
+    }
+
     fn check_placement(layout: &Layout) {
         layout.check().unwrap();
+        let loads = Vec::from_iter(layout.edges().map(|edge| layout.ledgers_of(edge).count()));
+        let squares: usize = loads.iter().map(|load| load * load).sum();
+        assert_eq!(squares, least_squares(layout), "loads of {loads:?} in {layout:?}");
         let domains = BTreeSet::from_iter(layout.edges().map(|edge| layout.domain(edge)));
         for ledger in layout.ledgers() {
             let keepers = layout.keepers(ledger);
@@ -166,6 +207,18 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn any_zones_are_loaded_as_evenly_as_they_can_be(
+            zones in prop_oneof![vec("[ab]", 1..60), vec("a|[a-c]", 1..60), vec("[a-e]", 1..60)],
+            is_sorted: bool,
+        ) {
+            let mut zones = zones;
+            if is_sorted {
+                zones.sort();
+            }
+            check_placement(&Layout::for_domains(zones).unwrap());
+        }
+
         #[test]
         fn keepers_sit_in_as_many_domains_as_there_are_and_no_move_costs_a_copy(
             first in domains(),

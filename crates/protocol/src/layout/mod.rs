@@ -150,6 +150,12 @@ impl Layout {
         self.ledgers().filter(move |&ledger| self.keepers(ledger).contains(&edge))
     }
 
+    /// The ledgers that `edge` keeps, or if it keeps none, one whose keepers it takes for its mates.
+    pub fn ledgers_near(&self, edge: EdgeId) -> Vec<LedgerId> {
+        let kept = Vec::from_iter(self.ledgers_of(edge));
+        if kept.is_empty() { vec![LedgerId(edge.0 % self.keepers.len() as u16)] } else { kept }
+    }
+
     /// Whether `edge` is the only keeper in the cluster, so that its one disk counts as safe.
     pub fn is_alone(&self, edge: EdgeId) -> bool {
         self.keepers.iter().all(|keepers| keepers == &[edge])

@@ -39,7 +39,7 @@ pub struct Header {
     pub machine: usize,
     /// Its real phones.
     pub real: Vec<PhoneId>,
-    /// For each of its edges, all that keep a ledger with it, and itself.
+    /// For each of its edges, the keepers of the ledgers that its phones write to.
     pub keepers: BTreeMap<usize, Vec<usize>>,
 }
 

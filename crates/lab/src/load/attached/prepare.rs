@@ -159,7 +159,8 @@ impl Options {
 
 fn keepers(folder: &ClusterFolder, edge: usize) -> Vec<usize> {
     let layout = &folder.file().ledgers;
-    let keepers = layout.ledgers_of(EdgeId(edge as u16)).flat_map(|ledger| layout.keepers(ledger));
+    let keepers =
+        layout.ledgers_near(EdgeId(edge as u16)).into_iter().flat_map(|it| layout.keepers(it));
     keepers.map(|keeper| keeper.0.into()).collect()
 }
 

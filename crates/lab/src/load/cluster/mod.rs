@@ -56,6 +56,8 @@ pub struct Cluster {
 pub struct Setup {
     /// How many edges.
     pub edges: usize,
+    /// The failure domains of the first so many of them.
+    pub domains: Vec<String>,
     /// The application.
     pub app_sql: String,
     /// The kinds of fault that may be injected. Being ready for one can cost the edges CPU time.
@@ -76,7 +78,8 @@ impl Setup {
     pub fn new(edges: usize, app_sql: &str) -> Self {
         // This path stays good if the program is rebuilt during the run.
         let program = "/proc/self/exe".into();
-        Self { edges, app_sql: app_sql.into(), faults: FaultKind::ALL.into(), program }
+        let (domains, faults) = (Vec::new(), FaultKind::ALL.into());
+        Self { edges, domains, app_sql: app_sql.into(), faults, program }
     }
 }
 
@@ -96,7 +99,10 @@ impl Cluster {
     pub fn start(setup: Setup, scratch: Arc<Scratch>, cores: Cores) -> anyhow::Result<Self> {
         std::fs::write(scratch.disk("app.sql"), &setup.app_sql)?;
         let addresses = Addresses::loopback(setup.edges)?;
-        let folder = ClusterFolder::create(&scratch.disk("cluster"), addresses)?;
+        let mut domains = setup.domains.clone();
+        domains.resize(setup.edges, String::new());
+        let layout = driftwood_protocol::Layout::for_domains(domains)?;
+        let folder = ClusterFolder::create_with(&scratch.disk("cluster"), addresses, layout)?;
         let mut cluster =
             Self { seats: Vec::new(), in_force: Mutex::default(), setup, folder, scratch, cores };
         // Every machine comes first, since an edge looks at the faults of those that it dials.

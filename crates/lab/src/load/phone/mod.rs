@@ -326,11 +326,11 @@ impl From<CallError> for Setback {
     }
 }
 
-/// One of the ledgers that the phone's home edge keeps.
+/// One of the ledgers that the phone's home edge keeps, or is near.
 fn home_ledger(run: &Run, id: PhoneId, home: usize) -> LedgerId {
     let layout = &run.cluster.folder().file().ledgers;
-    let kept: Vec<_> = layout.ledgers_of(EdgeId(home as u16)).collect();
-    kept[id as usize % kept.len()]
+    let near = layout.ledgers_near(EdgeId(home as u16));
+    near[id as usize % near.len()]
 }
 
 fn token(run: &Run, id: PhoneId, home: LedgerId) -> String {

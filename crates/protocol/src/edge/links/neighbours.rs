@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Links;
 use crate::{
-    EdgeId, Layout, LedgerId, Millis,
+    EdgeId, Layout, Millis,
     edge::tree::{Node, Shape},
 };
 
@@ -38,11 +38,7 @@ pub(in crate::edge) struct Sibling {
 
 impl Neighbours {
     pub fn new(layout: &Layout, shape: &Shape, me: EdgeId) -> Self {
-        let mut ledgers = Vec::from_iter(layout.ledgers_of(me));
-        if ledgers.is_empty() {
-            ledgers.push(LedgerId(me.0 % layout.ledgers().len() as u16));
-        }
-        let keepers = ledgers.into_iter().flat_map(|ledger| layout.keepers(ledger));
+        let keepers = layout.ledgers_near(me).into_iter().flat_map(|ledger| layout.keepers(ledger));
         let sibling = |node| {
             let edges = shape.ledgers_under(node).flat_map(|ledger| layout.keepers(ledger));
             let mut edges = Vec::from_iter(edges.copied().collect::<BTreeSet<_>>());
