@@ -28,6 +28,8 @@ pub struct App {
     places: ByRelation<usize>,
     pub(crate) grants: Vec<Grant>,
     pub(crate) source: Arc<str>,
+    /// Taken when it is finished, before [`find_keys`](crate::optimise::find_keys) changes any plan.
+    fingerprint: Option<u64>,
     /// Filled on first use, once the application is finished.
     digest: OnceLock<u64>,
 }
@@ -167,6 +169,11 @@ impl App {
         &self.grants
     }
 
+    /// The roles that are granted anything.
+    pub fn roles(&self) -> BTreeSet<&str> {
+        self.grants.iter().map(|grant| grant.role.as_str()).collect()
+    }
+
     /// Whether `role` may read `relation`.
     pub fn may_read(&self, role: &str, relation: RelationId) -> bool {
         self.rights(role, relation).any(|right| right == Right::Read)
@@ -189,7 +196,7 @@ impl App {
 
     /// Identifies what the data means: the relations, but not their order, the grants, comments or spacing.
     pub fn fingerprint(&self) -> u64 {
-        digest(&BTreeMap::from_iter(self.relations()))
+        self.fingerprint.unwrap_or_else(|| digest(&BTreeMap::from_iter(self.relations())))
     }
 
     /// Identifies the application with its grants. Files that differ only in style have the same.
@@ -208,6 +215,11 @@ impl App {
         self.relations.push((id, relation));
         self.relations[place].1.form = edition::form(self, id);
         id
+    }
+
+    pub(crate) fn relation_mut(&mut self, id: RelationId) -> &mut Relation {
+        let place = *self.places.get(id).expect("the relation is this application's");
+        &mut self.relations[place].1
     }
 
     fn rights(&self, role: &str, relation: RelationId) -> impl Iterator<Item = Right> {

@@ -9,11 +9,13 @@
 
 mod assemble;
 mod block;
+mod factor;
 mod source;
 
 use std::sync::Arc;
 
 use self::block::Block;
+pub(crate) use self::factor::find_keys;
 use crate::{App, Plan};
 
 /// A better plan for the same rows. `plan` must be well typed, and scan only variables.

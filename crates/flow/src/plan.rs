@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use serde::Serialize;
 
-pub(crate) use self::{grouping::Measure, keys::Keys};
+pub(crate) use self::{build::conjunction, grouping::Measure, keys::Keys};
 pub use self::{
     outline::{Outline, OutlineNode},
     size::TooLarge,

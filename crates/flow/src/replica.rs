@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use driftwood_lattice::{DotSet, Level, table::Transition};
 
 use crate::{
-    App, Author, Catalog, Definition, Edit, EditError, Key, Plan, RelationId, Row, Rows, Step,
-    TallyKind, ViewState,
+    App, Author, Catalog, Definition, Edit, EditError, JoinCheck, Key, Plan, RelationId, Row, Rows,
+    Step, TallyKind, ViewState,
     graph::{Batch, PASS_CHANGES_MAX},
     inputs::{
         Observer,
@@ -256,6 +256,11 @@ impl Replica {
         let maintained = Vec::from_iter(derived.maintained.iter().flat_map(Maintained::views));
         derived.maintained.retain(|views| views.survives(&old, &app));
         self.maintain_missing(&maintained);
+    }
+
+    /// What tells whether the joins of `app` are too large for an [upgrade](Self::upgrade) now.
+    pub fn check_joins(&self, app: Arc<App>) -> JoinCheck {
+        JoinCheck::new(app, self.app(), &self.catalog, &self.derived.tallies)
     }
 
     /// Keeps the levels of `other`'s tallies too, for an upgrade that may yet bring them into view.

@@ -18,7 +18,7 @@ mod view;
 
 use sqlparser::ast::Ident;
 
-pub use self::error::SqlError;
+pub use self::error::{SqlError, closest};
 use self::{
     error::Fault,
     grant::Grant,

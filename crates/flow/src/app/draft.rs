@@ -9,7 +9,10 @@ use super::{
     Right,
 };
 use crate::{
-    Plan, TallyKind, TooLarge, TypeError, Value, expr::Domain, optimise::optimise, plan::Keys,
+    Plan, TallyKind, TooLarge, TypeError, Value,
+    expr::Domain,
+    optimise::{find_keys, optimise},
+    plan::Keys,
 };
 
 /// An application being put together from columns and [`Plan`]s, checked as it grows.
@@ -20,6 +23,8 @@ pub struct Draft {
     app: App,
     /// The size of all its plans together, which bounds the time that optimising takes.
     plans_size: usize,
+    /// The views that need not run as written.
+    optimised: Vec<RelationId>,
 }
 
 /// What is wrong, and what to do about it.
@@ -30,7 +35,7 @@ const SAME_ID: Fault = ("has by rare chance the same id as another", "give it an
 impl App {
     /// Starts an application with nothing in it.
     pub fn draft() -> Draft {
-        Draft { app: Self::default(), plans_size: 0 }
+        Draft { app: Self::default(), plans_size: 0, optimised: Vec::new() }
     }
 }
 
@@ -70,7 +75,7 @@ impl Draft {
         plan: &Arc<Plan>,
     ) -> Result<RelationId, AppError> {
         let plan = optimise(&self.checked(plan)?, &self.app);
-        self.view_as_written(name, columns, &plan)
+        self.view_as_written(name, columns, &plan).inspect(|&view| self.optimised.push(view))
     }
 
     /// Declares a view that runs exactly this plan, with any scan of a view replaced by its plan.
@@ -128,6 +133,8 @@ impl Draft {
     /// The application.
     pub fn finish(mut self) -> App {
         self.app.digest.take();
+        self.app.fingerprint = Some(self.app.fingerprint());
+        self.optimised.iter().for_each(|&view| find_keys(&mut self.app, view));
         self.app
     }
 

@@ -45,7 +45,7 @@ impl Plan {
 }
 
 /// Balanced, so that many conditions do not make a deep expression.
-fn conjunction(mut conditions: Vec<Expr>) -> Option<Expr> {
+pub(crate) fn conjunction(mut conditions: Vec<Expr>) -> Option<Expr> {
     if conditions.len() <= 1 {
         return conditions.pop();
     }

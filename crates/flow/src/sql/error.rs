@@ -176,7 +176,7 @@ impl From<AppError> for Fault {
 }
 
 /// The known name that `name` is most likely a slip for.
-fn closest<'a>(name: &str, known: &[&'a str]) -> Option<&'a str> {
+pub fn closest<'a>(name: &str, known: &[&'a str]) -> Option<&'a str> {
     let edits_max = name.len().div_ceil(3).min(4);
     let edits = |other: &str| strsim::osa_distance(&name.to_lowercase(), &other.to_lowercase());
     let alike = known.iter().filter(|other| other.len().abs_diff(name.len()) <= edits_max);

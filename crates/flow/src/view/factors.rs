@@ -54,7 +54,7 @@ impl Factors {
             .unwrap_or_else(|| Self { plans: vec![whole], layout: Layout::whole(columns.len()) })
     }
 
-    fn of_plan(app: &App, plan: &Arc<Plan>) -> Self {
+    pub fn of_plan(app: &App, plan: &Arc<Plan>) -> Self {
         let product = match &**plan {
             Plan::Product { left, right } => {
                 Some(Self::of_plan(app, left).times(Self::of_plan(app, right)))

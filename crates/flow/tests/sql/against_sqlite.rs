@@ -28,14 +28,24 @@ const VIEWS_EACH: usize = 4;
 
 #[test]
 fn random_views_agree_with_sqlite() {
-    let sizes: Vec<_> = (0..APPLICATIONS).flat_map(check_application).collect();
+    let sizes: Vec<_> =
+        (0..APPLICATIONS).flat_map(|seed| check_application(seed, Queries::query)).collect();
     let with_several_rows = sizes.iter().filter(|rows| **rows > 1).count();
     println!("{} views, {with_several_rows} with several rows", sizes.len());
     assert!(with_several_rows > sizes.len() / 3, "too few of the views test anything");
 }
 
+#[test]
+fn random_ors_with_common_conditions_agree_with_sqlite() {
+    let check = |seed| check_application(seed, Queries::query_with_ors);
+    let sizes: Vec<_> = (0..APPLICATIONS / 2).flat_map(check).collect();
+    let with_rows = sizes.iter().filter(|rows| **rows > 0).count();
+    println!("{} views, {with_rows} with rows", sizes.len());
+    assert!(with_rows > sizes.len() / 3, "too few of the views test anything");
+}
+
 /// Returns how many rows each view had.
-fn check_application(seed: u64) -> Vec<usize> {
+fn check_application(seed: u64, query: fn(&mut Queries) -> Source) -> Vec<usize> {
     let mut rng = StdRng::seed_from_u64(seed);
     let variables = compile(SCHEMA);
     let data: Vec<_> = variables.relations().map(|(_, each)| random_rows(each, &mut rng)).collect();
@@ -49,7 +59,7 @@ fn check_application(seed: u64) -> Vec<usize> {
     let (mut file, mut expected) = (SCHEMA.to_string(), Vec::new());
     for name in (0..VIEWS_EACH).map(|index| format!("v{index}")) {
         queries.budget = 4;
-        let query = queries.query();
+        let query = query(&mut queries);
         file += &format!("CREATE VIEW {name} AS {};\n", query.sql);
         let rows = ask_sqlite(&sqlite, &name, &query);
         if (1..10).contains(&rows.len()) {

@@ -5,6 +5,7 @@ mod declarations;
 mod drafts;
 mod expressions;
 mod hostile;
+mod joins;
 mod mistakes;
 mod plans;
 mod queries;

@@ -4,7 +4,11 @@
 //! read through `COALESCE`, and `UNION` and `INTERSECT` are never mixed without a subquery.
 
 use driftwood_flow::Type::{self, Bool, Int, Real, Text};
-use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
+use rand::{
+    RngExt,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 
 /// A relation or a query, and its columns.
 #[derive(Clone)]
@@ -44,6 +48,72 @@ impl Queries {
             sql = format!("{sql} {operator} {other}");
         }
         Source { sql, columns }
+    }
+
+    /// A join of two or three sources, by `OR`s whose sides mostly share their equalities.
+    pub fn query_with_ors(&mut self) -> Source {
+        self.budget = 0;
+        let Source { mut sql, mut columns } = self.source();
+        let mut shared = Vec::new();
+        if self.chance(0.3) {
+            sql += &self.left_join(&mut columns);
+        }
+        for _ in 0..self.rng.random_range(1..=2) {
+            let right = self.source();
+            let (a, b) = (self.expr(Int, &columns, 0), self.expr(Int, &right.columns, 0));
+            shared.push([format!("{a} = {b}"), format!("{b} = {a}")]);
+            columns.extend(right.columns);
+            sql += &format!(" CROSS JOIN {}", right.sql);
+        }
+        let (a, b) = (self.expr(Int, &columns, 0), self.expr(Int, &columns, 0));
+        // The last two pairs only look alike, and must not be taken for one condition.
+        let spellings =
+            self.pick(&[["<", ">"], ["<=", ">="], ["<>", "<>"], ["<", "<"], [">=", ">"]]);
+        if self.chance(0.5) {
+            shared.push([format!("{a} {} {b}", spellings[0]), format!("{b} {} {a}", spellings[1])]);
+        }
+        let condition = self.disjunction(&shared, &columns, 2);
+        let condition = match self.rng.random_range(0..10) {
+            0 => format!("NOT {condition}"),
+            1 => format!("{condition} IS NULL"),
+            _ => condition,
+        };
+        let (items, types) = ([0, 1].map(|_| self.expr(Int, &columns, 0)), [Int, Int]);
+        let sql = match self.rng.random_range(0..4) {
+            0 => {
+                let (before, last) = sql.rsplit_once(" CROSS JOIN ").expect("there is a join");
+                format!("{before} JOIN {last} ON {condition}")
+            }
+            _ => format!("{sql} WHERE {condition}"),
+        };
+        let sql = match self.chance(0.2) {
+            true => format!("SELECT COUNT(*) AS c0, MAX({}) AS c1 FROM {sql}", items[1]),
+            false => format!("SELECT {} AS c0, {} AS c1 FROM {sql}", items[0], items[1]),
+        };
+        Source { sql, columns: (0..).map(|index| format!("c{index}")).zip(types).collect() }
+    }
+
+    fn disjunction(&mut self, shared: &[[String; 2]], columns: &Columns, depth: usize) -> String {
+        let mut sides = Vec::new();
+        for _ in 0..self.rng.random_range(2..=3) {
+            let (mut terms, mut deeper) = (Vec::new(), Vec::new());
+            for spellings in shared {
+                match self.rng.random_range(0..20) {
+                    0 => {}
+                    1..4 if depth > 0 => deeper.push(spellings.clone()),
+                    _ => terms.push(self.pick(spellings)),
+                }
+            }
+            if !deeper.is_empty() {
+                terms.push(self.disjunction(&deeper, columns, depth - 1));
+            }
+            if terms.is_empty() || self.chance(0.85) {
+                terms.push(self.expr(Bool, columns, 1));
+            }
+            terms.shuffle(&mut self.rng);
+            sides.push(terms.join(" AND "));
+        }
+        format!("({})", sides.join(" OR "))
     }
 
     fn select(&mut self, types: &[Type]) -> String {

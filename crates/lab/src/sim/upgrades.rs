@@ -58,7 +58,11 @@ impl Shape {
             (has(CAP_IN_ADS), "l.id, l.payload", "l.id, l.cap, l.payload"),
             (live == 1 && has(PRIORITY), "WHERE k.active", "WHERE k.active AND c.priority > 7"),
             (live == 2 && has(TIER), "WHERE k.active", "WHERE k.active AND k.tier < 20"),
-            (live == 3, "WHERE k.active", "WHERE k.active OR c.cap > 20"),
+            (
+                live == 3,
+                "ON k.id = c.contract WHERE k.active",
+                "ON (k.id = c.contract AND k.active) OR (c.cap > 20 AND c.contract = k.id)",
+            ),
             (ads == 1, "i.count < l.cap", "i.count <= l.cap"),
             (
                 ads == 2,

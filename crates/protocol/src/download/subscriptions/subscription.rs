@@ -84,10 +84,12 @@ impl Subscription {
         let source = if is_moving { followed } else { &app }.clone();
         let shape = ViewShape::of(&source, relation).ok_or(DownloadError::Malformed)?;
         if !source.has_edition(course.request().edition()) {
-            // Only a program that was replaced before its first sync may differ so from its course.
+            // An earlier release planned the view in another way, so its pieces mean nothing here.
             if !archive.is_empty() {
-                return Err(DownloadError::Malformed);
+                archive.erase(disk);
+                return Ok(Self::new(disk, holder, source, relation));
             }
+            // The program was replaced before its first sync.
             course = course.moved_to(source.edition(relation), Cursor::default(), false);
         }
         holder.hold_as(relation, &app);

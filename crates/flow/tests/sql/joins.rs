@@ -1,0 +1,144 @@
+//! Joins: keys that are found inside `OR`s, those left without one, and those that are too large.
+
+use std::sync::Arc;
+
+use driftwood_flow::{App, Author, Edit, Key, LargeJoin, Replica, Row};
+use driftwood_lattice::Level;
+
+use crate::{PINECREST, compile, explain};
+
+const SCHEMA: &str = "
+    CREATE TABLE a (id BIGINT PRIMARY KEY, k BIGINT, x BIGINT);
+    CREATE TABLE b (id BIGINT PRIMARY KEY, j BIGINT, y BIGINT);
+    CREATE TABLE c (id BIGINT PRIMARY KEY, h BIGINT, z BIGINT);
+    CREATE TABLE hits (id BIGINT PRIMARY KEY, n COUNTER);";
+
+const EITHER: &str = "SELECT a.id FROM a, b WHERE (a.k = b.id AND x = 1) OR (a.k = b.id AND y = 1)";
+const THREE_WAYS: &str = "SELECT a.id FROM a, c, b WHERE (k = b.id AND j = c.id AND x = 1)
+    OR ((z = 1 AND c.id = j) AND b.id = k) OR (j = c.id AND ((y = 1 AND k = b.id) OR (k = b.id AND y = 2)))";
+
+fn app(query: &str) -> App {
+    compile(&format!("{SCHEMA} CREATE VIEW v AS {query};"))
+}
+
+fn keyless(query: &str) -> Vec<String> {
+    app(query).keyless_joins().into_iter().map(|join| join.sides.join(" with ")).collect()
+}
+
+#[test]
+fn a_key_that_every_side_of_an_or_has_becomes_the_key_of_the_join() {
+    let by_hand = "SELECT a.id FROM a JOIN b ON a.k = b.id WHERE x = 1 OR y = 1";
+    assert_eq!(explain(&app(EITHER), "v"), explain(&app(by_hand), "v"));
+    for query in [
+        THREE_WAYS,
+        "SELECT a.id FROM a JOIN b ON (x = 1 AND k = b.id) OR (b.id = k AND y = 1)",
+        "SELECT a.id FROM a, b WHERE k + 1 = b.id OR (b.id = k + 1 AND y = x)",
+        "SELECT x, COUNT(*) AS n FROM a, b WHERE (k = j AND x = 1) OR (k = j AND y = 1) GROUP BY x",
+        "SELECT a.id FROM a LEFT JOIN hits ON hits.id = a.id, b WHERE (k = j AND n < y) OR (k = j AND x = 1)",
+        "SELECT a.id FROM a, b, hits WHERE (k = j AND x = 1 AND hits.id = y) OR (k = j AND hits.id = y AND n = 1)",
+        &format!("SELECT id FROM c UNION {EITHER}"),
+        &format!("SELECT c.id FROM c JOIN ({EITHER}) e ON e.id = c.h"),
+    ] {
+        assert_eq!(keyless(query), [""; 0], "{}", explain(&app(query), "v"));
+    }
+}
+
+#[test]
+fn a_join_that_is_left_without_a_key_is_named_unless_it_is_never_built_or_has_one_row() {
+    assert_eq!(keyless("SELECT a.id FROM a, b WHERE k = b.id OR x = b.id"), ["a with b"]);
+    assert_eq!(keyless("SELECT a.id FROM a, b WHERE (k = j AND x = 1) OR y = 1"), ["a with b"]);
+    assert_eq!(keyless("SELECT a.id FROM a JOIN b ON k = j JOIN c ON y < z"), ["(a, b) with c"]);
+    assert_eq!(keyless("SELECT x + y AS sum FROM a, b"), ["a with b"]);
+    assert_eq!(keyless("SELECT MAX(x) AS x, MAX(y) AS y FROM a, b"), ["a with b"]);
+    for harmless in [
+        "SELECT x, y FROM a, b",
+        "SELECT COUNT(*) AS n FROM a, b",
+        "SELECT id FROM a JOIN (SELECT MAX(y) AS top FROM b) ON x < top",
+    ] {
+        assert_eq!(keyless(harmless), [""; 0], "{harmless}");
+    }
+}
+
+/// Folders hold these hashes. The numbers are from before any key was looked for inside an `OR`.
+#[test]
+fn finding_a_key_changes_neither_the_version_nor_the_edition() {
+    let hashes = |app: App, view| (app.fingerprint(), app.edition(app.find(view).unwrap()).form);
+    let found =
+        [hashes(compile(PINECREST), "ads"), hashes(app(EITHER), "v"), hashes(app(THREE_WAYS), "v")];
+    let before = [
+        (0x663fddce8fc2499b, 0xa8aaaed4),
+        (0x594dcc85b154ef78, 0xb47d2c35),
+        (0xf1f8c6e733e19bf6, 0xaeaab5e8),
+    ];
+    assert_eq!(found, before);
+}
+
+#[test]
+fn a_view_takes_a_new_edition_if_its_key_changes_what_devices_are_sent() {
+    for (factored, by_hand) in [
+        // Its derivations no longer rest on `y`.
+        ("a, b WHERE k = j OR (k = j AND y = 1)", "a, b WHERE k = j"),
+        // Devices were sent both tables, and are now sent their join.
+        (
+            "a LEFT JOIN hits ON hits.id = a.id, b WHERE (k = j AND n < y) OR (k = j AND x = 1)",
+            "a LEFT JOIN hits ON hits.id = a.id, b WHERE k = j AND (n < y OR x = 1)",
+        ),
+    ] {
+        let [factored, by_hand] =
+            [factored, by_hand].map(|it| app(&format!("SELECT a.id FROM {it}")));
+        assert!(factored.has_edition(by_hand.edition(by_hand.find("v").unwrap())));
+    }
+}
+
+/// Each table has the rows (i, i, i % 2) for i below 4,000, and each of the first 3,000 has a hit.
+fn loaded() -> Replica {
+    let mut replica = Replica::new(Arc::new(compile(SCHEMA)));
+    let find = |name| replica.app().find(name).unwrap();
+    let (tables, hits) = (["a", "b", "c"].map(find), find("hits"));
+    let insert =
+        |table, i: i64| Edit::Insert { table, row: Row::new([i, i, i % 2].map(Into::into)) };
+    let edits = tables.into_iter().flat_map(|table| (0..4_000).map(move |i| insert(table, i)));
+    replica.merge(&replica.prepare(&mut Author::new(1), &Vec::from_iter(edits)).unwrap());
+    (0..3_000).for_each(|id| replica.raise(hits, &Key::from(id), Level { up: 1, down: 0 }));
+    replica.step();
+    replica
+}
+
+#[test]
+fn pairs_are_counted_on_the_rows_that_reach_each_join() {
+    let replica = loaded();
+    let pairs = |query: &str| {
+        let refusal = replica.check_joins(Arc::new(app(query))).run().err();
+        refusal.map(|LargeJoin { rows, pairs, .. }| (rows, pairs))
+    };
+    let cases = [
+        ("SELECT a.id FROM a, b WHERE k < j", Some(([4_000, 4_000], 16_000_000))),
+        ("SELECT a.id FROM a, b WHERE k < j AND k < 1000", None),
+        ("SELECT a.id FROM a JOIN b ON x = y", Some(([4_000, 4_000], 8_000_000))),
+        ("SELECT a.id FROM a JOIN b ON NULLIF(x, 0) = NULLIF(y, 0)", None),
+        ("SELECT a.id FROM a JOIN b ON k = j JOIN c ON y = z", Some(([4_000, 4_000], 8_000_000))),
+        ("SELECT a.id FROM a JOIN b ON k = j AND x < y JOIN c ON y = z", None),
+        ("SELECT a.id FROM a JOIN hits ON x = n", Some(([4_000, 3_000], 6_000_000))),
+        (
+            "SELECT a.id FROM a LEFT JOIN hits ON hits.id = a.id, b WHERE n > 0 AND k + n < j",
+            Some(([3_000, 4_000], 12_000_000)),
+        ),
+        (
+            "SELECT k, j FROM (SELECT k, COUNT(*) AS n FROM a GROUP BY k) JOIN b ON n = y",
+            Some(([4_000, 4_000], 8_000_000)),
+        ),
+        ("SELECT x FROM (SELECT x, COUNT(*) AS n FROM a GROUP BY x), b WHERE n < j", None),
+        ("SELECT a.id, j FROM a, b", None),
+        ("SELECT a.id, j FROM a, b UNION SELECT h, z FROM c", Some(([4_000, 4_000], 16_000_000))),
+        // Two rows meet two, but a device is sent a derivation for each pair that they come from.
+        ("SELECT x FROM a INTERSECT SELECT y FROM b", None),
+        (
+            "SELECT x FROM a INTERSECT SELECT y FROM b; GRANT SELECT ON v TO phone",
+            Some(([4_000, 4_000], 8_000_000)),
+        ),
+        (EITHER, None),
+    ];
+    for (query, expected) in cases {
+        assert_eq!(pairs(query), expected, "{query}");
+    }
+}
