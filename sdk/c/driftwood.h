@@ -184,8 +184,11 @@ typedef struct DriftwoodChange {
 typedef struct DriftwoodSyncReport {
   // Every earlier write is on two edges' disks. If not, the edge has them, but is cut off.
   bool safe;
-  // Every subscription is as current as the edge's. If not, the edge is catching up.
+  // Every subscription is as current as the edge's. If not, the edge is catching up, or see `denied`.
   bool current;
+  // Syncing again will not make it current: the token's role is unknown to the cluster, or may
+  // not read something that the device has subscribed to.
+  bool denied;
   // Bytes sent, with TLS and HTTP.
   uint64_t bytes_up;
   // Bytes received, likewise.

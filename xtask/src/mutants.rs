@@ -17,8 +17,8 @@ use crate::shell::{self, cargo};
 
 const SWITCH: &str = "DRIFTWOOD_MUTANT";
 const TEST: &str = "test --no-fail-fast --package driftwood-lab --package driftwood-edge \
-                    --package driftwood-protocol --package driftwood-store \
-                    --lib --test lab --test edge --test device --test download";
+                    --package driftwood-protocol --package driftwood-store --package driftwood-flow \
+                    --lib --test lab --test edge --test device --test download --test sql";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

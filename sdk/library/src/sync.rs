@@ -16,8 +16,11 @@ use crate::{bell::Bell, error::Result};
 pub struct SyncReport {
     /// Every earlier write is on two edges' disks. If not, the edge has them, but is cut off.
     pub safe: bool,
-    /// Every subscription is as current as the edge's. If not, the edge is catching up.
+    /// Every subscription is as current as the edge's. If not, the edge is catching up, or see `denied`.
     pub current: bool,
+    /// Syncing again will not make it current: the token's role is unknown to the cluster, or may
+    /// not read something that the device has subscribed to.
+    pub denied: bool,
     /// Bytes sent, with TLS and HTTP.
     pub bytes_up: u64,
     /// Bytes received, likewise.
@@ -141,7 +144,7 @@ impl Board {
 
 impl From<driftwood::SyncReport> for SyncReport {
     fn from(report: driftwood::SyncReport) -> Self {
-        let driftwood::SyncReport { safe, current, bytes_up, bytes_down, .. } = report;
-        Self { safe, current, bytes_up, bytes_down }
+        let driftwood::SyncReport { safe, current, denied, bytes_up, bytes_down, .. } = report;
+        Self { safe, current, denied: denied.is_some(), bytes_up, bytes_down }
     }
 }

@@ -95,8 +95,10 @@ namespace Driftwood
     {
         /// <summary>Every earlier write is on two edges' disks. If not, the edge has them, but is cut off.</summary>
         public bool Safe { get; internal set; }
-        /// <summary>Every subscription is as current as the edge's. If not, the edge is catching up.</summary>
+        /// <summary>Every subscription is as current as the edge's. If not, the edge is catching up, or see Denied.</summary>
         public bool Current { get; internal set; }
+        /// <summary>Syncing again will not make it current: the role is unknown, or may not read a subscription.</summary>
+        public bool Denied { get; internal set; }
         public ulong BytesUp { get; internal set; }
         public ulong BytesDown { get; internal set; }
     }

@@ -41,6 +41,11 @@ pub enum Action {
         /// The variable or view.
         name: String,
     },
+    /// Stop holding a variable or view, and forget its rows.
+    Unsubscribe {
+        /// The variable or view.
+        name: String,
+    },
     /// Print the rows of a variable or view.
     List {
         /// The variable or view.
@@ -93,6 +98,13 @@ impl Action {
                 device.subscribe(&name)?;
                 let text = format!("Subscribed to {name}. The next sync fills it.");
                 Ok(Answer::new(text, json!({ "subscribed": name })))
+            }
+            Self::Unsubscribe { name } => {
+                device.unsubscribe(&name)?;
+                Ok(Answer::new(
+                    format!("Unsubscribed from {name}."),
+                    json!({ "unsubscribed": name }),
+                ))
             }
             Self::List { name, limit } => list(device, &name, limit.unwrap_or(usize::MAX)),
             Self::Get { name, key } => get(device, &name, key.as_deref()),

@@ -27,7 +27,10 @@ pub fn run(folder: &Folder, at: Option<&str>) -> Result<Answer> {
     let (up, down, took) = (DecimalBytes(*bytes_up), DecimalBytes(*bytes_down), started.elapsed());
     let shortfall = shortfall(&report);
     let verdict = if shortfall.is_none() { "Safe and current" } else { "Unfinished" };
-    let text = format!("{verdict}: {up} up and {down} down at {edge}, in {took:.0?}.");
+    let mut text = format!("{verdict}: {up} up and {down} down at {edge}, in {took:.0?}.");
+    if let Some(denial) = &report.denied {
+        text += &format!("\nNot current: {denial}.");
+    }
     let mut answer = Answer::new(text, json!(report));
     answer.shortfall = shortfall;
     Ok(answer)
@@ -37,8 +40,10 @@ pub fn run(folder: &Folder, at: Option<&str>) -> Result<Answer> {
 pub fn in_background(device: &Device, interval: Duration) -> BackgroundSync {
     let mut before = None;
     device.sync_in_background(interval, move |outcome| {
-        let trouble =
-            outcome.map_or_else(|it| Some(it.to_string()), |it| shortfall(&it).map(Into::into));
+        let trouble = match outcome {
+            Ok(report) => report.denied.clone().or_else(|| shortfall(&report).map(Into::into)),
+            Err(error) => Some(error.to_string()),
+        };
         if trouble != before {
             eprintln!("{}", trouble.as_deref().unwrap_or("Synced again."));
         }
@@ -51,6 +56,9 @@ fn shortfall(report: &SyncReport) -> Option<&'static str> {
         (true, true) => None,
         (false, _) => {
             Some("the writes are saved but not yet safe, as the edge is cut off; sync again later")
+        }
+        (true, false) if report.denied.is_some() => {
+            Some("the writes are safe, but the token's role lacks a right that the device needs")
         }
         (true, false) => Some("the edge is catching up and sent no views; sync again later"),
     }

@@ -26,8 +26,10 @@ pub struct SyncReport {
     pub edge: String,
     /// Every write made before the sync is safe. If not, the edge has them, but is cut off.
     pub safe: bool,
-    /// Every subscription is as current as the edge's. If not, the edge is catching up.
+    /// Every subscription is as current as the edge's. If not, the edge is catching up, or see `denied`.
     pub current: bool,
+    /// Why no edge would make the device current: its role is unknown, or may not read a subscription.
+    pub denied: Option<String>,
     /// How many times an edge was tried.
     pub attempts: u32,
     /// Bytes sent, with TLS and HTTP, in all attempts.
@@ -144,7 +146,7 @@ impl<'a> Run<'a> {
                 return served.map(|(edge, outcome)| self.report(edge, outcome)).ok_or(failure);
             }
             match self.attempt(&edge) {
-                Ok(outcome) if outcome.safe && outcome.current => {
+                Ok(outcome) if outcome.safe && (outcome.current || outcome.denied) => {
                     if outcome.stranded {
                         lock(edges).leave(&edge, None);
                     }
@@ -242,9 +244,11 @@ impl<'a> Run<'a> {
         Err(connection.unavailable("syncing was stopped"))
     }
 
-    fn report(&self, edge: String, Outcome { safe, current, .. }: Outcome) -> SyncReport {
+    fn report(&self, edge: String, Outcome { safe, current, denied, .. }: Outcome) -> SyncReport {
+        let denial = denied.then(|| self.device.state().core().ok()?.denial()).flatten();
+        let denied = denial.map(|denial| denial.to_string());
         let (bytes_up, bytes_down) = (self.meter.bytes_up(), self.meter.bytes_down());
-        SyncReport { edge, safe, current, attempts: self.attempts, bytes_up, bytes_down }
+        SyncReport { edge, safe, current, denied, attempts: self.attempts, bytes_up, bytes_down }
     }
 }
 

@@ -40,3 +40,22 @@ pub enum DeviceError {
     #[error(transparent)]
     Disk(#[from] OpenError),
 }
+
+/// Why no sync can make a device current. Its writes, and its other subscriptions, still go through.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Denial {
+    /// The token's role is in no grant.
+    #[error("the application grants nothing to the role `{0}`; use a token with another role")]
+    UnknownRole(String),
+    /// A subscription is to something that the role has no right to, or that the cluster lacks.
+    #[error(
+        "the cluster's SQL file does not let the role `{role}` read `{relation}`; \
+         unsubscribe, use another token, or apply a file that grants it"
+    )]
+    MayNotRead {
+        /// The token's role.
+        role: String,
+        /// The name of the variable or view.
+        relation: String,
+    },
+}

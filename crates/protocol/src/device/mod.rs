@@ -23,7 +23,7 @@ mod session;
 mod status;
 mod stream;
 
-pub use error::DeviceError;
+pub use error::{Denial, DeviceError};
 pub use replica::{Device, Identity};
 pub use session::{Exchange, Outcome, Session};
 pub use status::{Stage, Status, WriteId};

@@ -7,7 +7,7 @@
 use driftwood_flow::RelationId;
 
 use super::{
-    Device, DeviceError, WriteId, allowance, divergence::Divergence, homing::Folding,
+    Denial, Device, DeviceError, WriteId, allowance, divergence::Divergence, homing::Folding,
     stream::Stream,
 };
 use crate::{
@@ -56,6 +56,8 @@ pub struct Outcome {
     pub safe: bool,
     /// Every subscription is as current as the edge's.
     pub current: bool,
+    /// It is not current only because of a [`Denial`], so no other edge would do better.
+    pub denied: bool,
     /// The home has long failed to fold, and this edge offers no other: use another edge next time.
     pub stranded: bool,
 }
@@ -112,6 +114,16 @@ impl Device {
     fn readable(&self) -> Vec<RelationId> {
         let app = self.subscriptions.followed();
         self.subscribed().filter(|&relation| app.may_read(&self.role, relation)).collect()
+    }
+
+    /// What keeps this device from being current at any edge with the version that it follows.
+    pub fn denial(&self) -> Option<Denial> {
+        let (followed, role) = (self.subscriptions.followed(), self.role.clone());
+        if !followed.roles().contains(role.as_str()) {
+            return Some(Denial::UnknownRole(role));
+        }
+        let relation = self.subscribed().find(|&it| !followed.may_read(&role, it))?;
+        Some(Denial::MayNotRead { role, relation: self.app[relation].name.clone() })
     }
 
     /// How many of the first `updates` go in one batch. Those that the cluster's version does not
@@ -285,6 +297,7 @@ impl Device {
 
     fn end_sync(&mut self, now_ms: u64, session: &Session, reply: &SyncReply) -> Outcome {
         let is_ahead = reply.version.as_ref().is_some_and(|it| it.id() < self.followed_id());
+        let is_denied = self.denial().is_some();
         let record = &mut self.record;
         if is_ahead {
             record.version_doubt.turned_away(now_ms);
@@ -304,8 +317,9 @@ impl Device {
             record.outbox.close();
         }
         let safe = record.outbox.is_safe_through(session.goal);
-        let current = session.downloads.is_empty() && !session.is_edge_behind;
-        if current {
+        let is_served = session.downloads.is_empty() && !session.is_edge_behind;
+        let (current, denied) = (is_served && !is_denied, is_served && is_denied);
+        if is_served {
             record.divergence = Divergence::default();
         } else if session.is_edge_behind {
             record.divergence.turned_away(now_ms);
@@ -313,6 +327,6 @@ impl Device {
         if safe && current {
             record.last_sync_ms = Some(now_ms);
         }
-        Outcome { safe, current, stranded: record.homing.has_long_stalled(now_ms) }
+        Outcome { safe, current, denied, stranded: record.homing.has_long_stalled(now_ms) }
     }
 }

@@ -188,6 +188,36 @@ fn a_phone_shows_the_old_edition_until_the_new_is_whole_and_across_restarts() {
 }
 
 #[test]
+fn a_view_whose_sql_now_gives_another_edition_is_fetched_again_and_no_write_is_lost() {
+    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    phone.sync(&mut cluster, 0);
+    phone.show(2, 3);
+    // A later release that plans the stored SQL differently sees the same as if that had changed.
+    let (was, now) = ("k.id = c.contract", "k.id = c.cap - 9 ");
+    for record in phone.disk.0.values_mut() {
+        if let Some(at) = record.windows(was.len()).position(|it| it == was.as_bytes()) {
+            record[at..at + was.len()].copy_from_slice(now.as_bytes());
+        }
+    }
+    phone.restart();
+    cluster.apply(0, file(was, now, ""));
+    assert!(is_whole(phone.sync(&mut cluster, 0)));
+    assert_eq!((phone.ids("ads"), cluster.settled_count(2)), (vec![1], 3));
+}
+
+#[test]
+fn a_phone_is_not_current_while_it_holds_a_view_that_its_role_has_lost() {
+    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    phone.sync(&mut cluster, 0);
+    cluster.apply(0, file("GRANT SELECT ON ads TO phone;", "", ""));
+    phone.show(2, 3);
+    let Outcome { safe, current, denied, .. } = phone.sync(&mut cluster, 0);
+    assert_eq!((safe, current, denied, phone.ids("ads")), (true, false, true, vec![1, 2]));
+    cluster.apply(0, APP.clone());
+    assert!(is_whole(phone.sync(&mut cluster, 0)));
+}
+
+#[test]
 fn a_new_edition_does_not_bring_back_a_row_from_an_edge_that_lacks_its_removal() {
     let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
     cluster.cut_off.insert(2);
