@@ -6,7 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use driftwood::flow::{App, Change, Content, Definition, Grant, Limits, RelationId, Right};
+use driftwood::flow::{
+    App, Change, Content, Definition, Grant, JoinName, Limits, RelationId, Right,
+};
 use driftwood_edge::{api::RelationSchema, cluster::OPERATOR_ROLE};
 use indicatif::HumanCount;
 use serde_json::json;
@@ -33,8 +35,10 @@ pub fn run(options: &Options) -> Result<()> {
         let (new_name, old_name) = (options.app.display(), old.display());
         let changes =
             app.changes_from(&load(old)?).map_err(|why| why.in_file(new_name.to_string()))?;
-        let text = format!("{}\n\n{new_name} may follow {old_name}.", changes_text(&changes));
-        return Answer::new(text, json!({ "changes": changes_json(&changes) })).print(options.json);
+        let verdict = format!("{new_name} may follow {old_name}.");
+        let text = [vec![changes_text(&changes)], warnings(&app), vec![verdict]].concat();
+        let json = json!({ "changes": changes_json(&changes), "warnings": warnings(&app) });
+        return Answer::new(text.join("\n\n"), json).print(options.json);
     }
     let relations: Vec<_> =
         app.relations().map(|(id, _)| RelationSchema::new(&app, id, OPERATOR_ROLE)).collect();
@@ -58,7 +62,8 @@ pub fn run(options: &Options) -> Result<()> {
         }
         json_relations.push(json);
     }
-    if !app.grants().iter().any(|grant| grant.role == OPERATOR_ROLE) {
+    sections.extend(warnings(&app));
+    if !app.roles().contains(OPERATOR_ROLE) {
         sections.push(format!(
             "The role {OPERATOR_ROLE} has no rights, so this command can read and write nothing.\n\
              Add `GRANT ALL ON ... TO {OPERATOR_ROLE};`."
@@ -70,7 +75,12 @@ pub fn run(options: &Options) -> Result<()> {
 
     let grants: Vec<_> = grants.iter().map(|grant| grant_json(&app, grant)).collect();
     let fingerprint = format!("{:016x}", app.fingerprint());
-    let json = json!({ "fingerprint": fingerprint, "relations": json_relations, "grants": grants });
+    let json = json!({
+        "fingerprint": fingerprint,
+        "relations": json_relations,
+        "grants": grants,
+        "warnings": warnings(&app),
+    });
     Answer::new(sections.join("\n\n"), json).print(options.json)
 }
 
@@ -79,6 +89,18 @@ pub fn load(path: &Path) -> Result<App> {
     let name = path.display().to_string();
     let sql = fs::read_to_string(path).with_context(|| format!("cannot read {name}"))?;
     Ok(App::from_sql(&sql).map_err(|mistake| mistake.in_file(name))?)
+}
+
+/// What is valid in `app`, but may stop a cluster once its tables grow.
+pub fn warnings(app: &App) -> Vec<String> {
+    let warning = |JoinName { view, sides: [left, right] }| {
+        format!(
+            "warning: `{view}` joins {left} and {right} without a key, so it compares every pair \
+             of their rows. Add an equality between the two, or write each side of an OR as one \
+             side of a UNION."
+        )
+    };
+    app.keyless_joins().into_iter().map(warning).collect()
 }
 
 /// The plan of an upgrade, as a table.

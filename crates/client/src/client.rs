@@ -10,7 +10,9 @@ use rand::seq::IteratorRandom;
 
 use crate::{
     Error, Profile,
-    api::{Charter, Digests, Doubts, EdgeStatus, Health, Schema, SealRequest, Testimony},
+    api::{
+        AmendQuery, Charter, Digests, Doubts, EdgeStatus, Health, Schema, SealRequest, Testimony,
+    },
     endpoint::Endpoint,
     tokens::Tokens,
 };
@@ -110,7 +112,13 @@ impl Client {
 
     /// Merges `charter` into one edge's, from where it spreads. Needs the role `administrator`.
     pub fn amend(&mut self, charter: &Charter) -> Result<Testimony, Error> {
-        self.retrying(|client| client.endpoint.post("/v1/charter", charter))
+        self.amend_with(charter, AmendQuery::default())
+    }
+
+    /// The same as [`Self::amend`], but by force, or as a trial.
+    pub fn amend_with(&mut self, charter: &Charter, query: AmendQuery) -> Result<Testimony, Error> {
+        let path = format!("/v1/charter?force={}&dry_run={}", query.force, query.dry_run);
+        self.retrying(|client| client.endpoint.post(&path, charter))
     }
 
     /// Seals a ledger that the edge keeps. Needs the role `administrator`.

@@ -32,7 +32,7 @@ pub struct ServeOptions {
     pub listen: Option<SocketAddr>,
 
     /// Where to listen for other edges [default: as the cluster file says].
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", requires = "cluster")]
     pub listen_peers: Option<SocketAddr>,
 
     /// The most that the database may grow to. Beyond it, writes fail as on a full disk.

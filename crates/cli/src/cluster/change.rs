@@ -10,7 +10,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use driftwood_client::{Client, Error, Profile, api::ErrorCode};
+use driftwood_client::{
+    Client, Error, Profile,
+    api::{AmendQuery, ErrorCode},
+};
 use driftwood_edge::cluster::ClusterFolder;
 use driftwood_lattice::Lattice;
 use driftwood_protocol::{Charter, EdgeId, Goal, Progress, Steward, Testimony};
@@ -88,7 +91,8 @@ impl Change {
         loop {
             self.learn(steward.charter())?;
             let audience = steward.audience();
-            let testimonies = self.ask(audience, |client| client.amend(steward.charter()))?;
+            let testimonies = self
+                .ask(audience, |client| client.amend_with(steward.charter(), AmendQuery::RELAY))?;
             let progress = steward.hear(&Vec::from_iter(testimonies.into_iter().map(|it| it.1)))?;
             self.learn(steward.charter())?;
             if let Progress::Newcomers(edges) = &progress {
@@ -104,7 +108,8 @@ impl Change {
 
     /// Gives its charter to `edges`, and takes in what those that answer know.
     pub fn amend(&mut self, edges: impl IntoIterator<Item = EdgeId>) -> Result<Vec<Testimony>> {
-        let answers = self.ask(edges, |client| client.amend(&self.charter))?;
+        let answers =
+            self.ask(edges, |client| client.amend_with(&self.charter, AmendQuery::RELAY))?;
         answers.iter().try_for_each(|(_, testimony)| self.learn(&testimony.charter))?;
         Ok(answers.into_iter().map(|(_, testimony)| testimony).collect())
     }

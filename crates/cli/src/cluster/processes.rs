@@ -26,7 +26,8 @@ const STOP_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Dropping it stops every edge, and waits for them.
 pub struct Processes {
-    app: PathBuf,
+    /// The SQL file that the next edge is started with.
+    pub app: PathBuf,
     folder: ClusterFolder,
     /// When the folder's list of files had last changed, as of its last reading.
     changed_at: Option<SystemTime>,

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use driftwood_client::api::AmendQuery;
 use driftwood_protocol::EdgeId;
 use serde_json::json;
 
@@ -68,8 +69,9 @@ impl RevokeOptions {
         );
         change.learn(&charter)?;
         let mut unheard = BTreeSet::from_iter(charter.layout.edges());
-        let answers =
-            change.ask(unheard.clone(), |client| client.amend(&change.charter).map(drop))?;
+        let answers = change.ask(unheard.clone(), |client| {
+            client.amend_with(&change.charter, AmendQuery::RELAY).map(drop)
+        })?;
         ensure!(
             !answers.is_empty(),
             "no edge answers, so nothing has changed; see `driftwood status`"

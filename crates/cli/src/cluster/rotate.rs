@@ -5,7 +5,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use driftwood_client::{Client, Error, api::ErrorCode};
+use driftwood_client::{
+    Client, Error,
+    api::{AmendQuery, ErrorCode},
+};
 use driftwood_edge::cluster::SealStep;
 use driftwood_protocol::{EdgeId, Keys};
 use serde_json::json;
@@ -114,7 +117,9 @@ fn amend_keys(change: &mut Change, amend: impl FnOnce(&mut Keys)) -> Result<()> 
     let mut charter = change.charter.clone();
     amend(&mut charter.keys);
     change.learn(&charter)?;
-    tell_all(change, "learn of the keys", |client, _| client.amend(&change.charter).map(drop))
+    tell_all(change, "learn of the keys", |client, _| {
+        client.amend_with(&change.charter, AmendQuery::RELAY).map(drop)
+    })
 }
 
 fn give_credentials(change: &Change) -> Result<()> {

@@ -1,8 +1,12 @@
-//! `driftwood token`. It needs the cluster's signing key, and no network.
+//! `driftwood token`. It needs the cluster's signing key, and the network only for a role that
+//! the cluster's folder has not heard of.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use driftwood::flow::{App, closest};
+use driftwood_client::Client;
+use driftwood_edge::cluster::{ADMINISTRATOR_ROLE, ClusterFolder, MONITOR_ROLE, OPERATOR_ROLE};
 use driftwood_protocol::LedgerId;
 use rand::seq::IteratorRandom;
 use serde_json::json;
@@ -10,6 +14,8 @@ use serde_json::json;
 use crate::{answer::Answer, text::counted};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
+/// The roles that need no grant.
+const BUILT_IN_ROLES: [&str; 3] = [ADMINISTRATOR_ROLE, MONITOR_ROLE, OPERATOR_ROLE];
 
 /// The options of `driftwood token`.
 #[derive(clap::Args)]
@@ -23,6 +29,9 @@ pub struct TokenOptions {
     /// The role, as GRANT names it.
     #[arg(long)]
     role: String,
+    /// Do not check the role: it is in a SQL file that is still to be applied.
+    #[arg(long)]
+    force: bool,
     /// For how many days it is good.
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     days: u32,
@@ -42,7 +51,7 @@ pub struct TokenOptions {
 
 impl TokenOptions {
     pub fn run(self) -> Result<()> {
-        let Self { subject, role, days, home, save, cluster, json } = self;
+        let Self { subject, role, force, days, home, save, cluster, json } = self;
         let folder = super::open_folder(cluster.as_deref())?;
 
         let ledgers = folder.file().ledgers.ledgers().len() as u16;
@@ -54,7 +63,11 @@ impl TokenOptions {
             home < ledgers,
             "there is no ledger {home}: the cluster has {ledgers}, from 0"
         );
-        let token = folder.signer()?.mint(&subject, &role, home, DAY * days);
+        let signer = folder.signer()?;
+        if !force {
+            check_role(&folder, &role)?;
+        }
+        let token = signer.mint(&subject, &role, home, DAY * days);
         let Some(file) = save else {
             return Answer::new(&token, json!({ "token": token })).print(json);
         };
@@ -64,4 +77,38 @@ impl TokenOptions {
             format!("{shown} is the profile of {subject}, with the role {role}, for {days}.");
         Answer::new(text, json!({ "profile": file })).print(json)
     }
+}
+
+fn check_role(folder: &ClusterFolder, role: &str) -> Result<()> {
+    let noted = folder.in_force().map(Arc::new);
+    if BUILT_IN_ROLES.contains(&role) || noted.iter().any(|app| app.roles().contains(role)) {
+        return Ok(());
+    }
+    // A file that adds the role may have been applied from elsewhere.
+    let Some(app) = ask_for_application(folder).or(noted) else {
+        eprintln!("warning: no edge answers, so the role `{role}` was not checked");
+        return Ok(());
+    };
+    let mut roles = app.roles();
+    roles.extend(BUILT_IN_ROLES);
+    if roles.contains(role) {
+        return Ok(());
+    }
+    let roles = Vec::from_iter(roles);
+    let guess = closest(role, &roles).map(|it| format!("; did you mean `{it}`?"));
+    bail!(
+        "there is no role `{role}`{}\nThe roles are {}. For one that a later SQL file adds, use --force",
+        guess.as_deref().unwrap_or("."),
+        roles.join(", ")
+    )
+}
+
+/// The application in force at one of a few edges, if any of them answers.
+fn ask_for_application(folder: &ClusterFolder) -> Option<Arc<App>> {
+    let client = Client::new(&folder.administrator().ok()?).ok()?;
+    let mut client = client.with_patience(Duration::ZERO);
+    // One that is catching up may know only the file that it was started with.
+    let app = client.ready().and_then(|_| client.charter()).ok()?.versions.current()?.app;
+    _ = folder.note_in_force(&app);
+    Some(app)
 }

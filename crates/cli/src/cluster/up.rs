@@ -3,11 +3,15 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
-    sync::mpsc::{self, Receiver},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use driftwood::App;
 use driftwood_client::Client;
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -17,6 +21,7 @@ use super::processes::Processes;
 use crate::{
     answer::Answer,
     check,
+    operator::apply::{self, Started},
     table::table,
     text::{counted, program, shell_word},
 };
@@ -44,19 +49,27 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    check::load(&options.app)?;
-    let app = options.app.canonicalize()?;
+    let app = Arc::new(check::load(&options.app)?);
+    let file = options.app.canonicalize()?;
     let (folder, _lock) = open_folder(&std::path::absolute(&options.cluster)?, options.edges)?;
     let (interrupt, interrupts) = mpsc::sync_channel(1);
     ctrlc::set_handler(move || _ = interrupt.try_send(()))?;
 
-    let mut processes = Processes::start(&app, &folder)?;
+    // An edge with an empty disk joins only if its file has been applied. So edges are started with
+    // a copy of the last such file, which nobody edits.
+    let copy = folder.started_with_path();
+    let has_data = (0..folder.file().ledgers.edge_count()).any(|it| folder.data_path(it).exists());
+    let first_file = if has_data && copy.exists() { &copy } else { &file };
+    let mut processes = Processes::start(first_file, &folder)?;
     wait_until_ready(&folder, &mut processes, &interrupts)?;
-    how_to_connect(&app, &folder, &processes).print(options.json)?;
+    let started = apply::at_start(&folder, &app, &options.app)?;
+    folder.note_start(&app, &started.version.app)?;
+    processes.app.clone_from(&copy);
+    how_to_connect(&app, &file, &started, &folder, &processes).print(options.json)?;
     while interrupts.recv_timeout(POLL).is_err() {
         while let Some((seat, status)) = processes.reap() {
             let (log, app, cluster) =
-                (processes.log_path(seat), shell_word(&app), shell_word(folder.path()));
+                (processes.log_path(seat), shell_word(&copy), shell_word(folder.path()));
             let text = format!(
                 "Edge {seat} has died ({status}). Its log is {}. To run it again, in another terminal:\n  \
                  {} serve {app} --cluster {cluster} --edge {seat}",
@@ -144,7 +157,13 @@ fn wait_until_ready(
     Ok(())
 }
 
-fn how_to_connect(app: &Path, folder: &ClusterFolder, processes: &Processes) -> Answer {
+fn how_to_connect(
+    app: &App,
+    file: &Path,
+    Started { version, plan }: &Started,
+    folder: &ClusterFolder,
+    processes: &Processes,
+) -> Answer {
     let url = |seat: u16| folder.file().edges[usize::from(seat)].url();
     let (profile, count) = (folder.operator_profile_path(), processes.running().len());
     let rows = processes.running().map(|(seat, id)| [seat.to_string(), url(seat), id.to_string()]);
@@ -152,9 +171,21 @@ fn how_to_connect(app: &Path, folder: &ClusterFolder, processes: &Processes) -> 
     if count > EDGES_LISTED_MAX {
         edges += &format!("\n… and {} more", count - EDGES_LISTED_MAX);
     }
+    let is_in_force = version.app.digest() == app.digest();
+    let served = match is_in_force {
+        true => file.display().to_string(),
+        false => format!(
+            "version {}, which was applied after {}.\nTo go back, `driftwood apply` that file",
+            version.id(),
+            file.display()
+        ),
+    };
+    let applied = plan.iter().map(|plan| format!("Applied the edited file. {plan}"));
+    let warnings = check::warnings(&version.app);
+    let sections = Vec::from_iter(applied.chain(warnings.clone()).chain([edges])).join("\n\n");
     let text = format!(
-        "{edges}\n\n\
-         Ready: {count} serving {app}.\n\
+        "{sections}\n\n\
+         Ready: {count} serving {served}.\n\
          Keys, data and logs are in {cluster}. In another terminal:\n\n  \
          export DRIFTWOOD_PROFILE={profile}\n  \
          {driftwood} status --wait 10\n  \
@@ -164,7 +195,6 @@ fn how_to_connect(app: &Path, folder: &ClusterFolder, processes: &Processes) -> 
          curl --cacert {ca} -H \"Authorization: Bearer $TOKEN\" {first}/v1/digests\n\n\
          Ctrl-C stops every edge.",
         count = counted(count, "edge"),
-        app = app.display(),
         cluster = shell_word(folder.path()),
         profile = shell_word(&profile),
         driftwood = program(),
@@ -174,8 +204,14 @@ fn how_to_connect(app: &Path, folder: &ClusterFolder, processes: &Processes) -> 
     let edges = processes
         .running()
         .map(|(seat, id)| json!({ "edge": seat, "url": url(seat), "process": id }));
-    Answer::new(
-        text,
-        json!({ "event": "ready", "profile": profile, "edges": Vec::from_iter(edges) }),
-    )
+    let json = json!({
+        "event": "ready",
+        "profile": profile,
+        "edges": Vec::from_iter(edges),
+        "version": version.id().to_string(),
+        "applied": plan.is_some(),
+        "file_in_force": is_in_force,
+        "warnings": warnings,
+    });
+    Answer::new(text, json)
 }

@@ -5,14 +5,19 @@
 
 use std::{
     collections::BTreeMap,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use driftwood_client::{Client, Profile, api::EdgeStatus};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use driftwood::App;
+use driftwood_client::{
+    Client, Error, Profile,
+    api::{AmendQuery, EdgeStatus, ErrorCode},
+};
+use driftwood_edge::cluster::ClusterFolder;
 use driftwood_lattice::Lattice;
 use driftwood_protocol::{Charter, Proposal, Version, VersionId, Versions};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -26,15 +31,20 @@ use crate::{
 };
 
 const PAUSE: Duration = Duration::from_millis(100);
+/// For a file that a cluster is started with to reach all its edges.
+const START_WAIT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Options {
     /// The new SQL file: the whole application, as it should be.
     #[arg(value_name = "APP.sql")]
     app: PathBuf,
-    /// Print the plan, and change nothing.
+    /// Print the plan, make the checks, and change nothing.
     #[arg(long)]
     dry_run: bool,
+    /// Apply it even if one of its joins is too large for the present data.
+    #[arg(long)]
+    force: bool,
     /// How long to wait for every edge that answers to have it.
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     wait: Duration,
@@ -56,7 +66,7 @@ pub fn run(options: &Options) -> Result<()> {
     let (app, profile) = (Arc::new(check::load(&options.app)?), options.access.administrator()?);
     let (versions, seat) = gather(&profile)?;
     let base = base(&versions, options.after.as_deref())?;
-    let proposal = versions.propose(app, &base);
+    let proposal = versions.propose(app.clone(), &base);
     let proposal = proposal.map_err(|reason| reason.in_file(options.app.display().to_string()))?;
     let is_new = proposal.versions != versions;
     let Proposal { version, changes, rivals, .. } = &proposal;
@@ -65,10 +75,22 @@ pub fn run(options: &Options) -> Result<()> {
         "version": version.to_string(),
         "changes": check::changes_json(changes),
         "rivals": Vec::from_iter(rivals.iter().map(|(id, _)| id.to_string())),
+        "warnings": check::warnings(&app),
         "applied": !options.dry_run,
     });
-    let plan = describe(&proposal, base.id(), is_new);
+    let plan = [vec![describe(&proposal, base.id(), is_new)], check::warnings(&app)];
+    let plan = plan.concat().join("\n\n");
+    let query = AmendQuery { force: options.force, dry_run: options.dry_run };
     if options.dry_run {
+        match hand_over(&profile, seat, &proposal, query) {
+            // An operator may see the plan, but only an administrator may have an edge try it.
+            Err(Error::Refused { code: ErrorCode::Forbidden, .. }) => {
+                eprintln!(
+                    "The sizes of joins were not checked: that needs the role `administrator`."
+                );
+            }
+            tried => tried?,
+        }
         return Answer::new(format!("{plan}\n\nNothing was applied."), json)
             .print(options.access.json);
     }
@@ -76,9 +98,12 @@ pub fn run(options: &Options) -> Result<()> {
         Answer::new(format!("{plan}\n"), json!(null)).print(false)?;
     }
 
-    let charter = Charter { versions: proposal.versions.clone(), ..Charter::default() };
-    Client::starting_at(&profile, seat)?.amend(&charter)?;
+    hand_over(&profile, seat, &proposal, query)?;
     let Spread { having, lacking, silent } = watch(&profile, *version, options.wait)?;
+    if let Some(folder) = options.access.folder() {
+        // Only a note for `driftwood token`, which asks an edge about a role that is not in it.
+        _ = folder.note_in_force(&app);
+    }
     let mut text = format!("Version {version} is in force at {}.", counted(having.len(), "edge"));
     if !silent.is_empty() {
         text += &format!(" Those that are down take it when they are back: {silent:?}.");
@@ -93,10 +118,54 @@ pub fn run(options: &Options) -> Result<()> {
     answer.conclude(options.access.json)
 }
 
+/// The version that a cluster runs, once it has been started with a SQL file.
+pub struct Started {
+    pub version: Version,
+    /// What applying the file did, if it was an edit.
+    pub plan: Option<String>,
+}
+
+/// Applies the file that the cluster in `folder` has just been started with, if it is an edit.
+pub fn at_start(folder: &ClusterFolder, app: &Arc<App>, file: &Path) -> Result<Started> {
+    let profile =
+        folder.administrator().or_else(|_| Profile::load(&folder.operator_profile_path()))?;
+    let (versions, seat) = gather(&profile)?;
+    let base = base(&versions, None)?;
+    if !folder.is_edit(app, &versions) {
+        return Ok(Started { version: base, plan: None });
+    }
+    let refused = |reason: String| {
+        anyhow!(
+            "{} cannot follow version {}, which the cluster's data is under: {reason}.\n\
+             Mend the file, undo the edit, or start afresh with another --cluster",
+            file.display(),
+            base.id(),
+        )
+    };
+    let proposal = versions.propose(app.clone(), &base);
+    let proposal = proposal.map_err(|why| refused(format!("{}; {}", why.message, why.help)))?;
+    hand_over(&profile, seat, &proposal, AmendQuery::default())
+        .map_err(|error| refused(error.to_string()))?;
+    let Spread { lacking, .. } = watch(&profile, proposal.version, START_WAIT)?;
+    ensure!(lacking.is_empty(), "the edited file has not reached the edges {lacking:?}; try again");
+    let version = Version { number: proposal.version.number, app: app.clone() };
+    Ok(Started { version, plan: Some(describe(&proposal, base.id(), true)) })
+}
+
+fn hand_over(
+    profile: &Profile,
+    seat: usize,
+    proposal: &Proposal,
+    query: AmendQuery,
+) -> Result<(), Error> {
+    let charter = Charter { versions: proposal.versions.clone(), ..Charter::default() };
+    Client::starting_at(profile, seat)?.amend_with(&charter, query).map(drop)
+}
+
 /// All the versions that edges have, and an edge that answers. Edges that say the same have the same.
 fn gather(profile: &Profile) -> Result<(Versions, usize)> {
-    let edges = survey::take(profile, &ProgressBar::hidden())?.edges.into_iter().enumerate();
-    let mut answering = Vec::from_iter(edges.filter_map(|(seat, edge)| Some((seat, edge.status?))));
+    let edges = survey::take(profile, &ProgressBar::hidden())?.edges.into_iter();
+    let mut answering = Vec::from_iter(edges.filter_map(|it| Some((it.edge.into(), it.status?))));
     // One that is catching up may know only the file that it was started with.
     if answering.iter().any(|(_, status)| status.caught_up) {
         answering.retain(|(_, status)| status.caught_up);

@@ -46,12 +46,16 @@ impl Access {
 
     /// The administrator's, if the profile lies in a cluster's folder that has the key to mint it.
     pub fn administrator(&self) -> Result<Profile> {
-        let (path, profile) = (self.path()?, self.profile()?);
-        let folder = path.parent().and_then(|folder| ClusterFolder::open(folder).ok());
-        Ok(match folder.and_then(|folder| folder.administrator().ok()) {
+        let profile = self.profile()?;
+        Ok(match self.folder().and_then(|folder| folder.administrator().ok()) {
             Some(Profile { token, .. }) => Profile { token, ..profile },
             None => profile,
         })
+    }
+
+    /// The cluster's folder, if the profile lies in it.
+    pub fn folder(&self) -> Option<ClusterFolder> {
+        ClusterFolder::open(self.path().ok()?.parent()?).ok()
     }
 
     fn path(&self) -> Result<PathBuf> {

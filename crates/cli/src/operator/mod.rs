@@ -1,6 +1,6 @@
 //! The operator's commands: the HTTP API from a shell, one file a command.
 
-mod apply;
+pub mod apply;
 mod bulk;
 mod connection;
 mod console;

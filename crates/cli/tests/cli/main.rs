@@ -14,6 +14,7 @@ mod explain;
 mod failover;
 mod files;
 mod harness;
+mod mistakes;
 mod old_folders;
 mod operator;
 mod recovery;

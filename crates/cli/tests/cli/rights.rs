@@ -31,7 +31,7 @@ fn each_route_that_runs_the_cluster_admits_its_roles_and_no_other() {
     let _cluster = desk.up(1);
     let url = desk.profile().edges.remove(0);
     // Each subject is named after the highest role, which must count for nothing.
-    let tokens = ROLES.map(|role| desk.run(&format!("token administrator --role {role}")));
+    let tokens = ROLES.map(|role| desk.run(&format!("token administrator --role {role} --force")));
     let document: Json = include_str!("../../../../docs/openapi.json").parse().unwrap();
     let mut paths = Vec::from_iter(document["paths"].as_object().unwrap());
     paths.sort_by_key(|(path, _)| *path == "/v1/stop");

@@ -3,6 +3,7 @@
 //! A row is an object with a member for each column. A key is an array of the key's columns, in
 //! order. `BYTEA` is standard base64.
 
+mod amend;
 mod cluster;
 mod copies;
 mod error;
@@ -14,6 +15,7 @@ mod status;
 mod values;
 mod write;
 
+pub use amend::AmendQuery;
 pub use cluster::{ClusterStatus, EdgeReport, Survey};
 pub use copies::LedgerReport;
 pub use driftwood_protocol::{Charter, Testimony};

@@ -9,6 +9,7 @@
 //! data/N/          edge N's database, unless it is told another place
 //! ```
 
+mod application;
 mod certificates;
 mod credentials;
 mod file;

@@ -1,18 +1,27 @@
 //! Routes that change the cluster. The `driftwood cluster` commands speak them.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use axum::{Extension, Json, body::Body, extract::State};
+use axum::{
+    Extension, Json,
+    body::Body,
+    extract::{RawQuery, State},
+};
+use driftwood_flow::{App, JoinName, LargeJoin};
 use driftwood_lattice::Lattice;
-use driftwood_protocol::{Caller, Charter, Request, Response, Testimony};
+use driftwood_protocol::{Caller, Charter, Request, Response, Testimony, Version};
 use tokio::task::spawn_blocking;
 
 use super::{
     Service, Shared,
     auth::{require_administrator, require_operator},
-    body::SMALL_BYTES,
+    body::{self, SMALL_BYTES},
 };
-use crate::{api::Health, cluster::Credentials, failure::Failure};
+use crate::{
+    api::{AmendQuery, ErrorCode, Health},
+    cluster::Credentials,
+    failure::Failure,
+};
 
 const CHARTER_BYTES_MAX: usize = 16 << 20;
 
@@ -34,22 +43,30 @@ pub(super) async fn charter(
 /// Merge a charter into this edge's, from where it spreads
 ///
 /// Needs the role `administrator`. It may be repeated, and may leave parts out. Change the layout
-/// only with the `driftwood cluster` commands, which take the vote that it needs.
+/// only with the `driftwood cluster` commands, which take the vote that it needs. A new SQL file
+/// is refused with `conflict` if one of its joins is too large for the present data.
 #[utoipa::path(
-    post, path = "/v1/charter", tag = "operate", request_body = Object,
+    post, path = "/v1/charter", tag = "operate", request_body = Object, params(AmendQuery),
     responses((status = OK, description = "The merged charter, saved, and how the edge stands", body = Object)),
 )]
 pub(super) async fn amend(
     State(service): Shared,
     Extension(caller): Extension<Caller>,
+    RawQuery(query): RawQuery,
     body: Body,
 ) -> Result<Json<Box<Testimony>>, Failure> {
     require_administrator(&caller)?;
+    let AmendQuery { force, dry_run } = body::query(query)?;
     let (charter, _charge) = service.receive_json::<Box<Charter>>(body, CHARTER_BYTES_MAX).await?;
     let mut known = Charter::clone(&service.charter.borrow());
     if known.merge(&charter) {
         service.check_keys_are_current().await?;
     }
+    let is_new = |version: &Version| version.id() != service.version().id();
+    if let Some(version) = known.versions.current().filter(|it| is_new(it) && !force) {
+        service.check_joins(version.app).await?;
+    }
+    let charter = if dry_run { Box::default() } else { charter };
     let Response::Amended(testimony) = service.inbox.request(Request::Amend(charter)).await? else {
         unreachable!("an amendment is answered by Amended");
     };
@@ -101,5 +118,32 @@ impl Service {
     /// Until it has caught up, an edge may still trust a key that was dropped because it leaked.
     pub(super) async fn check_keys_are_current(&self) -> Result<(), Failure> {
         self.inbox.read(|committed| committed.check_stale(false).map(drop)).await
+    }
+
+    /// Refuses `app` if deriving its views from the present data would stop every edge for long.
+    pub(crate) async fn check_joins(&self, app: Arc<App>) -> Result<(), Failure> {
+        let check = self.inbox.read(|committed| Ok(committed.replica().check_joins(app))).await?;
+        let outcome = spawn_blocking(move || check.run()).await;
+        outcome.map_err(|_| Failure::overloaded())?.map_err(too_large)
+    }
+}
+
+fn too_large(join: LargeJoin) -> Failure {
+    let LargeJoin { name: JoinName { view, sides: [left, right] }, has_key, .. } = join;
+    let [left_rows, right_rows, pairs, pairs_max] =
+        [join.rows[0], join.rows[1], join.pairs, join.pairs_max].map(with_commas);
+    let how = if has_key { "on a key that many rows share" } else { "without a key" };
+    let message = format!(
+        "`{view}` joins {left_rows} rows of {left} with {right_rows} rows of {right} {how}. That \
+         is {pairs} pairs, over the limit of {pairs_max}, and no edge would answer while it went \
+         through them. Join on an equality that fewer pairs meet, or use `driftwood apply --force`"
+    );
+    Failure::new(ErrorCode::Conflict, message)
+}
+
+fn with_commas(number: u64) -> String {
+    match number {
+        ..1000 => number.to_string(),
+        _ => format!("{},{:03}", with_commas(number / 1000), number % 1000),
     }
 }

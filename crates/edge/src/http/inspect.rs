@@ -156,6 +156,7 @@ impl Service {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             application: self.version().id().to_string(),
             rivals: self.charter.borrow().versions.rivals().map(|id| id.to_string()).collect(),
+            file_unapplied: !self.charter.borrow().versions.has(self.file_digest),
             run: self.run,
             layout_version: self.charter.borrow().layout.version(),
             uptime_s: self.started.elapsed().as_secs(),

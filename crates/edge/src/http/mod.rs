@@ -81,6 +81,8 @@ pub(crate) struct Service {
     pub snapshots: backup::Snapshots,
     pub network: Arc<dyn Network>,
     pub metrics: Arc<Metrics>,
+    /// That of the SQL file which the edge was started with.
+    pub file_digest: u64,
     pub started: Instant,
     pub run: u64,
     pub was_asked_to_stop: AtomicBool,

@@ -3,7 +3,7 @@
 use std::{io, path::PathBuf};
 
 use driftwood_flow::SqlError;
-use driftwood_protocol::OpenError;
+use driftwood_protocol::{OpenError, VersionId};
 use driftwood_store::StoreError;
 
 use crate::cluster::ClusterError;
@@ -14,6 +14,19 @@ pub enum ServeError {
     /// The application's SQL file is wrong.
     #[error("{0}, {1}; {help}", help = .1.help)]
     Sql(PathBuf, Box<SqlError>),
+    /// An edge alone was started with an edited SQL file, which it cannot take.
+    #[error(
+        "{file} cannot follow version {version}, which the data is under: {reason}.\n\
+         Mend the file, undo the edit, or start afresh with another --data"
+    )]
+    Edited {
+        /// The file.
+        file: PathBuf,
+        /// The version in force.
+        version: VersionId,
+        /// What is wrong with the edit.
+        reason: String,
+    },
     /// One of the edge's files is missing or wrong.
     #[error(transparent)]
     Cluster(#[from] ClusterError),

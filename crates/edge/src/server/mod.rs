@@ -1,5 +1,6 @@
 //! One running edge: a thread for the core, and a small runtime for the network.
 
+mod edited;
 mod error;
 mod memory;
 mod process;
@@ -90,6 +91,7 @@ impl Server {
             surveyor: Surveyor::new(keyring.clone()),
             network: options.network.clone().unwrap_or_else(|| Arc::new(Direct)),
             metrics: Metrics::new(),
+            file_digest: app.digest(),
             started: Instant::now(),
             // Many JSON readers hold only 53 bits.
             run: rand::random_range(..1 << 53),
@@ -105,8 +107,8 @@ impl Server {
         });
 
         let tenure = file.tenure(seat);
-        let file_digest = app.digest();
-        let identity = Identity { app, cluster: file.id, charter: publisher, seat, tenure };
+        let identity =
+            Identity { app: app.clone(), cluster: file.id, charter: publisher, seat, tenure };
         let outbox = Outbox::new(links.clone(), runtime.handle().clone());
         let driver = Driver::open(
             identity,
@@ -115,13 +117,6 @@ impl Server {
             outbox,
             service.metrics.clone(),
         )?;
-        if !service.charter.borrow().versions.has(file_digest) {
-            tracing::warn!(
-                file = %options.app.display(),
-                version = %service.version().id(),
-                "running the version on disk, not this file; `driftwood apply` changes the application"
-            );
-        }
         // However the core ends, even by a panic, the rest of the edge stops with it.
         let stop_with_core = service.stopping.clone().drop_guard();
         let core = thread::Builder::new().name("core".into()).spawn(move || {
@@ -129,6 +124,14 @@ impl Server {
             driver.run()
         })?;
 
+        if options.cluster.is_some() {
+            edited::warn_unless_in_force(&service, &app, &options.app);
+        } else if let Err(error) =
+            runtime.block_on(edited::apply(&service, &folder, &app, &options.app))
+        {
+            service.inbox.stop();
+            return core.join().unwrap_or(Err(ServeError::Panicked)).and(Err(error));
+        }
         if let Some(listener) = peers {
             runtime.spawn(links::accept_links(listener, links.clone(), service.inbox.clone()));
             runtime.spawn(keep_file_current(folder.clone(), charter));

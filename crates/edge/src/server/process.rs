@@ -74,7 +74,7 @@ fn how_to_connect(server: &Server) -> String {
          TOKEN=$(awk -F'\"' '/^token/ {{print $2}}' '{profile}')\n  \
          curl --cacert '{ca}' -H \"Authorization: Bearer $TOKEN\" {url}/v1/schema\n\n"
     );
-    if !server.service.version().app.grants().iter().any(|grant| grant.role == OPERATOR_ROLE) {
+    if !server.service.version().app.roles().contains(OPERATOR_ROLE) {
         text += &format!(
             "That token has no rights yet: add `GRANT ALL ON ... TO {OPERATOR_ROLE};` to the SQL file.\n\n"
         );

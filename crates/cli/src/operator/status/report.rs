@@ -37,6 +37,7 @@ pub fn text(survey: &ClusterStatus, shows_all: bool) -> String {
         (!survey.digests.is_empty()).then(|| digests_table(&survey.digests)),
         advice(&ledgers),
         strays(survey),
+        unapplied_files(survey),
     ];
     Vec::from_iter(sections.into_iter().flatten()).join("\n\n")
 }
@@ -72,6 +73,19 @@ fn strays(survey: &ClusterStatus) -> Option<String> {
         format!(
             "Batches that wait for ledgers that do not exist: {count}. If the cluster was larger \
              before a restore, `driftwood cluster grow` it again, and they will count."
+        )
+    })
+}
+
+/// No shortfall, since those edges run the version in force like the others.
+fn unapplied_files(survey: &ClusterStatus) -> Option<String> {
+    let statuses = survey.edges.iter().flat_map(|edge| &edge.status);
+    let edges = Vec::from_iter(statuses.filter(|it| it.file_unapplied).map(|it| &it.edge));
+    (!edges.is_empty()).then(|| {
+        format!(
+            "Edges that were started with a SQL file that was never applied: {}. They do not run \
+             it until you `driftwood apply` it.",
+            seats(edges)
         )
     })
 }
