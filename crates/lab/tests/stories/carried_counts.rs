@@ -46,7 +46,6 @@ impl Readings {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn an_edge_stops_serving_an_ad_whose_cap_its_carried_impressions_reach() {
     let (mut scene, mut readings) = (Scene::new(6), Readings::default());
     scene.split("ABC|DEF");
@@ -64,7 +63,6 @@ fn an_edge_stops_serving_an_ad_whose_cap_its_carried_impressions_reach() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn carried_impressions_count_beside_the_known_total_and_the_edges_own_ledger() {
     let (mut scene, mut readings) = (Scene::new(6), Readings::default());
     scene.phone_with(1, 4).hand_over(A);
@@ -82,7 +80,6 @@ fn carried_impressions_count_beside_the_known_total_and_the_edges_own_ledger() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn carried_impressions_count_once_however_many_replies_are_lost() {
     let (mut scene, mut readings) = (Scene::new(6), Readings::default());
     let mut phone = scene.phone();
@@ -108,7 +105,6 @@ fn carried_impressions_count_once_however_many_replies_are_lost() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn carried_impressions_that_the_other_side_has_counted_too_count_once() {
     let (mut scene, mut readings) = (Scene::new(6), Readings::default());
     scene.split("ABC|DEF");

@@ -65,6 +65,9 @@ pub(super) enum Message {
     /// "Your charter is not one that I know."
     WantCharter,
     Charter(Box<Charter>),
+
+    /// "No keeper under this node answers, and safe batches for them come to this much."
+    Carried(Node, Entries),
 }
 
 /// The heartbeat of a link.
@@ -136,7 +139,7 @@ impl Message {
     pub fn topic(&self) -> Option<Topic> {
         match self {
             Self::Edits(_) => Some(Topic::Edits),
-            Self::Report(_) | Self::Totals(_) => Some(Topic::Totals),
+            Self::Report(_) | Self::Totals(_) | Self::Carried(..) => Some(Topic::Totals),
             Self::Answer(_) => Some(Topic::Answer),
             Self::Charter(_) => Some(Topic::Charter),
             Self::News(_) | Self::Want(_) | Self::Ask(_) => Some(Topic::Lists),

@@ -275,6 +275,9 @@ impl Edge {
                 amendments.on_digest(from, hello.charter_digest, io);
                 edits.on_hello(from, hello.edits_digest, is_first, io);
                 self.reports.on_hello(from, &hello, tree, io);
+                if is_first {
+                    tree.retell_carried();
+                }
                 if is_first || !hello.hears_you {
                     self.neighbours.choose(&self.links, now);
                     self.say_hello(from, self.neighbours.needed().contains(&from), now);
@@ -304,6 +307,7 @@ impl Edge {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))
             }
             Message::Totals(totals) => tree.hear(&totals, io.disk),
+            Message::Carried(node, sums) => tree.hear_carried(node, &sums, io.disk),
             Message::Ask(ask) => {
                 catch_up::answer(from, &ask, self.identity.lineage(), &mut self.parts, io)
             }

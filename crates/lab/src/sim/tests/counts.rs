@@ -1,10 +1,12 @@
-//! Which counts a phone is sent.
+//! Which counts a phone is sent, and what an edge shows of the batches that it only carries.
 
 use driftwood_protocol::LedgerId;
 
 use super::*;
 
 const D: EdgeId = EdgeId(3);
+const E: EdgeId = EdgeId(4);
+const F: EdgeId = EdgeId(5);
 
 /// A settled cluster that lists campaign 0, with a cap of 10.
 fn with_a_campaign(edges: u16, tuning: Tuning) -> Result<World> {
@@ -26,6 +28,21 @@ impl World {
         let write = self.tally_write((relation(tally), 0, op));
         self.write_at(edge, write, false);
         self.run_for(2000)
+    }
+
+    fn hand_over_impressions(&mut self, phone: usize, edge: EdgeId, count: i64) -> Result<()> {
+        self.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(count)))?;
+        self.sync(phone, edge)?;
+        self.run_for(2000)
+    }
+
+    /// Cuts the keepers of the first ledger off from the other edges.
+    fn split(&mut self) -> Vec<Route> {
+        let others = self.layout.edges().skip(3);
+        let across = others.flat_map(|far| [A, B, C].map(|near| [(near, far), (far, near)]));
+        let routes = Vec::from_iter(across.flatten());
+        self.network.cut(&routes);
+        routes
     }
 
     /// Installs a phone of the first ledger, which subscribes to one relation.
@@ -139,5 +156,91 @@ fn a_list_reflects_its_own_batch_at_a_busy_edge_beside_a_lone_one() -> Result<()
         assert_eq!(level.up, 10);
         world.heal_and_judge()?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_whole_side_of_a_split_counts_what_its_edges_carry_between_them() -> Result<()> {
+    for edges in [6, 12] {
+        let mut world = with_a_campaign(edges, Tuning::default())?;
+        let routes = world.split();
+        world.run_for(5000)?;
+        for (edge, count) in [(D, 1), (E, 2), (F, 7)] {
+            let phone = world.install_phone("ads")?;
+            world.hand_over_impressions(phone, edge, count)?;
+        }
+        // While totals keep changing, no roots are compared.
+        for _ in 0..3 {
+            world.write_over_http(E, "impressions", TallyOp::Add(100))?;
+        }
+        for edge in (3..edges).map(EdgeId) {
+            let level = world.read_level(edge, "impressions")?;
+            // Among more edges, the three have different links, and may choose different stand-ins.
+            assert!(level == 310 || edges > 6 && level >= 307, "edge {edge} shows {level}");
+        }
+        world.kill(F);
+        world.run_for(300)?;
+        assert!(world.sent_level(F, "impressions")? >= 307);
+        world.network.mend(&routes);
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn batches_that_overlap_are_summed_once() -> Result<()> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
+    let (routes, phone) = (world.split(), world.install_phone("ads")?);
+    // The phone is killed before each reply comes, so it sends all its updates again.
+    for (edge, count) in [(D, 1), (E, 2), (F, 4)] {
+        world.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(count)))?;
+        world.sync(phone, edge)?;
+        world.relaunch(phone)?;
+        world.run_for(4000)?;
+    }
+    assert_eq!(world.read_level(D, "impressions")?, 7);
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_carried_batch_that_is_not_safe_is_not_summed() -> Result<()> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
+    let (routes, phone) = (world.isolate(D), world.install_phone("ads")?);
+    world.hand_over_impressions(phone, D, 10)?;
+    world.run_for(3000)?;
+    assert!(world.status(D).events.contains_key("ledgers_found_silent"));
+    assert_eq!(world.read_level(D, "impressions")?, 0);
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_sum_of_carried_batches_does_not_make_a_new_ledger_look_destroyed() -> Result<()> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
+    let (routes, phone) = (world.split(), world.install_phone("ads")?);
+    world.hand_over_impressions(phone, D, 10)?;
+    // The keepers start afresh, and hear all totals long before they get the batch.
+    world.network.drops_batches = true;
+    world.network.mend(&routes);
+    [A, B, C].into_iter().for_each(|edge| world.wipe(edge));
+    world.run_for(10_000)?;
+    assert_eq!(world.read_level(A, "impressions")?, 10);
+    let ledger = world.status(A).ledgers.remove(0);
+    assert_eq!((ledger.destroyed, ledger.uncounted), (false, 0));
+    world.network.drops_batches = false;
+    world.run_for(5000)?;
+    world.write_over_http(A, "impressions", TallyOp::Add(1))?;
+    assert_eq!(world.read_level(F, "impressions")?, 11);
+    Ok(())
+}
+
+#[test]
+fn nothing_is_summed_while_keepers_answer() -> Result<()> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
+    let phone = world.install_phone("ads")?;
+    world.hand_over_impressions(phone, D, 10)?;
+    world.run_for(10_000)?;
+    assert!(!world.status(D).events.contains_key("ledgers_found_silent"));
     Ok(())
 }

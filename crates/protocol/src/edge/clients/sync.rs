@@ -68,6 +68,7 @@ impl OpenSync {
         if request.downloads.iter().any(|it| !parts.edits.safe.publishes(it.relation)) {
             parts.refresh();
         }
+        let mut behind_gaps = Vec::new();
         for ((batch, _), lost) in batches.iter().zip(losses) {
             let is_believed = parts.ledgers.is_sealed(batch.id.ledger)
                 || parts.amendments.charter.restoration > 0;
@@ -76,11 +77,14 @@ impl OpenSync {
             {
                 pace.charge(debtor, WRITER_MS, io.now);
                 parts.ledgers.report_gap(Gap::new(batch.id, lost), &mut parts.tree, io);
+                behind_gaps.push(batch.id);
             }
         }
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, parts, io);
+        let deliveries = batches.into_iter().map(start).collect();
+        behind_gaps.into_iter().for_each(|id| parts.ledgers.note_early(id));
         Ok(Self {
-            deliveries: batches.into_iter().map(start).collect(),
+            deliveries,
             prices,
             debtor,
             downloads: request.downloads,

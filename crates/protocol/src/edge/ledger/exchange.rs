@@ -7,14 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledgers, SETTLE_MS, book::Book, courier::Errand, gaps::Gap, pile::Pile};
 use crate::{
-    EdgeId, Standing,
+    EdgeId, LedgerId, Millis, Standing,
     batch::{Batch, BatchId},
+    cell::mix,
     edge::{
         Io,
         links::Session,
         message::Message,
         tree::{Entries, Tree},
-        tuning::DETOUR_MS,
+        tuning::{DETOUR_MS, RETRY_MS},
     },
 };
 
@@ -32,6 +33,8 @@ pub(in crate::edge) enum Offered {
     Inquiry(Batch),
     /// From a carrier. It has no answer.
     Gap(Gap),
+    /// For an edge that does not keep its ledger. The writer's updates up to the number are safe.
+    StandIn(Batch, u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -53,7 +56,9 @@ impl Offered {
     fn bytes(&self) -> usize {
         match self {
             Self::Id(_) | Self::Gap(_) => size_of::<BatchId>(),
-            Self::Batch(batch) | Self::Inquiry(batch) => size_of::<Batch>() + batch.body.len(),
+            Self::Batch(batch) | Self::Inquiry(batch) | Self::StandIn(batch, _) => {
+                size_of::<Batch>() + batch.body.len()
+            }
         }
     }
 }
@@ -108,7 +113,10 @@ impl Ledgers {
                 self.fill(gap, tree, io);
                 return None;
             }
-            Offered::Batch(batch) | Offered::Inquiry(batch) => {
+            Offered::StandIn(batch, safe_up_to) if !self.may_stand_in(batch.id, *safe_up_to) => {
+                return None;
+            }
+            Offered::Batch(batch) | Offered::Inquiry(batch) | Offered::StandIn(batch, _) => {
                 let updates = batch.updates().ok()?;
                 let forked = self.take(batch, &updates, Some(from), tree, io);
                 let is_answered = matches!(offer, Offered::Inquiry(_))
@@ -129,6 +137,7 @@ impl Ledgers {
         let may_be_stranded = is_counted && book.is_some_and(|book| book.mates.contains(&from));
         self.pile.note_copy(id, may_be_stranded, io.disk);
         self.release(id.ledger, id.writer, tree, io.disk);
+        self.note_carried(id);
         let book = self.books.get(&id.ledger);
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
         let folded =
@@ -155,7 +164,13 @@ impl Ledgers {
                 self.pile.note_copy(id, is_counted_here && is_stranded, io.disk);
                 self.release(id.ledger, id.writer, tree, io.disk);
             }
-            let Some(standing) = standing else { continue };
+            let Some(standing) = standing else {
+                if on_disk && !self.was_served_within(id.ledger, 0, io.now) {
+                    self.note_silent(id.ledger, tree, io);
+                }
+                self.note_carried(id);
+                continue;
+            };
             self.served_until.insert(id.ledger, io.now + DETOUR_MS);
             if totals.is_some() || self.is_sealed(id.ledger) {
                 self.answers.push((id, standing));
@@ -164,6 +179,10 @@ impl Ledgers {
                 tree.hear(&[(tree.shape.nearest(self.me, id.ledger), totals.clone())], io.disk);
             }
             if !self.keeps(id.ledger) {
+                self.note_answering(id.ledger);
+                if let Some(held) = self.pile.get_mut(id) {
+                    held.is_early = standing.applied.seq < id.after;
+                }
                 match is_destroyed {
                     true => self.destroyed.insert(id.ledger),
                     false => self.destroyed.remove(&id.ledger),
@@ -228,7 +247,8 @@ impl Ledgers {
     /// Sends whatever is due, and checkpoints.
     pub fn poll(&mut self, catching_up: bool, tree: &mut Tree, io: &mut Io) {
         self.close_books(catching_up, tree, io);
-        self.retry_overdue(io);
+        self.retry_overdue(tree, io);
+        self.sum_carried(tree, io);
         self.run_errands(io);
         self.find_stand_ins(io);
         for (to, offers) in std::mem::take(&mut self.offers) {
@@ -250,7 +270,11 @@ impl Ledgers {
         }
     }
 
-    fn retry_overdue(&mut self, io: &mut Io) {
+    fn was_served_within(&self, ledger: LedgerId, grace_ms: u64, now: Millis) -> bool {
+        self.served_until.get(&ledger).is_some_and(|&until| now < until + grace_ms)
+    }
+
+    fn retry_overdue(&mut self, tree: &Tree, io: &mut Io) {
         self.couriers.retain(|_, courier| !courier.is_idle());
         let overdue =
             self.couriers.iter().flat_map(|(&to, c)| c.overdue(io.now).map(move |id| (to, id)));
@@ -260,6 +284,9 @@ impl Ledgers {
             if self.keeps(id.ledger) {
                 self.couriers.entry(peer).or_default().plan(id, Errand::Ask, io.now);
             } else {
+                if !self.was_served_within(id.ledger, RETRY_MS, io.now) {
+                    self.note_silent(id.ledger, tree, io);
+                }
                 let keepers = self.layout.keepers(id.ledger);
                 let next = keepers.iter().skip_while(|&&keeper| keeper != peer).nth(1);
                 self.ask_keeper(id, *next.unwrap_or(&keepers[0]), Errand::Ask, io.now);
@@ -283,9 +310,8 @@ impl Ledgers {
     /// Gets a second copy onto any edge at all, when no keeper is taking a ledger's batches.
     /// One in another failure domain is preferred.
     fn find_stand_ins(&mut self, io: &mut Io) {
-        for (id, try_at) in self.pile.pressing(STAND_IN_BATCHES) {
-            let is_served = self.served_until.get(&id.ledger).is_some_and(|&until| io.now < until);
-            if io.now < *try_at || is_served {
+        for (id, tries) in self.pile.pressing(STAND_IN_BATCHES, io.now) {
+            if self.was_served_within(id.ledger, 0, io.now) {
                 continue;
             }
             let mut edges = Vec::from_iter(io.links.alive(io.now));
@@ -295,13 +321,14 @@ impl Ledgers {
                 edges.retain(|&edge| !self.layout.share_domain(self.me, edge));
             }
             if !edges.is_empty()
-                && let Some(batch) = Pile::load(*id, io.disk)
+                && let Some(batch) = Pile::load(id, io.disk)
             {
                 io.note("batches_sent_to_stand_in");
-                *try_at = io.now + DETOUR_MS;
-                self.stand_ins += 1;
-                let stand_in = edges[self.stand_ins % edges.len()];
-                self.offers.entry(stand_in).or_default().push(Offered::Batch(batch));
+                self.pile.note_stand_in_tried(id, io.now + DETOUR_MS);
+                // All edges rank them alike, so a ledger's batches meet at one, which can sum them.
+                edges.sort_by_key(|edge| mix(id.ledger.0.into(), edge.0.into()));
+                let offer = Offered::StandIn(batch, self.safe_up_to(id));
+                self.offers.entry(edges[tries % edges.len()]).or_default().push(offer);
             }
         }
     }

@@ -40,6 +40,14 @@ impl Ledgers {
         }
     }
 
+    /// Notes that a carried batch cannot be counted until its gap is filled.
+    pub fn note_early(&mut self, id: BatchId) {
+        let is_carried = !self.keeps(id.ledger);
+        if let Some(held) = self.pile.get_mut(id).filter(|_| is_carried) {
+            held.is_early = true;
+        }
+    }
+
     pub(super) fn fill(&mut self, Gap { ledger, writer, end }: Gap, tree: &mut Tree, io: &mut Io) {
         let whole =
             self.books.get(&ledger).filter(|book| book.awaited.is_empty() && book.may_fold());

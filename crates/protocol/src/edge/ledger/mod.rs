@@ -10,6 +10,7 @@
 
 mod adoption;
 mod book;
+mod carried;
 mod courier;
 mod exchange;
 mod gaps;
@@ -29,6 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) use adoption::{FoldedAnswer, FoldedAsk};
 use book::Book;
+use carried::CarriedSum;
 use courier::{Courier, Errand};
 pub(super) use exchange::{Holding, Offered};
 pub(super) use gaps::Gap;
@@ -42,7 +44,7 @@ use withheld::Withheld;
 use super::{
     Io, Tuning,
     links::Links,
-    tree::Tree,
+    tree::{Node, Tree},
     tuning::{DETOUR_MS, RETRY_MS},
 };
 use crate::{
@@ -69,7 +71,7 @@ pub(super) struct Ledgers {
     offers: BTreeMap<EdgeId, Vec<Offered>>,
     /// Until when some keeper of each ledger is known to be taking batches.
     served_until: BTreeMap<LedgerId, Millis>,
-    stand_ins: usize,
+    carried_sums: BTreeMap<Node, CarriedSum>,
     /// Others' ledgers whose keepers last said that all three disks were lost.
     destroyed: BTreeSet<LedgerId>,
     sealed: BTreeSet<LedgerId>,
@@ -110,7 +112,7 @@ impl Ledgers {
             couriers: BTreeMap::new(),
             offers: BTreeMap::new(),
             served_until: BTreeMap::new(),
-            stand_ins: 0,
+            carried_sums: BTreeMap::new(),
             destroyed: BTreeSet::new(),
             sealed: BTreeSet::new(),
             answers: Vec::new(),

@@ -40,6 +40,7 @@ impl Ledgers {
         }
         self.couriers.clear();
         self.offers.clear();
+        self.carried_sums.clear();
         for id in Vec::from_iter(self.pile.ids()) {
             if layout.is_alone(self.me) {
                 self.pile.note_copy(id, false, io.disk);

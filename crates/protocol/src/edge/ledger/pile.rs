@@ -23,13 +23,19 @@ const OVERHEAD_BYTES: usize = 2048;
 #[derive(Default)]
 pub(super) struct Pile {
     held: BTreeMap<BatchId, Held>,
-    /// The batches that are on no other edge's disk, in the order they came, each with the time at
-    /// which to try a stand-in.
-    lone: BTreeMap<u64, (BatchId, Millis)>,
+    /// The batches that are on no other edge's disk, in the order they came.
+    lone: BTreeMap<u64, Lone>,
     /// How many batches have been lone in this run.
     taken: u64,
     /// For each ledger, the sum of its batches' weights.
     weights_bytes: BTreeMap<LedgerId, usize>,
+}
+
+struct Lone {
+    id: BatchId,
+    /// When to try a stand-in, and how many have been tried.
+    try_at: Millis,
+    tries: usize,
 }
 
 #[derive(Default)]
@@ -48,6 +54,8 @@ pub(super) struct Held {
     pub waits: u8,
     /// Its only other copies are at mates that lack the batch before it.
     pub is_stranded: bool,
+    /// For a carried batch: a keeper is known to lack what comes before it.
+    pub is_early: bool,
     weight_bytes: usize,
 }
 
@@ -120,7 +128,7 @@ impl Pile {
         stand_in_at: Option<Millis>,
     ) {
         let place = stand_in_at.map(|at| {
-            self.lone.insert(self.taken, (id, at));
+            self.lone.insert(self.taken, Lone { id, try_at: at, tries: 0 });
             self.taken += 1;
             self.taken - 1
         });
@@ -214,18 +222,27 @@ impl Pile {
         self.lone.len()
     }
 
-    /// The oldest and the newest lone batches: totals wait for the first, and clients for the last.
-    pub fn pressing(&mut self, each: usize) -> Vec<&mut (BatchId, Millis)> {
-        let mut lone = self.lone.values_mut();
+    /// Those of the oldest and the newest lone batches that are due to try a stand-in, and how many
+    /// each has tried. Totals wait for the oldest, and clients for the newest.
+    pub fn pressing(&self, each: usize, now: Millis) -> Vec<(BatchId, usize)> {
+        let mut lone = self.lone.values();
         let mut pressing: Vec<_> = lone.by_ref().take(each).collect();
         pressing.extend(lone.rev().take(each));
-        pressing
+        let due = pressing.into_iter().filter(|it| it.try_at <= now);
+        due.map(|it| (it.id, it.tries)).collect()
+    }
+
+    pub fn note_stand_in_tried(&mut self, id: BatchId, next_at: Millis) {
+        let place = self.get(id).and_then(|held| held.place);
+        if let Some(lone) = place.and_then(|place| self.lone.get_mut(&place)) {
+            (lone.try_at, lone.tries) = (next_at, lone.tries + 1);
+        }
     }
 
     /// How many batches have been lone, and how many came before the first that still is, and
     /// `is_counted`.
     pub fn progress(&self, is_counted: impl Fn(BatchId) -> bool) -> (u64, u64) {
-        let first = self.lone.iter().find(|(_, (id, _))| is_counted(*id));
+        let first = self.lone.iter().find(|(_, lone)| is_counted(lone.id));
         (self.taken, first.map_or(self.taken, |(&place, _)| place))
     }
 }

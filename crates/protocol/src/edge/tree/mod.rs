@@ -7,6 +7,7 @@
 //! Cost: a total that is heard touches two numbers. Reports wait for each other, so that the rest
 //! (the levels above, the views, the disk) is paid once a round and not once a report.
 
+mod carried;
 mod cells;
 mod entries;
 mod floor;
@@ -28,6 +29,7 @@ use saving::Saving;
 pub(super) use shape::{Node, Shape};
 pub(super) use totals::Buckets;
 use totals::Totals;
+use vector::Counts;
 pub(super) use vector::{SlotSet, Vector};
 
 use super::Tuning;
@@ -200,9 +202,7 @@ impl Tree {
             Some(sums) => {
                 sums.warm(totals.size_hint().0);
                 node.raise(totals, self.tick, |slot, before, after| {
-                    let combine = self.cells.combine(slot);
-                    let amount = if combine == Combine::Sum { after - before } else { after };
-                    sums.set(slot, combine.apply(sums.get(slot), amount));
+                    pass_up(sums, self.cells.combine(slot), slot, before, after);
                     note(slot);
                 })
             }
@@ -290,4 +290,11 @@ impl Tree {
     fn digests(&mut self, node: Node) -> &(Buckets, u64) {
         self.nodes[self.places[&node]].digests(&self.cells)
     }
+}
+
+/// Has a parent's `sums` follow a child that has risen.
+#[inline]
+fn pass_up(sums: &mut Counts, combine: Combine, slot: Slot, before: u64, after: u64) {
+    let amount = if combine == Combine::Sum { after - before } else { after };
+    sums.set(slot, combine.apply(sums.get(slot), amount));
 }

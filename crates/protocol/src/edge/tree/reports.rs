@@ -168,6 +168,7 @@ impl Reports {
     pub fn on_round(&mut self, tree: &mut Tree, io: &mut Io) {
         self.watchers.retain(|_, watcher| io.now < watcher.expires);
         self.comparisons = 0;
+        tree.tell_carried(io);
         let mut changes = BTreeMap::new();
         for (&(edge, node), watcher) in &mut self.watchers {
             watcher.owed_rounds += u32::from(watcher.owed_rounds > 0);

@@ -88,7 +88,8 @@ impl Tree {
     fn others(&self, slot: Slot) -> u64 {
         if self.cells.combine(slot) == Combine::Max {
             let siblings = self.nodes.iter().filter(|node| !node.is_own);
-            return siblings.map(|node| node.values.get(slot)).max().unwrap_or(0);
+            let totals = siblings.flat_map(|node| [&node.values, &node.carried.values]);
+            return totals.map(|it| it.get(slot)).max().unwrap_or(0);
         }
         // Each own node below the root is in its parent's sums, and is taken out again.
         let (mut sums, mut own) = (0_u128, 0_u128);

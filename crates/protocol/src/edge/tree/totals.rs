@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cells, Entries, Slot, Vector, vector::Counts};
+use super::{Cells, Entries, Slot, Vector, carried::Carried, vector::Counts};
 use crate::cell::mix;
 
 #[derive(Default)]
@@ -14,6 +14,7 @@ pub(super) struct Totals {
     pub values: Counts,
     /// What its children come to.
     pub sums: Counts,
+    pub carried: Carried,
     pub is_unsaved: bool,
     /// Whether the disk has anything of it.
     pub is_stored: bool,
@@ -41,8 +42,8 @@ impl Totals {
         Self { parent, is_own, ..Self::default() }
     }
 
-    /// Takes each of `totals` that is higher, and tells `rose` of its slot and its number before and
-    /// after. Says whether there was any.
+    /// Takes each of `totals` that is higher, and tells `rose` of its slot and of what it gives its
+    /// parent before and after. Says whether there was any.
     #[inline]
     pub fn raise(
         &mut self,
@@ -61,7 +62,8 @@ impl Totals {
                     *self.changed_at.entry(slot) = tick;
                 }
                 has_risen = true;
-                rose(slot, before, after);
+                let carried = self.carried.values.get(slot);
+                rose(slot, before.max(carried), after.max(carried));
             }
         });
         if has_risen {

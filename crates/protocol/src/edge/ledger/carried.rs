@@ -1,0 +1,169 @@
+//! What carried batches come to, while no keeper of their ledger answers.
+//!
+//! The keepers will count each safe update once, so the sum of the distinct ones that an edge carries
+//! is a lower bound of their ledger's total. It cannot be *added* to the total that the edge knows,
+//! which may count some of the same updates. So the [tree](Tree::hear_carried) takes the greater.
+//!
+//! Cost: nothing while keepers answer. Otherwise one pass over each batch, a vector for each subtree
+//! that is silent, and some ranges for each writer.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+};
+
+use super::{Ledgers, slice::Slice};
+use crate::{
+    LedgerId, WriterId,
+    batch::BatchId,
+    edge::{
+        Io,
+        tree::{SlotSet, Tree, Vector},
+    },
+};
+
+/// About this many batches are read and summed in one turn, so that a backlog delays no client.
+const TURN_BATCHES: usize = 64;
+
+/// The sum for the silent ledgers under one node of the tree.
+#[derive(Default)]
+pub(super) struct CarriedSum {
+    ledgers: BTreeSet<LedgerId>,
+    totals: Vector<u64>,
+    /// Which of each writer's updates are in `totals`. A phone that loses a reply sends a longer
+    /// batch over the same updates, and perhaps by way of another edge.
+    summed: BTreeMap<(LedgerId, WriterId), Ranges>,
+    /// The writers that may have more to add, those with a waiting client first.
+    due: VecDeque<(LedgerId, WriterId)>,
+}
+
+/// Places in a writer's sequence: in order, and not touching.
+#[derive(Default)]
+struct Ranges(Vec<Range<u64>>);
+
+impl Ledgers {
+    /// Begins to sum what is carried for a ledger whose keepers have not answered.
+    pub(super) fn note_silent(&mut self, ledger: LedgerId, tree: &Tree, io: &mut Io) {
+        if self.keeps(ledger) || !self.exists(ledger) {
+            return;
+        }
+        let sum = self.carried_sums.entry(tree.shape.nearest(self.me, ledger)).or_default();
+        if sum.ledgers.insert(ledger) {
+            io.note("ledgers_found_silent");
+            let writers = BTreeSet::from_iter(self.pile.of_ledger(ledger).map(|id| id.writer));
+            sum.due.extend(writers.into_iter().map(|writer| (ledger, writer)));
+        }
+    }
+
+    /// A keeper answers again, and its totals will overtake the sum. Should another ledger under the
+    /// same node still be silent, its next retry begins a sum of its own.
+    pub(super) fn note_answering(&mut self, ledger: LedgerId) {
+        self.carried_sums.retain(|_, sum| !sum.ledgers.contains(&ledger));
+    }
+
+    /// Notes that a batch has come, or has become safe.
+    pub(super) fn note_carried(&mut self, BatchId { ledger, writer, .. }: BatchId) {
+        if let Some(sum) = self.carried_sums.values_mut().find(|it| it.ledgers.contains(&ledger)) {
+            sum.due.push_front((ledger, writer));
+        }
+    }
+
+    pub(super) fn sum_carried(&mut self, tree: &mut Tree, io: &mut Io) {
+        let (mut sums, mut batches) = (std::mem::take(&mut self.carried_sums), 0);
+        for (&node, sum) in &mut sums {
+            let mut changed = SlotSet::default();
+            while let Some((ledger, writer)) = sum.due.pop_front_if(|_| batches < TURN_BATCHES) {
+                let summed = sum.summed.entry((ledger, writer)).or_default();
+                for id in self.countable(ledger, writer) {
+                    for Range { start, end } in summed.insert(id.after..id.last) {
+                        let slice = Slice::load(id, start, end, &mut tree.cells, io.disk);
+                        let Some(slice) = slice else { continue };
+                        io.note("carried_batches_summed");
+                        slice.add_to(&mut sum.totals);
+                        slice.slots.iter().for_each(|&slot| changed.insert(slot));
+                        batches += 1;
+                    }
+                }
+            }
+            if changed.len() > 0 {
+                let totals = changed.take().into_iter().map(|slot| (slot, sum.totals.get(slot)));
+                let totals = tree.cells.entries_of(totals.collect());
+                tree.hear_carried(node, &totals, io.disk);
+            }
+        }
+        self.carried_sums = sums;
+    }
+
+    /// A writer's batches that its keepers are sure to count: each is safe, with all before it.
+    ///
+    /// What lies before a batch and is not here is safe. A device starts from what it was told is
+    /// safe, and a stand-in takes a batch on [no other terms](Self::may_stand_in).
+    fn countable(&self, ledger: LedgerId, writer: WriterId) -> Vec<BatchId> {
+        let (mut countable, mut safe_up_to, mut has_unsafe) = (Vec::new(), 0, false);
+        if self.is_sealed(ledger) || self.is_behind_gap(ledger, writer) {
+            return countable;
+        }
+        for (id, _) in self.pile.of_writer(ledger, writer) {
+            if has_unsafe && id.after > safe_up_to {
+                break;
+            }
+            let is_safe = self.is_safe(id);
+            safe_up_to = safe_up_to.max(if is_safe { id.last } else { id.after });
+            has_unsafe |= !is_safe;
+            countable.extend(is_safe.then_some(id));
+        }
+        countable
+    }
+
+    /// Whether a keeper is known to lack updates from before all of the writer's that are here.
+    fn is_behind_gap(&self, ledger: LedgerId, writer: WriterId) -> bool {
+        self.pile.of_writer(ledger, writer).next().is_some_and(|(_, held)| held.is_early)
+    }
+
+    /// How far the updates of a lone batch's writer are safe, as a stand-in must be told.
+    pub(super) fn safe_up_to(&self, BatchId { ledger, writer, .. }: BatchId) -> u64 {
+        let first = self.pile.of_writer(ledger, writer).find(|&(id, _)| self.pile.is_lone(id));
+        first.filter(|_| !self.is_behind_gap(ledger, writer)).map_or(0, |(id, _)| id.after)
+    }
+
+    /// Whether a copy here would make a batch safe. One that follows a lone batch could never be
+    /// counted if that were lost.
+    pub(super) fn may_stand_in(&self, id: BatchId, safe_up_to: u64) -> bool {
+        let leads_to_it = |(held, _): (BatchId, _)| (held.after..=held.last).contains(&id.after);
+        id.after <= safe_up_to || self.pile.of_writer(id.ledger, id.writer).any(leads_to_it)
+    }
+}
+
+impl Ranges {
+    /// Adds `range`, and returns the parts of it that are new.
+    fn insert(&mut self, range: Range<u64>) -> Vec<Range<u64>> {
+        let first = self.0.partition_point(|it| it.end < range.start);
+        let last = self.0.partition_point(|it| it.start <= range.end);
+        let (mut new, mut next, mut start) = (Vec::new(), range.start, range.start);
+        for old in self.0.drain(first..last) {
+            new.extend((next < old.start).then_some(next..old.start));
+            (start, next) = (start.min(old.start), next.max(old.end));
+        }
+        new.extend((next < range.end).then_some(next..range.end));
+        self.0.insert(first, start..next.max(range.end));
+        new
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn each_place_is_new_once(draws in vec((0..40_u64, 1..8_u64), 0..20)) {
+            let (mut ranges, mut seen) = (Ranges::default(), BTreeSet::new());
+            for range in draws.into_iter().map(|(start, len)| start..start + len) {
+                let new = Vec::from_iter(range.clone().filter(|&place| seen.insert(place)));
+                prop_assert_eq!(Vec::from_iter(ranges.insert(range).into_iter().flatten()), new);
+            }
+        }
+    }
+}
