@@ -405,7 +405,7 @@ impl Edge {
         if !is_retired {
             catch_up.poll(identity.catching_up, neighbours, parts, io);
         }
-        parts.tree.save_root_if_due(io.disk);
+        parts.save_shown(io.disk);
         let (taken, safe) = parts.ledgers.progress();
         self.links.release(taken, safe, now);
 

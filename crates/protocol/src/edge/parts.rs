@@ -34,6 +34,8 @@ pub(super) struct Parts {
     show_at: Millis,
     rounds: u64,
     is_new_round: bool,
+    /// The safe replica's ticks, when the disk last said which batches are safe.
+    saved_ticks: u64,
 }
 
 impl Parts {
@@ -57,6 +59,7 @@ impl Parts {
             show_at: now,
             rounds: 0,
             is_new_round: false,
+            saved_ticks: 0,
         };
         parts.step(now);
         parts
@@ -71,12 +74,23 @@ impl Parts {
     pub fn on_round(&mut self, disk: &mut dyn Storage) {
         self.tree.settle(disk);
         self.tree.save_some(disk);
+        self.ledgers.save_copies(disk);
         self.edits.news.on_round();
         self.refresh();
         self.rounds += 1;
         self.is_new_round = true;
         if self.rounds.is_multiple_of(SHED_ROUNDS) {
             self.edits.safe.shed();
+        }
+    }
+
+    /// Must end each transaction. Whatever it has shown to readers or devices outlives a restart.
+    pub fn save_shown(&mut self, disk: &mut dyn Storage) {
+        self.tree.save_root_if_due(disk);
+        // Most batches change nothing that devices are sent, and need no commit of their own.
+        let ticks = self.edits.safe.ticks();
+        if std::mem::replace(&mut self.saved_ticks, ticks) != ticks {
+            self.ledgers.save_copies(disk);
         }
     }
 

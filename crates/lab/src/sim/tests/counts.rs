@@ -1,6 +1,7 @@
 //! Which counts a phone is sent, and what an edge shows of the batches that it only carries.
 
-use driftwood_protocol::LedgerId;
+use driftwood_lattice::Lane;
+use driftwood_protocol::{Cell, LedgerId, Mark, Update, Updates, Upload};
 
 use super::*;
 
@@ -120,6 +121,24 @@ fn an_edge_that_restarts_cut_off_sends_all_that_was_safe_and_no_more() -> Result
 }
 
 #[test]
+fn an_ad_stays_capped_at_an_edge_that_is_killed_as_it_says_so() -> Result<()> {
+    let mut world = with_a_campaign(3, Tuning::default())?;
+    let [first, second] = [world.install_phone("ads")?, world.install_phone("ads")?];
+    world.write_on_phone(first, (relation("impressions"), 0, TallyOp::Add(10)))?;
+    world.sync(first, A)?;
+    while world.phones[first].synced_from.is_none() {
+        world.run_for(1)?;
+    }
+    world.isolate(A);
+    world.kill(A);
+    world.run_for(1000)?;
+    world.sync(second, A)?;
+    world.run_for(1000)?;
+    assert!(world.phones[second].synced_from.is_some() && !world.lists_the_ad(second));
+    Ok(())
+}
+
+#[test]
 fn a_lone_batch_does_not_hold_back_what_others_have_counted() -> Result<()> {
     let mut world = with_a_campaign(6, Tuning::default())?;
     // A hears its mate B, but nobody hears A.
@@ -213,6 +232,37 @@ fn a_carried_batch_that_is_not_safe_is_not_summed() -> Result<()> {
     assert_eq!(world.read_level(D, "impressions")?, 0);
     world.network.mend(&routes);
     world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_stand_in_does_not_take_a_batch_that_follows_a_lone_one() -> Result<()> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
+    world.split();
+    world.run_for(5000)?;
+    let (mut base, (script, _replies)) = (Mark::default(), std::sync::mpsc::channel());
+    for is_first in [true, false] {
+        let (tally, key, op) = (relation("impressions"), 0, TallyOp::Add(1));
+        world.record.allow(tally, key, op);
+        let cell = Cell { tally, lane: Lane::Up, key: key.into() };
+        let updates = Updates::pack(&[Update { cell, amount: 1 }]);
+        let (ledger, end, updates) = (LedgerId(0), updates.end(base), updates.encode());
+        let Phone { device, folder, .. } = &mut world.phones[0];
+        let mut request = device.request(&mut folder.disk, &device.begin_download())?.request;
+        request.uploads = vec![Upload { ledger, nonce: 1, base, updates, lost_up_to: None }];
+        let caller = Caller { subject: "another phone".into(), role: "phone".into() };
+        // Only the second gets through to a stand-in, in between the retries of the first.
+        world.network.drops_batches = true;
+        world.call(D, Request::Sync(caller, request), Call::Operator(Job::Script(script.clone())));
+        world.run_for(if is_first { 200 } else { 400 })?;
+        base = end;
+    }
+    world.network.drops_batches = false;
+    world.run_for(200)?;
+    assert_eq!(world.status(D).events["batches_sent_to_stand_in"], 2, "the script has gone astray");
+    assert_eq!(world.status(D).unsafe_batches, 2);
+    world.run_for(3000)?;
+    assert_eq!((world.status(D).unsafe_batches, world.read_level(D, "impressions")?), (0, 2));
+    Ok(())
 }
 
 #[test]

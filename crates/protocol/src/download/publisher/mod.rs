@@ -80,6 +80,11 @@ impl Publisher {
         self.edited
     }
 
+    /// A number that changes whenever something that is published does.
+    pub fn ticks(&self) -> u64 {
+        self.feeds.values().fold(0, |sum, feed| sum.wrapping_add(feed.tick))
+    }
+
     /// Whether `relation` is published yet.
     pub fn publishes(&self, relation: RelationId) -> bool {
         self.feeds.contains_key(&relation)

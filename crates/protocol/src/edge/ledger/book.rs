@@ -326,6 +326,11 @@ impl Book {
         }
     }
 
+    /// Whether a batch has been folded, and is still on disk.
+    pub fn awaits_erasure(&self, id: BatchId) -> bool {
+        self.unsaved.batches.contains(&id)
+    }
+
     pub fn is_checkpoint_due(&self, now: Millis) -> bool {
         self.unsaved.due.is_some_and(|due| due <= now) || self.unsaved.batches.len() >= 500
     }

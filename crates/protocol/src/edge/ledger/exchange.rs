@@ -135,7 +135,7 @@ impl Ledgers {
         let book = self.books.get(&id.ledger);
         // A mate may hold it behind a gap, which only its answer will show.
         let may_be_stranded = is_counted && book.is_some_and(|book| book.mates.contains(&from));
-        self.pile.note_copy(id, may_be_stranded, io.disk);
+        self.pile.note_copy(id, may_be_stranded);
         self.release(id.ledger, id.writer, tree, io.disk);
         self.note_carried(id);
         let book = self.books.get(&id.ledger);
@@ -161,7 +161,7 @@ impl Ledgers {
             let is_counted_here = self.pile.get(id).is_some_and(|held| held.counted_from.is_some());
             if on_disk {
                 let is_stranded = standing.is_some_and(|it| it.applied.seq < id.last);
-                self.pile.note_copy(id, is_counted_here && is_stranded, io.disk);
+                self.pile.note_copy(id, is_counted_here && is_stranded);
                 self.release(id.ledger, id.writer, tree, io.disk);
             }
             let Some(standing) = standing else {

@@ -43,7 +43,7 @@ impl Ledgers {
         self.carried_sums.clear();
         for id in Vec::from_iter(self.pile.ids()) {
             if layout.is_alone(self.me) {
-                self.pile.note_copy(id, false, io.disk);
+                self.pile.note_copy(id, false);
             }
             self.ask_afresh(id, tree, io);
         }

@@ -27,6 +27,8 @@ pub(super) struct Pile {
     lone: BTreeMap<u64, Lone>,
     /// How many batches have been lone in this run.
     taken: u64,
+    /// The batches that are no longer lone, though the disk says so.
+    unsaved_copies: Vec<BatchId>,
     /// For each ledger, the sum of its batches' weights.
     weights_bytes: BTreeMap<LedgerId, usize>,
 }
@@ -196,16 +198,27 @@ impl Pile {
 
     /// Notes that another edge has the batch on disk. A copy that `is_stranded` lets totals go, since
     /// the mate may need them to close its gap, but does not make the batch safe.
-    pub fn note_copy(&mut self, id: BatchId, is_stranded: bool, disk: &mut dyn Storage) {
+    pub fn note_copy(&mut self, id: BatchId, is_stranded: bool) {
         if let Some(held) = self.held.get_mut(&id).filter(|it| it.is_stranded || it.place.is_some())
         {
             held.is_stranded = is_stranded;
-            if !is_stranded {
-                // Or an edge that restarts while cut off would send devices less than it had before.
+            self.unsaved_copies.extend((!is_stranded).then_some(id));
+        }
+        self.confirm_copy(id);
+    }
+
+    /// Stores which batches have been copied, so that they are not lone again after a start. Some
+    /// have been let go of since, but are still on disk if `awaits_erasure` says so.
+    pub fn save_copies(
+        &mut self,
+        awaits_erasure: impl Fn(BatchId) -> bool,
+        disk: &mut dyn Storage,
+    ) {
+        for id in self.unsaved_copies.drain(..) {
+            if self.held.contains_key(&id) || awaits_erasure(id) {
                 disk.put(&key_in(Space::Copied, id), &[]);
             }
         }
-        self.confirm_copy(id);
     }
 
     fn confirm_copy(&mut self, id: BatchId) {

@@ -167,6 +167,14 @@ impl Ledgers {
         std::mem::take(&mut self.has_released)
     }
 
+    /// Stores what has become safe. Without that, an edge that restarts while it is cut off would
+    /// withhold it again.
+    pub fn save_copies(&mut self, disk: &mut dyn Storage) {
+        let awaits_erasure =
+            |id: BatchId| self.books.get(&id.ledger).is_some_and(|book| book.awaits_erasure(id));
+        self.pile.save_copies(awaits_erasure, disk);
+    }
+
     /// Lets devices have as much of a writer's updates as is now safe.
     pub(super) fn release(
         &mut self,
