@@ -28,8 +28,8 @@ pub struct App {
     places: ByRelation<usize>,
     pub(crate) grants: Vec<Grant>,
     pub(crate) source: Arc<str>,
-    /// Taken when it is finished, before [`find_keys`](crate::optimise::find_keys) changes any plan.
-    fingerprint: Option<u64>,
+    /// The views that [`find_keys`](crate::optimise::find_keys) has planned again, as they were before.
+    pub(crate) first_plans: BTreeMap<RelationId, Relation>,
     /// Filled on first use, once the application is finished.
     digest: OnceLock<u64>,
 }
@@ -196,7 +196,19 @@ impl App {
 
     /// Identifies what the data means: the relations, but not their order, the grants, comments or spacing.
     pub fn fingerprint(&self) -> u64 {
-        self.fingerprint.unwrap_or_else(|| digest(&BTreeMap::from_iter(self.relations())))
+        let mut relations = BTreeMap::from_iter(self.relations());
+        relations.extend(self.first_plans.iter().map(|(id, view)| (*id, view)));
+        digest(&relations)
+    }
+
+    /// The application as it was planned by releases that found no keys inside an `OR`. Devices may
+    /// still hold its editions.
+    pub fn as_first_planned(&self) -> Self {
+        let mut app = self.clone();
+        for (id, view) in std::mem::take(&mut app.first_plans) {
+            *app.relation_mut(id) = view;
+        }
+        app
     }
 
     /// Identifies the application with its grants. Files that differ only in style have the same.

@@ -133,7 +133,6 @@ impl Draft {
     /// The application.
     pub fn finish(mut self) -> App {
         self.app.digest.take();
-        self.app.fingerprint = Some(self.app.fingerprint());
         self.optimised.iter().for_each(|&view| find_keys(&mut self.app, view));
         self.app
     }

@@ -2,8 +2,8 @@
 //!
 //! That law holds with nulls too, and so does `k OR (k AND y)` = `k`.
 //!
-//! This is a last pass over an application whose hashes have been taken, because folders and stamps
-//! name versions and editions by those hashes, and some were written before this pass existed.
+//! This is a pass of its own, after the others. Folders and stamps name versions and editions by
+//! hashes of plans, and some were written before it existed, so those hashes are of the first plans.
 //! Invariant: a view keeps its edition only if its carriers keep their derivations.
 
 use std::sync::Arc;
@@ -25,6 +25,7 @@ use crate::{
 pub(crate) fn find_keys(app: &mut App, view: RelationId) {
     let Definition::View(plan) = app[view].definition.clone() else { return };
     let Some(best) = with_more_keys(&plan, app) else { return };
+    app.first_plans.insert(view, app[view].clone());
 
     // Devices need not fetch the view again if it is enough to plan each carrier afresh, and their
     // derivations still rest on the same columns.

@@ -377,3 +377,34 @@ fn a_damaged_disk_is_reported() {
         assert!(matches!(opened, Err(OpenError::Damaged(_))));
     }
 }
+
+#[test]
+fn a_view_that_this_release_plans_anew_shows_its_old_rows_until_the_new_are_whole() {
+    let either = "CREATE VIEW either AS
+        SELECT c.id FROM campaigns c LEFT JOIN impressions i ON i.campaign = c.id, contracts k
+        WHERE (k.id = c.contract AND k.active) OR (k.id = c.contract AND i.count > c.cap);";
+    let app = Arc::new(App::from_sql(&format!("{}{either}", world::pinecrest().source())).unwrap());
+    let (earlier, view) = (Arc::new(app.as_first_planned()), app.find("either").unwrap());
+    assert_ne!(earlier.edition(view), app.edition(view));
+    let edge_of = |app, scene: &Scene| {
+        let mut edge = Edge::new(app, 2);
+        edge.merge(scene.edge.replica.catalog());
+        edge
+    };
+    let mut scene = Scene::new();
+    let mut phone = Phone::new(&earlier, view);
+    phone.sync(&mut edge_of(&earlier, &scene));
+    let old_rows = phone.rows();
+    assert_eq!(old_rows.len(), 25);
+
+    scene.switch(1, true);
+    let mut edge = edge_of(&app, &scene);
+    let (mut phone, mut cost) =
+        (Phone::open(&app, view, phone.disk).in_pieces_of(1), Cost::default());
+    while phone.rows() == old_rows {
+        phone.ask(&mut edge, &mut cost);
+        phone = phone.reopened();
+    }
+    assert_eq!((phone.rows().len(), phone.rows()), (50, edge.rows(view)));
+    assert!(cost.requests > 1, "it came in one piece");
+}

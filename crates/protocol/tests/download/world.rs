@@ -123,7 +123,7 @@ impl Phone {
         phone
     }
 
-    fn open(app: &Arc<App>, relation: RelationId, mut disk: MemoryStorage) -> Self {
+    pub fn open(app: &Arc<App>, relation: RelationId, mut disk: MemoryStorage) -> Self {
         let mut views = Subscriptions::open(app.clone(), &mut disk).unwrap();
         views.holder_mut().step();
         Self { app: app.clone(), relation, disk, views }

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use driftwood_flow::RelationId;
+use driftwood_flow::{Edition, RelationId};
 use serde::{Deserialize, Serialize};
 
 use super::{ahead, source};
@@ -85,6 +85,14 @@ impl Archive {
     /// The numbers of the snapshot's pieces, and of the applied ones.
     pub fn applied(&self) -> impl Iterator<Item = u32> + use<> {
         self.snapshot.numbers(SNAPSHOT_FIRST).chain(self.applied.numbers(self.first))
+    }
+
+    /// The edition of the applied pieces, if there are any.
+    pub fn applied_edition(&self, disk: &mut dyn Storage) -> Option<Edition> {
+        let first = self.applied.numbers(self.first).next()?;
+        let (request, _): (Request, _) =
+            postcard::take_from_bytes(&disk.get(&self.key(first))?).ok()?;
+        Some(request.edition())
     }
 
     /// Whether it has no piece at all.

@@ -79,12 +79,18 @@ impl Subscription {
     ) -> Result<Self, DownloadError> {
         let (own, relation) = (holder.app().clone(), archive.relation());
         let app = source::load(disk, relation, [followed, &own], holder)?;
+        // An earlier release may have planned the view in another way. Its rows show until the new
+        // edition is whole, as after a change of the SQL.
+        let first_plan = (archive.applied_edition(disk).filter(|&it| !app.has_edition(it)))
+            .and_then(|edition| Some(app.as_first_planned()).filter(|it| it.has_edition(edition)));
+        let is_replanned = first_plan.is_some();
+        let app = first_plan.map_or(app, Arc::new);
         let is_moving =
             archive.left_at.is_some() && followed.has_edition(course.request().edition());
         let source = if is_moving { followed } else { &app }.clone();
         let shape = ViewShape::of(&source, relation).ok_or(DownloadError::Malformed)?;
         if !source.has_edition(course.request().edition()) {
-            // An earlier release planned the view in another way, so its pieces mean nothing here.
+            // An earlier release was in the middle of a download, of an edition that no edge has now.
             if !archive.is_empty() {
                 archive.erase(disk);
                 return Ok(Self::new(disk, holder, source, relation));
@@ -107,7 +113,12 @@ impl Subscription {
         let (ahead, overlay) = ahead::load(disk, relation, &app)?.unzip();
         holder.set_overlay(relation, overlay);
         let ahead = ahead.unwrap_or_default();
-        Ok(Self { source, held: app, insists: false, course, ahead, archive, names, staged })
+        let mut subscription =
+            Self { source, held: app, insists: false, course, ahead, archive, names, staged };
+        if is_replanned {
+            subscription.follow(disk, holder, followed);
+        }
+        Ok(subscription)
     }
 
     /// Fetches the edition that `app` has from now on, if it has one.
