@@ -8,6 +8,7 @@ design" is the document that the project began from. Entries say which of its ch
 - [sets](sets.md), [removing-from-maps](removing-from-maps.md), [tables](tables.md): the types
 - [view-metadata](view-metadata.md): views carry dead dots, not pairs of contexts, and what that cost
 - [engine](engine.md), [sql](sql.md): the operators' speed and memory, and the optimiser
+- [joins](joins.md): keys inside an `OR`, and refusing a join that would stop the cluster
 - [upgrades](upgrades.md): a new SQL file in a running cluster, with no vote and no migration
 - [why](why.md): explaining a row without recording anything
 
@@ -16,6 +17,7 @@ design" is the document that the project began from. Entries say which of its ch
 - [tree-of-totals](tree-of-totals.md), [a-thousand-edges](a-thousand-edges.md), [edge-memory](edge-memory.md): at 30, 300 and 1,000 edges
 - [dead-keepers](dead-keepers.md), [sealing](sealing.md): a keeper that is gone, a ledger that is lost, and backups
 - [changing-the-layout](changing-the-layout.md): the charter, seats that move, and the one vote
+- [placement](placement.md): even loads in any zones
 - [device-outbox](device-outbox.md), [witness](witness.md): on a phone, and after a restore
 - [download-cursors](download-cursors.md): a download that resumes at any edge
 - [crossing-a-partition](crossing-a-partition.md): a phone at an edge that has diverged from it
@@ -23,6 +25,7 @@ design" is the document that the project began from. Entries say which of its ch
 **The server**
 - [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [full-disk](full-disk.md)
 - [rotation](rotation.md): revoking subjects, and new keys with no restart
+- [silent-mistakes](silent-mistakes.md): an edited file, a misspelt role, and a device that may not read
 - [console](console.md): watching a thousand edges from one
 
 **In a game**
