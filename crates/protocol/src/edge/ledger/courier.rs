@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::SETTLE_MS;
 use crate::{Millis, batch::BatchId, edge::tuning::RETRY_MS};
 
 /// Keepers fold at most this many batches a round trip, but for those that they took first.
@@ -37,6 +38,13 @@ impl Courier {
         self.cancel(id);
         self.planned.insert(id, (at, errand));
         self.by_time.insert((at, id));
+    }
+
+    /// Plans a question at once, unless that could overtake the batch itself.
+    pub fn ask_again(&mut self, id: BatchId, now: Millis) {
+        let arrived_at =
+            self.unanswered.get(&id).map(|(lost_at, _)| lost_at - RETRY_MS + SETTLE_MS);
+        self.plan(id, Errand::Ask, arrived_at.unwrap_or(0).max(now));
     }
 
     pub fn cancel(&mut self, id: BatchId) {

@@ -209,7 +209,9 @@ impl Ledgers {
         let is_first = from.is_none_or(|from| !mates.contains(&from));
         for &mate in mates {
             let courier = self.couriers.entry(mate).or_default();
-            if is_first && io.links.is_alive(mate, io.now) {
+            // Just after a start no link is alive yet, and a mate that is only asked thinks itself behind.
+            let may_hear = io.links.is_alive(mate, io.now) || !io.links.is_suspect(mate, io.now);
+            if is_first && may_hear {
                 courier.note_sent(batch.id, batch.body.len(), io.now);
                 self.offers.entry(mate).or_default().push(Offered::Batch(batch.clone()));
             } else {
@@ -275,7 +277,7 @@ impl Ledgers {
                 if let Some(held) = self.pile.get_mut(id) {
                     held.counted_by.retain(|&mate| mate != peer);
                 }
-                self.couriers.entry(peer).or_default().plan(id, Errand::Ask, now);
+                self.couriers.entry(peer).or_default().ask_again(id, now);
             }
         }
     }
