@@ -19,6 +19,7 @@ design" is the document that the project began from. Entries say which of its ch
 - [changing-the-layout](changing-the-layout.md): the charter, seats that move, and the one vote
 - [placement](placement.md): even loads in any zones
 - [device-outbox](device-outbox.md), [witness](witness.md): on a phone, and after a restore
+- [resets](resets.md): telling what is lost from what is out of reach, and taking it off a phone
 - [download-cursors](download-cursors.md): a download that resumes at any edge
 - [crossing-a-partition](crossing-a-partition.md): a phone at an edge that has diverged from it
 

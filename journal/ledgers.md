@@ -64,6 +64,7 @@ totals for the batch's keys, which the carrier merges by max like any others.
 A running hash beside each mark shows a writer that was cloned together with its witness. Keepers still
 count by sequence alone, and report the fork. Refusing the batch was the first plan, but two keepers that
 had counted different sides would then refuse each other for ever, and never fold.
+The hash is of what the keeper really counted, so [the fork shows in every later receipt](resets.md#what-the-simulator-found).
 
 ## Four million marks
 

@@ -26,6 +26,9 @@ pub struct Listener {
 #[derive(Clone, Debug)]
 pub enum Event {
     /// All the rows: forget any others. This comes first, and again if events were missed.
+    ///
+    /// It also comes when the device takes the cluster's state, because something that it had been
+    /// shown is lost. Only then may reads go back, and [`Status::resets`](crate::Status::resets) rises.
     Reset(Vec<Row>),
     /// The rows that one write or one download removed and added.
     Changed(Arc<Changes>),

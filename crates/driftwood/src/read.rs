@@ -33,7 +33,8 @@ impl Device {
     }
 
     /// What this device knows of one key of a tally, subscribed or not: its own writes, on top of
-    /// what edges have told it. For a counter that is a lower bound, which never falls.
+    /// what edges have told it. For a counter that is a lower bound, which falls only in a
+    /// [reset](crate::Event::Reset).
     pub fn value(&self, tally: &str, key: impl Into<Key>) -> Result<Value, Error> {
         let id = self.relation(tally)?;
         let kind =

@@ -50,15 +50,14 @@ impl State {
         call: impl FnOnce(&mut Core, &mut dyn Storage) -> Result<T, DeviceError>,
     ) -> Result<T, Error> {
         let mut core = self.take_core()?;
+        let resets = core.resets();
         let outcome = call(&mut core, self.store()?);
         commit(self.store()?)?;
         self.queues.publish(core.take_changes());
-        if core.has_started_over() {
-            // Loading it again resets the listeners.
-            self.core()?;
-        } else {
-            self.core = Some(core);
+        if core.resets() != resets {
+            self.queues.reset().for_each(|relation| core.watch(relation));
         }
+        self.core = Some(core);
         Ok(outcome?)
     }
 

@@ -67,6 +67,12 @@ impl Mark {
         self.then(Self { seq: 1, chain: mix(cell_fingerprint, amount) as u32 })
     }
 
+    /// The updates from `start` to here, as if they were their writer's first. It undoes [`Self::then`].
+    pub(crate) fn since(self, start: Self) -> Self {
+        let seq = self.seq - start.seq;
+        Self { seq, chain: self.chain.wrapping_sub(start.then(Self { seq, chain: 0 }).chain) }
+    }
+
     /// The place after some more updates, which from the start would have led to `span`. The hash
     /// is a polynomial, so a keeper moves a mark past a whole batch without reading it.
     #[inline]

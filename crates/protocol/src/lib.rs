@@ -7,6 +7,7 @@
 mod batch;
 mod cell;
 mod charter;
+mod check;
 pub mod device;
 pub mod download;
 mod edge;
@@ -26,6 +27,7 @@ pub use charter::{
     Charter, Election, Goal, Keys, LedgerCopy, Newcomer, Progress, Proposal, Residence,
     Revocations, Roster, Seals, Steward, StewardError, Testimony, Versions,
 };
+pub use check::{Check, Claims, Epoch, Ticket, Verdict};
 pub use edge::{
     Caller, Doubts, Durability, Edge, LedgerStatus, Millis, Output, ReadToken, Request, RequestId,
     Response, Stamp, Status, StoredForm, StoredRun, Tuning, Write, copy_ledger, prepare_restored,

@@ -8,7 +8,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{OpenError, Storage, download};
+use crate::{OpenError, Storage, device, download};
 
 /// The version of the records, and of the database that holds them.
 pub const STORAGE_VERSION: u32 = 3;
@@ -21,6 +21,7 @@ pub const STORAGE_VERSIONS: RangeInclusive<u32> = 2..=STORAGE_VERSION;
 /// The result depends on the disk alone, so a store that cannot commit it yet may repeat it.
 pub fn migrate(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
     if version < 3 {
+        device::migrate_record(disk)?;
         download::migrate_views(disk)?;
     }
     Ok(())

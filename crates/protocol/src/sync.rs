@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerId, Mark, Version, VersionId, WireError, download, wire};
+use crate::{Check, Epoch, LedgerId, Mark, Verdict, Version, VersionId, WireError, download, wire};
 
 /// One request of a sync.
 #[derive(Clone, Debug, Serialize)]
@@ -20,6 +20,8 @@ pub struct SyncRequest {
     /// At most [`Self::DOWNLOADS_MAX`], each for another relation.
     /// They are answered after the uploads, and reflect them.
     pub downloads: Vec<download::Request>,
+    /// Whether the cluster still has what the device was shown in an earlier epoch.
+    pub check: Option<Box<Check>>,
 }
 
 /// Some of one writer's updates. With none, it only asks how the writer stands.
@@ -50,6 +52,10 @@ pub struct SyncReply {
     pub sealed: Vec<LedgerId>,
     /// Rises whenever the whole cluster is restored from a backup.
     pub restoration: u64,
+    /// Changes whenever the cluster may have lost a disk.
+    pub epoch: Epoch,
+    /// The answer to the request's check, unless the edge is catching up.
+    pub verdict: Option<Verdict>,
     /// The edge took the uploads, but cannot answer downloads yet, or knows that it is behind the
     /// others: ask another.
     pub catching_up: bool,
@@ -103,7 +109,7 @@ impl SyncRequest {
     /// The most bytes in one encoded request.
     pub const BYTES_MAX: usize = 4 << 20;
 
-    /// The most that its downloads take of those. Decoded, they are up to twenty times as large.
+    /// The most that its downloads and its check take of those. Decoded, they are up to twenty times as large.
     const DOWNLOADS_BYTES_MAX: usize = 1 << 20;
 
     /// The body of the request.
@@ -117,13 +123,13 @@ impl SyncRequest {
         if uploads.len() > Self::UPLOADS_MAX || rest.len() > Self::DOWNLOADS_BYTES_MAX {
             return Err(WireError::Malformed);
         }
-        let downloads: Vec<download::Request> = wire::decode_rest(rest)?;
+        let (downloads, check): (Vec<download::Request>, _) = wire::decode_rest(rest)?;
         // Asking for one relation twice would only multiply the reply.
         let relations = BTreeSet::from_iter(downloads.iter().map(|download| download.relation));
         if downloads.len() > relations.len().min(Self::DOWNLOADS_MAX) {
             return Err(WireError::Malformed);
         }
-        Ok(Self { version, uploads, downloads })
+        Ok(Self { version, uploads, downloads, check })
     }
 }
 

@@ -26,7 +26,8 @@ pub struct SyncReport {
     pub edge: String,
     /// Every write made before the sync is safe. If not, the edge has them, but is cut off.
     pub safe: bool,
-    /// Every subscription is as current as the edge's. If not, the edge is catching up, or see `denied`.
+    /// Every subscription is as current as the edge's. If not, the edge is catching up, or cannot yet
+    /// tell whether something that the device has is lost; or see `denied`.
     pub current: bool,
     /// Why no edge would make the device current: its role is unknown, or may not read a subscription.
     pub denied: Option<String>,

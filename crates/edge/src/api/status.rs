@@ -56,6 +56,9 @@ pub struct EdgeStatus {
     pub silent: Vec<u16>,
     /// The ledgers that it keeps.
     pub ledgers: Vec<LedgerStatus>,
+    /// Silent edges that may have what some device was shown. The device is not reset until they answer.
+    #[serde(default)]
+    pub resets_await: Vec<u16>,
     /// Batches that it holds for other ledgers.
     pub carried_batches: usize,
     /// Those of them whose ledgers are not in the layout.

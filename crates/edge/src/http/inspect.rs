@@ -167,6 +167,7 @@ impl Service {
             silent: links(false),
             ledgers: ledgers.collect(),
             carried_batches: core.carried_batches,
+            resets_await: core.resets_await.iter().map(|edge| edge.0).collect(),
             stray_batches: core.stray_batches,
             unsafe_batches: core.unsafe_batches,
             unsafe_edits: core.unsafe_edits,

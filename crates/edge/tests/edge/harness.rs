@@ -273,5 +273,6 @@ pub fn impressions(campaign: i64, count: u64) -> SyncRequest {
         version: driftwood_protocol::VersionId::first(&app),
         uploads: vec![upload],
         downloads: Vec::new(),
+        check: None,
     }
 }

@@ -60,5 +60,5 @@ fn request(app: &App, writers: Range<u64>, amount: u64) -> Result<SyncRequest> {
         Upload { ledger: LedgerId(0), nonce, base: Mark::default(), updates, lost_up_to: None }
     };
     let uploads = writers.map(upload).collect();
-    Ok(SyncRequest { version: VersionId::first(app), uploads, downloads: Vec::new() })
+    Ok(SyncRequest { version: VersionId::first(app), uploads, downloads: Vec::new(), check: None })
 }

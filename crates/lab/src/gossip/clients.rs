@@ -169,7 +169,7 @@ impl Clients {
         let uploads =
             vec![Upload { lost_up_to: None, ledger, nonce, base: Mark::default(), updates }];
         let version = VersionId::first(&cluster.app);
-        let request = SyncRequest { version, uploads, downloads: Vec::new() };
+        let request = SyncRequest { version, uploads, downloads: Vec::new(), check: None };
         let caller = Caller { subject: nonce.to_string(), role: role.into() };
         cluster.ask(at, Request::Sync(caller, request));
     }

@@ -69,7 +69,6 @@ fn a_phone_is_not_sent_a_count_that_a_cut_off_edge_only_carries() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_that_holds_edits_from_two_lost_disks_is_reset_and_keeps_its_own_impressions() {
     let mut scene = Scene::new(3);
     let mut phone = scene.phone();
@@ -94,7 +93,6 @@ fn a_phone_that_holds_edits_from_two_lost_disks_is_reset_and_keeps_its_own_impre
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_is_reset_though_the_cluster_has_gone_on_since_it_lost_the_edit() {
     let mut scene = Scene::new(3);
     let mut phone = scene.phone();
@@ -117,7 +115,6 @@ fn a_phone_is_reset_though_the_cluster_has_gone_on_since_it_lost_the_edit() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_that_holds_a_count_from_two_lost_disks_is_reset() {
     let mut scene = Scene::new(3);
     let (mut phone, mut analyst) =
@@ -142,7 +139,6 @@ fn a_phone_that_holds_a_count_from_two_lost_disks_is_reset() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_phone_that_holds_an_edit_which_two_old_disks_lack_is_reset() {
     let mut scene = Scene::new(3);
     let (mut phone, backup) = (scene.phone(), scene.back_up(&[A, B]));

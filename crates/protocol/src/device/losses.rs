@@ -1,41 +1,140 @@
-//! What a device does when it hears that edges have lost data for good: a ledger has been sealed,
-//! or the whole cluster restored from a backup.
+//! What a device does when edges may have lost data for good.
 //!
-//! Either way it sends again all that it still holds, and says where that begins, so that the ledger
-//! does not wait for what came before. It stamps nothing anew.
+//! In a new epoch it [checks](crate::Check) what it has been shown. If some of that is lost, it
+//! *resets*: it fetches each relation whole, shows the old rows until the new ones are all there, and
+//! then keeps nothing of its own but the updates that are not safe yet. It also checks when its own
+//! updates may not count. After a restore from a backup it resets with no check.
+//!
+//! After a seal or a restore it also sends again all that it still holds, and says where that begins,
+//! so that the ledger does not wait for what came before. It stamps nothing anew.
+//!
+//! Invariant: reads go back only in a call that raises [`Status::resets`](super::Status::resets).
+
+use std::collections::BTreeSet;
+
+use driftwood_flow::RelationId;
+use serde::{Deserialize, Serialize};
 
 use super::{Device, own_levels::OwnLevel};
-use crate::{OpenError, Storage, SyncReply};
+use crate::{
+    Check, Epoch, OpenError, Storage, SyncReply, download::Subscriptions, storage::Space, stored,
+};
+
+/// What the device remembers of losses. It changes seldom, so it is stored apart from the record.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Losses {
+    /// An epoch whose disks have all that the device was shown, if it knows of one.
+    pub epoch: Option<Epoch>,
+    /// During a reset: the relations that are still to be replaced.
+    outdated: Option<BTreeSet<RelationId>>,
+    pub resets: u64,
+}
+
+impl Losses {
+    pub fn load(disk: &mut dyn Storage) -> Result<Self, OpenError> {
+        let losses = disk.get(&losses_key()).map(|record| stored::decode(&record)).transpose();
+        losses.map(Option::unwrap_or_default).map_err(|_| OpenError::Damaged("record of losses"))
+    }
+
+    pub fn save(&self, disk: &mut dyn Storage) {
+        disk.put(&losses_key(), &stored::encode(self));
+    }
+
+    pub fn is_resetting(&self) -> bool {
+        self.outdated.is_some()
+    }
+
+    pub fn is_outdated(&self, relation: RelationId) -> bool {
+        self.outdated.as_ref().is_some_and(|outdated| outdated.contains(&relation))
+    }
+}
+
+/// The check that an edge last left pending, with its ticket.
+///
+/// Its claims must be kept as they were: the ticket says nothing of what the device was shown later.
+pub(super) fn pending_check(disk: &mut dyn Storage) -> Result<Option<Check>, OpenError> {
+    let check = disk.get(&check_key()).map(|record| stored::decode(&record)).transpose();
+    check.map_err(|_| OpenError::Damaged("record of losses"))
+}
+
+pub(super) fn set_pending_check(disk: &mut dyn Storage, check: Option<&Check>) {
+    match check {
+        Some(check) => disk.put(&check_key(), &stored::encode(check)),
+        None => disk.delete(&check_key()),
+    }
+}
 
 impl Device {
-    /// Says whether `reply` tells of a loss that concerns the device, and is news to it.
+    /// Says whether `reply` tells of a seal or a restore that concerns the device, and is news to it.
     pub(super) fn receive_losses(
         &mut self,
         disk: &mut dyn Storage,
         reply: &SyncReply,
     ) -> Result<bool, OpenError> {
         let record = &mut self.record;
+        let is_first_reply = record.restoration.is_none();
+        self.losses.epoch =
+            (is_first_reply || self.losses.epoch == Some(reply.epoch)).then_some(reply.epoch);
         record.homing.flee(&reply.sealed, &reply.homes);
         let is_restored = record.restoration.is_some_and(|known| known < reply.restoration);
         if is_restored {
             record.outbox.note_restoration(disk)?;
-            self.start_over(disk)?;
+            self.begin_reset(disk);
         }
         let is_sealed = self.record.outbox.seal(disk, &reply.sealed)?;
         self.record.restoration = self.record.restoration.max(Some(reply.restoration));
         Ok(is_sealed || is_restored)
     }
 
-    /// Forgets the views and the counts, which may show what the cluster no longer has.
-    fn start_over(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
-        self.subscriptions.start_over(disk)?;
-        OwnLevel::forget_counts(disk, &self.app);
-        self.has_started_over = true;
-        OwnLevel::restore(disk, &self.app, self.subscriptions.holder_mut())
+    /// Changes no read yet.
+    pub(super) fn begin_reset(&mut self, disk: &mut dyn Storage) {
+        self.losses.outdated = Some(self.subscribed().collect());
+        self.losses.epoch = None;
+        set_pending_check(disk, None);
+        self.refetch_outdated(disk);
     }
 
-    /// Whether it has emptied its views since it was opened, and so watches nothing any more.
-    pub fn has_started_over(&self) -> bool {
-        self.has_started_over
+    pub(super) fn refetch_outdated(&mut self, disk: &mut dyn Storage) {
+        for &relation in self.losses.outdated.iter().flatten() {
+            self.subscriptions.refetch(disk, relation);
+        }
     }
+
+    /// Takes a reset a step further, if one is under way, now that the relations `fetched` are whole.
+    ///
+    /// A holder cannot forget, so the disk is changed, and then read into a new one.
+    pub(super) fn advance_reset(
+        &mut self,
+        disk: &mut dyn Storage,
+        fetched: &[RelationId],
+    ) -> Result<(), OpenError> {
+        let readable = self.readable();
+        let Some(outdated) = &mut self.losses.outdated else { return Ok(()) };
+        let replaced = Vec::from_iter(outdated.extract_if(.., |it| fetched.contains(it)));
+        let is_over = !readable.iter().any(|relation| outdated.contains(relation));
+        if replaced.is_empty() && !is_over {
+            return Ok(());
+        }
+        replaced.iter().for_each(|&relation| self.subscriptions.forget_earlier(disk, relation));
+        // No edge will send those that are left, so nothing of them can be trusted again.
+        for relation in self.losses.outdated.take_if(|_| is_over).into_iter().flatten() {
+            self.subscriptions.empty(disk, relation);
+        }
+        self.subscriptions = Subscriptions::open(self.app.clone(), disk)?;
+        if is_over {
+            let unsafe_totals = self.unsafe_totals(disk)?;
+            OwnLevel::rebuild(disk, &self.app, self.subscriptions.holder(), &unsafe_totals)?;
+        }
+        OwnLevel::restore(disk, &self.app, self.subscriptions.holder_mut())?;
+        self.losses.resets += 1;
+        Ok(())
+    }
+}
+
+fn losses_key() -> Vec<u8> {
+    Space::Device.key(&[b"losses"])
+}
+
+fn check_key() -> Vec<u8> {
+    Space::Device.key(&[b"check"])
 }

@@ -11,7 +11,7 @@
 //!   doubtful disk vouched for while its old stream is still open.
 
 mod allowance;
-mod divergence;
+mod claims;
 mod error;
 mod homing;
 mod losses;
@@ -24,6 +24,7 @@ mod status;
 mod stream;
 
 pub use error::{Denial, DeviceError};
+pub(crate) use record::migrate_record;
 pub use replica::{Device, Identity};
 pub use session::{Exchange, Outcome, Session};
 pub use status::{Stage, Status, WriteId};

@@ -1,13 +1,14 @@
 //! The device's one number for each key that it has written, on disk.
 //!
 //! A write adds to the number, and a download raises it to the edge's bound if that is higher. So
-//! it never falls, never exceeds the true total, and reaches a cap even offline. Bounds are kept
-//! with the views; what writes made of them is kept here. Cost: one record for each key written.
+//! it never exceeds the true total, reaches a cap even offline, and falls only in a reset. Bounds are
+//! kept with the views; what writes made of them is kept here. Cost: one record for each key written.
 
-use driftwood_flow::{App, Combine, Holder, Key, RelationId};
+use driftwood_flow::{App, Holder, Key, RelationId};
 use driftwood_lattice::Level;
 use serde::{Deserialize, Serialize};
 
+use super::claims::{Levels, lanewise, on_top};
 use crate::{OpenError, Storage, storage::Space, stored};
 
 /// A key's number as of the last write to it.
@@ -27,19 +28,25 @@ impl OwnLevel {
         disk.put(&disk_key(tally, key), &stored::encode(&self));
     }
 
-    /// Erases the numbers of counters. A set's must stay, since the next write builds on it.
-    pub fn forget_counts(disk: &mut dyn Storage, app: &App) {
-        for (tally, relation) in app.relations() {
-            if relation.tally_kind().is_some_and(|kind| kind.combine() == Combine::Sum) {
-                let mut keys = Vec::new();
-                disk.scan(&Space::Levels.key(&[]), &mut |name, _| {
-                    let is_its = stored::decode::<(RelationId, Key)>(&name[1..])
-                        .is_ok_and(|it| it.0 == tally);
-                    keys.extend(is_its.then(|| name.to_vec()));
-                });
-                keys.iter().for_each(|key| disk.delete(key));
-            }
-        }
+    /// Ends a reset. A number can no longer be split into what was lost and what was not. So each falls
+    /// to the bound that `holder` has been sent, with the `unsafe_totals` on top.
+    pub fn rebuild(
+        disk: &mut dyn Storage,
+        app: &App,
+        holder: &Holder,
+        unsafe_totals: &Levels,
+    ) -> Result<(), OpenError> {
+        let mut kept = Vec::new();
+        Self::scan(disk, app, |place, own| {
+            let Some(&added) = unsafe_totals.get(&place) else { return };
+            let level = on_top(app, place.0, holder.level(place.0, &place.1), added);
+            // The bound may count some of them already, if a reply was lost.
+            let level = lanewise(|lane| level.lane(lane).min(own.level.lane(lane)));
+            kept.push((place, Self { level, ..own }));
+        })?;
+        disk.delete_prefix(&Space::Levels.key(&[]));
+        kept.into_iter().for_each(|((tally, key), own)| own.save(disk, tally, &key));
+        Ok(())
     }
 
     /// Raises `holder` to every number on disk.
@@ -47,6 +54,15 @@ impl OwnLevel {
         disk: &mut dyn Storage,
         app: &App,
         holder: &mut Holder,
+    ) -> Result<(), OpenError> {
+        Self::scan(disk, app, |(tally, key), own| holder.raise(tally, &key, own.level))
+    }
+
+    /// Visits every number on disk.
+    pub fn scan(
+        disk: &mut dyn Storage,
+        app: &App,
+        mut visit: impl FnMut((RelationId, Key), Self),
     ) -> Result<(), OpenError> {
         let is_known = |(tally, key): &(RelationId, Key)| {
             // An earlier program may have written a tally that this one lacks.
@@ -58,7 +74,7 @@ impl OwnLevel {
             .filter(is_known)
             .zip(stored::decode(value).ok())
         {
-            Some(((tally, key), Self { level, .. })) => holder.raise(tally, &key, level),
+            Some((place, own)) => visit(place, own),
             None => outcome = Err(OpenError::Damaged("level of a key")),
         });
         outcome

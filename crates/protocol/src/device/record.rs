@@ -3,9 +3,7 @@
 use driftwood_flow::{App, RelationId};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Identity, allowance::Allowance, divergence::Divergence, homing::Homing, outbox::Outbox,
-};
+use super::{Identity, allowance::Allowance, homing::Homing, outbox::Outbox};
 use crate::{OpenError, Storage, storage::Space, stored};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,10 +15,6 @@ pub(super) struct Record {
     pub outbox: Outbox,
     pub allowance: Allowance,
     pub homing: Homing,
-    pub divergence: Divergence,
-    /// How long edges have had only an earlier version than the one that the device follows. That
-    /// one may have been lost with the only disk that had it.
-    pub version_doubt: Divergence,
     pub last_sync_ms: Option<u64>,
     /// The cluster's, once an edge has answered.
     pub restoration: Option<u64>,
@@ -35,8 +29,6 @@ impl Record {
             outbox: Outbox::default(),
             allowance: Allowance::default(),
             homing: Homing::new(identity.home),
-            divergence: Divergence::default(),
-            version_doubt: Divergence::default(),
             last_sync_ms: None,
             restoration: None,
         }
@@ -70,4 +62,16 @@ impl Record {
         self.outbox.sweep(disk);
         disk.put(&Space::Device.key(&[]), &stored::encode(self));
     }
+}
+
+/// Storage version 2 had two timers after the homing, each of a time, a count and a flag.
+pub(crate) fn migrate_record(disk: &mut dyn Storage) -> Result<(), OpenError> {
+    type Before = (Vec<RelationId>, String, Outbox, Allowance, Homing);
+    type Timers = [(u64, u8, bool); 2];
+    type After = (Option<u64>, Option<u64>);
+    let Some(bytes) = disk.get(&Space::Device.key(&[])) else { return Ok(()) };
+    let (before, _, after): (Before, Timers, After) =
+        stored::decode(&bytes).map_err(|_| OpenError::Damaged("record of the device"))?;
+    disk.put(&Space::Device.key(&[]), &stored::encode(&(before, after)));
+    Ok(())
 }

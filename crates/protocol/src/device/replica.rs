@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use driftwood_flow::{App, Changes, Holder, Key, Limits, RelationId, TallyKind, TallyOp};
 use driftwood_lattice::{Lattice, Level};
 
-use super::{DeviceError, Stage, Status, WriteId, own_levels::OwnLevel, record::Record};
+use super::{
+    DeviceError, Stage, Status, WriteId, losses::Losses, own_levels::OwnLevel, record::Record,
+};
 use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, download::Subscriptions};
 
 /// A device's state.
@@ -17,7 +19,7 @@ pub struct Device {
     pub(super) role: String,
     pub(super) record: Record,
     pub(super) subscriptions: Subscriptions,
-    pub(super) has_started_over: bool,
+    pub(super) losses: Losses,
     entropy: u128,
     changes: Vec<(RelationId, Changes)>,
 }
@@ -63,7 +65,7 @@ impl Device {
             role,
             record,
             subscriptions,
-            has_started_over: false,
+            losses: Losses::load(disk)?,
             entropy,
             changes: Vec::new(),
         })
@@ -197,8 +199,14 @@ impl Device {
             home: homing.home,
             writers: outbox.writers,
             forks: outbox.forks,
+            resets: self.resets(),
             version: self.subscriptions.version().map(|version| version.number),
         }
+    }
+
+    /// As [`Status::resets`]. After each, [watch](Self::watch) again, and read the rows afresh.
+    pub fn resets(&self) -> u64 {
+        self.losses.resets
     }
 
     /// Ends every call that changes anything.

@@ -1,17 +1,18 @@
 //! One sync with one edge: a few bounded requests, each built from what is on disk.
 //!
 //! Uploads go first, from each stream's safe mark. Downloads ride with the last of them, so that
-//! the views reflect the device's own batch. A session holds nothing that matters: drop it at any
-//! point, and the next one resumes from the safe marks and the staged pieces.
+//! the views reflect the device's own batch. In a new epoch, [checks](super::losses) follow. A session
+//! holds nothing that matters: drop it at any point, and the next one resumes from the safe marks and
+//! the staged pieces.
 
 use driftwood_flow::RelationId;
 
 use super::{
-    Denial, Device, DeviceError, WriteId, allowance, divergence::Divergence, homing::Folding,
-    stream::Stream,
+    Denial, Device, DeviceError, WriteId, allowance, homing::Folding, losses, stream::Stream,
 };
 use crate::{
-    Receipt, Storage, SyncReply, SyncRequest, Update, Updates, Upload, Version, VersionId,
+    Check, Epoch, Receipt, Storage, SyncReply, SyncRequest, Update, Updates, Upload, Verdict,
+    Version, VersionId,
     download::{DownloadError, Progress},
 };
 
@@ -28,7 +29,21 @@ pub struct Session {
     before: Option<Stream>,
     /// The edge could not serve some download, as it has an earlier version or fewer edits.
     is_edge_behind: bool,
+    checking: Checking,
+    /// It has begun a reset. It checks the result, but leaves a second reset to the next sync.
+    has_reset: bool,
     outcome: Option<Outcome>,
+}
+
+/// How far a sync has come in asking whether the cluster still has what the device was shown.
+#[derive(Clone, Debug)]
+enum Checking {
+    NotBegun,
+    /// What is left to ask, last first, and the epoch in which it began.
+    Asking(Vec<Check>, Epoch),
+    Held,
+    /// The edge lacks something, and cannot tell yet whether it is lost.
+    Undecided,
 }
 
 /// What is left to send of one stream. With nothing left, it still asks once what is folded.
@@ -54,7 +69,7 @@ pub struct Exchange {
 pub struct Outcome {
     /// Every write made before it began is safe, or has been recorded as in doubt.
     pub safe: bool,
-    /// Every subscription is as current as the edge's.
+    /// Every subscription is as current as the edge's, and none is known to hold what may be lost.
     pub current: bool,
     /// It is not current only because of a [`Denial`], so no other edge would do better.
     pub denied: bool,
@@ -102,16 +117,18 @@ impl Device {
             downloads: self.readable(),
             is_edge_behind: false,
             before: None,
+            checking: Checking::NotBegun,
+            has_reset: false,
             outcome: None,
         }
     }
 
-    fn followed_id(&self) -> VersionId {
+    pub(super) fn followed_id(&self) -> VersionId {
         self.subscriptions.version().map(Version::id).unwrap_or_default()
     }
 
     /// A right that a new token or a new version has lost must not get the rest refused too.
-    fn readable(&self) -> Vec<RelationId> {
+    pub(super) fn readable(&self) -> Vec<RelationId> {
         let app = self.subscriptions.followed();
         self.subscribed().filter(|&relation| app.may_read(&self.role, relation)).collect()
     }
@@ -165,7 +182,11 @@ impl Device {
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
         let downloads = due.map(|&relation| self.subscriptions.request(relation)).collect();
         let version = self.followed_id();
-        Ok(Exchange { request: SyncRequest { version, uploads, downloads }, ends })
+        let check = match &session.checking {
+            Checking::Asking(checks, _) => checks.last().cloned().map(Box::new),
+            _ => None,
+        };
+        Ok(Exchange { request: SyncRequest { version, uploads, downloads, check }, ends })
     }
 
     /// Takes in the edge's reply to `exchange`. After an error, begin again at another edge.
@@ -186,23 +207,96 @@ impl Device {
         if self.record.restoration > Some(reply.restoration) {
             return Err(DeviceError::WrongReply);
         }
-        if self.receive_losses(disk, reply)? {
-            // The request was made in ignorance, so the reply is of no other use.
-            session.deliveries.iter_mut().for_each(|delivery| delivery.next = 0);
-            self.conclude(disk);
-            return Ok(());
+        let losses = self.losses.clone();
+        let received = self.receive_reply(disk, session, exchange, reply);
+        if self.losses != losses {
+            self.losses.save(disk);
         }
-        let received = (self.receive_receipts(disk, session, exchange, reply))
-            .and_then(|()| self.receive_version(disk, session, reply))
-            .and_then(|()| self.receive_pieces(disk, session, exchange, reply));
-        session.downloads.retain(|&relation| self.subscriptions.holds(relation));
-        let is_over = session.downloads.is_empty() || reply.catching_up && !reply.diverged;
-        if received.is_ok() && session.outcome.is_none() && session.deliveries.is_empty() && is_over
-        {
+        if received.as_ref().is_ok_and(|&is_over| is_over) && session.outcome.is_none() {
             session.outcome = Some(self.end_sync(now_ms, session, reply));
         }
         self.conclude(disk);
-        received
+        received.map(drop)
+    }
+
+    /// Says whether the sync is over.
+    fn receive_reply(
+        &mut self,
+        disk: &mut dyn Storage,
+        session: &mut Session,
+        exchange: &Exchange,
+        reply: &SyncReply,
+    ) -> Result<bool, DeviceError> {
+        if self.receive_losses(disk, reply)? {
+            // The request was made in ignorance, so the reply is of no other use.
+            session.deliveries.iter_mut().for_each(|delivery| delivery.next = 0);
+            (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
+            return Ok(false);
+        }
+        self.receive_receipts(disk, session, exchange, reply)?;
+        self.receive_verdict(disk, session, reply);
+        let mut fetched = Vec::new();
+        let received = (self.receive_version(disk, session, reply))
+            .and_then(|()| self.receive_pieces(disk, session, exchange, reply, &mut fetched));
+        // What has gone back must be announced, even if a later piece was bad.
+        self.advance_reset(disk, &fetched)?;
+        received?;
+
+        session.downloads.retain(|&relation| self.subscriptions.holds(relation));
+        let has_no_lists = reply.catching_up && !reply.diverged;
+        if session.deliveries.is_empty() && session.downloads.is_empty() && !has_no_lists {
+            return Ok(!self.plan_checks(disk, session, reply.epoch)?);
+        }
+        Ok(session.deliveries.is_empty() && has_no_lists)
+    }
+
+    /// Once all is delivered and fetched, finds out what is left to ask. Says whether there is any.
+    fn plan_checks(
+        &mut self,
+        disk: &mut dyn Storage,
+        session: &mut Session,
+        epoch: Epoch,
+    ) -> Result<bool, DeviceError> {
+        let is_due = self.losses.epoch.is_none() && !self.losses.is_resetting();
+        if is_due && matches!(session.checking, Checking::NotBegun) {
+            let mut checks = self.checks(disk)?;
+            checks.extend(losses::pending_check(disk)?);
+            session.checking = Checking::Asking(checks, epoch);
+        }
+        Ok(matches!(session.checking, Checking::Asking(..)))
+    }
+
+    fn receive_verdict(
+        &mut self,
+        disk: &mut dyn Storage,
+        session: &mut Session,
+        reply: &SyncReply,
+    ) {
+        let Checking::Asking(checks, epoch) = &mut session.checking else { return };
+        let Some(check) = checks.pop() else { return };
+        match reply.verdict {
+            Some(Verdict::Held) => {
+                losses::set_pending_check(disk, None);
+                if checks.is_empty() {
+                    // Updates that were sent and are not safe may be in a total twice over, and staged
+                    // pieces were in no claim. So then the next sync checks again.
+                    let is_whole =
+                        self.record.outbox.is_safe_through(session.goal) && !session.is_edge_behind;
+                    self.losses.epoch = (is_whole && *epoch == reply.epoch).then_some(*epoch);
+                    session.checking = Checking::Held;
+                }
+            }
+            Some(Verdict::Lost) if !session.has_reset => {
+                self.begin_reset(disk);
+                (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
+                (session.has_reset, session.is_edge_behind) = (true, false);
+            }
+            Some(Verdict::Pending(ticket)) if check.ticket != Some(ticket) => {
+                losses::set_pending_check(disk, Some(&Check { ticket: Some(ticket), ..check }));
+                session.checking = Checking::Undecided;
+            }
+            _ => session.checking = Checking::Undecided,
+        }
     }
 
     fn receive_receipts(
@@ -222,6 +316,12 @@ impl Device {
             let receipt = if is_void { Receipt::default() } else { receipt };
             outbox.note(disk, upload.nonce, (upload.base.seq, end), receipt)?;
             let Some(stream) = outbox.stream(upload.nonce) else { continue };
+            // These updates may never count: their ledger is sealed, or a clone had others counted
+            // under their stamps. Once the keeper is past the end of the stream, its hash cannot tell.
+            let is_overtaken = receipt.standing.is_some_and(|it| it.applied.seq > stream.head.seq);
+            if stream.is_sealed || stream.forked || is_overtaken {
+                self.losses.epoch = None;
+            }
             // What was safe can still be lost, one disk after another. Then only the device has it.
             let is_lacking = receipt.standing.is_some_and(|it| it.applied.seq < upload.base.seq)
                 && stream.folded < upload.base.seq;
@@ -250,15 +350,19 @@ impl Device {
         session: &mut Session,
         reply: &SyncReply,
     ) -> Result<(), DeviceError> {
-        let is_news =
-            |it: &&Version| it.id() > self.followed_id() || self.record.version_doubt.insists;
+        // The version that the device follows may be among what was lost.
+        let is_news = |it: &&Version| it.id() > self.followed_id() || self.losses.is_resetting();
         let Some(version) = reply.version.as_ref().filter(is_news) else { return Ok(()) };
         if !version.app.is_related_to(&self.app) {
             return Err(DeviceError::OtherApp);
         }
+        if version.id() < self.followed_id() {
+            // Any relation may read otherwise under it, even one that has been replaced already.
+            self.begin_reset(disk);
+        }
         self.subscriptions.follow(disk, version.clone());
-        self.record.version_doubt = Divergence::default();
-        session.downloads = self.readable();
+        self.refetch_outdated(disk);
+        (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
         Ok(())
     }
 
@@ -268,8 +372,9 @@ impl Device {
         session: &mut Session,
         exchange: &Exchange,
         reply: &SyncReply,
+        fetched: &mut Vec<RelationId>,
     ) -> Result<(), DeviceError> {
-        self.subscriptions.set_insists(self.record.divergence.insists);
+        self.subscriptions.let_go_back(|relation| self.losses.is_outdated(relation));
         for request in exchange.request.downloads.iter().filter(|_| reply.diverged) {
             self.subscriptions.refetch(disk, request.relation);
         }
@@ -279,6 +384,7 @@ impl Device {
                 true => Ok(Progress::Behind),
                 false => self.subscriptions.receive(disk, request, piece.clone()),
             };
+            fetched.extend((progress == Ok(Progress::Done)).then_some(request.relation));
             match progress {
                 Ok(Progress::Behind) => {
                     session.downloads.retain(|&relation| relation != request.relation);
@@ -296,14 +402,8 @@ impl Device {
     }
 
     fn end_sync(&mut self, now_ms: u64, session: &Session, reply: &SyncReply) -> Outcome {
-        let is_ahead = reply.version.as_ref().is_some_and(|it| it.id() < self.followed_id());
         let is_denied = self.denial().is_some();
         let record = &mut self.record;
-        if is_ahead {
-            record.version_doubt.turned_away(now_ms);
-        } else if !reply.catching_up {
-            record.version_doubt = Divergence::default();
-        }
         let folding = match (record.outbox.open_stream(), &session.before) {
             (None, _) => Folding::NoWriter,
             (Some(now), Some(before))
@@ -317,13 +417,10 @@ impl Device {
             record.outbox.close();
         }
         let safe = record.outbox.is_safe_through(session.goal);
-        let is_served = session.downloads.is_empty() && !session.is_edge_behind;
+        let is_in_doubt =
+            matches!(session.checking, Checking::Undecided) || self.losses.is_resetting();
+        let is_served = session.downloads.is_empty() && !session.is_edge_behind && !is_in_doubt;
         let (current, denied) = (is_served && !is_denied, is_served && is_denied);
-        if is_served {
-            record.divergence = Divergence::default();
-        } else if session.is_edge_behind {
-            record.divergence.turned_away(now_ms);
-        }
         if safe && current {
             record.last_sync_ms = Some(now_ms);
         }

@@ -40,6 +40,9 @@ pub struct Status {
     /// How many of them turned out to be in use by a clone as well. Updates that the two wrote
     /// under the same stamps were counted once between them, so some were lost.
     pub forks: u64,
+    /// How often it has taken the cluster's state in place of its own, because something that it had
+    /// shown was lost. Its reads go back at no other time. One loss may take a reset for each relation.
+    pub resets: u64,
     /// The number of the cluster's version of the application, once an edge has told it.
     pub version: Option<u32>,
 }

@@ -193,6 +193,7 @@ impl Edge {
         parts.ledgers.honour(&charter.seals, &mut parts.tree, io);
 
         self.neighbours = Neighbours::new(layout, &parts.tree.shape, me);
+        parts.roll_call.set_seating(charter.seating(), io.disk);
         self.reports = Reports::default();
         self.catch_up.begin_again();
     }

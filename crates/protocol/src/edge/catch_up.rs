@@ -162,6 +162,7 @@ impl CatchUp {
         parts.edits.on_missing(from, &answer.edits, io)?;
         parts.tree.hear(&answer.totals, io.disk);
         answer.ledgers.iter().for_each(|a| parts.ledgers.adopt(from, a, &mut parts.tree, io));
+        parts.roll_call.on_answer(from, answer.roll_call, io.disk);
         peer.answered = Some((question.number, answer.lineage));
         let must_ask_again = parts.ledgers.awaited().any(|mate| mate == from);
         peer.rests_until = io.now + if must_ask_again { RETRY_MS } else { RETRY_MS / 20 };
@@ -185,6 +186,7 @@ pub(super) fn answer(from: EdgeId, ask: &Ask, lineage: u64, parts: &mut Parts, i
             charter: parts.amendments.unless(ask.charter_digest),
             edits: parts.edits.missing(&ask.seen, io),
             totals: parts.tree.differences(&ask.totals),
+            roll_call: parts.roll_call.stage(),
             ledgers: parts.ledgers.answer(from, &ask.ledgers, &mut parts.tree, io),
         };
         io.links.send_totals(from, Message::Answer(answer));

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ledger::{FoldedAnswer, FoldedAsk, Holding, Offered, Word},
+    lineages::Lineages,
     links::Session,
+    roll_call::CallStage,
     tree::{Buckets, Entries, Node, Report, Watch},
 };
 use crate::Charter;
@@ -68,6 +70,14 @@ pub(super) enum Message {
 
     /// "No keeper under this node answers, and safe batches for them come to this much."
     Carried(Node, Entries),
+
+    /// "Our epochs differ. These are the lineages that I know."
+    Lineages {
+        lineages: Lineages,
+        is_reply: bool,
+    },
+    /// "I have come this far."
+    RollCall(CallStage),
 }
 
 /// The heartbeat of a link.
@@ -83,6 +93,7 @@ pub(super) struct Hello {
     /// Of the totals that both hold, if the sender's have stopped changing.
     pub totals_digest: Option<u64>,
     pub watches: Vec<Watch>,
+    pub roll_call: CallStage,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,6 +114,7 @@ pub(super) struct Answer {
     pub edits: Missing,
     pub totals: Vec<(Node, Entries)>,
     pub ledgers: Vec<FoldedAnswer>,
+    pub roll_call: CallStage,
 }
 
 /// The edits that an asker lacks.
@@ -142,7 +154,9 @@ impl Message {
             Self::Report(_) | Self::Totals(_) | Self::Carried(..) => Some(Topic::Totals),
             Self::Answer(_) => Some(Topic::Answer),
             Self::Charter(_) => Some(Topic::Charter),
-            Self::News(_) | Self::Want(_) | Self::Ask(_) => Some(Topic::Lists),
+            Self::News(_) | Self::Want(_) | Self::Ask(_) | Self::Lineages { .. } => {
+                Some(Topic::Lists)
+            }
             _ => None,
         }
     }

@@ -12,12 +12,14 @@ mod handover;
 mod identity;
 mod lag;
 mod ledger;
+mod lineages;
 mod links;
 mod message;
 mod parts;
 mod read_token;
 mod request;
 mod restoring;
+mod roll_call;
 mod status;
 mod tree;
 mod tuning;
@@ -44,6 +46,7 @@ use parts::Parts;
 pub use read_token::ReadToken;
 pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stamp, Write};
 pub use restoring::{copy_ledger, prepare_restored};
+use roll_call::RollCall;
 pub use status::{LedgerStatus, Status};
 use tree::{Reports, Tree};
 pub use tuning::Tuning;
@@ -160,7 +163,8 @@ impl Edge {
         let io = &mut Io { now, disk, links: &mut links, counts: &mut counts };
         let mut ledgers = Ledgers::open(id, layout, vouched, tuning, &mut tree, io)?;
         ledgers.honour(&stored.seals, &mut tree, io);
-        let parts = Parts::new(amendments, edits, ledgers, tree, tuning, now);
+        let roll_call = RollCall::open(&identity, stored.seating(), io.disk)?;
+        let parts = Parts::new(amendments, edits, ledgers, tree, roll_call, tuning, now);
         let mut edge = Self {
             identity,
             parts,
@@ -268,12 +272,13 @@ impl Edge {
             return Ok(());
         }
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
-        let Parts { amendments, edits, ledgers, tree, .. } = &mut self.parts;
+        let Parts { amendments, edits, ledgers, tree, roll_call, .. } = &mut self.parts;
         match message {
             Message::Hello(hello) => {
                 let is_first = io.links.hear_hello(from, &hello, now);
                 amendments.on_digest(from, hello.charter_digest, io);
                 edits.on_hello(from, hello.edits_digest, is_first, io);
+                roll_call.on_stage(from, hello.roll_call, io.disk);
                 self.reports.on_hello(from, &hello, tree, io);
                 if is_first {
                     tree.retell_carried();
@@ -314,6 +319,10 @@ impl Edge {
             Message::Answer(answer) => {
                 self.catch_up.on_answer(from, &answer, &mut self.parts, io)?
             }
+            Message::Lineages { lineages, is_reply } => {
+                roll_call.on_lineages(from, &lineages, is_reply, io)
+            }
+            Message::RollCall(stage) => roll_call.on_stage(from, stage, io.disk),
             Message::Pull { topic, parcel, offset } => {
                 io.links.on_pull(from, topic, parcel, offset, now)
             }
@@ -341,6 +350,7 @@ impl Edge {
             charter_digest: self.parts.amendments.digest,
             edits_digest: self.parts.edits.digest(),
             totals_digest: self.reports.digest(to, tree, now),
+            roll_call: self.parts.roll_call.stage(),
             watches: nodes
                 .into_iter()
                 .map(|node| self.reports.watch(node, session, tree))
@@ -403,6 +413,8 @@ impl Edge {
         let footing = Footing { is_cut_off, is_behind: self.lag.is_behind(now) };
         let replies = clients.answer(footing, identity, catch_up, parts, io);
         if !is_retired {
+            let Parts { roll_call, ledgers, .. } = parts;
+            roll_call.poll(identity.catching_up, neighbours, ledgers, catch_up, io);
             catch_up.poll(identity.catching_up, neighbours, parts, io);
         }
         parts.save_shown(io.disk);
@@ -423,6 +435,7 @@ impl Edge {
             || self.links.has_deadlines()
             || self.parts.edits.has_deadlines()
             || self.parts.ledgers.has_deadlines()
+            || !self.is_retired() && self.parts.roll_call.has_deadlines()
     }
 
     /// When to [`flush`](Self::flush) next, if nothing arrives before then.
@@ -501,6 +514,7 @@ impl Edge {
             carried_batches: batches - ledgers.iter().map(|l| l.unfolded_batches).sum::<usize>(),
             stray_batches: self.parts.ledgers.stray_count(),
             ledgers,
+            resets_await: self.parts.roll_call.awaited(&self.neighbours, &self.links, now),
             unsafe_batches,
             unsafe_edits: self.parts.edits.lone_count(),
             batch_bytes_in: self.counts.batch_bytes_in,

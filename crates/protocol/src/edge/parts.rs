@@ -13,6 +13,7 @@ use super::{
     amendments::Amendments,
     edits::Edits,
     ledger::Ledgers,
+    roll_call::RollCall,
     tree::{SlotSet, Tree},
     tuning::SHOW_MS,
 };
@@ -26,6 +27,7 @@ pub(super) struct Parts {
     pub edits: Edits,
     pub ledgers: Ledgers,
     pub tree: Tree,
+    pub roll_call: RollCall,
     /// Where the tree is ahead of the latest replica.
     unread: SlotSet,
     /// Where the tree is ahead of the safe replica, by batches that only this disk has.
@@ -44,6 +46,7 @@ impl Parts {
         edits: Edits,
         ledgers: Ledgers,
         tree: Tree,
+        roll_call: RollCall,
         tuning: Tuning,
         now: Millis,
     ) -> Self {
@@ -53,6 +56,7 @@ impl Parts {
             edits,
             ledgers,
             tree,
+            roll_call,
             unread,
             withheld: SlotSet::default(),
             prompt_cells,

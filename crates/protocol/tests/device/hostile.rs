@@ -41,7 +41,7 @@ fn sync(uploads: impl IntoIterator<Item = Upload>) -> Request {
     let uploads = uploads.into_iter().collect();
     Request::Sync(
         mallory(),
-        SyncRequest { version: VersionId::first(&APP), uploads, downloads: vec![] },
+        SyncRequest { version: VersionId::first(&APP), uploads, downloads: vec![], check: None },
     )
 }
 
@@ -166,6 +166,7 @@ fn a_small_request_cannot_ask_for_one_view_many_times() {
         version: VersionId::default(),
         uploads: vec![],
         downloads: vec![download; 2],
+        check: None,
     };
     assert_eq!(SyncRequest::decode(&request.encode()).unwrap_err(), WireError::Malformed);
 }
@@ -180,6 +181,7 @@ fn a_cursor_that_would_decode_to_millions_of_runs_is_refused() {
             version: VersionId::default(),
             uploads: vec![],
             downloads: vec![course.request().clone()],
+            check: None,
         }
         .encode()
     };

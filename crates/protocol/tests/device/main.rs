@@ -7,6 +7,7 @@ mod histories;
 mod hostile;
 mod identity;
 mod limits;
+mod losses;
 mod phone;
 mod reading;
 mod upgrades;

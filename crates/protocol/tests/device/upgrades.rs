@@ -232,21 +232,22 @@ fn a_new_edition_does_not_bring_back_a_row_from_an_edge_that_lacks_its_removal()
 }
 
 #[test]
-fn a_phone_goes_back_to_an_earlier_version_only_when_no_edge_has_had_its_own_for_long() {
+fn a_phone_goes_back_to_an_earlier_version_only_when_no_edge_has_its_own() {
     let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
     cluster.cut_off.insert(2);
     cluster.apply(2, only_above(15));
     phone.sync(&mut cluster, 2);
+    phone.show(2, 1);
+    for _ in 0..5 {
+        let outcome = phone.sync(&mut cluster, 0);
+        assert_eq!((outcome.safe, outcome.current, phone.ids("ads")), (true, false, vec![2]));
+        cluster.run(250_000);
+    }
     cluster.wipe(2);
     cluster.heal();
-    phone.show(2, 1);
-    let outcome = phone.sync(&mut cluster, 0);
-    assert_eq!((outcome.safe, outcome.current, phone.ids("ads")), (true, false, vec![2]));
-    for _ in 0..4 {
-        cluster.run(250_000);
-        phone.sync(&mut cluster, 0);
-    }
-    assert_eq!((phone.ids("ads"), phone.device.status().version), (vec![1, 2], Some(1)));
+    assert!(is_whole(phone.sync(&mut cluster, 0)));
+    let status = phone.device.status();
+    assert_eq!((phone.ids("ads"), status.version, status.resets), (vec![1, 2], Some(1), 1));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A survey, for people.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use driftwood_client::api::{ClusterStatus, EdgeReport, LedgerReport};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration};
@@ -38,6 +38,7 @@ pub fn text(survey: &ClusterStatus, shows_all: bool) -> String {
         advice(&ledgers),
         strays(survey),
         unapplied_files(survey),
+        delayed_resets(survey),
     ];
     Vec::from_iter(sections.into_iter().flatten()).join("\n\n")
 }
@@ -86,6 +87,19 @@ fn unapplied_files(survey: &ClusterStatus) -> Option<String> {
             "Edges that were started with a SQL file that was never applied: {}. They do not run \
              it until you `driftwood apply` it.",
             seats(edges)
+        )
+    })
+}
+
+fn delayed_resets(survey: &ClusterStatus) -> Option<String> {
+    let statuses = survey.edges.iter().flat_map(|edge| &edge.status);
+    let awaited = BTreeSet::from_iter(statuses.flat_map(|it| &it.resets_await));
+    (!awaited.is_empty()).then(|| {
+        format!(
+            "Some device holds data that its edge lacks, and that may have been lost with a disk. It \
+             is not current, and is not reset, until these edges answer: {}. Bring each one back, or \
+             give its disk up with `driftwood cluster replace` or `driftwood cluster retire --gone`.",
+            seats(awaited)
         )
     })
 }

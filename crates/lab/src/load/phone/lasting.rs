@@ -98,7 +98,7 @@ impl Installed {
             (Self::default(), Download::new(run, Cursor::default()));
         loop {
             let (version, downloads) = (run.app.version, vec![download.course.request().clone()]);
-            let request = SyncRequest { version, uploads: vec![], downloads };
+            let request = SyncRequest { version, uploads: vec![], downloads, check: None };
             let body = Some(("application/octet-stream", request.encode()));
             let call = Call { path: "/v1/device/sync", token: &token, body };
             let reply = SyncReply::decode(&connection.call(call).await?)?;

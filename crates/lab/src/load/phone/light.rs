@@ -176,6 +176,7 @@ impl OpenSync {
             version: run.app.version,
             uploads,
             downloads: downloads.into_iter().collect(),
+            check: None,
         }
     }
 }

@@ -13,7 +13,8 @@ mod update;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Holder, RelationId};
+use driftwood_flow::{App, Holder, Key, RelationId};
+use driftwood_lattice::{DotSet, Lattice, Level};
 
 pub(crate) use self::migration::migrate_views;
 use self::{archive::Archive, subscription::Subscription};
@@ -102,13 +103,35 @@ impl Subscriptions {
         }
     }
 
-    /// Forgets all that was downloaded, and holds the same relations afresh, in a new holder.
-    pub fn start_over(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
-        let relations = Vec::from_iter(self.relations());
-        disk.delete_prefix(&Space::Views.key(&[]));
-        *self = Self::open(self.holder.app().clone(), disk)?;
-        relations.into_iter().for_each(|relation| self.subscribe(disk, relation));
-        Ok(())
+    /// Forgets all that was downloaded of `relation`, if it is held, but goes on holding it. Open again.
+    pub fn empty(&mut self, disk: &mut dyn Storage, relation: RelationId) {
+        if let Some(subscription) = self.each.remove(&relation) {
+            subscription.erase(disk);
+            self.subscribe(disk, relation);
+        }
+    }
+
+    /// Forgets what `relation` has kept of the states that its present one replaced. Open again.
+    pub fn forget_earlier(&self, disk: &mut dyn Storage, relation: RelationId) {
+        ahead::erase(disk, relation);
+        source::forget_levels(disk, relation);
+    }
+
+    /// Every edit whose effect some relation has shown.
+    pub fn shown_frontier(&self) -> DotSet {
+        DotSet::join_all(&Vec::from_iter(self.each.values().map(Subscription::shown_frontier)))
+    }
+
+    /// The highest bound that edges have sent for each key.
+    pub fn shown_levels(&self, disk: &mut dyn Storage) -> BTreeMap<(RelationId, Key), Level> {
+        let mut levels = BTreeMap::<_, Level>::new();
+        for relation in self.relations() {
+            let bounds = self.holder.state(relation).bounds().clone();
+            for (place, level) in bounds.into_iter().chain(source::levels(disk, relation)) {
+                levels.entry(place).or_default().merge(&level);
+            }
+        }
+        levels
     }
 
     /// Whether `relation` is held.
@@ -131,9 +154,9 @@ impl Subscriptions {
         }
     }
 
-    /// Lets a new edition of each relation replace the old even if it lacks edits that were shown.
-    pub fn set_insists(&mut self, insists: bool) {
-        self.each.values_mut().for_each(|subscription| subscription.insists = insists);
+    /// Says of which relations a new edition may replace the old even if it lacks edits that were shown.
+    pub fn let_go_back(&mut self, may_go_back: impl Fn(RelationId) -> bool) {
+        self.each.iter_mut().for_each(|(&relation, it)| it.may_go_back = may_go_back(relation));
     }
 
     /// The relations that are held.

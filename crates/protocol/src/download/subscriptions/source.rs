@@ -27,11 +27,28 @@ pub(super) fn save(
     app: &App,
     mut levels: BTreeMap<(RelationId, Key), Level>,
 ) {
-    for (place, level) in read(disk, relation).unwrap_or_default().levels {
+    for (place, level) in self::levels(disk, relation) {
         levels.entry(place).or_default().merge(&level);
     }
-    let record = Record { sql: app.source().into(), levels: levels.into_iter().collect() };
-    disk.put(&key(relation), &postcard::to_stdvec(&record).expect("a source serializes"));
+    write(
+        disk,
+        relation,
+        &Record { sql: app.source().into(), levels: levels.into_iter().collect() },
+    );
+}
+
+/// The levels that were kept.
+pub(super) fn levels(
+    disk: &mut dyn Storage,
+    relation: RelationId,
+) -> Vec<((RelationId, Key), Level)> {
+    read(disk, relation).unwrap_or_default().levels
+}
+
+pub(super) fn forget_levels(disk: &mut dyn Storage, relation: RelationId) {
+    if let Some(record) = read(disk, relation) {
+        write(disk, relation, &Record { levels: Vec::new(), ..record });
+    }
 }
 
 /// The application that `relation` is read by, which is often one of those `known`. Raises
@@ -57,6 +74,10 @@ pub(super) fn erase(disk: &mut dyn Storage, relation: RelationId) {
 
 fn read(disk: &mut dyn Storage, relation: RelationId) -> Option<Record> {
     postcard::from_bytes(&disk.get(&key(relation))?).ok()
+}
+
+fn write(disk: &mut dyn Storage, relation: RelationId, record: &Record) {
+    disk.put(&key(relation), &postcard::to_stdvec(record).expect("a source serializes"));
 }
 
 fn key(relation: RelationId) -> Vec<u8> {

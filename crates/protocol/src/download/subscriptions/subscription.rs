@@ -33,7 +33,7 @@ pub(super) struct Subscription {
     source: Arc<App>,
     /// Defines what the holder has.
     held: Arc<App>,
-    pub insists: bool,
+    pub may_go_back: bool,
     course: Course,
     /// While the holder has an overlay: every edit that it has shown, from whichever edge.
     ahead: DotSet,
@@ -60,7 +60,7 @@ impl Subscription {
         Self {
             source: app.clone(),
             held: app,
-            insists: false,
+            may_go_back: false,
             course,
             ahead,
             archive,
@@ -114,7 +114,7 @@ impl Subscription {
         holder.set_overlay(relation, overlay);
         let ahead = ahead.unwrap_or_default();
         let mut subscription =
-            Self { source, held: app, insists: false, course, ahead, archive, names, staged };
+            Self { source, held: app, may_go_back: false, course, ahead, archive, names, staged };
         if is_replanned {
             subscription.follow(disk, holder, followed);
         }
@@ -198,7 +198,7 @@ impl Subscription {
         let next = course.advance(&piece, || lacking);
         // Rows of two editions cannot be compared, so there an overlay cannot keep what was shown.
         if next == Next::Apply
-            && !self.insists
+            && !self.may_go_back
             && !self.held.has_edition(request.edition())
             && !course.cursor().frontier.covers(&self.shown_frontier())
         {

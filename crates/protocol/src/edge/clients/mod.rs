@@ -3,6 +3,7 @@
 //! Invariant: none waits longer than [`REQUEST_MS`], and none is refused for lack of peers. When
 //! time is up, or there is nobody to wait for, the client is told how far its request has come.
 
+mod check;
 mod delivery;
 mod pace;
 pub(super) mod reach;
@@ -114,6 +115,11 @@ impl Clients {
         let answers = parts.ledgers.take_answers();
         for delivery in self.waiting.iter_mut().flat_map(|(_, _, open)| open.deliveries()) {
             delivery.poll(&answers, &mut parts.ledgers, io);
+        }
+        for (_, _, open) in &mut self.waiting {
+            if let Open::Sync(OpenSync { check: Some(check), .. }) = open {
+                check.poll(parts);
+            }
         }
     }
 

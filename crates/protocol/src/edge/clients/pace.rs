@@ -50,17 +50,26 @@ impl Debtor {
     pub fn of(caller: &Caller) -> Self {
         Self(WriterId::of_device(&caller.subject, 0))
     }
+
+    /// The same subject's account for [checks](super::check), which never holds up its uploads.
+    pub fn of_checks(caller: &Caller) -> Self {
+        Self(WriterId::of_device(&caller.subject, 1))
+    }
 }
 
 impl Pace {
     /// Charges `price_ms`, unless the subject already owes too much. What is free is always let in.
     pub fn admit(&mut self, debtor: Debtor, price_ms: Millis, now: Millis) -> Result<(), Refusal> {
-        let owed_ms = self.debtors.get(&debtor).map_or(0, |paid_at| paid_at.saturating_sub(now));
+        let owed_ms = self.owed_ms(debtor, now);
         if price_ms > 0 && owed_ms > CREDIT_MS {
             return Err(Refusal::TooFast { wait_s: (owed_ms - CREDIT_MS).div_ceil(1000) });
         }
         self.charge(debtor, price_ms, now);
         Ok(())
+    }
+
+    pub fn owed_ms(&self, debtor: Debtor, now: Millis) -> Millis {
+        self.debtors.get(&debtor).map_or(0, |paid_at| paid_at.saturating_sub(now))
     }
 
     /// Forgets those who have paid, so that an edge keeps nothing for a device that has gone.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use driftwood_flow::App;
 
 use super::{
+    check::OpenCheck,
     delivery::{Delivery, Reflection},
     pace::{Debtor, Pace, Price, WRITER_MS},
 };
@@ -26,6 +27,7 @@ pub(super) struct OpenSync {
     prices: Vec<Price>,
     debtor: Debtor,
     downloads: Vec<download::Request>,
+    pub check: Option<OpenCheck>,
     role: String,
     version: VersionId,
     /// Until when to wait for edits that the device has and this edge lacks.
@@ -48,6 +50,8 @@ impl OpenSync {
                 return Err(Refusal::MayNotRead(relation.name.clone()));
             }
         }
+        let check = request.check.map(|check| OpenCheck::start(*check, caller, pace, parts, io));
+        let check = check.transpose()?;
         let losses = Vec::from_iter(request.uploads.iter().map(|up| up.lost_up_to));
         let stamp = |upload| stamp(upload, caller, &parts.edits.vocabulary, &parts.ledgers);
         let batches = request.uploads.into_iter().map(stamp).collect::<Result<Vec<_>, _>>();
@@ -88,6 +92,7 @@ impl OpenSync {
             prices,
             debtor,
             downloads: request.downloads,
+            check,
             role: caller.role.clone(),
             version: request.version,
             patient_until: io.now + DETOUR_MS,
@@ -96,11 +101,12 @@ impl OpenSync {
 
     /// A device that must go elsewhere for its lists is told at once. It will be made safe there.
     pub fn is_ready(&self, has_lists: bool, parts: &Parts, now: Millis) -> bool {
-        if !has_lists && !self.downloads.is_empty() {
+        if !has_lists && (!self.downloads.is_empty() || self.check.is_some()) {
             return true;
         }
         let is_level = |download| parts.edits.safe.compare(download).is_some_and(Ordering::is_ge);
         self.deliveries.iter().all(|delivery| delivery.is_published(&parts.ledgers))
+            && self.check.as_ref().is_none_or(OpenCheck::is_ready)
             && (self.patient_until <= now || self.downloads.iter().all(is_level))
     }
 
@@ -124,6 +130,8 @@ impl OpenSync {
             homes: parts.ledgers.homes(io.links, io.now),
             restoration: parts.amendments.charter.restoration,
             sealed: parts.ledgers.sealed(),
+            epoch: parts.roll_call.epoch(),
+            verdict: self.check.as_ref().filter(|_| has_lists).map(OpenCheck::verdict),
             catching_up,
             diverged,
             version: (is_news && !is_unready).then(|| version.clone()),

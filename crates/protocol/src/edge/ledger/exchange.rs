@@ -198,6 +198,9 @@ impl Ledgers {
 
     fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, io: &mut Io) {
         let &Holding { id, on_disk, folded, .. } = holding;
+        if on_disk {
+            self.undrained.remove(&id);
+        }
         if folded < id.last {
             if on_disk && let Some(next) = self.hand_over(id, keeper) {
                 self.ask_keeper(id, next, Errand::Ask, io.now);

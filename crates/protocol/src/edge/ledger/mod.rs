@@ -12,6 +12,7 @@ mod adoption;
 mod book;
 mod carried;
 mod courier;
+mod draining;
 mod exchange;
 mod gaps;
 mod inventory;
@@ -77,6 +78,8 @@ pub(super) struct Ledgers {
     sealed: BTreeSet<LedgerId>,
     /// Keepers' answers to inquiries, for the clients that wait on them.
     answers: Vec<(BatchId, Standing)>,
+    /// The batches that a roll call may still be waiting for.
+    undrained: BTreeSet<BatchId>,
 }
 
 impl Ledgers {
@@ -116,6 +119,7 @@ impl Ledgers {
             destroyed: BTreeSet::new(),
             sealed: BTreeSet::new(),
             answers: Vec::new(),
+            undrained: BTreeSet::new(),
         };
         for ledger in ledgers.carried() {
             ledgers.withhold_former(ledger, tree, io.disk);

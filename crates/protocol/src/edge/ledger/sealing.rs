@@ -130,7 +130,10 @@ impl Book {
     /// Where `slice` takes a writer that was at `mark`.
     pub(super) fn mark_after(&self, mark: Mark, slice: &Slice) -> Mark {
         if self.past != Past::Sealed {
-            return slice.end;
+            // The hash is of what was really counted, so a fork shows in every later receipt, and not
+            // only in one that may be lost. A filler has no updates, and brings its own hash.
+            let is_filler = slice.slots.is_empty();
+            return if is_filler { slice.end } else { mark.then(slice.end.since(slice.start)) };
         }
         let recorded = if slice.slots.is_empty() { 0 } else { slice.end.seq - slice.start.seq };
         Mark { seq: slice.end.seq, chain: mark.chain.saturating_add(recorded as u32) }

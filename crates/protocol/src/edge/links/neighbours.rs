@@ -19,6 +19,9 @@ const ROUNDS_PER_PROBE: usize = 4;
 pub(in crate::edge) struct Neighbours {
     /// An edge that keeps no ledger takes the keepers of one for its mates.
     pub mates: BTreeSet<EdgeId>,
+    pub keeps_a_ledger: bool,
+    /// The edges that keep none, and take this one for a mate.
+    pub guests: Vec<EdgeId>,
     pub siblings: Vec<Sibling>,
     /// Rounds in which some subtree had no contact, less those since in which all had one.
     silent_rounds: usize,
@@ -38,6 +41,10 @@ pub(in crate::edge) struct Sibling {
 
 impl Neighbours {
     pub fn new(layout: &Layout, shape: &Shape, me: EdgeId) -> Self {
+        let keeps_a_ledger = shape.keeps_any(me);
+        let is_host_of =
+            |edge| layout.ledgers_near(edge).into_iter().any(|it| layout.keepers(it).contains(&me));
+        let guests = layout.edges().filter(|&it| !shape.keeps_any(it) && is_host_of(it)).collect();
         let keepers = layout.ledgers_near(me).into_iter().flat_map(|ledger| layout.keepers(ledger));
         let sibling = |node| {
             let edges = shape.ledgers_under(node).flat_map(|ledger| layout.keepers(ledger));
@@ -49,6 +56,8 @@ impl Neighbours {
         };
         Self {
             mates: keepers.copied().filter(|&edge| edge != me).collect(),
+            keeps_a_ledger,
+            guests,
             siblings: shape.siblings(me).map(sibling).collect(),
             silent_rounds: 0,
             turn: 0,

@@ -68,6 +68,10 @@ impl Shape {
         self.paths(edge).flat_map(|node| self.children(node)).chain([self.root]).collect()
     }
 
+    pub fn keeps_any(&self, edge: EdgeId) -> bool {
+        self.paths(edge).next().is_some()
+    }
+
     pub fn holds(&self, edge: EdgeId, node: Node) -> bool {
         self.parent(node).is_none_or(|parent| self.paths(edge).any(|above| above == parent))
     }

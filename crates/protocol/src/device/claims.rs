@@ -1,0 +1,89 @@
+//! What a device must find at the edges, if nothing has been lost.
+//!
+//! Cost: a pass over its bounds, its own numbers and its unsafe updates, and about three bytes a key.
+
+use std::collections::BTreeMap;
+
+use driftwood_flow::{App, Combine, Key, RelationId};
+use driftwood_lattice::{Lane, Lattice, Level};
+
+use super::{Device, own_levels::OwnLevel};
+use crate::{Cell, Check, Claims, OpenError, Storage, Update, Updates, wire};
+
+/// About the most bytes of totals in one check.
+const CHECK_BYTES: usize = 256 << 10;
+
+/// A level for each of some keys of tallies.
+pub(super) type Levels = BTreeMap<(RelationId, Key), Level>;
+
+impl Device {
+    /// All that the device has been shown, and has made safe, in as many checks as that takes.
+    pub(super) fn checks(&self, disk: &mut dyn Storage) -> Result<Vec<Check>, OpenError> {
+        let (mut levels, unsafe_totals) =
+            (self.subscriptions.shown_levels(disk), self.unsafe_totals(disk)?);
+        OwnLevel::scan(disk, &self.app, |place, own| {
+            let pending = unsafe_totals.get(&place).copied().unwrap_or_default();
+            let safe = lanewise(|lane| match combine(&self.app, place.0) {
+                Combine::Sum => own.level.lane(lane).saturating_sub(pending.lane(lane)),
+                Combine::Max if own.level.lane(lane) > pending.lane(lane) => own.level.lane(lane),
+                Combine::Max => 0,
+            });
+            levels.entry(place).or_default().merge(&safe);
+        })?;
+        let mut totals = Vec::new();
+        for ((tally, key), level) in levels {
+            for lane in [Lane::Up, Lane::Down].into_iter().filter(|&lane| level.lane(lane) > 0) {
+                let cell = Cell { tally, lane, key: key.clone() };
+                totals.push(Update { cell, amount: level.lane(lane) });
+            }
+        }
+
+        let (version, mut edits) = (self.followed_id(), self.subscriptions.shown_frontier());
+        let (mut checks, mut rest) = (Vec::new(), &totals[..]);
+        while checks.is_empty() || !rest.is_empty() {
+            let mut bytes = 0;
+            let page = Updates::pack(rest.iter().take_while(|total| {
+                let has_room = bytes < CHECK_BYTES;
+                bytes += wire::size(&(&total.cell.key, total.amount));
+                has_room
+            }));
+            rest = &rest[page.len().max(1).min(rest.len())..];
+            let claims =
+                Claims { version, edits: std::mem::take(&mut edits), totals: page.encode() };
+            checks.push(Check { claims, ticket: None });
+        }
+        Ok(checks)
+    }
+
+    /// What the updates that are still on their way come to.
+    pub(super) fn unsafe_totals(&self, disk: &mut dyn Storage) -> Result<Levels, OpenError> {
+        let mut totals = Levels::new();
+        for stream in self.record.outbox.streams() {
+            let mut next = stream.safe;
+            while next < stream.head.seq {
+                let (_, updates) = stream.read(disk, next, stream.head.seq)?;
+                next += updates.len() as u64;
+                for Update { cell: Cell { tally, lane, key }, amount } in updates {
+                    let total = totals.entry((tally, key)).or_default();
+                    *total = on_top(&self.app, tally, *total, Level::in_lane(lane, amount));
+                }
+            }
+        }
+        Ok(totals)
+    }
+}
+
+/// The level of a key of `tally` at `base`, after updates that come to `added`.
+pub(super) fn on_top(app: &App, tally: RelationId, base: Level, added: Level) -> Level {
+    lanewise(|lane| combine(app, tally).apply(base.lane(lane), added.lane(lane)))
+}
+
+pub(super) fn lanewise(number: impl Fn(Lane) -> u64) -> Level {
+    Level { up: number(Lane::Up), down: number(Lane::Down) }
+}
+
+/// An earlier program may have written a tally that this one lacks. Taking that for a counter can
+/// only make a claim smaller.
+fn combine(app: &App, tally: RelationId) -> Combine {
+    app.get(tally).and_then(|it| it.tally_kind()).map_or(Combine::Sum, |kind| kind.combine())
+}

@@ -1,0 +1,95 @@
+//! Judging a device's [`Check`].
+//!
+//! A verdict says one bit about totals that the role may know only coarsely, or under other keys. So
+//! claims on tallies that it cannot read at all are ignored, and claims that are not held are paced.
+
+use std::collections::BTreeSet;
+
+use driftwood_lattice::Lattice;
+
+use super::pace::{Debtor, Pace};
+use crate::{
+    Caller, Check, Claims, Millis, Refusal, Ticket, Update, Updates, Verdict,
+    edge::{Io, Parts},
+};
+
+/// What a check costs its subject if this edge lacks one of its totals.
+const LACKING_MS: Millis = 2000;
+/// A subject that owes more than this is given a ticket, and no other answer.
+const CREDIT_MS: Millis = 8 * LACKING_MS;
+
+pub(super) struct OpenCheck {
+    claims: Claims,
+    /// The claimed totals, up to the last that this edge lacks.
+    totals: Vec<Update>,
+    verdict: Verdict,
+    is_paced: bool,
+}
+
+impl OpenCheck {
+    pub fn start(
+        Check { claims, ticket }: Check,
+        caller: &Caller,
+        pace: &mut Pace,
+        parts: &mut Parts,
+        io: &mut Io,
+    ) -> Result<Self, Refusal> {
+        io.note("devices_checked");
+        let app = parts.edits.latest.app();
+        let readable = app.relations().filter(|&(id, _)| app.may_read(&caller.role, id));
+        let visible = BTreeSet::from_iter(readable.flat_map(|(id, _)| app.variables_of(id)));
+        let mut totals = Updates::decode(&claims.totals)?.unpack();
+        totals
+            .retain(|claim| visible.contains(&claim.cell.tally) && claim.cell.kind(app).is_some());
+
+        let debtor = Debtor::of_checks(caller);
+        let (verdict, is_paced) = (
+            Verdict::Pending(parts.roll_call.renew(ticket)),
+            pace.owed_ms(debtor, io.now) > CREDIT_MS,
+        );
+        let mut check = Self { claims, totals, verdict, is_paced };
+        if !is_paced {
+            parts.ledgers.show_all(&mut parts.tree);
+        }
+        check.poll(parts);
+        if !is_paced && !check.totals.is_empty() {
+            pace.charge(debtor, LACKING_MS, io.now);
+        }
+        Ok(check)
+    }
+
+    pub fn poll(&mut self, parts: &mut Parts) {
+        let Verdict::Pending(ticket) = self.verdict else { return };
+        if !self.is_paced {
+            self.verdict = self.judge(parts.roll_call.renew(Some(ticket)), parts);
+        }
+    }
+
+    fn judge(&mut self, ticket: Ticket, parts: &mut Parts) -> Verdict {
+        let is_reached = parts.roll_call.has_reached(ticket);
+        if is_reached {
+            parts.ledgers.show_all(&mut parts.tree);
+        }
+        // What is not safe here may be the last copy of something that once was, so it counts too.
+        while self.totals.pop_if(|it| it.amount <= parts.tree.total(&it.cell)).is_some() {}
+        let is_held = self.totals.is_empty()
+            && self.claims.version <= parts.amendments.version.id()
+            && parts.edits.seen().covers(&self.claims.edits);
+        match is_held {
+            true => Verdict::Held,
+            false if is_reached => Verdict::Lost,
+            false => {
+                parts.roll_call.want(ticket);
+                Verdict::Pending(ticket)
+            }
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_paced || !matches!(self.verdict, Verdict::Pending(_))
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        self.verdict
+    }
+}

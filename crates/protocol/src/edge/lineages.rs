@@ -1,0 +1,52 @@
+//! Which disk each seat has, as far as this edge has heard. The [`Epoch`] is a digest of that.
+//!
+//! Invariant: an edge's own lineage is in its own epoch. So if a device was shown something in the
+//! epoch that all edges come to agree on, the disk that showed it has not been lost.
+//!
+//! Cost: eight bytes a hello. A new lineage has each edge swap the whole list with about one other.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{EdgeId, Epoch, cell::mix};
+
+/// Each seat's latest lineage.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Lineages(BTreeMap<EdgeId, Entry>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Entry {
+    /// Greater than that of any other lineage of the seat that this one has heard of.
+    rank: u32,
+    #[serde(with = "postcard::fixint::le")]
+    lineage: u64,
+}
+
+impl Lineages {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Takes the later entry for each seat.
+    pub fn merge(&mut self, other: &Self) {
+        for (&seat, &theirs) in &other.0 {
+            self.0.entry(seat).and_modify(|ours| *ours = theirs.max(*ours)).or_insert(theirs);
+        }
+    }
+
+    /// Puts an edge's own lineage in its seat. A wiped edge cannot know the rank of its predecessor,
+    /// so it does this again after each merge.
+    pub fn insist_on(&mut self, seat: EdgeId, lineage: u64) {
+        let entry = self.0.entry(seat).or_default();
+        if entry.lineage != lineage {
+            *entry = Entry { rank: entry.rank.saturating_add(1), lineage };
+        }
+    }
+
+    /// `seating` is the [charter's](crate::Charter::seating), since a retired edge takes its disk along.
+    pub fn epoch(&self, seating: u64) -> Epoch {
+        let entries = self.0.values();
+        Epoch(entries.fold(seating, |all, it| mix(mix(all, it.rank.into()), it.lineage)))
+    }
+}

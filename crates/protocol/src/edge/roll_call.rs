@@ -1,0 +1,288 @@
+//! Gathering what every edge holds, so as to tell what is lost from what is only out of reach.
+//!
+//! Roll calls are numbered within an [epoch](super::lineages), and run only when a device's
+//! [`Check`](crate::Check) needs one. In each, an edge first passes on the batches that it holds. It
+//! then [asks](super::catch_up) its mates for all that it lacks, and then, a level of the tree at a
+//! time, one edge of each sibling subtree that has gathered that whole subtree. At the root it has
+//! *completed* the call. So has any edge that has asked one which has.
+//!
+//! Invariants: a call completes only with every edge's word, and the next begins only after that. A
+//! disk that is lost meanwhile begins another epoch, in which no earlier call counts.
+//!
+//! Cost: at most one question on each link. Calls are paced, whoever wants them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Io,
+    catch_up::CatchUp,
+    identity::Identity,
+    ledger::Ledgers,
+    lineages::Lineages,
+    links::{Links, Neighbours},
+    message::Message,
+};
+use crate::{EdgeId, Epoch, Millis, OpenError, Storage, Ticket, storage::Space, stored};
+
+/// How far a ticket is ahead of the edge that gives it. The next call may have begun elsewhere already,
+/// but the one after waits for this edge. That one brings carried batches to their keepers, who may
+/// have answered by then. The third gathers them.
+const TICKET_CALLS: u64 = 3;
+/// In the long run there is one call in this time for each link, so its cost does not grow with them.
+const PACE_PER_LINK_MS: u64 = 500;
+/// So many calls may follow each other at once.
+const BURST_CALLS: u64 = 3 * TICKET_CALLS;
+
+pub(super) struct RollCall {
+    seat: EdgeId,
+    lineage: u64,
+    seating: u64,
+    lineages: Lineages,
+    stage: CallStage,
+    /// The last call that some device waits for.
+    wanted: u64,
+    /// The stage that the links were last told of.
+    announced: CallStage,
+    /// The stage that each peer last told of. It only says whom to ask.
+    peers: BTreeMap<EdgeId, CallStage>,
+    /// For each peer that has answered in this call, the depth that it had then.
+    answers: BTreeMap<EdgeId, u8>,
+    /// The last call for which the ledgers were told to pass on their batches.
+    drained_for: Option<(Epoch, u64)>,
+    /// When the calls so far will have been paid for.
+    paid_at: Millis,
+    swap_at: Millis,
+}
+
+/// How far an edge has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CallStage {
+    epoch: Epoch,
+    /// The latest call that it has heard of.
+    called: u64,
+    /// The latest that it has completed.
+    completed: u64,
+    /// In the latest call: 1 once its batches are passed on, 2 once it has gathered its ledgers, and
+    /// one more for each level of the tree above them.
+    depth: u8,
+}
+
+/// What outlives a restart. An edge that forgot a call could give a ticket for one that is over.
+#[derive(Default, Serialize, Deserialize)]
+struct Record {
+    lineages: Lineages,
+    epoch: Epoch,
+    called: u64,
+}
+
+impl CallStage {
+    /// How much of `call` it has gathered.
+    fn depth_in(self, call: Self) -> u8 {
+        match self {
+            _ if (self.epoch, self.called) != (call.epoch, call.called) => 0,
+            _ if self.completed == self.called => u8::MAX,
+            _ => self.depth,
+        }
+    }
+}
+
+impl RollCall {
+    pub fn open(
+        identity: &Identity,
+        seating: u64,
+        disk: &mut dyn Storage,
+    ) -> Result<Self, OpenError> {
+        let record = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
+        let Record { lineages, epoch, called } =
+            record.map_err(|_| OpenError::Damaged("epoch"))?.unwrap_or_default();
+        let stage = CallStage { epoch, called, ..CallStage::default() };
+        let mut roll_call = Self {
+            seat: identity.seat,
+            lineage: identity.lineage(),
+            seating,
+            lineages,
+            stage,
+            wanted: 0,
+            announced: stage,
+            peers: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            drained_for: None,
+            paid_at: 0,
+            swap_at: 0,
+        };
+        roll_call.set_seating(seating, disk);
+        Ok(roll_call)
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.stage.epoch
+    }
+
+    pub fn stage(&self) -> CallStage {
+        self.stage
+    }
+
+    /// `ticket` if it is of this epoch, or else a new one.
+    pub fn renew(&self, ticket: Option<Ticket>) -> Ticket {
+        let CallStage { epoch, called, .. } = self.stage;
+        let new = Ticket { epoch, call: called + TICKET_CALLS };
+        // A later call than a new ticket's is not needed, and a hostile device could name any.
+        ticket.filter(|it| it.epoch == epoch && it.call <= new.call).unwrap_or(new)
+    }
+
+    /// Has calls made until a ticket of this epoch is reached.
+    pub fn want(&mut self, ticket: Ticket) {
+        self.wanted = self.wanted.max(ticket.call);
+    }
+
+    pub fn has_reached(&self, ticket: Ticket) -> bool {
+        ticket.call <= self.stage.completed
+    }
+
+    /// Begins another epoch, if the seating or the lineages have changed.
+    pub fn set_seating(&mut self, seating: u64, disk: &mut dyn Storage) {
+        self.seating = seating;
+        self.lineages.insist_on(self.seat, self.lineage);
+        let epoch = self.lineages.epoch(seating);
+        if epoch != self.stage.epoch {
+            (self.stage, self.wanted) = (CallStage { epoch, ..CallStage::default() }, 0);
+            self.join(0, disk);
+        }
+    }
+
+    pub fn on_lineages(&mut self, from: EdgeId, theirs: &Lineages, is_reply: bool, io: &mut Io) {
+        self.lineages.merge(theirs);
+        self.set_seating(self.seating, io.disk);
+        if !is_reply && self.lineages != *theirs {
+            io.send(from, Message::Lineages { lineages: self.lineages.clone(), is_reply: true });
+        }
+    }
+
+    pub fn on_stage(&mut self, from: EdgeId, theirs: CallStage, disk: &mut dyn Storage) {
+        self.peers.insert(from, theirs);
+        if theirs.epoch == self.stage.epoch && theirs.called > self.stage.called {
+            self.join(theirs.called, disk);
+        }
+    }
+
+    /// This edge has merged all that `from` had at the stage `theirs`.
+    pub fn on_answer(&mut self, from: EdgeId, theirs: CallStage, disk: &mut dyn Storage) {
+        self.on_stage(from, theirs, disk);
+        if theirs.epoch == self.stage.epoch {
+            self.stage.completed = self.stage.completed.max(theirs.completed);
+            self.answers.insert(from, theirs.depth_in(self.stage));
+        }
+    }
+
+    fn join(&mut self, call: u64, disk: &mut dyn Storage) {
+        (self.stage.called, self.stage.depth) = (call, 0);
+        self.answers.clear();
+        let record = Record { lineages: self.lineages.clone(), epoch: self.epoch(), called: call };
+        disk.put(&key(), &stored::encode(&record));
+    }
+
+    pub fn poll(
+        &mut self,
+        catching_up: bool,
+        neighbours: &Neighbours,
+        ledgers: &mut Ledgers,
+        catch_up: &mut CatchUp,
+        io: &mut Io,
+    ) {
+        self.peers.retain(|&peer, _| io.links.is_heard(peer, io.now));
+        self.swap_lineages(io);
+        let pace_ms =
+            PACE_PER_LINK_MS * (neighbours.mates.len() + neighbours.siblings.len()) as u64;
+        let CallStage { called, completed, .. } = self.stage;
+        let is_affordable = self.paid_at < io.now + BURST_CALLS * pace_ms + 1;
+        if completed == called && called < self.wanted && is_affordable {
+            self.join(called + 1, io.disk);
+        }
+        if self.is_open() && !catching_up {
+            let call = Some((self.epoch(), self.stage.called));
+            if std::mem::replace(&mut self.drained_for, call) != call {
+                io.note("roll_calls");
+                self.paid_at = self.paid_at.max(io.now) + pace_ms;
+                ledgers.begin_drain(io);
+            }
+            if self.stage.depth == 0 && ledgers.is_drained() {
+                self.stage.depth = 1;
+            }
+            self.gather(neighbours, catch_up);
+        }
+        // Hellos would tell them too, but a device may be waiting.
+        if std::mem::replace(&mut self.announced, self.stage) != self.stage {
+            for peer in Vec::from_iter(io.links.alive(io.now)) {
+                io.send(peer, Message::RollCall(self.stage));
+            }
+        }
+    }
+
+    /// Sends the lineages to one peer of another epoch, which replies with what it knows besides.
+    fn swap_lineages(&mut self, io: &mut Io) {
+        let others = Vec::from_iter(self.of_other_epochs());
+        if self.swap_at <= io.now && !others.is_empty() {
+            // A millisecond for each entry holds this to about 12 KB/s while many edges start.
+            self.swap_at = io.now + self.lineages.len() as u64;
+            let peer = others[io.links.nonce() as usize % others.len()];
+            self.peers.remove(&peer);
+            io.send(peer, Message::Lineages { lineages: self.lineages.clone(), is_reply: false });
+        }
+    }
+
+    fn of_other_epochs(&self) -> impl Iterator<Item = EdgeId> {
+        self.peers.iter().filter(|(_, it)| it.epoch != self.epoch()).map(|(&peer, _)| peer)
+    }
+
+    /// Goes as deep as the answers so far allow, and asks those who can give the next ones.
+    fn gather(&mut self, neighbours: &Neighbours, catch_up: &mut CatchUp) {
+        let stage = self.stage;
+        let is_further = |it: &CallStage| it.epoch == stage.epoch && it.completed > stage.completed;
+        if let Some((&peer, _)) = self.peers.iter().find(|(_, it)| is_further(it)) {
+            return catch_up.request(peer);
+        }
+        // An edge that keeps no ledger is in no subtree, so it waits for a mate to complete the call.
+        while self.stage.depth > 0 && neighbours.keeps_a_ledger {
+            let (depth, unheard) = (self.stage.depth, self.unheard(neighbours));
+            if !unheard.is_empty() {
+                let can_answer =
+                    |peer: &_| self.peers.get(peer).is_some_and(|it| it.depth_in(stage) >= depth);
+                return unheard.into_iter().filter(can_answer).for_each(|it| catch_up.request(it));
+            }
+            if neighbours.siblings.iter().all(|it| it.node.level() + 2 <= depth) {
+                self.stage.completed = self.stage.called;
+                return;
+            }
+            self.stage.depth += 1;
+        }
+    }
+
+    /// The peers whose answers it takes to get beyond the present depth.
+    fn unheard(&self, neighbours: &Neighbours) -> Vec<EdgeId> {
+        let depth = self.stage.depth.max(1);
+        let nearest = neighbours.mates.iter().chain(&neighbours.guests).filter(|_| depth == 1);
+        let siblings = neighbours.siblings.iter().filter(|it| it.node.level() + 2 == depth);
+        let peers = nearest.copied().chain(siblings.map(|it| it.contact.unwrap_or(it.edges[0])));
+        peers.filter(|peer| self.answers.get(peer).is_none_or(|&had| had < depth)).collect()
+    }
+
+    fn is_open(&self) -> bool {
+        self.stage.completed < self.stage.called
+    }
+
+    /// The silent edges that hold up a call here.
+    pub fn awaited(&self, neighbours: &Neighbours, links: &Links, now: Millis) -> Vec<EdgeId> {
+        let unheard = if self.is_open() { self.unheard(neighbours) } else { Vec::new() };
+        unheard.into_iter().filter(|&peer| !links.is_alive(peer, now)).collect()
+    }
+
+    pub fn has_deadlines(&self) -> bool {
+        self.of_other_epochs().next().is_some()
+    }
+}
+
+fn key() -> Vec<u8> {
+    Space::Edge.key(&[b"epoch"])
+}

@@ -1,0 +1,152 @@
+//! A device that was shown what the cluster has since lost.
+
+use driftwood_flow::TallyOp;
+use driftwood_lattice::Lane;
+use driftwood_protocol::{
+    Caller, Cell, Check, Claims, Durability, EdgeId, Request, SyncRequest, Update, Updates,
+    Verdict, VersionId, Write,
+};
+
+use crate::{
+    cluster::{APP, Cluster, id},
+    phone::Phone,
+};
+
+impl Cluster {
+    /// Campaigns 1 and 2 with caps of 10, and a phone that has seen campaign 3 and the end of
+    /// campaign 1. Only edges 0 and 1 have those two writes, and the rest are still cut off.
+    fn ahead_at_two_of(size: u16) -> (Self, Phone) {
+        let (mut cluster, mut phone) = (Self::new(size), Phone::new("a"));
+        [1, 2].into_iter().for_each(|campaign| cluster.set_campaign(campaign, 10));
+        cluster.run(5_000);
+        cluster.cut_off.extend(2..size);
+        cluster.set_campaign(3, 10);
+        let operator = Caller { subject: "ops".into(), role: "operator".into() };
+        let add = Write::Tally(id("impressions"), 1.into(), TallyOp::Add(10));
+        cluster.try_ask(0, Request::Write(operator, vec![add], Durability::Safe)).unwrap();
+        phone.sync(&mut cluster, 0);
+        assert_eq!(phone.ids("ads"), [2, 3]);
+        (cluster, phone)
+    }
+
+    fn lose_both(&mut self) {
+        [0, 1].into_iter().for_each(|seat| self.wipe(seat));
+        self.cut_off.clear();
+        self.run(20_000);
+    }
+
+    fn events(&self, seat: u16, name: &str) -> u64 {
+        self.edge(seat).status(self.now_ms).events.get(name).copied().unwrap_or(0)
+    }
+
+    /// What edge 0 says of a claim that a key of `tally` has a total which nobody wrote.
+    fn verdict_on_made_up(&mut self, tally: &str, key: impl Into<driftwood_flow::Key>) -> Verdict {
+        let cell = Cell { tally: id(tally), lane: Lane::Up, key: key.into() };
+        let totals = Updates::pack([&Update { cell, amount: 1000 }]).encode();
+        let check =
+            Some(Check { claims: Claims { totals, ..Claims::default() }, ticket: None }.into());
+        let version = VersionId::first(&APP);
+        let request = SyncRequest { version, uploads: vec![], downloads: vec![], check };
+        let caller = Caller { subject: "mallory".into(), role: "phone".into() };
+        self.sync(0, caller, &request).verdict.unwrap()
+    }
+}
+
+#[test]
+fn one_sync_takes_the_clusters_state_however_deep_its_tree() {
+    for size in [3, 6, 30] {
+        let (mut cluster, mut phone) = Cluster::ahead_at_two_of(size);
+        cluster.lose_both();
+        assert!(phone.sync(&mut cluster, size - 1).current, "among {size}");
+        assert_eq!((phone.ids("ads"), phone.count(1), phone.device.resets()), (vec![1, 2], 0, 1));
+        phone.restart();
+        assert_eq!((phone.ids("ads"), phone.count(1), phone.device.resets()), (vec![1, 2], 0, 1));
+    }
+}
+
+#[test]
+fn one_lost_disk_costs_a_phone_one_request_and_the_edges_no_roll_call() {
+    let (mut cluster, mut phone) = Cluster::ahead_at_two_of(6);
+    cluster.wipe(0);
+    cluster.cut_off.clear();
+    cluster.run(20_000);
+    for expected in [2, 1] {
+        phone.requests = 0;
+        assert!(phone.sync(&mut cluster, 4).current);
+        assert_eq!(phone.requests, expected);
+    }
+    assert_eq!((phone.ids("ads"), phone.device.resets()), (vec![2, 3], 0));
+    assert_eq!(cluster.events(4, "roll_calls"), 0);
+}
+
+#[test]
+fn a_dead_edge_delays_a_reset_and_is_named_and_the_phone_is_served_meanwhile() {
+    let (mut cluster, mut phone) = Cluster::ahead_at_two_of(6);
+    cluster.lose_both();
+    cluster.paused.insert(5);
+    cluster.set_campaign(4, 10);
+    for _ in 0..3 {
+        assert!(!phone.sync(&mut cluster, 2).current);
+        assert_eq!((phone.ids("ads"), phone.device.resets()), (vec![2, 3, 4], 0));
+        cluster.run(300_000);
+    }
+    assert_eq!(cluster.edge(4).status(cluster.now_ms).resets_await, [EdgeId(5)]);
+
+    cluster.paused.clear();
+    cluster.run(10_000);
+    phone.restart();
+    assert!(phone.sync(&mut cluster, 3).current);
+    assert_eq!((phone.ids("ads"), phone.device.resets()), (vec![1, 2, 4], 1));
+    assert_eq!(cluster.edge(4).status(cluster.now_ms).resets_await, []);
+}
+
+#[test]
+fn a_reset_shows_the_old_list_until_the_new_is_whole_and_keeps_the_writes_made_meanwhile() {
+    let (mut cluster, mut phone) = Cluster::ahead_at_two_of(3);
+    phone.device.set_piece_bytes(&mut phone.disk, id("ads"), 1);
+    cluster.lose_both();
+    let (mut session, mut requests) = (phone.device.begin_download(), 0);
+    phone.show(1, 3);
+    phone.show(2, 10);
+    while phone.device.resets() == 0 {
+        assert_eq!(phone.ids("ads"), [3]);
+        phone.exchange(&mut cluster, 2, &mut session);
+        phone.restart();
+        requests += 1;
+    }
+    assert!(requests > 4, "the lists came in one piece");
+    assert_eq!((phone.ids("ads"), phone.count(1), phone.count(2)), (vec![1], 3, 10));
+    phone.drain(&mut cluster, 0);
+    assert_eq!((cluster.settled_count(1), phone.count(1), phone.device.resets()), (3, 3, 1));
+}
+
+#[test]
+fn a_clone_lets_go_of_updates_that_were_not_counted_though_the_first_receipt_is_lost() {
+    let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
+    [1, 2].into_iter().for_each(|campaign| cluster.set_campaign(campaign, 10));
+    phone.show(1, 1);
+    let mut clone = phone.copy(true);
+    phone.show(1, 9);
+    phone.drain(&mut cluster, 0);
+    clone.show(2, 10);
+    clone.lose_reply(&mut cluster, 0);
+    clone.drain(&mut cluster, 0);
+    assert_eq!((cluster.settled_count(2), clone.device.status().forks), (1, 1));
+    assert_eq!((clone.ids("ads"), clone.count(2), clone.device.resets()), (vec![2], 0, 1));
+}
+
+#[test]
+fn false_claims_get_few_roll_calls_and_few_answers() {
+    let mut cluster = Cluster::new(3);
+    let (start_ms, mut answers) = (cluster.now_ms, 0);
+    while cluster.now_ms < start_ms + 60_000 {
+        answers += u64::from(cluster.verdict_on_made_up("impressions", 1) == Verdict::Lost);
+    }
+    assert!((1..=40).contains(&answers), "{answers}");
+    assert!(cluster.events(1, "roll_calls") <= 70, "{}", cluster.events(1, "roll_calls"));
+}
+
+#[test]
+fn a_check_says_nothing_of_a_tally_that_the_role_may_only_write() {
+    assert_eq!(Cluster::new(3).verdict_on_made_up("votes", "song"), Verdict::Held);
+}
