@@ -218,6 +218,7 @@ impl World {
         (copies.has_left_the_edges, copies.is_destroyed) = (true, is_destroyed);
         if copies.has_been_safe() {
             self.note_path(if is_destroyed { "safe_writes_destroyed" } else { "left_to_a_phone" });
+            self.note_phones_ahead(number);
         }
         let claim = &self.record.claims[number];
         if is_destroyed {

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use driftwood_protocol::{Charter, Edge, EdgeId, Millis, Output, Refusal, RequestId, Start};
+use driftwood_protocol::{
+    Charter, Edge, EdgeId, Millis, Output, Refusal, RequestId, Start, VersionId,
+};
 use rand::RngExt;
 
 use super::{
@@ -41,6 +43,8 @@ pub(super) struct EdgeNode {
     pub was_whole: bool,
     /// The last that was read from this disk.
     pub reading: Reading,
+    /// The version of the application that is in force on this disk.
+    pub version: Option<VersionId>,
     /// When it was last down, paused or wrong about the time.
     pub troubled_until: Millis,
     pub wakes_at: Option<Millis>,
@@ -124,6 +128,9 @@ impl World {
         let contents = disk.contents().clone();
         let lost = std::mem::replace(&mut self.node(edge).disk, disk);
         self.node(edge).reading = Reading::default();
+        let version = self.node(edge).version.take();
+        self.record.has_lost_a_version |=
+            self.edges.iter().all(|node| node.version < version) && self.mix.has_upgrades;
         self.note_stored(edge, &contents);
         self.note_destroyed(edge, lost.contents());
     }
@@ -204,11 +211,13 @@ impl World {
     /// Even seats keep their files current. Odd ones cannot write them, and are given a new one
     /// only when it matters: once they are no longer alone.
     fn note_edges_charter(&mut self, id: EdgeId) {
-        let EdgeNode { process: Some(process), file, .. } = &mut self.edges[usize::from(id.0)]
+        let EdgeNode { process: Some(process), file, version, .. } =
+            &mut self.edges[usize::from(id.0)]
         else {
             return;
         };
-        let Charter { layout, roster, .. } = &**process.edge.charter();
+        let Charter { layout, roster, versions, .. } = &**process.edge.charter();
+        *version = versions.current().map(|it| it.id());
         if layout.version() > file.layout.version()
             && (id.0.is_multiple_of(2) || file.layout.is_alone(id))
         {

@@ -12,6 +12,7 @@ mod double_losses;
 mod edges;
 mod faults;
 mod ghosts;
+mod holdings;
 mod mix;
 mod network;
 mod operators;

@@ -1,8 +1,8 @@
 //! Simulated phones: the shipped device core, each on a disk of its own.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use driftwood_flow::{App, RelationId, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
@@ -41,7 +41,11 @@ pub(super) struct Folder {
     pub app: Option<Arc<App>>,
     /// The claims of the writes that are not folded yet.
     pub claims: Vec<(WriteId, usize)>,
+    /// The claims of all its writes.
+    pub wrote: BTreeSet<usize>,
     pub reading: Reading,
+    /// How many resets it had announced when it was last read.
+    pub resets: u64,
     /// The edits that edges had when they answered it.
     pub offered: DotSet,
 }
@@ -138,9 +142,7 @@ impl World {
             holder.app().get(tally).map_or(Level::default(), |_| holder.level(tally, key))
         };
         let reading = self.record.read(dead, level, holder.read(relation("tracers")));
-        reading
-            .and_then(|it| folder.reading.advance(it))
-            .with_context(|| format!("phone {number}"))?;
+        let has_reset = std::mem::replace(&mut folder.resets, device.resets()) < device.resets();
         folder.claims.retain(|&(write, claim)| {
             let stage = device.stage(write);
             // A backup may have brought back what was destroyed.
@@ -153,7 +155,9 @@ impl World {
             }
             stage != Stage::Folded
         });
-        Ok(())
+        reading
+            .and_then(|it| self.advance_phone(number, it, has_reset))
+            .with_context(|| format!("phone {number}"))
     }
 
     /// Writes a little, or syncs.
@@ -180,24 +184,25 @@ impl World {
         (tally, key, op): (RelationId, i64, TallyOp),
     ) -> Result<()> {
         let effect = self.record.allow(tally, key, op);
-        let Phone { device, folder, .. } = &mut self.phones[number];
+        let Phone { device, folder, identity, .. } = &mut self.phones[number];
         let before = device.status().saved;
         let write = device.write(&mut folder.disk, [(tally, key.into(), op)])?;
         let effect = effect
             .unwrap_or(Effect::Reaches((tally, key), device.holder().level(tally, &key.into())));
-        if self.commit_phone(number)? && write.0 > before {
-            self.tell_story(format!(
-                "phone {number} writes {op:?} to {}[{key}]",
-                WIDEST[tally].name
-            ));
-            let Phone { device, identity, .. } = &self.phones[number];
+        if folder.disk.commit().is_err() {
+            return self.relaunch(number);
+        }
+        if write.0 > before {
             let (ledger, writer, seq) = device.stamp(write).context("the write has no stamp")?;
             let claim = self.record.claim(effect, &identity.subject);
             self.record.claims[claim].name =
                 Some(Name::Update(UpdateStamp { ledger, writer, seq }));
-            self.phones[number].folder.claims.push((write, claim));
+            folder.claims.push((write, claim));
+            folder.wrote.insert(claim);
+            let name = &WIDEST[tally].name;
+            self.tell_story(format!("phone {number} writes {op:?} to {name}[{key}]"));
         }
-        Ok(())
+        self.check_phone(number)
     }
 
     pub fn sync(&mut self, number: usize, edge: EdgeId) -> Result<()> {
@@ -260,13 +265,6 @@ impl World {
         // A phone's clock is whatever its owner likes.
         let clock = self.rng.random_range(0..3_600_000);
         phone.device.receive(clock, &mut phone.folder.disk, &mut session, &exchange, &reply)?;
-        if phone.device.has_started_over() {
-            ensure!(self.record.is_restored, "phone {number} forgets its views, with no restore");
-            if phone.folder.disk.commit().is_ok() {
-                phone.folder.reading = Reading::default();
-            }
-            return self.relaunch(number);
-        }
         if !self.commit_phone(number)? {
             return Ok(());
         }

@@ -37,6 +37,8 @@ pub(super) struct Record {
     pub sealed: Option<LedgerId>,
     /// The whole cluster has gone back to a backup.
     pub is_restored: bool,
+    /// A lost disk was the only one with some version of the application.
+    pub has_lost_a_version: bool,
 }
 
 /// A write, which must show in the end unless it is excused.
@@ -162,6 +164,13 @@ impl Record {
         claim.stamp().is_some() && claim.writer != OPERATOR && sharers.count() > 1
     }
 
+    /// Whether a write that may have been shown anywhere has since been on no edge's disk. Disks
+    /// are searched by stamp, so that may be so of any write that shares its own.
+    pub fn is_safe_and_lost(&self, claim: &Claim) -> bool {
+        claim.copies.has_been_safe()
+            && (claim.copies.has_left_the_edges || self.shares_stamp(claim))
+    }
+
     /// Reads a replica, and checks that it shows nothing that was not written, or twice.
     pub fn read(
         &self,
@@ -228,6 +237,10 @@ impl Probe {
         (tally == relation("probes")).then(|| Self(number()))
     }
 
+    pub fn are_at((tally, _): Place) -> bool {
+        tally == relation("probes")
+    }
+
     pub fn place(self) -> Place {
         (relation("probes"), (self.0 / PROBES_PER_KEY).into())
     }
@@ -266,6 +279,10 @@ impl Reading {
         dropped.extend(self.tracers.difference(&next.tracers));
         *self = Self { dropped, ..next };
         Ok(())
+    }
+
+    pub fn tracers_not_in(&self, other: &Self) -> impl Iterator<Item = i64> {
+        self.tracers.iter().copied().filter(|&id| !other.has_tracer(id))
     }
 
     pub fn has_tracer(&self, id: i64) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use driftwood_flow::{Replica, Row};
+use driftwood_flow::Replica;
 use driftwood_lattice::{Lattice, Level};
 use driftwood_protocol::{Edge, LedgerId};
 
@@ -62,12 +62,8 @@ impl World {
     fn lost_unfounded_ledgers(&self) -> Ledgers {
         let processes = self.edges.iter().filter_map(|node| node.process.as_ref());
         let ledgers = processes.flat_map(|process| process.edge.status(self.now).ledgers);
-        let has_lost_a_total = |ledger| {
-            self.record.claims_for(ledger).any(|claim| {
-                let is_gone = claim.copies.has_left_the_edges && claim.copies.has_been_safe();
-                is_gone || self.record.shares_stamp(claim)
-            })
-        };
+        let has_lost_a_total =
+            |ledger| self.record.claims_for(ledger).any(|it| self.record.is_safe_and_lost(it));
         let destroyed =
             ledgers.filter(|it| it.destroyed && has_lost_a_total(it.id)).map(|it| it.id);
         &destroyed.collect() & &self.record.unfounded
@@ -214,49 +210,6 @@ impl World {
         );
         let status = phone.device.status();
         ensure!(status.folded == status.saved, "its updates do not fold: {status:?}");
-        Ok(())
-    }
-
-    fn judge_phone(&self, number: usize, replica: &Replica, edges: &Reading) -> Result<()> {
-        let phone = &self.phones[number];
-        let claims = self.record.claims.iter().enumerate();
-        let excused = claims.filter(|&(number, _)| !matches!(self.excuse(number), Ok(None)));
-        let excused = Vec::from_iter(excused.map(|(_, claim)| claim));
-        // It may know of a write that is lost.
-        let levels = phone.folder.reading.levels.iter();
-        let mut higher = levels.filter(|(at, level)| !edges.levels[at].covers(level)).peekable();
-        let knows_more = higher.peek().is_some();
-        let is_explained = |place| excused.iter().any(|it| it.effect.place() == Some(place));
-        ensure!(higher.all(|(&at, _)| is_explained(at)), "it has counts that the edges lack");
-        // A safe edit whose two disks were both lost stays on the phones that were sent it.
-        let has_lost_edit = excused.iter().any(|claim| {
-            matches!(&claim.name, Some(Name::Edit(dots)) if dots.intersects(&phone.folder.offered))
-                && claim.copies.has_been_safe()
-        });
-        let has_lost_one =
-            |variable| has_lost_edit && replica.app()[variable].tally_kind().is_none();
-        let (app, built) = (replica.app(), phone.device.holder().app());
-        for (id, relation) in built.relations().filter(|&(id, _)| app.get(id).is_some()) {
-            if app.variables_of(id).iter().copied().any(has_lost_one) {
-                continue;
-            }
-            let reads_tallies = app.variables_of(id).iter().any(|&v| app[v].tally_kind().is_some());
-            let is_held = phone.device.subscribed().any(|held| held == id);
-            if let Some(rows) =
-                phone.device.holder().read(id).filter(|_| is_held && !(knows_more && reads_tallies))
-            {
-                let places = relation.columns.iter().filter_map(|it| app[id].column(&it.name));
-                let shown =
-                    |row: Row| Row::new(Vec::from_iter(places.clone().map(|at| row[at].clone())));
-                let theirs = BTreeSet::from_iter(replica.read(id).iter().map(shown));
-                let (mine, theirs) = (Vec::from_iter(rows.iter()), Vec::from_iter(theirs));
-                ensure!(
-                    mine == theirs,
-                    "its {} is {mine:?}, and the edges' {theirs:?}",
-                    relation.name
-                );
-            }
-        }
         Ok(())
     }
 }

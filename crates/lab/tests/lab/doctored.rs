@@ -321,6 +321,26 @@ fn a_cut_off_edge_that_says_safe_or_tells_a_phone_is_caught() {
 }
 
 #[test]
+fn a_phone_that_is_sent_a_count_which_only_a_cut_off_edge_has_is_caught() {
+    for variable in [Plays, Heat] {
+        for writer in [Edge(0), Phone(1)] {
+            assert_caught(Promise::OnlySafe, |story, lies| {
+                story.write(Edge(1), add(variable, 8), Told::Safe);
+                story.fault(Edge(0), FaultKind::Partition, |story| {
+                    story.write(writer, add(variable, 1), Told::Saved);
+                    story.write(Phone(0), add(variable, 64), Told::Saved);
+                    for phone in [Phone(1), Phone(0)] {
+                        let answer = Ok(Synced { safe: false, current: true });
+                        story.note(phone, Event::Sync { edge: Some(0), answer });
+                    }
+                    story.read(Phone(0), count(variable, 72 + i64::from(lies)));
+                });
+            });
+        }
+    }
+}
+
+#[test]
 fn a_cut_off_edge_may_call_a_sync_safe_only_if_a_clone_can_have_delivered_it() {
     assert_caught(Promise::OnlySafe, |story, lies| {
         story.write(Phone(0), add(Heat, 1), Told::Saved);
@@ -385,15 +405,14 @@ fn a_gap_in_a_stream_is_caught() {
 }
 
 #[test]
-fn only_a_phone_may_keep_a_count_from_a_lost_disk() {
-    assert_caught(Promise::Agreement, |story, lies| {
-        story.write(Edge(0), add(Heat, 1), Told::Saved);
-        story.fault(Edge(0), FaultKind::WipeDisk, |_| ());
-        story.settle([
-            (Edge(0), count(Heat, 0)),
-            (if lies { Edge(1) } else { Phone(0) }, count(Heat, 1)),
-        ]);
-    });
+fn no_replica_may_keep_a_count_from_a_lost_disk() {
+    for keeper in [Edge(1), Phone(0)] {
+        assert_caught(Promise::Agreement, |story, lies| {
+            story.write(Edge(0), add(Heat, 1), Told::Saved);
+            story.fault(Edge(0), FaultKind::WipeDisk, |_| ());
+            story.settle([(Edge(0), count(Heat, 0)), (keeper, count(Heat, lies.into()))]);
+        });
+    }
 }
 
 #[test]

@@ -1,11 +1,20 @@
-//! What only a cut-off edge has is not called safe, and no phone is sent such an edit.
+//! What only a cut-off edge has is not called safe, and no phone is sent it.
 //!
 //! From outside, that is the one case in which a write is known to be on a single disk.
 
 use std::collections::BTreeSet;
 
-use super::{Case, Promise, Verdict, readings::Reading, timeline::Timeline, writes::Write};
-use crate::audit::history::{Action, Entry, Event, Op, Replica, Synced, Told};
+use super::{
+    Case, Promise, Verdict,
+    readings::Reading,
+    timeline::Timeline,
+    trace::Level,
+    writes::{Effect, Write},
+};
+use crate::audit::{
+    history::{Action, Entry, Event, Op, Replica, Synced, Told},
+    story::tuple,
+};
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     let timeline = &case.timeline;
@@ -20,7 +29,8 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     }
     for reading in &case.readings {
         if matches!(timeline[reading.entry].at, Replica::Phone(_)) {
-            check_phone(case, reading, verdict);
+            check_edits(case, reading, verdict);
+            check_counts(case, reading, verdict);
         }
     }
     check_syncs(timeline, verdict);
@@ -37,7 +47,50 @@ fn is_confined(write: &Write, entry: usize, timeline: &Timeline) -> bool {
     })
 }
 
-fn check_phone<'a>(case: &Case<'a>, reading: &Reading<'a>, verdict: &mut Verdict) {
+/// Whether another phone's `write` can have reached only cut-off edges by the time `entry` ended.
+fn is_confined_upload(write: &Write, entry: usize, timeline: &Timeline) -> bool {
+    let (written, read) = (write.attempts[0], &timeline[entry]);
+    let may_have_spread = |other: &Entry| match other.event {
+        Event::Opened { syncs_in_background, .. } => syncs_in_background,
+        Event::Sync { edge, .. } if other.during_us.end >= timeline[written].during_us.start => {
+            let since_us = other.during_us.start..read.during_us.end;
+            edge.is_none_or(|edge| !timeline.is_cut_off(Replica::Edge(edge), since_us))
+        }
+        _ => false,
+    };
+    let earlier = timeline.entries.iter().filter(|it| it.during_us.start <= read.during_us.end);
+    matches!(timeline[written].at, Replica::Phone(_))
+        && !timeline.inherits(read.at, written)
+        && !earlier.filter(|it| may_have_spread(it)).any(|it| timeline.inherits(it.at, written))
+}
+
+/// A phone counts its own writes, and those that can be on two disks.
+fn check_counts<'a>(case: &Case<'a>, reading: &Reading<'a>, verdict: &mut Verdict) {
+    let (Case { timeline, writes, .. }, &Reading { entry, relation, .. }) = (case, reading);
+    let is_unsafe = |effect: &&Effect| {
+        let write = &writes.all[effect.write];
+        is_confined(write, entry, timeline) || is_confined_upload(write, entry, timeline)
+    };
+    for (key, level) in reading.levels().filter(|_| !relation.is_table()) {
+        let (confined, others): (Vec<_>, Vec<_>) =
+            writes.visible_to(entry, relation, key, timeline).partition(is_unsafe);
+        let ceiling = others.iter().fold(Level::default(), |level, it| level.after(it.op));
+        for effect in confined {
+            let shows = match effect.op.action {
+                Action::Add(amount) if relation.has_digits() => {
+                    reading.digits(key).any(|(power, _)| power == amount.abs())
+                }
+                _ => !ceiling.covers(level),
+            };
+            verdict.require(Promise::OnlySafe, !shows, key, || {
+                let what = format!("a phone's {relation}{} counts what is not safe", tuple(key));
+                (what, [&writes.all[effect.write].attempts[..], &[entry]].concat())
+            });
+        }
+    }
+}
+
+fn check_edits<'a>(case: &Case<'a>, reading: &Reading<'a>, verdict: &mut Verdict) {
     let Some(table) = reading.relation.traced().filter(|it| it.is_table()) else { return };
     for effect in case.writes.by_key(table).flat_map(|(_, effects)| effects) {
         let write = &case.writes.all[effect.write];

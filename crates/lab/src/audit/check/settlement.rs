@@ -8,13 +8,12 @@ use super::{
     Case, Promise, Verdict, order,
     readings::Reading,
     reflection::reflects,
-    timeline::Timeline,
     views::{self, Readings},
     writes::Write,
 };
 use crate::audit::{
     app::Relation,
-    history::{Action, Event, Op, Replica, Row, Synced, Told},
+    history::{Action, Event, Op, Replica, Synced, Told},
     story::tuple,
 };
 
@@ -144,37 +143,22 @@ impl<'c, 'a> Settlement<'c, 'a> {
     }
 
     fn check_agreement(&self, first: &Readings, verdict: &mut Verdict) {
-        let timeline = &self.case.timeline;
-        let lost = self.writes().filter(|it| !self.must_survive(it) && met_a_loss(it, timeline));
-        let lost = Vec::from_iter(lost.flat_map(|write| write.ops));
-        for (&replica, readings) in self.last.iter().skip(1) {
-            let lost = if matches!(replica, Replica::Phone(_)) { &lost[..] } else { &[] };
+        for readings in self.last.values().skip(1) {
             for (relation, reading) in readings {
                 if let Some(expected) = first.get(relation) {
-                    self.compare(reading, expected, lost, verdict);
+                    self.compare(reading, expected, verdict);
                 }
             }
         }
     }
 
-    /// Requires the same rows, but for those that a write in `lost` may have left behind.
-    fn compare(&self, reading: &Reading, expected: &Reading, lost: &[&Op], verdict: &mut Verdict) {
+    fn compare(&self, reading: &Reading, expected: &Reading, verdict: &mut Verdict) {
         let (replica, relation) = (self.case.timeline[reading.entry].at, reading.relation);
         let [ours, theirs] =
             [reading, expected].map(|it| BTreeSet::from_iter(it.rows.iter().copied()));
         for &row in ours.union(&theirs) {
             let (has, should_have) = (ours.contains(row), theirs.contains(row));
             let key = &row[..relation.key_len()];
-            let is_behind = || {
-                reading.level(key).zip(expected.level(key)).is_some_and(|(it, due)| !it.covers(due))
-            };
-            if has != should_have
-                && lost.iter().any(|op| affects(op, relation, row))
-                && !is_behind()
-            {
-                verdict.excuse("phone_keeps_a_count_from_a_lost_disk");
-                continue;
-            }
             let is_view = Relation::views().contains(&relation);
             let promise =
                 if is_view && should_have { Promise::NothingVanishes } else { Promise::Agreement };
@@ -185,16 +169,4 @@ impl<'c, 'a> Settlement<'c, 'a> {
             });
         }
     }
-}
-
-/// Whether an edge that had counted `write` may then have lost the only copy.
-fn met_a_loss(write: &Write, timeline: &Timeline) -> bool {
-    write.applying.iter().any(|&attempt| {
-        let edge = Some(timeline[attempt].at).filter(|at| matches!(at, Replica::Edge(_)));
-        timeline.loses_disk(edge, timeline.until_settled(attempt))
-    })
-}
-
-fn affects(op: &Op, relation: Relation, row: &Row) -> bool {
-    relation.depends_on(op.variable) && op.key.first().is_none_or(|key| row.first() == Some(key))
 }

@@ -101,11 +101,11 @@ fn step(run: &Run, phone: &mut Phone, dice: &mut Dice) {
         }
     };
     let Some(request) = request else { return };
-    // An edit that was sent too soon can be caught only while its edge is still cut off.
+    // A write that was sent too soon can be caught only while its edge is still cut off.
     if let Event::Sync { answer: Ok(_), .. } = phone.ask(request) {
-        let players =
-            phone.setup.subscriptions.iter().filter(|it| it.traced() == Some(Relation::Players));
-        phone.ask(Request::Read(players.copied().collect()));
+        let telling = [Relation::Players, Relation::Plays, Relation::Credits].map(Some);
+        let held = phone.setup.subscriptions.iter().filter(|it| telling.contains(&it.traced()));
+        phone.ask(Request::Read(held.copied().collect()));
     }
 }
 

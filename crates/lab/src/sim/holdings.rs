@@ -1,0 +1,160 @@
+//! What a phone may hold: only what is safe or its own, never less than before, and in the end
+//! just what the edges show.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use driftwood_flow::{Replica, Row};
+use driftwood_lattice::{DotSet, Lattice, Level};
+use driftwood_protocol::device::Stage;
+
+use super::{
+    copies::Name,
+    phones::Phone,
+    record::{Claim, Effect, Place, Probe, Reading},
+    schema::WIDEST,
+    world::World,
+};
+
+impl World {
+    /// Moves a phone on to what it shows now. It `has_reset` if it has announced so since it was
+    /// last read.
+    pub fn advance_phone(&mut self, number: usize, next: Reading, has_reset: bool) -> Result<()> {
+        self.check_counts_are_safe(number, &next)?;
+        self.check_edits_are_safe(number, &next, has_reset)?;
+        if has_reset {
+            self.check_reset(number, &next)?;
+            self.phones[number].folder.reading = Reading::default();
+        }
+        self.phones[number].folder.reading.advance(next)
+    }
+
+    fn check_counts_are_safe(&self, number: usize, next: &Reading) -> Result<()> {
+        let folder = &self.phones[number].folder;
+        let claims = self.record.claims.iter().enumerate();
+        let allowed =
+            claims.filter(|(at, it)| it.copies.has_been_safe() || folder.wrote.contains(at));
+        let ceilings = raised(BTreeMap::new(), allowed.map(|(_, claim)| claim.effect));
+        for (place @ &(tally, key), level) in &next.levels {
+            let ceiling = ceilings.get(place).copied().unwrap_or_default();
+            // Each digit of a probe is one write, so a greater safe write cannot cover for it.
+            let has_unsafe_digit = Probe::are_at(*place) && level.up & !ceiling.up != 0;
+            ensure!(
+                ceiling.covers(level) && !has_unsafe_digit,
+                "{}[{key}] is {level:?}, but its own writes and the safe ones come to {ceiling:?}",
+                WIDEST[tally].name
+            );
+        }
+        Ok(())
+    }
+
+    fn check_edits_are_safe(&self, number: usize, next: &Reading, has_reset: bool) -> Result<()> {
+        let Phone { device, folder, .. } = &self.phones[number];
+        let states = device.subscribed().map(|id| device.holder().state(id));
+        let derivations = states.flat_map(|state| state.carriers().flatten());
+        let shown = DotSet::from_iter(derivations.flat_map(|it| it.support.iter()));
+        for claim in self.record.claims.iter().filter(|claim| !claim.copies.has_been_safe()) {
+            let is_shown = matches!(&claim.name, Some(Name::Edit(dots)) if dots.intersects(&shown));
+            ensure!(!is_shown, "it shows {:?}, which only one edge has had", claim.name);
+        }
+        for id in folder.reading.tracers_not_in(next).filter(|_| !has_reset) {
+            let is_delete =
+                |claim: &&Claim| matches!(claim.effect, Effect::Deletes(it) if it == id);
+            let mut deletes = self.record.claims.iter().filter(is_delete);
+            let is_safe = deletes.any(|claim| claim.copies.has_been_safe());
+            ensure!(is_safe, "it has dropped tracer {id}, whose delete no two edges have had");
+        }
+        Ok(())
+    }
+
+    /// A reset needs a real loss, and reads may go back in it only if the phone had what was lost.
+    fn check_reset(&mut self, number: usize, next: &Reading) -> Result<()> {
+        self.tell_story(format!("phone {number} resets"));
+        self.note_path("phones_reset");
+        // A restore starts every phone afresh, and any row may rest on a version of the application.
+        if self.record.is_restored || self.record.has_lost_a_version {
+            return Ok(());
+        }
+        let folder = &self.phones[number].folder;
+        let claims = self.record.claims.iter().enumerate();
+        let lost = claims.filter(|&(at, claim)| match folder.wrote.contains(&at) {
+            true if claim.is_in_doubt || self.record.shares_stamp(claim) => true,
+            _ => self.record.is_safe_and_lost(claim),
+        });
+        let lost = Vec::from_iter(lost.map(|(_, claim)| claim));
+        ensure!(!lost.is_empty(), "it resets, though nothing safe has left the edges' disks");
+        if !lost.iter().any(|claim| self.may_hold(number, claim)) {
+            let advanced = folder.reading.clone().advance(next.clone());
+            advanced.context("it had nothing that is lost, but goes back in a reset")?;
+        }
+        Ok(())
+    }
+
+    /// Whether a phone may have been sent a write, or made it.
+    fn may_hold(&self, number: usize, claim: &Claim) -> bool {
+        let folder = &self.phones[number].folder;
+        let is_above_zero =
+            |place| folder.reading.levels.get(&place).is_some_and(|it| *it != Level::default());
+        match &claim.name {
+            Some(Name::Edit(dots)) => dots.intersects(&folder.offered),
+            _ => claim.effect.place().is_some_and(is_above_zero),
+        }
+    }
+
+    /// Notes how many phones are left with a write that no edge has any more.
+    pub fn note_phones_ahead(&mut self, claim: usize) {
+        let claim = &self.record.claims[claim];
+        let path =
+            if claim.stamp().is_some() { "lost_counts_on_phones" } else { "lost_edits_on_phones" };
+        let phones = (0..self.phones.len()).filter(|&number| self.may_hold(number, claim)).count();
+        (0..phones).for_each(|_| self.note_path(path));
+    }
+
+    /// A phone that has synced with edges that agree equals them, whatever was lost before, but for
+    /// its own updates that are still on their way.
+    pub fn judge_phone(&self, number: usize, replica: &Replica, edges: &Reading) -> Result<()> {
+        let Phone { device, folder, .. } = &self.phones[number];
+        let on_the_way = folder.claims.iter().filter(|it| device.stage(it.0) != Stage::InDoubt);
+        let on_the_way = on_the_way.map(|&(_, claim)| self.record.claims[claim].effect);
+        let ceilings = raised(edges.levels.clone(), on_the_way);
+        let mut ahead = BTreeSet::new();
+        for (place @ &(tally, key), level) in &folder.reading.levels {
+            let (name, theirs) = (&WIDEST[tally].name, edges.levels[place]);
+            let is_explained = ceilings[place].covers(level);
+            ensure!(is_explained, "its {name}[{key}] is {level:?}, and the edges' {theirs:?}");
+            ahead.extend((!theirs.covers(level)).then_some(tally));
+        }
+        let (app, built) = (replica.app(), device.holder().app());
+        for id in device.subscribed().filter(|&id| app.get(id).is_some()) {
+            let is_ahead = app.variables_of(id).iter().any(|variable| ahead.contains(variable));
+            let Some(rows) = device.holder().read(id).filter(|_| !is_ahead) else { continue };
+            // A game reads in the columns that it was built with.
+            let places = built[id].columns.iter().filter_map(|it| app[id].column(&it.name));
+            let shown =
+                |row: Row| Row::new(Vec::from_iter(places.clone().map(|at| row[at].clone())));
+            let theirs = BTreeSet::from_iter(replica.read(id).iter().map(shown));
+            let (mine, theirs) = (Vec::from_iter(rows.iter()), Vec::from_iter(theirs));
+            let name = &built[id].name;
+            ensure!(mine == theirs, "its {name} is {mine:?}, and the edges' {theirs:?}");
+        }
+        Ok(())
+    }
+}
+
+/// What `levels` come to after these writes.
+fn raised(
+    mut levels: BTreeMap<Place, Level>,
+    effects: impl Iterator<Item = Effect>,
+) -> BTreeMap<Place, Level> {
+    for effect in effects {
+        match effect {
+            Effect::Adds(place, Level { up, down }) => {
+                let level = levels.entry(place).or_default();
+                *level = Level { up: level.up + up, down: level.down + down };
+            }
+            Effect::Reaches(place, level) => _ = levels.entry(place).or_default().merge(&level),
+            _ => {}
+        }
+    }
+    levels
+}
