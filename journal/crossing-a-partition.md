@@ -49,6 +49,17 @@ So it tries each version against the view's conditions, each with its own side's
 The first 20,000 histories found one bug, in two of them. A dead row of the edge's may replace one that the phone shows, and it also replaced one that a cap kept out of the list.
 They also showed that the check was too strict in one case: it took a row that an edge lacked for removed, when that edge was only behind.
 
+## A phone that holds tables
+
+Picking a version is not enough there. An independent check crossed all 289 pairs of 17 kinds of edit on real edges. Phones that held the view lost no row. But one that held
+the tables, and derived `ads` itself, kept an ad whose cap the other side had set to 0, because its own side had changed the payload. The conditions that matter were in a view that the
+overlay never sees.
+
+A table's rows can be merged exactly, if the phone knows which dot is behind which column. So a table's state now has a *label* for each updated cell: its column and its version,
+as one more kind of derivation, which needed no change of format. After every sync of the random histories, a held table equals the merge, also where both sides wrote one cell or inserted one key.
+Two first attempts did not: one ignored concurrent inserts, and one dropped a label that a kept row still needed. Views get no labels. They would add to every return, and
+would not tell of the rows that a view leaves out.
+
 ## Cost
 
 At Pinecrest's size, after 500 edits on each side, in a test build on a busy machine:
@@ -61,10 +72,10 @@ At Pinecrest's size, after 500 edits on each side, in a test build on a busy mac
 
 The overlay took 150 KB of disk. Nothing changes for a phone that meets no diverged edge.
 
-## What a phone cannot know
+## What the holder of a view cannot know
 
 It holds the view and not the tables, and is not allowed to see the tables. So in these cases a removal waits until the sides meet. The row is then one that
-the phone's last side lists. A phone that holds every input could do better, at [the price that we measured](view-or-inputs.md).
+the phone's last side lists. A phone that holds the tables has none of the first two, at [the price that we measured](view-or-inputs.md).
 
 - **Both sides wrote the same cell, or inserted the same key,** and one of the two writes takes the row out of the view. The phone cannot tell which write wins, or even that
   the rows conflict: the row looks like one that only its own side has added. In histories that allow such writes, on three contracts and seven campaigns, no row was lost,

@@ -52,11 +52,11 @@ impl Held {
         if let Some(old) = &self.overlay {
             old.differences(state, keys, |carrier, row, sign| {
                 let undone = if sign == Sign::Added { Sign::Removed } else { Sign::Added };
-                view.carrier(carrier).push(row.clone(), undone);
+                view.feed(carrier, row, undone);
             });
         }
         if let Some(new) = &overlay {
-            new.differences(state, keys, |at, row, sign| view.carrier(at).push(row.clone(), sign));
+            new.differences(state, keys, |at, row, sign| _ = view.feed(at, row, sign));
         }
         view.run(tallies, &[], listener);
         self.overlay = overlay;
@@ -71,8 +71,7 @@ impl Held {
     ) -> bool {
         assert!(self.overlay.is_none(), "an overlay fits only the state that it was made for");
         let mut feed = |carrier: usize, derivation: &Derivation, sign| {
-            self.view.carrier(carrier).push(derivation.row.clone(), sign);
-            if self.view.carrier(carrier).is_full() {
+            if self.view.feed(carrier, &derivation.row, sign) {
                 self.view.run(tallies, &[], listener);
             }
         };

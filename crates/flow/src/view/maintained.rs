@@ -99,9 +99,13 @@ impl Maintained {
         }
     }
 
-    /// The changes of a carrier that the next pass will run.
-    pub fn carrier(&mut self, place: usize) -> &mut Batch<Row> {
-        self.graph.source(self.carriers[place])
+    /// Has the next pass run a change of a carrier, and says whether it is time for that pass.
+    pub fn feed(&mut self, place: usize, row: &Row, sign: Sign) -> bool {
+        // A table's labels come after its carrier, and feed nothing.
+        let Some(&carrier) = self.carriers.get(place) else { return false };
+        let changes = self.graph.source(carrier);
+        changes.push(row.clone(), sign);
+        changes.is_full()
     }
 
     pub fn table_changed(

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod bounds;
+mod cells;
 mod contents;
 pub(crate) mod cut;
 mod derivation;

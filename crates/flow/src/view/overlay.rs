@@ -11,7 +11,9 @@
 //! | no | yes | The source's row, unless the holder knows that something it rests on is removed |
 //! | yes | yes | One of the two rows, even if both are dead: see `Judge::prefers_own` |
 //!
-//! Invariant: every row shown is one that some replica derived, and no key is shown twice.
+//! A held table needs no such choice: it is merged exactly, [column by column](super::cells).
+//!
+//! Invariant: every row of a view is one that some replica derived, and no key is shown twice.
 //! Cost: a pass over the view for each download. The overlay grows with the edits that the source lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,9 +21,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftwood_lattice::{Dot, DotSet, Lattice};
 use serde::{Deserialize, Serialize};
 
-use super::{cut::Cut, maintained::Maintained};
+use super::{
+    cells::{self, LABELS, Labels},
+    cut::Cut,
+    maintained::Maintained,
+};
 use crate::{
-    App, Derivation, RelationId, Row, ViewState, ViewStateError,
+    App, Derivation, Relation, RelationId, Row, ViewState, ViewStateError,
     graph::{Batch, Sign},
     inputs::tallies::Tallies,
     plan::Keys,
@@ -53,7 +59,10 @@ type CarrierKey = (usize, Row);
 type Versions = BTreeMap<CarrierKey, Vec<Derivation>>;
 
 /// For each carrier, the columns that identify its rows. If none are known to, that is all of them.
-pub(super) struct CarrierKeys(Vec<Vec<usize>>);
+pub(super) struct CarrierKeys {
+    columns: Vec<Vec<usize>>,
+    is_table: bool,
+}
 
 impl CarrierKeys {
     pub fn of(app: &App, relation: RelationId) -> Self {
@@ -67,11 +76,14 @@ impl CarrierKeys {
             key
         };
         let carriers = Cut::of(app, relation).carriers;
-        Self(carriers.iter().map(|plan| key_of(Keys::of(plan, app))).collect())
+        let mut columns = Vec::from_iter(carriers.iter().map(|plan| key_of(Keys::of(plan, app))));
+        let is_table = cells::has_labels(&app[relation]);
+        columns.extend(is_table.then(Vec::new));
+        Self { columns, is_table }
     }
 
     fn key(&self, carrier: usize, row: &Row) -> CarrierKey {
-        (carrier, Row::new(self.0[carrier].iter().map(|&column| row[column].clone())))
+        (carrier, Row::new(self.columns[carrier].iter().map(|&column| row[column].clone())))
     }
 
     /// The derivations of `state` that its own shadows do not hide, each with its key.
@@ -79,7 +91,22 @@ impl CarrierKeys {
         &'a self,
         state: &'a ViewState,
     ) -> impl Iterator<Item = (CarrierKey, &'a Derivation)> {
-        let losers = losers(state);
+        self.all_but(state, losers(state))
+    }
+
+    /// Those that a later state is compared with. A table's shadowed rows may yet show again.
+    fn compared<'a>(
+        &'a self,
+        state: &'a ViewState,
+    ) -> impl Iterator<Item = (CarrierKey, &'a Derivation)> {
+        self.all_but(state, if self.is_table { BTreeSet::new() } else { losers(state) })
+    }
+
+    fn all_but<'a>(
+        &'a self,
+        state: &'a ViewState,
+        losers: BTreeSet<Dot>,
+    ) -> impl Iterator<Item = (CarrierKey, &'a Derivation)> {
         let all =
             state.carriers().enumerate().flat_map(|(at, all)| all.iter().map(move |d| (at, d)));
         all.filter(move |(_, derivation)| !derivation.support.iter().any(|d| losers.contains(&d)))
@@ -124,13 +151,13 @@ impl Shown {
         tallies: Tallies,
     ) -> Self {
         let (mut own, mut followed) = (Versions::new(), BTreeMap::new());
-        for (key, derivation) in keys.visible(state).filter(|it| !overlay.hidden.contains(&it.0)) {
+        for (key, derivation) in keys.compared(state).filter(|it| !overlay.hidden.contains(&it.0)) {
             match is_replaced {
                 true => own.entry(key).or_default().push(derivation.clone()),
                 false => _ = followed.insert(key, derivation.row.clone()),
             }
         }
-        for (key, derivation) in keys.visible(&overlay.kept) {
+        for (key, derivation) in keys.compared(&overlay.kept) {
             own.entry(key).or_default().push(derivation.clone());
         }
         Self { removals: removals_of(state).joined(&overlay.removals), own, followed, tallies }
@@ -138,14 +165,18 @@ impl Shown {
 
     /// The overlay for the source's new `state`, whose bounds have been raised in `tallies`.
     pub(super) fn reconcile(
-        self,
+        mut self,
         app: &App,
         relation: RelationId,
         state: &ViewState,
         keys: &CarrierKeys,
         tallies: &Tallies,
     ) -> Overlay {
-        let removals = self.removals.joined(&removals_of(state));
+        self.removals.merge(&removals_of(state));
+        if keys.is_table {
+            return self.reconcile_table(&app[relation], state, keys);
+        }
+        let removals = self.removals;
         let losers = losers(&removals);
         let stands = |derivation: &Derivation| {
             !derivation.support.iter().any(|d| removals.dead().contains(d) || losers.contains(&d))
@@ -154,7 +185,7 @@ impl Shown {
         let mut theirs = BTreeMap::<_, Vec<_>>::new();
         keys.visible(state).for_each(|(key, it)| theirs.entry(key).or_default().push(it));
 
-        let (mut kept, mut hidden) = (vec![BTreeSet::new(); keys.0.len()], BTreeSet::new());
+        let (mut kept, mut hidden) = (vec![BTreeSet::new(); keys.columns.len()], BTreeSet::new());
         for (key, mut own) in self.own {
             let carrier = key.0;
             let theirs = theirs.remove(&key).unwrap_or_default();
@@ -173,7 +204,8 @@ impl Shown {
                     false => own.clear(),
                 }
             }
-            kept[carrier].extend(own.into_iter().filter(|mine| !theirs.contains(&mine)));
+            kept[carrier]
+                .extend(own.into_iter().filter(|mine| theirs.binary_search(&mine).is_err()));
         }
         // A dead row of the source's may take the place of one that was shown, but adds nothing.
         for (key, theirs) in theirs.into_iter().filter(|(_, it)| !it.iter().copied().any(stands)) {
@@ -184,6 +216,52 @@ impl Shown {
         }
         let kept = ViewState::from_parts(kept, DotSet::new(), BTreeSet::new(), BTreeMap::new());
         Overlay { removals, kept, hidden }
+    }
+
+    /// The overlay that turns the state of a held table into its merge with what was shown.
+    fn reconcile_table(self, table: &Relation, state: &ViewState, keys: &CarrierKeys) -> Overlay {
+        let (own_labels, own_rows): (Vec<_>, Vec<_>) =
+            self.own.iter().partition(|it| it.0.0 == LABELS);
+        let own_labels = own_labels.into_iter().flat_map(|(_, labels)| labels);
+        let all_labels = own_labels.chain(state.carriers().skip(LABELS).flatten());
+        let labels = Labels::new(all_labels.clone());
+        let with_presence = |row: &Derivation| Some((labels.presence(table, row)?, row.clone()));
+
+        let theirs =
+            BTreeMap::from_iter(state.carriers().take(1).flatten().filter_map(with_presence));
+        let (mut merged, mut dead) = (theirs.clone(), self.removals.dead().clone());
+        for (presence, mine) in own_rows.into_iter().flat_map(|it| it.1).filter_map(with_presence) {
+            let other = theirs.get(&presence).unwrap_or(&mine);
+            merged.insert(presence, labels.merge(table, &mine, other, &mut dead));
+        }
+        merged.retain(|&presence, _| !dead.contains(presence));
+
+        // Wherever the inserts of a key are not just the state's, the overlay holds them all.
+        let [theirs, merged] = [theirs, merged].map(|rows| {
+            let mut by_key = BTreeMap::<_, Vec<_>>::new();
+            rows.into_iter()
+                .for_each(|it| by_key.entry(keys.key(0, &it.1.row)).or_default().push(it));
+            by_key
+        });
+        let differs = |key: &&CarrierKey| theirs.get(key) != merged.get(key);
+        let hidden =
+            BTreeSet::from_iter(theirs.keys().chain(merged.keys()).filter(differs).cloned());
+        let (mut rows, mut shadows) = (BTreeSet::new(), BTreeSet::new());
+        for inserts in hidden.iter().filter_map(|key| merged.get(key)) {
+            rows.extend(inserts.iter().map(|(_, row)| row.clone()));
+            if let Some(((winner, _), losers)) = inserts.split_last().filter(|_| table.picks_one())
+            {
+                shadows.extend(losers.iter().map(|(loser, _)| (*loser, *winner)));
+            }
+        }
+        let dots = BTreeSet::from_iter(rows.iter().flat_map(|row| row.support.iter()));
+        let labels = all_labels.filter(|label| label.support.iter().all(|dot| dots.contains(&dot)));
+        let carriers = vec![rows, labels.cloned().collect()];
+        Overlay {
+            removals: ViewState::from_parts(Vec::new(), dead, BTreeSet::new(), BTreeMap::new()),
+            kept: ViewState::from_parts(carriers, DotSet::new(), shadows, BTreeMap::new()),
+            hidden,
+        }
     }
 }
 
@@ -241,7 +319,7 @@ impl Probe {
     fn lists(&mut self, carrier: usize, row: &Row) -> bool {
         let mut changes = Batch::default();
         for sign in [Sign::Added, Sign::Removed] {
-            self.view.carrier(carrier).push(row.clone(), sign);
+            self.view.feed(carrier, row, sign);
             self.view.run(&mut self.tallies, &[], &mut changes);
         }
         !changes.is_empty()

@@ -17,6 +17,7 @@ use driftwood_lattice::{
 
 use super::{
     bounds::{Bounds, Outbox, send},
+    cells,
     cut::Cut,
 };
 use crate::{
@@ -32,6 +33,7 @@ pub(crate) struct Publication {
     carriers: Vec<NodeId>,
     bounds: Vec<Bounds>,
     whole_tallies: BTreeSet<RelationId>,
+    has_labels: bool,
     delta: Delta,
 }
 
@@ -46,6 +48,7 @@ struct Scan {
 #[derive(Default)]
 struct Delta {
     carriers: Vec<Vec<Derivation>>,
+    labels: Vec<Derivation>,
     dead: DotSet,
     shadows: BTreeSet<(Dot, Dot)>,
     bounds: Outbox,
@@ -66,6 +69,7 @@ impl Publication {
             graph: compiler.finish(),
             bounds: cut.lookups.into_iter().map(|lookup| Bounds::new(lookup, tallies)).collect(),
             whole_tallies: cut.whole_tallies,
+            has_labels: cells::has_labels(&app[relation]),
             delta: Delta::default(),
         };
         publication.load(catalog, tallies);
@@ -86,6 +90,11 @@ impl Publication {
             self.delta
                 .shadows
                 .extend(rivals.map(|(rival, _)| (rival.min(presence), rival.max(presence))));
+        }
+        for cell in after.filter(|_| self.has_labels).into_iter().flat_map(Incarnation::updates) {
+            if before.is_none_or(|before| before.dot_of(presence, cell.column()) != cell.dot()) {
+                self.delta.labels.extend(cells::label(&scan.relation, presence, &cell));
+            }
         }
         let derive = |incarnation| scan.derive(presence, incarnation);
         let source = self.graph.source(scan.source);
@@ -116,7 +125,9 @@ impl Publication {
 
     /// What has changed since this was last called.
     pub fn take_delta(&mut self) -> ViewState {
-        let Delta { carriers, dead, shadows, bounds } = take(&mut self.delta);
+        let Delta { mut carriers, labels, dead, shadows, bounds } = take(&mut self.delta);
+        carriers.resize_with(self.carriers.len(), Vec::new);
+        carriers.push(labels);
         let carriers = carriers.into_iter().map(BTreeSet::from_iter).collect();
         ViewState::from_parts(carriers, dead, shadows, bounds)
     }

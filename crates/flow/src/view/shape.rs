@@ -1,6 +1,6 @@
 //! What a state of one view may hold, so that one can be checked before it is built.
 
-use super::cut::Cut;
+use super::{cells, cut::Cut};
 use crate::{App, Key, RelationId, Type, Value};
 
 /// The carriers and tallies of one view.
@@ -16,7 +16,9 @@ impl<'a> ViewShape<'a> {
     pub fn of(app: &'a App, view: RelationId) -> Option<Self> {
         let cut = app.get(view).map(|_| Cut::of(app, view))?;
         let domains = cut.carriers.iter().map(|plan| plan.domains(app).expect("it was checked"));
-        let carriers = domains.map(|all| all.iter().map(|domain| domain.ty).collect()).collect();
+        let mut carriers: Vec<Vec<_>> =
+            domains.map(|all| all.iter().map(|domain| domain.ty).collect()).collect();
+        carriers.extend(cells::has_labels(&app[view]).then(|| cells::LABEL_TYPES.to_vec()));
         Some(Self { app, cut, carriers })
     }
 

@@ -60,7 +60,7 @@ impl ViewState {
 
     /// The live derivations of each carrier, in the view's fixed order. Empty carriers at the end
     /// are left out.
-    pub fn carriers(&self) -> impl ExactSizeIterator<Item = &BTreeSet<Derivation>> {
+    pub fn carriers(&self) -> impl ExactSizeIterator<Item = &BTreeSet<Derivation>> + Clone {
         self.carriers.iter()
     }
 

@@ -71,6 +71,11 @@ impl<V: Ord> Cell<V> {
         &self.value
     }
 
+    /// How many writes of its cell came before it, each seen by the next. 0 unless the last writer wins.
+    pub fn version(&self) -> u64 {
+        if let Rank::Version(version) = self.stamp.rank { version } else { 0 }
+    }
+
     /// The rule that it was written under.
     pub fn rule(&self) -> Merge {
         match self.stamp.rank {

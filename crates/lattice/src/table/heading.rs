@@ -18,6 +18,13 @@ pub struct ColumnId(pub u32);
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Heading(Arc<[ColumnId]>);
 
+impl ColumnId {
+    /// The actor of the dots under which this column shows, in rows that `author` inserted without it.
+    pub fn lacking(self, author: Actor) -> Actor {
+        Actor(xxh3_64_with_seed(&self.0.to_le_bytes(), author.0))
+    }
+}
+
 impl Heading {
     /// The columns.
     pub fn columns(&self) -> &[ColumnId] {
@@ -36,8 +43,7 @@ impl Heading {
     /// The dots that stand for the lack of `column`. Only the first is used, but there are as many
     /// as the insert minted, so that the deaths of neighbouring rows join in one run.
     pub(super) fn lack(&self, presence: Dot, column: ColumnId) -> DotRun {
-        let actor = Actor(xxh3_64_with_seed(&column.0.to_le_bytes(), presence.actor.0));
-        DotRun { actor, ..self.minted(presence) }
+        DotRun { actor: column.lacking(presence.actor), ..self.minted(presence) }
     }
 }
 

@@ -21,7 +21,7 @@ use crate::{
 
 const SIDES: usize = 3;
 /// The first column of each is its key.
-const KEYED: [&str; 5] = ["gated", "scored", "items", "computed", "either"];
+const KEYED: [&str; 6] = ["gated", "scored", "items", "owners", "computed", "either"];
 
 /// What a phone does at an edge that has diverged from it. Only the first is shipped.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -194,7 +194,11 @@ impl History {
         let after = keys(&self.phone.rows());
         assert_eq!(after.len(), self.phone.rows().len(), "seed {}: a key shows twice", self.seed);
         let (before, edge) = (keys(&before), keys(&self.sides[side].rows(relation)));
-        let merged = self.merged_keys();
+        let merged = self.merged_rows();
+        if self.way == Way::Overlay && !self.app[relation].is_view() {
+            assert_eq!(self.phone.rows(), merged, "seed {}: a table is not the merge", self.seed);
+        }
+        let merged = keys(&merged);
         let count = |all: &BTreeSet<Value>, is_wrong: &dyn Fn(&Value) -> bool| {
             all.iter().filter(|key| is_wrong(key)).count() as u64
         };
@@ -236,14 +240,14 @@ impl History {
     }
 
     /// Counts are the phone's own, since an edge tells them only coarsely.
-    fn merged_keys(&self) -> BTreeSet<Value> {
+    fn merged_rows(&self) -> Vec<Row> {
         let (mut merged, hits) = (Replica::new(self.app.clone()), self.app.find("hits").unwrap());
         merged.merge(&self.met);
         for key in (-2..5_i64).map(Key::from) {
             merged.raise(hits, &key, self.phone.views.holder().level(hits, &key));
         }
         merged.step();
-        keys(&Vec::from_iter(merged.read(self.phone.relation).iter()))
+        merged.read(self.phone.relation).iter().collect()
     }
 }
 
