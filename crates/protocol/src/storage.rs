@@ -26,6 +26,22 @@ pub trait Storage {
 
     /// Removes each key that starts with `prefix`.
     fn delete_prefix(&mut self, prefix: &[u8]);
+
+    /// Says that the stored `what` does not decode, or is missing though it must be there. The
+    /// commit then fails, as after a bad checksum, so the caller may carry on with anything.
+    fn report_damage(&mut self, what: &'static str);
+}
+
+/// `found`, which was read from `disk` and must be there. Its absence is reported as damage.
+pub(crate) fn require<T>(
+    found: Option<T>,
+    what: &'static str,
+    disk: &mut dyn Storage,
+) -> Option<T> {
+    if found.is_none() {
+        disk.report_damage(what);
+    }
+    found
 }
 
 /// The first byte of a key. Numbers are part of the disk format.
@@ -96,6 +112,9 @@ impl Storage for MemoryStorage {
     fn delete_prefix(&mut self, prefix: &[u8]) {
         self.0.retain(|key, _| !key.starts_with(prefix));
     }
+
+    /// It has no commit that could fail. Whoever gives it transactions must see to this.
+    fn report_damage(&mut self, _: &'static str) {}
 }
 
 /// What a replica knows about its disk when it starts.

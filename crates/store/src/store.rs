@@ -11,7 +11,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use driftwood_protocol::{STORAGE_VERSION, Start, Storage, migrate};
+use driftwood_protocol::{OpenError, STORAGE_VERSION, Start, Storage, migrate};
 
 use crate::StoreError;
 use crate::database::Database;
@@ -210,10 +210,11 @@ impl Store {
         self.database.allow_spilling(false)?;
         self.database.begin()?;
         self.database.set_version(STORAGE_VERSION)?;
-        let migrated = migrate(self.version, self);
-        // A read that failed looks like damage to the migration, so it is reported first.
-        std::mem::take(&mut self.transaction).poison.map_or(Ok(()), Err)?;
-        migrated.map_err(|error| StoreError::Damaged(error.to_string()))
+        if let Err(error) = migrate(self.version, self) {
+            self.report_damage(if let OpenError::Damaged(what) = error { what } else { "record" });
+        }
+        // The migration's writes are not the replica's.
+        std::mem::take(&mut self.transaction).poison.map_or(Ok(()), Err)
     }
 
     fn write(&mut self, call: impl FnOnce(&Database) -> Result<usize, StoreError>) {
@@ -245,6 +246,12 @@ impl Storage for Store {
 
     fn delete_prefix(&mut self, prefix: &[u8]) {
         self.write(|database| database.delete_prefix(prefix));
+    }
+
+    fn report_damage(&mut self, what: &'static str) {
+        // A read that failed found nothing, which looks like damage. So the first failure stands.
+        let damage = || StoreError::Damaged(format!("the stored {what} cannot be read"));
+        self.transaction.poison.get_or_insert_with(damage);
     }
 }
 

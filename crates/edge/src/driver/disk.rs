@@ -104,6 +104,10 @@ impl Storage for Disk {
         self.scan(prefix, &mut |key, _| keys.push(key.to_vec()));
         keys.iter().for_each(|key| self.delete(key));
     }
+
+    fn report_damage(&mut self, what: &'static str) {
+        self.store.report_damage(what);
+    }
 }
 
 #[cfg(test)]

@@ -26,7 +26,7 @@ pub(crate) use committed::{Committed, weight_bytes};
 use disk::Disk;
 use driftwood_flow::RelationId;
 use driftwood_protocol::{Edge, Millis, Output, Request, RequestId};
-use driftwood_store::Store;
+use driftwood_store::{Store, StoreError};
 pub(crate) use feed::{Cursor, Feed, Step};
 pub(crate) use inbox::Inbox;
 use inbox::{Event, Events, Read, Replier};
@@ -118,6 +118,10 @@ impl Driver {
                 Err(error) => {
                     drop(self.edge);
                     self.shell.fail_requests(&error, first_request);
+                    // Opening the core again might not meet the same record.
+                    if let StoreError::Damaged(_) = error {
+                        return Err(error.into());
+                    }
                     match self.shell.reopen_core()? {
                         Some(edge) => self.edge = edge,
                         None => return Ok(()),

@@ -1,6 +1,8 @@
 //! Restarts, and disks that are empty, full or someone else's.
 
 use driftwood_edge::{ServeOptions, Server};
+use driftwood_protocol::Storage;
+use driftwood_store::{Options, Store};
 use serde_json::json;
 
 use crate::harness::*;
@@ -150,4 +152,33 @@ fn an_edge_refuses_the_data_of_another_cluster_seat_or_application() {
         assert!(error.contains("holds the data of another"), "{error}");
     }
     cluster.start_edge(0);
+}
+
+/// Its checksum fits, as it would if a bug had written it.
+#[test]
+fn a_stored_batch_that_does_not_decode_stops_its_keeper_and_its_carrier() {
+    const BATCHES: &[u8] = &[4];
+    // Edge 3 carries a batch of ledger 0, whose keepers are away. Edge 0 cannot fold one alone.
+    for seat in [0, 3] {
+        let mut cluster = Cluster::start(PINECREST, 6);
+        (0..6).filter(|&other| other != seat).for_each(|other| cluster.stop_edge(other));
+        let reply = cluster.client(seat, "phone", "phone").sync(&impressions(7, 4));
+        assert_eq!(reply.status, 200);
+        cluster.stop_edge(seat);
+
+        let options = Options { witness_folder: cluster.path("witness") };
+        let mut store = Store::open(&cluster.folder.data_path(seat), options).unwrap();
+        let mut batches = Vec::new();
+        store.scan(BATCHES, &mut |key, record| batches.push((key.to_vec(), record.to_vec())));
+        let [(key, record)] = &mut batches[..] else { panic!("{batches:?}") };
+        // The header and the length stay sound. Only the updates that they stand before do not.
+        let header_bytes = if seat == 0 { 6 } else { 5 };
+        record[header_bytes..].fill(0xff);
+        store.put(key, record);
+        store.commit().unwrap();
+        drop(store);
+
+        let error = Server::start(&cluster.options(seat)).err().expect("it starts").to_string();
+        assert!(error.contains("damaged"), "{error}");
+    }
 }

@@ -194,4 +194,8 @@ impl Storage for Disk {
         self.has_written = true;
         self.storage.delete_prefix(prefix);
     }
+
+    fn report_damage(&mut self, what: &'static str) {
+        panic!("the stored {what} cannot be read, though no disk here is ever damaged");
+    }
 }

@@ -17,8 +17,18 @@ pub(super) struct Disk {
     /// Whether the witness names the last commit.
     pub vouched: bool,
     pub is_full: bool,
-    /// A key whose value fails its checksum, and whether it has been read.
-    rotten: Option<(Vec<u8>, bool)>,
+    rot: Option<Rot>,
+    /// A checksum has failed, or the replica has reported damage. No commit succeeds after that.
+    has_met_damage: bool,
+}
+
+/// A damaged value.
+#[derive(Clone)]
+struct Rot {
+    key: Vec<u8>,
+    /// The disk then hands it over, and only the replica can tell that it does not decode.
+    fits_checksum: bool,
+    was_read: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -31,8 +41,11 @@ impl Disk {
     /// Says whether anything was written.
     pub fn commit(&mut self) -> Result<bool, CommitError> {
         let has_writes = !self.undo.is_empty();
-        let error = match self.rotten {
-            Some((_, true)) => CommitError::Damaged,
+        let error = match &self.rot {
+            _ if self.has_met_damage => CommitError::Damaged,
+            Some(Rot { was_read: true, key, .. }) => {
+                panic!("the damaged value under {key:?} was read, and not reported")
+            }
             _ if has_writes && self.is_full => CommitError::Full,
             _ => {
                 if has_writes {
@@ -90,19 +103,27 @@ impl Disk {
 
     /// Damages one value, chosen by `draw`.
     pub fn rot(&mut self, draw: usize) {
-        let key = self.data.0.keys().nth(draw % self.data.0.len().max(1));
-        self.rotten = key.map(|key| (key.clone(), false));
+        let entry = self.data.0.iter().nth(draw % self.data.0.len().max(1));
+        self.rot = entry.map(|(key, value)| {
+            // A key that only marks something has no value to decode.
+            let fits_checksum = draw >> 15 == 1 && !value.is_empty();
+            Rot { key: key.clone(), fits_checksum, was_read: false }
+        });
+        self.has_met_damage = false;
     }
 
     pub fn is_rotten(&self) -> bool {
-        self.rotten.is_some()
+        self.rot.is_some()
     }
 
-    /// Once damage is met, reads find nothing.
-    fn meets_damage(&mut self, is_read: impl Fn(&[u8]) -> bool) -> bool {
-        let Some((key, was_read)) = &mut self.rotten else { return false };
-        *was_read |= is_read(key);
-        *was_read
+    /// What a read of this entry gives. Once damage is met, reads find nothing.
+    fn read<'a>(&mut self, key: &[u8], value: &'a [u8]) -> Option<&'a [u8]> {
+        let Some(rot) = self.rot.as_mut().filter(|rot| rot.key == key) else {
+            return (!self.has_met_damage).then_some(value);
+        };
+        rot.was_read = true;
+        self.has_met_damage |= !rot.fits_checksum;
+        (!self.has_met_damage).then_some(&[0xff])
     }
 
     fn overwrite(&mut self, key: &[u8]) {
@@ -112,13 +133,14 @@ impl Disk {
 
 impl Storage for Disk {
     fn get(&mut self, key: &[u8]) -> Option<Vec<u8>> {
-        if self.meets_damage(|rotten| rotten == key) { None } else { self.data.get(key) }
+        let value = self.data.get(key)?;
+        self.read(key, &value).map(<[u8]>::to_vec)
     }
 
     fn scan(&mut self, prefix: &[u8], visit: &mut dyn FnMut(&[u8], &[u8])) {
-        if !self.meets_damage(|rotten| rotten.starts_with(prefix)) {
-            self.data.scan(prefix, visit);
-        }
+        let mut data = std::mem::take(&mut self.data);
+        data.scan(prefix, &mut |key, value| self.read(key, value).map_or((), |it| visit(key, it)));
+        self.data = data;
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
@@ -134,5 +156,10 @@ impl Storage for Disk {
         let mut keys = Vec::new();
         self.data.scan(prefix, &mut |key, _| keys.push(key.to_vec()));
         keys.iter().for_each(|key| self.overwrite(key));
+    }
+
+    fn report_damage(&mut self, what: &'static str) {
+        assert!(self.is_rotten(), "the stored {what} is called damaged on a sound disk");
+        self.has_met_damage = true;
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use driftwood_protocol::{
-    Charter, Edge, EdgeId, Millis, Output, Refusal, RequestId, Start, VersionId,
+    Charter, Edge, EdgeId, Millis, Output, Refusal, RequestId, Start, Storage, VersionId,
 };
 use rand::RngExt;
 
@@ -242,7 +242,10 @@ impl World {
                 };
                 self.node(id).process = Some(process);
             }
-            Err(error) => ensure!(node.disk.is_rotten(), "edge {id} does not start: {error}"),
+            Err(error) => {
+                ensure!(node.disk.is_rotten(), "edge {id} does not start: {error}");
+                node.disk.report_damage("record");
+            }
         }
         Ok(())
     }

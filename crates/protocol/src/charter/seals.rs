@@ -4,16 +4,25 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftwood_lattice::Lattice;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error as _};
 
-use crate::LedgerId;
+use crate::{LedgerId, edge::Entries, stored};
 
 /// Each sealed ledger, with the totals that it had published. A seal is never lifted.
 ///
 /// The totals are kept here because no ledger's disk has them any more, and every edge has this.
 /// Two seals of one ledger are both lower bounds, so either will do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seals(pub(crate) BTreeMap<LedgerId, Bytes>);
+pub struct Seals(#[serde(deserialize_with = "sound")] pub(crate) BTreeMap<LedgerId, Bytes>);
+
+/// Totals that do not decode spoil their charter, whether it is read from a disk or from a message.
+fn sound<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<LedgerId, Bytes>, D::Error> {
+    let seals = BTreeMap::<LedgerId, Bytes>::deserialize(from)?;
+    for totals in seals.values() {
+        stored::decode_front::<Entries>(totals).map_err(D::Error::custom)?;
+    }
+    Ok(seals)
+}
 
 impl Seals {
     /// Whether `ledger` is sealed.

@@ -9,7 +9,11 @@ use driftwood_lattice::Level;
 use serde::{Deserialize, Serialize};
 
 use super::claims::{Levels, lanewise, on_top};
-use crate::{OpenError, Storage, storage::Space, stored};
+use crate::{
+    OpenError, Storage,
+    storage::{Space, require},
+    stored,
+};
 
 /// A key's number as of the last write to it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -21,7 +25,8 @@ pub(super) struct OwnLevel {
 
 impl OwnLevel {
     pub fn load(disk: &mut dyn Storage, tally: RelationId, key: &Key) -> Option<Self> {
-        stored::decode(&disk.get(&disk_key(tally, key))?).ok()
+        let record = disk.get(&disk_key(tally, key))?;
+        require(stored::decode(&record).ok(), "level of a key", disk)
     }
 
     pub fn save(self, disk: &mut dyn Storage, tally: RelationId, key: &Key) {

@@ -5,7 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerId, Mark, OpenError, Storage, Update, Updates, storage::Space, stored, wire};
+use crate::{
+    LedgerId, Mark, OpenError, Storage, Update, Updates,
+    storage::{Space, require},
+    stored, wire,
+};
 
 /// So many updates with integer keys take about 500 bytes.
 const PAGE_UPDATES: u64 = 64;
@@ -134,8 +138,10 @@ impl Stream {
         }
         let length = (self.head.seq - first).min(PAGE_UPDATES);
         let page = disk.get(&self.page_key(seq)).and_then(|it| stored::decode::<Page>(&it).ok());
-        page.filter(|page| page.base.seq == first && page.updates.len() as u64 == length)
-            .ok_or(OpenError::Damaged("outbox"))
+        let page =
+            page.filter(|page| page.base.seq == first && page.updates.len() as u64 == length);
+        // The error alone would not do: the call may have written before it came here.
+        require(page, "outbox", disk).ok_or(OpenError::Damaged("outbox"))
     }
 
     fn page_key(&self, seq: u64) -> Vec<u8> {

@@ -48,6 +48,7 @@ pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stam
 pub use restoring::{copy_ledger, prepare_restored};
 use roll_call::RollCall;
 pub use status::{LedgerStatus, Status};
+pub(crate) use tree::Entries;
 use tree::{Reports, Tree};
 pub use tuning::Tuning;
 use tuning::{POLL_MS, ROUND_MS, SILENCE_MS};

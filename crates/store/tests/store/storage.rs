@@ -50,6 +50,17 @@ proptest! {
 }
 
 #[test]
+fn damage_that_the_replica_reports_fails_the_commit_and_keeps_none_of_it() {
+    let machine = Machine::new();
+    let mut store = machine.open("a");
+    store.put(b"before", b"1");
+    store.report_damage("batch");
+    store.put(b"after", b"2");
+    assert!(matches!(store.commit(), Err(StoreError::Damaged(_))));
+    assert_eq!(contents(&mut store, b""), []);
+}
+
+#[test]
 fn a_folder_opens_once_at_a_time() {
     let machine = Machine::new();
     let store = machine.open("a");

@@ -13,7 +13,7 @@ use super::{ahead, source};
 use crate::{
     OpenError, Storage,
     download::{Course, Cursor, DownloadError, Piece, Request},
-    storage::Space,
+    storage::{Space, require},
 };
 
 pub(super) const HEADS: &[u8] = &[0];
@@ -123,9 +123,9 @@ impl Archive {
                 }
                 record.extend_from_slice(part);
             });
-            let (request, bytes): (Request, _) =
-                postcard::take_from_bytes(&record).map_err(|_| DownloadError::Malformed)?;
-            visit(&Piece::decode(&request, bytes)?)?;
+            let piece = postcard::take_from_bytes::<Request>(&record).ok();
+            let piece = piece.and_then(|(request, bytes)| Piece::decode(&request, bytes).ok());
+            visit(&require(piece, "view", disk).ok_or(DownloadError::Malformed)?)?;
         }
         Ok(())
     }

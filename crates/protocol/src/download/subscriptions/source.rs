@@ -9,7 +9,11 @@ use driftwood_flow::{App, Holder, Key, RelationId};
 use driftwood_lattice::{Lattice, Level};
 use serde::{Deserialize, Serialize};
 
-use crate::{Storage, download::DownloadError, storage::Space};
+use crate::{
+    Storage,
+    download::DownloadError,
+    storage::{Space, require},
+};
 
 const SOURCES: &[u8] = &[2];
 
@@ -73,7 +77,8 @@ pub(super) fn erase(disk: &mut dyn Storage, relation: RelationId) {
 }
 
 fn read(disk: &mut dyn Storage, relation: RelationId) -> Option<Record> {
-    postcard::from_bytes(&disk.get(&key(relation))?).ok()
+    let record = disk.get(&key(relation))?;
+    require(postcard::from_bytes(&record).ok(), "view", disk)
 }
 
 fn write(disk: &mut dyn Storage, relation: RelationId, record: &Record) {

@@ -8,7 +8,11 @@ use driftwood_flow::{App, Catalog};
 use driftwood_lattice::{Dot, DotSet, Lattice};
 use serde::{Deserialize, Serialize};
 
-use crate::{OpenError, Storage, WireError, storage::Space, stored};
+use crate::{
+    OpenError, Storage, WireError,
+    storage::{Space, require},
+    stored,
+};
 
 /// The checkpoint is stored in parts, so that writing it takes little memory.
 const PART_BYTES: usize = 256 << 10;
@@ -126,10 +130,11 @@ impl EditLog {
         position
     }
 
+    /// Reads an entry that the log has. `None` means damage, and that the commit will fail.
     fn load(position: u64, disk: &mut dyn Storage) -> Option<Bytes> {
-        let record = Bytes::from(disk.get(&key(position))?);
-        let (_, edit): (Origin, _) = stored::decode_front(&record).ok()?;
-        Some(record.slice_ref(edit))
+        let record = Bytes::from(disk.get(&key(position)).unwrap_or_default());
+        let entry = stored::decode_front::<Origin>(&record).ok();
+        require(entry, "log of edits", disk).map(|(_, edit)| record.slice_ref(edit))
     }
 
     /// The oldest edits with any of `dots`, until they come to `enough_bytes`. `None` if the log

@@ -253,8 +253,8 @@ impl Book {
         tree: &mut Tree,
         disk: &mut dyn Storage,
     ) -> Option<Batch> {
-        let batch = Pile::load(id, disk)?;
-        self.count(&batch, &batch.updates().ok()?, pile, tree);
+        let (batch, updates) = Pile::load_updates(id, disk)?;
+        self.count(&batch, &updates, pile, tree);
         Some(batch)
     }
 

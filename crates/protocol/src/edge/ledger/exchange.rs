@@ -302,7 +302,9 @@ impl Ledgers {
             // A silent mate is still asked, a window at a time: the same edge may keep another
             // ledger, for which this one carries batches that must move on to the next keeper.
             while let Some((id, errand)) = courier.next(io.now) {
-                let batch = (errand == Errand::Deliver).then(|| Pile::load(id, io.disk)).flatten();
+                // It may have been folded since the errand was planned.
+                let is_delivered = errand == Errand::Deliver && self.pile.get(id).is_some();
+                let batch = is_delivered.then(|| Pile::load(id, io.disk)).flatten();
                 let offer = batch.map_or(Offered::Id(id), Offered::Batch);
                 courier.note_sent(id, offer.bytes(), io.now);
                 self.offers.entry(peer).or_default().push(offer);

@@ -11,9 +11,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EdgeId, LedgerId, Millis, OpenError, Storage, WriterId,
+    EdgeId, LedgerId, Millis, OpenError, Storage, Updates, WriterId,
     batch::{Batch, BatchId},
-    storage::Space,
+    storage::{Space, require},
     stored,
 };
 
@@ -76,15 +76,16 @@ impl Pile {
         let mut result = Ok(());
         let mut copied = BTreeSet::new();
         disk.scan(&Space::Copied.key(&[]), &mut |key, _| copied.extend(parse_key(key)));
-        disk.scan(&Space::Batches.key(&[]), &mut |key, record| match (
-            parse_key(key),
-            stored::decode_front::<Header>(record),
-        ) {
-            (Some(id), Ok((Header { is_copy, counted_from, .. }, _))) => {
-                let is_copy = is_copy || copied.contains(&id);
-                pile.index(id, record.len(), counted_from, (!is_copy).then_some(now));
+        disk.scan(&Space::Batches.key(&[]), &mut |key, record| {
+            // Nothing else decodes the updates of a batch that is only carried.
+            let entry = parse_key(key).and_then(|id| decode(id, record));
+            match entry.filter(|(_, batch)| batch.updates().is_ok()) {
+                Some((Header { is_copy, counted_from, .. }, batch)) => {
+                    let is_copy = is_copy || copied.contains(&batch.id);
+                    pile.index(batch.id, record.len(), counted_from, (!is_copy).then_some(now));
+                }
+                None => result = Err(OpenError::Damaged("batch")),
             }
-            _ => result = Err(OpenError::Damaged("list of batches")),
         });
         result.map(|()| pile)
     }
@@ -139,9 +140,17 @@ impl Pile {
         self.held.insert(id, Held { place, counted_from, weight_bytes, ..Held::default() });
     }
 
+    /// Reads a batch that the pile holds. `None` means damage, and that the commit will fail.
     pub fn load(id: BatchId, disk: &mut dyn Storage) -> Option<Batch> {
-        let (Header { chain, .. }, body): (_, Bytes) = stored::decode(&disk.get(&key(id))?).ok()?;
-        Some(Batch { id, chain, body })
+        let entry = disk.get(&key(id)).and_then(|record| decode(id, &record));
+        require(entry, "batch", disk).map(|(_, batch)| batch)
+    }
+
+    /// As [`Self::load`], with its updates decoded.
+    pub fn load_updates(id: BatchId, disk: &mut dyn Storage) -> Option<(Batch, Updates)> {
+        let batch = Self::load(id, disk)?;
+        let updates = require(batch.updates().ok(), "batch", disk)?;
+        Some((batch, updates))
     }
 
     /// Lets go of a folded batch. It stays on disk until [`Self::erase`].
@@ -270,6 +279,12 @@ impl BatchId {
     pub(super) fn all_of(ledger: LedgerId, writer: WriterId) -> RangeInclusive<Self> {
         Self::start(ledger, writer)..=Self { ledger, writer, after: u64::MAX, last: u64::MAX }
     }
+}
+
+fn decode(id: BatchId, record: &[u8]) -> Option<(Header, Batch)> {
+    let (header, body): (Header, Bytes) = stored::decode(record).ok()?;
+    let batch = Batch { id, chain: header.chain, body };
+    Some((header, batch))
 }
 
 fn key(id: BatchId) -> Vec<u8> {

@@ -59,8 +59,8 @@ impl Slice {
         cells: &mut Cells,
         disk: &mut dyn Storage,
     ) -> Option<Self> {
-        let batch = Pile::load(id, disk)?;
-        Some(Self::cut(&batch, &batch.updates().ok()?, after, last, cells))
+        let (batch, updates) = Pile::load_updates(id, disk)?;
+        Some(Self::cut(&batch, &updates, after, last, cells))
     }
 
     pub fn add_to(&self, totals: &mut Vector<u64>) {

@@ -12,7 +12,7 @@ use super::numbers::Numbers;
 use crate::cell::{Cell, CellList, Group, Keys};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(in crate::edge) struct Entries(pub(super) Vec<(Names, Numbers)>);
+pub(crate) struct Entries(pub(super) Vec<(Names, Numbers)>);
 
 /// Some keys of one lane of one tally.
 #[derive(Clone, Debug, Serialize, Deserialize)]

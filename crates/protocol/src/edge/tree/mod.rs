@@ -22,7 +22,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub(super) use cells::{Cells, Slot};
 use driftwood_flow::{App, Combine};
-pub(super) use entries::Entries;
+pub(crate) use entries::Entries;
 use floor::Floor;
 pub(super) use reports::{Report, Reports, Watch};
 use saving::Saving;
