@@ -35,6 +35,8 @@ typedef enum DriftwoodResult {
   DRIFTWOOD_RESULT_CLOSED,
   // A bug in Driftwood. The device reads its folder again at the next call.
   DRIFTWOOD_RESULT_INTERNAL,
+  // A newer version of Driftwood wrote the folder. It is intact, and holds writes: keep it.
+  DRIFTWOOD_RESULT_NEWER_FOLDER,
 } DriftwoodResult;
 
 // What a write does.

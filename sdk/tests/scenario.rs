@@ -31,6 +31,7 @@ pub fn play(programs: &Programs) {
     let game = story.return_with_an_expired_token(confirmed);
     story.renew_and_deliver(game);
     story.use_every_type_and_error();
+    story.meet_a_newer_folder();
 }
 
 struct Story<'a> {
@@ -126,6 +127,19 @@ impl Story<'_> {
         self.cluster.expect_rows("online", &[json!({ "player": 2 })]);
         self.cluster.expect_rows("best", &[json!({ "player": 1, "score": 42 })]);
         self.check_edges();
+    }
+
+    /// As when a player goes back to an earlier build of the game.
+    fn meet_a_newer_folder(&self) {
+        let mut game = self.launch(&self.cluster.token(SUBJECT));
+        game.order("close");
+        let path = self.cluster.home().join("device/driftwood.db");
+        let mut database = std::fs::read(&path).unwrap();
+        // The last byte of SQLite's `user_version`.
+        database[63] += 1;
+        std::fs::write(&path, &database).unwrap();
+        assert_eq!(game.ask("open"), "NewerFolder");
+        assert!(std::fs::read(&path).unwrap() == database);
     }
 
     fn launch(&self, token: &str) -> Player {

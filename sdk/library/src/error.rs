@@ -38,6 +38,9 @@ pub enum DriftwoodError {
     /// The device has been closed.
     #[error("{0}")]
     Closed(String),
+    /// A newer version of Driftwood wrote the folder. It is intact, and holds writes: keep it.
+    #[error("{0}")]
+    NewerFolder(String),
 }
 
 impl From<Error> for DriftwoodError {
@@ -49,6 +52,7 @@ impl From<Error> for DriftwoodError {
             Error::Device(DeviceError::OverLimit(_)) => Self::OverLimit,
             Error::Store(StoreError::Full) => Self::DiskFull,
             Error::Store(StoreError::Locked(_)) => Self::Locked,
+            Error::Store(StoreError::Newer { .. }) => Self::NewerFolder,
             Error::Store(StoreError::WitnessInFolder(_)) => Self::Invalid,
             Error::Store(_)
             | Error::Open(OpenError::Damaged(_))

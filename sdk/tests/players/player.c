@@ -17,7 +17,7 @@ static const char *const RESULTS[] = {
     [DRIFTWOOD_RESULT_OK] = "ok",           [DRIFTWOOD_RESULT_PENDING] = "pending",
     [DRIFTWOOD_RESULT_INVALID] = "Invalid", [DRIFTWOOD_RESULT_FORBIDDEN] = "Forbidden",
     [DRIFTWOOD_RESULT_LOCKED] = "Locked",   [DRIFTWOOD_RESULT_UNAUTHORIZED] = "Unauthorized",
-    [DRIFTWOOD_RESULT_INTERNAL] = "Internal",
+    [DRIFTWOOD_RESULT_INTERNAL] = "Internal", [DRIFTWOOD_RESULT_NEWER_FOLDER] = "NewerFolder",
 };
 
 static DriftwoodOptions options = {.folder = "device", .witness_folder = "no-backup", .edge_count = 1, .patience_ms = 600000};

@@ -112,7 +112,7 @@ namespace Driftwood
     /// <summary>What to do about a failure. docs/sdk.md explains each.</summary>
     public enum ErrorKind
     {
-        Invalid = 2, Forbidden, OverLimit, DiskFull, Locked, Storage, Unauthorized, Refused, Unavailable, Closed, Internal,
+        Invalid = 2, Forbidden, OverLimit, DiskFull, Locked, Storage, Unauthorized, Refused, Unavailable, Closed, Internal, NewerFolder,
     }
 
     /// <summary>A call or a sync failed. No failure costs a write that was saved.</summary>

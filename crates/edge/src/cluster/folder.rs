@@ -208,8 +208,13 @@ pub(crate) fn read(path: &Path) -> Result<String, ClusterError> {
 }
 
 pub(super) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterError> {
-    toml::from_str(&read(path)?)
-        .map_err(|error| ClusterError::Invalid(path.to_owned(), error.message().to_owned()))
+    toml::from_str(&read(path)?).map_err(|error| {
+        let mut problem = error.message().to_owned();
+        if problem.starts_with("unknown ") {
+            problem += "; if a newer version of Driftwood wrote it, run that version";
+        }
+        ClusterError::Invalid(path.to_owned(), problem)
+    })
 }
 
 pub(super) fn write_public(path: &Path, text: &str) -> Result<(), ClusterError> {

@@ -117,6 +117,10 @@ impl Server {
             outbox,
             service.metrics.clone(),
         )?;
+        // Only now, so that a folder which is refused is left as it was.
+        if options.cluster.is_none() {
+            seat::redirect_operator(&folder, &url)?;
+        }
         // However the core ends, even by a panic, the rest of the edge stops with it.
         let stop_with_core = service.stopping.clone().drop_guard();
         let core = thread::Builder::new().name("core".into()).spawn(move || {

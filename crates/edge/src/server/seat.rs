@@ -69,16 +69,20 @@ impl Seat {
         } else {
             ClusterFolder::create(path, vec![addresses])?
         };
-        // The port may not be the last run's.
-        let profile_path = folder.operator_profile_path();
-        if let Ok(profile) = Profile::load(&profile_path)
-            && profile.edges.len() == 1
-            && profile.edges[0] != url
-        {
-            Profile { edges: vec![url.clone()], ..profile }.save(&profile_path)?;
-        }
         Ok(Self { data: folder.data_path(0), folder, url, clients, peers: None })
     }
+}
+
+/// Points the operator's profile at an edge that runs alone, whose port may not be the last run's.
+pub(super) fn redirect_operator(folder: &ClusterFolder, url: &str) -> Result<(), ServeError> {
+    let path = folder.operator_profile_path();
+    if let Ok(profile) = Profile::load(&path)
+        && profile.edges.len() == 1
+        && profile.edges[0] != url
+    {
+        Profile { edges: vec![url.into()], ..profile }.save(&path)?;
+    }
+    Ok(())
 }
 
 /// An edge that others reach by a host's name listens on all its interfaces, since that name may

@@ -41,6 +41,8 @@ pub enum DriftwoodResult {
     Closed,
     /// A bug in Driftwood. The device reads its folder again at the next call.
     Internal,
+    /// A newer version of Driftwood wrote the folder. It is intact, and holds writes: keep it.
+    NewerFolder,
 }
 
 /// What this thread's last failure was, and what to do about it. Valid until its next failure.
@@ -79,6 +81,7 @@ impl From<&DriftwoodError> for DriftwoodResult {
             DriftwoodError::Refused(_) => Self::Refused,
             DriftwoodError::Unavailable(_) => Self::Unavailable,
             DriftwoodError::Closed(_) => Self::Closed,
+            DriftwoodError::NewerFolder(_) => Self::NewerFolder,
         }
     }
 }
