@@ -7,10 +7,14 @@ RUN cargo build --release --locked --package driftwood-cli && strip target/relea
 
 FROM debian:bookworm-slim
 COPY --from=build /src/target/release/driftwood /usr/local/bin/driftwood
-RUN useradd --uid 7400 --no-create-home driftwood && install -d -o driftwood /var/lib/driftwood
+RUN useradd --uid 7400 --no-create-home driftwood \
+    && install -d -o driftwood /var/lib/driftwood /var/lib/driftwood-witness
 USER 7400
 WORKDIR /var/lib/driftwood
 VOLUME /var/lib/driftwood
+# Never back up or snapshot this one: see deploy/README.md.
+VOLUME /var/lib/driftwood-witness
+ENV DRIFTWOOD_WITNESS_DIR=/var/lib/driftwood-witness
 # Clients, and other edges.
 EXPOSE 7400 7401
 ENTRYPOINT ["driftwood"]

@@ -39,6 +39,7 @@ spec:
   template:
     metadata:
       labels: { app: driftwood }
+      annotations: { backup.velero.io/backup-volumes-excludes: witness }
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -89,7 +90,7 @@ spec:
             - serve
             - /etc/driftwood/app.sql
             - --cluster=/var/lib/driftwood/cluster
-            - --witness=/run/driftwood
+            - --witness=/var/lib/driftwood-witness
             - --log-json
           env: *seat
           securityContext: *confined
@@ -113,15 +114,12 @@ spec:
           volumeMounts:
             - { name: data, mountPath: /var/lib/driftwood }
             - { name: app, mountPath: /etc/driftwood, readOnly: true }
-            - { name: witness, mountPath: /run/driftwood }
+            - { name: witness, mountPath: /var/lib/driftwood-witness }
       volumes:
         - name: app
           configMap: { name: driftwood-app }
         - name: keys
           secret: { secretName: driftwood-keys }
-        # Not on the data's volume, where a snapshot would copy it.
-        - name: witness
-          emptyDir: { medium: Memory, sizeLimit: 1Mi }
   volumeClaimTemplates:
     - metadata:
         name: data
@@ -129,3 +127,12 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: { storage: 10Gi }
+    # Never back up, snapshot, clone or restore this one: see deploy/README.md. Deleting it is safe.
+    - metadata:
+        name: witness
+        labels: { velero.io/exclude-from-backup: "true" }
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          # It holds a hundred bytes. Few providers sell less.
+          requests: { storage: 1Gi }

@@ -23,7 +23,8 @@ pub struct ServeOptions {
     #[arg(long, value_name = "DIR", env = "DRIFTWOOD_DATA")]
     pub data: Option<PathBuf>,
 
-    /// Where to keep the witness: a place that no backup reaches [default: a tmpfs].
+    /// Where to keep the witness: a second volume, which is never backed up or snapshotted
+    /// [default: $DRIFTWOOD_WITNESS_DIR, or a tmpfs, which a reboot erases].
     #[arg(long, value_name = "DIR")]
     pub witness: Option<PathBuf>,
 

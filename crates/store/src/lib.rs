@@ -5,6 +5,7 @@
 
 mod database;
 mod error;
+mod folder;
 mod lock;
 mod snapshot;
 mod store;
@@ -16,3 +17,4 @@ pub use error::StoreError;
 pub use snapshot::{SNAPSHOT_FILE, snapshot, verify_snapshot};
 pub use store::{Options, Store};
 pub use usage::{Usage, usage};
+pub use witness::WitnessFlaw;

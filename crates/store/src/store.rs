@@ -13,11 +13,11 @@ use std::path::{Path, PathBuf};
 
 use driftwood_protocol::{OpenError, STORAGE_VERSION, Start, Storage, migrate};
 
-use crate::StoreError;
 use crate::database::Database;
 use crate::lock::LockedFile;
 use crate::version::refuse_newer;
-use crate::witness::{self, Head, Term, Witness};
+use crate::witness::{self, Head, Term, Witness, WitnessFlaw};
+use crate::{StoreError, folder};
 
 /// The empty key is in none of the protocol's spaces, so the store keeps its [`Head`] there.
 const HEAD_KEY: &[u8] = &[];
@@ -75,7 +75,7 @@ struct Transaction {
 impl Store {
     /// Opens or creates the store in `folder`, locks it, and checks it for damage.
     pub fn open(folder: &Path, options: Options) -> Result<Self, StoreError> {
-        let folder = create_folder(folder).map_err(StoreError::at(folder))?;
+        let folder = folder::create(folder, 0o777).map_err(StoreError::at(folder))?;
         let lock_path = folder.join("lock");
         let had_lock = lock_path.exists();
         let _lock = LockedFile::open(&lock_path)?;
@@ -100,6 +100,11 @@ impl Store {
     /// something. That commit must hold whatever the replica does about it.
     pub fn start(&self) -> Start {
         Start { vouched: self.vouched, entropy: rand::random() }
+    }
+
+    /// What a server should warn of, if its witness is not on a second volume.
+    pub fn witness_flaw(&self) -> Option<WitnessFlaw> {
+        self.witness.flaw()
     }
 
     /// Puts the transaction on disk, then updates the witness. Free if nothing was written.
@@ -253,19 +258,6 @@ impl Storage for Store {
         let damage = || StoreError::Damaged(format!("the stored {what} cannot be read"));
         self.transaction.poison.get_or_insert_with(damage);
     }
-}
-
-/// Creates the folder so that it survives a power cut, and returns its canonical path.
-fn create_folder(folder: &Path) -> std::io::Result<PathBuf> {
-    let missing = folder.ancestors().take_while(|path| !path.exists()).count();
-    fs::create_dir_all(folder)?;
-    let folder = folder.canonicalize()?;
-    if cfg!(unix) {
-        for parent in folder.ancestors().skip(1).take(missing) {
-            fs::File::open(parent)?.sync_all()?;
-        }
-    }
-    Ok(folder)
 }
 
 #[cfg(test)]

@@ -18,8 +18,8 @@ use std::sync::Once;
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::StoreError;
 use crate::lock::LockedFile;
+use crate::{StoreError, folder};
 
 const ID_BYTES: usize = size_of::<u128>();
 const EXTENSION: &str = "witness";
@@ -31,12 +31,27 @@ pub(crate) struct Witness {
     folder: PathBuf,
     /// The id that was last read or recorded.
     id: Option<u128>,
-    /// A witness that outlives a power cut could come back stale, unless it is synced.
+    /// Otherwise it is in memory, where a sync is free.
     outlives_reboot: bool,
     /// Names this boot of the system, where it tells.
     boot: Option<u128>,
     /// The file is provisional, and so is whatever a power cut could leave of it.
     is_provisional: bool,
+}
+
+/// Why a witness is not where a server should keep it: on a second volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WitnessFlaw {
+    /// It costs availability.
+    #[error(
+        "the witness is in memory, so after a reboot this edge must reach others before it answers reads"
+    )]
+    InMemory,
+    /// It may cost writes.
+    #[error(
+        "the witness is on the data's volume, so a restored snapshot of that would pass for current, and lose writes"
+    )]
+    OnTheSameVolume,
 }
 
 /// How long a witness goes on vouching for a commit.
@@ -58,8 +73,8 @@ pub(crate) struct Head {
 impl Witness {
     /// Opens the witness of `folder`, a canonical path, among those kept in `witnesses`.
     pub(crate) fn open(witnesses: &Path, folder: &Path) -> Result<Self, StoreError> {
-        create_private_folder(witnesses).map_err(StoreError::at(witnesses))?;
-        if witnesses.canonicalize().is_ok_and(|witnesses| witnesses.starts_with(folder)) {
+        let witnesses = &folder::create(witnesses, 0o700).map_err(StoreError::at(witnesses))?;
+        if witnesses.starts_with(folder) {
             return Err(StoreError::WitnessInFolder(folder.into()));
         }
         static SWEEP: Once = Once::new();
@@ -71,6 +86,10 @@ impl Witness {
         let file = LockedFile::open(&path)?.ok_or_else(|| StoreError::Locked(folder.into()))?;
         let mut id = [0; ID_BYTES];
         let id = (&*file).read_exact(&mut id).ok().map(|()| u128::from_le_bytes(id));
+        if id.is_none() {
+            // The file is new, and syncing it does not put its name on the disk.
+            folder::sync(witnesses).map_err(StoreError::at(witnesses))?;
+        }
         let (outlives_reboot, boot, folder) = (!is_in_memory(&file), boot_id(), folder.into());
         Ok(Self { file, path, folder, id, outlives_reboot, boot, is_provisional: false })
     }
@@ -97,7 +116,8 @@ impl Witness {
         let mask = self.boot.filter(|_| term == Term::Provisional && self.outlives_reboot);
         let stays_provisional = std::mem::take(&mut self.is_provisional) && mask.is_some();
         let replaced = self.overwrite(id ^ mask.unwrap_or(0)).or_else(|_| self.file.set_len(0));
-        let synced = replaced.and_then(|()| if stays_provisional { Ok(()) } else { self.sync() });
+        let synced =
+            replaced.and_then(|()| if stays_provisional { Ok(()) } else { self.file.sync_data() });
         synced.map_err(StoreError::at(&self.path))?;
         (self.id, self.is_provisional) = (Some(id), mask.is_some());
         Ok(())
@@ -109,8 +129,12 @@ impl Witness {
         file.write_all(&[&id.to_le_bytes(), self.folder.as_os_str().as_encoded_bytes()].concat())
     }
 
-    fn sync(&self) -> io::Result<()> {
-        if self.outlives_reboot { self.file.sync_data() } else { Ok(()) }
+    /// What is wrong with its place, for a server. A phone has one disk, and a folder that backups skip.
+    pub(crate) fn flaw(&self) -> Option<WitnessFlaw> {
+        if !self.outlives_reboot {
+            return Some(WitnessFlaw::InMemory);
+        }
+        folder::share_a_volume(&self.path, &self.folder).then_some(WitnessFlaw::OnTheSameVolume)
     }
 
     /// Swaps the file for another, and returns it: a read-only one makes every write fail.
@@ -157,13 +181,6 @@ fn sweep(witnesses: &Path) {
 fn boot_id() -> Option<u128> {
     let id = fs::read("/proc/sys/kernel/random/boot_id").ok();
     id.filter(|id| id.len() >= 2 * ID_BYTES).map(|id| xxh3_128(&id))
-}
-
-fn create_private_folder(path: &Path) -> io::Result<()> {
-    let mut builder = fs::DirBuilder::new();
-    #[cfg(unix)]
-    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-    builder.recursive(true).create(path)
 }
 
 /// Where witnesses are kept unless the application says otherwise.

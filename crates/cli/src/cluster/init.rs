@@ -50,8 +50,8 @@ pub fn run(Options { edges, cluster, json }: Options) -> Result<()> {
          Made a cluster of {count} in {path}.\n\n\
          1. Give the machine of edge N your SQL file, and these, in a folder of their own:\n     \
               cluster.toml  ca.pem  edges/N/\n\
-         2. Run there:\n     \
-              driftwood serve APP.sql --cluster FOLDER --edge N\n\
+         2. Run there, with the witness on a second volume that is never backed up:\n     \
+              driftwood serve APP.sql --cluster FOLDER --edge N --witness DIR\n\
          3. Run here:\n     \
               driftwood status --wait 60 --profile {word}\n\n\
          Keep authority/ and operator.toml off the edges: they give every right.",

@@ -56,7 +56,6 @@ fn prometheus_finds_every_metric_that_the_alerts_and_the_dashboard_use() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn the_statefulset_fits_the_schemas_and_its_edge_outlives_a_reboot_while_cut_off() {
     let environment = Path::new(env!("CARGO_TARGET_TMPDIR")).join("kubernetes-validate");
     let validate = driftwood_packages::python_program(&environment, "kubernetes-validate", "1.33");
@@ -90,7 +89,6 @@ fn the_statefulset_fits_the_schemas_and_its_edge_outlives_a_reboot_while_cut_off
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn the_systemd_unit_is_valid_and_its_edge_outlives_a_reboot_while_cut_off() {
     let (desk, unit) = (Desk::new(PINECREST), read("systemd/driftwood@.service"));
     let installed = unit.replace("/usr/local/bin/driftwood", DRIFTWOOD);
@@ -109,7 +107,8 @@ fn the_systemd_unit_is_valid_and_its_edge_outlives_a_reboot_while_cut_off() {
 }
 
 /// Starts edge 0 with `arguments` beside its mates, cuts it off, and reboots it, which erases these
-/// folders. It must then answer reads, updates and deletes, alone.
+/// folders. It must then answer reads, updates and deletes, alone; but not once its data's volume
+/// has been restored from a snapshot.
 fn assert_outlives_a_reboot(desk: &Desk, arguments: &str, erased: &[&str]) {
     let mate =
         |seat| desk.start(&format!("serve app.sql --cluster driftwood-cluster --edge {seat}"));
@@ -125,7 +124,8 @@ fn assert_outlives_a_reboot(desk: &Desk, arguments: &str, erased: &[&str]) {
     edge.child.wait().unwrap();
     // An edge that is given no folder for its witness keeps it in the last of these.
     desk.shell(&format!("rm -rf {} witnesses", erased.join(" ")));
-    let _edge = desk.start(arguments);
+    desk.shell("cp -a var/lib/driftwood snapshot");
+    let edge = desk.start(arguments);
     write(json!([
         { "op": "delete", "variable": "contracts", "key": [1] },
         { "op": "update", "variable": "contracts", "key": [2], "set": { "active": false } },
@@ -133,6 +133,14 @@ fn assert_outlives_a_reboot(desk: &Desk, arguments: &str, erased: &[&str]) {
     .unwrap();
     let request = ReadRequest { relation: "contracts".into(), ..ReadRequest::default() };
     assert_eq!(json!(client().read(&request).unwrap().rows), json!([{ "id": 2, "active": false }]));
+
+    drop(edge);
+    desk.shell("rm -r var/lib/driftwood && mv snapshot var/lib/driftwood");
+    let _edge = desk.start(arguments);
+    eventually(|| {
+        let answer = desk.feed("read contracts --at 0 --patience 0", "");
+        answer.expect_err("it serves the row that was deleted").contains("catching up")
+    });
 }
 
 /// Has the paths that a machine would use lie under the desk.

@@ -23,12 +23,15 @@ use super::{dials::Dials, unsynced::Unsynced};
 /// How a machine tells its process where its folders are.
 pub(super) const DATA_VARIABLE: &str = "DRIFTWOOD_LAB_DATA";
 pub(super) const MEMORY_VARIABLE: &str = "DRIFTWOOD_LAB_MEMORY";
+/// Inside the second of those. It stands for a second disk, which loses power but never fills.
+pub(super) const WITNESS_FOLDER: &str = "witness";
 
 static INSIDE: OnceLock<Inside> = OnceLock::new();
 
 /// The machine, as its process sees it.
 struct Inside {
     data: PathBuf,
+    witness: PathBuf,
     dials: Dials,
     /// Held throughout a call, so that an fsync never forgets a write that came after it.
     unsynced: Mutex<Unsynced>,
@@ -39,12 +42,19 @@ struct Inside {
 pub fn enter() -> io::Result<()> {
     if let (Some(data), Some(memory)) = (env::var_os(DATA_VARIABLE), env::var_os(MEMORY_VARIABLE)) {
         let (dials, unsynced) = (Dials::open(memory.as_ref())?, Unsynced::open(memory.as_ref())?);
-        INSIDE.get_or_init(|| Inside { data: data.into(), dials, unsynced: unsynced.into() });
+        let (data, witness) = (data.into(), Path::new(&memory).join(WITNESS_FOLDER));
+        INSIDE.get_or_init(|| Inside { data, witness, dials, unsynced: unsynced.into() });
     }
     Ok(())
 }
 
-/// An open file in the data folder.
+impl Inside {
+    fn holds(&self, path: &Path) -> bool {
+        path.starts_with(&self.data) || path.starts_with(&self.witness)
+    }
+}
+
+/// An open file in the data folder, or the witness.
 struct DataFile<'a> {
     descriptor: BorrowedFd<'a>,
     path: PathBuf,
@@ -61,12 +71,12 @@ impl DataFile<'_> {
         // First, because a signal handler may write to a pipe, and must not allocate.
         FileType::from_raw_mode(rustix::fs::fstat(open).ok()?.st_mode).is_file().then_some(())?;
         let path = fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()?;
-        let is_data = path.starts_with(&inside.data) && path.exists();
+        let is_data = inside.holds(&path) && path.exists();
         is_data.then_some(Self { descriptor: open, path, inside })
     }
 
     fn write(&self, offset: u64, count: size_t, call: impl FnOnce() -> c_long) -> c_long {
-        if self.inside.dials.conditions().is_disk_full {
+        if self.inside.dials.conditions().is_disk_full && self.path.starts_with(&self.inside.data) {
             // SAFETY: this thread's own errno.
             unsafe { *libc::__errno_location() = libc::ENOSPC };
             return -1;
@@ -143,7 +153,7 @@ fn sync(number: c_long, file: c_int) -> c_int {
 unsafe extern "C" fn unlink(name: *const c_char) -> c_int {
     if let Some(inside) = INSIDE.get()
         && let path = Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(name) }.to_bytes()))
-        && path.starts_with(&inside.data)
+        && inside.holds(path)
     {
         inside.unsynced.lock().expect("a panic here aborts").forget(path);
     }

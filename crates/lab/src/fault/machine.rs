@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::{
     Conditions,
-    calls::{DATA_VARIABLE, MEMORY_VARIABLE},
+    calls::{DATA_VARIABLE, MEMORY_VARIABLE, WITNESS_FOLDER},
     dials::Dials,
     unsynced::Unsynced,
 };
@@ -49,7 +49,7 @@ impl Machine {
         fs::create_dir_all(memory)?;
         Ok(Self {
             data: data.canonicalize()?,
-            memory: memory.into(),
+            memory: memory.canonicalize()?,
             dials: Dials::open(memory)?,
             unsynced: Unsynced::open(memory)?,
             state: State::Down,
@@ -115,12 +115,17 @@ impl Machine {
     /// connections and pipes stay open and silent until the next start or kill.
     /// Says how many writes were dropped.
     pub fn cut_power(&mut self) -> io::Result<usize> {
+        let dropped = self.cut_power_keeping_witness()?;
+        remove_folder(&self.witness_path()).map(|()| dropped)
+    }
+
+    /// The same for a machine whose witness is on a second disk, and so loses only what is unsynced.
+    pub fn cut_power_keeping_witness(&mut self) -> io::Result<usize> {
         if !self.dials.may_lose_power() {
             return Err(io::Error::other("this machine was not told to expect a power loss"));
         }
         self.pause()?;
         self.state = State::Down;
-        remove_folder(&self.witness_path())?;
         self.unsynced.undo()
     }
 
@@ -171,7 +176,7 @@ impl Machine {
     }
 
     fn witness_path(&self) -> PathBuf {
-        self.memory.join("witness")
+        self.memory.join(WITNESS_FOLDER)
     }
 
     fn remove_disk(&mut self) -> io::Result<()> {

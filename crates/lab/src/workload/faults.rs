@@ -32,7 +32,7 @@ pub struct PlannedFault {
 pub enum FaultKind {
     /// SIGKILL.
     Kill,
-    /// A kill that drops unsynced writes and leaves connections unclosed.
+    /// A kill that drops unsynced writes, leaves connections unclosed, and erases the witness.
     PowerLoss,
     /// The process is frozen.
     Pause,
@@ -56,11 +56,13 @@ pub enum FaultKind {
     PacketDuplicate,
     /// Each packet that the edge sends is held for 0.5 to 1.5 times `amount` milliseconds.
     PacketDelay,
+    /// A power loss at an edge whose witness is on a second disk, which drops its unsynced writes too.
+    Reboot,
 }
 
 impl FaultKind {
     /// Every kind.
-    pub const ALL: [Self; 13] = {
+    pub const ALL: [Self; 14] = {
         use FaultKind::*;
         [
             Kill,
@@ -76,6 +78,7 @@ impl FaultKind {
             PacketLoss,
             PacketDuplicate,
             PacketDelay,
+            Reboot,
         ]
     };
 
@@ -92,7 +95,8 @@ impl FaultKind {
 
     /// Whether the edge's process does not run while it lasts.
     pub fn stops_the_edge(self) -> bool {
-        matches!(self, Self::Kill | Self::PowerLoss | Self::Pause) || self.loses_the_disk()
+        matches!(self, Self::Kill | Self::PowerLoss | Self::Reboot | Self::Pause)
+            || self.loses_the_disk()
     }
 
     /// Whether the edge loses what it had saved.

@@ -27,7 +27,8 @@ fn real_edges_and_phones_keep_their_promises_through_every_fault() {
     assert_eq!(report["passed"], true, "see the output");
     assert_eq!(report["agree_s"].as_array().unwrap().len(), 3);
     // One of these skips an edge that another has already stopped.
-    let may_be_skipped = [FaultKind::Kill, FaultKind::PowerLoss, FaultKind::Pause];
+    let may_be_skipped =
+        [FaultKind::Kill, FaultKind::PowerLoss, FaultKind::Reboot, FaultKind::Pause];
     for kind in FaultKind::ALL.iter().filter(|kind| !may_be_skipped.contains(kind)) {
         assert!(report["faults"][kind.to_string()].as_u64() > Some(0), "no {kind}");
     }

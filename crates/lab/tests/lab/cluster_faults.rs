@@ -3,9 +3,11 @@
 use std::{
     io::{ErrorKind, Read, Write},
     net::TcpStream,
+    panic::{AssertUnwindSafe, catch_unwind},
     path::Path,
     sync::Arc,
-    thread::sleep,
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    thread::{self, sleep},
     time::{Duration, Instant},
 };
 
@@ -148,6 +150,38 @@ fn an_edge_alone_comes_back_with_what_its_old_or_wiped_disk_holds() {
     assert_eq!(world.first_ids(0), [1]);
     world.heal(world.inject(WipeDisk, &[0]));
     assert!(world.first_ids(0).is_empty());
+}
+
+#[test]
+fn an_edge_with_its_witness_on_a_second_disk_answers_alone_after_losing_power_in_mid_write() {
+    let world = World::new(3);
+    let _mates = world.inject(Kill, &[1, 2]);
+    let (saved, is_over) = (AtomicU32::new(0), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                let id = saved.load(Relaxed) + 1;
+                _ = world.try_insert(0, id).map(|()| saved.store(id, Relaxed));
+            }
+        });
+        // The writer must stop even if an assertion fails.
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            for _ in 0..8 {
+                let before = saved.load(Relaxed);
+                until(|| saved.load(Relaxed) >= before + 3);
+                let fault = world.inject(Reboot, &[0]);
+                let last = u64::from(saved.load(Relaxed));
+                world.heal(fault);
+                until(|| world.client(0).status().is_ok());
+                let request =
+                    ReadRequest { relation: "contracts".into(), ..ReadRequest::default() };
+                let read = world.client(0).read(&request).expect("it should not be catching up");
+                assert!(read.total >= last);
+            }
+        }));
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
+    });
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Cluster {
         }
         let is_spared = |edge| {
             let mut kinds = hitting(&in_force, edge).map(|other| other.kind);
-            let skips_stopped = matches!(kind, Kill | PowerLoss | Pause);
+            let skips_stopped = matches!(kind, Kill | PowerLoss | Reboot | Pause);
             kinds.any(|other| other == Destroy || skips_stopped && other.stops_the_edge())
         };
         let edges = fault.edges.iter().copied().filter(|&edge| !is_spared(edge)).collect();
@@ -94,6 +94,7 @@ impl Cluster {
             match (kind, &fault.backup) {
                 (Kill, _) => seat.machine.kill(),
                 (PowerLoss, _) => _ = seat.machine.cut_power()?,
+                (Reboot, _) => _ = seat.machine.cut_power_keeping_witness()?,
                 (Pause, _) => seat.machine.pause()?,
                 (WipeDisk | Destroy, _) => seat.machine.wipe_disk()?,
                 (OldDisk, Some(Backup(copies))) => {

@@ -129,7 +129,8 @@ impl Cluster {
         let edge = self.seats.len();
         let memory = self.scratch.witness(MACHINES).join(edge.to_string());
         let machine = Machine::new(&self.data_path(edge), &memory)?;
-        if self.setup.faults.contains(&FaultKind::PowerLoss) {
+        if self.setup.faults.iter().any(|it| matches!(it, FaultKind::PowerLoss | FaultKind::Reboot))
+        {
             machine.expect_power_loss();
         }
         self.seats.push(Mutex::new(Seat {
