@@ -24,7 +24,7 @@ design" is the document that the project began from. Entries say which of its ch
 - [crossing-a-partition](crossing-a-partition.md): a phone at an edge that has diverged from it
 
 **The server**
-- [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [full-disk](full-disk.md)
+- [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [storage-versions](storage-versions.md), [full-disk](full-disk.md)
 - [rotation](rotation.md): revoking subjects, and new keys with no restart
 - [silent-mistakes](silent-mistakes.md): an edited file, a misspelt role, and a device that may not read
 - [console](console.md): watching a thousand edges from one

@@ -87,6 +87,33 @@ The first history above also shows a narrow hole that was there before: a crash 
 both restored. It needs all three, loses an update without doubling any, and is reported as a fork. We found it by reasoning, and left it as a stated stop:
 the older backup cannot be told from a crash just *before* the commit, so closing the hole would cost a writer, or an edge a catch-up, for most kills.
 
+## An edge's witness, on a second volume
+
+Both shipped deployments kept the witness in memory. So an edge that rebooted while cut off refused reads, updates and deletes, though its disk was current.
+They now give it a volume of its own. The unit does not start unless that is a mount point, since a plain folder would be in every image of the machine.
+
+The order was already right for a power cut: the database is synced, then the witness, and only then does anything leave. A cut between the two is the
+second row of the table above. One thing was missing: a new witness's *name* was not synced, so the first power cut could erase it. We found that by
+reading, and the lab cannot check it, since it counts making a file as synced.
+
+The second fsync is paid once for each group of writes. A saved write over HTTP, one at a time, at two edges in turn, 500 each a run. The witness shared the data's
+virtual disk, and the machine had a load of 31 on 32 cores:
+
+| Run | Witness in memory: median, p90 | On the disk |
+|---|---|---|
+| 1 | 2.1 ms, 3.4 ms | 2.4 ms, 3.8 ms |
+| 2 | 3.2 ms, 6.8 ms | 4.6 ms, 9.9 ms |
+| 3 | 3.5 ms, 7.3 ms | 5.2 ms, 10.5 ms |
+
+The lab's benchmarks still keep witnesses in memory, so their times lack this. We saw two ways to save it, and took neither. A provisional witness means
+nothing after a power cut under load, which is the case that we want. Syncing both files at once can leave the witness one commit ahead, and that is just how a
+disk from one commit ago looks.
+
+`serve` still defaults to memory. It cannot know which disk no snapshot reaches, and a wrong guess loses writes, while memory only costs a wait. It warns when a
+cluster spans machines and the witness is in memory or on the data's volume. `cluster up` keeps the default, as its edges reboot together.
+
+The lab's `power_loss` still erases the witness. The new `reboot` keeps it, less its unsynced writes, and the audit allows no `catching_up` after that.
+
 ## What it cannot do
 
 A clone of the whole machine takes the witness along. The two then share a writer. The ledger counts each stamp once, so updates

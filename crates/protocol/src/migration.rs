@@ -4,6 +4,8 @@
 //! into a `migrate` function beside it, and call that from [`migrate`]. A version that has not been
 //! released needs no step of its own: change the step that leads to it.
 //!
+//! A view's edition and an application's digest are stored too, so the plans that they hash must stay.
+//!
 //! Folders that version 2 really wrote are in `crates/cli/tests/folders`. Every commit must open them.
 
 use std::ops::RangeInclusive;
