@@ -187,7 +187,7 @@ impl Ledgers {
                     true => self.destroyed.insert(id.ledger),
                     false => self.destroyed.remove(&id.ledger),
                 };
-                self.on_keepers_word(from, &holding, io);
+                self.on_keepers_word(from, &holding, tree, io);
             } else if session == io.links.session(from) {
                 self.on_mates_word(from, &holding, tree, io);
             } else {
@@ -196,10 +196,18 @@ impl Ledgers {
         }
     }
 
-    fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, io: &mut Io) {
+    fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, tree: &mut Tree, io: &mut Io) {
         let &Holding { id, on_disk, folded, .. } = holding;
         if on_disk {
             self.undrained.remove(&id);
+        }
+        // Releasing a batch reads it, so it must not be erased while it waits behind an earlier one.
+        if id.last <= folded && self.former.has_writer_of(id) {
+            let held = self.pile.of_writer(id.ledger, id.writer).map(|(id, _)| id);
+            for safe in Vec::from_iter(held.filter(|id| id.last <= folded)) {
+                self.pile.note_copy(safe, false);
+            }
+            self.release(id.ledger, id.writer, tree, io.disk);
         }
         if folded < id.last {
             if on_disk && let Some(next) = self.hand_over(id, keeper) {
