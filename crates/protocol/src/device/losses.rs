@@ -17,7 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Device, own_levels::OwnLevel};
 use crate::{
-    Check, Epoch, OpenError, Storage, SyncReply, download::Subscriptions, storage::Space, stored,
+    Check, Epoch, OpenError, Storage, SyncReply,
+    download::Subscriptions,
+    storage::{Space, require},
+    stored,
 };
 
 /// What the device remembers of losses. It changes seldom, so it is stored apart from the record.
@@ -54,7 +57,7 @@ impl Losses {
 /// Its claims must be kept as they were: the ticket says nothing of what the device was shown later.
 pub(super) fn pending_check(disk: &mut dyn Storage) -> Result<Option<Check>, OpenError> {
     let check = disk.get(&check_key()).map(|record| stored::decode(&record)).transpose();
-    check.map_err(|_| OpenError::Damaged("record of losses"))
+    require(check.ok(), "record of losses", disk).ok_or(OpenError::Damaged("record of losses"))
 }
 
 pub(super) fn set_pending_check(disk: &mut dyn Storage, check: Option<&Check>) {
