@@ -71,6 +71,7 @@ spec:
             - >-
               mkdir -p /var/lib/driftwood/cluster &&
               tar -xzf /etc/driftwood-keys/keys.tar.gz -C /var/lib/driftwood/cluster --skip-old-files
+              --exclude=standing
               cluster.toml ca.pem "edges/$DRIFTWOOD_EDGE"
           env: &seat
             - name: DRIFTWOOD_EDGE

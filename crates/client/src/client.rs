@@ -154,6 +154,12 @@ impl Client {
         self.endpoint.post("/v1/stop", &()).map(|_: Health| ())
     }
 
+    /// Has the edge that is asked next end catching up, without the edges that it waits for.
+    /// Needs the role `administrator`.
+    pub fn stop_waiting(&mut self) -> Result<(), Error> {
+        self.endpoint.post("/v1/stop-waiting", &()).map(|_: Health| ())
+    }
+
     /// Makes `attempt` at one edge after another. It must be harmless to repeat.
     pub(crate) fn retrying<T>(
         &mut self,

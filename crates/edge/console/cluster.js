@@ -118,10 +118,11 @@ function edgesTable(sought) {
   const trouble = (edge) => Math.max(gravity(state(edge).tone), gravity("busy"));
   const edges = cluster.edges.filter(matches).sort((a, b) => trouble(b) - trouble(a));
   const own = (figure) => (edge) => (edge.status ? figure(edge.status) : "–");
+  const advice = (edge) => edge.status?.advice && h("p.note", edge.status.advice);
   return abridged(edges, "edge", [
     ["Seat", (edge) => edge.edge, true],
     ["Address", (edge) => h("code", edge.url.replace("https://", ""))],
-    ["State", (edge) => badge(state(edge).tone, state(edge).text)],
+    ["State", (edge) => [badge(state(edge).tone, state(edge).text), advice(edge)]],
     ["Lag", (edge) => duration(edge.lag), true],
     ["Syncs/s", (edge) => rate(edge.syncRate), true],
     ["Gossip/s", (edge) => bytes(edge.gossipRate), true],

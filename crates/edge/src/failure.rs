@@ -57,11 +57,12 @@ impl From<Refusal> for Failure {
             | Refusal::IssuerReplaced(_)
             | Refusal::NotDestroyed(_)
             | Refusal::NotSealed(_)
+            | Refusal::Unanswered
             | Refusal::Sealed(_) => ErrorCode::Conflict,
             Refusal::UnknownRelation | Refusal::NotAKeeper(_) => ErrorCode::NotFound,
             Refusal::MayNotRead(_) | Refusal::MayNotWrite(_) => ErrorCode::Forbidden,
             Refusal::OverLimit(_) | Refusal::TooLarge => ErrorCode::TooLarge,
-            Refusal::CatchingUp => ErrorCode::CatchingUp,
+            Refusal::CatchingUp | Refusal::Behind => ErrorCode::CatchingUp,
             Refusal::BehindToken
             | Refusal::BehindStamp
             | Refusal::IssuerSilent(_)

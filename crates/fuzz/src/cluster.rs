@@ -53,7 +53,11 @@ impl Cluster {
         let entropy = self.starts * 0x9e37_79b9_7f4a_7c15_f39c_c061;
         let start = Start { vouched: !disk.0.is_empty(), entropy };
         let (app, layout, id) = (APP.clone(), Layout::for_edges(self.size), EdgeId(seat));
-        let edge = Edge::open_tuned(app, layout, id, start, self.tuning, &mut disk, self.now_ms)?;
+        let mut edge =
+            Edge::open_tuned(app, layout, id, start, self.tuning, &mut disk, self.now_ms)?;
+        if self.size == 1 {
+            edge.found(self.now_ms, &mut disk);
+        }
         self.edges.insert(seat, (edge, disk));
         Ok(())
     }

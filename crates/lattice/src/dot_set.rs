@@ -68,6 +68,11 @@ impl DotSet {
         self.runs.len() == 0
     }
 
+    /// How many dots it has.
+    pub fn len(&self) -> u64 {
+        self.runs().map(|run| run.last - run.first + 1).fold(0, u64::saturating_add)
+    }
+
     /// Whether `dot` is a member.
     pub fn contains(&self, dot: Dot) -> bool {
         self.contains_run(dot.into())

@@ -29,9 +29,9 @@ pub use charter::{
 };
 pub use check::{Check, Claims, Epoch, Ticket, Verdict};
 pub use edge::{
-    Caller, Doubts, Durability, Edge, LedgerStatus, Millis, Output, ReadToken, Request, RequestId,
-    Response, Stamp, Status, StoredForm, StoredRun, Tuning, Write, copy_ledger, prepare_restored,
-    stored_edits, stored_runs,
+    Caller, Doubts, Durability, Edge, LedgerStatus, Millis, Outage, Output, ReadToken, Request,
+    RequestId, Response, Stamp, Status, StoredForm, StoredRun, Tuning, Write, copy_ledger,
+    prepare_restored, stored_edits, stored_runs,
 };
 pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
 pub use migration::{STORAGE_VERSION, STORAGE_VERSIONS, migrate};

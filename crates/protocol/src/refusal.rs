@@ -55,6 +55,12 @@ pub enum Refusal {
     /// The edge cannot yet be sure that its data is current.
     #[error("this edge is catching up; try another edge, or try again shortly")]
     CatchingUp,
+    /// The edge has missed writes that it could not save.
+    #[error("this edge is behind the others, because its disk failed or was full; try another")]
+    Behind,
+    /// An edge that has heard from nobody may trust a key that was dropped because it leaked.
+    #[error("no other edge has answered this one; start one, or replace one, and try again")]
+    Unanswered,
     /// The edge did not reach a read token in time.
     #[error(
         "this edge has not yet seen all that the read token has; try again, or at another edge"

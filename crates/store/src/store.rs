@@ -107,6 +107,12 @@ impl Store {
         self.witness.flaw()
     }
 
+    /// Whether the witness names another commit than the disk's last, so that the disk is known to
+    /// have gone back. A disk whose witness is merely lost, as after a reboot, is not disowned.
+    pub fn is_disowned(&self) -> bool {
+        !self.vouched && self.witness.knows_a_commit()
+    }
+
     /// Puts the transaction on disk, then updates the witness. Free if nothing was written.
     ///
     /// After an error, drop whatever was built on the transaction and read it again from the

@@ -22,6 +22,8 @@ use crate::lock::LockedFile;
 use crate::{StoreError, folder};
 
 const ID_BYTES: usize = size_of::<u128>();
+/// These are all zero in the id of a witness that has only ever examined a disk.
+const BLANK_BITS: u128 = (1 << 48) - 1;
 const EXTENSION: &str = "witness";
 
 /// One folder's witness. Its file holds the id, then the folder's path.
@@ -102,8 +104,15 @@ impl Witness {
         let holds = |id| readings.contains(&Some(id));
         let vouched = head.filter(|head| holds(head.id) || holds(head.predecessor));
         // A doubtful disk's first commit must name an id that no other witness has ever held.
-        self.record(vouched.map_or_else(rand::random, |head| head.id), Term::Lasting)?;
+        let fresh =
+            || rand::random::<u128>() & if self.knows_a_commit() { !0 } else { !BLANK_BITS };
+        self.record(vouched.map_or_else(fresh, |head| head.id), Term::Lasting)?;
         Ok(vouched.is_some())
+    }
+
+    /// Whether it has recorded any commit. One that has not is no evidence against a disk.
+    pub(crate) fn knows_a_commit(&self) -> bool {
+        self.id.is_some_and(|id| id & BLANK_BITS != 0)
     }
 
     /// The head for the next commit.

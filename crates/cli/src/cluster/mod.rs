@@ -12,6 +12,7 @@ mod revoke;
 mod rotate;
 mod token;
 mod up;
+mod waiting;
 
 use std::path::Path;
 
@@ -47,6 +48,10 @@ pub enum Command {
     Retire(retire::Options),
     /// Restart the edges: one by one, or all at once.
     Restart(restart::Options),
+    /// Have edges that are catching up answer reads, without those that they wait for.
+    StopWaiting(waiting::StopOptions),
+    /// Have a cluster's only edge serve from an empty or old disk.
+    Found(waiting::FoundOptions),
 }
 
 impl Command {
@@ -58,6 +63,8 @@ impl Command {
             Self::Replace(options) => replace::run(&options),
             Self::Retire(options) => retire::run(&options),
             Self::Restart(options) => restart::run(&options),
+            Self::StopWaiting(options) => waiting::stop(&options),
+            Self::Found(options) => waiting::found(&options),
         }
     }
 }

@@ -114,6 +114,7 @@ fn open_folder(path: &Path, edges: Option<u16>) -> Result<(ClusterFolder, File)>
         "the cluster in {shown} has {}; leave out --edges, and then use `cluster grow`, or choose another --cluster",
         counted(count, "edge")
     );
+    folder.found_if_alone()?;
     Ok((folder, lock))
 }
 

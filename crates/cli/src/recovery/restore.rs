@@ -71,6 +71,7 @@ pub fn run(Options { backup, edge, all, data, site }: &Options) -> Result<()> {
     }
     if *all {
         folder.record(&since)?;
+        folder.found()?;
     }
     let next = match edge {
         Some(_) => {

@@ -259,6 +259,7 @@ fn disks_that_are_wiped_after_a_restore_are_not_taken_for_ones_from_before_it() 
     site.kill(0);
     site.destroy(1..3);
     site.start(1..3);
+    site.desk.run("cluster stop-waiting 1 2");
     eventually(|| site.count_at(1, 7).is_some());
     site.desk.run("write add impressions 7 --amount 5 --at 1");
     site.start([0]);

@@ -9,7 +9,11 @@ const ROLES: [&str; 5] = ["undeclared", "phone", "monitor", "operator", "adminis
 /// Who may use a route. `None` if the SQL file's grants decide.
 fn roles_of(method: &str, path: &str) -> Option<&'static [&'static str]> {
     Some(match (method, path) {
-        ("post", "/v1/charter" | "/v1/credentials" | "/v1/ledgers/seal" | "/v1/stop")
+        (
+            "post",
+            "/v1/charter" | "/v1/credentials" | "/v1/ledgers/seal" | "/v1/stop"
+            | "/v1/stop-waiting",
+        )
         | ("get", "/v1/backup") => &["administrator"],
         (_, "/v1/charter" | "/v1/cluster" | "/v1/graph" | "/v1/ledgers/doubts" | "/v1/status") => {
             &["operator", "administrator"]

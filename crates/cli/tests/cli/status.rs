@@ -31,6 +31,7 @@ fn status_names_the_edge_and_the_variable_that_differ() {
     // A second edge with the same keys, which never hears of the first.
     let stray = &driftwood_edge::cluster::Addresses::loopback(1).unwrap()[0];
     let serve = "serve app.sql --cluster driftwood-cluster --data stray --exit-with-parent";
+    desk.run("cluster found");
     let _stray =
         desk.start(&format!("{serve} --listen {} --listen-peers {}", stray.client, stray.peer));
     let profile = desk.profile();

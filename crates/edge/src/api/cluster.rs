@@ -64,6 +64,9 @@ impl EdgeReport {
             Ok((EdgeStatus { disk_error: Some(error), .. }, _)) => {
                 Some(format!("disk failing: {error}"))
             }
+            Ok((EdgeStatus { waits_for, .. }, _)) if !waits_for.is_empty() => {
+                Some(format!("catching up: waits for {}", copies::list(waits_for)))
+            }
             Ok((status, _)) => (!status.caught_up).then(|| "catching up".into()),
         };
         let (status, digests) = answer.ok().unzip();

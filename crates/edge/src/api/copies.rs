@@ -140,6 +140,6 @@ impl LedgerReport {
     }
 }
 
-fn list<'a>(seats: impl IntoIterator<Item = &'a u16>) -> String {
+pub(crate) fn list<'a>(seats: impl IntoIterator<Item = &'a u16>) -> String {
     Vec::from_iter(seats.into_iter().map(u16::to_string)).join(", ")
 }

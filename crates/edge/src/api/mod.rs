@@ -18,6 +18,7 @@ mod write;
 pub use amend::AmendQuery;
 pub use cluster::{ClusterStatus, EdgeReport, Survey};
 pub use copies::LedgerReport;
+pub(crate) use copies::list;
 pub use driftwood_protocol::{Charter, Testimony};
 pub use error::{ErrorBody, ErrorCode, ErrorDetail};
 pub use explain::{Graph, GraphNode, Reason, Trail, Why, WhyRequest};

@@ -48,6 +48,11 @@ pub struct EdgeStatus {
     pub process: Option<ProcessCost>,
     /// Whether it answers reads that do not allow stale data.
     pub caught_up: bool,
+    /// While it catches up: the edges that may hold more than it does, and have not answered.
+    #[serde(default)]
+    pub waits_for: Vec<u16>,
+    /// If it has not caught up, why, and what an operator can do.
+    pub advice: Option<String>,
     /// Why the last commit failed, if it did.
     pub disk_error: Option<String>,
     /// The edges that it gossips with and that answer.

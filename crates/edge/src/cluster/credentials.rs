@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    ClusterError, ClusterFolder,
+    ClusterError, ClusterFolder, Standing,
     certificates::{Authority, split_key},
     folder::{CA_KEY, read, write_public, write_secret},
 };
@@ -58,6 +58,8 @@ impl ClusterFolder {
         if self.is_issued(seat) {
             return Ok(());
         }
+        let is_first = self.file().tenure(EdgeId(seat)) == 0 && !self.key_path(seat).exists();
+        self.set_standing(seat, if is_first { Standing::Founding } else { Standing::NotAlone })?;
         write_secret(&self.seal_key_path(seat), &self.seal_keys()?)?;
         self.certify(seat, &self.authority()?)
     }

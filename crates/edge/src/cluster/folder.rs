@@ -13,7 +13,7 @@ use driftwood_protocol::{Charter, EdgeId, Keys, Layout};
 use serde::de::DeserializeOwned;
 
 use super::{
-    ADMINISTRATOR_ROLE, Addresses, ClusterFile, OPERATOR_ROLE, Profile, TokenSigner,
+    ADMINISTRATOR_ROLE, Addresses, ClusterFile, OPERATOR_ROLE, Profile, Standing, TokenSigner,
     certificates::Authority, credentials::new_seal_key, token,
 };
 
@@ -80,6 +80,7 @@ impl ClusterFolder {
         write_secret(&path.join(TOKEN_KEY), &token_key)?;
         folder.write_certificates()?;
         folder.mint_operator()?;
+        folder.found()?;
         // Last, so that a folder with this file is complete.
         folder.save()?;
         Ok(folder)
@@ -91,9 +92,14 @@ impl ClusterFolder {
         let lock = fs::File::open(&self.path).and_then(|folder| folder.lock().map(|()| folder));
         let _lock = lock.map_err(|error| ClusterError::Io(self.path.clone(), error))?;
         let stored = Self::open(&self.path)?.file;
+        let was_alone = Self::new(&self.path, stored.clone())?.only_keeper();
         *self = Self::new(&self.path, stored.under(stored.charter().joined(charter)))?;
         if self.file == stored {
             return Ok(());
+        }
+        // An administrator's copy of the edge's files must not found the cluster a second time.
+        if let Some(seat) = was_alone.filter(|&seat| self.only_keeper() != Some(seat)) {
+            self.set_standing(seat, Standing::NotAlone)?;
         }
         self.refresh_operator()?;
         self.save()

@@ -3,7 +3,7 @@
 //! ```text
 //! cluster.toml     who is where, and the public key that checks tokens   every edge needs it
 //! ca.pem           the only certificate that edges and clients trust     every edge needs it
-//! edges/N/         cert.pem, key.pem, seal.key                           only edge N needs it
+//! edges/N/         cert.pem, key.pem, seal.key, standing                 only edge N needs it
 //! authority/       ca.key, token.key                                     no edge needs it
 //! operator.toml    a profile: URLs, the CA and an operator's token       no edge needs it
 //! data/N/          edge N's database, unless it is told another place
@@ -17,6 +17,7 @@ mod folder;
 mod ports;
 mod profile;
 mod rotation;
+mod standing;
 mod token;
 
 pub(crate) use certificates::{generation_named, seat_name};
@@ -26,6 +27,7 @@ pub(crate) use folder::read;
 pub use folder::{ClusterError, ClusterFolder};
 pub use profile::Profile;
 pub use rotation::SealStep;
+pub(crate) use standing::Standing;
 pub(crate) use token::Pass;
 pub use token::{
     ADMINISTRATOR_ROLE, Claims, MONITOR_ROLE, OPERATOR_ROLE, TokenError, TokenSigner, TokenVerifier,

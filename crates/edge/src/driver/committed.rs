@@ -26,16 +26,25 @@ impl Committed<'_> {
         self.edge.status(self.now)
     }
 
-    /// Whether the rows may be older than some that this edge has shown before.
+    /// Whether the rows may be older than some that it has shown before, or are known to be old.
     pub fn is_stale(&self) -> bool {
-        self.edge.is_catching_up() || self.edge.is_retired()
+        self.edge.is_catching_up() || self.edge.is_retired() || self.edge.is_behind()
     }
 
     /// [`Self::is_stale`], but an error if it is and the reader did not allow that.
     pub fn check_stale(&self, allowed: bool) -> Result<bool, Failure> {
         let is_stale = self.is_stale();
-        let refusal = if self.edge.is_retired() { Refusal::Departed } else { Refusal::CatchingUp };
+        let refusal = match () {
+            () if self.edge.is_retired() => Refusal::Departed,
+            () if self.edge.is_catching_up() => Refusal::CatchingUp,
+            () => Refusal::Behind,
+        };
         if is_stale && !allowed { Err(refusal.into()) } else { Ok(is_stale) }
+    }
+
+    /// Fails if the edge knows that it missed writes while its disk had failed.
+    pub fn check_not_behind(&self) -> Result<(), Failure> {
+        if self.edge.is_behind() { Err(Refusal::Behind.into()) } else { Ok(()) }
     }
 
     /// Fails unless `relation` still reads as in `app`, under which a request was understood.

@@ -30,6 +30,17 @@ impl Disk {
         self.store.start()
     }
 
+    pub fn is_frozen(&self) -> bool {
+        self.held.is_some()
+    }
+
+    /// Whether its witness is gone, but nothing shows that the disk is old or empty.
+    pub fn has_only_rebooted(&mut self) -> bool {
+        !self.store.start().vouched
+            && !self.store.is_disowned()
+            && self.store.get(CLUSTER_KEY).is_some()
+    }
+
     /// While frozen, this only checks that the reads were sound.
     pub fn commit(&mut self) -> Result<(), StoreError> {
         self.store.commit()

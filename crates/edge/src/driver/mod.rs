@@ -8,6 +8,7 @@ mod backlog;
 mod committed;
 mod disk;
 mod feed;
+mod founding;
 mod inbox;
 mod pace;
 mod queue;
@@ -39,6 +40,7 @@ use replies::Replies;
 use crate::{
     ServeError,
     budget::Share,
+    cluster::Standing,
     failure::Failure,
     links::{Label, Letter, Outbox},
     metrics::Metrics,
@@ -58,6 +60,8 @@ struct Shell {
     identity: Identity,
     disk: Disk,
     outage: Outage,
+    /// What the edge's note was last made to say.
+    standing: Option<Standing>,
     events: Events,
     backlog: Backlog,
     pace: Pace,
@@ -84,6 +88,7 @@ impl Driver {
             identity,
             disk: Disk::new(store),
             outage: Outage::default(),
+            standing: None,
             events,
             backlog: Backlog::default(),
             pace: Pace::new(Instant::now()),
@@ -96,9 +101,10 @@ impl Driver {
             started: Instant::now(),
             metrics,
         };
-        let edge = shell.open_core()?;
+        let mut edge = shell.open_core()?;
         if let Err(error) = shell.disk.thaw(0) {
             shell.outage.begin(&error);
+            edge.begin_outage(Default::default());
         }
         Ok(Self { edge, shell })
     }
@@ -109,13 +115,18 @@ impl Driver {
             let first_request = self.shell.next_request;
             let (began, flow) = self.handle_group();
             self.take_requests();
+            if self.edge.is_unfounded() {
+                self.shell.found_if_allowed(&mut self.edge, false);
+            }
             let outputs = self.edge.flush(self.shell.now(), &mut self.shell.disk);
             match self.shell.disk.commit() {
                 Ok(()) => {
                     self.shell.publish_charter(&self.edge)?;
+                    self.shell.note_standing(&self.edge);
                     self.shell.release(outputs);
                 }
                 Err(error) => {
+                    let so_far = self.edge.outage().clone();
                     drop(self.edge);
                     self.shell.fail_requests(&error, first_request);
                     // Opening the core again might not meet the same record.
@@ -126,6 +137,7 @@ impl Driver {
                         Some(edge) => self.edge = edge,
                         None => return Ok(()),
                     }
+                    self.edge.begin_outage(so_far);
                 }
             }
             self.shell.metrics.group_seconds.observe(began.elapsed().as_secs_f64());
@@ -134,7 +146,9 @@ impl Driver {
             if flow.is_break() {
                 return Ok(());
             }
-            self.shell.outage.try_to_end(&mut self.shell.disk);
+            if self.shell.outage.try_to_end(&mut self.shell.disk) {
+                self.edge.end_outage(self.shell.now());
+            }
         }
     }
 
@@ -175,7 +189,6 @@ impl Driver {
     fn handle(&mut self, event: Event, _share: Option<Share>) -> ControlFlow<()> {
         let shell = &mut self.shell;
         match event {
-            Event::Message(..) if shell.outage.failure().is_some() => {}
             Event::Message(from, message, label, arrived) => {
                 self.edge.note_delay(shell.now(), arrived.elapsed().as_millis() as Millis);
                 shell.hurry.note_message(from, label.haste);
@@ -239,8 +252,6 @@ impl Shell {
         let (mut letters, mut replies) = (Vec::new(), Vec::new());
         for output in outputs {
             match output {
-                // What the core says during an outage may rest on writes that are only held.
-                Output::Send { .. } if self.outage.failure().is_some() => {}
                 Output::Send { to, message, is_batches } => {
                     let label = Label { is_batches, haste: self.hurry.haste_to(to) };
                     letters.extend(self.outbox.address(to, message, label));

@@ -1,8 +1,8 @@
 //! Opening the core, and living through a disk that fails.
 //!
-//! A failed commit costs one rebuild from disk. During the *outage* that follows, the core learns
-//! nothing and says nothing, so its reads show exactly what is on disk; writes are refused before
-//! they reach it. A probe finds out when there is room again.
+//! A failed commit costs one rebuild from disk. During the *outage* that follows, the core merges
+//! nothing, so its reads show exactly what is on disk, and it only listens for whether it is behind.
+//! Writes are refused before they reach it. A probe finds out when there is room again.
 
 use std::{
     mem,
@@ -20,12 +20,12 @@ use super::{
     disk::{CLUSTER_KEY, Disk},
     inbox::Event,
 };
-use crate::{ServeError, api::ErrorCode, failure::Failure};
+use crate::{ServeError, api::ErrorCode, cluster::ClusterFolder, failure::Failure};
 
 /// Which edge of which cluster this is.
 pub(crate) struct Identity {
     pub app: Arc<App>,
-    pub cluster: u64,
+    pub folder: ClusterFolder,
     /// At first what the cluster file says, and then the core's own.
     pub charter: watch::Sender<Arc<Charter>>,
     pub seat: EdgeId,
@@ -62,15 +62,17 @@ impl Outage {
         self.next_probe = Some(Instant::now() + self.pause);
     }
 
-    pub fn try_to_end(&mut self, disk: &mut Disk) {
+    /// Says whether the outage has just ended.
+    pub fn try_to_end(&mut self, disk: &mut Disk) -> bool {
         if self.failure.is_none() || self.next_probe.is_some_and(|at| at > Instant::now()) {
-            return;
+            return false;
         }
         self.failure = disk.thaw(Self::PROBE_BYTES).as_ref().err().map(Failure::from);
         self.next_probe = Some(Instant::now() + Self::PROBE_EVERY);
         if self.failure.is_none() {
             tracing::info!("the disk takes writes again");
         }
+        self.failure.is_none()
     }
 }
 
@@ -78,14 +80,17 @@ impl Shell {
     /// Opens the core, and leaves the disk frozen.
     pub(super) fn open_core(&mut self) -> Result<Edge, ServeError> {
         let (now, start) = (self.now(), self.disk.freeze());
-        let Identity { app, cluster, charter, seat, .. } = &self.identity;
+        let has_only_rebooted = self.disk.has_only_rebooted();
+        let Identity { app, folder, charter, seat, .. } = &self.identity;
         let charter = Charter::clone(&charter.borrow());
-        let edge = claim(&mut self.disk, *cluster)
+        let edge = claim(&mut self.disk, folder.file().id)
             .and_then(|()| Edge::open(app.clone(), charter, *seat, start, &mut self.disk, now));
         // First, because a read that failed looks like damage to the core.
         self.disk.commit()?;
-        let edge = edge?;
+        let mut edge = edge?;
+        self.found_if_allowed(&mut edge, has_only_rebooted);
         self.publish_charter(&edge)?;
+        self.note_standing(&edge);
         Ok(edge)
     }
 

@@ -114,6 +114,24 @@ pub(super) async fn stop(
     Ok(Json(Health { ok: true }))
 }
 
+/// End catching up, without the edges that this one waits for
+///
+/// Needs the role `administrator`. What only they have shows when they return, and not before.
+/// Some other edge must have answered.
+#[utoipa::path(
+    post, path = "/v1/stop-waiting", tag = "operate",
+    responses((status = OK, description = "It answers reads", body = Health)),
+)]
+pub(super) async fn stop_waiting(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<Health>, Failure> {
+    require_administrator(&caller)?;
+    service.inbox.request(Request::StopWaiting).await?;
+    tracing::info!(by = caller.subject, "told to stop waiting");
+    Ok(Json(Health { ok: true }))
+}
+
 impl Service {
     /// Until it has caught up, an edge may still trust a key that was dropped because it leaked.
     pub(super) async fn check_keys_are_current(&self) -> Result<(), Failure> {

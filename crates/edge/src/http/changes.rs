@@ -123,8 +123,9 @@ pub(super) async fn changes(
 async fn wait(service: &Service, subject: Arc<Subject>, cursor: Cursor) -> Result<Look, Failure> {
     let buffers = service.buffers.clone();
     let progress = service.inbox.wait(move |committed| {
-        let has_moved =
-            subject.check(committed).is_err() || committed.feed(subject.relation).head() != cursor;
+        let has_moved = subject.check(committed).is_err()
+            || committed.is_stale()
+            || committed.feed(subject.relation).head() != cursor;
         has_moved.then(|| look(committed, &subject, Some(cursor), &buffers))
     });
     progress.await?

@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 use super::{Service, Shared, auth::require_operator, body};
 use crate::{
-    api::{Digest, Digests, EdgeStatus, Health, LedgerStatus, Progress, Schema, Traffic},
+    api::{Digest, Digests, EdgeStatus, Health, LedgerStatus, Progress, Schema, Traffic, list},
     cluster::MONITOR_ROLE,
     failure::Failure,
 };
@@ -149,6 +149,7 @@ impl Service {
             sealed: ledger.sealed,
             destroyed: ledger.destroyed,
         });
+        let is_alone = self.charter.borrow().layout.is_alone(self.seat);
         let (wire, batches) = (&self.metrics.link_wire, &self.metrics.link_batches);
         Ok(EdgeStatus {
             cluster: self.cluster,
@@ -161,7 +162,9 @@ impl Service {
             layout_version: self.charter.borrow().layout.version(),
             uptime_s: self.started.elapsed().as_secs(),
             process: crate::process::cost(),
-            caught_up: !core.catching_up,
+            caught_up: !core.catching_up && !core.is_behind,
+            waits_for: seats(&core.waits_for),
+            advice: advise(&core, is_alone),
             disk_error: disk_failure.map(|failure| failure.detail.message),
             linked: links(true),
             silent: links(false),
@@ -184,6 +187,35 @@ impl Service {
     }
 }
 
+fn advise(status: &Status, is_alone: bool) -> Option<String> {
+    if !status.catching_up {
+        let advice =
+            "It missed writes while its disk had failed. It fetches them once it has room.";
+        return status.is_behind.then(|| advice.into());
+    }
+    let stop = format!("`driftwood cluster stop-waiting {}`", status.id);
+    Some(match status.waits_for[..] {
+        [] if is_alone => {
+            "Its disk is empty or old, and its cluster.toml has no other edge. If the \
+             cluster has grown, give it the present file, or let the others reach it. If not, \
+             restore a backup, or run `driftwood cluster found` on its machine to go on as it is."
+                .into()
+        }
+        [] => format!(
+            "The edges that have answered it are catching up too. See whom they wait for, or {stop}."
+        ),
+        [seat] => format!(
+            "It waits for edge {seat}, which may hold more. Start it, or mend the network. If it is \
+             gone, `driftwood cluster replace {seat}`. To serve without what it holds, {stop}."
+        ),
+        ref seats => format!(
+            "It waits for edges {}, which may hold more. Start them, or mend the network, or \
+             `driftwood cluster replace` each that is gone. To serve without what they hold, {stop}.",
+            list(&Vec::from_iter(seats.iter().map(|seat| seat.0)))
+        ),
+    })
+}
+
 fn digests_of(replica: &Replica, is_wanted: impl Fn(RelationId) -> bool) -> Vec<Digest> {
     let relations = replica.app().relations().filter(|(id, _)| is_wanted(*id));
     let digests = relations.map(|(id, relation)| {
@@ -196,9 +228,8 @@ fn digests_of(replica: &Replica, is_wanted: impl Fn(RelationId) -> bool) -> Vec<
 
 fn progress(replica: &Replica) -> Progress {
     let volumes = replica.app().relations().filter_map(|(id, _)| replica.volume(id));
-    let runs = replica.catalog().seen().runs().map(|run| run.last - run.first + 1);
     Progress {
-        edits: runs.fold(0, u64::saturating_add),
+        edits: replica.catalog().seen().len(),
         updates: volumes.fold(0, u64::saturating_add),
     }
 }

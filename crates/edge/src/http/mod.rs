@@ -117,6 +117,7 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(administer::charter, administer::amend))
         .routes(routes!(administer::credentials))
         .routes(routes!(administer::stop))
+        .routes(routes!(administer::stop_waiting))
         .routes(routes!(backup::backup))
         .routes(routes!(sealing::seal))
         .routes(routes!(sealing::doubts))

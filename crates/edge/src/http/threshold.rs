@@ -54,7 +54,9 @@ pub(super) async fn threshold(
 
     let app = service.app.clone();
     let reached = service.inbox.wait(move |committed| {
-        if let Err(failure) = committed.check_current(&app, relation) {
+        if let Err(failure) =
+            committed.check_current(&app, relation).and(committed.check_not_behind())
+        {
             return Some(Err(failure));
         }
         let value = kind.value(committed.replica().level(relation, &selection.prefix));

@@ -108,13 +108,16 @@ impl Server {
 
         let tenure = file.tenure(seat);
         let identity =
-            Identity { app: app.clone(), cluster: file.id, charter: publisher, seat, tenure };
+            Identity { app: app.clone(), folder: folder.clone(), charter: publisher, seat, tenure };
         let outbox = Outbox::new(links.clone(), runtime.handle().clone());
         let store = open_store(&data, options)?;
         // A cluster on one machine is for trying things, and its edges reboot together.
         let is_local = file.edges.iter().all(|edge| edge.peer.starts_with("127."));
         if let Some(flaw) = store.witness_flaw().filter(|_| !is_local) {
             tracing::warn!("{flaw}; give --witness a second volume, which is never backed up");
+        }
+        if options.cluster.is_none() {
+            folder.found_if_alone()?;
         }
         let driver = Driver::open(identity, store, events, outbox, service.metrics.clone())?;
         // Only now, so that a folder which is refused is left as it was.

@@ -88,9 +88,12 @@ impl Cluster {
                 Start { vouched: !seat.disk.storage.0.is_empty(), entropy: self.rng.random() };
             seat.starts_at = self.now + self.rng.random_range(0..STAGGER_MS);
             let (app, layout, disk) = (self.app.clone(), self.layout.clone(), &mut seat.disk);
-            let edge =
-                Edge::open_tuned(app, layout, EdgeId(id), start, self.tuning, disk, self.now);
-            seat.edge = Some(edge?);
+            let mut edge =
+                Edge::open_tuned(app, layout, EdgeId(id), start, self.tuning, disk, self.now)?;
+            if self.now == 0 || edge.is_unfounded() {
+                edge.found(self.now, disk);
+            }
+            seat.edge = Some(edge);
         }
         Ok(())
     }

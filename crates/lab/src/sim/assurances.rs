@@ -16,6 +16,8 @@ use super::{
 
 /// While nothing fails, a list reflects everything older than this.
 const FRESH_MS: u64 = 5000;
+/// An edge with a full disk has heard its mates by then: two rounds of hellos, and their way.
+const NOTICE_MS: u64 = 2500;
 
 /// What each edge showed when one of them began to catch up.
 pub(super) struct Debt {
@@ -24,6 +26,15 @@ pub(super) struct Debt {
     readings: Vec<Reading>,
     /// The charter's, if every edge had come that far.
     revision: Option<u64>,
+}
+
+/// An edit that an edge has called safe.
+pub(super) struct SafeEdit {
+    effect: Effect,
+    /// The other edges that showed it then, each with how many disks it had lost.
+    holders: Vec<(usize, u32)>,
+    /// The charter's, at that edge.
+    revision: u64,
 }
 
 impl World {
@@ -51,7 +62,12 @@ impl World {
             (
                 Some(Call::Operator(Job::Write(claims) | Job::Commit(claims, ..))),
                 Response::Written(Durability::Safe, _),
-            ) => claims.clone().into_iter().try_for_each(|it| self.check_is_safe(it))?,
+            ) => {
+                for claim in claims.clone() {
+                    self.check_is_safe(claim)?;
+                    self.note_safe_edit(edge, self.record.claims[claim].effect);
+                }
+            }
             _ => {}
         }
         Ok(())
@@ -98,9 +114,66 @@ impl World {
         Debt { since: self.now, disks_lost: self.record.disks_lost, readings, revision }
     }
 
+    fn note_safe_edit(&mut self, edge: EdgeId, effect: Effect) {
+        let seat = usize::from(edge.0);
+        let Some(process) = &self.edges[seat].process else { return };
+        if matches!(effect, Effect::Inserts(_) | Effect::Deletes(_)) {
+            let revision = process.edge.charter().revision();
+            let others = self.edges.iter().enumerate().filter(|&(other, _)| other != seat);
+            let holders = others.filter(|(_, it)| self.record.shows_edit(&it.reading, effect));
+            let holders = holders.map(|(other, node)| (other, node.losses)).collect();
+            self.node(edge).safe_edits.push(SafeEdit { effect, holders, revision });
+        }
+    }
+
+    /// An edge that has just caught up must show each edit that it called safe before, wherever the
+    /// second copy is and whatever is cut off. It could have waited, unless a copy's disk is lost.
+    fn check_safe_edits_are_back(&mut self, edge: EdgeId) -> Result<()> {
+        let node = &self.edges[usize::from(edge.0)];
+        let is_intact = |&(seat, losses): &(usize, u32)| self.edges[seat].losses == losses;
+        let is_due = |it: &&SafeEdit| {
+            it.revision == self.administration.charter.revision()
+                && !it.holders.is_empty()
+                && it.holders.iter().all(is_intact)
+        };
+        for &SafeEdit { effect, .. } in node.safe_edits.iter().filter(is_due) {
+            let is_back = self.record.shows_edit(&node.reading, effect);
+            ensure!(is_back, "it lacks {effect:?}, which it called safe");
+            *self.paths.entry("safe_edits_recovered").or_default() += 1;
+        }
+        Ok(())
+    }
+
+    /// An edge with a full disk must know that it is behind, once a mate has had more for a while.
+    pub fn check_knows_it_is_behind(&mut self, edge: EdgeId) -> Result<()> {
+        let (mine, now) = (self.read_edge(edge)?, self.now);
+        let Some(process) = &self.edges[usize::from(edge.0)].process else { return Ok(()) };
+        let layout = &process.edge.charter().layout;
+        let is_ahead = |&mate: &EdgeId| {
+            self.read_edge(mate).is_ok_and(|it| it.covers(&mine) && !mine.covers(&it))
+        };
+        let is_sound = |&(mate, since): &(EdgeId, Millis)| {
+            self.is_untroubled((edge, mate), since) && !self.edges[usize::from(mate.0)].disk.is_full
+        };
+        let mates = layout.ledgers_of(edge).flat_map(|it| layout.keepers(it)).copied();
+        let ahead = Vec::from_iter(mates).into_iter().find(is_ahead);
+        let outrun = process.outrun.filter(|it| is_sound(it) && self.ghost.is_none());
+        if let Some((mate, _)) = outrun.filter(|&(_, since)| since + NOTICE_MS <= now) {
+            ensure!(process.edge.is_behind(), "edge {edge} cannot tell that it is behind {mate}");
+            *self.paths.entry("full_disks_found_behind").or_default() += 1;
+        }
+        let outrun = outrun.or(ahead.map(|mate| (mate, now)));
+        self.node(edge).process.iter_mut().for_each(|process| process.outrun = outrun);
+        Ok(())
+    }
+
     /// An edge that has just caught up must have all that some other edge had when it began, all
     /// that each reachable mate had, and all that some edge of the reachable rest had.
     pub fn check_caught_up(&mut self, edge: EdgeId, debt: &Debt) -> Result<()> {
+        if self.layout.is_alone(edge) {
+            return Ok(());
+        }
+        self.check_safe_edits_are_back(edge)?;
         // Who its mates are is clear only while the layout stays as it was, and it knows that layout.
         let revision = self.administration.charter.revision();
         let process = self.edges[usize::from(edge.0)].process.as_ref();

@@ -4,13 +4,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use driftwood_protocol::{
-    Charter, Edge, EdgeId, Millis, Output, Refusal, RequestId, Start, Storage, VersionId,
+    Charter, Edge, EdgeId, Millis, Outage, Output, Refusal, RequestId, Start, Storage, VersionId,
 };
 use rand::RngExt;
 
 use super::{
     add,
-    assurances::Debt,
+    assurances::{Debt, SafeEdit},
     copies::Contents,
     disk::{CommitError, Disk},
     mix::Mix,
@@ -22,6 +22,8 @@ use super::{
 /// The longest that a running edge may keep a client waiting, connected or not.
 const ANSWER_MS: u64 = 1600;
 const RESTART_MS: u64 = 200;
+/// Between looks at whether a full disk has room.
+const PROBE_MS: u64 = 100;
 
 #[derive(Default)]
 pub(super) struct EdgeNode {
@@ -48,6 +50,14 @@ pub(super) struct EdgeNode {
     /// When it was last down, paused or wrong about the time.
     pub troubled_until: Millis,
     pub wakes_at: Option<Millis>,
+    /// Some edge in this seat has caught up.
+    pub has_served: bool,
+    /// How often its disk has been replaced.
+    pub losses: u32,
+    /// What it has called safe, on any of its disks.
+    pub safe_edits: Vec<SafeEdit>,
+    /// What the core that met a full disk hands on to the next.
+    pub outage: Outage,
 }
 
 pub(super) struct Process {
@@ -59,6 +69,10 @@ pub(super) struct Process {
     wrote: Vec<(RequestId, Contents)>,
     /// While it catches up.
     debt: Option<Debt>,
+    /// It opened on a full disk, whose transaction stays open until there is room.
+    is_frozen: bool,
+    /// While it is frozen: a mate that has had more than it, and since when.
+    pub outrun: Option<(EdgeId, Millis)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -131,6 +145,7 @@ impl World {
         let version = self.node(edge).version.take();
         self.record.has_lost_a_version |=
             self.edges.iter().all(|node| node.version < version) && self.mix.has_upgrades;
+        self.node(edge).losses += 1;
         self.note_stored(edge, &contents);
         self.note_destroyed(edge, lost.contents());
     }
@@ -154,7 +169,14 @@ impl World {
         if is_starting {
             self.start(id, clock)?;
         }
-        let EdgeNode { process, disk, doom, .. } = &mut self.edges[usize::from(id.0)];
+        let EdgeNode { process, disk, doom, has_served, .. } = &mut self.edges[usize::from(id.0)];
+        // An operator founds an edge, and is never wrong about it.
+        if let Some(Process { edge, .. }) = process {
+            let is_alone = edge.is_unfounded() && edge.charter().layout == self.layout;
+            if is_alone || !*has_served && !edge.is_unfounded() {
+                edge.found(clock, disk);
+            }
+        }
         let mut outputs =
             process.as_mut().map_or(Ok(Vec::new()), |it| it.run(now, clock, &self.mix, disk))?;
         if doom.take_if(|doom| *doom == Doom::BeforeCommit && !outputs.is_empty()).is_some() {
@@ -162,8 +184,21 @@ impl World {
             return Ok(());
         }
         let before = disk.contents().clone();
+        if let Some(process) = process.as_mut().filter(|it| it.is_frozen) {
+            if disk.is_full && !disk.is_rotten() {
+                outputs.into_iter().try_for_each(|output| self.release(id, output))?;
+                self.wake(id, PROBE_MS);
+                return self.check_knows_it_is_behind(id);
+            }
+            process.is_frozen = false;
+            process.edge.end_outage(clock);
+        }
         match disk.commit() {
-            Err(CommitError::Full) => self.kill(id),
+            Err(CommitError::Full) => {
+                let outage = process.as_ref().map(|it| it.edge.outage().clone());
+                self.kill(id);
+                self.node(id).outage = outage.unwrap_or_default();
+            }
             Err(CommitError::Damaged) => {
                 self.tell_story(format!("edge {id} meets the damage on its disk, and is wiped"));
                 self.replace_disk(id, Disk::default());
@@ -208,8 +243,7 @@ impl World {
         Ok(())
     }
 
-    /// Even seats keep their files current. Odd ones cannot write them, and are given a new one
-    /// only when it matters: once they are no longer alone.
+    /// Even seats keep their files current. Odd ones cannot write them.
     fn note_edges_charter(&mut self, id: EdgeId) {
         let EdgeNode { process: Some(process), file, version, .. } =
             &mut self.edges[usize::from(id.0)]
@@ -218,9 +252,7 @@ impl World {
         };
         let Charter { layout, roster, versions, .. } = &**process.edge.charter();
         *version = versions.current().map(|it| it.id());
-        if layout.version() > file.layout.version()
-            && (id.0.is_multiple_of(2) || file.layout.is_alone(id))
-        {
+        if layout.version() > file.layout.version() && id.0.is_multiple_of(2) {
             *file = Charter { roster: roster.clone(), ..layout.clone().into() };
         }
     }
@@ -231,15 +263,14 @@ impl World {
         let start = Start { vouched: node.disk.vouched, entropy: self.rng.random() };
         let (charter, tuning) = (node.file.clone(), self.mix.tuning);
         match Edge::open_tuned(app, charter, id, start, tuning, &mut node.disk, clock) {
-            Ok(edge) => {
+            Ok(mut edge) => {
+                let (is_frozen, so_far) = (node.disk.is_full, std::mem::take(&mut node.outage));
+                if is_frozen {
+                    edge.begin_outage(so_far);
+                }
                 let debt = edge.is_catching_up().then(|| self.debt());
-                let process = Process {
-                    edge,
-                    inbox: Vec::new(),
-                    open: BTreeMap::new(),
-                    wrote: Vec::new(),
-                    debt,
-                };
+                let (inbox, open, wrote) = Default::default();
+                let process = Process { edge, inbox, open, wrote, debt, is_frozen, outrun: None };
                 self.node(id).process = Some(process);
             }
             Err(error) => {
@@ -286,6 +317,7 @@ impl World {
             node.was_whole |= !is_waiting && status.ledgers.iter().all(|l| !l.destroyed);
         }
         let caught_up = node.process.as_mut().filter(|process| !process.edge.is_catching_up());
+        node.has_served |= caught_up.is_some();
         let Some(debt) = caught_up.and_then(|process| process.debt.take()) else { return Ok(()) };
         self.check_caught_up(id, &debt).with_context(|| format!("edge {id} says it has caught up"))
     }
@@ -305,6 +337,7 @@ impl Process {
                 Event::Message((from, _), bytes) => {
                     self.edge.handle_message(clock, disk, from, bytes)
                 }
+                Event::Request(..) if self.is_frozen => {}
                 Event::Request(_, id, request) => {
                     self.open.insert(id, now);
                     let position = disk.position();
@@ -320,7 +353,7 @@ impl Process {
             self.open.remove(id);
             let is_allowed = match response {
                 Ok(_) | Err(Refusal::Invalid(_)) => true,
-                Err(Refusal::CatchingUp) => was_catching_up,
+                Err(Refusal::CatchingUp | Refusal::Unanswered) => was_catching_up,
                 Err(
                     Refusal::BehindToken | Refusal::IssuerSilent(_) | Refusal::IssuerReplaced(_),
                 ) => true,

@@ -52,6 +52,7 @@ impl World {
         _ = disk.commit();
         self.swap_disk(edge, disk.backup());
         self.node(edge).stopped = 0;
+        self.node(edge).safe_edits.clear();
         self.wake(edge, 0);
         Ok(())
     }

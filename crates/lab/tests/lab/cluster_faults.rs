@@ -146,9 +146,13 @@ fn an_edge_alone_comes_back_with_what_its_old_or_wiped_disk_holds() {
     world.insert(0, 1);
     let backup = Some(world.0.back_up(&[0]).unwrap());
     world.insert(0, 2);
-    world.heal(world.0.inject(&Fault { backup, ..Fault::new(OldDisk, [0]) }).unwrap());
+    let found_after = |fault| {
+        world.0.folder().found().unwrap();
+        world.heal(fault);
+    };
+    found_after(world.0.inject(&Fault { backup, ..Fault::new(OldDisk, [0]) }).unwrap());
     assert_eq!(world.first_ids(0), [1]);
-    world.heal(world.inject(WipeDisk, &[0]));
+    found_after(world.inject(WipeDisk, &[0]));
     assert!(world.first_ids(0).is_empty());
 }
 
@@ -189,6 +193,7 @@ fn an_edge_runs_again_when_its_last_fault_heals_unless_it_was_destroyed() {
     let world = World::new(1);
     let [pause, kill, wipe] = [Pause, Kill, WipeDisk].map(|kind| world.inject(kind, &[0]));
     assert!(kill.edges().is_empty());
+    world.0.folder().found().unwrap();
     assert_eq!([kill, wipe, pause].map(|fault| world.heal(fault)), [vec![], vec![], vec![0]]);
     world.insert(0, 1);
 

@@ -44,7 +44,6 @@ fn founder_with_its_first_file() -> Scene {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_wiped_edge_with_the_file_from_when_it_was_alone_gives_no_list_and_calls_nothing_safe() {
     let mut scene = founder_with_its_first_file();
     assert_never_wrong(&scene, &[A], &ALL_ADS);
@@ -60,7 +59,6 @@ fn a_wiped_edge_with_the_file_from_when_it_was_alone_gives_no_list_and_calls_not
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn what_a_wiped_edge_takes_with_the_file_from_when_it_was_alone_is_counted() {
     let mut scene = founder_with_its_first_file();
     scene.write(A, [add(1, 2)]);
@@ -85,19 +83,16 @@ fn two_wiped_edges_of_five(sides: &str, pair: [Edge; 2]) {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn two_wiped_keepers_do_not_vouch_for_each_other() {
     two_wiped_edges_of_five("AB|CDE", [A, B]);
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn two_wiped_edges_that_keep_no_ledger_do_not_vouch_for_each_other() {
     two_wiped_edges_of_five("ABC|DE", [D, E]);
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_wiped_keeper_and_a_wiped_edge_that_keeps_no_ledger_do_not_vouch_for_each_other() {
     two_wiped_edges_of_five("ABE|CD", [C, D]);
 }
@@ -117,13 +112,11 @@ fn an_old_disk_beside_an_empty_one(sides: &str, old: Edge, empty: Edge) {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_keeper_on_an_old_disk_beside_a_wiped_one_revives_no_ad() {
     an_old_disk_beside_an_empty_one("AB|CDE", A, B);
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn an_edge_that_keeps_no_ledger_on_an_old_disk_beside_a_wiped_one_revives_no_ad() {
     an_old_disk_beside_an_empty_one("ABC|DE", D, E);
 }
@@ -137,7 +130,6 @@ fn delete_without_c(scene: &mut Scene) {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_wiped_keeper_waits_for_the_mate_that_holds_a_safe_delete_and_takes_adds_meanwhile() {
     let mut scene = Scene::new(3);
     delete_without_c(&mut scene);
@@ -152,7 +144,6 @@ fn a_wiped_keeper_waits_for_the_mate_that_holds_a_safe_delete_and_takes_adds_mea
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn a_keeper_on_an_old_disk_waits_for_the_mate_that_holds_a_safe_delete() {
     let mut scene = Scene::new(3);
     let backup = scene.back_up(&[A]);
@@ -165,7 +156,6 @@ fn a_keeper_on_an_old_disk_waits_for_the_mate_that_holds_a_safe_delete() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn status_names_the_mate_that_a_wiped_keeper_waits_for_and_a_new_disk_there_ends_the_wait() {
     let mut scene = Scene::new(3);
     delete_without_c(&mut scene);
@@ -223,4 +213,64 @@ fn a_cluster_recovers_by_itself_from_a_power_cut_in_the_middle_of_a_partition() 
     outages.into_iter().for_each(|outage| scene.end(outage));
     scene.agree_on(&[2, 3, 4]);
     scene.await_count(&[A, B, C], 2, 3);
+}
+
+#[test]
+fn a_wiped_edge_waits_for_an_edge_of_another_ledger_until_an_operator_says_not_to() {
+    let mut scene = Scene::new(6);
+    scene.sever("AE|BCDF");
+    scene.write_safely(A, [delete_campaign(1)]);
+    let wiped = scene.inject(FaultKind::WipeDisk, &[A]);
+    scene.split("ABCDF|E");
+    scene.end(wiped);
+    until(|| scene.status(A).waits_for, |it| *it == [E as u16]);
+    assert_never_wrong(&scene, &[A], &[2, 3, 4]);
+
+    scene.driftwood("cluster stop-waiting 0 --timeout 120").unwrap();
+    scene.await_ads(&[A], &ALL_ADS);
+    scene.heal();
+    scene.agree_on(&[2, 3, 4]);
+}
+
+#[test]
+fn a_lone_edge_on_an_empty_or_old_disk_serves_only_once_it_is_founded_again() {
+    for is_empty in [true, false] {
+        let scene = Scene::new(1);
+        let backup = scene.back_up(&[A]);
+        scene.write_safely(A, [delete_campaign(1)]);
+        if is_empty {
+            scene.wipe(&[A])
+        } else {
+            scene.restore(&[A], &backup)
+        }
+        assert_never_wrong(&scene, &[A], &[2, 3, 4]);
+        scene.reboot(&[A]);
+        assert_never_wrong(&scene, &[A], &[2, 3, 4]);
+        scene.write(A, [add(2, 3)]);
+
+        assert!(scene.driftwood("status").unwrap_err().contains("cluster found"));
+        scene.driftwood("cluster found").unwrap();
+        scene.await_count(&[A], 2, 3);
+        scene.write_safely(A, [add(2, 1)]);
+    }
+}
+
+#[test]
+fn an_old_disk_from_when_an_edge_was_alone_is_not_believed_after_a_reboot() {
+    let mut scene = Scene::new(1);
+    let path = scene.folder().join("cluster.toml");
+    let (first_file, backup) = (fs::read(&path).unwrap(), scene.back_up(&[A]));
+    scene.grow_to(3);
+    scene.write_safely(A, [delete_campaign(1)]);
+    scene.split("A|BC");
+    let off = scene.inject(FaultKind::PowerLoss, &[A]);
+    let old = scene.inject_backup(&[A], &backup);
+    fs::write(&path, first_file).unwrap();
+    [off, old].into_iter().for_each(|fault| scene.end(fault));
+    assert_never_wrong(&scene, &[A], &[2, 3, 4]);
+    scene.phone_with(2, 4).sync(A);
+    scene.phone_with(2, 2).hand_over(B);
+    scene.heal();
+    scene.await_count(&[A, B, C], 2, 6);
+    scene.await_whole_ledgers();
 }

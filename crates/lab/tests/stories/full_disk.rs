@@ -34,19 +34,16 @@ fn says_that_it_is_behind(edges: usize, full: Edge, removal: Operation) {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn an_edge_with_a_full_disk_says_that_it_has_missed_an_edit() {
     says_that_it_is_behind(3, A, delete_campaign(1));
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn an_edge_with_a_full_disk_says_that_it_has_missed_its_own_ledgers_count() {
     says_that_it_is_behind(3, A, add(1, CAP));
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn an_edge_with_a_full_disk_says_that_it_has_missed_another_ledgers_count() {
     says_that_it_is_behind(6, E, add(1, CAP));
 }

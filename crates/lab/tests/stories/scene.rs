@@ -174,8 +174,13 @@ impl Scene {
 
     /// Starts these edges again on their disks in `backup`.
     pub fn restore(&self, edges: &[Edge], backup: &Backup) {
+        self.end(self.inject_backup(edges, backup));
+    }
+
+    /// Stops these edges, and gives them their disks in `backup`.
+    pub fn inject_backup(&self, edges: &[Edge], backup: &Backup) -> Injected {
         let old_disk = Fault::new(FaultKind::OldDisk, edges.iter().copied());
-        self.end(self.cluster.inject(&Fault { backup: Some(backup.clone()), ..old_disk }).unwrap());
+        self.cluster.inject(&Fault { backup: Some(backup.clone()), ..old_disk }).unwrap()
     }
 }
 

@@ -179,21 +179,25 @@ impl Edge {
 
         // Between the two, this edge may have lost a seat and got it back.
         let has_missed_some = layout.version() > before.version().saturating_add(1);
-        // An old disk may have made it believe that there was nobody to catch up with.
+        // It may have been founded again by mistake, or on a snapshot of its whole machine.
         identity.catching_up |= has_missed_some && before.is_alone(me);
-        identity.catching_up &= !layout.is_alone(me);
+        // A book that had no mates awaits none, however doubtful its disk.
+        let is_in_doubt = has_missed_some || identity.catching_up && before.is_alone(me);
+        // An edge in doubt cannot tell whether it voted for a later layout than this.
+        let is_alone = layout.is_alone(me) && !identity.catching_up;
         identity.may_vote &= !has_missed_some;
         identity.save(io.disk);
-        parts.edits.set_alone(layout.is_alone(me), io.disk);
+        parts.edits.set_alone(is_alone, io.disk);
         parts.ledgers.show_all(&mut parts.tree);
         if layout != before {
             parts.tree.reshape(Shape::new(layout, self.tuning.fan_out), me, io.disk);
         }
-        parts.ledgers.rearrange(layout, has_missed_some, &mut parts.tree, io);
+        parts.ledgers.rearrange(layout, is_in_doubt, is_alone, &mut parts.tree, io);
         parts.ledgers.honour(&charter.seals, &mut parts.tree, io);
 
         self.neighbours = Neighbours::new(layout, &parts.tree.shape, me);
         parts.roll_call.set_seating(charter.seating(), io.disk);
+        parts.quorum.set_members(&self.neighbours);
         self.reports = Reports::default();
         self.catch_up.begin_again();
     }

@@ -3,20 +3,42 @@
 //! That is how an edge with an old or empty disk catches up, how a keeper gets its ledger back,
 //! how edits that have left the logs are repaired, and how a read token is reached. An answer
 //! counts only if it echoes the question's nonce. Cost: the difference, found by digests.
+//!
+//! An edge has caught up once every member of its [quorum](super::quorum) has answered, but for
+//! those that are left out. No timer ends that wait. Members that are in doubt themselves answer
+//! too, or nobody would recover from a total power cut. But they do not vouch for each other: the
+//! answers must go back to an edge that is not in doubt, or else to every keeper in the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
+
 use super::{
-    Io, Parts,
+    Edge, Io, Parts,
+    identity::Identity,
+    ledger::Ledgers,
     links::Neighbours,
     message::{Answer, Ask, Message, Topic},
+    quorum::Absences,
     tuning::{RETRY_MS, SILENCE_MS},
 };
-use crate::{EdgeId, Millis, WireError};
+use crate::{EdgeId, Millis, Refusal, Response, Storage, WireError};
 
-/// Rounds of hellos, counted from the first live link, after which the rest are unreachable.
-/// Rounds and not time, so that a pause of this process proves nothing about the others.
+/// Rounds of hellos, counted from the first live link, for which it also waits for edges that are
+/// left out, in case they are back. Rounds and not time, since this process may be paused.
 const PATIENCE_ROUNDS: u32 = 5;
+/// The hops of an edge that is not in doubt, or has the state of one that is not.
+const WHOLE: u8 = u8::MAX;
+
+/// What the state of an edge that answers is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Credit {
+    /// It has the state of every edge within this many hops: 1 once all its members have answered,
+    /// 2 once all of theirs had answered them, and so on. Or else [`WHOLE`].
+    hops: u8,
+    /// It is the first edge in its seat, and has yet to catch up.
+    is_founding: bool,
+}
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -25,14 +47,23 @@ pub(super) struct CatchUp {
     requested: BTreeSet<EdgeId>,
     questions: u64,
     rounds: u32,
+    /// The shell says that no edge has had this seat before.
+    is_first: bool,
 }
 
 #[derive(Default)]
 struct Peer {
     open: Option<Question>,
     rests_until: Millis,
-    /// The number of the last question that it answered, and its lineage then.
-    answered: Option<(u64, u64)>,
+    answered: Option<Answered>,
+}
+
+/// What is kept of a peer's last answer.
+struct Answered {
+    question: u64,
+    lineage: u64,
+    credit: Credit,
+    absences: Option<Absences>,
 }
 
 struct Question {
@@ -57,13 +88,12 @@ impl CatchUp {
 
     /// If this edge has all that `peer` had at some time after `moment`: the peer's lineage then.
     pub fn heard_since(&self, peer: EdgeId, moment: u64) -> Option<u64> {
-        let (question, lineage) = self.peers.get(&peer)?.answered?;
-        (question > moment).then_some(lineage)
+        self.answered(peer).filter(|it| it.question > moment).map(|it| it.lineage)
     }
 
     /// Forgets every question and answer: there are other edges to ask now, about other things.
     pub fn begin_again(&mut self) {
-        *self = Self { questions: self.questions, ..Self::default() };
+        *self = Self { questions: self.questions, is_first: self.is_first, ..Self::default() };
     }
 
     /// An edge of another era answers. Its link is not alive yet, but it must not be given up on.
@@ -78,30 +108,87 @@ impl CatchUp {
         self.rounds == 1
     }
 
-    /// The reachable mates that have not answered, and the contacts of such subtrees.
+    fn answered(&self, edge: EdgeId) -> Option<&Answered> {
+        self.peers.get(&edge)?.answered.as_ref()
+    }
+
+    pub fn has_an_answer(&self) -> bool {
+        self.peers.values().any(|peer| peer.answered.is_some())
+    }
+
+    /// The reachable members that have not answered, and the contacts of such subtrees.
     fn unheard(&self, neighbours: &Neighbours, io: &Io) -> Vec<EdgeId> {
-        let mates = neighbours.mates.iter().filter(|&&mate| io.links.is_alive(mate, io.now));
-        let siblings = neighbours.siblings.iter().filter(|s| !self.any_answered(&s.edges));
-        let mut unheard: Vec<_> =
-            mates.copied().filter(|mate| !self.any_answered([mate])).collect();
-        unheard.extend(siblings.filter_map(|sibling| sibling.contact));
-        unheard
+        let is_unheard = |&edge: &EdgeId| self.answered(edge).is_none();
+        let siblings = neighbours.siblings.iter().filter(|it| it.edges.iter().all(is_unheard));
+        // Mates first: they bring the ledgers too.
+        let members = neighbours.mates.iter().chain(&neighbours.members).copied();
+        let members = members.filter(|&edge| io.links.is_alive(edge, io.now));
+        members.filter(is_unheard).chain(siblings.filter_map(|sibling| sibling.contact)).collect()
     }
 
-    fn any_answered<'a>(&self, edges: impl IntoIterator<Item = &'a EdgeId>) -> bool {
-        edges
-            .into_iter()
-            .any(|edge| self.peers.get(edge).is_some_and(|peer| peer.answered.is_some()))
+    /// What the mates that have answered were last told by this edge's predecessor.
+    pub fn absences(&self, neighbours: &Neighbours) -> impl Iterator<Item = &Absences> {
+        neighbours.mates.iter().filter_map(|&mate| self.answered(mate)?.absences.as_ref())
     }
 
-    /// Whether every reachable mate and sibling subtree has answered, and at least one edge.
-    pub fn is_complete(&self, neighbours: &Neighbours, io: &Io) -> bool {
-        let all_answered = neighbours.mates.iter().all(|mate| self.any_answered([mate]))
-            && neighbours.siblings.iter().all(|sibling| self.any_answered(&sibling.edges));
-        all_answered
-            || self.rounds >= PATIENCE_ROUNDS
-                && self.any_answered(self.peers.keys())
-                && self.unheard(neighbours, io).is_empty()
+    /// Whether it has had no predecessor, and so has lost nothing. A mate may know better: the
+    /// shell's word can come from a copy of the seat's first files.
+    fn is_founding(&self, neighbours: &Neighbours) -> bool {
+        self.is_first && self.absences(neighbours).next().is_none()
+    }
+
+    /// The members that neither a pact nor the latest absences leave out.
+    fn required(&self, neighbours: &Neighbours, ledgers: &Ledgers) -> Vec<EdgeId> {
+        let latest = self.absences(neighbours).max();
+        let is_left_out = |member: &EdgeId| {
+            ledgers.has_left_out(*member) || latest.is_some_and(|it| it.left_out.contains(member))
+        };
+        neighbours.members.iter().copied().filter(|member| !is_left_out(member)).collect()
+    }
+
+    /// The members that may hold more than this edge, and have not answered.
+    pub fn waits_for(&self, neighbours: &Neighbours, ledgers: &Ledgers) -> Vec<EdgeId> {
+        let mut required = self.required(neighbours, ledgers);
+        required.retain(|&it| self.answered(it).is_none() && !self.is_founding(neighbours));
+        required
+    }
+
+    /// What this edge's own answers are worth.
+    pub fn credit(
+        &self,
+        identity: &Identity,
+        neighbours: &Neighbours,
+        ledgers: &Ledgers,
+    ) -> Credit {
+        if !identity.catching_up || self.credits().any(|it| it.hops == WHOLE) {
+            return Credit { hops: WHOLE, is_founding: false };
+        }
+        let through = |member| self.answered(member).map_or(0, |it| it.credit.hops + 1);
+        let hops = self.required(neighbours, ledgers).into_iter().map(through).min().unwrap_or(0);
+        Credit { hops, is_founding: self.is_founding(neighbours) }
+    }
+
+    fn credits(&self) -> impl Iterator<Item = Credit> {
+        self.peers.values().flat_map(|peer| &peer.answered).map(|it| it.credit)
+    }
+
+    /// Whether the edge has caught up. One with no members never has: see [`Edge::found`].
+    pub fn is_complete(
+        &self,
+        identity: &Identity,
+        neighbours: &Neighbours,
+        ledgers: &Ledgers,
+        io: &Io,
+    ) -> bool {
+        let has_all = neighbours.members.iter().all(|&member| self.answered(member).is_some());
+        let has_enough = self.waits_for(neighbours, ledgers).is_empty()
+            && self.rounds >= PATIENCE_ROUNDS
+            && self.unheard(neighbours, io).is_empty();
+        // A new edge that hears only wiped ones may have been started late, in a cluster with data.
+        let Credit { hops, is_founding } = self.credit(identity, neighbours, ledgers);
+        let is_grounded =
+            hops >= neighbours.hops || is_founding && self.credits().any(|it| it.is_founding);
+        !neighbours.members.is_empty() && (has_all || has_enough) && is_grounded
     }
 
     pub fn has_deadlines(&self) -> bool {
@@ -110,11 +197,12 @@ impl CatchUp {
 
     pub fn poll(
         &mut self,
-        catching_up: bool,
+        identity: &Identity,
         neighbours: &Neighbours,
         parts: &mut Parts,
         io: &mut Io,
     ) {
+        let catching_up = identity.catching_up;
         for (&edge, peer) in &mut self.peers {
             let Some(question) = &mut peer.open else { continue };
             if io.links.is_receiving(edge, Topic::Answer) {
@@ -123,13 +211,24 @@ impl CatchUp {
                 (peer.open, peer.rests_until) = (None, io.now + RETRY_MS);
             } else if question.repeat_at <= io.now {
                 question.repeat_at = io.now + RETRY_MS;
-                ask(edge, question.nonce, parts, io);
+                ask(edge, question.nonce, catching_up, parts, io);
             }
         }
         let mut needed = if catching_up { self.unheard(neighbours, io) } else { Vec::new() };
-        needed.extend(parts.ledgers.awaited().filter(|&mate| io.links.is_alive(mate, io.now)));
-        // The first answer may be the whole state, and leaves little for the others to send.
-        let is_heavy = catching_up || !needed.is_empty();
+        let Credit { hops, is_founding } = self.credit(identity, neighbours, &parts.ledgers);
+        if hops < neighbours.hops && (hops > 0 || is_founding) {
+            // Those that have answered are all in doubt. Some may have heard from more edges since.
+            let is_short = |&edge: &EdgeId| {
+                self.answered(edge).is_some_and(|it| it.credit.hops < hops || is_founding)
+            };
+            let short = neighbours.members.iter().copied().filter(is_short);
+            needed.extend(short.filter(|&edge| io.links.is_alive(edge, io.now)));
+        }
+        let mut awaited =
+            parts.ledgers.awaited().filter(|&it| io.links.is_alive(it, io.now)).peekable();
+        // The first good answer may be the whole state, and leaves little for the others to send.
+        let is_heavy = hops == 0 || awaited.peek().is_some();
+        needed.extend(awaited);
         needed.extend(&self.requested);
         needed.sort_by_key(|edge| self.peers.get(edge).map_or(0, |peer| peer.rests_until));
         for edge in needed {
@@ -143,7 +242,7 @@ impl CatchUp {
                 let (number, nonce) = (self.questions, io.links.nonce());
                 let (repeat_at, expires) = (io.now + RETRY_MS, io.now + SILENCE_MS);
                 peer.open = Some(Question { number, nonce, repeat_at, expires });
-                ask(edge, nonce, parts, io);
+                ask(edge, nonce, catching_up, parts, io);
             }
         }
     }
@@ -163,21 +262,37 @@ impl CatchUp {
         parts.tree.hear(&answer.totals, io.disk);
         answer.ledgers.iter().for_each(|a| parts.ledgers.adopt(from, a, &mut parts.tree, io));
         parts.roll_call.on_answer(from, answer.roll_call, io.disk);
-        peer.answered = Some((question.number, answer.lineage));
-        let must_ask_again = parts.ledgers.awaited().any(|mate| mate == from);
+        for batch in &answer.carried {
+            parts.ledgers.take(batch, &batch.updates()?, Some(from), &mut parts.tree, io);
+        }
+        let &Answer { lineage, credit, .. } = answer;
+        let is_stuck =
+            credit.hops < WHOLE && peer.answered.as_ref().is_some_and(|it| it.credit == credit);
+        let absences = answer.absences.clone();
+        peer.answered = Some(Answered { question: question.number, lineage, credit, absences });
+        let must_ask_again = is_stuck || parts.ledgers.awaited().any(|mate| mate == from);
         peer.rests_until = io.now + if must_ask_again { RETRY_MS } else { RETRY_MS / 20 };
         Ok(())
     }
 }
 
-fn ask(peer: EdgeId, nonce: u64, parts: &mut Parts, io: &mut Io) {
+fn ask(peer: EdgeId, nonce: u64, is_catching_up: bool, parts: &mut Parts, io: &mut Io) {
     let (seen, totals) = (parts.edits.describe(), parts.tree.describe(peer));
     let (charter_digest, ledgers) = (parts.amendments.digest, parts.ledgers.ask(peer));
-    io.send(peer, Message::Ask(Ask { nonce, charter_digest, seen, totals, ledgers }));
+    io.send(
+        peer,
+        Message::Ask(Ask { nonce, is_catching_up, charter_digest, seen, totals, ledgers }),
+    );
 }
 
-/// Edges that are catching up answer too, so that a cluster recovers from a total power cut.
-pub(super) fn answer(from: EdgeId, ask: &Ask, lineage: u64, parts: &mut Parts, io: &mut Io) {
+pub(super) fn answer(
+    from: EdgeId,
+    ask: &Ask,
+    lineage: u64,
+    credit: Credit,
+    parts: &mut Parts,
+    io: &mut Io,
+) {
     if !io.links.is_sending(from, Topic::Answer) {
         parts.ledgers.show_all(&mut parts.tree);
         let answer = Answer {
@@ -188,7 +303,53 @@ pub(super) fn answer(from: EdgeId, ask: &Ask, lineage: u64, parts: &mut Parts, i
             totals: parts.tree.differences(&ask.totals),
             roll_call: parts.roll_call.stage(),
             ledgers: parts.ledgers.answer(from, &ask.ledgers, &mut parts.tree, io),
+            credit,
+            absences: parts.quorum.absences_of(from),
+            carried: match ask.is_catching_up {
+                true => parts.ledgers.carried_for(from, io),
+                false => Vec::new(),
+            },
         };
         io.links.send_totals(from, Message::Answer(answer));
+    }
+}
+
+impl Edge {
+    /// Tells an edge in doubt that no edge before it has had anything that it lacks. If it is alone
+    /// it then serves what is on its disk, and otherwise it waits for no edge that is silent.
+    ///
+    /// Nothing on a doubtful disk shows that, or even that the cluster has not grown since. So the
+    /// shell must know it from elsewhere. A commit must follow.
+    pub fn found(&mut self, now: Millis, disk: &mut dyn Storage) {
+        self.catch_up.is_first = self.identity.catching_up && !self.is_unfounded();
+        if self.is_unfounded() {
+            let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
+            self.parts.edits.set_alone(true, io.disk);
+            self.parts.ledgers.set_alone(true, &mut self.parts.tree, io);
+            self.give_up_catching_up(disk);
+        }
+    }
+
+    /// Whether it is catching up, under a layout in which it is alone.
+    pub fn is_unfounded(&self) -> bool {
+        self.identity.catching_up && self.charter().layout.is_alone(self.identity.seat)
+    }
+
+    /// An operator's word that the edges that it waits for will not come back with more.
+    pub(super) fn stop_waiting(&mut self, disk: &mut dyn Storage) -> Result<Response, Refusal> {
+        if self.identity.catching_up {
+            if self.is_unfounded() || !self.catch_up.has_an_answer() {
+                return Err(Refusal::Unanswered);
+            }
+            *self.counts.events.entry("waits_stopped").or_default() += 1;
+            self.give_up_catching_up(disk);
+        }
+        Ok(Response::Amended(self.testify().into()))
+    }
+
+    fn give_up_catching_up(&mut self, disk: &mut dyn Storage) {
+        self.identity.catching_up = false;
+        self.identity.save(disk);
+        self.parts.refresh();
     }
 }

@@ -55,7 +55,8 @@ impl Identity {
             stream: Stream { number: 0, home: LedgerId(0), mark: Mark::default() },
             resting: VecDeque::new(),
             writers: 0,
-            catching_up: !charter.layout.is_alone(seat),
+            // Even if the charter says that it is alone: the charter may be as old as the disk.
+            catching_up: true,
             may_vote: false,
         };
         let stored = disk.get(&Space::Edge.key(&[])).map(|record| stored::decode::<Self>(&record));

@@ -5,13 +5,16 @@ use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    catch_up::Credit,
     ledger::{FoldedAnswer, FoldedAsk, Holding, Offered, Word},
     lineages::Lineages,
     links::Session,
+    outage::Progress,
+    quorum::Absences,
     roll_call::CallStage,
     tree::{Buckets, Entries, Node, Report, Watch},
 };
-use crate::Charter;
+use crate::{Charter, batch::Batch};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Envelope {
@@ -78,6 +81,14 @@ pub(super) enum Message {
     },
     /// "I have come this far."
     RollCall(CallStage),
+
+    /// "I have left out these members. Note that, once you have these edits."
+    Absences(Absences, DotSet),
+    /// "These are the absences that I hold for you."
+    Noted(Absences),
+
+    /// "My disk has failed. Say hello, so that I can tell whether I am behind."
+    WantHello,
 }
 
 /// The heartbeat of a link.
@@ -94,11 +105,13 @@ pub(super) struct Hello {
     pub totals_digest: Option<u64>,
     pub watches: Vec<Watch>,
     pub roll_call: CallStage,
+    pub progress: Progress,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Ask {
     pub nonce: u64,
+    pub is_catching_up: bool,
     pub charter_digest: u64,
     pub seen: DotSet,
     pub totals: Vec<(Node, Buckets)>,
@@ -115,6 +128,11 @@ pub(super) struct Answer {
     pub totals: Vec<(Node, Entries)>,
     pub ledgers: Vec<FoldedAnswer>,
     pub roll_call: CallStage,
+    pub credit: Credit,
+    /// What the asker's predecessor last told the sender.
+    pub absences: Option<Absences>,
+    /// If the asker is catching up, the batches that the sender carries for its ledgers.
+    pub carried: Vec<Batch>,
 }
 
 /// The edits that an asker lacks.
@@ -154,9 +172,11 @@ impl Message {
             Self::Report(_) | Self::Totals(_) | Self::Carried(..) => Some(Topic::Totals),
             Self::Answer(_) => Some(Topic::Answer),
             Self::Charter(_) => Some(Topic::Charter),
-            Self::News(_) | Self::Want(_) | Self::Ask(_) | Self::Lineages { .. } => {
-                Some(Topic::Lists)
-            }
+            Self::News(_)
+            | Self::Want(_)
+            | Self::Ask(_)
+            | Self::Lineages { .. }
+            | Self::Absences(..) => Some(Topic::Lists),
             _ => None,
         }
     }

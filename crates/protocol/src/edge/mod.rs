@@ -15,7 +15,9 @@ mod ledger;
 mod lineages;
 mod links;
 mod message;
+mod outage;
 mod parts;
+mod quorum;
 mod read_token;
 mod request;
 mod restoring;
@@ -42,7 +44,9 @@ use ledger::Ledgers;
 pub use ledger::{Doubts, StoredForm, StoredRun, stored_runs};
 use links::{Links, Neighbours};
 use message::{Answer, Envelope, Hello, Message};
+pub use outage::Outage;
 use parts::Parts;
+use quorum::Quorum;
 pub use read_token::ReadToken;
 pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stamp, Write};
 pub use restoring::{copy_ledger, prepare_restored};
@@ -75,6 +79,7 @@ pub struct Edge {
     catch_up: CatchUp,
     early: Early,
     lag: Lag,
+    outage: Outage,
     clients: Clients,
     heirs: Heirs,
     tuning: Tuning,
@@ -151,21 +156,17 @@ impl Edge {
         let (mut links, mut counts) =
             (Links::new(run, stored.era(), tuning.piece_bytes), Counts::default());
         let vocabulary = Arc::new(stored.versions.vocabulary());
-        let edits = Edits::open(
-            &amendments.version.app,
-            &vocabulary,
-            run,
-            layout.is_alone(id),
-            tuning,
-            disk,
-        )?;
+        let is_alone = layout.is_alone(id) && !identity.catching_up;
+        let edits = Edits::open(&amendments.version.app, &vocabulary, run, is_alone, tuning, disk)?;
         let mut tree = Tree::open(&vocabulary, &layout, id, tuning, secret, disk)?;
         let neighbours = Neighbours::new(&layout, &tree.shape, id);
         let io = &mut Io { now, disk, links: &mut links, counts: &mut counts };
-        let mut ledgers = Ledgers::open(id, layout, vouched, tuning, &mut tree, io)?;
+        let mut ledgers = Ledgers::open(id, layout, vouched, is_alone, tuning, &mut tree, io)?;
         ledgers.honour(&stored.seals, &mut tree, io);
         let roll_call = RollCall::open(&identity, stored.seating(), io.disk)?;
-        let parts = Parts::new(amendments, edits, ledgers, tree, roll_call, tuning, now);
+        let mut quorum = Quorum::open(vouched, io.disk)?;
+        quorum.set_members(&neighbours);
+        let parts = Parts::new(amendments, edits, ledgers, tree, (roll_call, quorum), tuning, now);
         let mut edge = Self {
             identity,
             parts,
@@ -175,6 +176,7 @@ impl Edge {
             catch_up: CatchUp::default(),
             early: Early::default(),
             lag: Lag::new(now),
+            outage: Outage::default(),
             clients: Clients::default(),
             heirs: Heirs::default(),
             tuning,
@@ -205,6 +207,7 @@ impl Edge {
             _ if self.is_replaced() => Some(Err(Refusal::Departed)),
             Request::Amend(charter) => Some(self.take_amendment(charter, now, disk)),
             &Request::Seal { ledger, anyway } => Some(self.seal(ledger, anyway, now, disk)),
+            Request::StopWaiting => Some(self.stop_waiting(disk)),
             _ => self.is_retired().then_some(Err(Refusal::Departed)),
         };
         if let Some(response) = response {
@@ -230,6 +233,12 @@ impl Edge {
                 true => &mut self.counts.batch_bytes_in,
                 false => &mut self.counts.gossip_bytes_in,
             } += message.len() as u64;
+            if let Message::Hello(hello) = &envelope.message {
+                self.note_progress(from, hello);
+            }
+            if self.outage.is_on() {
+                return Ok(());
+            }
             if !self.understands(&envelope) && !matches!(envelope.message, Message::Hello(_)) {
                 self.early.keep(self.links.era(), from, message.clone(), now);
             }
@@ -256,10 +265,17 @@ impl Edge {
         from: EdgeId,
         envelope: Envelope,
     ) -> Result<(), WireError> {
+        if let Message::WantHello = envelope.message {
+            // Its sender takes nothing, so it must go on counting as silent.
+            self.say_hello(from, false, now);
+            return Ok(());
+        }
         let is_new_session = self.links.hear(from, envelope.run, now);
         self.lag.note_message(from, is_new_session, now);
         if is_new_session {
             self.parts.ledgers.on_new_session(from, now);
+            self.parts.edits.on_new_session(from);
+            self.parts.quorum.on_new_session(from);
         }
         if let Message::Answer(Answer { charter: Some(charter), .. }) = &envelope.message {
             self.amend(charter, now, disk);
@@ -273,7 +289,7 @@ impl Edge {
             return Ok(());
         }
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
-        let Parts { amendments, edits, ledgers, tree, roll_call, .. } = &mut self.parts;
+        let Parts { amendments, edits, ledgers, tree, roll_call, quorum, .. } = &mut self.parts;
         match message {
             Message::Hello(hello) => {
                 let is_first = io.links.hear_hello(from, &hello, now);
@@ -315,8 +331,14 @@ impl Edge {
             Message::Totals(totals) => tree.hear(&totals, io.disk),
             Message::Carried(node, sums) => tree.hear_carried(node, &sums, io.disk),
             Message::Ask(ask) => {
-                catch_up::answer(from, &ask, self.identity.lineage(), &mut self.parts, io)
+                let credit = self.catch_up.credit(&self.identity, &self.neighbours, ledgers);
+                catch_up::answer(from, &ask, self.identity.lineage(), credit, &mut self.parts, io)
             }
+            Message::Absences(absences, before) => {
+                quorum.on_absences(from, absences, (&before, edits.seen()), io)
+            }
+            Message::Noted(absences) => quorum.on_noted(from, absences, &self.neighbours, io),
+            Message::WantHello => {}
             Message::Answer(answer) => {
                 self.catch_up.on_answer(from, &answer, &mut self.parts, io)?
             }
@@ -340,6 +362,7 @@ impl Edge {
     }
 
     fn say_hello(&mut self, to: EdgeId, needs_you: bool, now: Millis) {
+        let progress = self.progress();
         let tree = &mut self.parts.tree;
         let reporters = self.neighbours.reporters(&tree.shape, &self.links, now);
         let nodes: Vec<_> =
@@ -356,6 +379,7 @@ impl Edge {
                 .into_iter()
                 .map(|node| self.reports.watch(node, session, tree))
                 .collect(),
+            progress,
         };
         self.links.send(to, Message::Hello(hello), now);
     }
@@ -372,6 +396,9 @@ impl Edge {
 
     /// Does what is due, and returns what the shell must do after it has committed.
     pub fn flush(&mut self, now: Millis, disk: &mut dyn Storage) -> Vec<Output> {
+        if self.outage.is_on() {
+            return self.flush_in_outage(now, disk);
+        }
         self.lag.note_delay(now.saturating_sub(self.next_timer), now);
         for (from, message) in self.early.take(self.links.era(), now) {
             self.handle_message(now, disk, from, message);
@@ -382,6 +409,8 @@ impl Edge {
             self.say_hellos(now);
         }
         self.regain_vote(now, disk);
+        self.mind_outage(now);
+        let has_missed_writes = self.is_behind();
         let is_retired = self.is_retired();
         let Self { identity, parts, neighbours, catch_up, clients, .. } = self;
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
@@ -392,14 +421,21 @@ impl Edge {
             }
             parts.on_round(io.disk);
         }
-        if identity.catching_up && catch_up.is_complete(neighbours, io) {
+        if identity.catching_up && catch_up.is_complete(identity, neighbours, &parts.ledgers, io) {
             identity.catching_up = false;
             parts.refresh();
             identity.save(io.disk);
         }
+        if !identity.catching_up {
+            parts.quorum.resume(catch_up.absences(neighbours), io);
+        }
+        if is_new_round && !is_retired {
+            parts.quorum.on_round(neighbours, parts.edits.seen(), io);
+        }
         clients.poll(parts, io);
         parts.ledgers.poll(identity.catching_up, &mut parts.tree, io);
-        if !identity.catching_up && !is_retired {
+        // The first answer brings the edits in bulk. After it, the wait for the rest may be long.
+        if (!identity.catching_up || catch_up.has_an_answer()) && !is_retired {
             parts.edits.fetch(io);
         }
         parts.edits.poll(neighbours, io);
@@ -411,12 +447,13 @@ impl Edge {
 
         let is_cut_off = self.opened_at + SILENCE_MS <= now && io.links.alive(now).next().is_none();
         self.lag.poll(parts.edits.seen(), io.links, now);
-        let footing = Footing { is_cut_off, is_behind: self.lag.is_behind(now) };
+        let footing =
+            Footing { is_cut_off, is_behind: has_missed_writes || self.lag.is_behind(now) };
         let replies = clients.answer(footing, identity, catch_up, parts, io);
         if !is_retired {
             let Parts { roll_call, ledgers, .. } = parts;
             roll_call.poll(identity.catching_up, neighbours, ledgers, catch_up, io);
-            catch_up.poll(identity.catching_up, neighbours, parts, io);
+            catch_up.poll(identity, neighbours, parts, io);
         }
         parts.save_shown(io.disk);
         let (taken, safe) = parts.ledgers.progress();
@@ -511,6 +548,11 @@ impl Edge {
         Status {
             id: self.identity.seat,
             catching_up: self.identity.catching_up,
+            waits_for: match self.identity.catching_up {
+                true => self.catch_up.waits_for(&self.neighbours, &self.parts.ledgers),
+                false => Vec::new(),
+            },
+            is_behind: self.is_behind(),
             links: links.into_iter().map(|edge| (edge, self.links.is_alive(edge, now))).collect(),
             carried_batches: batches - ledgers.iter().map(|l| l.unfolded_batches).sum::<usize>(),
             stray_batches: self.parts.ledgers.stray_count(),

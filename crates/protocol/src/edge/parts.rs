@@ -6,13 +6,14 @@
 //!
 //! The edge's own readers see the tree's root. Devices see only the part of it that is safe.
 
-use driftwood_lattice::Level;
+use driftwood_lattice::{DotSet, Level};
 
 use super::{
     Millis, Output, Tuning,
     amendments::Amendments,
     edits::Edits,
     ledger::Ledgers,
+    quorum::Quorum,
     roll_call::RollCall,
     tree::{SlotSet, Tree},
     tuning::SHOW_MS,
@@ -28,6 +29,7 @@ pub(super) struct Parts {
     pub ledgers: Ledgers,
     pub tree: Tree,
     pub roll_call: RollCall,
+    pub quorum: Quorum,
     /// Where the tree is ahead of the latest replica.
     unread: SlotSet,
     /// Where the tree is ahead of the safe replica, by batches that only this disk has.
@@ -46,7 +48,7 @@ impl Parts {
         edits: Edits,
         ledgers: Ledgers,
         tree: Tree,
-        roll_call: RollCall,
+        (roll_call, quorum): (RollCall, Quorum),
         tuning: Tuning,
         now: Millis,
     ) -> Self {
@@ -57,6 +59,7 @@ impl Parts {
             ledgers,
             tree,
             roll_call,
+            quorum,
             unread,
             withheld: SlotSet::default(),
             prompt_cells,
@@ -67,6 +70,12 @@ impl Parts {
         };
         parts.step(now);
         parts
+    }
+
+    /// Whether this edge would get `dots` back before it answered, if it lost its disk now.
+    pub fn would_recover(&self, dots: &DotSet) -> bool {
+        let counts = |peer| self.quorum.counts_on(peer) && !self.ledgers.has_left_out(peer);
+        self.edits.is_copied_to(dots, counts)
     }
 
     /// Has the next step show everything.

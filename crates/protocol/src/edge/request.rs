@@ -53,6 +53,9 @@ pub enum Request {
     /// What a sealed ledger of this edge's has been handed, by the writers after this one.
     /// Answered by [`Response::Doubts`].
     Doubts(LedgerId, Option<WriterId>),
+    /// Ends catching up without the edges that it waits for. The shell must know that an
+    /// administrator asks. Answered by [`Response::Amended`].
+    StopWaiting,
     /// Merges a charter into the edge's. The shell must know that the caller is an administrator.
     /// Answered by [`Response::Amended`].
     Amend(Box<Charter>),

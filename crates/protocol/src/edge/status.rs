@@ -11,6 +11,10 @@ pub struct Status {
     pub id: EdgeId,
     /// Whether it still has to hear from others before it answers reads.
     pub catching_up: bool,
+    /// Those that it has to hear from, and has not.
+    pub waits_for: Vec<EdgeId>,
+    /// Whether it knows that it missed writes while its disk had failed.
+    pub is_behind: bool,
     /// The edges that it gossips with, and whether each answers.
     pub links: Vec<(EdgeId, bool)>,
     /// The ledgers that it keeps.

@@ -68,7 +68,12 @@ impl Cluster {
         let start =
             Start { vouched: false, entropy: self.starts * 0x9e37_79b9_7f4a_7c15_f39c_c061 };
         let (layout, mut disk) = (Layout::for_edges(size), MemoryStorage::default());
-        (Edge::open(app, layout, EdgeId(seat), start, &mut disk, self.now_ms).unwrap(), disk)
+        let mut edge =
+            Edge::open(app, layout, EdgeId(seat), start, &mut disk, self.now_ms).unwrap();
+        if size == 1 {
+            edge.found(self.now_ms, &mut disk);
+        }
+        (edge, disk)
     }
 
     pub fn run(&mut self, duration_ms: u64) {

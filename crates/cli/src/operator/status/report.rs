@@ -22,6 +22,11 @@ pub fn text(survey: &ClusterStatus, shows_all: bool) -> String {
         ledgers.sort_by_key(|(_, it)| (it.destroyed.is_empty(), it.copies, it.folding));
     }
     let lines = ledgers.iter().map(|&(id, ledger)| ledger_line(id, ledger)).collect();
+    let statuses = survey.edges.iter().flat_map(|edge| &edge.status);
+    let for_edges =
+        statuses.filter_map(|it| Some(format!("Edge {}: {}", it.edge, it.advice.as_ref()?)));
+    let for_ledgers =
+        ledgers.iter().filter_map(|(id, it)| Some(format!("Ledger {id}: {}", it.advice.as_ref()?)));
     let sections = [
         Some(summary(survey)),
         abridged(
@@ -35,7 +40,8 @@ pub fn text(survey: &ClusterStatus, shows_all: bool) -> String {
             shows_all,
         ),
         (!survey.digests.is_empty()).then(|| digests_table(&survey.digests)),
-        advice(&ledgers),
+        advice("edge", for_edges),
+        advice("ledger", for_ledgers),
         strays(survey),
         unapplied_files(survey),
         delayed_resets(survey),
@@ -104,14 +110,12 @@ fn delayed_resets(survey: &ClusterStatus) -> Option<String> {
     })
 }
 
-/// What to do about the first few of `ledgers` that need anything.
-fn advice(ledgers: &[(u16, &LedgerReport)]) -> Option<String> {
-    let lines =
-        ledgers.iter().filter_map(|(id, it)| Some(format!("Ledger {id}: {}", it.advice.as_ref()?)));
+/// The first few of `lines`, each of which is about one `noun`.
+fn advice(noun: &str, lines: impl Iterator<Item = String>) -> Option<String> {
     let mut lines = Vec::from_iter(lines);
     if lines.len() > ADVICE_MAX {
         let more = lines.split_off(ADVICE_MAX).len();
-        lines.push(format!("--json has advice for {} more.", counted(more, "ledger")));
+        lines.push(format!("--json has advice for {} more.", counted(more, noun)));
     }
     (!lines.is_empty()).then(|| lines.join("\n"))
 }

@@ -11,6 +11,8 @@ use crate::{
 
 /// A cut-off edge that says nothing for this long has refused. Slowness is not judged.
 const SILENCE_MAX_US: u64 = 20_000_000;
+/// An edge notices that its disk has room within 8 s, and then needs a few more to catch up.
+const BEHIND_MAX_US: u64 = 15_000_000;
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     let timeline = &case.timeline;
@@ -66,9 +68,11 @@ fn edge_may_fail(case: &Case, entry: usize, failure: &Failure) -> bool {
         ("unavailable", _) if timeline.is_retiring(*at, during_us.end) => true,
         ("disk_full" | "unavailable", Event::Write { .. }) => may_be_full(timeline, entry),
         ("catching_up", Event::Read { query, .. }) => {
-            !query.stale && may_be_in_doubt(timeline, entry)
+            !query.stale && (may_be_in_doubt(timeline, entry) || may_be_behind(timeline, entry))
         }
-        ("catching_up", Event::StreamRefused { .. }) => may_be_in_doubt(timeline, entry),
+        ("catching_up", Event::StreamRefused { .. }) => {
+            may_be_in_doubt(timeline, entry) || may_be_behind(timeline, entry)
+        }
         ("behind" | "conflict", Event::StreamRefused { resumes, .. }) => *resumes,
         ("catching_up", _) => {
             any_op(|op| matches!(op.action, Action::Delete | Action::Update(..)))
@@ -101,6 +105,13 @@ fn may_be_full(timeline: &Timeline, entry: usize) -> bool {
     let is_write = |event: &Event| matches!(event, Event::Write { answer: Ok(_), .. });
     let ever = || timeline.suffers(timeline[entry].at, 0..timeline[entry].during_us.end);
     faults_since(timeline, entry, is_write).unwrap_or_else(ever).contains(&FaultKind::FullDisk)
+}
+
+/// Whether the edge may have missed writes for a full disk, and not have fetched them yet.
+fn may_be_behind(timeline: &Timeline, entry: usize) -> bool {
+    let Entry { at, during_us, .. } = &timeline[entry];
+    let lately = during_us.start.saturating_sub(BEHIND_MAX_US)..during_us.end;
+    may_be_full(timeline, entry) || timeline.suffers(*at, lately).contains(&FaultKind::FullDisk)
 }
 
 /// Whether the edge is new, or has lost its witness or its disk since it last answered a read.

@@ -21,6 +21,8 @@ use crate::audit::{
 
 /// The promise.
 const AGREEMENT_US: u64 = 60_000_000;
+/// An edge that can catch up by itself has done so by then.
+const OPERATOR_US: u64 = 10_000_000;
 const SILENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(500);
 
@@ -59,6 +61,9 @@ pub(super) fn settle(
         }
         history.pop();
         drop(history);
+        if run.log.now_us() - healed_us >= OPERATOR_US {
+            run.cluster.give_up_the_destroyed().unwrap_or_else(|why| eprintln!("{why}"));
+        }
         thread::sleep(PAUSE * (1 + (run.log.now_us() - healed_us) / 5_000_000) as u32);
     }
 }

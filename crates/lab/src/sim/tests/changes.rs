@@ -29,7 +29,7 @@ fn fixed_seeds_change_the_layout_amid_faults_and_keep_every_promise() {
     }
 }
 
-fn more(name: &str, count: usize) -> Goal {
+pub(super) fn more(name: &str, count: usize) -> Goal {
     let newcomer = |number| {
         let residence = Residence { client: format!("{name} {number}"), ..Residence::default() };
         Newcomer { residence, domain: name.into() }
@@ -82,6 +82,8 @@ fn an_elector_that_lost_its_disk_has_no_vote_until_both_others_have_answered() -
     let routes = cut_off_a(&mut world);
     world.wipe(B);
     world.appoint_beside(C, more("east", 3));
+    world.run_for(5000)?;
+    world.ask(B, Request::StopWaiting)??;
     world.run_for(15_000)?;
     assert!(!world.status(B).catching_up);
     assert_eq!(world.layout.version(), 0);

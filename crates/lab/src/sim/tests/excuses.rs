@@ -66,6 +66,8 @@ fn an_edge_that_drops_the_last_copy_itself_is_not_excused_by_any_number_of_lost_
 {
     let (mut world, routes) = with_writes_on_a_pair()?;
     [A, C, D].into_iter().for_each(|edge| world.wipe(edge));
+    // Otherwise the loss is found before the verdict, as soon as A has caught up.
+    world.node(A).safe_edits.clear();
     world.kill(B);
     let node = world.node(B);
     node.disk.delete_prefix(&[]);

@@ -1,5 +1,6 @@
 //! A fixed set of seeds, every seed that ever failed, and the histories that random search misses.
 
+mod catching_up;
 mod changes;
 mod confirmed;
 mod counts;
@@ -56,9 +57,12 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "batches_early",
         "batches_sent_to_stand_in",
         "catch_ups_checked",
+        "full_disks_found_behind",
         "ledgers_adopted",
+        "members_taken_back",
         "parcels_received",
         "read_tokens_reached",
+        "safe_edits_recovered",
         "safe_writes_checked",
         "tables_checkpointed",
         "tables_sent_whole",
@@ -268,7 +272,9 @@ fn an_old_disk_that_folded_more_than_its_mate_still_gets_the_rest_from_it() -> R
     world.stop_holding((B, C));
     world.hold((B, C));
     world.hand_over_a_probe(1, B)?;
-    world.run_for(20)?;
+    while world.status(B).ledgers[0].unfolded_batches < 2 {
+        world.run_for(1)?;
+    }
     let second = world.stop_holding((B, C));
     world.network.cut(&[(B, C)]);
     second.into_iter().for_each(|it| world.after(1, Event::Message((B, C), it)));
@@ -579,7 +585,8 @@ fn the_edges_agree_on_the_totals_of_a_ledger_whose_keepers_are_all_gone() -> Res
 }
 
 #[test]
-fn a_wiped_edge_does_not_answer_until_some_edge_has_answered_it() -> Result<()> {
+fn a_wiped_edge_does_not_answer_until_every_edge_that_may_hold_more_has_answered_it() -> Result<()>
+{
     let mut world = settled(5)?;
     let routes = world.isolate(B);
     world.wipe(B);
@@ -591,7 +598,10 @@ fn a_wiped_edge_does_not_answer_until_some_edge_has_answered_it() -> Result<()> 
     assert!(world.status(B).catching_up, "a restart ended it");
     world.network.mend(&routes);
     world.run_for(8000)?;
-    assert!(!world.status(B).catching_up, "a dead mate blocks it");
+    assert_eq!(world.status(B).waits_for, [A], "it fell silent while B was cut off");
+    world.undo_everything();
+    world.run_for(3000)?;
+    assert!(!world.status(B).catching_up);
     Ok(())
 }
 

@@ -77,7 +77,10 @@ impl Clients {
                 let doubts = parts.ledgers.doubts(ledger, after, &mut parts.tree, io);
                 Ok(Open::Settled(doubts.map(Response::Doubts)))
             }
-            Request::Amend(_) | Request::Seal { .. } | Request::Under(..) => {
+            Request::Amend(_)
+            | Request::Seal { .. }
+            | Request::StopWaiting
+            | Request::Under(..) => {
                 unreachable!("the edge takes these itself")
             }
             Request::Reach(_) if identity.catching_up => Err(Refusal::CatchingUp),

@@ -31,8 +31,8 @@ pub(super) enum Commit {
 pub(super) struct OpenWrite {
     pub delivery: Option<Delivery>,
     wanted: Durability,
-    /// Its own, and those that it rests on.
     dots: DotSet,
+    rests_on: DotSet,
     /// What a read must have reached to reflect it. An edge that only carries it may not have.
     seen: DotSet,
     levels: BTreeMap<Cell, u64>,
@@ -161,8 +161,7 @@ impl OpenWrite {
         }
         let edit = stamp.edit.as_ref().map(|bytes| parts.edits.decode(bytes)).transpose()?;
         let updates = stamp.batch.as_ref().map(Batch::updates).transpose()?.unwrap_or_default();
-        let mut dots = stamp.rests_on;
-        edit.iter().for_each(|edit| _ = dots.merge(edit.seen()));
+        let dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();
         if let Some((edit, bytes)) = edit.zip(stamp.edit) {
             parts.edits.commit(edit, &bytes, io.disk);
         }
@@ -170,13 +169,17 @@ impl OpenWrite {
             .batch
             .map(|batch| Delivery::start(batch, &updates, Reflection::Counts, parts, io));
         let batches_before = if delivery.is_some() { parts.ledgers.progress().0 } else { 0 };
-        Ok(Self { delivery, wanted, dots, seen: stamp.seen, levels: stamp.levels, batches_before })
+        let Stamp { rests_on, seen, levels, .. } = stamp;
+        Ok(Self { delivery, wanted, dots, rests_on, seen, levels, batches_before })
     }
 
     fn durability(&self, parts: &Parts) -> Durability {
         let are_batches_safe = self.batches_before <= parts.ledgers.progress().1
             && self.delivery.iter().all(|delivery| delivery.receipt(&parts.ledgers).safe);
-        match parts.edits.is_safe(&self.dots) && are_batches_safe {
+        let are_edits_safe = parts.edits.is_safe(&self.dots)
+            && parts.edits.is_safe(&self.rests_on)
+            && parts.would_recover(&self.dots);
+        match are_edits_safe && are_batches_safe {
             true => Durability::Safe,
             false => Durability::Saved,
         }

@@ -46,6 +46,8 @@ pub(super) struct Edits {
     pub news: News,
     digest: Option<u64>,
     sources: BTreeMap<EdgeId, Source>,
+    /// What each peer has said, in this session, that it has on disk.
+    copies: BTreeMap<EdgeId, DotSet>,
 }
 
 /// Edits that have their dots, and are merged nowhere yet.
@@ -99,6 +101,7 @@ impl Edits {
             news: News::default(),
             digest: None,
             sources: BTreeMap::new(),
+            copies: BTreeMap::new(),
         };
         edits.upgrade(app, vocabulary.clone());
         Ok(edits)
@@ -127,6 +130,19 @@ impl Edits {
 
     pub fn is_safe(&self, dots: &DotSet) -> bool {
         self.safe.catalog().seen().covers(dots)
+    }
+
+    /// Whether some peer that `counts` has `dots` on disk, or there is none to wait for.
+    pub fn is_copied_to(&self, dots: &DotSet, counts: impl Fn(EdgeId) -> bool) -> bool {
+        let mut copies = self.copies.iter();
+        self.is_alone
+            || dots.is_empty()
+            || copies.any(|(&peer, it)| it.covers(dots) && counts(peer))
+    }
+
+    /// A peer has started again, perhaps without its disk.
+    pub fn on_new_session(&mut self, peer: EdgeId) {
+        self.copies.remove(&peer);
     }
 
     pub fn lone_count(&self) -> usize {
@@ -222,6 +238,9 @@ impl Edits {
         let differs = digest != self.digest();
         let differed =
             std::mem::replace(&mut self.sources.entry(from).or_default().differed, differs);
+        if !differs {
+            self.copies.insert(from, self.seen().clone());
+        }
         if differs && (differed || is_first) {
             io.send(from, Message::News(self.seen().clone()));
         } else if !differs && !self.lone.is_empty() {
@@ -231,6 +250,7 @@ impl Edits {
 
     pub fn on_news(&mut self, from: EdgeId, dots: &DotSet, io: &mut Io) {
         self.confirm(dots, io.disk);
+        self.copies.entry(from).or_default().merge(dots);
         let lacking = dots.difference(self.seen());
         self.sources.entry(from).or_default().has.merge(&lacking);
     }
@@ -272,6 +292,7 @@ impl Edits {
 
     fn on_edit(&mut self, from: EdgeId, origin: Origin, edit: &Catalog, bytes: &[u8], io: &mut Io) {
         self.confirm(edit.seen(), io.disk);
+        self.copies.entry(from).or_default().merge(edit.seen());
         self.note_news(Some(from), edit);
         self.merge_safe(origin, edit, bytes, io.disk);
     }

@@ -61,6 +61,8 @@ const STRAYS_MAX: usize = 1024;
 pub(super) struct Ledgers {
     me: EdgeId,
     layout: Layout,
+    /// The layout has no other keeper, and is known not to be an old one. Then saved is safe.
+    is_alone: bool,
     tuning: Tuning,
     books: BTreeMap<LedgerId, Book>,
     pile: Pile,
@@ -87,6 +89,7 @@ impl Ledgers {
         me: EdgeId,
         layout: Layout,
         vouched: bool,
+        is_alone: bool,
         tuning: Tuning,
         tree: &mut Tree,
         io: &mut Io,
@@ -107,6 +110,7 @@ impl Ledgers {
         let mut ledgers = Self {
             me,
             layout,
+            is_alone,
             tuning,
             books,
             pile,
@@ -183,7 +187,7 @@ impl Ledgers {
         let applied = self.books.get(&id.ledger).map(|book| book.applied(id.writer).seq);
         let counted_from = applied.filter(|&mark| id.after <= mark);
         if is_new {
-            let is_lone = from.is_none() && !self.layout.is_alone(self.me);
+            let is_lone = from.is_none() && !self.is_alone;
             let mates = self.books.get(&id.ledger).map(|book| &book.mates);
             let is_alone = mates.is_some_and(|m| m.iter().all(|&m| !io.links.is_alive(m, io.now)));
             let stand_in_at = io.now + if is_alone { 0 } else { DETOUR_MS };
@@ -262,6 +266,10 @@ impl Ledgers {
     fn fold(&mut self, ledger: LedgerId, writer: WriterId, tree: &mut Tree, io: &mut Io) {
         let Some(book) = self.books.get_mut(&ledger) else { return };
         let mates = book.mates.clone();
+        // It may have mates that it has not heard of, which have folded other batches.
+        if self.layout.is_alone(self.me) && !self.is_alone {
+            return;
+        }
         for id in book.fold(writer, &mut self.pile, &mut tree.cells, io) {
             self.cancel(id, mates.iter().copied());
         }
@@ -315,6 +323,18 @@ impl Ledgers {
 
     pub fn take_answers(&mut self) -> Vec<(BatchId, Standing)> {
         std::mem::take(&mut self.answers)
+    }
+
+    /// Whether a pact that this keeper is in, or is about to inherit, leaves out `edge`.
+    pub fn has_left_out(&self, edge: EdgeId) -> bool {
+        self.books.values().any(|book| book.has_left_out(edge))
+    }
+
+    /// The batches that this edge carries for the ledgers of `keeper`.
+    pub fn carried_for(&self, keeper: EdgeId, io: &mut Io) -> Vec<Batch> {
+        let ledgers = self.layout.ledgers_of(keeper).filter(|&ledger| !self.keeps(ledger));
+        let ids = ledgers.flat_map(|ledger| self.pile.of_ledger(ledger));
+        ids.filter_map(|id| Pile::load(id, io.disk)).collect()
     }
 
     /// The mates whose folded state some book still has to cover.

@@ -22,7 +22,14 @@ use crate::{
 impl Ledgers {
     /// Gives up and takes on ledgers, and asks about every batch afresh. The tree has its new shape,
     /// and has saved what was on disk only in the books that go.
-    pub fn rearrange(&mut self, layout: &Layout, is_in_doubt: bool, tree: &mut Tree, io: &mut Io) {
+    pub fn rearrange(
+        &mut self,
+        layout: &Layout,
+        is_in_doubt: bool,
+        is_alone: bool,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
         self.layout = layout.clone();
         let kept = BTreeSet::from_iter(layout.ledgers_of(self.me));
         let given_up = self.books.extract_if(.., |ledger, _| !kept.contains(ledger));
@@ -41,8 +48,14 @@ impl Ledgers {
         self.couriers.clear();
         self.offers.clear();
         self.carried_sums.clear();
+        self.set_alone(is_alone, tree, io);
+    }
+
+    /// Says whether saved is safe from now on, and asks about every batch afresh.
+    pub fn set_alone(&mut self, is_alone: bool, tree: &mut Tree, io: &mut Io) {
+        self.is_alone = is_alone;
         for id in Vec::from_iter(self.pile.ids()) {
-            if layout.is_alone(self.me) {
+            if is_alone {
                 self.pile.note_copy(id, false);
             }
             self.ask_afresh(id, tree, io);

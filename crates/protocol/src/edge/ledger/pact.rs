@@ -113,6 +113,13 @@ impl Book {
         }
     }
 
+    /// Whether the other mate may be bound to this keeper, and so vouch for it without `edge`.
+    pub(super) fn has_left_out(&self, edge: EdgeId) -> bool {
+        let bound = self.closing.iter().filter(|(_, it)| it.pledge == Some(Pledge::Bound));
+        let mut partners = bound.map(|(&mate, _)| mate).chain(self.pact.partner());
+        self.mates.contains(&edge) && partners.any(|partner| partner != edge)
+    }
+
     /// Whether `mate` may fold on this keeper's word.
     pub(super) fn gives_evidence_to(&self, mate: EdgeId) -> bool {
         self.awaited.is_empty() && self.pact.partner().is_none_or(|partner| partner == mate)

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     message::{Envelope, Hello, Message, Piece, Topic},
-    tuning::{RETRY_MS, SILENCE_MS},
+    tuning::{RETRY_MS, ROUND_MS, SILENCE_MS},
 };
 use crate::{EdgeId, Millis, Output, wire};
 
@@ -129,6 +129,11 @@ impl Links {
     /// Whether messages have lately passed both ways. Only links with hellos on them can tell.
     pub fn is_alive(&self, edge: EdgeId, now: Millis) -> bool {
         self.peers.get(&edge).is_some_and(|peer| now < peer.alive_until)
+    }
+
+    /// Whether one of the last two rounds has shown the link to be alive.
+    pub fn is_fresh(&self, edge: EdgeId, now: Millis) -> bool {
+        self.is_alive(edge, now + SILENCE_MS - 2 * ROUND_MS)
     }
 
     pub fn alive(&self, now: Millis) -> impl Iterator<Item = EdgeId> + '_ {

@@ -15,6 +15,9 @@ const PROBES: usize = 4;
 const FIRST_PROBES: [usize; 8] = [0, 12, 6, 4, 4, 2, 2, 2];
 /// After those, one edge is tried in this many rounds. Healing needs none: see `needed`.
 const ROUNDS_PER_PROBE: usize = 4;
+/// An edge has at least this many members, if there are as many. With fewer, a split of a small
+/// cluster would often leave an edge beside others, and yet with none that makes its edits safe.
+const MEMBERS_MIN: usize = 8;
 
 pub(in crate::edge) struct Neighbours {
     /// An edge that keeps no ledger takes the keepers of one for its mates.
@@ -23,6 +26,11 @@ pub(in crate::edge) struct Neighbours {
     /// The edges that keep none, and take this one for a mate.
     pub guests: Vec<EdgeId>,
     pub siblings: Vec<Sibling>,
+    /// Of its [quorum](crate::edge::quorum): its mates, each sibling's preferred edge, and in a
+    /// small cluster the keepers in the seats after its own.
+    pub members: BTreeSet<EdgeId>,
+    /// Every keeper is within this many hops from one edge to a member of its own.
+    pub hops: u8,
     /// Rounds in which some subtree had no contact, less those since in which all had one.
     silent_rounds: usize,
     /// The place of the sibling whose turn it is to be probed.
@@ -54,14 +62,22 @@ impl Neighbours {
             edges.rotate_left(place);
             Sibling { node, edges, contact: None, probed: 0 }
         };
-        Self {
-            mates: keepers.copied().filter(|&edge| edge != me).collect(),
-            keeps_a_ledger,
-            guests,
-            siblings: shape.siblings(me).map(sibling).collect(),
-            silent_rounds: 0,
-            turn: 0,
+        let mates = BTreeSet::from_iter(keepers.copied().filter(|&edge| edge != me));
+        let siblings = Vec::from_iter(shape.siblings(me).map(sibling));
+
+        let mut members = mates.clone();
+        members.extend(siblings.iter().map(|sibling: &Sibling| sibling.edges[0]));
+        let all = BTreeSet::from_iter(layout.ledgers().flat_map(|it| layout.keepers(it)).copied());
+        let mut others = all.range(me..).chain(all.range(..me)).filter(|&&edge| edge != me);
+        while members.len() < MEMBERS_MIN
+            && let Some(&edge) = others.next()
+        {
+            members.insert(edge);
         }
+        // One hop to a keeper, one for each level of the tree, and one within the last ledger.
+        let has_all = others.all(|edge| members.contains(edge));
+        let hops = if has_all { 1 } else { shape.root().level() + 2 };
+        Self { mates, keeps_a_ledger, guests, siblings, members, hops, silent_rounds: 0, turn: 0 }
     }
 
     /// Gives each subtree a live contact if it has one: the preferred, or else the present one.
@@ -100,8 +116,8 @@ impl Neighbours {
 
     /// The links that this edge keeps up.
     pub fn needed(&self) -> BTreeSet<EdgeId> {
-        let contacts = self.siblings.iter().flat_map(|s| s.contact.into_iter().chain([s.edges[0]]));
-        self.mates.iter().copied().chain(contacts).collect()
+        let contacts = self.siblings.iter().filter_map(|sibling| sibling.contact);
+        self.members.iter().copied().chain(contacts).collect()
     }
 
     /// Allows as many probes as at the start of a silence.

@@ -47,6 +47,8 @@ pub(super) struct Tree {
     /// Stamps changes. It moves on whenever changes are reported.
     tick: u32,
     changes: u64,
+    /// Of the root's totals.
+    sum: u128,
     /// What has been reported and not yet merged, by place.
     waiting: Vec<(usize, Entries)>,
     /// The slots at which merging has raised a node, and not yet those above it.
@@ -77,6 +79,7 @@ impl Tree {
             path: Vec::new(),
             tick: 1,
             changes: 0,
+            sum: 0,
             waiting: Vec::new(),
             touched: SlotSet::default(),
             risen: SlotSet::default(),
@@ -88,6 +91,7 @@ impl Tree {
 
     /// Makes an empty vector for each node that `me` holds.
     fn lay_out(&mut self, me: EdgeId) {
+        self.sum = 0;
         self.places = self.shape.held(me).into_iter().zip(0..).collect();
         let siblings = Vec::from_iter(self.shape.siblings(me));
         let totals = |&node| {
@@ -206,7 +210,8 @@ impl Tree {
                     note(slot);
                 })
             }
-            None => node.raise(totals, self.tick, |slot, _, _| {
+            None => node.raise(totals, self.tick, |slot, before, after| {
+                self.sum += u128::from(after - before);
                 self.risen.insert(slot);
                 note(slot);
             }),
@@ -228,7 +233,12 @@ impl Tree {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.nodes[self.nodes.len() - 1].values.iter().all(|(_, total)| total == 0)
+        self.sum == 0
+    }
+
+    /// The sum of all the totals that reads see. It rises whenever one of them does.
+    pub fn sum(&self) -> u128 {
+        self.sum
     }
 
     pub fn total(&self, cell: &Cell) -> u64 {

@@ -1,0 +1,128 @@
+//! What an edge learns while its disk takes no writes: only how far the others have come.
+//!
+//! It may merge nothing, since reads show only what is on disk, and may say nothing that rests on
+//! its state. But each hello gives its sender's progress, and progress only grows. So a peer that
+//! has come further has something that this edge lacks.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Edge, Io, Millis, Output,
+    clients::Footing,
+    message::{Hello, Message},
+    tuning::{POLL_MS, ROUND_MS, SILENCE_MS},
+};
+use crate::{EdgeId, Storage};
+
+/// How much an edge has merged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Progress {
+    /// The number of its dots.
+    edits: u64,
+    /// The sum of its totals.
+    totals: u128,
+}
+
+/// What an edge has learned since its disk failed. It outlives a core that is opened again.
+#[derive(Clone, Default)]
+pub struct Outage {
+    is_on: bool,
+    ended_at: Millis,
+    /// The peers that are known to have more than this edge, and how much.
+    ahead: BTreeMap<EdgeId, Progress>,
+    /// What each peer's first hello in this outage said.
+    first: BTreeMap<EdgeId, Progress>,
+}
+
+impl Outage {
+    pub(super) fn is_on(&self) -> bool {
+        self.is_on
+    }
+}
+
+impl Edge {
+    /// Tells it that its writes are only held in memory, until [`Self::end_outage`]. Its shell must
+    /// give it no write meanwhile. `so_far` is the [outage](Self::outage) of the core before it.
+    pub fn begin_outage(&mut self, so_far: Outage) {
+        self.outage = Outage { is_on: true, ..so_far };
+    }
+
+    /// Tells it that all its writes are on disk, and that the disk takes more.
+    pub fn end_outage(&mut self, now: Millis) {
+        (self.outage.is_on, self.outage.ended_at) = (false, now);
+        self.outage.first.clear();
+    }
+
+    /// What it has learned since its disk failed.
+    pub fn outage(&self) -> &Outage {
+        &self.outage
+    }
+
+    /// Whether it knows that it lacks something that the others took while its disk had failed.
+    pub fn is_behind(&self) -> bool {
+        !self.outage.ahead.is_empty()
+    }
+
+    /// Does no work of its own, which could raise a total that is not on disk. It only answers
+    /// those who wait for a read token, and asks its mates for hellos.
+    pub(super) fn flush_in_outage(&mut self, now: Millis, disk: &mut dyn Storage) -> Vec<Output> {
+        let footing = Footing { is_cut_off: true, is_behind: self.is_behind() };
+        let Self { identity, catch_up, parts, clients, links, counts, .. } = self;
+        let io = &mut Io { now, disk, links, counts };
+        let replies = clients.answer(footing, identity, catch_up, parts, io);
+        // Anything else that it has to say may rest on writes that are only held.
+        io.links.flush(now);
+        if self.hello_at <= now {
+            self.hello_at = now + ROUND_MS;
+            self.neighbours.mates.iter().for_each(|&mate| io.send(mate, Message::WantHello));
+        }
+        self.next_timer = if self.clients.has_deadlines() { now + POLL_MS } else { self.hello_at };
+        self.links.flush(now).into_iter().chain(replies).collect()
+    }
+
+    pub(super) fn progress(&self) -> Progress {
+        Progress { edits: self.parts.edits.seen().len(), totals: self.parts.tree.sum() }
+    }
+
+    pub(super) fn note_progress(&mut self, peer: EdgeId, hello: &Hello) {
+        let theirs = hello.progress;
+        if !self.outage.is_on {
+            // A peer that has since lost its disk can no longer give what it had.
+            if let Some(due) = self.outage.ahead.get_mut(&peer) {
+                (due.edits, due.totals) =
+                    (due.edits.min(theirs.edits), due.totals.min(theirs.totals));
+            }
+            return;
+        }
+        // What this edge has and the peer lacks would hide as much of what the peer has. So its
+        // lone edits are not counted, and a peer that moves on without reaching it is ahead too.
+        let first = *self.outage.first.entry(peer).or_insert(theirs);
+        let edits = self.parts.edits.safe.catalog().seen().len().min(first.edits);
+        let totals = self.parts.tree.sum();
+        let has_same_edits = hello.edits_digest == self.parts.edits.digest();
+        if has_same_edits && theirs.totals == totals {
+            self.outage.ahead.remove(&peer);
+        } else if !has_same_edits && theirs.edits > edits
+            || theirs.totals != totals && theirs.totals > totals.min(first.totals)
+        {
+            self.outage.ahead.insert(peer, theirs);
+        }
+    }
+
+    /// After an outage, forgets the peers that it has caught up with, or cannot reach.
+    pub(super) fn mind_outage(&mut self, now: Millis) {
+        if !self.is_behind() {
+            return;
+        }
+        let (mine, has_had_time) = (self.progress(), self.outage.ended_at + SILENCE_MS <= now);
+        self.outage.ahead.retain(|&peer, due| {
+            let is_short = mine.edits < due.edits || mine.totals < due.totals;
+            is_short && (!has_had_time || self.links.is_alive(peer, now))
+        });
+        if !self.is_behind() {
+            self.parts.refresh();
+        }
+    }
+}

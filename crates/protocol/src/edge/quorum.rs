@@ -1,0 +1,180 @@
+//! Whom an edge must hear after it has lost its disk, and so whose copy makes its edits safe.
+//!
+//! Its *members* are its mates and a few other edges, fixed by the layout. An edge in doubt waits
+//! for all of them. So that one dead member does not block it for good, a running edge tells its
+//! mates which members it has *left out* for their silence, and the mates tell its successor.
+//!
+//! Invariant: an edit is called safe only on the word of a member that no mate takes to be left
+//! out. And a mate notes that a member is left out only once it has every edit from before.
+//! So whoever has the second copy of a safe edit is among those that the successor waits for.
+//!
+//! Cost: a message to each mate, and a commit there, when a member falls silent or returns.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftwood_lattice::{DotSet, Lattice};
+use serde::{Deserialize, Serialize};
+
+use super::{Io, links::Neighbours, message::Message};
+use crate::{EdgeId, OpenError, Storage, storage::Space, stored};
+
+/// A successor's versions start this far above the last it hears of, which may not be the last.
+const VERSION_GAP: u64 = 1 << 16;
+
+/// The members that one edge has left out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Absences {
+    version: u64,
+    pub left_out: BTreeSet<EdgeId>,
+}
+
+#[derive(Default)]
+pub(super) struct Quorum {
+    record: Record,
+    members: BTreeSet<EdgeId>,
+    /// The mates that have noted the present absences.
+    noted_by: BTreeSet<EdgeId>,
+    /// What a mate must have before it notes them.
+    edits: Option<DotSet>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Record {
+    /// `None` until the edge has caught up, since it cannot know what its mates have been told.
+    own: Option<Absences>,
+    /// The members that some mate may take to be left out: those that are, and those just back.
+    barred: BTreeSet<EdgeId>,
+    of_mates: BTreeMap<EdgeId, Absences>,
+}
+
+fn key() -> Vec<u8> {
+    Space::Edge.key(&[b"quorum"])
+}
+
+impl Quorum {
+    pub fn open(vouched: bool, disk: &mut dyn Storage) -> Result<Self, OpenError> {
+        if !vouched {
+            // An old disk may have absences that ended long ago.
+            disk.delete(&key());
+        }
+        let record = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
+        let record = record.map_err(|_| OpenError::Damaged("quorum"))?.unwrap_or_default();
+        Ok(Self { record, ..Self::default() })
+    }
+
+    /// Takes up a layout.
+    pub fn set_members(&mut self, neighbours: &Neighbours) {
+        self.members.clone_from(&neighbours.members);
+    }
+
+    /// Whether an edit may be called safe on this edge's word.
+    pub fn counts_on(&self, member: EdgeId) -> bool {
+        self.record.own.is_some()
+            && self.members.contains(&member)
+            && !self.record.barred.contains(&member)
+    }
+
+    /// What `mate` has last said, for the edge that now has its seat.
+    pub fn absences_of(&self, mate: EdgeId) -> Option<Absences> {
+        self.record.of_mates.get(&mate).cloned()
+    }
+
+    /// Once the edge has caught up: carries on from what its mates had `heard` from its predecessor.
+    pub fn resume<'a>(&mut self, heard: impl Iterator<Item = &'a Absences>, io: &mut Io) {
+        if self.record.own.is_none() {
+            let heard = Vec::from_iter(heard);
+            self.record.barred = heard.iter().flat_map(|it| &it.left_out).copied().collect();
+            let Absences { version, left_out } =
+                heard.into_iter().max().cloned().unwrap_or_default();
+            self.announce(Absences { version: version.saturating_add(VERSION_GAP), left_out }, io);
+        }
+    }
+
+    /// Leaves out the members that stay silent, takes back those that answer, and tells the mates.
+    pub fn on_round(&mut self, neighbours: &Neighbours, seen: &DotSet, io: &mut Io) {
+        let Some(own) = &self.record.own else { return };
+        // Only beside a mate whose word counts, so that there always is one. And only if that mate
+        // has just spoken: one cut ends an edge's links at slightly different times.
+        let is_witness = |&mate: &EdgeId| io.links.is_fresh(mate, io.now) && self.counts_on(mate);
+        let has_mate = neighbours.mates.iter().any(is_witness);
+        let silent = self.members.iter().copied().filter(|&it| !io.links.is_alive(it, io.now));
+        let left_out =
+            BTreeSet::from_iter(silent.filter(|it| has_mate || own.left_out.contains(it)));
+        if left_out != own.left_out {
+            self.announce(Absences { version: own.version.saturating_add(1), left_out }, io);
+        }
+
+        let Some(own) = &self.record.own else { return };
+        for &mate in neighbours.mates.difference(&self.noted_by) {
+            if io.links.is_alive(mate, io.now) {
+                // Not the latest each time, or under load a mate might never have them all.
+                let edits = self.edits.get_or_insert_with(|| seen.clone());
+                io.send(mate, Message::Absences(own.clone(), edits.clone()));
+            }
+        }
+    }
+
+    fn announce(&mut self, absences: Absences, io: &mut Io) {
+        self.record.barred.extend(&absences.left_out);
+        self.record.own = Some(absences);
+        self.noted_by.clear();
+        self.edits = None;
+        self.save(io.disk);
+    }
+
+    /// Notes a mate's absences, if this edge has `seen` all the `edits` that came before them.
+    pub fn on_absences(
+        &mut self,
+        mate: EdgeId,
+        absences: Absences,
+        (edits, seen): (&DotSet, &DotSet),
+        io: &mut Io,
+    ) {
+        let version = |it: &Absences| it.version;
+        if self.record.of_mates.get(&mate).map(version) < Some(absences.version) {
+            if !seen.covers(edits) {
+                return;
+            }
+            self.record.of_mates.insert(mate, absences);
+            self.save(io.disk);
+        }
+        io.send(mate, Message::Noted(self.record.of_mates[&mate].clone()));
+    }
+
+    /// A mate has said which absences it holds for this edge.
+    pub fn on_noted(
+        &mut self,
+        mate: EdgeId,
+        noted: Absences,
+        neighbours: &Neighbours,
+        io: &mut Io,
+    ) {
+        let Some(own) = self.record.own.clone().filter(|own| own.version <= noted.version) else {
+            return;
+        };
+        if noted != own {
+            // They are a predecessor's, which this edge did not hear of while it caught up.
+            self.record.barred.extend(noted.left_out);
+            return self.announce(Absences { version: noted.version.saturating_add(1), ..own }, io);
+        }
+        self.noted_by.insert(mate);
+        // A barred mate may be away for good. A successor that hears it also waits for one of the
+        // others, and believes the later version.
+        let unbarred = &neighbours.mates - &self.record.barred;
+        let must_know = if unbarred.is_empty() { &neighbours.mates } else { &unbarred };
+        if self.record.barred != own.left_out && must_know.is_subset(&self.noted_by) {
+            io.note("members_taken_back");
+            self.record.barred = own.left_out;
+            self.save(io.disk);
+        }
+    }
+
+    /// A peer has started again, perhaps without what it had noted.
+    pub fn on_new_session(&mut self, peer: EdgeId) {
+        self.noted_by.remove(&peer);
+    }
+
+    fn save(&self, disk: &mut dyn Storage) {
+        disk.put(&key(), &stored::encode(&self.record));
+    }
+}
