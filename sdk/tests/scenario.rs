@@ -138,7 +138,7 @@ impl Story<'_> {
         // The last byte of SQLite's `user_version`.
         database[63] += 1;
         std::fs::write(&path, &database).unwrap();
-        assert_eq!(game.ask("open"), "NewerFolder");
+        assert_eq!(game.ask("intrude"), "NewerFolder");
         assert!(std::fs::read(&path).unwrap() == database);
     }
 
