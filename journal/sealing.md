@@ -19,6 +19,8 @@ are lower bounds, so that could count something twice.
 
 ## The record of what is in doubt
 
+At first a sealed ledger counted nothing, as described here. [It now counts most of what it is handed](counting-after-a-seal.md).
+
 1. **Keep every batch that is handed over,** and add them up on demand. Exact, but in a storm that is gigabytes, for good.
 2. **A second kind of ledger,** with ranges in place of marks. It needs its own copying and recovery.
 3. **The same book, emptied, which publishes nothing.** Chosen. It already counts each stamp once, keeps three copies, and releases phones.

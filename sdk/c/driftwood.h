@@ -184,7 +184,7 @@ typedef struct DriftwoodChange {
 
 // How a sync ended, if any edge served it.
 typedef struct DriftwoodSyncReport {
-  // Every earlier write is on two edges' disks. If not, the edge has them, but is cut off.
+  // Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt.
   bool safe;
   // Every subscription is as current as the edge's. If not, the edge is catching up, or see `denied`.
   bool current;
@@ -195,6 +195,8 @@ typedef struct DriftwoodSyncReport {
   uint64_t bytes_up;
   // Bytes received, likewise.
   uint64_t bytes_down;
+  // How many of all the device's writes may not be counted, because their ledger lost all its disks.
+  uint64_t in_doubt;
 } DriftwoodSyncReport;
 
 #ifdef __cplusplus

@@ -31,6 +31,11 @@ impl WriterId {
         Self::derive("driftwood edge writer", &lineage.to_le_bytes(), number)
     }
 
+    /// The writer under whose mark a sealed ledger notes where this one's last gap ends.
+    pub(crate) fn of_gaps(self) -> Self {
+        Self::derive("driftwood gaps of a writer", &self.0, 0)
+    }
+
     fn derive(context: &str, name: &[u8], number: u64) -> Self {
         let mut id = [0; 16];
         let mut hasher = blake3::Hasher::new_derive_key(context);

@@ -29,15 +29,15 @@ pub use charter::{
 };
 pub use check::{Check, Claims, Epoch, Ticket, Verdict};
 pub use edge::{
-    Caller, Doubts, Durability, Edge, LedgerStatus, Millis, Outage, Output, ReadToken, Request,
-    RequestId, Response, Stamp, Status, StoredForm, StoredRun, Tuning, Write, copy_ledger,
+    Caller, CellInDoubt, Doubts, Durability, Edge, LedgerStatus, Millis, Outage, Output, ReadToken,
+    Request, RequestId, Response, Stamp, Status, StoredForm, StoredRun, Tuning, Write, copy_ledger,
     prepare_restored, stored_edits, stored_runs,
 };
 pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
 pub use migration::{STORAGE_VERSION, STORAGE_VERSIONS, migrate};
 pub use refusal::Refusal;
 pub use storage::{MemoryStorage, OpenError, Start, Storage};
-pub use sync::{Home, Receipt, Standing, SyncReply, SyncRequest, Upload};
+pub use sync::{Home, InDoubt, Receipt, Standing, SyncReply, SyncRequest, Upload};
 pub use updates::Updates;
 pub use version::{Version, VersionId};
 pub use wire::{PROTOCOL_VERSION, WireError};

@@ -64,6 +64,8 @@ pub(crate) enum Space {
     Tree = 7,
     /// The cluster's charter.
     Charter = 8,
+    /// Ledgers' summaries, for when they lose all their disks.
+    Summaries = 9,
     /// The names of the batches that came from clients, and that another edge now has too.
     Copied = 14,
     /// The sum of the totals heard, as it rises.

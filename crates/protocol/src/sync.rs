@@ -46,9 +46,11 @@ pub struct Upload {
 pub struct SyncReply {
     /// One for each upload, in order.
     pub receipts: Vec<Receipt>,
+    /// The updates for sealed ledgers that may not show in the counts. The others will, once safe.
+    pub in_doubt: Vec<InDoubt>,
     /// The ledgers that this edge keeps.
     pub homes: Vec<Home>,
-    /// The cluster's sealed ledgers. They count nothing more, but record what they are handed.
+    /// The cluster's sealed ledgers. Devices write elsewhere, and hand over again what they hold.
     pub sealed: Vec<LedgerId>,
     /// Rises whenever the whole cluster is restored from a backup.
     pub restoration: u64,
@@ -79,6 +81,17 @@ pub struct Receipt {
     pub standing: Option<Standing>,
 }
 
+/// A run of an upload's updates, of which nobody can tell whether the counts have them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InDoubt {
+    /// The upload's place in the request.
+    pub upload: usize,
+    /// How many of the writer's updates come before the run.
+    pub after: u64,
+    /// The place of its last.
+    pub last: u64,
+}
+
 /// How far a keeper has come with a writer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
@@ -90,6 +103,9 @@ pub struct Standing {
     pub folded: u64,
     /// The upload disagreed with what was counted before under the same stamps.
     pub forked: bool,
+    /// In a sealed ledger: `applied` was moved up to here without the updates, which a copy of the
+    /// device had let go of.
+    pub skipped: u64,
 }
 
 /// A ledger that a device could take as its home.

@@ -14,7 +14,7 @@ use crate::{bell::Bell, error::Result};
 #[derive(Clone, Copy, uniffi::Record)]
 #[repr(C)]
 pub struct SyncReport {
-    /// Every earlier write is on two edges' disks. If not, the edge has them, but is cut off.
+    /// Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt.
     pub safe: bool,
     /// Every subscription is as current as the edge's. If not, the edge is catching up, or see `denied`.
     pub current: bool,
@@ -25,6 +25,8 @@ pub struct SyncReport {
     pub bytes_up: u64,
     /// Bytes received, likewise.
     pub bytes_down: u64,
+    /// How many of all the device's writes may not be counted, because their ledger lost all its disks.
+    pub in_doubt: u64,
 }
 
 /// The outcomes of a device's syncs. A slow reader is given only the latest.
@@ -144,7 +146,8 @@ impl Board {
 
 impl From<driftwood::SyncReport> for SyncReport {
     fn from(report: driftwood::SyncReport) -> Self {
-        let driftwood::SyncReport { safe, current, denied, bytes_up, bytes_down, .. } = report;
-        Self { safe, current, denied: denied.is_some(), bytes_up, bytes_down }
+        let driftwood::SyncReport { safe, current, denied, bytes_up, bytes_down, in_doubt, .. } =
+            report;
+        Self { safe, current, denied: denied.is_some(), bytes_up, bytes_down, in_doubt }
     }
 }

@@ -93,7 +93,7 @@ namespace Driftwood
     /// <summary>How a sync ended, if any edge served it.</summary>
     public sealed class SyncReport
     {
-        /// <summary>Every earlier write is on two edges' disks. If not, the edge has them, but is cut off.</summary>
+        /// <summary>Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt.</summary>
         public bool Safe { get; internal set; }
         /// <summary>Every subscription is as current as the edge's. If not, the edge is catching up, or see Denied.</summary>
         public bool Current { get; internal set; }
@@ -101,6 +101,8 @@ namespace Driftwood
         public bool Denied { get; internal set; }
         public ulong BytesUp { get; internal set; }
         public ulong BytesDown { get; internal set; }
+        /// <summary>How many of all the device's writes may not be counted, because their ledger lost all its disks.</summary>
+        public ulong InDoubt { get; internal set; }
     }
 
     /// <summary>How far a device's writes have come. driftwood.h explains each field.</summary>

@@ -28,6 +28,9 @@ pub fn run(folder: &Folder, at: Option<&str>) -> Result<Answer> {
     let shortfall = shortfall(&report);
     let verdict = if shortfall.is_none() { "Safe and current" } else { "Unfinished" };
     let mut text = format!("{verdict}: {up} up and {down} down at {edge}, in {took:.0?}.");
+    if report.in_doubt > 0 {
+        text += &format!(" In doubt: {}.", report.in_doubt);
+    }
     if let Some(denial) = &report.denied {
         text += &format!("\nNot current: {denial}.");
     }
@@ -54,6 +57,10 @@ pub fn in_background(device: &Device, interval: Duration) -> BackgroundSync {
 fn shortfall(report: &SyncReport) -> Option<&'static str> {
     match (report.safe, report.current) {
         (true, true) => None,
+        (false, _) if report.in_doubt > 0 => Some(
+            "the writes are not safe, and some are in doubt, as their ledger lost all its disks; \
+             `driftwood ledger doubts` lists those",
+        ),
         (false, _) => {
             Some("the writes are saved but not yet safe, as the edge is cut off; sync again later")
         }

@@ -23,13 +23,19 @@ pub fn run(&Options { ledger, ref site }: &Options) -> Result<()> {
     let profile = site.folder()?.administrator()?;
     let doubts = fetch(&profile, &Client::starting_at(&profile, 0)?.charter()?, ledger)?;
     let keys = doubts.keys.iter().take(ROWS_MAX);
-    let keys =
-        keys.map(|it| [it.variable.clone(), json!(it.key).to_string(), it.value.to_string()]);
+    let keys = keys.map(|it| {
+        [
+            it.variable.clone(),
+            json!(it.key).to_string(),
+            it.value.to_string(),
+            it.missing_max.to_string(),
+        ]
+    });
     let writers =
         doubts.writers.iter().take(ROWS_MAX).map(|it| [it.writer.clone(), it.updates.to_string()]);
     let mut sections = vec![summary(&doubts)];
     if !doubts.writers.is_empty() {
-        sections.push(table(["variable", "key", "in doubt"], keys));
+        sections.push(table(["variable", "key", "in doubt", "missing at most"], keys));
         sections.push(table(["writer", "updates"], writers));
     }
     if doubts.keys.len().max(doubts.writers.len()) > ROWS_MAX {

@@ -156,6 +156,13 @@ fn a_sealed_ledger_keeps_its_totals_releases_its_phones_and_reports_what_they_he
     site.destroy(0..3);
     site.desk.fails("status", "Ledger 0: No keeper answers");
     site.desk.fails("ledger seal 0", "edge 0 does not answer, and may still have ledger 0");
+    // The other edges pass the ledger's totals on to each other, but its summaries are lost.
+    for seat in 3..6 {
+        site.destroy([seat]);
+        site.start([seat]);
+        let read = format!("read impressions 7 --at {seat} --stale");
+        eventually(|| site.desk.feed(&read, "").is_ok_and(|rows| rows.contains("100")));
+    }
     site.start(0..3);
     eventually(|| site.ledger(0)["destroyed"] == json!([0, 1, 2]));
     site.desk.fails("status", "`driftwood ledger seal 0`");
@@ -164,13 +171,21 @@ fn a_sealed_ledger_keeps_its_totals_releases_its_phones_and_reports_what_they_he
     }
     site.desk.fails("token newcomer --role phone --home 0", "ledger 0 is sealed");
 
+    eventually(|| holder.sync().is_ok_and(|report| report.in_doubt == 2));
+    eventually(|| {
+        let report = holder.sync().unwrap();
+        assert!(!report.safe, "{report:?}");
+        report.attempts == 1
+    });
+    drain(&idler);
     for phone in [&holder, &idler] {
-        drain(phone);
         phone.add("impressions", 7, 1).unwrap();
         drain(phone);
     }
-    assert_eq!(held.map(|write| holder.stage(write).unwrap()), [Stage::InDoubt; 3]);
-    assert_eq!([&holder, &idler].map(|it| it.status().unwrap().in_doubt), [3, 0]);
+    // Nothing was published of campaign 8, so nothing can count twice there.
+    let stages = held.map(|write| holder.stage(write).unwrap());
+    assert_eq!(stages, [Stage::InDoubt, Stage::Folded, Stage::InDoubt]);
+    assert_eq!([&holder, &idler].map(|it| it.status().unwrap().in_doubt), [2, 0]);
     site.desk.run("write add impressions 7 --at 1");
     site.assert_counts(7, 103);
 
@@ -179,10 +194,11 @@ fn a_sealed_ledger_keeps_its_totals_releases_its_phones_and_reports_what_they_he
     site.desk.run("status --wait 60");
     site.desk.run("write add impressions 7 --at 4");
     site.assert_counts(7, 104);
+    site.assert_counts(8, 3);
     let doubts = site.desk.json("ledger doubts 0");
-    let key = |key, value| json!({ "variable": "impressions", "key": [key], "value": value });
-    assert_eq!(doubts["keys"], json!([key(7, 6), key(8, 3)]));
-    assert_says(&site.desk.run("ledger doubts 0"), "3 updates to 2 keys, from 1 writer.");
+    let key = json!({ "variable": "impressions", "key": [7], "value": 6, "missing_max": 6 });
+    assert_eq!(doubts["keys"], json!([key]));
+    assert_says(&site.desk.run("ledger doubts 0"), "2 updates to 1 key, from 1 writer.");
 }
 
 #[test]

@@ -24,8 +24,13 @@ use crate::{Device, DeviceError, Error, Retry};
 pub struct SyncReport {
     /// The URL of the edge that served it.
     pub edge: String,
-    /// Every write made before the sync is safe. If not, the edge has them, but is cut off.
+    /// Every write made before the sync is safe. If not, the edge has them but is cut off, or some
+    /// are in doubt. After that no sync is safe until the next write, and then this speaks of the
+    /// writes since.
     pub safe: bool,
+    /// How many of all the device's writes are [in doubt](crate::Stage::InDoubt). Syncing again
+    /// does not change them.
+    pub in_doubt: u64,
     /// Every subscription is as current as the edge's. If not, the edge is catching up, or cannot yet
     /// tell whether something that the device has is lost; or see `denied`.
     pub current: bool,
@@ -86,8 +91,8 @@ impl Network {
 impl Device {
     /// Hands over the writes, and brings the subscriptions up to date.
     ///
-    /// Tries other edges until the writes are safe and the views current, or [`Retry::patience`]
-    /// runs out. Then it reports the last attempt that an edge served, or fails if none did.
+    /// Tries other edges until the writes are safe or in doubt and the views current, or
+    /// [`Retry::patience`] runs out. Then it reports the last attempt that an edge served, or fails if none did.
     /// Other threads read and write meanwhile.
     pub fn sync(&self) -> Result<SyncReport, Error> {
         self.sync_with_progress(|_| {})
@@ -147,7 +152,7 @@ impl<'a> Run<'a> {
                 return served.map(|(edge, outcome)| self.report(edge, outcome)).ok_or(failure);
             }
             match self.attempt(&edge) {
-                Ok(outcome) if outcome.safe && (outcome.current || outcome.denied) => {
+                Ok(outcome) if outcome.settled && (outcome.current || outcome.denied) => {
                     if outcome.stranded {
                         lock(edges).leave(&edge, None);
                     }
@@ -245,11 +250,13 @@ impl<'a> Run<'a> {
         Err(connection.unavailable("syncing was stopped"))
     }
 
-    fn report(&self, edge: String, Outcome { safe, current, denied, .. }: Outcome) -> SyncReport {
+    fn report(&self, edge: String, outcome: Outcome) -> SyncReport {
+        let Outcome { safe, in_doubt, current, denied, .. } = outcome;
         let denial = denied.then(|| self.device.state().core().ok()?.denial()).flatten();
         let denied = denial.map(|denial| denial.to_string());
         let (bytes_up, bytes_down) = (self.meter.bytes_up(), self.meter.bytes_down());
-        SyncReport { edge, safe, current, denied, attempts: self.attempts, bytes_up, bytes_down }
+        let attempts = self.attempts;
+        SyncReport { edge, safe, in_doubt, current, denied, attempts, bytes_up, bytes_down }
     }
 }
 

@@ -16,7 +16,7 @@ pub struct SealRequest {
     pub anyway: bool,
 }
 
-/// The updates that a sealed ledger has been handed. Each may be in the counts, or may not.
+/// The updates that a sealed ledger has been handed, and that may or may not be in the counts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Doubts {
     /// What they come to for each key. Only the first page has this.
@@ -38,6 +38,9 @@ pub struct KeyInDoubt {
     /// The value that the key would have from them alone: their sum, say, or their best offer.
     #[schema(value_type = Value)]
     pub value: serde_json::Value,
+    /// The most of that which the key's count can lack. To add more would count something twice.
+    #[schema(value_type = Value)]
+    pub missing_max: serde_json::Value,
 }
 
 /// One writer's share of the updates in doubt.

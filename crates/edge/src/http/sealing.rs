@@ -9,7 +9,9 @@ use axum::{
 };
 use driftwood_flow::App;
 use driftwood_lattice::{Lattice, Level};
-use driftwood_protocol::{Caller, Cell, LedgerId, Request, Response, Testimony, WriterId};
+use driftwood_protocol::{
+    Caller, Cell, CellInDoubt, LedgerId, Request, Response, Testimony, WriterId,
+};
 use serde::Deserialize;
 
 use super::{
@@ -58,7 +60,7 @@ struct DoubtsQuery {
     after: Option<String>,
 }
 
-/// The updates that a sealed ledger has been handed, by key and by writer
+/// The updates that a sealed ledger holds in doubt, by key and by writer
 ///
 /// Needs the role `operator`.
 #[utoipa::path(
@@ -87,17 +89,20 @@ pub(super) async fn doubts(
     }))
 }
 
-fn keys(app: &App, cells: Vec<(Cell, u64)>) -> Vec<KeyInDoubt> {
-    let mut levels = BTreeMap::<_, Level>::new();
-    for (Cell { tally, lane, key }, amount) in cells {
-        levels.entry((tally, key)).or_default().merge(&Level::in_lane(lane, amount));
+fn keys(app: &App, cells: Vec<CellInDoubt>) -> Vec<KeyInDoubt> {
+    let mut levels = BTreeMap::<_, [Level; 2]>::new();
+    for CellInDoubt { cell: Cell { tally, lane, key }, amount, missing_max } in cells {
+        let [level, missing] = levels.entry((tally, key)).or_default();
+        level.merge(&Level::in_lane(lane, amount));
+        missing.merge(&Level::in_lane(lane, missing_max));
     }
-    let describe = levels.into_iter().filter_map(|((tally, key), level)| {
+    let describe = levels.into_iter().filter_map(|((tally, key), [level, missing])| {
         let relation = app.get(tally)?;
         Some(KeyInDoubt {
             variable: relation.name.clone(),
             key: key.iter().map(value_to_json).collect(),
             value: value_to_json(&relation.tally_kind()?.value(level)),
+            missing_max: value_to_json(&relation.tally_kind()?.value(missing)),
         })
     });
     describe.collect()

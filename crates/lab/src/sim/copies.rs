@@ -66,7 +66,7 @@ pub(super) enum Excuse {
     BehindDestroyed,
     /// A phone that was cloned with its witness wrote another update under the same stamp.
     SharesStamp,
-    /// It has outlived its ledger's disks, and nobody can know whether they had counted it.
+    /// It has outlived its ledger's disks, and no phone has been told since that it counts.
     LedgerSealed,
 }
 
@@ -262,7 +262,7 @@ impl World {
             }
             _ if self.record.shares_stamp(claim) => return Ok(Some(Excuse::SharesStamp)),
             _ if claim.copies.is_destroyed => (Excuse::Destroyed, claim),
-            _ if is_sealed => return Ok(Some(Excuse::LedgerSealed)),
+            _ if is_sealed && !claim.outlives_seal => return Ok(Some(Excuse::LedgerSealed)),
             Some(hole) if !self.is_on_a_phone(number) => (Excuse::BehindDestroyed, hole),
             _ => return Ok(None),
         };

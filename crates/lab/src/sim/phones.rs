@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use driftwood_flow::{App, RelationId, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
@@ -46,6 +46,8 @@ pub(super) struct Folder {
     pub reading: Reading,
     /// How many resets it had announced when it was last read.
     pub resets: u64,
+    /// Whether a reply has told it of a seal.
+    pub knows_seal: bool,
     /// The edits that edges had when they answered it.
     pub offered: DotSet,
 }
@@ -147,6 +149,7 @@ impl World {
             let stage = device.stage(write);
             // A backup may have brought back what was destroyed.
             self.record.claims[claim].copies.is_destroyed = false;
+            self.record.claims[claim].outlives_seal |= folder.knows_seal && stage >= Stage::Safe;
             match stage {
                 Stage::Saved => {}
                 Stage::InDoubt => self.record.claims[claim].is_in_doubt = true,
@@ -268,13 +271,16 @@ impl World {
         if !self.commit_phone(number)? {
             return Ok(());
         }
+        self.phones[number].folder.knows_seal |= !reply.sealed.is_empty();
         let Some(outcome) = session.outcome() else {
             return self.send_exchange(number, edge, began, session);
         };
         let phone = &mut self.phones[number];
         phone.is_syncing = false;
-        phone.synced_from = (outcome.safe && outcome.current).then_some(began);
+        phone.synced_from = (outcome.settled && outcome.current).then_some(began);
         let status = phone.device.status();
+        let is_last_in_doubt = phone.device.stage(WriteId(status.saved)) == Stage::InDoubt;
+        ensure!(!(outcome.safe && is_last_in_doubt), "phone {number} is told safe: {status:?}");
         self.tell_story(format!("phone {number} ends its sync: {outcome:?}, {status:?}"));
         if outcome.current { self.check_rows_are_fresh(number, began) } else { Ok(()) }
     }

@@ -49,6 +49,8 @@ pub(super) struct Claim {
     pub writer: String,
     /// Whether a phone has said that it cannot know if the write was counted.
     pub is_in_doubt: bool,
+    /// Whether a phone that knew of its ledger's seal has called it safe.
+    pub outlives_seal: bool,
     /// Once it has been on some disk.
     pub name: Option<Name>,
     pub copies: Copies,
@@ -133,6 +135,7 @@ impl Record {
             safe_at: None,
             writer: writer.into(),
             is_in_doubt: false,
+            outlives_seal: false,
             name: None,
             copies: Copies::default(),
         });

@@ -1,7 +1,7 @@
 //! Histories in which a ledger loses all its disks, and is sealed.
 //!
 //! Every phone must then be released, and each update that one is told is in doubt must be in every
-//! keeper's report, once. Later counts must add up exactly, though each edge is wiped in turn.
+//! keeper's report, once. Each that one is told is safe must be in the counts. Later counts must add up exactly, though each edge is wiped in turn.
 
 use std::collections::BTreeMap;
 
@@ -54,6 +54,8 @@ impl World {
             ensure!(!self.node(edge).is_damaged, "edge {edge} does not recover");
         }
         self.inject(Fault::TotalPowerCut, keepers[0], 0, 400)?;
+        let counted = self.record.claims_for(ledger).filter(|claim| claim.outlives_seal).count();
+        *self.paths.entry("writes_counted_after_a_seal").or_default() += counted as u64;
         keepers.iter().try_for_each(|&keeper| self.check_doubts(keeper, ledger))?;
         if is_quiet {
             self.count_exactly_at(&Vec::from_iter(self.layout.edges()))?;
@@ -131,7 +133,7 @@ impl World {
         {
             ensure!(rest.writers.iter().eq(doubts.writers.iter().skip(1)), "its pages differ");
         }
-        let sums = doubts.cells.into_iter().map(|(cell, amount)| Update { cell, amount });
+        let sums = doubts.cells.into_iter().map(|it| Update { cell: it.cell, amount: it.amount });
         let sums = Vec::from_iter(sums.filter(|sum| Probe::of(sum).is_some()));
         let is_doubled = sums.iter().any(|sum| sum.amount & 0xaaaa_aaaa_aaaa_aaaa != 0);
         ensure!(!is_doubled, "edge {keeper} reports a write twice: {sums:?}");

@@ -38,7 +38,6 @@ fn assert_count_stays(scene: &Scene, count: i64) {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn what_a_phone_records_offline_after_its_ledger_is_sealed_is_counted() {
     let mut scene = six_edges();
     let (mut phone, mut newcomer) = (scene.phone(), scene.phone());
@@ -54,7 +53,6 @@ fn what_a_phone_records_offline_after_its_ledger_is_sealed_is_counted() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn what_a_phone_records_for_a_sealed_ledger_that_had_published_nothing_is_counted() {
     let scene = Scene::new(6);
     let mut phone = scene.phone();
@@ -68,7 +66,6 @@ fn what_a_phone_records_for_a_sealed_ledger_that_had_published_nothing_is_counte
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn what_a_phone_records_after_a_seal_is_added_to_what_the_ledger_had_published() {
     let mut scene = six_edges();
     let mut phone = scene.phone_with(1, 2);
@@ -100,7 +97,6 @@ fn a_restored_phone_does_not_count_again_what_a_sealed_ledger_had_published() {
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn updates_that_a_phone_and_its_copy_both_bring_to_a_sealed_ledger_count_at_most_once() {
     let mut scene = six_edges();
     let mut phone = scene.phone();
@@ -116,7 +112,6 @@ fn updates_that_a_phone_and_its_copy_both_bring_to_a_sealed_ledger_count_at_most
 }
 
 #[test]
-#[ignore = "not fixed yet"]
 fn updates_that_only_the_lost_disks_had_are_counted_or_never_called_safe() {
     let mut scene = six_edges();
     scene.sever("A|BCDEF");

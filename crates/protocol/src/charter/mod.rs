@@ -71,9 +71,8 @@ impl Charter {
 
     /// A digest of the part of the era that says who keeps what.
     pub(crate) fn seating(&self) -> u64 {
-        let (replaced, sealed) =
-            (Vec::from_iter(self.roster.replaced()), Vec::from_iter(self.seals.ledgers()));
-        xxh3_64(&stored::encode(&(&self.layout, replaced, sealed, self.restoration)))
+        let replaced = Vec::from_iter(self.roster.replaced());
+        xxh3_64(&stored::encode(&(&self.layout, replaced, &self.seals, self.restoration)))
     }
 }
 

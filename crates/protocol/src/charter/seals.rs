@@ -8,10 +8,11 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error as _};
 
 use crate::{LedgerId, edge::Entries, stored};
 
-/// Each sealed ledger, with the totals that it had published. A seal is never lifted.
+/// Each sealed ledger, with the totals that it had published and then its summary, if any. A seal is never lifted.
 ///
 /// The totals are kept here because no ledger's disk has them any more, and every edge has this.
-/// Two seals of one ledger are both lower bounds, so either will do.
+/// Two seals of one ledger are both lower bounds, so either's totals will do. But what keepers have
+/// added to one summary may be in another, so where the summaries differ, neither is kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seals(#[serde(deserialize_with = "sound")] pub(crate) BTreeMap<LedgerId, Bytes>);
 
@@ -38,9 +39,23 @@ impl Seals {
 
 impl Lattice for Seals {
     fn merge(&mut self, other: &Self) -> bool {
-        let is_news = |(ledger, totals): &(&LedgerId, &Bytes)| self.0.get(ledger) < Some(totals);
-        let news = Vec::from_iter(other.0.iter().filter(is_news));
-        self.0.extend(news.iter().map(|&(&ledger, totals)| (ledger, totals.clone())));
-        !news.is_empty()
+        let mut has_changed = false;
+        for (&ledger, theirs) in &other.0 {
+            let joined = match self.0.get(&ledger) {
+                Some(ours) if ours != theirs => join(ours, theirs),
+                _ => theirs.clone(),
+            };
+            has_changed |= self.0.insert(ledger, joined.clone()) != Some(joined);
+        }
+        has_changed
     }
+}
+
+fn join(ours: &[u8], theirs: &[u8]) -> Bytes {
+    let [(our_totals, our_summary), (their_totals, their_summary)] = [ours, theirs].map(|seal| {
+        let summary = stored::decode_front::<Entries>(seal).map_or(&[][..], |(_, rest)| rest);
+        (&seal[..seal.len() - summary.len()], summary)
+    });
+    let summary = if our_summary == their_summary { our_summary } else { &[] };
+    [our_totals.max(their_totals), summary].concat().into()
 }

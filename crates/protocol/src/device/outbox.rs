@@ -8,6 +8,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{Stage, WriteId, stream::Stream};
 use crate::{LedgerId, OpenError, Receipt, Storage, Update};
 
+/// The record is rewritten with every write, so beyond this many runs a stream's are joined.
+const DOUBT_RUNS_MAX: usize = 256;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Outbox {
     /// Oldest first.
@@ -15,7 +18,8 @@ pub(super) struct Outbox {
     pub saved: u64,
     pub writers: u64,
     pub forks: u64,
-    /// For each stream that was sealed, its writes in doubt: above one count of `saved`, up to another.
+    /// The runs of writes in doubt, in order: above one count of `saved`, up to another. The last
+    /// may be empty. It ends where `saved` stood when the device last learned of any.
     doubts: Vec<(u64, u64)>,
 }
 
@@ -43,8 +47,8 @@ impl Outbox {
         self.streams.iter_mut().for_each(|stream| stream.open = false);
     }
 
-    /// Gives up on the streams of `sealed` ledgers: all that they hold is handed over afresh, to be
-    /// recorded as in doubt. Says whether any of that is news.
+    /// Closes the streams of `sealed` ledgers: all that they hold is handed over afresh, to be
+    /// counted or found in doubt. Says whether any of that is news.
     pub fn seal(&mut self, disk: &mut dyn Storage, sealed: &[LedgerId]) -> Result<bool, OpenError> {
         let mut is_news = false;
         for stream in
@@ -52,8 +56,6 @@ impl Outbox {
         {
             stream.note_loss(disk)?;
             (stream.is_sealed, stream.open, is_news) = (true, false, true);
-            let doubt = (stream.offset + stream.folded, stream.offset + stream.head.seq);
-            self.doubts.extend((!stream.is_folded()).then_some(doubt));
         }
         Ok(is_news)
     }
@@ -62,34 +64,40 @@ impl Outbox {
     pub fn note_restoration(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
         for stream in &mut self.streams {
             stream.note_loss(disk)?;
-            let end = stream.offset + stream.head.seq;
-            let doubt = self.doubts.iter_mut().find(|(_, last)| stream.is_sealed && *last == end);
-            if let Some((_, last)) = doubt.filter(|_| !stream.is_folded()) {
-                *last = stream.offset + stream.folded;
+            let (folded, end) = (stream.offset + stream.folded, stream.offset + stream.head.seq);
+            for (after, last) in self.doubts.iter_mut().filter(|it| folded < it.1 && it.1 <= end) {
+                *last = folded.max(*after);
             }
             stream.is_sealed = false;
         }
+        self.doubts.retain(|(after, last)| after < last);
         Ok(())
     }
 
-    /// Takes in the receipt for the updates of stream `nonce` above `base`, up to `end`.
+    /// Takes in the receipt for the updates of stream `nonce` above `base`, up to `end`, and the
+    /// runs of them that are `in_doubt`.
     pub fn note(
         &mut self,
         disk: &mut dyn Storage,
         nonce: u64,
         (base, end): (u64, u64),
         receipt: Receipt,
+        in_doubt: impl Iterator<Item = (u64, u64)>,
     ) -> Result<(), OpenError> {
         let Some(stream) = self.streams.iter_mut().find(|stream| stream.nonce == nonce) else {
             return Ok(());
         };
+        let safe_before = stream.safe;
         if let Some(standing) = receipt.standing {
             let may_fork = !stream.forked && !stream.is_sealed;
             if may_fork && (standing.forked || stream.disowns(disk, standing.applied)?) {
                 (stream.forked, stream.open) = (true, false);
                 self.forks += 1;
             }
-            stream.fold(disk, standing.folded);
+            // Which updates are in doubt, a reply says only of those that were sent.
+            let judged = if base <= stream.safe { end.max(stream.safe) } else { stream.safe };
+            stream
+                .fold(disk, standing.folded.min(if stream.is_sealed { judged } else { u64::MAX }));
         }
         // Safe includes all that came before, and what was folded cannot be sent again.
         // After a loss, only a keeper can say that the gap has been filled.
@@ -100,7 +108,30 @@ impl Outbox {
         if receipt.safe && base <= stream.safe && !has_gap {
             stream.safe = end.clamp(stream.safe, stream.head.seq);
         }
+        let (offset, safe) = (stream.offset, stream.safe);
+        let place = |seq: u64| offset + seq.clamp(safe_before, safe);
+        let runs = in_doubt.map(|(after, last)| (place(after), place(last)));
+        let runs = Vec::from_iter(runs.filter(|(after, last)| after < last));
+        if !runs.is_empty() {
+            self.add_doubts(offset, runs);
+        }
         Ok(())
+    }
+
+    /// Adds `runs` of the stream that begins at `offset`.
+    fn add_doubts(&mut self, offset: u64, mut runs: Vec<(u64, u64)>) {
+        runs.extend(self.doubts.drain(..).filter(|(after, last)| after < last));
+        runs.sort_unstable();
+        for (after, last) in runs {
+            let is_full = self.doubts.len() >= DOUBT_RUNS_MAX;
+            match self.doubts.last_mut() {
+                Some(run) if after <= run.1 || is_full && offset <= run.0 => {
+                    run.1 = last.max(run.1)
+                }
+                _ => self.doubts.push((after, last)),
+            }
+        }
+        self.doubts.push((self.saved, self.saved));
     }
 
     /// Forgets the streams that are closed and folded.
@@ -123,16 +154,27 @@ impl Outbox {
 
     /// How many updates have come as far as `reached` says of each stream.
     pub fn count(&self, reached: impl Fn(&Stream) -> u64) -> u64 {
-        let unsealed = self.streams.iter().filter(|it| !it.is_sealed);
-        let short: u64 = unsealed.map(|it| it.head.seq - reached(it)).sum();
+        let short = |it: &Stream| {
+            let (after, last) = (it.offset + reached(it), it.offset + it.head.seq);
+            (last - after).saturating_sub(self.in_doubt_within(after, last))
+        };
+        let short: u64 = self.streams.iter().map(short).sum();
         (self.saved - short).saturating_sub(self.in_doubt())
     }
 
     pub fn in_doubt(&self) -> u64 {
-        self.doubts
-            .iter()
-            .map(|&(after, last)| last.saturating_sub(after))
-            .fold(0, u64::saturating_add)
+        self.in_doubt_within(0, u64::MAX)
+    }
+
+    fn in_doubt_within(&self, after: u64, last: u64) -> u64 {
+        let overlaps =
+            self.doubts.iter().map(|run| run.1.min(last).saturating_sub(run.0.max(after)));
+        overlaps.fold(0, u64::saturating_add)
+    }
+
+    /// Whether some writes are in doubt, and `write` was made before the device learned of that.
+    pub fn precedes_doubt(&self, WriteId(count): WriteId) -> bool {
+        self.doubts.last().is_some_and(|&(_, learned_at)| count <= learned_at)
     }
 
     /// The stream that has `write`, unless that has been swept.
@@ -152,11 +194,12 @@ impl Outbox {
         }
     }
 
-    /// Whether `write` and every write before it is safe, whichever its writer. Writes in doubt
-    /// stand in the way only until they have been recorded.
-    pub fn is_safe_through(&self, WriteId(count): WriteId) -> bool {
+    /// Whether `write` and every write before it is safe, whichever its writer, or is in doubt and
+    /// has been recorded as such by all the keepers.
+    pub fn is_settled_through(&self, WriteId(count): WriteId) -> bool {
         self.streams.iter().all(|it| {
-            let safe = if it.is_sealed { it.folded } else { it.safe };
+            let is_recorded = self.in_doubt_within(it.offset + it.folded, it.offset + it.safe) == 0;
+            let safe = if is_recorded { it.safe } else { it.folded };
             safe == it.head.seq || it.offset + safe >= count
         })
     }

@@ -67,8 +67,13 @@ pub struct Exchange {
 /// How a sync ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outcome {
-    /// Every write made before it began is safe, or has been recorded as in doubt.
+    /// Every write made before it began is safe. Once some are found in doubt, no sync is safe until
+    /// the device has written again, and `safe` then speaks of the writes since.
     pub safe: bool,
+    /// Every write made before it began is safe or in doubt, so another attempt would gain nothing.
+    pub settled: bool,
+    /// How many of all the device's writes are [in doubt](super::Stage::InDoubt).
+    pub in_doubt: u64,
     /// Every subscription is as current as the edge's, and none is known to hold what may be lost.
     pub current: bool,
     /// It is not current only because of a [`Denial`], so no other edge would do better.
@@ -280,8 +285,8 @@ impl Device {
                 if checks.is_empty() {
                     // Updates that were sent and are not safe may be in a total twice over, and staged
                     // pieces were in no claim. So then the next sync checks again.
-                    let is_whole =
-                        self.record.outbox.is_safe_through(session.goal) && !session.is_edge_behind;
+                    let is_whole = self.record.outbox.is_settled_through(session.goal)
+                        && !session.is_edge_behind;
                     self.losses.epoch = (is_whole && *epoch == reply.epoch).then_some(*epoch);
                     session.checking = Checking::Held;
                 }
@@ -307,14 +312,16 @@ impl Device {
         reply: &SyncReply,
     ) -> Result<(), DeviceError> {
         let outbox = &mut self.record.outbox;
-        for ((upload, &end), &receipt) in
-            exchange.request.uploads.iter().zip(&exchange.ends).zip(&reply.receipts)
+        for (place, ((upload, &end), &receipt)) in
+            exchange.request.uploads.iter().zip(&exchange.ends).zip(&reply.receipts).enumerate()
         {
             // An edge that lacks the seal would release the device from what nobody has recorded.
             let is_sealed = outbox.stream(upload.nonce).is_some_and(|stream| stream.is_sealed);
             let is_void = is_sealed && !reply.sealed.contains(&upload.ledger);
             let receipt = if is_void { Receipt::default() } else { receipt };
-            outbox.note(disk, upload.nonce, (upload.base.seq, end), receipt)?;
+            let in_doubt = reply.in_doubt.iter().filter(|run| run.upload == place);
+            let in_doubt = in_doubt.map(|run| (run.after, run.last));
+            outbox.note(disk, upload.nonce, (upload.base.seq, end), receipt, in_doubt)?;
             let Some(stream) = outbox.stream(upload.nonce) else { continue };
             // These updates may never count: their ledger is sealed, or a clone had others counted
             // under their stamps. Once the keeper is past the end of the stream, its hash cannot tell.
@@ -416,14 +423,17 @@ impl Device {
         if record.homing.observe(now_ms, &reply.homes, folding) {
             record.outbox.close();
         }
-        let safe = record.outbox.is_safe_through(session.goal);
+        let settled = record.outbox.is_settled_through(session.goal);
+        let safe = settled && !record.outbox.precedes_doubt(session.goal);
         let is_in_doubt =
             matches!(session.checking, Checking::Undecided) || self.losses.is_resetting();
         let is_served = session.downloads.is_empty() && !session.is_edge_behind && !is_in_doubt;
         let (current, denied) = (is_served && !is_denied, is_served && is_denied);
-        if safe && current {
+        if settled && current {
             record.last_sync_ms = Some(now_ms);
         }
-        Outcome { safe, current, denied, stranded: record.homing.has_long_stalled(now_ms) }
+        let (in_doubt, stranded) =
+            (record.outbox.in_doubt(), record.homing.has_long_stalled(now_ms));
+        Outcome { safe, settled, in_doubt, current, denied, stranded }
     }
 }

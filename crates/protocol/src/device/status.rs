@@ -11,8 +11,8 @@ pub struct WriteId(pub u64);
 pub enum Stage {
     /// On the device's disk.
     Saved,
-    /// Its ledger lost all its disks and was sealed before it had folded the write. Whether that was
-    /// counted cannot be known, so it is reported to the operator, and comes no further.
+    /// Its ledger lost all its disks and was sealed, and whether the counts have the write cannot
+    /// be known, so it is reported to the operator, and comes no further.
     InDoubt,
     /// On two edges' disks, with all that its writer wrote before it.
     Safe,
@@ -31,7 +31,7 @@ pub struct Status {
     pub folded: u64,
     /// How many of the saved ones are [in doubt](Stage::InDoubt), and so neither safe nor folded.
     pub in_doubt: u64,
-    /// When a sync last ended with the writes safe and the views current, by the caller's clock.
+    /// When a sync last ended with the writes safe or in doubt, and the views current, by the caller's clock.
     pub last_sync_ms: Option<u64>,
     /// The ledger that counts the next write.
     pub home: LedgerId,

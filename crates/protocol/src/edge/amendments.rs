@@ -165,7 +165,7 @@ impl Edge {
         now: Millis,
         disk: &mut dyn Storage,
     ) -> Result<Response, Refusal> {
-        let seals = self.parts.ledgers.draft_seal(ledger, anyway, &mut self.parts.tree)?;
+        let seals = self.parts.ledgers.draft_seal(ledger, anyway, &mut self.parts.tree, disk)?;
         self.take_amendment(&Charter { seals, ..Charter::default() }, now, disk)
     }
 

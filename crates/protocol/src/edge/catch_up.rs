@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Edge, Io, Parts,
     identity::Identity,
-    ledger::Ledgers,
+    ledger::{Ledgers, Summary},
     links::Neighbours,
     message::{Answer, Ask, Message, Topic},
     quorum::Absences,
@@ -260,6 +260,7 @@ impl CatchUp {
         };
         parts.edits.on_missing(from, &answer.edits, io)?;
         parts.tree.hear(&answer.totals, io.disk);
+        answer.summaries.iter().for_each(|(ledger, summary)| summary.keep(*ledger, io.disk));
         answer.ledgers.iter().for_each(|a| parts.ledgers.adopt(from, a, &mut parts.tree, io));
         parts.roll_call.on_answer(from, answer.roll_call, io.disk);
         for batch in &answer.carried {
@@ -279,10 +280,9 @@ impl CatchUp {
 fn ask(peer: EdgeId, nonce: u64, is_catching_up: bool, parts: &mut Parts, io: &mut Io) {
     let (seen, totals) = (parts.edits.describe(), parts.tree.describe(peer));
     let (charter_digest, ledgers) = (parts.amendments.digest, parts.ledgers.ask(peer));
-    io.send(
-        peer,
-        Message::Ask(Ask { nonce, is_catching_up, charter_digest, seen, totals, ledgers }),
-    );
+    let summaries = parts.ledgers.summaries_wanted(is_catching_up);
+    let ask = Ask { nonce, is_catching_up, charter_digest, seen, totals, ledgers, summaries };
+    io.send(peer, Message::Ask(ask));
 }
 
 pub(super) fn answer(
@@ -309,6 +309,9 @@ pub(super) fn answer(
                 true => parts.ledgers.carried_for(from, io),
                 false => Vec::new(),
             },
+            summaries: (ask.summaries.iter())
+                .filter_map(|&ledger| Some((ledger, Summary::load(ledger, io.disk)?)))
+                .collect(),
         };
         io.links.send_totals(from, Message::Answer(answer));
     }

@@ -13,6 +13,9 @@ use crate::{
     Charter, EdgeId, LedgerId, Mark, OpenError, Start, Storage, WriterId, storage::Space, stored,
 };
 
+/// How many writers a run uses for one ledger at most. Each costs 28 bytes on three keepers, for good.
+const WRITERS_MAX: usize = 1024;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Identity {
     pub seat: EdgeId,
@@ -81,9 +84,10 @@ impl Identity {
 
     /// The writer of the next updates that this edge stamps for `home` and applies in one go.
     ///
-    /// A writer's batches count in order, and no client keeps these to send them again. So none
-    /// follows a batch that `is_unfolded`, which could be lost and strand it. Writers take turns
-    /// instead, and a run needs as many as it ever has such batches at once.
+    /// A writer's batches count in order, and no client keeps these to send them again. So a batch
+    /// should not follow one that `is_unfolded`, which could be lost and strand it. Writers take
+    /// turns instead. Only if all [`WRITERS_MAX`] are busy does it follow one, and then a stand-in's
+    /// copy cannot make it safe.
     pub fn stream_to(
         &mut self,
         home: LedgerId,
@@ -97,10 +101,12 @@ impl Identity {
                 // A sequence lives in one ledger.
                 self.resting.clear();
             }
-            self.stream = self.resting.pop_front_if(|it| is_free(it)).unwrap_or_else(|| {
-                self.writers += 1;
-                Stream { number: self.writers, home, mark: Mark::default() }
-            });
+            let is_full = self.resting.len() >= WRITERS_MAX;
+            self.stream =
+                self.resting.pop_front_if(|it| is_full || is_free(it)).unwrap_or_else(|| {
+                    self.writers += 1;
+                    Stream { number: self.writers, home, mark: Mark::default() }
+                });
         }
         WriterId::of_edge(lineage, self.stream.number)
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     catch_up::Credit,
-    ledger::{FoldedAnswer, FoldedAsk, Holding, Offered, Word},
+    ledger::{FoldedAnswer, FoldedAsk, Holding, Offered, Summary, Word},
     lineages::Lineages,
     links::Session,
     outage::Progress,
@@ -14,7 +14,7 @@ use super::{
     roll_call::CallStage,
     tree::{Buckets, Entries, Node, Report, Watch},
 };
-use crate::{Charter, batch::Batch};
+use crate::{Charter, LedgerId, batch::Batch};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Envelope {
@@ -45,7 +45,7 @@ pub(super) enum Message {
     /// The answer to an offer, with its session.
     Have(Session, Vec<Holding>),
     /// About folding without a silent keeper.
-    Pact(crate::LedgerId, Word),
+    Pact(LedgerId, Word),
 
     /// Totals that have changed.
     Report(Report),
@@ -89,6 +89,18 @@ pub(super) enum Message {
 
     /// "My disk has failed. Say hello, so that I can tell whether I am behind."
     WantHello,
+
+    /// "Keep this, in case my ledger loses all its disks."
+    Summary {
+        ledger: LedgerId,
+        changes: u64,
+        summary: Summary,
+    },
+    /// The answer, which echoes `changes`.
+    SummaryKept {
+        ledger: LedgerId,
+        changes: u64,
+    },
 }
 
 /// The heartbeat of a link.
@@ -116,6 +128,7 @@ pub(super) struct Ask {
     pub seen: DotSet,
     pub totals: Vec<(Node, Buckets)>,
     pub ledgers: Vec<FoldedAsk>,
+    pub summaries: Vec<LedgerId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -133,6 +146,7 @@ pub(super) struct Answer {
     pub absences: Option<Absences>,
     /// If the asker is catching up, the batches that the sender carries for its ledgers.
     pub carried: Vec<Batch>,
+    pub summaries: Vec<(LedgerId, Summary)>,
 }
 
 /// The edits that an asker lacks.
@@ -162,6 +176,7 @@ pub(super) enum Topic {
     /// Lists of dots or of digests, which are long only in odd cases.
     Lists,
     Charter,
+    Summary,
 }
 
 impl Message {
@@ -177,6 +192,7 @@ impl Message {
             | Self::Ask(_)
             | Self::Lineages { .. }
             | Self::Absences(..) => Some(Topic::Lists),
+            Self::Summary { .. } => Some(Topic::Summary),
             _ => None,
         }
     }

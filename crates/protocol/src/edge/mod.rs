@@ -41,7 +41,7 @@ use handover::Heirs;
 use identity::Identity;
 use lag::Lag;
 use ledger::Ledgers;
-pub use ledger::{Doubts, StoredForm, StoredRun, stored_runs};
+pub use ledger::{CellInDoubt, Doubts, StoredForm, StoredRun, stored_runs};
 use links::{Links, Neighbours};
 use message::{Answer, Envelope, Hello, Message};
 pub use outage::Outage;
@@ -161,7 +161,7 @@ impl Edge {
         let mut tree = Tree::open(&vocabulary, &layout, id, tuning, secret, disk)?;
         let neighbours = Neighbours::new(&layout, &tree.shape, id);
         let io = &mut Io { now, disk, links: &mut links, counts: &mut counts };
-        let mut ledgers = Ledgers::open(id, layout, vouched, is_alone, tuning, &mut tree, io)?;
+        let mut ledgers = Ledgers::open(id, &stored, vouched, is_alone, tuning, &mut tree, io)?;
         ledgers.honour(&stored.seals, &mut tree, io);
         let roll_call = RollCall::open(&identity, stored.seating(), io.disk)?;
         let mut quorum = Quorum::open(vouched, io.disk)?;
@@ -330,6 +330,13 @@ impl Edge {
             }
             Message::Totals(totals) => tree.hear(&totals, io.disk),
             Message::Carried(node, sums) => tree.hear_carried(node, &sums, io.disk),
+            Message::Summary { ledger, changes, summary } => {
+                summary.keep(ledger, io.disk);
+                io.send(from, Message::SummaryKept { ledger, changes });
+            }
+            Message::SummaryKept { ledger, changes } => {
+                ledgers.on_summary_kept(from, ledger, changes, io)
+            }
             Message::Ask(ask) => {
                 let credit = self.catch_up.credit(&self.identity, &self.neighbours, ledgers);
                 catch_up::answer(from, &ask, self.identity.lineage(), credit, &mut self.parts, io)
@@ -442,6 +449,7 @@ impl Edge {
         let changed = parts.step(now);
         self.reports.poll(&parts.tree, now);
         if is_new_round {
+            parts.ledgers.send_summaries(neighbours, &mut parts.tree, io);
             self.reports.on_round(&mut parts.tree, io);
         }
 

@@ -150,3 +150,33 @@ fn an_add_is_not_lost_with_an_earlier_one_of_its_edge() -> Result<()> {
     assert_eq!(world.read_edge(B)?.levels[&(relation("impressions"), KEY)].up, 110);
     Ok(())
 }
+
+#[test]
+fn adds_that_cannot_fold_take_a_bounded_number_of_writers() -> Result<()> {
+    let mut world = settled(6)?;
+    let routes = [world.isolate(B), world.isolate(C)].concat();
+    world.run_for(5000)?;
+    let add = |world: &mut World, wanted| {
+        let (write, _) = world.tally_write((relation("impressions"), KEY, TallyOp::Add(1)));
+        Request::Write(operator(), vec![write], wanted)
+    };
+    let (script, _answers) = std::sync::mpsc::channel();
+    for _ in 0..10 {
+        for _ in 0..300 {
+            let request = add(&mut world, Durability::Saved);
+            world.call(A, request, Call::Operator(Job::Script(script.clone())));
+        }
+        world.run_for(1000)?;
+    }
+    world.run_for(20_000)?;
+    // This one follows an earlier batch of its writer, which its stand-in may lack.
+    let request = add(&mut world, Durability::Safe);
+    assert_eq!(world.durability(A, request)?, Durability::Saved);
+    world.network.mend(&routes);
+    world.run_for(20_000)?;
+    let request = add(&mut world, Durability::Safe);
+    assert_eq!(world.durability(A, request)?, Durability::Safe);
+    assert_eq!(world.read_edge(B)?.levels[&(relation("impressions"), KEY)].up, 3002);
+    assert_eq!(world.status(B).ledgers[0].writers, 1024);
+    Ok(())
+}

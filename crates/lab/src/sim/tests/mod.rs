@@ -7,6 +7,7 @@ mod counts;
 mod excuses;
 mod losses;
 mod pacts;
+mod sealed;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -98,11 +99,14 @@ fn two_keepers_fold_without_an_absent_third_and_lose_nothing() {
 
 #[test]
 fn a_sealed_ledger_reports_each_doubt_once_and_masks_nothing() {
-    let histories =
-        (0..40).into_par_iter().chain([1452, 1530]).map(|seed| play(seed, Mix::with_a_seal(seed)));
+    let histories = (0..40)
+        .into_par_iter()
+        .chain([1385, 1452, 1530])
+        .map(|seed| play(seed, Mix::with_a_seal(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
     assert!(summary.paths.contains_key("doubts_checked"));
+    assert!(summary.paths["writes_counted_after_a_seal"] > 0);
 }
 
 #[test]

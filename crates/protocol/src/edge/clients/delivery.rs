@@ -11,6 +11,8 @@ pub(super) struct Delivery {
     forked: bool,
     /// Whether its ledger was sealed when it came.
     was_sealed: bool,
+    /// If so, the runs of its updates that the seal leaves in doubt.
+    in_doubt: Vec<(u64, u64)>,
     /// For another ledger's batch: this edge's totals reflect it only once a keeper has answered.
     inquiry: Option<Inquiry>,
     answer: Option<Standing>,
@@ -51,7 +53,9 @@ impl Delivery {
             let untried = parts.ledgers.keepers_to_try(id.ledger, io).into_iter().rev().collect();
             Inquiry { batch, untried, asked: None }
         });
-        Self { id, forked, was_sealed: parts.ledgers.is_sealed(id.ledger), inquiry, answer: None }
+        let was_sealed = parts.ledgers.is_sealed(id.ledger);
+        let in_doubt = parts.ledgers.runs_in_doubt(id, updates, &mut parts.tree.cells);
+        Self { id, forked, was_sealed, in_doubt, inquiry, answer: None }
     }
 
     /// Takes its keeper's answer if that is among `answers`, or else tries the next keeper in time.
@@ -88,6 +92,18 @@ impl Delivery {
         standing.is_some_and(|it| it.applied.seq < self.id.after) || !ledgers.exists(self.id.ledger)
     }
 
+    /// The runs of its updates that are in doubt, each above one place and up to another.
+    pub fn in_doubt(&self, ledgers: &Ledgers) -> impl Iterator<Item = (u64, u64)> {
+        let skipped =
+            self.receipt(ledgers).standing.and_then(|it| ledgers.run_skipped(self.id, it));
+        self.in_doubt.iter().copied().chain(skipped)
+    }
+
+    /// Whether it is safe even if its client does not keep its writer's earlier batches.
+    pub fn is_safe_alone(&self, ledgers: &Ledgers) -> bool {
+        self.receipt(ledgers).safe && ledgers.needs_no_earlier(self.id, self.answer)
+    }
+
     pub fn receipt(&self, ledgers: &Ledgers) -> Receipt {
         if self.was_sealed != ledgers.is_sealed(self.id.ledger) {
             // A keeper's answer from before the seal would pass for one from after it.
@@ -95,6 +111,8 @@ impl Delivery {
         }
         let own = ledgers.standing(self.id, self.forked);
         let standing = own.filter(|_| ledgers.speaks_for(self.id.ledger)).or(self.answer);
-        Receipt { safe: ledgers.is_safe(self.id), standing }
+        // Only a keeper can tell whether a sealed ledger has skipped some of it.
+        let safe = ledgers.is_safe(self.id) && (standing.is_some() || !self.was_sealed);
+        Receipt { safe, standing }
     }
 }

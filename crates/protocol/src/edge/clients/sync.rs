@@ -11,7 +11,7 @@ use super::{
     pace::{Debtor, Pace, Price, WRITER_MS},
 };
 use crate::{
-    Caller, Millis, Refusal, SyncReply, SyncRequest, Updates, Upload, VersionId, WriterId,
+    Caller, InDoubt, Millis, Refusal, SyncReply, SyncRequest, Updates, Upload, VersionId, WriterId,
     batch::Batch,
     download,
     edge::{
@@ -127,6 +127,16 @@ impl OpenSync {
         let (is_unready, catching_up) = (!has_lists, !has_lists || diverged);
         let reply = SyncReply {
             receipts: self.deliveries.iter().map(|d| d.receipt(&parts.ledgers)).collect(),
+            in_doubt: (0..)
+                .zip(&self.deliveries)
+                .flat_map(|(upload, delivery)| {
+                    delivery.in_doubt(&parts.ledgers).map(move |(after, last)| InDoubt {
+                        upload,
+                        after,
+                        last,
+                    })
+                })
+                .collect(),
             homes: parts.ledgers.homes(io.links, io.now),
             restoration: parts.amendments.charter.restoration,
             sealed: parts.ledgers.sealed(),

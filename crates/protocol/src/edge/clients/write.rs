@@ -175,7 +175,7 @@ impl OpenWrite {
 
     fn durability(&self, parts: &Parts) -> Durability {
         let are_batches_safe = self.batches_before <= parts.ledgers.progress().1
-            && self.delivery.iter().all(|delivery| delivery.receipt(&parts.ledgers).safe);
+            && self.delivery.iter().all(|delivery| delivery.is_safe_alone(&parts.ledgers));
         let are_edits_safe = parts.edits.is_safe(&self.dots)
             && parts.edits.is_safe(&self.rests_on)
             && parts.would_recover(&self.dots);

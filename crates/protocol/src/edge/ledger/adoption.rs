@@ -67,6 +67,7 @@ pub(in crate::edge) struct FoldedAnswer {
     /// All the marks in the buckets that differ.
     marks: BTreeMap<WriterId, Mark>,
     totals: Entries,
+    doubts: Entries,
     /// The marks that are above the folded ones.
     applied: BTreeMap<WriterId, Mark>,
     /// The mate awaits others itself.
@@ -94,21 +95,24 @@ impl Book {
             digests.map(|(at, mine)| ask.digests.get(at) != Some(&mine)).collect();
         let marks = self.folded_marks.iter().filter(|&(writer, _)| differs[Marks::bucket(writer)]);
         let mut marks = BTreeMap::from_iter(marks);
-        let mut totals = self.folded_totals.to_vector();
+        let (mut totals, mut doubts) = (self.folded_totals.to_vector(), self.folded_doubts.clone());
+        let seal = self.seal.as_deref();
         for (&writer, wanted) in ask.at_least.iter().filter(|&(&w, _)| differs[Marks::bucket(w)]) {
             let mut mark = self.folded(writer);
             for (id, _) in pile.of_writer(self.id, writer) {
                 let last = id.last.min(wanted.seq);
                 if (id.after..last).contains(&mark.seq)
-                    && let Some(slice) = Slice::load(id, mark.seq, last, cells, io.disk)
+                    && let Some(slice) = Slice::load(id, mark.seq, last, seal, cells, io.disk)
                 {
                     slice.add_to(&mut totals);
+                    slice.add_doubts_to(&mut doubts);
                     mark = self.mark_after(mark, &slice);
                     marks.insert(writer, mark);
                 }
             }
         }
-        let totals = cells.entries(|slot| if marks.is_empty() { 0 } else { totals.get(slot) });
+        let [totals, doubts] = [totals, doubts]
+            .map(|sums| cells.entries(|slot| if marks.is_empty() { 0 } else { sums.get(slot) }));
         FoldedAnswer {
             ledger: self.id,
             generation: ask.generation,
@@ -118,6 +122,7 @@ impl Book {
             differs,
             marks,
             totals,
+            doubts,
             applied: self.applied_marks.clone(),
             is_in_doubt: !self.awaited.is_empty(),
             past: self.past,
@@ -154,9 +159,11 @@ impl Book {
                 self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)),
             );
             // Theirs count all that ours do, so this replaces them.
-            let totals = self.folded_totals.settle();
-            for (slot, theirs) in tree.cells.resolve(&answer.totals) {
-                *totals.entry(slot) = theirs.max(totals.get(slot));
+            let (totals, doubts) = (self.folded_totals.settle(), &mut self.folded_doubts);
+            for (ours, theirs) in [(totals, &answer.totals), (doubts, &answer.doubts)] {
+                for (slot, theirs) in tree.cells.resolve(theirs) {
+                    *ours.entry(slot) = theirs.max(ours.get(slot));
+                }
             }
             self.checkpoint(&mut tree.cells, io.disk);
             // If a writer was cloned, the mate may have counted less than this keeper has shown.

@@ -17,8 +17,10 @@ use super::{
     pact::{Pact, Talks},
     past::Past,
     pile::Pile,
+    sealing::Seal,
     showing::Unshown,
     slice::{RecentSlices, Slice},
+    summary::Sending,
     totals::Totals,
     withheld::Withheld,
 };
@@ -50,6 +52,11 @@ pub(super) struct Book {
     pub talks: Talks,
     pub folded_marks: Marks,
     pub folded_totals: Totals,
+    /// If the ledger is sealed. The applied totals then include its summary's, and the folded do not.
+    pub seal: Option<Arc<Seal>>,
+    /// What a sealed book has folded without counting it.
+    pub folded_doubts: Vector<u64>,
+    pub sending: Sending,
     /// Moves on whenever the folded part changes.
     pub generation: u64,
     /// Writers whose folded marks here are known to be above some awaited mate's.
@@ -74,7 +81,12 @@ pub(super) struct Record {
     past: Past,
     pact: Pact,
     behind: BTreeSet<EdgeId>,
-    pub totals: Entries,
+    /// Those of a sealed book are its doubts. What it has counted is under [`added_key`].
+    totals: Entries,
+}
+
+fn added_key(ledger: LedgerId) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"+"])
 }
 
 /// What has been folded since the last checkpoint.
@@ -111,7 +123,14 @@ impl Book {
             (Some(marks), Some(&writer), Ok(mark)) => marks.set(WriterId(writer), mark),
             _ => marks = None,
         });
-        let mut folded_totals = Totals::default();
+        let (totals, doubts) = if past == Past::Sealed {
+            let added = io.disk.get(&added_key(id)).map(|record| stored::decode(&record));
+            (added.transpose().map_err(|_| damaged())?.unwrap_or_default(), totals)
+        } else {
+            (totals, Entries::default())
+        };
+        let (mut folded_totals, mut folded_doubts) = (Totals::default(), Vector::default());
+        cells.resolve(&doubts).for_each(|(slot, n)| *folded_doubts.entry(slot) = n);
         cells.resolve(&totals).for_each(|(slot, n)| *folded_totals.settle().entry(slot) = n);
         let folded_marks = marks.ok_or_else(damaged)?;
         Ok(Self {
@@ -121,6 +140,7 @@ impl Book {
             behind,
             folded_marks,
             folded_totals,
+            folded_doubts,
             ..Self::new(id, mates, io)
         })
     }
@@ -138,6 +158,9 @@ impl Book {
             talks: Talks::new(io),
             folded_marks: Marks::default(),
             folded_totals: Totals::default(),
+            seal: None,
+            folded_doubts: Vector::default(),
+            sending: Sending::default(),
             generation: 0,
             ahead: BTreeMap::new(),
             closing: BTreeMap::new(),
@@ -153,7 +176,7 @@ impl Book {
 
     /// Takes the book off the disk, with the batches that have gone into it.
     pub fn erase(self, disk: &mut dyn Storage) {
-        disk.delete(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));
+        disk.delete_prefix(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));
         disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
         self.unsaved.batches.into_iter().for_each(|id| Pile::erase(id, disk));
     }
@@ -161,7 +184,12 @@ impl Book {
     /// Works out the applied part afresh, from the folded part and the pile.
     pub fn recount(&mut self, pile: &mut Pile, tree: &mut Tree, disk: &mut dyn Storage) {
         self.applied_marks.clear();
-        self.applied_totals = Totals::followed(self.folded_totals.to_vector());
+        let mut totals = self.folded_totals.to_vector();
+        for (slot, base) in self.seal.iter().flat_map(|it| it.base.iter()).filter(|it| it.1 > 0) {
+            *totals.entry(slot) = tree.cells.combine(slot).apply(totals.get(slot), base);
+        }
+        self.applied_totals = Totals::followed(totals);
+        self.sending.changes += 1;
         self.withheld = Withheld::default();
         self.publish_all(tree);
         let counted_from = |id| pile.get(id).and_then(|held| held.counted_from);
@@ -183,8 +211,8 @@ impl Book {
         totals
     }
 
-    pub fn early_count(&self) -> usize {
-        self.early.len()
+    pub fn early(&self) -> impl ExactSizeIterator<Item = BatchId> {
+        self.early.iter().copied()
     }
 
     pub fn folded(&self, writer: WriterId) -> Mark {
@@ -199,7 +227,8 @@ impl Book {
     pub fn standing(&self, writer: WriterId, forked: bool, reserve: u64) -> Standing {
         let kept = if self.behind.is_empty() { 0 } else { reserve };
         let folded = self.folded(writer).seq.saturating_sub(kept);
-        Standing { applied: self.applied(writer), folded, forked }
+        let skipped = self.seal.as_ref().map_or(0, |_| self.applied(writer.of_gaps()).seq);
+        Standing { applied: self.applied(writer), folded, forked, skipped }
     }
 
     /// Counts the part of a batch that is above its writer's mark, now or once the gap below it
@@ -227,7 +256,8 @@ impl Book {
         if !(batch.id.after..=batch.id.last).contains(&mark.seq) {
             return false;
         }
-        let slice = Slice::cut(batch, updates, mark.seq, batch.id.last, &mut tree.cells);
+        let (seal, cells) = (self.seal.as_deref(), &mut tree.cells);
+        let slice = Slice::cut(batch, updates, mark.seq, batch.id.last, seal, cells);
         let forked = slice.start != mark && self.past != Past::Sealed && !batch.is_filler();
         if mark.seq < batch.id.last {
             let slice = Arc::new(slice);
@@ -242,6 +272,7 @@ impl Book {
             self.unshown.note(batch.id, mark.seq == batch.id.after && !follows_withheld);
             self.applied_marks.insert(batch.id.writer, self.mark_after(mark, &slice));
             self.recent.keep(batch.id, slice);
+            self.sending.changes += 1;
         }
         forked
     }
@@ -300,9 +331,11 @@ impl Book {
             );
             let Some((id, _)) = next else { break };
             if mark < id.last {
-                let load = || Slice::load(id, mark, id.last, cells, io.disk).map(Arc::new);
+                let seal = self.seal.as_deref();
+                let load = || Slice::load(id, mark, id.last, seal, cells, io.disk).map(Arc::new);
                 let Some(slice) = self.recent.take(id, mark).or_else(load) else { break };
                 self.set_folded(writer, self.mark_after(self.folded(writer), &slice));
+                slice.add_doubts_to(&mut self.folded_doubts);
                 self.folded_totals.add(slice);
                 if let Some(partner) = partner {
                     io.note("batches_folded_at_two");
@@ -339,7 +372,11 @@ impl Book {
     pub fn checkpoint(&mut self, cells: &mut Cells, disk: &mut dyn Storage) {
         let ledger = self.id.0.to_be_bytes();
         let totals = self.folded_totals.settle();
-        let totals = cells.entries(|slot| totals.get(slot));
+        let mut totals = cells.entries(|slot| totals.get(slot));
+        if self.past == Past::Sealed {
+            disk.put(&added_key(self.id), &stored::encode(&totals));
+            totals = cells.entries(|slot| self.folded_doubts.get(slot));
+        }
         let (awaited, behind) = (self.awaited.clone(), self.behind.clone());
         let record = Record { awaited, past: self.past, pact: self.pact, behind, totals };
         disk.put(&Space::Ledgers.key(&[&ledger]), &stored::encode(&record));

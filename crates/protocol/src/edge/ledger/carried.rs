@@ -76,7 +76,7 @@ impl Ledgers {
                 let summed = sum.summed.entry((ledger, writer)).or_default();
                 for id in self.countable(ledger, writer) {
                     for Range { start, end } in summed.insert(id.after..id.last) {
-                        let slice = Slice::load(id, start, end, &mut tree.cells, io.disk);
+                        let slice = Slice::load(id, start, end, None, &mut tree.cells, io.disk);
                         let Some(slice) = slice else { continue };
                         io.note("carried_batches_summed");
                         slice.add_to(&mut sum.totals);

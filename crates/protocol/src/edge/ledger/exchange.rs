@@ -172,7 +172,7 @@ impl Ledgers {
                 continue;
             };
             self.served_until.insert(id.ledger, io.now + DETOUR_MS);
-            if totals.is_some() || self.is_sealed(id.ledger) {
+            if totals.is_some() {
                 self.answers.push((id, standing));
             }
             if let Some(totals) = totals {
@@ -260,6 +260,7 @@ impl Ledgers {
         self.close_books(catching_up, tree, io);
         self.retry_overdue(tree, io);
         self.sum_carried(tree, io);
+        self.skip_summarized(tree, io);
         self.run_errands(io);
         self.find_stand_ins(io);
         for (to, offers) in std::mem::take(&mut self.offers) {

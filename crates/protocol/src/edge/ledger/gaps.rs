@@ -51,8 +51,21 @@ impl Ledgers {
     pub(super) fn fill(&mut self, Gap { ledger, writer, end }: Gap, tree: &mut Tree, io: &mut Io) {
         let whole =
             self.books.get(&ledger).filter(|book| book.awaited.is_empty() && book.may_fold());
-        if let Some(after) = whole.map(|book| book.applied(writer).seq).filter(|&it| it < end.seq) {
+        if whole.is_some_and(|book| book.applied(writer).seq < end.seq) {
             io.note("gaps_filled");
+            // An older copy of the device may yet bring what is skipped, and must not hear that it
+            // is counted. A second mark remembers that, and is copied and recovered like any other.
+            let seal = self.seals.get(&ledger);
+            if seal.is_some_and(|it| it.summarized_up_to(writer) < end.seq) {
+                self.move_mark(Gap { ledger, writer: writer.of_gaps(), end }, tree, io);
+            }
+            self.move_mark(Gap { ledger, writer, end }, tree, io);
+        }
+    }
+
+    fn move_mark(&mut self, Gap { ledger, writer, end }: Gap, tree: &mut Tree, io: &mut Io) {
+        let after = self.books[&ledger].applied(writer).seq;
+        if after < end.seq {
             let id = BatchId { ledger, writer, after, last: end.seq };
             let filler = Batch { id, chain: end.chain, body: Bytes::new() };
             self.take(&filler, &Updates::default(), None, tree, io);

@@ -24,10 +24,14 @@ mod pile;
 mod sealing;
 mod showing;
 mod slice;
+mod summary;
 mod totals;
 mod withheld;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 pub(super) use adoption::{FoldedAnswer, FoldedAsk};
 use book::Book;
@@ -38,8 +42,11 @@ pub(super) use gaps::Gap;
 pub use inventory::{StoredForm, StoredRun, stored_runs};
 use pact::Pact;
 pub(super) use pact::Word;
+use past::Past;
 use pile::Pile;
-pub use sealing::Doubts;
+use sealing::Seal;
+pub use sealing::{CellInDoubt, Doubts};
+pub(super) use summary::Summary;
 use withheld::Withheld;
 
 use super::{
@@ -49,7 +56,8 @@ use super::{
     tuning::{DETOUR_MS, RETRY_MS},
 };
 use crate::{
-    EdgeId, Home, Layout, LedgerId, LedgerStatus, Millis, OpenError, Standing, Updates, WriterId,
+    Charter, EdgeId, Home, Layout, LedgerId, LedgerStatus, Millis, OpenError, Standing, Updates,
+    WriterId,
     batch::{Batch, BatchId},
 };
 
@@ -77,7 +85,7 @@ pub(super) struct Ledgers {
     carried_sums: BTreeMap<Node, CarriedSum>,
     /// Others' ledgers whose keepers last said that all three disks were lost.
     destroyed: BTreeSet<LedgerId>,
-    sealed: BTreeSet<LedgerId>,
+    seals: BTreeMap<LedgerId, Arc<Seal>>,
     /// Keepers' answers to inquiries, for the clients that wait on them.
     answers: Vec<(BatchId, Standing)>,
     /// The batches that a roll call may still be waiting for.
@@ -87,7 +95,7 @@ pub(super) struct Ledgers {
 impl Ledgers {
     pub fn open(
         me: EdgeId,
-        layout: Layout,
+        charter: &Charter,
         vouched: bool,
         is_alone: bool,
         tuning: Tuning,
@@ -95,10 +103,13 @@ impl Ledgers {
         io: &mut Io,
     ) -> Result<Self, OpenError> {
         let mut pile = Pile::open(io.disk, io.now + RETRY_MS)?;
+        let layout = charter.layout.clone();
+        let seals = Self::decode_seals(&charter.seals, &BTreeMap::new(), &mut tree.cells);
         let mut books = BTreeMap::new();
         for ledger in layout.ledgers_of(me) {
             let mates = layout.keepers(ledger).iter().copied().filter(|&edge| edge != me).collect();
             let mut book = Book::open(ledger, mates, &mut tree.cells, io)?;
+            book.seal = seals.get(&ledger).filter(|_| book.past == Past::Sealed).cloned();
             book.recount(&mut pile, tree, io.disk);
             if !vouched {
                 book.pact = Pact::None;
@@ -121,7 +132,7 @@ impl Ledgers {
             served_until: BTreeMap::new(),
             carried_sums: BTreeMap::new(),
             destroyed: BTreeSet::new(),
-            sealed: BTreeSet::new(),
+            seals,
             answers: Vec::new(),
             undrained: BTreeSet::new(),
         };
@@ -148,6 +159,15 @@ impl Ledgers {
     /// Whether any batch of `writer` here has yet to be folded.
     pub fn holds_any(&self, ledger: LedgerId, writer: WriterId) -> bool {
         self.pile.of_writer(ledger, writer).next().is_some()
+    }
+
+    /// Whether the batch could still count without this disk's copies of its writer's earlier ones:
+    /// those are folded, or another keeper has counted it. `answer` is a keeper's, if it is carried.
+    pub fn needs_no_earlier(&self, id: BatchId, answer: Option<Standing>) -> bool {
+        let first = self.pile.of_writer(id.ledger, id.writer).next();
+        first.is_none_or(|(first, _)| id.after <= first.after)
+            || self.pile.get(id).is_none_or(|held| !held.counted_by.is_empty())
+            || answer.is_some_and(|it| id.last <= it.applied.seq)
     }
 
     pub fn exists(&self, ledger: LedgerId) -> bool {
@@ -415,7 +435,7 @@ impl Ledgers {
             writers: book.folded_marks.len(),
             unfolded_batches: self.pile.of_ledger(book.id).count(),
             unfolded_bytes: self.pile.weight_bytes(book.id),
-            early_batches: book.early_count(),
+            early_batches: book.early().len(),
             silent: book.mates.iter().copied().filter(|&mate| !links.is_alive(mate, now)).collect(),
             awaited: book.awaited.iter().copied().collect(),
             partner: book.pact.partner(),

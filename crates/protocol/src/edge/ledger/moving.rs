@@ -42,7 +42,7 @@ impl Ledgers {
             let mates = self.mates_in(ledger);
             match self.books.get_mut(&ledger) {
                 Some(book) => book.change_mates(mates, is_in_doubt, tree, io),
-                None => self.take_on(ledger, mates, Past::Inherited, tree, io),
+                None => self.take_on(Book::new(ledger, mates, io), Past::Inherited, tree, io),
             }
         }
         self.couriers.clear();
@@ -66,21 +66,14 @@ impl Ledgers {
         self.layout.keepers(ledger).iter().copied().filter(|&edge| edge != self.me).collect()
     }
 
-    /// Opens an empty book, which counts the pile afresh and awaits its mates.
-    pub(super) fn take_on(
-        &mut self,
-        ledger: LedgerId,
-        mates: Vec<EdgeId>,
-        past: Past,
-        tree: &mut Tree,
-        io: &mut Io,
-    ) {
+    /// Opens a new book, which counts the pile afresh and awaits its mates.
+    pub(super) fn take_on(&mut self, mut book: Book, past: Past, tree: &mut Tree, io: &mut Io) {
         io.note("ledgers_taken_on");
+        let ledger = book.id;
         // It may have counted some of them for a book that it has since given up.
         for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
             self.pile.note_uncounted(id, io.disk);
         }
-        let mut book = Book::new(ledger, mates, io);
         book.past = past;
         book.await_mates();
         book.recount(&mut self.pile, tree, io.disk);

@@ -2,7 +2,7 @@
 //!
 //! Both are empty, but only the second has totals that other edges remember. Those would swallow
 //! whatever it counted anew, and its old writers' batches would wait behind a gap for good. So
-//! while it is short of its published totals, it folds nothing, and calls nothing safe.
+//! while it is short of its published totals or its last summary, it folds nothing, and calls nothing safe.
 //!
 //! Invariant: an empty book publishes nothing until its edge has caught up. So a total that it
 //! cannot account for comes from a mate that knows its past, or from a disk that is gone. Even then
@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::book::Book;
+use super::{book::Book, summary::Summary};
 use crate::edge::{Io, tree::Tree};
 
 /// Whether a book goes back to the beginning of its ledger.
@@ -25,7 +25,7 @@ pub(super) enum Past {
     Known,
     /// The seat has just moved here, and the mates have yet to say what they know.
     Inherited,
-    /// It is [given up](super::sealing). The book records what is in doubt.
+    /// It is [given up](super::sealing). The book counts on from the last summary.
     Sealed,
 }
 
@@ -36,8 +36,11 @@ impl Book {
             return false;
         }
         let counted = self.counted_totals(&tree.cells);
+        // New updates can take it past the old totals, but not past the old writers' marks.
         let is_short =
-            tree.published(self.id.into()).any(|(slot, total)| total > counted.get(slot));
+            tree.published(self.id.into()).any(|(slot, total)| total > counted.get(slot))
+                || Summary::load(self.id, io.disk)
+                    .is_some_and(|it| !self.summarize(&mut tree.cells).covers(&it));
         if is_short && !self.is_publishing() {
             // A mate may have found its past, and published, since it last answered.
             self.await_mates();
@@ -70,7 +73,7 @@ impl Book {
     }
 
     pub(super) fn is_publishing(&self) -> bool {
-        matches!(self.past, Past::Missing | Past::Known)
+        matches!(self.past, Past::Missing | Past::Known | Past::Sealed)
     }
 
     /// Whether its past is missing, and no mate has it either.

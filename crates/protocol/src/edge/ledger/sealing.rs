@@ -1,20 +1,34 @@
 //! What becomes of a ledger whose disks were all lost, once an operator has sealed it.
 //!
-//! Its published totals stay in the tree for good. Nobody knows which of the updates that writers
-//! still hold are in those, so none is counted. The book starts afresh, and folds what it is handed
-//! as any book does, each update once. But it publishes nothing: it is the record of what is in doubt.
+//! Its published totals stay in the tree for good, but nobody knows which updates they count. So the
+//! book starts afresh from the ledger's last [summary](super::summary), which does know, and counts
+//! what it is handed as any book does, each update once. What it publishes is a sum of distinct
+//! updates, and so merges by max with the old totals.
+//!
+//! An update is *in doubt* if the summary may or may not have it, or if its cell's published total
+//! is above the summary's, so that adding it to that need not show. Every edge can tell from the seal.
 //!
 //! A writer's sequence resumes beyond a [gap](super::gaps), so its mark does not say how much it has
-//! handed over. In a sealed book, the mark's hash counts that instead.
+//! handed over. In a sealed book, the mark's hash counts its updates in doubt instead.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use super::{Ledgers, book::Book, past::Past, slice::Slice};
+use bytes::Bytes;
+use driftwood_flow::Combine;
+
+use super::{
+    Gap, Ledgers,
+    book::Book,
+    past::Past,
+    slice::Slice,
+    summary::{Coverage, Summary},
+};
 use crate::{
-    Cell, LedgerId, Mark, Refusal, Seals, WriterId,
+    Cell, LedgerId, Mark, Refusal, Seals, Standing, Storage, Updates, WriterId,
+    batch::BatchId,
     edge::{
         Io,
-        tree::{Entries, Tree, Vector},
+        tree::{Cells, Entries, Slot, Tree, Vector},
     },
     stored,
 };
@@ -22,24 +36,118 @@ use crate::{
 /// How many writers a page of [`Doubts`] names at most.
 const PAGE_WRITERS: usize = 20_000;
 
-/// What a sealed ledger has been handed. Each update may be in its published totals, or may not.
+/// The updates that a sealed ledger has been handed, and that may or may not be in its totals.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Doubts {
-    /// What the updates come to for each cell. Only the first page has this.
-    pub cells: Vec<(Cell, u64)>,
+    /// What they come to for each cell. Only the first page has this.
+    pub cells: Vec<CellInDoubt>,
     /// How many of them each writer handed over, in the order of the writers.
     pub writers: Vec<(WriterId, u64)>,
     /// Whether more writers follow.
     pub has_more: bool,
 }
 
+/// The updates in doubt for one cell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CellInDoubt {
+    /// The cell.
+    pub cell: Cell,
+    /// What they come to.
+    pub amount: u64,
+    /// The most that the cell's total can lack of that.
+    pub missing_max: u64,
+}
+
+/// One of the charter's seals, decoded.
+#[derive(Default)]
+pub(super) struct Seal {
+    encoded: Bytes,
+    published: Vector<u64>,
+    summary: Summary,
+    /// The summary's totals, which the book adds to.
+    pub base: Vector<u64>,
+}
+
+/// What a sealed ledger makes of one update.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fate {
+    /// The summary has it.
+    Summarized,
+    /// It is added to the summary's total.
+    Added,
+    /// The same, but the published total is higher than the summary's, and may hide it.
+    PerhapsHidden,
+    /// The summary may have it, so it is only recorded.
+    Recorded,
+}
+
+impl Fate {
+    pub fn is_in_doubt(self) -> bool {
+        matches!(self, Self::PerhapsHidden | Self::Recorded)
+    }
+}
+
+impl Seal {
+    fn decode(encoded: &Bytes, cells: &mut Cells) -> Self {
+        let (totals, rest): (Entries, _) = stored::decode_front(encoded).unwrap_or_default();
+        // Without a summary, the book starts from nothing, which is as sound.
+        let summary: Summary = stored::decode(rest).unwrap_or_default();
+        let [published, base] = [&totals, &summary.totals].map(|entries| {
+            let mut totals = Vector::default();
+            cells.resolve(entries).for_each(|(slot, total)| *totals.entry(slot) = total);
+            totals
+        });
+        Self { encoded: encoded.clone(), published, summary, base }
+    }
+
+    /// How many of the writer's updates the summary is known to have.
+    pub fn summarized_up_to(&self, writer: WriterId) -> u64 {
+        self.summary.coverage(writer).all_up_to
+    }
+
+    /// How far the published total is above the summary's.
+    fn excess(&self, slot: Slot) -> u64 {
+        self.published.get(slot).saturating_sub(self.base.get(slot))
+    }
+
+    /// Visits the updates in `range` of the batch `id`, each as its cell's position in `slots`, its
+    /// amount and its fate.
+    pub fn judge(
+        &self,
+        id: BatchId,
+        updates: &Updates,
+        range: Range<usize>,
+        slots: &[Slot],
+        cells: &Cells,
+        mut visit: impl FnMut(usize, u64, Fate),
+    ) {
+        let Coverage { all_up_to, none_above } = self.summary.coverage(id.writer);
+        let mut seq = id.after + range.start as u64;
+        updates.each(range, |position, amount| {
+            seq += 1;
+            let slot = slots[position];
+            let fate = if cells.combine(slot) == Combine::Max {
+                // To count it twice would change nothing.
+                Fate::Added
+            } else if seq <= none_above && self.base.get(slot) > 0 {
+                if seq <= all_up_to { Fate::Summarized } else { Fate::Recorded }
+            } else if self.excess(slot) > 0 {
+                Fate::PerhapsHidden
+            } else {
+                Fate::Added
+            };
+            visit(position, amount, fate);
+        });
+    }
+}
+
 impl Ledgers {
     pub fn is_sealed(&self, ledger: LedgerId) -> bool {
-        self.sealed.contains(&ledger)
+        self.seals.contains_key(&ledger)
     }
 
     pub fn sealed(&self) -> Vec<LedgerId> {
-        self.sealed.iter().copied().collect()
+        self.seals.keys().copied().collect()
     }
 
     /// A seal for one of this edge's ledgers. Unless `anyway`, it must know the ledger to be lost.
@@ -48,6 +156,7 @@ impl Ledgers {
         ledger: LedgerId,
         anyway: bool,
         tree: &mut Tree,
+        disk: &mut dyn Storage,
     ) -> Result<Seals, Refusal> {
         let book = self.books.get_mut(&ledger).ok_or(Refusal::NotAKeeper(ledger))?;
         if book.past == Past::Sealed {
@@ -58,34 +167,104 @@ impl Ledgers {
             return Err(Refusal::NotDestroyed(ledger));
         }
         book.show_all(tree);
-        let mut published = Vector::default();
-        tree.published(ledger.into()).for_each(|(slot, total)| *published.entry(slot) = total);
+        let own = book.may_fold().then(|| book.summarize(&mut tree.cells));
+        let summary =
+            Summary::load(ledger, disk).into_iter().chain(own).max_by_key(|it| it.updates);
+        // A total that this book accounts for hides nothing: the summary or the pile has its updates.
+        let (counted, mut published) = (book.counted_totals(&tree.cells), Vector::default());
+        for (slot, total) in tree.published(ledger.into()) {
+            *published.entry(slot) = if total > counted.get(slot) { total } else { 0 };
+        }
+        // The summary's totals go in too, so that they stay if another seal displaces it.
+        for (slot, total) in summary.iter().flat_map(|it| tree.cells.resolve(&it.totals)) {
+            *published.entry(slot) = total.max(published.get(slot));
+        }
         let totals = tree.cells.entries(|slot| published.get(slot));
-        Ok(Seals([(ledger, stored::encode(&totals))].into()))
+        let summary = summary.as_ref().map(stored::encode).unwrap_or_default();
+        Ok(Seals([(ledger, [stored::encode(&totals), summary].concat().into())].into()))
+    }
+
+    /// Decodes those of `seals` that are not among the `known` ones.
+    pub(super) fn decode_seals(
+        seals: &Seals,
+        known: &BTreeMap<LedgerId, Arc<Seal>>,
+        cells: &mut Cells,
+    ) -> BTreeMap<LedgerId, Arc<Seal>> {
+        let decode = |(&ledger, encoded): (&LedgerId, &Bytes)| {
+            let known = known.get(&ledger).filter(|seal| seal.encoded == encoded).cloned();
+            (ledger, known.unwrap_or_else(|| Seal::decode(encoded, cells).into()))
+        };
+        seals.0.iter().map(decode).collect()
     }
 
     /// Takes up the charter's seals, at a start or in a new era.
     pub fn honour(&mut self, seals: &Seals, tree: &mut Tree, io: &mut Io) {
-        self.sealed = seals.ledgers().collect();
-        for (&ledger, totals) in &seals.0 {
+        self.seals = Self::decode_seals(seals, &self.seals, &mut tree.cells);
+        for (ledger, seal) in self.seals.clone() {
             let Some(book) = self.books.get_mut(&ledger) else { continue };
-            let totals: Entries = stored::decode(totals).unwrap_or_default();
-            let totals = Vec::from_iter(tree.cells.resolve(&totals));
-            tree.count(ledger.into(), totals.into_iter());
-            if book.past != Past::Sealed {
-                io.note("ledgers_sealed");
-                // A disk that has turned up after all may have counted more than was published.
-                book.publish_all(tree);
-                tree.save(io.disk);
-                let mates = book.mates.clone();
-                self.books.remove(&ledger).into_iter().for_each(|book| book.erase(io.disk));
-                self.withhold_former(ledger, tree, io.disk);
-                self.take_on(ledger, mates, Past::Sealed, tree, io);
-                for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
-                    self.ask_afresh(id, tree, io);
-                }
+            tree.count(ledger.into(), seal.published.iter());
+            if book.seal.as_ref().is_some_and(|known| Arc::ptr_eq(known, &seal)) {
+                continue;
+            }
+            // A disk that has turned up after all may have counted more than was published.
+            book.publish_all(tree);
+            tree.save(io.disk);
+            if book.past == Past::Sealed {
+                // Two seals have met. What the book has added so far is still distinct updates.
+                book.seal = Some(seal);
+                book.recount(&mut self.pile, tree, io.disk);
+                continue;
+            }
+            io.note("ledgers_sealed");
+            let successor = book.sealed(seal, &tree.cells, io);
+            self.books.remove(&ledger).into_iter().for_each(|book| book.erase(io.disk));
+            self.withhold_former(ledger, tree, io.disk);
+            self.take_on(successor, Past::Sealed, tree, io);
+            for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
+                self.ask_afresh(id, tree, io);
             }
         }
+    }
+
+    /// The runs of a batch's updates that are in doubt, each above one place and up to another.
+    pub fn runs_in_doubt(
+        &self,
+        id: BatchId,
+        updates: &Updates,
+        cells: &mut Cells,
+    ) -> Vec<(u64, u64)> {
+        let (mut runs, mut seq) = (Vec::new(), id.after);
+        if let Some(seal) = self.seals.get(&id.ledger)
+            && let Some(slots) = cells.slots(updates.cells())
+        {
+            seal.judge(id, updates, 0..updates.len(), &slots, cells, |_, _, fate| {
+                seq += 1;
+                match runs.last_mut() {
+                    _ if !fate.is_in_doubt() => {}
+                    Some((_, last)) if *last + 1 == seq => *last = seq,
+                    _ => runs.push((seq - 1, seq)),
+                }
+            });
+        }
+        runs
+    }
+
+    /// The run of a batch's updates that a keeper has skipped, unless the summary has them.
+    pub fn run_skipped(&self, id: BatchId, standing: Standing) -> Option<(u64, u64)> {
+        let after = id.after.max(self.seals.get(&id.ledger)?.summarized_up_to(id.writer));
+        Some((after, standing.skipped.min(id.last))).filter(|(after, last)| after < last)
+    }
+
+    /// Gets writers past the updates that the summary has. An edge's own writers report no gaps.
+    pub(super) fn skip_summarized(&mut self, tree: &mut Tree, io: &mut Io) {
+        let mut gaps = Vec::new();
+        for book in self.books.values() {
+            let Some(seal) = &book.seal else { continue };
+            let follows_summary = |id: &BatchId| id.after <= seal.summarized_up_to(id.writer);
+            let gap = |id: BatchId| Gap::new(id, Mark { seq: id.after, chain: 0 });
+            gaps.extend(book.early().filter(follows_summary).map(gap));
+        }
+        gaps.into_iter().for_each(|gap| self.fill(gap, tree, io));
     }
 
     /// The page of a sealed ledger's record that follows the writer `after`.
@@ -96,37 +275,86 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Result<Doubts, Refusal> {
-        let book = self.books.get_mut(&ledger).ok_or(Refusal::NotAKeeper(ledger))?;
-        if book.past != Past::Sealed {
-            return Err(Refusal::NotSealed(ledger));
-        }
+        let book = self.books.get(&ledger).ok_or(Refusal::NotAKeeper(ledger))?;
+        let seal = book.seal.as_deref().ok_or(Refusal::NotSealed(ledger))?;
         if !book.awaited.is_empty() {
             return Err(Refusal::CatchingUp);
         }
-        // Batches behind a gap are in doubt too, though the gap may never close.
-        let (mut totals, mut marks) =
-            (book.counted_totals(&tree.cells), book.applied_marks.clone());
+        let (mut recorded, mut marks) = (book.folded_doubts.clone(), BTreeMap::new());
         for id in self.pile.of_ledger(ledger) {
             let mark = marks.get(&id.writer).copied().unwrap_or(book.folded(id.writer));
+            // A batch behind a gap is wholly in doubt, since the gap may never close.
+            let seal = Some(seal).filter(|_| id.last <= book.applied(id.writer).seq);
+            let (from, cells) = (mark.seq.max(id.after), &mut tree.cells);
             if mark.seq < id.last
-                && let Some(slice) =
-                    Slice::load(id, mark.seq.max(id.after), id.last, &mut tree.cells, io.disk)
+                && let Some(mut slice) = Slice::load(id, from, id.last, seal, cells, io.disk)
             {
-                slice.add_to(&mut totals);
+                if seal.is_none() {
+                    slice.put_in_doubt();
+                }
+                slice.add_doubts_to(&mut recorded);
                 marks.insert(id.writer, book.mark_after(mark, &slice));
             }
         }
-        let cells = tree.cells.entries(|slot| if after.is_none() { totals.get(slot) } else { 0 });
+        let counted = book.counted_totals(&tree.cells);
+        let in_doubt =
+            (0..tree.cells.len() as Slot).filter(|_| after.is_none()).filter_map(|slot| {
+                let is_hidden = seal.excess(slot) > 0 && tree.cells.combine(slot) == Combine::Sum;
+                let hidden = if is_hidden { counted.get(slot) - seal.base.get(slot) } else { 0 };
+                // The greater of the two sums shows, so the total can lack only the lesser.
+                let [amount, missing_max] = [hidden, hidden.min(seal.excess(slot))]
+                    .map(|it| it.saturating_add(recorded.get(slot)));
+                (amount > 0).then(|| CellInDoubt {
+                    cell: tree.cells.cell(slot).clone(),
+                    amount,
+                    missing_max,
+                })
+            });
+        let mut cells = Vec::from_iter(in_doubt);
+        cells.sort_by(|a, b| a.cell.cmp(&b.cell));
+
         let is_listed = |&(writer, mark): &(WriterId, Mark)| after < Some(writer) && mark.chain > 0;
         let folded = book.folded_marks.iter().filter(is_listed).take(PAGE_WRITERS + 1);
         let page = BTreeMap::from_iter(folded.chain(marks.into_iter().filter(is_listed)));
         let has_more = page.len() > PAGE_WRITERS;
         let writers = page.into_iter().take(PAGE_WRITERS).map(|(it, mark)| (it, mark.chain.into()));
-        Ok(Doubts { cells: cells.iter().collect(), writers: writers.collect(), has_more })
+        Ok(Doubts { cells, writers: writers.collect(), has_more })
     }
 }
 
 impl Book {
+    /// The book that takes this one's place under `seal`.
+    ///
+    /// A ledger may be alive when its seal arrives, and have folded more than the summary has. A
+    /// whole book keeps that: later updates lie above both its marks and the summary's, and so add to
+    /// the greater of the two totals. One that is out of touch must not: its mates may have gone on
+    /// without it, and then neither could adopt the other's state.
+    fn sealed(&mut self, seal: Arc<Seal>, cells: &Cells, io: &mut Io) -> Self {
+        let mut book = Self::new(self.id, self.mates.clone(), io);
+        let has_mate = self.mates.iter().any(|&mate| io.links.is_alive(mate, io.now));
+        if self.may_fold() && self.awaited.is_empty() && has_mate {
+            // Devices are told by the seal alone what is in doubt. Which cells the folded updates
+            // were for is no longer known, so the record must allow for any above the summary.
+            let is_hiding =
+                |(slot, _)| seal.excess(slot) > 0 && cells.combine(slot) == Combine::Sum;
+            let may_hide = seal.published.iter().any(is_hiding);
+            for (writer, Mark { seq, .. }) in self.folded_marks.iter() {
+                let above = seq.saturating_sub(seal.summarized_up_to(writer));
+                book.set_folded(
+                    writer,
+                    Mark { seq, chain: if may_hide { above as u32 } else { 0 } },
+                );
+            }
+            for (slot, total) in self.folded_totals.settle().iter().filter(|it| it.1 > 0) {
+                let base =
+                    if cells.combine(slot) == Combine::Sum { seal.base.get(slot) } else { 0 };
+                *book.folded_totals.settle().entry(slot) = total.saturating_sub(base);
+            }
+        }
+        book.seal = Some(seal);
+        book
+    }
+
     /// Where `slice` takes a writer that was at `mark`.
     pub(super) fn mark_after(&self, mark: Mark, slice: &Slice) -> Mark {
         if self.past != Past::Sealed {
@@ -135,7 +363,6 @@ impl Book {
             let is_filler = slice.slots.is_empty();
             return if is_filler { slice.end } else { mark.then(slice.end.since(slice.start)) };
         }
-        let recorded = if slice.slots.is_empty() { 0 } else { slice.end.seq - slice.start.seq };
-        Mark { seq: slice.end.seq, chain: mark.chain.saturating_add(recorded as u32) }
+        Mark { seq: slice.end.seq, chain: mark.chain.saturating_add(slice.updates_in_doubt) }
     }
 }

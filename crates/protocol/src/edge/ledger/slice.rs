@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use driftwood_flow::Combine;
 
-use super::pile::Pile;
+use super::{
+    pile::Pile,
+    sealing::{Fate, Seal},
+};
 use crate::{
     Mark, Millis, Storage, Updates,
     batch::{Batch, BatchId},
@@ -12,6 +15,7 @@ use crate::{
 };
 
 /// The updates between two places in a batch, summed by cell.
+#[derive(Default)]
 pub(super) struct Slice {
     pub start: Mark,
     pub end: Mark,
@@ -19,6 +23,9 @@ pub(super) struct Slice {
     amounts: Vec<u64>,
     /// How the cells combine: so many in this way, then so many in that.
     combines: Vec<(usize, Combine)>,
+    /// In a sealed ledger, what is recorded for each cell instead of being counted. Else empty.
+    doubts: Vec<u64>,
+    pub updates_in_doubt: u32,
 }
 
 /// The slices that were counted lately. Most are folded within a second, and need not be read and
@@ -33,7 +40,14 @@ pub(super) struct RecentSlices {
 
 impl Slice {
     /// The updates above `after`, up to and including `last`. Both must lie within the batch.
-    pub fn cut(batch: &Batch, updates: &Updates, after: u64, last: u64, cells: &mut Cells) -> Self {
+    pub fn cut(
+        batch: &Batch,
+        updates: &Updates,
+        after: u64,
+        last: u64,
+        seal: Option<&Seal>,
+        cells: &mut Cells,
+    ) -> Self {
         let [from, to] = [after, last].map(|seq| (seq - batch.id.after) as usize);
         let [start, end] = match batch.is_filler() {
             true => [after, last].map(|seq| Mark { seq, chain: batch.chain }),
@@ -41,33 +55,64 @@ impl Slice {
         };
         // Only a faulty edge passes on cells that the application lacks. Every keeper skips them.
         let Some(slots) = cells.slots(updates.cells()).filter(|_| !batch.is_filler()) else {
-            let (slots, amounts, combines) = Default::default();
-            return Self { start, end, slots, amounts, combines };
+            return Self { start, end, ..Self::default() };
         };
         let mut first = 0;
         let combines = Vec::from_iter(updates.cells().groups().iter().map(|group| {
             first += group.len();
             (group.len(), cells.combine(slots[first - group.len()]))
         }));
-        Self { start, end, amounts: updates.totals(from..to, &combines), slots, combines }
+        let Some(seal) = seal else {
+            let amounts = updates.totals(from..to, &combines);
+            return Self { start, end, amounts, slots, combines, ..Self::default() };
+        };
+        let (mut amounts, mut doubts) = (vec![0; slots.len()], vec![0; slots.len()]);
+        let mut updates_in_doubt = 0;
+        seal.judge(batch.id, updates, from..to, &slots, cells, |position, amount, fate| {
+            updates_in_doubt += u32::from(fate.is_in_doubt());
+            let total = match fate {
+                Fate::Summarized => return,
+                Fate::Added | Fate::PerhapsHidden => &mut amounts[position],
+                Fate::Recorded => &mut doubts[position],
+            };
+            *total = cells.combine(slots[position]).apply(*total, amount);
+        });
+        Self { start, end, slots, amounts, combines, doubts, updates_in_doubt }
     }
 
     pub fn load(
         id: BatchId,
         after: u64,
         last: u64,
+        seal: Option<&Seal>,
         cells: &mut Cells,
         disk: &mut dyn Storage,
     ) -> Option<Self> {
         let (batch, updates) = Pile::load_updates(id, disk)?;
-        Some(Self::cut(&batch, &updates, after, last, cells))
+        Some(Self::cut(&batch, &updates, after, last, seal, cells))
     }
 
     pub fn add_to(&self, totals: &mut Vector<u64>) {
+        self.add(&self.amounts, totals);
+    }
+
+    pub fn add_doubts_to(&self, totals: &mut Vector<u64>) {
+        if !self.doubts.is_empty() {
+            self.add(&self.doubts, totals);
+        }
+    }
+
+    /// Has all its updates recorded instead of counted.
+    pub fn put_in_doubt(&mut self) {
+        self.doubts = std::mem::replace(&mut self.amounts, vec![0; self.slots.len()]);
+        self.updates_in_doubt =
+            if self.slots.is_empty() { 0 } else { (self.end.seq - self.start.seq) as u32 };
+    }
+
+    fn add(&self, amounts: &[u64], totals: &mut Vector<u64>) {
         let mut first = 0;
         for &(count, combine) in &self.combines {
-            for (&slot, &amount) in self.slots[first..][..count].iter().zip(&self.amounts[first..])
-            {
+            for (&slot, &amount) in self.slots[first..][..count].iter().zip(&amounts[first..]) {
                 let total = totals.entry(slot);
                 *total = combine.apply(*total, amount);
             }

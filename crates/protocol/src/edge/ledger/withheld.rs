@@ -16,7 +16,7 @@ use std::{
     sync::Arc,
 };
 
-use super::{Ledgers, pile::Pile, slice::Slice};
+use super::{Ledgers, pile::Pile, sealing::Seal, slice::Slice};
 use crate::{
     LedgerId, Storage, WriterId,
     batch::BatchId,
@@ -183,16 +183,20 @@ impl Ledgers {
         tree: &mut Tree,
         disk: &mut dyn Storage,
     ) {
-        let mut load = |id: BatchId, after| {
-            Slice::load(id, after, id.last, &mut tree.cells, disk).map(Arc::new)
+        let mut load = |id: BatchId, after, seal: Option<&Seal>| {
+            Slice::load(id, after, id.last, seal, &mut tree.cells, disk).map(Arc::new)
         };
-        while self.former.release_shown((ledger, writer), &self.pile, &mut load).is_some() {
+        while self
+            .former
+            .release_shown((ledger, writer), &self.pile, |id, after| load(id, after, None))
+            .is_some()
+        {
             self.has_released = true;
         }
         let Some(book) = self.books.get_mut(&ledger) else { return };
         while let Some(slice) =
             book.withheld.release_shown((ledger, writer), &self.pile, |id, after| {
-                book.recent.get(id, after).or_else(|| load(id, after))
+                book.recent.get(id, after).or_else(|| load(id, after, book.seal.as_deref()))
             })
         {
             // The tree has it already, so the totals that later batches build on must have it too.
@@ -225,7 +229,7 @@ impl Ledgers {
         for (from, id) in BTreeSet::from_iter(counted) {
             if from < id.last
                 && (self.pile.is_lone(id) || self.former.has_writer_of(id))
-                && let Some(slice) = Slice::load(id, from, id.last, &mut tree.cells, disk)
+                && let Some(slice) = Slice::load(id, from, id.last, None, &mut tree.cells, disk)
             {
                 self.former.add(id, Arc::new(slice));
                 self.former.show(.., |_| {});

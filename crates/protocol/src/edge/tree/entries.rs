@@ -9,7 +9,7 @@ use driftwood_lattice::Lane;
 use serde::{Deserialize, Serialize};
 
 use super::numbers::Numbers;
-use crate::cell::{Cell, CellList, Group, Keys};
+use crate::cell::{CellList, Group, Keys};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Entries(pub(super) Vec<(Names, Numbers)>);
@@ -50,19 +50,6 @@ impl Entries {
             _ => Names::Marked { tally, lane, bits: bits.into() },
         };
         self.0.push((names, Numbers::pack(values)));
-    }
-
-    /// Each cell with its number, unchecked. [`Cells::resolve`](super::Cells::resolve) is faster.
-    pub fn iter(&self) -> impl Iterator<Item = (Cell, u64)> {
-        self.0.iter().flat_map(|(names, numbers)| {
-            let cells = match *names {
-                Names::Listed(ref group) => Vec::from_iter(group.cells()),
-                Names::Marked { tally, lane, ref bits } => {
-                    listed(tally, lane, bits).cells().collect()
-                }
-            };
-            cells.into_iter().zip(numbers.iter())
-        })
     }
 
     pub fn is_empty(&self) -> bool {

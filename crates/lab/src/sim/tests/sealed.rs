@@ -1,0 +1,242 @@
+//! What a sealed ledger counts, and what it leaves in doubt.
+
+use driftwood_protocol::{
+    Cell, CellInDoubt, LedgerId, Mark, SyncReply, SyncRequest, Update, Updates, Upload, WriterId,
+    device::{Stage, WriteId},
+};
+
+use super::*;
+
+const LEDGER: LedgerId = LedgerId(0);
+const D: EdgeId = EdgeId(3);
+const KEY: i64 = 1;
+
+fn cell() -> Cell {
+    Cell { tally: relation("impressions"), lane: driftwood_lattice::Lane::Up, key: KEY.into() }
+}
+
+impl World {
+    fn add_on_phone(&mut self, phone: usize, amount: i64) -> Result<WriteId> {
+        self.write_on_phone(phone, (relation("impressions"), KEY, TallyOp::Add(amount)))?;
+        Ok(WriteId(self.phones[phone].device.status().saved))
+    }
+
+    fn drain_phone(&mut self, phone: usize, edge: EdgeId) -> Result<()> {
+        (0..4).try_for_each(|_| self.sync(phone, edge).and_then(|()| self.run_for(2000)))
+    }
+
+    fn lose_the_keepers(&mut self) {
+        [A, B, C].into_iter().for_each(|edge| self.wipe(edge));
+    }
+
+    fn seal_and_succeed(&mut self) -> Result<()> {
+        let charter = self.seal(LEDGER)?;
+        self.succeed(LEDGER, charter)
+    }
+
+    #[track_caller]
+    fn assert_count(&mut self, count: u64) -> Result<()> {
+        self.run_for(8000)?;
+        for edge in self.layout.edges() {
+            let shown = self.read_edge(edge)?.levels[&(relation("impressions"), KEY)].up;
+            assert_eq!(shown, count, "at edge {edge}");
+        }
+        Ok(())
+    }
+
+    fn cells_in_doubt(&mut self) -> Result<Vec<CellInDoubt>> {
+        match self.ask(B, Request::Doubts(LEDGER, None))?? {
+            Response::Doubts(doubts) => Ok(doubts.cells),
+            other => bail!("{other:?}"),
+        }
+    }
+
+    /// Hands over `amounts` as the first updates of the writer with `nonce`, as often as one likes.
+    fn upload(&mut self, edge: EdgeId, nonce: u64, amounts: &[u64]) -> Result<SyncReply> {
+        for &amount in amounts {
+            self.record.allow(relation("impressions"), KEY, TallyOp::Add(amount as i64));
+        }
+        let updates = Vec::from_iter(amounts.iter().map(|&amount| Update { cell: cell(), amount }));
+        let (updates, base) = (Updates::pack(&updates).encode(), Mark::default());
+        let Phone { device, folder, .. } = &mut self.phones[0];
+        let request = SyncRequest {
+            uploads: vec![Upload { ledger: LEDGER, nonce, base, updates, lost_up_to: None }],
+            ..device.request(&mut folder.disk, &device.begin_download())?.request
+        };
+        let caller = Caller { subject: "stranger".into(), role: "phone".into() };
+        match self.ask(edge, Request::Sync(caller, request))?? {
+            Response::Synced(chunks) => Ok(SyncReply::decode(&chunks.concat().into())?),
+            other => bail!("{other:?}"),
+        }
+    }
+}
+
+/// No folder can know that it was never sent: here a copy that had the witness too has delivered it.
+#[test]
+fn an_update_that_a_clone_had_delivered_is_safe_and_not_counted_again() -> Result<()> {
+    let mut world = settled(6)?;
+    let write = world.add_on_phone(0, 7)?;
+    let Phone { identity, folder, .. } = &world.phones[0];
+    world.add_phone(identity.clone(), A, folder.clone())?;
+    world.drain_phone(world.phones.len() - 1, A)?;
+    world.lose_the_keepers();
+    world.seal_and_succeed()?;
+    world.add_on_phone(0, 20)?;
+    world.drain_phone(0, D)?;
+    assert_eq!(world.phones[0].device.stage(write), Stage::Folded);
+    assert_eq!(world.cells_in_doubt()?, []);
+    world.assert_count(27)
+}
+
+#[test]
+fn a_backup_is_not_told_safe_of_what_the_ledger_has_skipped_for_its_original() -> Result<()> {
+    let mut world = settled(6)?;
+    world.add_on_phone(1, 100)?;
+    world.drain_phone(1, A)?;
+    // The ledger folds an update, and is lost before any other edge has heard of it.
+    let across = [A, B, C].map(|near| [3, 4, 5].map(|far| (near, EdgeId(far)))).concat();
+    world.network.cut(&across);
+    let write = world.add_on_phone(0, 7)?;
+    let backup = world.phones[0].folder.clone();
+    world.drain_phone(0, A)?;
+    world.lose_the_keepers();
+    world.network.mend(&across);
+    world.seal_and_succeed()?;
+    world.add_on_phone(0, 20)?;
+    world.drain_phone(0, A)?;
+
+    world.add_phone(world.phones[0].identity.clone(), D, backup)?;
+    let restored = world.phones.len() - 1;
+    world.drain_phone(restored, D)?;
+    assert_eq!(world.phones[restored].device.stage(write), Stage::InDoubt);
+    world.assert_count(120)
+}
+
+#[test]
+fn what_keepers_were_handed_between_the_loss_and_the_seal_is_counted() -> Result<()> {
+    let mut world = settled(6)?;
+    world.add_on_phone(1, 2)?;
+    world.drain_phone(1, A)?;
+    world.lose_the_keepers();
+    let write = world.add_on_phone(0, 7)?;
+    world.drain_phone(0, A)?;
+    assert_eq!(world.phones[0].device.stage(write), Stage::Saved);
+    world.seal_and_succeed()?;
+    world.drain_phone(0, A)?;
+    assert_eq!(world.phones[0].device.stage(write), Stage::Folded);
+    world.assert_count(9)
+}
+
+#[test]
+fn an_update_is_in_doubt_where_more_was_published_than_the_summary_has() -> Result<()> {
+    // The budget allows one summary in about half a minute.
+    let mut world = settled_with(6, Tuning { log_bytes: 1, ..Tuning::default() })?;
+    world.add_on_phone(1, 100)?;
+    world.drain_phone(1, A)?;
+    world.run_for(20_000)?;
+    // The next summary leaves at once, and the one after it too late.
+    for amount in [10, 2] {
+        world.add_on_phone(1, amount)?;
+        world.sync(1, A)?;
+        world.run_for(2000)?;
+    }
+    world.lose_the_keepers();
+    world.seal_and_succeed()?;
+    let write = world.add_on_phone(0, 7)?;
+    world.drain_phone(0, A)?;
+    assert_eq!(world.phones[0].device.stage(write), Stage::InDoubt);
+    assert!(world.phones[0].synced_from.is_some(), "it would go on trying other edges");
+    assert_eq!(world.cells_in_doubt()?, [CellInDoubt { cell: cell(), amount: 7, missing_max: 2 }]);
+    world.assert_count(117)
+}
+
+#[test]
+fn a_writer_that_shares_a_bucket_is_in_doubt_up_to_the_highest_mark_there() -> Result<()> {
+    let first_digits = |nonce| WriterId::of_device("stranger", nonce).to_string()[..4].to_owned();
+    let neighbour = (1..).find(|&nonce| first_digits(nonce) == first_digits(0)).context("none")?;
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[1, 1])?;
+    world.upload(A, neighbour, &[10])?;
+    world.lose_the_keepers();
+    world.seal_and_succeed()?;
+    let reply = world.upload(D, neighbour, &[10, 20, 40])?;
+    assert_eq!(Vec::from_iter(reply.in_doubt.iter().map(|it| (it.after, it.last))), [(0, 2)]);
+    assert_eq!(world.upload(D, 0, &[1, 1, 5])?.in_doubt, []);
+    // What is recorded and what is counted both outlive each keeper's disk, and a restart.
+    for edge in [A, B, C] {
+        world.wipe(edge);
+        world.run_for(8000)?;
+    }
+    world.inject(Fault::TotalPowerCut, A, 0, 400)?;
+    world.assert_count(57)?;
+    assert_eq!(world.upload(B, 0, &[1, 1, 5, 3])?.in_doubt, []);
+    assert_eq!(
+        world.cells_in_doubt()?,
+        [CellInDoubt { cell: cell(), amount: 30, missing_max: 30 }]
+    );
+    world.assert_count(60)
+}
+
+#[test]
+fn a_safe_add_that_a_stand_in_holds_is_counted_after_the_seal() -> Result<()> {
+    let mut world = settled(6)?;
+    let add = |world: &mut World, amount| {
+        let (write, _) = world.tally_write((relation("impressions"), KEY, TallyOp::Add(amount)));
+        let caller = Caller { subject: "me".into(), role: "operator".into() };
+        let response =
+            world.call_and_wait(A, Request::Write(caller, vec![write], Durability::Safe))?;
+        assert!(matches!(response, Some(Ok(Response::Written(Durability::Safe, _)))));
+        anyhow::Ok(())
+    };
+    add(&mut world, 2)?;
+    world.run_for(2000)?;
+    let routes = [world.isolate(B), world.isolate(C)].concat();
+    world.run_for(5000)?;
+    // The keepers are lost just after the stand-in has it, before any total has left.
+    add(&mut world, 7)?;
+    world.lose_the_keepers();
+    world.network.mend(&routes);
+    world.seal_and_succeed()?;
+    world.assert_count(9)?;
+    assert_eq!(world.cells_in_doubt()?, []);
+    Ok(())
+}
+
+#[test]
+fn a_live_ledger_keeps_what_it_folds_while_its_seal_is_on_the_way() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[1])?;
+    // The edge that makes the seal loses its disk before it has told another.
+    let routes = world.isolate(C);
+    let seal = world.ask(C, Request::Seal { ledger: LEDGER, anyway: true })??;
+    let Response::Amended(testimony) = seal else { bail!("{seal:?}") };
+    world.wipe(C);
+    world.network.mend(&routes);
+    world.run_for(8000)?;
+    world.upload(A, 0, &[1, 10])?;
+    assert_eq!(world.status(A).ledgers[0].unfolded_batches, 0);
+    world.succeed(LEDGER, testimony.charter)?;
+    assert_eq!(world.upload(D, 1, &[100])?.in_doubt, []);
+    world.assert_count(111)
+}
+
+#[test]
+fn keepers_that_seal_on_different_summaries_count_nothing_twice() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[1])?;
+    world.network.cut(&[(A, C), (B, C)]);
+    world.upload(A, 0, &[1, 10])?;
+    // C's own summary lacks the second update, which it then counts as new. A's has it.
+    let routes = world.isolate(C);
+    for edge in [A, C] {
+        world.ask(edge, Request::Seal { ledger: LEDGER, anyway: true })??;
+    }
+    world.upload(C, 0, &[1, 10])?;
+    world.network.mend(&[routes, vec![(A, C), (B, C)]].concat());
+    world.assert_count(11)?;
+    let seals = |world: &mut World, edge| {
+        world.node(edge).process.as_ref().map(|it| it.edge.charter().seals.clone())
+    };
+    assert_eq!(seals(&mut world, A), seals(&mut world, C));
+    Ok(())
+}

@@ -1,0 +1,160 @@
+//! What a ledger leaves with an edge outside it, in case all its disks are lost.
+//!
+//! Published totals do not say which updates they count, so nothing can be added to them. A summary
+//! does say: it is a book's totals and marks at one moment. A [seal](super::sealing) builds on it.
+//!
+//! Invariant: every update in a summary's totals lies at or below the mark in its writer's bucket.
+//! So any summary is sound, however old. Cost: the totals, and about 8 bytes for each of at most
+//! 16,384 buckets. It is sent when the book has changed, at an average of 10 KB/s at most.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ledgers, book::Book, past::Past};
+use crate::{
+    EdgeId, LedgerId, Storage, WriterId,
+    edge::{
+        Io,
+        links::{Neighbours, Session},
+        message::{Message, Topic},
+        tree::{Cells, Entries, Tree},
+    },
+    storage::Space,
+    stored, wire,
+};
+
+const BUCKET_BITS: u32 = 14;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(in crate::edge) struct Summary {
+    /// How many updates it covers. Of two summaries, the one with more is kept.
+    pub(super) updates: u64,
+    pub(super) totals: Entries,
+    /// The highest mark in each bucket of writers.
+    marks: BTreeMap<u16, Highest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Highest {
+    seq: u64,
+    /// Tells the writer that has this mark from the others in its bucket.
+    #[serde(with = "postcard::fixint::le")]
+    writer: u32,
+}
+
+/// What a summary says of one writer.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Coverage {
+    /// It has all of the writer's updates up to here,
+    pub all_up_to: u64,
+    /// and none above this.
+    pub none_above: u64,
+}
+
+/// How far a book has come with sending its summary.
+#[derive(Default)]
+pub(super) struct Sending {
+    /// Rises whenever the book counts anything.
+    pub changes: u64,
+    /// The `changes` that a holder has acknowledged, and in which session.
+    acknowledged: Option<(Session, u64)>,
+    owed_bytes: usize,
+}
+
+/// A writer's bucket, and its name within that. Writers are hashes, so any of their bits will do.
+fn place(writer: WriterId) -> (u16, u32) {
+    let bits = u128::from_be_bytes(writer.0);
+    ((bits >> (128 - BUCKET_BITS)) as u16, bits as u32)
+}
+
+fn key(ledger: LedgerId) -> Vec<u8> {
+    Space::Summaries.key(&[&ledger.0.to_be_bytes()])
+}
+
+impl Summary {
+    pub(super) fn coverage(&self, writer: WriterId) -> Coverage {
+        let (bucket, name) = place(writer);
+        self.marks.get(&bucket).map_or(Coverage::default(), |highest| Coverage {
+            all_up_to: if highest.writer == name { highest.seq } else { 0 },
+            none_above: highest.seq,
+        })
+    }
+
+    /// Whether it may have every update that `other` has.
+    pub(super) fn covers(&self, other: &Self) -> bool {
+        let seq = |bucket| self.marks.get(bucket).map_or(0, |highest| highest.seq);
+        other.updates <= self.updates && other.marks.iter().all(|(at, it)| it.seq <= seq(at))
+    }
+
+    /// The summary of `ledger` that this edge holds.
+    pub fn load(ledger: LedgerId, disk: &mut dyn Storage) -> Option<Self> {
+        stored::decode(&disk.get(&key(ledger))?).ok()
+    }
+
+    /// Stores it, unless the edge holds one that covers as much.
+    pub fn keep(&self, ledger: LedgerId, disk: &mut dyn Storage) {
+        let held = disk.get(&key(ledger)).unwrap_or_default();
+        if stored::decode_front(&held).map_or(0, |(updates, _)| updates) < self.updates {
+            disk.put(&key(ledger), &stored::encode(self));
+        }
+    }
+}
+
+impl Book {
+    pub(super) fn summarize(&self, cells: &mut Cells) -> Summary {
+        let folded =
+            self.folded_marks.iter().filter(|(it, _)| !self.applied_marks.contains_key(it));
+        let (mut updates, mut marks) = (0_u64, BTreeMap::new());
+        for (writer, mark) in folded.chain(self.applied_marks.iter().map(|(&it, &mark)| (it, mark)))
+        {
+            let (bucket, writer) = place(writer);
+            let mine = Highest { seq: mark.seq, writer };
+            marks.entry(bucket).and_modify(|it| *it = mine.max(*it)).or_insert(mine);
+            updates = updates.saturating_add(mark.seq);
+        }
+        let totals = self.counted_totals(cells);
+        Summary { updates, totals: cells.entries(|slot| totals.get(slot)), marks }
+    }
+}
+
+impl Ledgers {
+    /// Sends the summaries that are due. Call it with each round's reports: a summary that is as
+    /// new as the published totals leaves nothing in doubt.
+    pub fn send_summaries(&mut self, neighbours: &Neighbours, tree: &mut Tree, io: &mut Io) {
+        let round_bytes = self.tuning.log_bytes.div_ceil(256);
+        for book in self.books.values_mut().filter(|book| book.past == Past::Known) {
+            let sending = &mut book.sending;
+            sending.owed_bytes = sending.owed_bytes.saturating_sub(round_bytes);
+            let contacts = neighbours.siblings.iter().filter_map(|sibling| sibling.contact);
+            let outsiders = Vec::from_iter(contacts.filter(|edge| !book.mates.contains(edge)));
+            // The keepers spread their summaries over the contacts, which they ask when they catch up.
+            let Some(&holder) = outsiders.get(usize::from(self.me.0) % outsiders.len().max(1))
+            else {
+                continue;
+            };
+            let (session, changes) = (io.links.session(holder), sending.changes);
+            if sending.acknowledged == Some((session, changes))
+                || sending.owed_bytes > 0
+                || io.links.is_sending(holder, Topic::Summary)
+            {
+                continue;
+            }
+            let summary = book.summarize(&mut tree.cells);
+            book.sending.owed_bytes = wire::size(&summary);
+            io.links.send_totals(holder, Message::Summary { ledger: book.id, changes, summary });
+        }
+    }
+
+    pub fn on_summary_kept(&mut self, holder: EdgeId, ledger: LedgerId, changes: u64, io: &Io) {
+        if let Some(book) = self.books.get_mut(&ledger) {
+            book.sending.acknowledged = Some((io.links.session(holder), changes));
+        }
+    }
+
+    /// The ledgers whose summaries this edge may need in order to seal them.
+    pub fn summaries_wanted(&self, is_catching_up: bool) -> Vec<LedgerId> {
+        let may_be_short = |book: &&Book| is_catching_up || !book.may_fold();
+        self.books.values().filter(may_be_short).map(|book| book.id).collect()
+    }
+}
