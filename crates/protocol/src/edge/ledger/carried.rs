@@ -122,15 +122,15 @@ impl Ledgers {
 
     /// How far the updates of a lone batch's writer are safe, as a stand-in must be told.
     pub(super) fn safe_up_to(&self, BatchId { ledger, writer, .. }: BatchId) -> u64 {
-        let first = self.pile.of_writer(ledger, writer).find(|&(id, _)| self.pile.is_lone(id));
-        first.filter(|_| !self.is_behind_gap(ledger, writer)).map_or(0, |(id, _)| id.after)
+        let first = self.pile.first_lone(ledger, writer);
+        first.filter(|_| !self.is_behind_gap(ledger, writer)).map_or(0, |id| id.after)
     }
 
     /// Whether a copy here would make a batch safe. One that follows a lone batch could never be
     /// counted if that were lost.
     pub(super) fn may_stand_in(&self, id: BatchId, safe_up_to: u64) -> bool {
         let leads_to_it = |(held, _): (BatchId, _)| (held.after..=held.last).contains(&id.after);
-        id.after <= safe_up_to || self.pile.of_writer(id.ledger, id.writer).any(leads_to_it)
+        id.after <= safe_up_to || self.pile.of_writer(id.ledger, id.writer).rev().any(leads_to_it)
     }
 }
 

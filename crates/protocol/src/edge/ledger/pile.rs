@@ -25,6 +25,8 @@ pub(super) struct Pile {
     held: BTreeMap<BatchId, Held>,
     /// The batches that are on no other edge's disk, in the order they came.
     lone: BTreeMap<u64, Lone>,
+    /// The same batches, by writer.
+    lone_ids: BTreeSet<BatchId>,
     /// How many batches have been lone in this run.
     taken: u64,
     /// The batches that are no longer lone, though the disk says so.
@@ -132,6 +134,7 @@ impl Pile {
     ) {
         let place = stand_in_at.map(|at| {
             self.lone.insert(self.taken, Lone { id, try_at: at, tries: 0 });
+            self.lone_ids.insert(id);
             self.taken += 1;
             self.taken - 1
         });
@@ -201,7 +204,7 @@ impl Pile {
         &self,
         ledger: LedgerId,
         writer: WriterId,
-    ) -> impl Iterator<Item = (BatchId, &Held)> {
+    ) -> impl DoubleEndedIterator<Item = (BatchId, &Held)> {
         self.held.range(BatchId::all_of(ledger, writer)).map(|(&id, held)| (id, held))
     }
 
@@ -233,11 +236,17 @@ impl Pile {
     fn confirm_copy(&mut self, id: BatchId) {
         if let Some(place) = self.held.get_mut(&id).and_then(|held| held.place.take()) {
             self.lone.remove(&place);
+            self.lone_ids.remove(&id);
         }
     }
 
     pub fn is_lone(&self, id: BatchId) -> bool {
         self.held.get(&id).is_some_and(|held| held.place.is_some())
+    }
+
+    /// The lone batch of a writer's that starts lowest.
+    pub fn first_lone(&self, ledger: LedgerId, writer: WriterId) -> Option<BatchId> {
+        self.lone_ids.range(BatchId::all_of(ledger, writer)).next().copied()
     }
 
     pub fn lone_count(&self) -> usize {
