@@ -66,6 +66,8 @@ pub(crate) enum Space {
     Charter = 8,
     /// Ledgers' summaries, for when they lose all their disks.
     Summaries = 9,
+    /// The names of the lone batches that a book had counted before it was given up or sealed.
+    Withheld = 13,
     /// The names of the batches that came from clients, and that another edge now has too.
     Copied = 14,
     /// The sum of the totals heard, as it rises.

@@ -501,7 +501,7 @@ impl Edge {
 
     /// Has the next flush bring [`Self::replica`] up to date. Under load it otherwise lags by 0.8 s.
     pub fn refresh(&mut self) {
-        self.parts.refresh();
+        self.parts.refresh_for_reader();
     }
 
     /// The variables and views, to be read between a commit and the next message or request.

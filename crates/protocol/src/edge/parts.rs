@@ -38,6 +38,7 @@ pub(super) struct Parts {
     show_at: Millis,
     rounds: u64,
     is_new_round: bool,
+    has_reader: bool,
     /// The safe replica's ticks, when the disk last said which batches are safe.
     saved_ticks: u64,
 }
@@ -66,6 +67,7 @@ impl Parts {
             show_at: now,
             rounds: 0,
             is_new_round: false,
+            has_reader: false,
             saved_ticks: 0,
         };
         parts.step(now);
@@ -78,7 +80,13 @@ impl Parts {
         self.edits.is_copied_to(dots, counts)
     }
 
-    /// Has the next step show everything.
+    /// Has the next step show everything, safe or not.
+    pub fn refresh_for_reader(&mut self) {
+        self.has_reader = true;
+        self.refresh();
+    }
+
+    /// Has the next step show everything but lone batches that have only just come.
     pub fn refresh(&mut self) {
         self.show_at = 0;
     }
@@ -118,27 +126,36 @@ impl Parts {
 
     /// Runs new edits and totals through the replicas' views.
     pub fn step(&mut self, now: Millis) -> Option<Output> {
+        let is_new_round = std::mem::take(&mut self.is_new_round);
+        let shows_lone =
+            std::mem::take(&mut self.has_reader) || self.waiting_cells() <= self.prompt_cells;
         // An edit can set an alarm that some device's unshown batch has passed already.
-        let shows_all = self.show_at <= now
-            || self.waiting_cells() <= self.prompt_cells
-            || self.edits.safe.is_edited();
+        let shows_all = shows_lone || self.show_at <= now || self.edits.safe.is_edited();
         if shows_all {
             self.show_at = now + SHOW_MS;
-            self.ledgers.show_all(&mut self.tree);
+            match shows_lone {
+                true => self.ledgers.show_all(&mut self.tree),
+                false => self.ledgers.show_most(&mut self.tree),
+            }
+        }
+        if is_new_round {
+            self.ledgers.age_withheld();
         }
         let mut risen = self.tree.take_risen();
         let Self { edits: Edits { latest, safe, .. }, ledgers, tree, unread, withheld, .. } = self;
         risen.iter().for_each(|&slot| unread.insert(slot));
         // Behind a withheld maximum, a safe one rises unnoticed. So each round looks again.
-        if ledgers.take_has_released() || std::mem::take(&mut self.is_new_round) {
+        if ledgers.take_has_released() || is_new_round {
             risen.extend(withheld.take());
         }
         let level = |slot, total| {
             let cell = tree.cells.cell(slot);
             (cell.tally, &cell.key, Level::in_lane(cell.lane, total))
         };
+        let is_all_safe = !ledgers.has_shown_withheld();
         safe.raise_all(risen.into_iter().map(|slot| {
-            let total = ledgers.safe_total(slot, tree);
+            let total =
+                if is_all_safe { tree.total_at(slot) } else { ledgers.safe_total(slot, tree) };
             if total < tree.total_at(slot) {
                 withheld.insert(slot);
             }
@@ -148,6 +165,9 @@ impl Parts {
             latest.raise_all(unread.take().into_iter().map(|it| level(it, tree.total_at(it))));
         }
         safe.step();
+        if shows_all {
+            ledgers.review_headroom(safe);
+        }
         let changes = latest.step().changes;
         (!changes.is_empty()).then_some(Output::Changed(changes))
     }

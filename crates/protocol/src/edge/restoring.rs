@@ -20,7 +20,7 @@ pub fn prepare_restored(disk: &mut dyn Storage, since: &Charter) -> Result<(), O
     let record = disk.get(&Space::Charter.key(&[])).and_then(|it| stored::decode(&it).ok());
     let charter: Charter = record.ok_or(OpenError::Damaged("charter"))?;
     disk.put(&Space::Charter.key(&[]), &stored::encode(&charter.joined(since)));
-    for space in LEDGER_SPACES.into_iter().chain([Space::Edge, Space::Summaries]) {
+    for space in LEDGER_SPACES.into_iter().chain([Space::Edge, Space::Summaries, Space::Withheld]) {
         disk.delete_prefix(&space.key(&[]));
     }
     Tree::erase(disk);

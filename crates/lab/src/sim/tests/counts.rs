@@ -179,6 +179,42 @@ fn a_list_reflects_its_own_batch_at_a_busy_edge_beside_a_lone_one() -> Result<()
 }
 
 #[test]
+fn a_list_reflects_its_own_batch_under_a_cap_that_was_lowered_while_that_was_lone() -> Result<()> {
+    let mut world = with_a_campaign(3, Tuning { prompt_cells: 0, ..Tuning::default() })?;
+    let phone = world.install_phone("ads")?;
+    world.write_over_http(B, "impressions", TallyOp::Add(4))?;
+    world.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(3)))?;
+    // The mates' answers are late, but the edit that B sends after its own is not.
+    [B, C].into_iter().for_each(|mate| world.hold((mate, A)));
+    world.sync(phone, A)?;
+    world.run_for(60)?;
+    let answers = world.stop_holding((B, A));
+    let columns = vec![(2, 7.into())];
+    let update = Edit::Update { table: relation("campaigns"), key: 0.into(), columns };
+    world.write_at(B, (Write::Table(update), None), false);
+    world.run_for(50)?;
+    assert!(world.phones[phone].synced_from.is_none(), "the script has gone astray");
+    answers.iter().for_each(|message| world.transmit((B, A), message));
+    world.run_for(30)?;
+    assert!(world.phones[phone].synced_from.is_some() && !world.lists_the_ad(phone));
+    Ok(())
+}
+
+#[test]
+fn a_lone_count_is_withheld_after_its_ledger_is_sealed_and_its_edge_restarts() -> Result<()> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
+    world.write_over_http(A, "impressions", TallyOp::Add(1))?;
+    world.isolate(A);
+    world.write_over_http(A, "impressions", TallyOp::Add(10))?;
+    world.ask(A, Request::Seal { ledger: LedgerId(0), anyway: true })??;
+    world.kill(A);
+    world.run_for(1000)?;
+    assert_eq!(world.read_level(A, "impressions")?, 11);
+    assert!(world.sent_level(A, "impressions")? <= 1);
+    Ok(())
+}
+
+#[test]
 fn a_whole_side_of_a_split_counts_what_its_edges_carry_between_them() -> Result<()> {
     for edges in [6, 12] {
         let mut world = with_a_campaign(edges, Tuning::default())?;

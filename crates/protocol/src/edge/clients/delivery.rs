@@ -30,6 +30,8 @@ struct Inquiry {
 pub(super) enum Reflection {
     /// Every count that it changes.
     Counts,
+    /// The same, but only once it is safe.
+    SafeCounts,
     /// Only the relations that are published to devices. The client has no other batch under way.
     Published,
 }
@@ -47,6 +49,7 @@ impl Delivery {
         let Parts { edits, ledgers, tree, .. } = parts;
         match reflection {
             Reflection::Counts => drop(ledgers.reflect(id, updates, tree)),
+            Reflection::SafeCounts => ledgers.reflect_when_safe(id, updates, tree),
             Reflection::Published => ledgers.reflect_beyond(id, updates, &edits.safe, tree),
         }
         let inquiry = (!parts.ledgers.speaks_for(id.ledger)).then(|| {

@@ -108,10 +108,11 @@ impl Clients {
 
     /// Moves on the inquiries about carried batches. Those who will read next must find all shown.
     pub fn poll(&mut self, parts: &mut Parts, io: &mut Io) {
-        if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Write(_) | Open::Reach(_))) {
+        if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Write(_))) {
             parts.refresh();
         }
         if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Reach(_))) {
+            parts.refresh_for_reader();
             parts.tree.settle(io.disk);
         }
         self.pace.sweep(io.now);

@@ -68,7 +68,7 @@ impl OpenSync {
         admitted.inspect_err(|_| io.note("uploads_delayed"))?;
         // Batches that each stay short of an alarm may reach it together. With no download, more follow.
         let is_sole = batches.len() == 1 && !request.downloads.is_empty();
-        let reflection = if is_sole { Reflection::Published } else { Reflection::Counts };
+        let reflection = if is_sole { Reflection::Published } else { Reflection::SafeCounts };
         if request.downloads.iter().any(|it| !parts.edits.safe.publishes(it.relation)) {
             parts.refresh();
         }

@@ -136,9 +136,7 @@ impl Ledgers {
             answers: Vec::new(),
             undrained: BTreeSet::new(),
         };
-        for ledger in ledgers.carried() {
-            ledgers.withhold_former(ledger, tree, io.disk);
-        }
+        ledgers.load_former(tree, io.disk);
         for id in Vec::from_iter(ledgers.pile.ids()) {
             match ledgers.keeps(id.ledger) {
                 true => ledgers.fold(id.ledger, id.writer, tree, io),

@@ -300,7 +300,7 @@ fn key(id: BatchId) -> Vec<u8> {
     key_in(Space::Batches, id)
 }
 
-fn key_in(space: Space, BatchId { ledger, writer, after, last }: BatchId) -> Vec<u8> {
+pub(super) fn key_in(space: Space, BatchId { ledger, writer, after, last }: BatchId) -> Vec<u8> {
     space.key(&[&ledger.0.to_be_bytes(), &writer.0, &after.to_be_bytes(), &last.to_be_bytes()])
 }
 

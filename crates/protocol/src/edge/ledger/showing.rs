@@ -8,11 +8,16 @@
 
 use std::collections::BTreeSet;
 
-use super::{Ledgers, book::Book, slice::Slice};
+use super::{
+    Ledgers,
+    book::Book,
+    slice::Slice,
+    withheld::{Part, Urgency},
+};
 use crate::{
     Updates, WriterId,
     batch::BatchId,
-    cell::Keys,
+    cell::{CellList, Keys},
     download::Publisher,
     edge::tree::{Slot, Tree},
 };
@@ -36,15 +41,27 @@ impl Ledgers {
     pub fn reflect(&mut self, id: BatchId, updates: &Updates, tree: &mut Tree) -> Vec<Slot> {
         let Some(book) = self.books.get_mut(&id.ledger) else { return Vec::new() };
         let mut withheld = Vec::new();
-        book.withheld.show(BatchId::all_of(id.ledger, id.writer), |it| withheld.extend(it));
+        book.withheld.show(
+            BatchId::all_of(id.ledger, id.writer),
+            |_| true,
+            |it| withheld.extend(it),
+        );
         book.show(&withheld, tree);
         let slots = tree.cells.slots(updates.cells()).unwrap_or_default();
         book.show(&slots, tree);
         slots
     }
 
-    /// As [`Self::reflect`], but may wait until the batch is safe, and then leave out each cell that
-    /// stays within its headroom in `publisher`.
+    /// As [`Self::reflect`], but may wait until the batch is safe.
+    pub fn reflect_when_safe(&mut self, id: BatchId, updates: &Updates, tree: &mut Tree) {
+        match self.books.get_mut(&id.ledger).and_then(|book| book.withheld.unshown_mut(id)) {
+            Some(part) => part.urgency = Urgency::All,
+            None => drop(self.reflect(id, updates, tree)),
+        }
+    }
+
+    /// As [`Self::reflect_when_safe`], but may leave out each cell that stays within its headroom in
+    /// `publisher`.
     pub fn reflect_beyond(
         &mut self,
         id: BatchId,
@@ -55,21 +72,44 @@ impl Ledgers {
         if let Some(book) = self.books.get_mut(&id.ledger).filter(|it| it.unshown.sole == Some(id))
         {
             if let Some(part) = book.withheld.unshown_mut(id) {
-                part.urgent = beyond_headroom(&part.slice, updates, publisher);
+                let amounts = beyond_headroom(&part.slice, updates.cells(), publisher);
+                part.urgency = Urgency::Some(amounts, updates.cells().clone());
                 return;
             }
             // In a cluster of one it is safe already.
             let is_alone = self.layout.is_alone(self.me);
             if let Some(slice) = book.applied_totals.last_waiting().filter(|_| is_alone) {
-                return book
-                    .show_more(beyond_headroom(slice, updates, publisher).into_iter(), tree);
+                return book.show_more(
+                    beyond_headroom(slice, updates.cells(), publisher).into_iter(),
+                    tree,
+                );
             }
         }
-        self.reflect(id, updates, tree);
+        self.reflect_when_safe(id, updates, tree);
     }
 
     pub fn show_all(&mut self, tree: &mut Tree) {
         self.books.values_mut().for_each(|book| book.show_all(tree));
+    }
+
+    /// As [`Self::show_all`], but leaves out the lone batches that came since the last round. They
+    /// are nearly always safe a moment later, and are cheaper to show then.
+    pub fn show_most(&mut self, tree: &mut Tree) {
+        self.books.values_mut().for_each(|book| book.show_with(|part| part.is_old, tree));
+    }
+
+    pub fn age_withheld(&mut self) {
+        let parts = self.books.values_mut().flat_map(|book| book.withheld.all_unshown_mut());
+        parts.for_each(|part| part.is_old = true);
+    }
+
+    /// Finds afresh what the lone batches take to an alarm, after the headroom has changed.
+    pub fn review_headroom(&mut self, publisher: &Publisher) {
+        for part in self.books.values_mut().flat_map(|book| book.withheld.all_unshown_mut()) {
+            if let Urgency::Some(amounts, cells) = &mut part.urgency {
+                *amounts = beyond_headroom(&part.slice, cells, publisher);
+            }
+        }
     }
 
     /// About how many cells have counts that the tree does not show yet.
@@ -80,9 +120,9 @@ impl Ledgers {
 }
 
 /// The amounts of a whole batch that take their cells to an alarm.
-fn beyond_headroom(slice: &Slice, updates: &Updates, publisher: &Publisher) -> Vec<(Slot, u64)> {
+fn beyond_headroom(slice: &Slice, cells: &CellList, publisher: &Publisher) -> Vec<(Slot, u64)> {
     let (mut amounts, mut beyond) = (slice.slots.iter().zip(slice.amounts()), Vec::new());
-    for group in updates.cells().groups() {
+    for group in cells.groups() {
         let headrooms = match &group.keys {
             Keys::Ints(keys) => publisher.headrooms(group.tally, keys),
             Keys::Any(keys) => vec![0; keys.len()],
@@ -98,10 +138,35 @@ fn beyond_headroom(slice: &Slice, updates: &Updates, publisher: &Publisher) -> V
 
 impl Book {
     pub(super) fn show_all(&mut self, tree: &mut Tree) {
+        self.show_with(|_| true, tree);
+    }
+
+    /// Shows all that is safe, and the withheld parts that are due.
+    fn show_with(&mut self, is_due: impl Fn(&Part) -> bool, tree: &mut Tree) {
         self.unshown = Unshown::default();
-        self.withheld.show(.., |slots| self.applied_totals.note_changed(slots));
+        self.withheld.show(.., is_due, |slots| self.applied_totals.note_changed(slots));
         let slots = self.applied_totals.take_changed();
         self.show(&slots, tree);
+    }
+
+    /// Adds a part that has become safe to the totals, and shows what its client waits for.
+    pub(super) fn show_released(
+        &mut self,
+        Part { batch, slice, urgency, .. }: Part,
+        tree: &mut Tree,
+    ) {
+        // It may have been counted before everything else was last shown.
+        self.unshown.writers.insert(batch.writer);
+        if let Urgency::Some(amounts, _) = &urgency {
+            self.show_more(amounts.iter().copied(), tree);
+        }
+        self.applied_totals.add(slice.clone());
+        if let Urgency::All = urgency {
+            self.show(&slice.slots, tree);
+        } else if self.withheld.has_shown() {
+            // Safe totals are then read from the book, which must not be behind its leaf.
+            self.applied_totals.settle();
+        }
     }
 
     /// Shows every total, changed or not.
@@ -117,7 +182,7 @@ impl Book {
     }
 
     /// Shows each slot's total with an amount on top, which the totals do not have yet.
-    pub(super) fn show_more(&self, amounts: impl Iterator<Item = (Slot, u64)>, tree: &mut Tree) {
+    fn show_more(&self, amounts: impl Iterator<Item = (Slot, u64)>, tree: &mut Tree) {
         if self.is_publishing() {
             let totals = Vec::from_iter(amounts.map(|(slot, amount)| {
                 let combine = tree.cells.combine(slot);

@@ -7,7 +7,7 @@
 //!
 //! A writer's updates count in order, so a lone batch holds back that writer's later ones too.
 //!
-//! Cost: nearly every batch is safe before the tree is next shown, and then it has only waited here.
+//! Cost: nearly every batch is safe before a reader asks for it, and then it has only waited here.
 //! One that was shown first is added to one more vector, and later taken out of it.
 
 use std::{
@@ -16,11 +16,18 @@ use std::{
     sync::Arc,
 };
 
-use super::{Ledgers, pile::Pile, sealing::Seal, slice::Slice};
+use super::{
+    Ledgers,
+    pile::{Pile, key_in, parse_key},
+    sealing::Seal,
+    slice::Slice,
+};
 use crate::{
     LedgerId, Storage, WriterId,
     batch::BatchId,
+    cell::CellList,
     edge::tree::{Cells, Slot, Tree, Vector},
+    storage::Space,
 };
 
 /// About 6 MB of slices. With more, they are shown before their time.
@@ -32,23 +39,37 @@ pub(super) struct Withheld {
     /// The batch of each part that is in the tree. A part is named as a batch of just its updates
     /// would be. A writer's parts never overlap, and its shown ones come before the others.
     shown: BTreeMap<BatchId, BatchId>,
-    unshown: BTreeMap<BatchId, Unshown>,
+    unshown: BTreeMap<BatchId, Part>,
     unshown_cells: usize,
     /// What the shown parts come to. A maximum cannot be taken back, and stays until none is left.
     shown_totals: Vector<u64>,
 }
 
-/// A part that is not in the tree yet.
-pub(super) struct Unshown {
+/// A withheld part of a batch, while it is not in the tree.
+pub(super) struct Part {
     pub batch: BatchId,
     pub slice: Arc<Slice>,
-    /// The amounts that its client's list must reflect, as soon as it is safe.
-    pub urgent: Vec<(Slot, u64)>,
+    pub urgency: Urgency,
+    /// It was here at the last round.
+    pub is_old: bool,
+}
+
+/// What a device's list must reflect of a part, as soon as that is safe.
+pub(super) enum Urgency {
+    /// No device waits for it.
+    None,
+    /// The amounts that reach an alarm; and the batch's cells, to find them again after an edit.
+    Some(Vec<(Slot, u64)>, CellList),
+    All,
 }
 
 impl Withheld {
     pub fn is_full(&self) -> bool {
         self.unshown_cells >= UNSHOWN_CELLS_MAX
+    }
+
+    pub fn has_shown(&self) -> bool {
+        !self.shown.is_empty()
     }
 
     pub fn unshown_cells(&self) -> usize {
@@ -65,12 +86,17 @@ impl Withheld {
     pub fn add(&mut self, batch: BatchId, slice: Arc<Slice>) {
         self.unshown_cells += slice.weight_cells();
         let part = BatchId { after: slice.start.seq, ..batch };
-        self.unshown.insert(part, Unshown { batch, slice, urgent: Vec::new() });
+        self.unshown.insert(part, Part { batch, slice, urgency: Urgency::None, is_old: false });
     }
 
-    /// A batch that was counted whole, if it is here and has not been shown.
-    pub fn unshown_mut(&mut self, batch: BatchId) -> Option<&mut Unshown> {
-        self.unshown.get_mut(&batch)
+    /// A batch's part, if that was the last of its writer's to be counted, and has not been shown.
+    pub fn unshown_mut(&mut self, batch: BatchId) -> Option<&mut Part> {
+        let last = self.unshown.range_mut(BatchId::all_of(batch.ledger, batch.writer)).next_back();
+        last.map(|(_, part)| part).filter(|part| part.batch == batch)
+    }
+
+    pub fn all_unshown_mut(&mut self) -> impl Iterator<Item = &mut Part> {
+        self.unshown.values_mut()
     }
 
     /// What the tree may hold at `slot` that is not safe.
@@ -79,9 +105,15 @@ impl Withheld {
         self.shown_totals.get(slot)
     }
 
-    /// Takes the `parts` as shown, and tells `note` of the slots at which the tree must be raised.
-    pub fn show(&mut self, parts: impl RangeBounds<BatchId>, mut note: impl FnMut(&[Slot])) {
-        for (part, Unshown { batch, slice, .. }) in self.unshown.extract_if(parts, |_, _| true) {
+    /// Takes the `parts` that are due as shown, and tells `note` where the tree must be raised.
+    pub fn show(
+        &mut self,
+        parts: impl RangeBounds<BatchId>,
+        is_due: impl Fn(&Part) -> bool,
+        mut note: impl FnMut(&[Slot]),
+    ) {
+        for (part, Part { batch, slice, .. }) in self.unshown.extract_if(parts, |_, it| is_due(it))
+        {
             self.unshown_cells -= slice.weight_cells();
             slice.add_to(&mut self.shown_totals);
             self.shown.insert(part, batch);
@@ -123,7 +155,7 @@ impl Withheld {
         &mut self,
         (ledger, writer): (LedgerId, WriterId),
         pile: &Pile,
-    ) -> Option<Unshown> {
+    ) -> Option<Part> {
         let parts = BatchId::all_of(ledger, writer);
         let (&part, first) = self.unshown.range(parts.clone()).next()?;
         if pile.is_lone(first.batch) || self.shown.range(parts).next().is_some() {
@@ -135,6 +167,12 @@ impl Withheld {
 }
 
 impl Ledgers {
+    /// Whether the tree holds anything that is not safe.
+    pub fn has_shown_withheld(&self) -> bool {
+        let all = self.books.values().map(|book| &book.withheld);
+        all.chain([&self.former]).any(Withheld::has_shown)
+    }
+
     /// The total that devices may be sent.
     #[inline]
     pub fn safe_total(&self, slot: Slot, tree: &Tree) -> u64 {
@@ -183,20 +221,20 @@ impl Ledgers {
         tree: &mut Tree,
         disk: &mut dyn Storage,
     ) {
-        let mut load = |id: BatchId, after, seal: Option<&Seal>| {
+        let mut load = |id: BatchId, after, seal: Option<&Seal>, disk: &mut dyn Storage| {
             Slice::load(id, after, id.last, seal, &mut tree.cells, disk).map(Arc::new)
         };
-        while self
-            .former
-            .release_shown((ledger, writer), &self.pile, |id, after| load(id, after, None))
-            .is_some()
-        {
+        let mut forget = |id, after| {
+            disk.delete(&key_in(Space::Withheld, id));
+            load(id, after, None, disk)
+        };
+        while self.former.release_shown((ledger, writer), &self.pile, &mut forget).is_some() {
             self.has_released = true;
         }
         let Some(book) = self.books.get_mut(&ledger) else { return };
         while let Some(slice) =
             book.withheld.release_shown((ledger, writer), &self.pile, |id, after| {
-                book.recent.get(id, after).or_else(|| load(id, after, book.seal.as_deref()))
+                book.recent.get(id, after).or_else(|| load(id, after, book.seal.as_deref(), disk))
             })
         {
             // The tree has it already, so the totals that later batches build on must have it too.
@@ -204,16 +242,10 @@ impl Ledgers {
             book.applied_totals.settle();
             self.has_released = true;
         }
-        while let Some(Unshown { slice, urgent, .. }) =
-            book.withheld.release_unshown((ledger, writer), &self.pile)
-        {
-            book.show_more(urgent.iter().copied(), tree);
-            book.applied_totals.add(slice);
-            // Where something else is withheld, the safe total is read from the book.
-            if urgent.iter().any(|&(slot, _)| book.withheld.shown_total(slot) > 0) {
-                book.applied_totals.settle();
-                self.has_released = true;
-            }
+        while let Some(part) = book.withheld.release_unshown((ledger, writer), &self.pile) {
+            book.show_released(part, tree);
+            // Behind a withheld maximum, a safe one rises though the tree does not.
+            self.has_released |= book.withheld.has_shown();
         }
     }
 
@@ -224,16 +256,30 @@ impl Ledgers {
         tree: &mut Tree,
         disk: &mut dyn Storage,
     ) {
+        let mut writers = BTreeSet::new();
         let counted_from = |id| self.pile.get(id).and_then(|held| held.counted_from);
         let counted = self.pile.of_ledger(ledger).filter_map(|id| Some((counted_from(id)?, id)));
-        for (from, id) in BTreeSet::from_iter(counted) {
-            if from < id.last
-                && (self.pile.is_lone(id) || self.former.has_writer_of(id))
-                && let Some(slice) = Slice::load(id, from, id.last, None, &mut tree.cells, disk)
-            {
-                self.former.add(id, Arc::new(slice));
-                self.former.show(.., |_| {});
+        for (_, id) in BTreeSet::from_iter(counted) {
+            if self.pile.is_lone(id) || writers.contains(&id.writer) {
+                writers.insert(id.writer);
+                disk.put(&key_in(Space::Withheld, id), &[]);
             }
         }
+        self.load_former(tree, disk);
+    }
+
+    /// Reads what [`Self::withhold_former`] has stored. It matters only which cells a batch has, so
+    /// each is taken whole.
+    pub(super) fn load_former(&mut self, tree: &mut Tree, disk: &mut dyn Storage) {
+        let mut ids = Vec::new();
+        disk.scan(&Space::Withheld.key(&[]), &mut |key, _| ids.extend(parse_key(key)));
+        self.former = Withheld::default();
+        for &id in &ids {
+            if let Some(slice) = Slice::load(id, id.after, id.last, None, &mut tree.cells, disk) {
+                self.former.add(id, Arc::new(slice));
+                self.former.show(.., |_| true, |_| {});
+            }
+        }
+        ids.into_iter().for_each(|id| self.release(id.ledger, id.writer, tree, disk));
     }
 }
