@@ -16,6 +16,7 @@ design" is the document that the project began from. Entries say which of its ch
 - [ledgers](ledgers.md), [gossip](gossip.md): between edges
 - [tree-of-totals](tree-of-totals.md), [a-thousand-edges](a-thousand-edges.md), [edge-memory](edge-memory.md): at 30, 300 and 1,000 edges
 - [what-a-write-rests-on](what-a-write-rests-on.md), [counting-after-a-seal](counting-after-a-seal.md): keeping what was confirmed
+- [safe-counts](safe-counts.md): which counts a phone is sent, and what a carrier may count in a partition
 - [dead-keepers](dead-keepers.md), [sealing](sealing.md): a keeper that is gone, a ledger that is lost, and backups
 - [catching-up](catching-up.md): whom an edge waits for after it has lost its disk, and founding
 - [changing-the-layout](changing-the-layout.md): the charter, seats that move, and the one vote
