@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use driftwood_protocol::{
-    Charter, Edge, EdgeId, Millis, Outage, Output, Refusal, RequestId, Start, Storage, VersionId,
+    Charter, Edge, EdgeId, Millis, Outage, Output, Refusal, Request, RequestId, Start, Storage,
+    VersionId,
 };
 use rand::RngExt;
 
@@ -332,6 +333,8 @@ impl Process {
         disk: &mut Disk,
     ) -> Result<Vec<Output>> {
         let was_catching_up = self.edge.is_catching_up();
+        // A keeper cannot list a ledger's doubts while it is still getting that ledger from a mate.
+        let mut too_early = Vec::new();
         for event in self.inbox.drain(..) {
             match event {
                 Event::Message((from, _), bytes) => {
@@ -340,6 +343,12 @@ impl Process {
                 Event::Request(..) if self.is_frozen => {}
                 Event::Request(_, id, request) => {
                     self.open.insert(id, now);
+                    if let Request::Doubts(ledger, _) = request {
+                        let books = self.edge.status(clock).ledgers;
+                        let awaits =
+                            books.iter().any(|it| it.id == ledger && !it.awaited.is_empty());
+                        too_early.extend(awaits.then_some(id));
+                    }
                     let position = disk.position();
                     self.edge.handle_request(clock, disk, id, request);
                     self.wrote.push((id, disk.written_since(position)));
@@ -353,6 +362,7 @@ impl Process {
             self.open.remove(id);
             let is_allowed = match response {
                 Ok(_) | Err(Refusal::Invalid(_)) => true,
+                Err(Refusal::CatchingUp) if too_early.contains(id) => true,
                 Err(Refusal::CatchingUp | Refusal::Unanswered) => was_catching_up,
                 Err(
                     Refusal::BehindToken | Refusal::IssuerSilent(_) | Refusal::IssuerReplaced(_),

@@ -139,7 +139,9 @@ impl World {
     }
 
     fn any_durability(&mut self) -> Durability {
-        if self.rng.random_bool(0.2) { Durability::Saved } else { Durability::Safe }
+        // A script has no random actions, and relies on what its writes are told.
+        let is_hasty = self.rng.random_bool(0.2) && self.mix.action_gap_ms > 0;
+        if is_hasty { Durability::Saved } else { Durability::Safe }
     }
 
     pub fn on_answered(
