@@ -20,7 +20,7 @@ use crate::{
         message::{Message, Topic},
         tree::{Cells, Entries, Tree},
     },
-    storage::Space,
+    storage::{Space, require},
     stored, wire,
 };
 
@@ -89,13 +89,17 @@ impl Summary {
 
     /// The summary of `ledger` that this edge holds.
     pub fn load(ledger: LedgerId, disk: &mut dyn Storage) -> Option<Self> {
-        stored::decode(&disk.get(&key(ledger))?).ok()
+        let record = disk.get(&key(ledger))?;
+        require(stored::decode(&record).ok(), "summary of a ledger", disk)
     }
 
     /// Stores it, unless the edge holds one that covers as much.
     pub fn keep(&self, ledger: LedgerId, disk: &mut dyn Storage) {
-        let held = disk.get(&key(ledger)).unwrap_or_default();
-        if stored::decode_front(&held).map_or(0, |(updates, _)| updates) < self.updates {
+        let held = disk.get(&key(ledger)).and_then(|record| {
+            let updates = stored::decode_front(&record).ok().map(|(updates, _)| updates);
+            require(updates, "summary of a ledger", disk)
+        });
+        if held.unwrap_or(0) < self.updates {
             disk.put(&key(ledger), &stored::encode(self));
         }
     }
