@@ -128,3 +128,16 @@ fn a_phone_that_stays_across_a_partition_goes_on_hearing_of_removals() {
     heal_and_check(&mut scene, &mut phone, &[2]);
     assert_eq!(phone.dropped, BTreeSet::from([1, 3, 4]));
 }
+
+#[test]
+fn a_device_that_holds_the_tables_merges_the_columns_that_each_side_changed() {
+    let mut scene = Scene::new(4);
+    let mut device = scene.device("operator", 0, &["contracts", "campaigns", "impressions"]);
+    diverge(&mut scene, update_campaign(2, json!({ "payload": "bmV3" })));
+    scene.write_safely(C, [update_campaign(2, json!({ "cap": 0 }))]);
+    roam(&mut device, &[A], &ALL_ADS);
+    roam(&mut device, &[C], &[1, 3]);
+    device.restart();
+    roam(&mut device, &[B, D], &[1, 3]);
+    heal_and_check(&mut scene, &mut device, &[1, 3]);
+}
