@@ -35,6 +35,18 @@ Each starts with campaigns 1 to 4, with cap 10. `AB|C` is a partition between ed
 The other tests there passed. They guard against curing too much: recovery without an operator after a pact or a power cut, no reset of a phone while
 a copy survives behind a partition, and nothing counted twice by a restored phone.
 
+## Harder variants, as the fixes came
+
+These ran once, by hand, on the same scenes. Only the tests of what they found were kept.
+
+- **All 289 pairs of 17 kinds of edit,** one on each side of a partition, with a phone that crosses it. No row that both sides and their merge list
+  ever left. But a device that held the tables kept a campaign whose cap one side had set to 0, if the other had changed its payload. That was fixed.
+  What a holder of the view alone cannot know is in [crossing-a-partition](crossing-a-partition.md).
+- **A ledger that had published 3 lost its three disks, and a new phone brought 8.** It took itself for whole, and counted 8 of 11 for good.
+  The summaries that seals now rest on cured that.
+- **Random histories** of 3 to 12 edges, with partitions, full disks, reboots, and one or two lost disks a round. With faults drawn evenly, the unfixed
+  code passed all 26. With the loss aimed at the side that had just been cut off and written to, it failed 6 of 13. The fixed code passed 66 of 66.
+
 ## Wrong guesses
 
 - **That a history needs no waiting.** Healed at once, the second history counted all 15 on the old code. It fails only if the first impression has

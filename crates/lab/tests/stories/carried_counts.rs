@@ -115,3 +115,18 @@ fn carried_impressions_that_the_other_side_has_counted_too_count_once() {
     readings.await_at_least(&scene, &[D], 6, 6);
     readings.heal(&mut scene, 6);
 }
+
+#[test]
+fn a_phone_that_was_sent_a_carried_count_is_not_reset_when_one_carrier_is_wiped() {
+    let mut scene = Scene::new(6);
+    scene.split("ABC|DEF");
+    scene.phone_with(1, CAP).hand_over(D);
+    let mut phone = scene.phone();
+    phone.await_ads(D, &[2, 3, 4]);
+    scene.wipe(&[D]);
+    for_a_while(|| scene.edges().into_iter().for_each(|edge| _ = phone.try_sync(edge)));
+    scene.heal();
+    scene.await_count(&scene.edges(), 1, CAP);
+    phone.sync_fully(A);
+    assert_eq!((phone.ads(), phone.resets), (vec![2, 3, 4], 0));
+}

@@ -127,3 +127,24 @@ fn updates_that_only_the_lost_disks_had_are_counted_or_never_called_safe() {
     until(|| scene.count(B, 1).ok(), |count| matches!(count, Some(3 | 10)));
     phone.await_ads(B, &scene.agree());
 }
+
+#[test]
+fn new_updates_that_pass_a_lost_ledgers_totals_do_not_hide_the_loss() {
+    for is_carried in [false, true] {
+        let mut scene = Scene::new(6);
+        scene.phone_with(1, 3).sync_fully(A);
+        scene.await_whole_ledgers();
+        assert_count_stays(&scene, 3);
+        scene.sever("ABC|DEF");
+        let mut phone = scene.phone_with(1, 8);
+        if is_carried {
+            phone.hand_over(D);
+        }
+        scene.wipe(&[A, B, C]);
+        phone.sync(A);
+        scene.heal();
+        scene.driftwood("ledger seal 0 --timeout 90").unwrap();
+        phone.sync_fully(D);
+        scene.await_count(&scene.edges(), 1, 11);
+    }
+}

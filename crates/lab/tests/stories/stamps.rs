@@ -54,3 +54,16 @@ fn a_stamp_that_saw_an_unsafe_insert_becomes_safe_when_the_partition_heals() {
         scene.agree_on(&[2, 3, 4]);
     }
 }
+
+#[test]
+fn a_safe_add_counts_though_the_add_before_it_is_lost() {
+    let mut scene = Scene::new(3);
+    scene.sever("A|BC");
+    scene.write(A, [add(1, 1)]);
+    let stamp = scene.client(A).prepare(vec![add(1, 4)]).unwrap();
+    let commit = || scene.client(B).commit(stamp.clone(), Durability::Safe).ok();
+    until(commit, |reply| reply.as_ref().is_some_and(|it| it.state == Durability::Safe));
+    scene.wipe(&[A]);
+    scene.heal();
+    scene.await_count(&[A, B, C], 1, 4);
+}
