@@ -66,6 +66,8 @@ impl Desk {
     pub fn program(&self, program: &str) -> Command {
         let mut command = Command::new(program);
         command.current_dir(&self.0).env_clear().env("PATH", env::var("PATH").unwrap());
+        // `cargo xtask mutants` switches on a planted bug with it.
+        command.envs(env::vars().filter(|(name, _)| name == "DRIFTWOOD_MUTANT"));
         command.env("DRIFTWOOD_WITNESS_DIR", self.path("witnesses")).env("TMPDIR", self.0.path());
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         command
