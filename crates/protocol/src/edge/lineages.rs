@@ -44,6 +44,11 @@ impl Lineages {
         }
     }
 
+    /// Raises the rank of a seat's lineage, which changes the epoch everywhere.
+    pub fn promote(&mut self, seat: EdgeId) {
+        self.0.entry(seat).and_modify(|entry| entry.rank = entry.rank.saturating_add(1));
+    }
+
     /// `seating` is the [charter's](crate::Charter::seating), since a retired edge takes its disk along.
     pub fn epoch(&self, seating: u64) -> Epoch {
         let entries = self.0.values();

@@ -23,6 +23,7 @@ mod request;
 mod restoring;
 mod roll_call;
 mod status;
+mod surplus;
 mod tree;
 mod tuning;
 
@@ -447,6 +448,7 @@ impl Edge {
         }
         parts.edits.poll(neighbours, io);
         let changed = parts.step(now);
+        parts.watch_surplus(identity.catching_up, io);
         self.reports.poll(&parts.tree, now);
         if is_new_round {
             parts.ledgers.send_summaries(neighbours, &mut parts.tree, io);

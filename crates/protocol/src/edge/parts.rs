@@ -9,12 +9,13 @@
 use driftwood_lattice::{DotSet, Level};
 
 use super::{
-    Millis, Output, Tuning,
+    Io, Millis, Output, Tuning,
     amendments::Amendments,
     edits::Edits,
     ledger::Ledgers,
     quorum::Quorum,
     roll_call::RollCall,
+    surplus::Surplus,
     tree::{SlotSet, Tree},
     tuning::SHOW_MS,
 };
@@ -30,6 +31,7 @@ pub(super) struct Parts {
     pub tree: Tree,
     pub roll_call: RollCall,
     pub quorum: Quorum,
+    surplus: Surplus,
     /// Where the tree is ahead of the latest replica.
     unread: SlotSet,
     /// Where the tree is ahead of the safe replica, by batches that only this disk has.
@@ -61,6 +63,7 @@ impl Parts {
             tree,
             roll_call,
             quorum,
+            surplus: Surplus::default(),
             unread,
             withheld: SlotSet::default(),
             prompt_cells,
@@ -112,6 +115,14 @@ impl Parts {
         let ticks = self.edits.safe.ticks();
         if std::mem::replace(&mut self.saved_ticks, ticks) != ticks {
             self.ledgers.save_copies(disk);
+        }
+    }
+
+    /// Has devices check their numbers again, if a total may have hidden some of their updates.
+    pub fn watch_surplus(&mut self, catching_up: bool, io: &mut Io) {
+        if self.surplus.poll(catching_up, &self.ledgers, &self.tree) {
+            io.note("updates_perhaps_hidden");
+            self.roll_call.begin_epoch(io.disk);
         }
     }
 

@@ -152,6 +152,12 @@ impl RollCall {
         }
     }
 
+    /// Begins another epoch, though no disk has changed.
+    pub fn begin_epoch(&mut self, disk: &mut dyn Storage) {
+        self.lineages.promote(self.seat);
+        self.set_seating(self.seating, disk);
+    }
+
     pub fn on_lineages(&mut self, from: EdgeId, theirs: &Lineages, is_reply: bool, io: &mut Io) {
         self.lineages.merge(theirs);
         self.set_seating(self.seating, io.disk);

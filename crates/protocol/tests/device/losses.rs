@@ -21,12 +21,16 @@ impl Cluster {
         cluster.run(5_000);
         cluster.cut_off.extend(2..size);
         cluster.set_campaign(3, 10);
-        let operator = Caller { subject: "ops".into(), role: "operator".into() };
-        let add = Write::Tally(id("impressions"), 1.into(), TallyOp::Add(10));
-        cluster.try_ask(0, Request::Write(operator, vec![add], Durability::Safe)).unwrap();
+        cluster.add_safely(1, 10);
         phone.sync(&mut cluster, 0);
         assert_eq!(phone.ids("ads"), [2, 3]);
         (cluster, phone)
+    }
+
+    fn add_safely(&mut self, campaign: i64, amount: i64) {
+        let operator = Caller { subject: "ops".into(), role: "operator".into() };
+        let add = Write::Tally(id("impressions"), campaign.into(), TallyOp::Add(amount));
+        self.try_ask(0, Request::Write(operator, vec![add], Durability::Safe)).unwrap();
     }
 
     fn lose_both(&mut self) {
@@ -118,6 +122,24 @@ fn a_reset_shows_the_old_list_until_the_new_is_whole_and_keeps_the_writes_made_m
     assert_eq!((phone.ids("ads"), phone.count(1), phone.count(2)), (vec![1], 3, 10));
     phone.drain(&mut cluster, 0);
     assert_eq!((cluster.settled_count(1), phone.count(1), phone.device.resets()), (3, 3, 1));
+}
+
+#[test]
+fn a_phone_is_reset_when_a_total_from_lost_disks_hides_its_later_impressions() {
+    let (mut cluster, mut phone) = (Cluster::new(6), Phone::new("a"));
+    cluster.set_campaign(1, 10);
+    cluster.cut_off.insert(2);
+    cluster.add_safely(1, 6);
+    cluster.run(3_000);
+    cluster.lose_both();
+    assert!(phone.sync(&mut cluster, 0).current);
+    phone.show(1, 4);
+    assert_eq!((phone.ids("ads"), phone.count(1)), (vec![], 10));
+
+    phone.lose_reply(&mut cluster, 2);
+    assert_eq!(cluster.settled_count(1), 6);
+    assert!(phone.sync(&mut cluster, 4).current);
+    assert_eq!((phone.ids("ads"), phone.count(1), phone.device.resets()), (vec![1], 6, 1));
 }
 
 #[test]

@@ -355,6 +355,11 @@ impl Ledgers {
         ids.filter_map(|id| Pile::load(id, io.disk)).collect()
     }
 
+    /// Whether some book may lack what its mates have folded, because its disk is in doubt or is new.
+    pub fn awaits_mates(&self) -> bool {
+        self.books.values().any(|book| !book.awaited.is_empty())
+    }
+
     /// The mates whose folded state some book still has to cover.
     pub fn awaited(&self) -> impl Iterator<Item = EdgeId> {
         self.books.values().flat_map(Book::to_ask)

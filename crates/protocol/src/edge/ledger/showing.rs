@@ -112,6 +112,12 @@ impl Ledgers {
         }
     }
 
+    /// What this edge's own books have counted and shown of a sum.
+    pub fn shown_total(&self, slot: Slot) -> u64 {
+        let shown = |it: &Book| [it.applied_totals.at_least(slot), it.withheld.shown_total(slot)];
+        self.books.values().flat_map(shown).fold(0, u64::saturating_add)
+    }
+
     /// About how many cells have counts that the tree does not show yet.
     pub fn unshown_count(&self) -> usize {
         let count = |it: &Book| it.applied_totals.changed_count() + it.withheld.unshown_cells();
