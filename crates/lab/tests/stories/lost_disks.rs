@@ -3,7 +3,13 @@
 //! Its reads go back only in a reset, which its listeners hear of, and only after every copy of
 //! something safe was lost.
 
-use crate::{phone::Phone, scene::*, waiting::for_a_while};
+use driftwood_lab::workload::FaultKind;
+
+use crate::{
+    phone::Phone,
+    scene::*,
+    waiting::{for_a_while, until},
+};
 
 /// Each edge in turn says "safe, current", and the phone then shows `ads`.
 #[track_caller]
@@ -147,6 +153,30 @@ fn a_phone_that_holds_an_edit_which_two_old_disks_lack_is_reset() {
     phone.await_ads(A, &[3, 4]);
     scene.restore(&[A, B], &backup);
     scene.heal();
+    scene.agree_on(&ALL_ADS);
+    assert_shows_everywhere(&scene, &mut phone, &ALL_ADS);
+    assert_eq!(phone.resets, 1);
+}
+
+#[test]
+fn status_names_the_dead_edge_that_a_reset_waits_for() {
+    let mut scene = Scene::new(6);
+    let mut phone = scene.phone();
+    scene.sever("AB|CDEF");
+    scene.write_safely(A, [delete_campaign(1)]);
+    phone.await_ads(A, &[2, 3, 4]);
+    scene.wipe(&[A, B]);
+    scene.heal();
+    scene.agree_on(&ALL_ADS);
+    let dead = scene.inject(FaultKind::WipeDisk, &[E]);
+
+    let report = || {
+        let is_current = phone.try_sync(C).is_ok_and(|report| report.current);
+        assert_eq!((is_current, phone.ads(), phone.resets), (false, vec![2, 3, 4], 0));
+        scene.driftwood("status").unwrap_err()
+    };
+    until(report, |report| report.contains("is not reset, until these edges answer: 4."));
+    scene.end(dead);
     scene.agree_on(&ALL_ADS);
     assert_shows_everywhere(&scene, &mut phone, &ALL_ADS);
     assert_eq!(phone.resets, 1);
