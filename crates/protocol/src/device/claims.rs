@@ -1,6 +1,6 @@
 //! What a device must find at the edges, if nothing has been lost.
 //!
-//! Cost: a pass over its bounds, its own numbers and its unsafe updates, and about three bytes a key.
+//! Cost: a pass over its bounds, its own numbers and its unsafe updates, and about seven bytes a key.
 
 use std::collections::BTreeMap;
 
