@@ -47,15 +47,21 @@ fn a_wiped_edge_waits_for_whichever_edge_has_the_second_copy() -> Result<()> {
 #[test]
 fn a_wiped_edge_gets_its_batches_back_from_a_stand_in_before_it_answers() -> Result<()> {
     let (mut world, mut routes) = (settled(6)?, Vec::new());
+    world.hand_over_a_probe(1, A)?;
+    world.run_for(3000)?;
     world.split_off(&[A, D], &mut routes);
-    world.hand_over_a_probe(0, A)?;
     world.run_for(8000)?;
+    // A is wiped before it has reported the new total.
+    world.hand_over_a_probe(0, A)?;
+    while world.status(D).carried_batches == 0 {
+        world.run_for(1)?;
+    }
     world.network.drops_batches = true;
     world.wipe(A);
     world.network.mend(&routes);
     world.run_for(5000)?;
     assert!(!world.status(A).catching_up);
-    assert!(world.read_edge(A)?.levels.values().all(|level| level.up == 1));
+    assert!(world.read_edge(A)?.levels.values().all(|level| level.up == 1 + 4));
     Ok(())
 }
 
