@@ -83,6 +83,6 @@ All ran on the runtime of `8763f37`, which no later commit of the round changes 
 **The open one:** `driftwood-lab sim --changes --first-seed 300101 --seeds 1 --trace`. The cluster shrinks to edge 1 alone, and grows again. Edge 1, which cannot write its
 `cluster.toml`, is then wiped. For half a second it knows of no edge 5, and calls an add safe within 5 ms. Afterwards its folded state and its mate's each have what the other lacks,
 so neither can adopt: the ledger stays short, and the retirement that was under way never ends. We read this as stop 9, reached through the old charter of a retired edge.
-We have not confirmed that, or fixed it. An edge that is catching up should probably never conclude that it is alone from a charter that it was told.
+We had not confirmed that, or fixed it ([we have since](catching-up.md)). An edge that is catching up should probably never conclude that it is alone from a charter that it was told.
 
 **Not run:** most of this round's planted bugs through `cargo xtask mutants`. Nothing asserts that carriers let go of their batches while a keeper stays dead.

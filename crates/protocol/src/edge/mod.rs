@@ -423,7 +423,7 @@ impl Edge {
         let Self { identity, parts, neighbours, catch_up, clients, .. } = self;
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
         if is_new_round {
-            // Catching up will soon take a silent subtree for unreachable.
+            // A subtree whose preferred edge is left out may have others that answer.
             if catch_up.on_round(io) && identity.catching_up {
                 neighbours.probe_afresh();
             }

@@ -16,11 +16,8 @@ impl World {
 
     /// Inserts a tracer at `edge`, waits as long as the edge will for "safe", and says what it said.
     fn insert_safely(&mut self, edge: EdgeId) -> Result<Told> {
-        let (write, effect) = self.insert_tracer();
-        let claim = self.record.claim(effect.context("no effect")?, "me");
-        let caller = Caller { subject: "me".into(), role: "operator".into() };
-        let request = Request::Write(caller, vec![write], Durability::Safe);
-        self.call(edge, request, Call::Operator(Job::Write(vec![claim])));
+        let insert = self.insert_tracer();
+        let claim = self.write_safely_at(edge, insert)?;
         self.run_for(2000)?;
         Ok(self.record.claims[claim].told)
     }
@@ -265,5 +262,18 @@ fn an_edge_that_is_founded_again_by_mistake_is_corrected_by_a_mate() -> Result<(
     world.node(A).has_served = false;
     world.run_for(20_000)?;
     assert_eq!(world.status(A).waits_for, [B]);
+    Ok(())
+}
+
+#[test]
+fn three_hundred_edges_recover_from_a_power_cut_though_none_can_vouch_for_another() -> Result<()> {
+    let mut world = settled(300)?;
+    world.inject(Fault::TotalPowerCut, A, 0, 400)?;
+    world.run_for(500)?;
+    let began = world.now;
+    while world.layout.edges().any(|edge| world.status(edge).catching_up) {
+        assert!(world.now < began + 30_000);
+        world.run_for(250)?;
+    }
     Ok(())
 }

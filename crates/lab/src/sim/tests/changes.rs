@@ -1,9 +1,8 @@
 //! A cluster that changes: fixed seeds, and the histories that random search seldom finds.
 
-use driftwood_protocol::{Goal, Newcomer, Residence};
+use driftwood_protocol::{Charter, Goal, Newcomer, Residence};
 
 use super::*;
-use crate::sim::record::Effect;
 
 /// See `journal/changing-the-layout.md` for what each showed.
 const ONCE_FAILED: &[u64] = &[85, 248, 278];
@@ -161,4 +160,28 @@ fn an_edge_that_has_not_heard_of_a_ledger_takes_its_batches() -> Result<()> {
     world.run_for(5000)?;
     assert_eq!(world.status(EdgeId(4)).ledgers[0].writers, 1);
     finish(world).map(drop)
+}
+
+/// Seed 52933566, in which B said "safe" in the commit that erased its own copy.
+#[test]
+fn a_write_does_not_become_safe_because_its_edge_retires() -> Result<()> {
+    let mut world = settled(2)?;
+    // B's reply waits for an earlier batch, though its own is folded.
+    world.network.drops_batches = true;
+    world.hand_over_a_probe(0, B)?;
+    world.run_for(100)?;
+    world.network.drops_batches = false;
+    let probe = world.record.next_probe();
+    let write = world.tally_write(probe);
+    let claim = world.write_safely_at(B, write)?;
+    world.run_for(400)?;
+    assert_eq!(world.record.claims[claim].told, Told::Nothing, "the script has gone astray");
+
+    // B retires, and erases its book, before A hears of it.
+    world.isolate(A);
+    let charter = Charter::from(world.layout.retiring(B)?.settled());
+    world.note_charter(&charter)?;
+    world.ask(B, Request::Amend(charter.into()))??;
+    assert_eq!(world.record.claims[claim].told, Told::Saved);
+    Ok(())
 }

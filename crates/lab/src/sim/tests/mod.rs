@@ -28,7 +28,7 @@ use super::{
     operators::Job,
     phones::Phone,
     play,
-    record::Told,
+    record::{Effect, Told},
     schema::relation,
     world::{Call, Event, World},
 };
@@ -159,6 +159,15 @@ impl World {
         let probe = self.record.next_probe();
         self.write_on_phone(phone, probe)?;
         self.sync(phone, edge)
+    }
+
+    /// Sends a write that waits for "safe", and returns its claim.
+    fn write_safely_at(&mut self, edge: EdgeId, write: (Write, Option<Effect>)) -> Result<usize> {
+        let claim = self.record.claim(write.1.context("no effect")?, "me");
+        let caller = Caller { subject: "me".into(), role: "operator".into() };
+        let request = Request::Write(caller, vec![write.0], Durability::Safe);
+        self.call(edge, request, Call::Operator(Job::Write(vec![claim])));
+        Ok(claim)
     }
 
     fn wipe(&mut self, edge: EdgeId) {

@@ -1,0 +1,77 @@
+# Whom an edge waits for after it has lost its disk
+
+**Overturns** our rule that an edge has caught up once any edge has answered it and the rest have been silent for four seconds. All figures are ours.
+
+## The problem
+
+That rule let a timer decide what is true. [Real edges](stories.md) showed three wrong answers:
+
+1. An edge that was wiped, and given the `cluster.toml` from when it was alone, took itself to be alone. It called writes safe and folded them. Its state and its mates'
+   could then never merge, and every edge counted 9 of 15.
+2. Two wiped edges that were cut off together answered each other, and served an empty list as current.
+3. A delete was safe on A and B. A was wiped, heard only C, and listed the row again.
+
+We printed what the old code did in the two seeds of `sim --changes` that were thought to be the first of these. In 300101 an edge that was catching up was *told* an old layout in
+which it was alone (version 3, when the cluster had 12), and stopped catching up. But 52933566 was something else: a cluster of two had just chosen to shrink to one, and the
+retiring edge said "safe" in the commit that erased its own copy, before the other had heard. Both are now scripted histories, since seeds drift.
+
+## Three things that cannot all be had
+
+An edit's second copy may be on any edge that its own was linked to. Say that A's mates last heard it at noon, and that it comes back wiped while D is silent. They cannot tell whether
+A and D were both dead, or were together and made an edit safe. So one of these must give:
+
+| Give up | Which means | Cost |
+|---|---|---|
+| Recovery | Wait for every edge | One dead edge in 1,000 blocks every recovery, and each opens 999 links |
+| "Safe" | Only a mate's copy makes an edit safe | In a split that cuts off a third of the edges, 44% of those have no mate |
+| The answer | Wait for the mates alone | The third story stays open in any cluster of four or more |
+
+We weighed these on paper, with one more: let D's own mates' pact excuse it. That fails in the plainest case. They make the pact just when D is away with A.
+
+## What we built
+
+The choice can be made for each edge and each moment, as a replicated log does with its set of replicas in sync (`edge/quorum.rs`).
+
+- An edge's **quorum** is its mates and one fixed edge of each sibling subtree, to which it has links anyway. It is padded to eight, so up to nine edges it is everyone.
+  In the same split, an edge with 15 members has none on its side 0.2% of the time.
+- Only a member's copy makes an edit **safe**. Devices are still sent any edit that two disks have.
+- A running edge **leaves out** a member that has been silent for 3.2 s, and tells its mates. A mate notes that only once it has all the edge's edits. The member's copy counts
+  again only when the mates have heard that it is back. A [pact](dead-keepers.md) leaves out the third keeper in the same way.
+- An edge in doubt **waits for every member** that its mates do not say was left out. It also takes the batches that they carry for its ledgers.
+
+So an edge that dies alone blocks nobody four seconds later. If it dies together with another's disk, that edge waits, as it must, and `cluster replace` or `cluster stop-waiting` ends the wait.
+
+**Edges in doubt do not vouch for each other.** Each answer says from how many hops away its sender has heard every edge, or that it has the state of an edge that is not in doubt. An edge
+needs the latter, or enough hops to span the cluster. After a power cut of 300 simulated edges that took 5.3 s.
+
+It costs more links in small clusters, and a few bytes in each hello. From `driftwood-lab gossip --edges 30 --campaigns 2000 --seconds 4`, in bytes a second to each edge. The later column
+also has what [resets](../docs/devices.md#when-the-cluster-loses-data) and [full disks](full-disk.md#knowing-that-it-is-behind) added to the hellos.
+
+| | `f6d1824` | `34305a0` |
+|---|---|---|
+| Idle | 863 | 1,244 |
+| The storm | 51,604 | 52,082 |
+
+## Founding
+
+No disk can show that it is the first in its seat, so that is an operator's word: a file beside the edge's keys, which the edge uses up. It cannot be in `cluster.toml`, whose old copies
+are the problem, nor in the data folder, which `cluster init` does not make. A founded edge waits for nobody who is silent, unless a mate remembers an earlier edge in its seat.
+
+A lone edge must also outlive a reboot that erases its witness, and that looks like an old disk from before the cluster grew. So the same file says whether the edge has had peers since, and
+a witness that is present and disagrees overrules it.
+
+`stop-waiting` needs one answer from another edge, and `cluster found` is a file and not a request. An edge that has heard nobody may still trust a key that was dropped because it leaked.
+
+## Wrong guesses
+
+- We first left a member out after three more rounds of silence, because one cut ends an edge's links at slightly different times. Twelve of 150 histories with `--absences` then wiped an edge in
+  those extra seconds. It is enough that a mate has spoken in the last two rounds.
+- We first gave a founded edge's answers a rank of their own, with no count of hops. After a power cut that caught one before it had served, it and its members waited for each other: 3 of 618 histories.
+- We first believed a mate's note from an old disk. Two disks from the middle of an earlier split then excuse everyone else. An edge in doubt now drops the notes that it held.
+
+## What is left
+
+- A snapshot of a lone edge's whole machine, restored after the cluster grew and with no witness left, is a reboot as far as anything on that machine can tell.
+- The first files of two seats, copied again to two wiped machines that hear only each other, are a new cluster.
+- The guarantee is for the edits that an edge itself called safe, under one layout. What it only showed, and counts, are as fresh as its quorum's.
+- Two lost disks can still end a ledger whose third keeper has never run. Founding does not change that: no other disk has the batches behind its published totals.
