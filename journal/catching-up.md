@@ -67,7 +67,7 @@ a witness that is present and disagrees overrules it.
 - We first left a member out after three more rounds of silence, because one cut ends an edge's links at slightly different times. Twelve of 150 histories with `--absences` then wiped an edge in
   those extra seconds. It is enough that a mate has spoken in the last two rounds.
 - We first gave a founded edge's answers a rank of their own, with no count of hops. After a power cut that caught one before it had served, it and its members waited for each other: 3 of 618 histories.
-- We first believed a mate's note from an old disk. Two disks from the middle of an earlier split then excuse everyone else. An edge in doubt now drops the notes that it held.
+- On paper, we first believed a mate's note from an old disk. Two disks from the middle of an earlier split then excuse everyone else. An edge in doubt now drops the notes that it held.
 
 ## What is left
 

@@ -29,7 +29,7 @@ At first the core heard nothing at all in an outage, and so served ever older re
 - **Compare the digests in the hellos.** They show that two edges differ and not which is behind, and the digest of totals is left out while they change.
 - **Put two numbers that only grow in each hello:** the count of edits, and the sum of all totals. We built this (`edge/outage.rs`).
 
-A greater number proves that the peer has something more. Our first version stopped there, and was wrong for an edge that had been cut off before its disk filled: its own
+A greater number proves that the peer has something more. Our first sketch stopped there, and was wrong for an edge that had been cut off before its disk filled: its own
 unsent writes hid as many of the others'. So lone edits are not counted, and a peer whose numbers rise without reaching this edge's is ahead too. That can be wrong in the safe
 direction, while the edge's own last writes are still spreading. One case stays unknown: the edge has more unsent *counts* than all that the others took before it first heard
 them, and they take nothing more.
