@@ -226,17 +226,17 @@ fn keepers_that_seal_on_different_summaries_count_nothing_twice() -> Result<()> 
     world.upload(A, 0, &[1])?;
     world.network.cut(&[(A, C), (B, C)]);
     world.upload(A, 0, &[1, 10])?;
-    // C's own summary lacks the second update, which it then counts as new. A's has it.
-    let routes = world.isolate(C);
-    for edge in [A, C] {
-        world.ask(edge, Request::Seal { ledger: LEDGER, anyway: true })??;
-    }
+    // A's seal has the second update in its summary, and only an administrator comes to hold it.
+    let routes = [world.isolate(A), world.isolate(C), vec![(A, C), (B, C)]].concat();
+    let seal = Request::Seal { ledger: LEDGER, anyway: true };
+    let Response::Amended(rival) = world.ask(A, seal.clone())?? else { bail!("no seal") };
+    // C's lacks that update, which the keepers then add and fold.
+    world.ask(C, seal)??;
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.run_for(15_000)?;
     world.upload(C, 0, &[1, 10])?;
-    world.network.mend(&[routes, vec![(A, C), (B, C)]].concat());
-    world.assert_count(11)?;
-    let seals = |world: &mut World, edge| {
-        world.node(edge).process.as_ref().map(|it| it.edge.charter().seals.clone())
-    };
-    assert_eq!(seals(&mut world, A), seals(&mut world, C));
-    Ok(())
+    assert_eq!(world.status(C).ledgers[0].unfolded_batches, 0);
+    world.ask(C, Request::Amend(rival.charter.into()))??;
+    world.assert_count(11)
 }
