@@ -180,22 +180,41 @@ fn a_list_reflects_its_own_batch_at_a_busy_edge_beside_a_lone_one() -> Result<()
 
 #[test]
 fn a_list_reflects_its_own_batch_under_a_cap_that_was_lowered_while_that_was_lone() -> Result<()> {
-    let mut world = with_a_campaign(3, Tuning { prompt_cells: 0, ..Tuning::default() })?;
+    // A round, or a mate's own question, would show the batch anyway. Some of these miss both.
+    for phase_ms in (0..800).step_by(50) {
+        let mut world = with_a_campaign(3, Tuning { prompt_cells: 0, ..Tuning::default() })?;
+        let phone = world.install_phone("ads")?;
+        world.sync(phone, A)?;
+        world.write_over_http(B, "impressions", TallyOp::Add(4))?;
+        world.run_for(phase_ms)?;
+        world.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(1)))?;
+        world.phones[phone].synced_from = None;
+        // The batch is late to reach B, and C never gets it.
+        world.network.cut(&[(A, C)]);
+        world.hold((A, B));
+        world.sync(phone, A)?;
+        world.run_for(40)?;
+        let offers = world.stop_holding((A, B));
+        let columns = vec![(2, 5.into())];
+        let update = Edit::Update { table: relation("campaigns"), key: 0.into(), columns };
+        world.write_at(B, (Write::Table(update), None), false);
+        world.run_for(120)?;
+        assert!(world.phones[phone].synced_from.is_none(), "the script has gone astray");
+        offers.iter().for_each(|message| world.transmit((A, B), message));
+        world.run_for(200)?;
+        assert!(world.phones[phone].synced_from.is_some() && !world.lists_the_ad(phone));
+    }
+    Ok(())
+}
+
+/// A carrier's own sum shows only the greater of the batch and the total.
+#[test]
+fn a_carrier_waits_for_the_last_keeper_to_add_a_batch_to_the_total() -> Result<()> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
     let phone = world.install_phone("ads")?;
-    world.write_over_http(B, "impressions", TallyOp::Add(4))?;
-    world.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(3)))?;
-    // The mates' answers are late, but the edit that B sends after its own is not.
-    [B, C].into_iter().for_each(|mate| world.hold((mate, A)));
-    world.sync(phone, A)?;
-    world.run_for(60)?;
-    let answers = world.stop_holding((B, A));
-    let columns = vec![(2, 7.into())];
-    let update = Edit::Update { table: relation("campaigns"), key: 0.into(), columns };
-    world.write_at(B, (Write::Table(update), None), false);
-    world.run_for(50)?;
-    assert!(world.phones[phone].synced_from.is_none(), "the script has gone astray");
-    answers.iter().for_each(|message| world.transmit((B, A), message));
-    world.run_for(30)?;
+    world.write_over_http(A, "impressions", TallyOp::Add(7))?;
+    [A, B].into_iter().try_for_each(|edge| world.inject(Fault::Pause, edge, 0, 1400))?;
+    world.hand_over_impressions(phone, D, 3)?;
     assert!(world.phones[phone].synced_from.is_some() && !world.lists_the_ad(phone));
     Ok(())
 }
