@@ -34,6 +34,7 @@ A lone batch that is shown costs a second vector, and its cells are summed again
 waits, so its headroom is found again. The latest total is as late as it was in the storm, 1,240 ms, and 1,340 against 1,220 at the peak.
 
 **What we missed.** Seed 10186 of `sim --seals` sealed a ledger over a lone batch, and restarted the edge. The tree still had the count, and no book knew of it. Such batches are now named on disk.
+And we took any total above its book for one that was heard, and so safe. In seed 10139 of `--absences` it was the book's own, lone counts and all, from before it adopted a clone's smaller updates.
 
 **What it gives up.** At a cut-off edge, one phone's impressions no longer hide an ad from another. A phone there is sent the safe count, and has its own number. It shows the greater, and not
 their sum, since it cannot tell whether they overlap. Its sync is still *current*: it has all that the edge may send.

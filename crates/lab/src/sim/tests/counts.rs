@@ -183,6 +183,9 @@ fn a_list_reflects_its_own_batch_under_a_cap_that_was_lowered_while_that_was_lon
     // A round, or a mate's own question, would show the batch anyway. Some of these miss both.
     for phase_ms in (0..800).step_by(50) {
         let mut world = with_a_campaign(3, Tuning { prompt_cells: 0, ..Tuning::default() })?;
+        // A tally that is itself published has no headroom. A new run publishes only the views.
+        world.kill(A);
+        world.run_for(12_000)?;
         let phone = world.install_phone("ads")?;
         world.sync(phone, A)?;
         world.write_over_http(B, "impressions", TallyOp::Add(4))?;

@@ -18,6 +18,7 @@ use std::{
 
 use super::{
     Ledgers,
+    past::Past,
     pile::{Pile, key_in, parse_key},
     sealing::Seal,
     slice::Slice,
@@ -188,8 +189,10 @@ impl Ledgers {
             let leaf = tree.total_of(book.id.into(), slot);
             let safe = book.applied_totals.at_least(slot);
             let withheld = book.withheld.shown_total(slot);
-            // A leaf that stands above its book came from other edges, which send only what is safe.
-            let is_heard = leaf > combine.apply(safe, withheld) || !book.is_publishing();
+            // A book that has lost its past is below a leaf that other edges remember, which is safe.
+            // Any other may have shown more than it now counts, if it has adopted a clone's updates.
+            let is_short = book.past != Past::Known && leaf > combine.apply(safe, withheld);
+            let is_heard = is_short || !book.is_publishing();
             if withheld == 0 || is_heard { leaf } else { safe }
         });
         own.fold(tree.heard_total(slot), |sum, own| combine.apply(sum, own))
