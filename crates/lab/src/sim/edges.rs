@@ -213,7 +213,7 @@ impl World {
                 if has_written || is_starting {
                     self.check_edge(id)?;
                 }
-                self.note_edges_charter(id);
+                self.note_edges_charter(id)?;
                 outputs.into_iter().try_for_each(|output| self.release(id, output))?;
                 match &self.node(id).process {
                     Some(process) if !dies => {
@@ -245,17 +245,19 @@ impl World {
     }
 
     /// Even seats keep their files current. Odd ones cannot write them.
-    fn note_edges_charter(&mut self, id: EdgeId) {
+    fn note_edges_charter(&mut self, id: EdgeId) -> Result<()> {
         let EdgeNode { process: Some(process), file, version, .. } =
             &mut self.edges[usize::from(id.0)]
         else {
-            return;
+            return Ok(());
         };
         let Charter { layout, roster, versions, .. } = &**process.edge.charter();
-        *version = versions.current().map(|it| it.id());
+        let before = std::mem::replace(version, versions.current().map(|it| it.id()));
+        ensure!(before <= *version, "edge {id} goes back from version {before:?} to {version:?}");
         if layout.version() > file.layout.version() && id.0.is_multiple_of(2) {
             *file = Charter { roster: roster.clone(), ..layout.clone().into() };
         }
+        Ok(())
     }
 
     fn start(&mut self, id: EdgeId, clock: Millis) -> Result<()> {

@@ -38,7 +38,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use world::World;
 
-/// How many failures are printed, and how much of the history of each.
+/// For how many failures the history is printed, and how much of it.
 const FAILURES_SHOWN: usize = 5;
 const LINES_SHOWN: usize = 40;
 
@@ -108,7 +108,10 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         .progress_with(ProgressBar::new(options.seeds).with_style(style))
         .map(|seed| play(seed, Mix { has_upgrades: options.upgrades, ..options.mix(seed) }))
         .reduce(Summary::default, Summary::plus);
-    for (failure, lines) in &summary.stories {
+    for (failure, _) in summary.stories.iter().skip(FAILURES_SHOWN) {
+        println!("{}", failure.lines().next().unwrap_or_default());
+    }
+    for (failure, lines) in summary.stories.iter().take(FAILURES_SHOWN) {
         let skipped = if options.trace { 0 } else { lines.len().saturating_sub(LINES_SHOWN) };
         println!("{failure}\n  {}\n", lines[skipped..].join("\n  "));
     }
@@ -192,7 +195,7 @@ impl Summary {
         self.slowest_agreement_ms = self.slowest_agreement_ms.max(other.slowest_agreement_ms);
         self.failed_seeds.extend(other.failed_seeds);
         self.stories.extend(other.stories);
-        self.stories.truncate(FAILURES_SHOWN);
+        self.stories.iter_mut().skip(FAILURES_SHOWN).for_each(|(_, lines)| *lines = Vec::new());
         self
     }
 }

@@ -31,6 +31,8 @@ pub(super) struct Phone {
     is_syncing: bool,
     /// When the last sync that ended safe and current began.
     pub synced_from: Option<u64>,
+    /// The same for one that ended current, safe or not.
+    pub current_from: Option<u64>,
 }
 
 /// A phone's disk, and what the simulation knows to be on it.
@@ -100,6 +102,7 @@ impl World {
             launch: 0,
             is_syncing: false,
             synced_from: None,
+            current_from: None,
         });
         Ok(())
     }
@@ -278,6 +281,7 @@ impl World {
         let phone = &mut self.phones[number];
         phone.is_syncing = false;
         phone.synced_from = (outcome.settled && outcome.current).then_some(began);
+        phone.current_from = outcome.current.then_some(began);
         let status = phone.device.status();
         let is_last_in_doubt = phone.device.stage(WriteId(status.saved)) == Stage::InDoubt;
         ensure!(!(outcome.safe && is_last_in_doubt), "phone {number} is told safe: {status:?}");

@@ -230,7 +230,7 @@ impl World {
         self.edge(edge)?.charter().versions.current()
     }
 
-    fn edge(&self, edge: EdgeId) -> Option<&Edge> {
+    pub fn edge(&self, edge: EdgeId) -> Option<&Edge> {
         Some(&self.edges[usize::from(edge.0)].process.as_ref()?.edge)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_flow::Replica;
 use driftwood_lattice::{Lattice, Level};
-use driftwood_protocol::{Edge, LedgerId};
+use driftwood_protocol::{Edge, LedgerId, Millis, VersionId};
 
 use super::{
     copies::Name,
@@ -21,6 +21,14 @@ const ROUND_MS: u64 = 1000;
 
 type Ledgers = BTreeSet<LedgerId>;
 
+/// What all edges have shown for some time.
+#[derive(Clone)]
+struct Agreement {
+    since: Millis,
+    reading: Reading,
+    version: Option<VersionId>,
+}
+
 impl World {
     /// Returns how long it took until everything agreed.
     pub fn heal_and_judge(&mut self) -> Result<u64> {
@@ -29,6 +37,7 @@ impl World {
         self.finish_changes()?;
         let healed_at = self.now;
         self.run_for(stragglers_ms)?;
+        let mut agreement = None;
         let lost = loop {
             let round = self.now;
             let is_reconciled = self.reconcile_versions()?;
@@ -40,7 +49,9 @@ impl World {
             let is_late = self.now >= healed_at + AGREEMENT_MS;
             let mut lost = if is_late { self.lost_unfounded_ledgers() } else { Ledgers::new() };
             lost.extend(self.record.sealed);
-            match self.judge(round, &lost) {
+            let agreed = self.judge_edges(&lost);
+            agreement = self.judge_current_phones(agreement, agreed.as_ref().ok())?;
+            match agreed.and_then(|it| self.judge_phones(&it, round, &lost)) {
                 Ok(()) if is_reconciled => break lost,
                 Ok(()) => ensure!(!is_late, "30 s after healing, the last file is not in force"),
                 Err(why) if is_late => bail!("30 s after healing, {why:#}"),
@@ -86,7 +97,7 @@ impl World {
         Ok(())
     }
 
-    fn judge(&self, round: u64, lost: &Ledgers) -> Result<()> {
+    fn judge_edges(&self, lost: &Ledgers) -> Result<Agreement> {
         let edges = self
             .layout
             .edges()
@@ -99,9 +110,38 @@ impl World {
         self.judge_batches(&edges, lost)?;
         judge_views(replica, &reading)?;
         self.judge_claims(&reading)?;
+        let version = edges[0].charter().versions.current().map(|it| it.id());
+        Ok(Agreement { since: self.now, reading, version })
+    }
+
+    /// A phone gets no second try: if its sync began after the edges had come to agree, and it was
+    /// told that it is current, it must be. Returns the agreement that holds `now`, from its start.
+    fn judge_current_phones(
+        &mut self,
+        before: Option<Agreement>,
+        now: Option<&Agreement>,
+    ) -> Result<Option<Agreement>> {
+        let is_unchanged = |before: &Agreement| {
+            now.is_some_and(|now| {
+                before.reading.covers(&now.reading) && before.version == now.version
+            })
+        };
+        let Some(agreement) = before.filter(is_unchanged) else { return Ok(now.cloned()) };
+        for number in 0..self.phones.len() {
+            if self.phones[number].current_from >= Some(agreement.since) {
+                self.judge_phone(number, &agreement.reading).with_context(|| {
+                    format!("phone {number} is told that it is current, by edges that agree")
+                })?;
+                self.note_path("current_phones_checked");
+            }
+        }
+        Ok(Some(agreement))
+    }
+
+    fn judge_phones(&self, agreement: &Agreement, round: u64, lost: &Ledgers) -> Result<()> {
         (0..self.phones.len()).try_for_each(|number| {
             self.judge_syncs(number, round, lost)
-                .and_then(|()| self.judge_phone(number, replica, &reading))
+                .and_then(|()| self.judge_phone(number, &agreement.reading))
                 .with_context(|| format!("phone {number}"))
         })
     }

@@ -158,7 +158,14 @@ fn phones_that_synced_between_two_losses_end_as_the_edges_do() {
     let histories = (0..80).into_par_iter().map(|seed| play(seed, mix(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
-    for path in ["left_to_a_phone", "safe_writes_destroyed", "writes_come_back"] {
+    for path in [
+        "left_to_a_phone",
+        "lost_counts_on_phones",
+        "lost_edits_on_phones",
+        "phones_reset",
+        "safe_writes_destroyed",
+        "writes_come_back",
+    ] {
         assert!(summary.paths.get(path) >= Some(&10), "few histories reached {path}");
     }
 }
