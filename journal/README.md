@@ -42,7 +42,7 @@ design" is the document that the project began from. Entries say which of its ch
 - [phone](phone.md): a real phone's time, memory and disk
 
 **Checks, and the bugs that they found**
-- [checking-flow](checking-flow.md), [checking-replies](checking-replies.md), [large-loads](large-loads.md), [simulation](simulation.md), [model-checking](model-checking.md)
+- [checking-flow](checking-flow.md), [checking-replies](checking-replies.md), [large-loads](large-loads.md), [simulation](simulation.md), [excuses](excuses.md), [model-checking](model-checking.md)
 - [many-machines](many-machines.md): checking a load that a thousand machines play
 - [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
 - [mutants](mutants.md), [reviewing-tests](reviewing-tests.md): whether the checks can fail

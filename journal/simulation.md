@@ -12,14 +12,14 @@ parcels and deep trees turn up in a history of twenty seconds and nine edges.
 `probes` adds a power of four of its own: a digit of 2 is a double count, on any replica, at the step where
 it happens; a missing digit at the end is a loss.
 
-**A write is excused only by the letter of what it was told.** Saved must survive if no disk was lost since,
-safe if at most one was, and anything that was folded or that a phone still holds, always. Up to two of a
-ledger's three disks are old or empty at once, which is one more than the starting design's model tried.
+**A write is excused only when the disks show that its copies were destroyed.** [excuses.md](excuses.md) has the rules,
+and what they replaced. Up to two of a ledger's three disks are old or empty at once, which is one more than the starting
+design's model tried.
 
 **What an edge says is checked as it says it.** At first only the end of a history was judged. Now "safe" is
 compared with the disks, "caught up" with what the reachable edges had, and, in histories without faults
 (`--calm`), each sync with its own batch and all that is 5 s old. No edge can know that a disk has just been
-wiped, so each disk lost since a write excuses one copy of it.
+wiped, so a destroyed disk that held the write still counts as a copy.
 
 ## Bugs
 
@@ -69,7 +69,8 @@ shows them.
 **A safe edit whose two disks are both lost stays on the phones that got it** (seeds 1103, 1262, 1319, 1713,
 2498). It takes two edges cut off from the rest, and both their disks. We considered having a phone drop edits
 that no edge has shown it for an hour. But then an hour's partition would make reads go backward, which is the
-likelier harm. The check now excuses a phone's views only if an edit that was on two disks is really gone.
+likelier harm. The check then excused a phone's views if an edit that was on two disks was really gone. Now the phone
+resets, and [nothing is excused](excuses.md#phones).
 
 **Those two disks need not hold it at the same time** (seed 2024137; 1 of 60,000). Edge 0 sent an insert and was wiped at 8,657 ms.
 The insert reached edge 3 at 8,936 ms, which rightly took it for safe and gave it to a phone. Edge 3 was wiped 9 s later, and in that
@@ -78,4 +79,4 @@ those that two edges have held. It still takes two lost disks, and an edit that 
 
 **A ledger can be destroyed before all its keepers have started** (seed 10921; 4 of 24,000). A keeper that has
 never caught up looks just like a wiped one. If a published batch dies with two other disks meanwhile, the ledger
-says that it is destroyed. The verdict excuses that ledger's batches and counts, and notes it as `unfounded_ledgers_lost`.
+says that it is destroyed. The verdict excuses that ledger's batches from folding, and notes it as `unfounded_ledgers_lost`.

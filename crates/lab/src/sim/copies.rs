@@ -221,12 +221,9 @@ impl World {
             self.note_path(if is_destroyed { "safe_writes_destroyed" } else { "left_to_a_phone" });
             self.note_phones_ahead(number);
         }
-        let claim = &self.record.claims[number];
         if is_destroyed {
-            self.tell_story(format!(
-                "the last copy of {:?} is gone: {:?}",
-                claim.effect, claim.name
-            ));
+            let Claim { effect, writer, .. } = &self.record.claims[number];
+            self.tell_story(format!("the last copy of {effect:?} by {writer} is gone"));
         }
     }
 

@@ -1,0 +1,84 @@
+# Excusing a lost write by what the disks held
+
+**Overturns** the simulator's first rule, that a write is excused by the number of disks lost after it. All figures are ours.
+
+## The problem
+
+The simulator excused a saved write after any lost disk, and a safe one after any two, wherever the write was. It asked nothing
+of a write that was never acknowledged. Once a phone was cloned with its witness, it excused all that phone's writes, and stopped
+comparing "safe" with the disks for every count. At `f6d1824` it excused 107,206 of 467,388 writes in 5,000 histories: 23%.
+
+It also let a phone differ from the edges in every count after one lost disk. That hid a wrong answer which real edges gave at
+the first try: a phone that hides a campaign for good, because it was sent a count from a disk that was then lost.
+
+## What we did
+
+**Each write is followed on the disks.** After each commit the simulator reads which edits and which runs of updates that disk
+holds (`stored_edits`, `stored_runs`). A write over HTTP is known by the dots or the stamp that its request put on the disk, so
+every edit is followed, and not only those to `tracers`. When a fault destroys an edge's disk or restores a phone, each write on
+it is looked for on every other disk, on a replaced machine that still runs, and in every phone's outbox.
+
+A write must be there in the end, whatever its client was told, unless it has one of these excuses:
+
+| Excuse | What the disks must show | And if it was called safe |
+|---|---|---|
+| `destroyed` | A fault destroyed its last copy, and none has come back | Two edges held it when their disks were destroyed; three, if it was folded |
+| `behind_destroyed` | The same of an earlier update of its writer | The same of that one |
+| `shares_stamp` | A clone of its phone wrote another update under its stamp | |
+SEALROW
+
+So a replica that drops the last copy by itself is never excused, however many disks were lost. Nor is a retired edge's disk a
+loss, unless two of those that it handed over to have been lost since.
+
+**Messages in flight and backups are not counted as copies.** A message may be lost, and a backup may never come back, so neither
+can be required. But when one does put the write on a disk, the write is required again.
+
+## What is excused now
+
+The same 5,000 histories (seeds 0 to 4,999) and the same writes, judged by both rules. 132,862 more requests were lost or refused,
+and reached no disk.
+
+| The client was told | Writes | Excused by counting disks | Excused by looking at them | |
+|---|---|---|---|---|
+| Safe | 419,231 | 36,887 (8.8%) | 2,541 (0.61%) | 161 destroyed, 2,380 share a stamp |
+| Saved | 55,597 | 34,929 (63%) | 13,018 (23%) | 12,931 destroyed, 73 share a stamp, 14 behind a destroyed one |
+| Nothing | 20,548 | 20,548 (100%) | 1,827 (8.9%) | 1,817 destroyed, 10 behind a destroyed one |
+| All | 495,376 | 92,364 (18.6%) | 17,386 (3.5%) | |
+
+No write is in doubt in these, as no ledger is sealed. INDOUBT
+
+We had expected the tighter rule to uncover lost writes. It found none: the edges kept what they should, and the faults were all
+in what phones were shown. We had also expected a ledger that is destroyed before it was founded to need its old excuse, which
+covered all its counts. It needs none. Such a ledger does not fold, but it still shows all that it holds.
+
+## Phones
+
+| When | What must hold |
+|---|---|
+| At every step | Each count is at most the phone's own writes and those that two edges have held. Each row rests on edits that two edges have held. |
+| At every step | Reads go back only in a reset that the phone announces. |
+| At a reset | Something safe has left every edge's disk, or the phone's own update shares a stamp or is in doubt. If reads go back, the phone had it. A restore, or a lost version of the SQL file, also allows it. |
+| Once the edges agree | A sync that begins then, and ends current, leaves the phone equal to them, with no second try. Only its own updates that are still on their way may differ. |
+
+Before the fixes, these failed 38 of 300 ordinary histories, and 15 of 300 with no fault at all: a phone was sent a count a few
+milliseconds before it was safe.
+
+A reset is allowed once the *edges* have lost a write, even if another phone still has it. No edge can know whether that phone will
+ever sync again.
+
+**Random faults seldom lose both disks of a safe write:** 0.04% of safe writes, and a phone must also have synced in between.
+`--double-losses` cuts off two edges together, has phones visit them, and then takes both disks. That loses 2% of safe writes.
+With phones sent only safe counts but no reset yet, it failed 139 of 500 histories, where the ordinary mix failed 8. We added a kind
+of history, and not a fault, since a new fault would have changed what every old seed plays.
+
+## What is still loose
+
+- Disks are searched by stamp. Both updates under a shared stamp are excused, though one of them counts.
+- A published total can outlive its update, and hide later ones of no greater sum. For that key alone, the verdict compares sums
+  and not digits.
+- An update behind a destroyed one has a copy, and still never counts, because a writer's mark has no holes.
+- The audit cannot see disks, so it loses one a round, and excuses nothing that is safe and nothing on a phone.
+
+## The cost
+
+A commit has only its new edits decoded, and the keys of its batches and marks read. COST
