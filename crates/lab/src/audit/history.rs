@@ -134,6 +134,9 @@ pub struct Status {
     pub folded: u64,
     /// How many of its writers a clone has used too.
     pub forks: u64,
+    /// How often it has let go of something that every edge had lost.
+    #[serde(default)]
+    pub resets: u64,
 }
 
 /// A change to one key of one variable.

@@ -168,8 +168,7 @@ impl World {
     /// Notes what is on a disk of `edge`, after that has changed.
     pub fn note_stored(&mut self, edge: EdgeId, disk: &Contents) {
         let process = self.edges[usize::from(edge.0)].process.as_ref();
-        let is_alone = process
-            .is_some_and(|it| it.edge.charter().layout.is_alone(edge) && !it.edge.is_catching_up());
+        let is_alone = process.is_some_and(|it| it.is_alone(edge));
         for claim in &mut self.record.claims {
             claim.copies.is_skipped |= claim.stamp().is_some_and(|stamp| disk.skips(stamp));
             if disk.holds(claim) {

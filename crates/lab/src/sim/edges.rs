@@ -68,6 +68,8 @@ pub(super) struct Process {
     open: BTreeMap<RequestId, Millis>,
     /// What each request of the open transaction has put on the disk.
     wrote: Vec<(RequestId, Contents)>,
+    /// It was a cluster of one when its last transaction began.
+    was_alone: bool,
     /// While it catches up.
     debt: Option<Debt>,
     /// It opened on a full disk, whose transaction stays open until there is room.
@@ -178,6 +180,9 @@ impl World {
                 edge.found(clock, disk);
             }
         }
+        if let Some(process) = process {
+            process.was_alone = is_alone(&process.edge, id);
+        }
         let mut outputs =
             process.as_mut().map_or(Ok(Vec::new()), |it| it.run(now, clock, &self.mix, disk))?;
         if doom.take_if(|doom| *doom == Doom::BeforeCommit && !outputs.is_empty()).is_some() {
@@ -238,7 +243,7 @@ impl World {
             claim.filter(|it| it.name.is_none()).map_or(Ok(()), |it| it.name_after(&wrote))?;
         }
         let contents = disk.contents().clone();
-        if !Arc::ptr_eq(before, &contents) || process.edge.charter().layout.is_alone(id) {
+        if !Arc::ptr_eq(before, &contents) || process.is_alone(id) {
             self.note_stored(id, &contents);
         }
         Ok(())
@@ -272,8 +277,9 @@ impl World {
                     edge.begin_outage(so_far);
                 }
                 let debt = edge.is_catching_up().then(|| self.debt());
-                let (inbox, open, wrote) = Default::default();
-                let process = Process { edge, inbox, open, wrote, debt, is_frozen, outrun: None };
+                let (inbox, open, wrote, was_alone) = Default::default();
+                let process =
+                    Process { edge, inbox, open, wrote, was_alone, debt, is_frozen, outrun: None };
                 self.node(id).process = Some(process);
             }
             Err(error) => {
@@ -326,7 +332,17 @@ impl World {
     }
 }
 
+fn is_alone(edge: &Edge, id: EdgeId) -> bool {
+    edge.charter().layout.is_alone(id) && !edge.is_catching_up()
+}
+
 impl Process {
+    /// Whether it was a cluster of one at either end of its last transaction. It may have taken a
+    /// write, and then heard that the cluster has grown.
+    pub fn is_alone(&self, id: EdgeId) -> bool {
+        self.was_alone || is_alone(&self.edge, id)
+    }
+
     fn run(
         &mut self,
         now: Millis,

@@ -6,7 +6,9 @@ use driftwood_lab::{
     audit::{
         app::Relation::{self, *},
         check::{Promise, check},
-        history::{Answer, Entry, Event, Failure, Query, Replica, Replica::*, Step, Synced, Told},
+        history::{
+            Answer, Entry, Event, Failure, Query, Replica, Replica::*, Status, Step, Synced, Told,
+        },
     },
     workload::FaultKind,
 };
@@ -197,6 +199,15 @@ fn a_read_may_fall_after_a_wipe_but_not_after_a_power_loss() {
             story.read(Edge(1), after.clone());
         });
     }
+}
+
+#[test]
+fn a_phone_that_resets_after_one_lost_disk_is_caught() {
+    assert_caught(Promise::NeverBackward, |story, lies| {
+        story.fault(Edge(0), FaultKind::WipeDisk, |_| ());
+        let status = Status { saved: 0, safe: 0, folded: 0, forks: 0, resets: lies.into() };
+        story.note(Phone(0), Event::Status { answer: Ok(status) });
+    });
 }
 
 #[test]

@@ -90,10 +90,12 @@ fn check_comebacks<'a>(
 }
 
 /// A phone's count of saved updates never falls. No witness is cloned, so none reports a fork.
+/// No round loses two disks, so no phone has cause to reset.
 fn check_statuses(Case { timeline, .. }: &Case, verdict: &mut Verdict) {
     let mut earlier = Vec::new();
     for (entry, Entry { event, .. }) in timeline.entries.iter().enumerate() {
-        let &Event::Status { answer: Ok(Status { saved, safe, folded, forks }) } = event else {
+        let &Event::Status { answer: Ok(Status { saved, safe, folded, forks, resets }) } = event
+        else {
             continue;
         };
         let before = earlier.iter().rev().find(|&&(it, _)| timeline.precedes(it, entry));
@@ -101,6 +103,9 @@ fn check_statuses(Case { timeline, .. }: &Case, verdict: &mut Verdict) {
         let holds = saved_before <= saved && folded <= safe && safe <= saved && forks == 0;
         verdict.require(Promise::NeverBackward, holds, &[], || {
             ("a phone's status cannot be right".into(), vec![first, entry])
+        });
+        verdict.require(Promise::NeverBackward, resets == 0, &[], || {
+            ("a phone has reset, though nothing safe was lost".into(), vec![entry])
         });
         earlier.push((entry, saved));
     }

@@ -72,5 +72,6 @@ fn survey_phone(phone: &mut Phone, edge: Option<usize>) {
     let synced = phone.ask(Request::Sync(edge));
     if let Event::Sync { answer: Ok(Synced { safe: true, current: true }), .. } = synced {
         phone.ask(read_all(phone));
+        phone.ask(Request::Status);
     }
 }

@@ -159,6 +159,7 @@ fn phones_that_synced_between_two_losses_end_as_the_edges_do() {
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
     for path in [
+        "current_phones_checked",
         "left_to_a_phone",
         "lost_counts_on_phones",
         "lost_edits_on_phones",
