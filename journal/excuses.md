@@ -25,7 +25,7 @@ A write must be there in the end, whatever its client was told, unless it has on
 | `destroyed` | A fault destroyed its last copy, and none has come back | Two edges held it when their disks were destroyed; three, if it was folded |
 | `behind_destroyed` | The same of an earlier update of its writer | The same of that one |
 | `shares_stamp` | A clone of its phone wrote another update under its stamp | |
-SEALROW
+| `ledger_sealed` | Its ledger lost all its disks, and no phone has been told since that it counts | Two of those disks held it, so it may be in the ledger's last totals |
 
 So a replica that drops the last copy by itself is never excused, however many disks were lost. Nor is a retired edge's disk a
 loss, unless two of those that it handed over to have been lost since.
@@ -47,8 +47,7 @@ and reached no disk.
 
 No write is in doubt in these, as no ledger is sealed. INDOUBT
 
-We had expected the tighter rule to uncover lost writes. It found none: the edges kept what they should, and the faults were all
-in what phones were shown. We had also expected a ledger that is destroyed before it was founded to need its old excuse, which
+We had expected the tighter rule to uncover lost writes. In these histories it found none: the faults were in what phones were shown. We had also expected a ledger that is destroyed before it was founded to need its old excuse, which
 covered all its counts. It needs none. Such a ledger does not fold, but it still shows all that it holds.
 
 ## Phones
@@ -71,6 +70,12 @@ ever sync again.
 With phones sent only safe counts but no reset yet, it failed 139 of 500 histories, where the ordinary mix failed 8. We added a kind
 of history, and not a fault, since a new fault would have changed what every old seed plays.
 
+**The check with no second try found what the resets had missed.** Two keepers are lost after their totals got out, so a total
+stands above what its ledger still has. A phone checks its counts, finds them all there, and then adds 1, which that total hides.
+It was told "current" with 11 where every edge had 10. [An edge now watches for that](resets.md). The first `--double-losses` met it in
+1 of 1,600 histories, since a pair that is cut off publishes nothing, and further writes soon pass the old total. It now also cuts off only
+the third keeper, and follows a loss with very few writes. That met it in 6 of 1,500, and a script meets it every time.
+
 ## What is still loose
 
 - Disks are searched by stamp. Both updates under a shared stamp are excused, though one of them counts.
@@ -78,7 +83,3 @@ of history, and not a fault, since a new fault would have changed what every old
   and not digits.
 - An update behind a destroyed one has a copy, and still never counts, because a writer's mark has no holes.
 - The audit cannot see disks, so it loses one a round, and excuses nothing that is safe and nothing on a phone.
-
-## The cost
-
-A commit has only its new edits decoded, and the keys of its batches and marks read. COST

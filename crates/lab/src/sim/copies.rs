@@ -246,6 +246,8 @@ impl World {
         let claim = &claims[number];
         let stamp = claim.stamp();
         let is_sealed = stamp.is_some_and(|it| Some(it.ledger) == self.record.sealed);
+        // A seal takes nothing that was called safe, unless two of the lost disks had it.
+        let is_promised = claim.told >= Told::Safe && claim.copies.lost_at.len() < 2;
         let is_hole = |other: &&Claim| {
             other.copies.is_destroyed
                 && !other.copies.is_skipped
@@ -258,7 +260,9 @@ impl World {
             }
             _ if self.record.shares_stamp(claim) => return Ok(Some(Excuse::SharesStamp)),
             _ if claim.copies.is_destroyed => (Excuse::Destroyed, claim),
-            _ if is_sealed && !claim.outlives_seal => return Ok(Some(Excuse::LedgerSealed)),
+            _ if is_sealed && !claim.outlives_seal && !is_promised => {
+                return Ok(Some(Excuse::LedgerSealed));
+            }
             Some(hole) if !self.is_on_a_phone(number) => (Excuse::BehindDestroyed, hole),
             _ => return Ok(None),
         };

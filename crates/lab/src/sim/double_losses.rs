@@ -1,15 +1,21 @@
-//! Histories in which two edges are cut off together, serve phones, and then both lose their disks.
+//! Histories in which only two edges have some writes, serve phones, and then both lose their disks.
 //!
 //! That is the one way to lose a safe write, and random faults seldom line up for it.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use driftwood_flow::TallyOp;
 use driftwood_protocol::EdgeId;
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
 };
 
-use super::{faults::Fault, network::Route, world::World};
+use super::{
+    faults::Fault,
+    network::Route,
+    schema::{KEYS, relation},
+    world::World,
+};
 
 impl World {
     /// Starts from a sound cluster, and returns how long the last agreement took.
@@ -27,9 +33,22 @@ impl World {
     }
 
     fn lose_a_pair(&mut self) -> Result<()> {
-        let pair = self.layout.edges().sample(&mut self.rng, 2);
-        self.tell_story(format!("FAULT edges {pair:?} are cut off together"));
-        let routes = self.cut_off(&pair);
+        let (pair, side) = if self.rng.random_bool(0.6) {
+            let pair = self.layout.edges().sample(&mut self.rng, 2);
+            (pair.clone(), pair)
+        } else {
+            // Only the third keeper is cut off, so the pair's totals get out, and outlive the updates.
+            let ledger = self.layout.ledgers().choose(&mut self.rng).context("no ledger")?;
+            let mut pair = self.layout.keepers(ledger).to_vec();
+            let third = pair.swap_remove(self.rng.random_range(0..pair.len()));
+            (pair, vec![third])
+        };
+        self.tell_story(format!("FAULT edges {side:?} are cut off, and {pair:?} will be lost"));
+        let routes = self.cut_off(&side);
+        // No phone has a third copy of this.
+        let (tally, key) = (relation("impressions"), self.rng.random_range(0..KEYS));
+        let write = self.tally_write((tally, key, TallyOp::Add(10)));
+        self.write_at(pair[0], write, false);
         for _ in 0..self.rng.random_range(1..4) {
             self.act_for(1500)?;
             for number in 0..self.phones.len() {
@@ -50,7 +69,18 @@ impl World {
         let healed_after_ms = self.rng.random_range(0..4000);
         self.act_for(healed_after_ms)?;
         self.network.mend(&routes);
-        self.act_for(5000)
+        if self.rng.random_bool(0.5) {
+            return self.act_for(5000);
+        }
+        // A total that has outlived its updates hides the next few. Many more would pass it, and
+        // leave no trace of that.
+        self.heal_and_judge()?;
+        self.run_for(2000)?;
+        for number in 0..self.phones.len() {
+            self.write_on_phone(number, (tally, key, TallyOp::Add(1)))?;
+        }
+        self.heal_and_judge()?;
+        self.run_for(2000)
     }
 
     /// Cuts every route between `side` and the other edges.

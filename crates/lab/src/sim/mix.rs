@@ -129,10 +129,6 @@ impl Mix {
         Self { edges, duration_ms: 4000, bad_disks: 2, has_double_losses: true, ..mix }
     }
 
-    pub fn copies_phones(&self) -> bool {
-        self.faults.contains(&Fault::PhoneRestored) || self.faults.contains(&Fault::PhoneCloned)
-    }
-
     /// A small cluster that changes. In a third of them, pairs of keepers fold by themselves too.
     pub fn with_changes(seed: u64) -> Self {
         let mix = Self::draw(seed);

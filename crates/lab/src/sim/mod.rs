@@ -69,7 +69,7 @@ pub struct Options {
     /// End each history with the loss of every disk, and a restore from a backup.
     #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "changes"])]
     restores: bool,
-    /// End each history with two edges that are cut off together, and then both lose their disks.
+    /// End each history with the loss of two disks, which alone had some safe writes.
     #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "changes", "restores"])]
     double_losses: bool,
     /// Print all of a failed history, and not only its end.

@@ -13,7 +13,13 @@ use driftwood_protocol::{
 };
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::{disk::Disk, faults::Fault, record::Probe, schema::relation, world::World};
+use super::{
+    disk::Disk,
+    faults::Fault,
+    record::{Probe, Told},
+    schema::relation,
+    world::World,
+};
 
 /// How often an administrator tries, a round or two seconds apart.
 const ATTEMPTS: usize = 100;
@@ -143,17 +149,16 @@ impl World {
             let claims = claims.filter(|&&(write, _)| phone.device.stage(write) == Stage::InDoubt);
             told.extend(claims.map(|&(_, claim)| (claim, self.record.claims[claim].effect)));
         }
+        // A copy of its phone may have been told that a write was folded, and so counted.
+        told.retain(|&claim, _| self.record.claims[claim].told != Told::Folded);
         for probe in told.values().copied().filter_map(Probe::of_effect) {
-            // A copy of its phone may have been told that it was folded, and so counted.
-            let is_counted = self.read_edge(keeper)?.levels[&probe.place()].up >= probe.amount();
-            let is_excused = is_counted && self.mix.copies_phones();
             let is_reported = sums.iter().any(|sum| probe.is_in(sum));
-            ensure!(is_reported || is_excused, "edge {keeper} does not report {probe:?}");
+            ensure!(is_reported, "edge {keeper} does not report {probe:?}");
             *self.paths.entry("doubts_checked").or_default() += 1;
         }
         let reported: u64 = doubts.writers.iter().map(|&(_, updates)| updates).sum();
         let probes: u64 = sums.iter().map(|sum| u64::from(sum.amount.count_ones())).sum();
-        let least = if self.mix.copies_phones() { probes } else { told.len() as u64 };
+        let least = probes.max(told.len() as u64);
         ensure!(reported >= least, "edge {keeper} reports {reported} updates of {least}");
         Ok(())
     }

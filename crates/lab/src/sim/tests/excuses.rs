@@ -152,6 +152,28 @@ fn a_phones_updates_wait_behind_one_whose_copies_were_all_destroyed() -> Result<
     Ok(())
 }
 
+/// Seed 237 of `--double-losses`.
+#[test]
+fn a_phone_whose_update_is_hidden_by_a_total_from_lost_disks_takes_the_edges_count() -> Result<()> {
+    let mut world = settled(6)?;
+    let impressions = relation("impressions");
+    let Phone { device, folder, .. } = &mut world.phones[0];
+    device.subscribe(&mut folder.disk, impressions)?;
+    let routes = world.isolate(C);
+    let write = world.tally_write((impressions, 0, TallyOp::Add(10)));
+    world.write_at(A, write, false);
+    world.run_for(3000)?;
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.run_for(10_000)?;
+    world.sync(0, A)?;
+    world.run_for(3000)?;
+    let count = |world: &World| world.phones[0].folder.reading.levels[&(impressions, 0)].up;
+    assert_eq!(count(&world), 10, "the script has gone astray");
+    world.write_on_phone(0, (impressions, 0, TallyOp::Add(1)))?;
+    world.heal_and_judge().map(drop)
+}
+
 #[test]
 fn phones_that_synced_between_two_losses_end_as_the_edges_do() {
     let mix = Mix::with_double_losses;
