@@ -23,7 +23,7 @@ use super::{
     Summary,
     copies::{Excuse, Name, UpdateStamp},
     faults::{Fault, Undo},
-    mix::Mix,
+    mix::{Mix, Weather},
     network::Route,
     operators::Job,
     phones::Phone,
@@ -58,7 +58,6 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "batches_early",
         "batches_sent_to_stand_in",
         "catch_ups_checked",
-        "full_disks_found_behind",
         "ledgers_adopted",
         "members_taken_back",
         "parcels_received",
@@ -73,6 +72,21 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_paths() {
     ] {
         assert!(summary.paths.contains_key(path), "no history reached {path}");
     }
+}
+
+/// That is judged only while a mate's messages are all on time, which few ordinary histories allow.
+#[test]
+fn an_edge_whose_disk_stays_full_finds_out_that_it_is_behind() {
+    let mix = |seed| Mix {
+        faults: vec![Fault::FullDisk],
+        weather: Weather::CALM,
+        fault_gap_ms: 4000,
+        ..Mix::draw(seed)
+    };
+    let histories = (0..60).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    assert!(summary.paths.get("full_disks_found_behind") >= Some(&100), "{:?}", summary.paths);
 }
 
 #[test]
