@@ -20,12 +20,12 @@ which the phone has met. After each sync the phone's list is compared with its l
 
 | | Rows lost that all three list | Rows kept that the edge and the merge have removed | Removed rows that came back |
 |---|---|---|---|
-| Merge the two states | 222 | 0 | 0 |
-| Refuse, and keep the old list | 0 | 2,669 | 63 |
-| Forget, and take the edge's state | 0 | 12 | 2,337 |
+| Merge the two states | 222 | 13 | 1 |
+| Refuse, and keep the old list | 0 | 2,637 | 60 |
+| Forget, and take the edge's state | 0 | 0 | 2,271 |
 | **The edge's state, and an overlay** | **0** | **0** | **0** |
 
-The overlay also passed 20,000 histories (`HISTORIES=20000`). The three losers stay in that test, to show that it can fail.
+`HISTORIES` sets their number. The three losers stay in that test, to show that it can fail.
 
 With the overlay, the phone fetches the edge's whole state, but for the payloads that it has. It holds that state unmerged, so later syncs on that
 side are incremental as usual. Beside it, it keeps the deaths that the edge lacks, and its own version of the rows that differ. The two are compared by
@@ -49,6 +49,14 @@ So it tries each version against the view's conditions, each with its own side's
 The first 20,000 histories found one bug, in two of them. A dead row of the edge's may replace one that the phone shows, and it also replaced one that a cap kept out of the list.
 They also showed that the check was too strict in one case: it took a row that an edge lacked for removed, when that edge was only behind.
 
+## When both sides wrote one cell
+
+One side sets a contract's `active` to false, and the other to true. Each row then rests on a write that nobody has killed, so the ad ran on, whichever side the phone visited first. We first wrote that down as
+something a phone cannot know. An independent check called it what it was, a removal that does not arrive.
+
+Naming every updated cell, as for a table below, would settle each such conflict exactly. We reckon it at 33 KB a return, for a fault that is rare, and did not build it. Instead a view's state names only the updates
+that keep their row out of the view. The overlay then shows nothing that rests on that row. A return grew from 1,634,382 to 1,638,375 bytes. If the write of true wins in the end, the ad is off the phone until the sides meet.
+
 ## A phone that holds tables
 
 Picking a version is not enough there. An independent check crossed all 289 pairs of 17 kinds of edit on real edges. Phones that held the view lost no row. But one that held
@@ -57,8 +65,7 @@ overlay never sees.
 
 A table's rows can be merged exactly, if the phone knows which dot is behind which column. So a table's state now has a *label* for each updated cell: its column and its version,
 as one more kind of derivation, which needed no change of format. After every sync of the random histories, a held table equals the merge, also where both sides wrote one cell or inserted one key.
-Two first attempts did not: one ignored concurrent inserts, and one dropped a label that a kept row still needed. Views get no labels. They would add to every return, and
-would not tell of the rows that a view leaves out.
+Two first attempts did not: one ignored concurrent inserts, and one dropped a label that a kept row still needed. A return to a phone that holds all of Pinecrest's inputs grew from 1.39 to 1.46 MB.
 
 ## Cost
 
@@ -77,9 +84,9 @@ The overlay took 150 KB of disk. Nothing changes for a phone that meets no diver
 It holds the view and not the tables, and is not allowed to see the tables. So in these cases a removal waits until the sides meet. The row is then one that
 the phone's last side lists. A phone that holds the tables has none of the first two, at [the price that we measured](view-or-inputs.md).
 
-- **Both sides wrote the same cell, or inserted the same key,** and one of the two writes takes the row out of the view. The phone cannot tell which write wins, or even that
-  the rows conflict: the row looks like one that only its own side has added. In histories that allow such writes, on three contracts and seven campaigns, no row was lost,
-  291 lingered and 103 came back, in 18,144 syncs.
+- **Both sides inserted the same key, or changed the same join column,** and one of the two writes takes the row out of the view. That write is in no derivation, so to the phone the row looks like one that only
+  the other side has added. To tell the two apart, every download would have to name the key of every row, those that the phone may not see included: about 360 KB in an install, and several MB of memory.
+  In histories that allow such writes, on three contracts and seven campaigns, no row was lost, 279 lingered and 91 came back, in 18,108 syncs. The same goes for a condition that reads two columns.
 - **Neither side's edits remove the row, but both together do.** One lowers a cap, say, and the other counts up to it. Nobody has computed that.
 - **The two sides run SQL files in which the view differs.** Their rows cannot be compared. The phone keeps its list, and is told that it is not current.
 

@@ -2,7 +2,7 @@
 //!
 //! A derivation does not say which of its dots is behind which column. So the state of a table has a
 //! second carrier, with a *label* for each cell that has been updated: its column, its version, and
-//! which of the label's two dots is the cell's. Cost: a few bytes for each such cell. A view has none.
+//! which of the label's two dots is the cell's. Cost: a few bytes for each such cell.
 
 use std::{cmp::Ordering, collections::BTreeMap};
 

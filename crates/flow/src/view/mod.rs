@@ -7,6 +7,7 @@ mod contents;
 pub(crate) mod cut;
 mod derivation;
 pub(crate) mod edition;
+mod exclusions;
 pub(crate) mod factors;
 pub(crate) mod held;
 pub(crate) mod maintained;

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     cells::{self, LABELS, Labels},
     cut::Cut,
+    exclusions,
     maintained::Maintained,
 };
 use crate::{
@@ -86,6 +87,13 @@ impl CarrierKeys {
         (carrier, Row::new(self.columns[carrier].iter().map(|&column| row[column].clone())))
     }
 
+    /// The deaths and the shadows of `state`, with its exclusions among the shadows.
+    fn removals(&self, state: &ViewState) -> ViewState {
+        let exclusions = state.carriers().skip(self.columns.len()).flatten();
+        let shadows = exclusions.filter_map(exclusions::as_shadow).chain(state.shadows().clone());
+        ViewState::from_parts(Vec::new(), state.dead().clone(), shadows.collect(), BTreeMap::new())
+    }
+
     /// The derivations of `state` that its own shadows do not hide, each with its key.
     fn visible<'a>(
         &'a self,
@@ -107,8 +115,8 @@ impl CarrierKeys {
         state: &'a ViewState,
         losers: BTreeSet<Dot>,
     ) -> impl Iterator<Item = (CarrierKey, &'a Derivation)> {
-        let all =
-            state.carriers().enumerate().flat_map(|(at, all)| all.iter().map(move |d| (at, d)));
+        let carriers = state.carriers().take(self.columns.len());
+        let all = carriers.enumerate().flat_map(|(at, all)| all.iter().map(move |d| (at, d)));
         all.filter(move |(_, derivation)| !derivation.support.iter().any(|d| losers.contains(&d)))
             .map(|(carrier, derivation)| (self.key(carrier, &derivation.row), derivation))
     }
@@ -160,7 +168,7 @@ impl Shown {
         for (key, derivation) in keys.compared(&overlay.kept) {
             own.entry(key).or_default().push(derivation.clone());
         }
-        Self { removals: removals_of(state).joined(&overlay.removals), own, followed, tallies }
+        Self { removals: keys.removals(state).joined(&overlay.removals), own, followed, tallies }
     }
 
     /// The overlay for the source's new `state`, whose bounds have been raised in `tallies`.
@@ -172,7 +180,7 @@ impl Shown {
         keys: &CarrierKeys,
         tallies: &Tallies,
     ) -> Overlay {
-        self.removals.merge(&removals_of(state));
+        self.removals.merge(&keys.removals(state));
         if keys.is_table {
             return self.reconcile_table(&app[relation], state, keys);
         }
@@ -324,15 +332,6 @@ impl Probe {
         }
         !changes.is_empty()
     }
-}
-
-fn removals_of(state: &ViewState) -> ViewState {
-    ViewState::from_parts(
-        Vec::new(),
-        state.dead().clone(),
-        state.shadows().clone(),
-        BTreeMap::new(),
-    )
 }
 
 fn losers(state: &ViewState) -> BTreeSet<Dot> {

@@ -12,16 +12,17 @@ use std::{
 
 use driftwood_lattice::{
     Dot, DotSet, Lattice,
-    table::{Incarnation, Transition},
+    table::{Cell, Incarnation, Transition},
 };
 
 use super::{
     bounds::{Bounds, Outbox, send},
     cells,
     cut::Cut,
+    exclusions,
 };
 use crate::{
-    App, Catalog, Derivation, Plan, Relation, RelationId, Row, Value, ViewState,
+    App, Catalog, Derivation, Expr, Plan, Relation, RelationId, Row, Value, ViewState,
     graph::{Compiler, Graph, NodeId, Sign},
     inputs::tallies::{Rise, Tallies},
 };
@@ -42,13 +43,16 @@ struct Scan {
     source: NodeId,
     columns: BTreeSet<usize>,
     relation: Relation,
+    /// Those by which an update can [exclude](exclusions) its row.
+    conditions: Vec<Expr>,
 }
 
 /// The parts of the next delta.
 #[derive(Default)]
 struct Delta {
     carriers: Vec<Vec<Derivation>>,
-    labels: Vec<Derivation>,
+    /// The carrier after those: a table's [labels](cells), or a view's [`exclusions`].
+    updates: Vec<Derivation>,
     dead: DotSet,
     shadows: BTreeSet<(Dot, Dot)>,
     bounds: Outbox,
@@ -59,9 +63,11 @@ impl Publication {
     pub fn new(app: &App, relation: RelationId, catalog: &Catalog, tallies: &mut Tallies) -> Self {
         let cut = Cut::of(app, relation);
         let mut compiler = Compiler::new(app, tallies);
+        let mut conditions = exclusions::conditions(&cut);
         let scan = |(table, columns)| {
             let source = compiler.source(Arc::new(Plan::Scan(table)));
-            (table, Scan { source, columns, relation: app[table].clone() })
+            let conditions = conditions.remove(&table).unwrap_or_default();
+            (table, Scan { source, columns, relation: app[table].clone(), conditions })
         };
         let mut publication = Self {
             scans: cut.columns_read(app).into_iter().map(scan).collect(),
@@ -91,10 +97,19 @@ impl Publication {
                 .shadows
                 .extend(rivals.map(|(rival, _)| (rival.min(presence), rival.max(presence))));
         }
-        for cell in after.filter(|_| self.has_labels).into_iter().flat_map(Incarnation::updates) {
-            if before.is_none_or(|before| before.dot_of(presence, cell.column()) != cell.dot()) {
-                self.delta.labels.extend(cells::label(&scan.relation, presence, &cell));
-            }
+        if let Some(after) = after.filter(|_| self.has_labels || !scan.conditions.is_empty()) {
+            let Scan { relation, conditions, .. } = scan;
+            let is_new = |cell: &Cell<Value>| {
+                before.is_none_or(|before| before.dot_of(presence, cell.column()) != cell.dot())
+            };
+            let describe = |cell| match self.has_labels {
+                true => cells::label(relation, presence, &cell),
+                false => {
+                    let row = relation.row_of(after);
+                    exclusions::exclusion(relation, conditions, (presence, &row), &cell)
+                }
+            };
+            self.delta.updates.extend(after.updates().filter(is_new).filter_map(describe));
         }
         let derive = |incarnation| scan.derive(presence, incarnation);
         let source = self.graph.source(scan.source);
@@ -125,9 +140,9 @@ impl Publication {
 
     /// What has changed since this was last called.
     pub fn take_delta(&mut self) -> ViewState {
-        let Delta { mut carriers, labels, dead, shadows, bounds } = take(&mut self.delta);
+        let Delta { mut carriers, updates, dead, shadows, bounds } = take(&mut self.delta);
         carriers.resize_with(self.carriers.len(), Vec::new);
-        carriers.push(labels);
+        carriers.push(updates);
         let carriers = carriers.into_iter().map(BTreeSet::from_iter).collect();
         ViewState::from_parts(carriers, dead, shadows, bounds)
     }

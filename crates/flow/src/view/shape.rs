@@ -1,6 +1,6 @@
 //! What a state of one view may hold, so that one can be checked before it is built.
 
-use super::{cells, cut::Cut};
+use super::{cells, cut::Cut, exclusions};
 use crate::{App, Key, RelationId, Type, Value};
 
 /// The carriers and tallies of one view.
@@ -18,7 +18,10 @@ impl<'a> ViewShape<'a> {
         let domains = cut.carriers.iter().map(|plan| plan.domains(app).expect("it was checked"));
         let mut carriers: Vec<Vec<_>> =
             domains.map(|all| all.iter().map(|domain| domain.ty).collect()).collect();
-        carriers.extend(cells::has_labels(&app[view]).then(|| cells::LABEL_TYPES.to_vec()));
+        carriers.push(match cells::has_labels(&app[view]) {
+            true => cells::LABEL_TYPES.to_vec(),
+            false => exclusions::TYPES.to_vec(),
+        });
         Some(Self { app, cut, carriers })
     }
 

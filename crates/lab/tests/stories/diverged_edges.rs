@@ -141,3 +141,19 @@ fn a_device_that_holds_the_tables_merges_the_columns_that_each_side_changed() {
     roam(&mut device, &[B, D], &[1, 3]);
     heal_and_check(&mut scene, &mut device, &[1, 3]);
 }
+
+#[test]
+fn a_contract_that_one_side_switches_off_as_the_other_switches_it_on_leaves_in_either_order() {
+    let mut scene = Scene::new(4);
+    let switch = |active| switch_contract(3, active);
+    scene.split("AB|CD");
+    scene.write_safely(A, [switch(true)]);
+    // The longer history wins.
+    scene.write_safely(C, [switch(true)]);
+    scene.write_safely(C, [switch(false)]);
+    let [mut first, mut second] = [scene.phone(), scene.phone()];
+    roam(&mut first, &[A], &ALL_ADS);
+    roam(&mut first, &[C, A, D], &[1, 2, 4]);
+    roam(&mut second, &[C, A, B, D], &[1, 2, 4]);
+    heal_and_check(&mut scene, &mut first, &[1, 2, 4]);
+}

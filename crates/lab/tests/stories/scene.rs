@@ -355,6 +355,11 @@ pub fn insert_campaign(id: i64) -> Operation {
     operation(json!({ "op": "insert", "variable": "campaigns", "row": row }))
 }
 
+pub fn switch_contract(id: i64, active: bool) -> Operation {
+    let set = json!({ "active": active });
+    operation(json!({ "op": "update", "variable": "contracts", "key": [id], "set": set }))
+}
+
 pub fn update_campaign(id: i64, set: Json) -> Operation {
     operation(json!({ "op": "update", "variable": "campaigns", "key": [id], "set": set }))
 }

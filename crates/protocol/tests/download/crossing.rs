@@ -53,7 +53,7 @@ fn a_row_that_both_sides_list_stays_and_a_removal_arrives() {
 
 /// The phone cannot tell which of two such writes wins, so here a removal may wait for the sides to meet.
 #[test]
-fn a_row_that_both_sides_list_stays_even_if_both_wrote_the_same_cell() {
+fn a_row_that_both_sides_list_stays_even_if_both_inserted_or_moved_it() {
     let score = play(Way::Overlay, true);
     println!("{score:?}");
     assert_eq!(score.vanished, 0);
@@ -127,8 +127,8 @@ struct History {
     met: Catalog,
     /// The edits of the last edge that was not simply behind the one before it.
     last_source: DotSet,
-    /// The side that has written each cell since the sides last met.
-    writers: BTreeMap<(RelationId, Key, usize), usize>,
+    /// The writes of each cell since the sides last met: their sides, and whether they may meet others.
+    writers: BTreeMap<(RelationId, Key, usize), Vec<(usize, bool)>>,
 }
 
 impl History {
@@ -154,15 +154,22 @@ impl History {
             }
             Edit::Delete { table, key } => (*table, key.clone(), 0..0),
         };
+        // Updates of one cell may meet, unless it is the key of a join. So may nothing else.
+        let may_meet = matches!(&edit, Edit::Update { .. })
+            && self.app[table].columns[columns.start].name != "owner";
         let cells = columns.map(|column| (table, key.clone(), column));
-        let is_contested = |cell| self.writers.get(&cell).is_some_and(|&other| other != side);
+        let is_contested = |cell| {
+            self.writers.get(&cell).is_some_and(|all| {
+                all.iter().any(|&(other, may_it)| other != side && !(may_meet && may_it))
+            })
+        };
         if !self.has_conflicts && cells.clone().any(is_contested) {
             return;
         }
         // An update of an absent row is refused.
         if let Ok(delta) = self.sides[side].replica.prepare(&mut self.authors[side], &[edit]) {
             self.sides[side].merge(&delta);
-            self.writers.extend(cells.map(|cell| (cell, side)));
+            cells.for_each(|cell| self.writers.entry(cell).or_default().push((side, may_meet)));
         }
     }
 

@@ -81,6 +81,8 @@ impl Reader<'_> {
             Item::Derivation { carrier: 0, row, support } => {
                 into.derivations.insert(facts.derivation(model, row, support)?);
             }
+            // Exclusions matter only across a partition, and a light phone stays on its own side.
+            Item::Derivation { carrier: 1, row: [Field::Bool(_)], support: [_, _] } => {}
             Item::Shadow { loser, winner } => {
                 into.shadows.push((facts.dot(loser), facts.dot(winner)));
             }
