@@ -45,7 +45,8 @@ and reached no disk.
 | Nothing | 20,548 | 20,548 (100%) | 1,827 (8.9%) | 1,817 destroyed, 10 behind a destroyed one |
 | All | 495,376 | 92,364 (18.6%) | 17,386 (3.5%) | |
 
-No write is in doubt in these, as no ledger is sealed. INDOUBT
+No write is in doubt in these, as no ledger is sealed. In 1,000 `--seals` histories, 1,037 writes were in doubt, and all are
+excused. So are 11% of the safe ones, each of which two of the sealed ledger's disks had held, or which was lost with two disks.
 
 We had expected the tighter rule to uncover lost writes. In these histories it found none: the faults were in what phones were shown. We had also expected a ledger that is destroyed before it was founded to need its old excuse, which
 covered all its counts. It needs none. Such a ledger does not fold, but it still shows all that it holds.
