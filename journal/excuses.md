@@ -45,6 +45,9 @@ and reached no disk.
 | Nothing | 20,548 | 20,548 (100%) | 1,827 (8.9%) | 1,817 destroyed, 10 behind a destroyed one |
 | All | 495,376 | 92,364 (18.6%) | 17,386 (3.5%) | |
 
+That was measured before the protocol changed. With safe counts, resets and the new catching up, the same seeds excuse 3.3% of 492,844
+writes: 0.68% of the safe ones (62 destroyed, 2,724 share a stamp), 20% of the saved, and 7.6% of the unacknowledged.
+
 No write is in doubt in these, as no ledger is sealed. In 1,000 `--seals` histories, 1,037 writes were in doubt, and all are
 excused. So are 11% of the safe ones, each of which two of the sealed ledger's disks had held, or which was lost with two disks.
 
@@ -76,6 +79,9 @@ stands above what its ledger still has. A phone checks its counts, finds them al
 It was told "current" with 11 where every edge had 10. [An edge now watches for that](resets.md). The first `--double-losses` met it in
 1 of 1,600 histories, since a pair that is cut off publishes nothing, and further writes soon pass the old total. It now also cuts off only
 the third keeper, and follows a loss with very few writes. That met it in 6 of 1,500, and a script meets it every time.
+
+It also found, in 1 of 1,000 `--upgrades` histories, that a reset which changed a view's edition kept the old edition's deaths. A row whose
+delete had been lost then never came back to that phone. Deaths are now carried over only to a state that has every edit that was shown.
 
 ## What is still loose
 

@@ -132,7 +132,7 @@ impl World {
         Ok(is_whole)
     }
 
-    fn apply(&mut self, edge: EdgeId, shape: Shape) -> Result<()> {
+    pub fn apply(&mut self, edge: EdgeId, shape: Shape) -> Result<()> {
         let Some(versions) = self.edge(edge).map(|it| &it.charter().versions) else {
             return Ok(());
         };

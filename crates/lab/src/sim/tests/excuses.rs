@@ -4,6 +4,7 @@
 use driftwood_protocol::Storage;
 
 use super::*;
+use crate::sim::upgrades::Shape;
 
 const D: EdgeId = EdgeId(3);
 
@@ -171,6 +172,34 @@ fn a_phone_whose_update_is_hidden_by_a_total_from_lost_disks_takes_the_edges_cou
     let count = |world: &World| world.phones[0].folder.reading.levels[&(impressions, 0)].up;
     assert_eq!(count(&world), 10, "the script has gone astray");
     world.write_on_phone(0, (impressions, 0, TallyOp::Add(1)))?;
+    world.heal_and_judge().map(drop)
+}
+
+/// Seed 700399 of `--upgrades`.
+#[test]
+fn a_row_whose_delete_was_lost_returns_to_a_phone_though_its_view_has_changed_too() -> Result<()> {
+    let mut world = settled(3)?;
+    world.mix.has_upgrades = true;
+    let [contracts, campaigns, ads] = ["contracts", "campaigns", "ads"].map(relation);
+    let Phone { device, folder, .. } = &mut world.phones[0];
+    device.subscribe(&mut folder.disk, ads)?;
+    let edit_and_sync = |world: &mut World, edit| {
+        world.write_at(A, (Write::Table(edit), None), false);
+        world.run_for(2000)?;
+        world.sync(0, A)?;
+        world.run_for(2000).map(|()| world.phones[0].device.holder().read(ads).map(|it| it.len()))
+    };
+    let row = Row::new([0.into(), true.into()]);
+    edit_and_sync(&mut world, Edit::Insert { table: contracts, row })?;
+    let row = Row::new([0.into(), 0.into(), 10.into(), 1.into(), b""[..].into()]);
+    assert_eq!(edit_and_sync(&mut world, Edit::Insert { table: campaigns, row })?, Some(1));
+    let routes = world.isolate(C);
+    let delete = Edit::Delete { table: campaigns, key: 0.into() };
+    assert_eq!(edit_and_sync(&mut world, delete)?, Some(0));
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.apply(C, Shape::WIDEST)?;
+    world.run_for(8000)?;
     world.heal_and_judge().map(drop)
 }
 

@@ -239,11 +239,12 @@ impl Subscription {
     ) -> Result<bool, DownloadError> {
         let (relation, shown_frontier) = (self.archive.relation(), self.shown_frontier());
         let is_replaced = self.archive.left_at.take().is_some();
-        let is_ahead = !frontier.covers(&shown_frontier)
-            && self.held.has_edition(self.course.request().edition());
+        let is_covered = frontier.covers(&shown_frontier);
+        let is_ahead = !is_covered && self.held.has_edition(self.course.request().edition());
         let shown = is_ahead.then(|| holder.shown(relation, is_replaced));
-        // Deaths are true of any edition. Those that the edge lacks are the overlay's to keep.
-        let known_dead = (is_replaced && !is_ahead).then(|| holder.dead(relation).clone());
+        // Deaths are true of any edition. Those that the edge lacks are the overlay's to keep, or,
+        // in a reset, may be lost.
+        let known_dead = (is_replaced && is_covered).then(|| holder.dead(relation).clone());
         if holder.overlay(relation).is_some() {
             holder.set_overlay(relation, None);
             ahead::erase(disk, relation);
