@@ -229,7 +229,10 @@ impl World {
     /// No edge can know that a disk has just been lost, so one that had the write counts too.
     pub fn check_is_safe(&mut self, claim: usize) -> Result<()> {
         let claim = &self.record.claims[claim];
-        let holders = &self.holders(claim).collect() | &claim.copies.lost_at;
+        // Disks are searched by stamp, and one may have been lost before a clone wrote under it too.
+        let namesakes = self.record.claims.iter().filter(|other| other.name == claim.name);
+        let lost_at = namesakes.flat_map(|it| it.copies.lost_at.iter().copied());
+        let holders = BTreeSet::from_iter(self.holders(claim).chain(lost_at));
         ensure!(
             holders.len() >= claim.copies.due_for_safe() || claim.is_void(),
             "{:?} is called safe, but only edges {holders:?} have had it",

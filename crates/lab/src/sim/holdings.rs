@@ -83,11 +83,13 @@ impl World {
         });
         let lost = Vec::from_iter(lost.map(|(_, claim)| claim));
         ensure!(!lost.is_empty(), "it resets, though nothing safe has left the edges' disks");
-        if !lost.iter().any(|claim| self.may_hold(number, claim)) {
-            let advanced = folder.reading.clone().advance(next.clone());
-            advanced.context("it had nothing that is lost, but goes back in a reset")?;
+        // A reset takes a step for each piece, and what was lost may have gone in an earlier one.
+        if folder.had_a_loss || lost.iter().any(|claim| self.may_hold(number, claim)) {
+            self.phones[number].folder.had_a_loss = true;
+            return Ok(());
         }
-        Ok(())
+        let advanced = folder.reading.clone().advance(next.clone());
+        advanced.context("it had nothing that is lost, but goes back in a reset")
     }
 
     /// Whether a phone may have been sent a write, or made it.

@@ -48,6 +48,8 @@ pub(super) struct Folder {
     pub reading: Reading,
     /// How many resets it had announced when it was last read.
     pub resets: u64,
+    /// A reset has found it with something lost, and no sync has ended current since.
+    pub had_a_loss: bool,
     /// Whether a reply has told it of a seal.
     pub knows_seal: bool,
     /// The edits that edges had when they answered it.
@@ -281,6 +283,7 @@ impl World {
         let phone = &mut self.phones[number];
         phone.is_syncing = false;
         phone.synced_from = (outcome.settled && outcome.current).then_some(began);
+        phone.folder.had_a_loss &= !outcome.current;
         phone.current_from = outcome.current.then_some(began);
         let status = phone.device.status();
         let is_last_in_doubt = phone.device.stage(WriteId(status.saved)) == Stage::InDoubt;
