@@ -17,11 +17,24 @@ These were weighed on paper. None of the losers needed a measurement to lose.
 1. **"Safe" waits for all that the preparing edge had.** A stamp already lists that, so it is three lines. But any unrelated edit that dies with A leaves the write
    unsafe for good, and the delete, saved on two healthy disks, still has no effect.
 2. **The stamp carries A's unsafe edits.** They have no bound: an edge that is cut off may have imported a catalog. Carrying only the rows of one key would show half of another write.
-3. **The edit carries what it needs, where that is small.** Chosen for inserts and deletes. They repeat the deaths of their key that are not safe yet: the rows that
+3. **The edit carries what it needs, where that is small.** Chosen for inserts and deletes. At first they repeated the deaths of their key that were not safe yet: the rows that
    the safe replica or an unsafe insert has, and that are dead in the latest. That is one dot for each such row, and nothing at all when the key has no unsafe history.
 4. **"Safe" waits for just the row.** Chosen for updates. Repeating deaths is wrong there: if the new row is lost and the old one killed, the key has no row at all,
-   though nobody deleted it. So the stamp names the updated row, and any edge calls it safe once that is. If the row is lost, it stays "saved". If an unsafe edit has removed a
-   rival of the row, the stamp names all of A's unsafe edits. A stamp from the first release names nothing, and waits as in option 1.
+   though nobody deleted it. So the stamp names the updated row, and any edge calls it safe once that is. If the row is lost, it stays "saved". A stamp from the first release names nothing, and waits as in option 1.
+
+## Safe somewhere is not safe here
+
+We first repeated only the deaths that were not safe. That was a wrong guess, which an independent check found. Split four edges AB|CD, insert the row again at A,
+and wait for safe. Prepare its delete at A, and commit that at C. C said "safe" and went on listing the old row, whose death only A and B had. With those two
+lost, the row was back for good, though both of the delete's own disks survived. A second delete of a row that A had already deleted did the same.
+
+Waiting for the edit's predecessors is not enough, because that second delete has none. Waiting for all that A had is option 1 again. So an edge now lists the rows
+that it has seen removed, safe or not, by key (`edits/removals.rs`), and an insert or a delete repeats those. This replaces the index of unsafe rows. The list keeps 16 rows for each of
+16,384 keys. For what it drops, or never knew, it keeps the removing edits' dots as one run for each author, and the stamp rests on those. They are mostly old, so every edge has them.
+An update rests on its row, and on the edits that removed that key's other rows.
+
+"Safe" now also needs the *second* disk to have what the stamp rests on. A peer's acknowledgement names the earlier dots of the authors whose rows the edit touches, so that
+usually costs no time. Anything else is learned from its next hellos, in up to 1.6 s.
 
 ## Edits that overtake each other
 
@@ -31,8 +44,7 @@ Full causal order would need each request for edits to list all that the asker h
 But an edit already names the edits whose rows it kills or updates. So an edge that lacks those asks the same peer for them, once, before it merges. That costs a round trip
 only when something was missed.
 
-An insert does not name a delete before it, since nothing is left of a deleted key. So an edge that has missed a safe delete can see the next insert as concurrent with the old
-row. If that insert is deleted too, the old row shows there until the digests differ twice, under 2 s. The safe delete is on two disks, so nothing is lost.
+An insert or a delete also names the rows that its key lost lately, so an edge that has missed their delete does not go on showing them.
 
 ## An add behind a lost add
 
@@ -45,4 +57,4 @@ takes at most 1,024, or 29 KB. Beyond that an add does follow an unfolded one, a
 
 ## How it is checked
 
-`sim/tests/confirmed.rs` has the chains, the overtaking and both cases of adds. `stories/stamps.rs` has the story on real edges. Five planted bugs undo one rule each.
+`sim/tests/confirmed.rs` has the chains, the overtaking and both cases of adds. `stories/stamps.rs` has the story on real edges. Seven planted bugs undo one rule each.

@@ -46,11 +46,13 @@ impl Catalog {
         self.tables.get(&id).unwrap_or(&EMPTY)
     }
 
-    /// Every live row, as its table, its key and its presence dot.
-    pub fn rows(&self) -> impl Iterator<Item = (RelationId, Key, Dot)> {
-        self.tables.iter().flat_map(|(&id, table)| {
+    /// The live rows that `delta` would remove, each as its table, its key and its presence dot.
+    pub fn rows_removed_by(&self, delta: &Self) -> impl Iterator<Item = (RelationId, Key, Dot)> {
+        delta.tables.iter().flat_map(|(&id, changes)| {
+            let table = self.table(id);
             let key = |row: &Row| Row::key(&row[..table.key_len().unwrap_or(0)]);
-            table.incarnations().map(move |(presence, it)| (id, key(it.row()), presence))
+            let rows = changes.dead().runs().flat_map(|run| table.incarnations_within(run));
+            rows.map(move |(presence, it)| (id, key(it.row()), presence))
         })
     }
 

@@ -55,6 +55,30 @@ fn a_stamp_that_saw_an_unsafe_insert_becomes_safe_when_the_partition_heals() {
     }
 }
 
+/// A and B make `earlier` safe between them. C lacks it, and commits a delete that A prepared.
+fn a_delete_holds_after(earlier: Operation) {
+    let mut scene = Scene::new(4);
+    scene.sever("AB|CD");
+    scene.write_safely(A, [earlier]);
+    let stamp = scene.client(A).prepare(vec![delete_campaign(1)]).unwrap();
+    let commit = || scene.client(C).commit(stamp.clone(), Durability::Safe).ok();
+    until(commit, |reply| reply.as_ref().is_some_and(|it| it.state == Durability::Safe));
+    assert_eq!(scene.ads(C).unwrap(), [2, 3, 4]);
+    scene.wipe(&[A, B]);
+    scene.heal();
+    scene.agree_on(&[2, 3, 4]);
+}
+
+#[test]
+fn a_safe_delete_holds_at_an_edge_that_lacks_the_safe_insert_that_it_saw() {
+    a_delete_holds_after(insert_campaign(1));
+}
+
+#[test]
+fn a_safe_delete_holds_at_an_edge_that_lacks_the_safe_delete_before_it() {
+    a_delete_holds_after(delete_campaign(1));
+}
+
 #[test]
 fn a_safe_add_counts_though_the_add_before_it_is_lost() {
     let mut scene = Scene::new(3);

@@ -45,7 +45,7 @@ pub use incarnation::Incarnation;
 use incarnation::Stamps;
 pub use merging::{Merged, Transition};
 
-use crate::{Actor, Dot, DotSet, Lattice, PackedMap};
+use crate::{Actor, Dot, DotRun, DotSet, Lattice, PackedMap};
 
 /// A table's state, or a delta of one.
 #[derive(Clone, Debug)]
@@ -119,6 +119,12 @@ impl<R: Record> Table<R> {
     /// Every live incarnation, in order of presence dot.
     pub fn incarnations(&self) -> impl Iterator<Item = (Dot, &Incarnation<R>)> {
         self.live.iter().map(|(presence, incarnation)| (*presence, incarnation))
+    }
+
+    /// The live incarnations whose presence dots are in `run`, in dot order.
+    pub fn incarnations_within(&self, run: DotRun) -> impl Iterator<Item = (Dot, &Incarnation<R>)> {
+        let from = self.live.starting_at(&run.start()).map(|(presence, it)| (*presence, it));
+        from.take_while(move |(presence, _)| *presence <= run.end())
     }
 
     /// The live incarnations that have the key of `row`, other than `presence`, in dot order.

@@ -89,7 +89,7 @@ pub struct Stamp {
     pub(crate) batch: Option<Batch>,
     /// The edits that the stamping edge had. A read that reflects the write has them too.
     pub(crate) seen: DotSet,
-    /// Those of them without which its updates would not show. It is safe only when they are.
+    /// Those of them without which its edit might not show. It is safe only when they are.
     #[serde(skip)]
     pub(crate) rests_on: DotSet,
     /// What that edge's totals come to with this write, for the keys that it writes.

@@ -5,6 +5,7 @@ use driftwood_protocol::Stamp;
 use super::*;
 
 const KEY: i64 = 1;
+const D: EdgeId = EdgeId(3);
 
 fn operator() -> Caller {
     Caller { subject: "me".into(), role: "operator".into() }
@@ -87,6 +88,62 @@ fn a_stamp_that_is_called_safe_outlives_the_unsafe_edits_of_the_edge_that_prepar
         assert_eq!(world.contract_at(B), None);
         Ok(())
     })
+}
+
+/// Four edges that all have the contract. A and B then make `chain` safe, apart from C and D.
+fn split_after(chain: &[Edit]) -> Result<(World, Vec<Route>)> {
+    let mut world = settled(4)?;
+    assert_eq!(world.edit_contract(C, insert(1))?, Durability::Safe);
+    world.run_for(3000)?;
+    let across = |near| [(near, C), (C, near), (near, D), (D, near)];
+    let routes = [A, B].map(across).concat();
+    world.network.cut(&routes);
+    world.run_for(15_000)?;
+    for (edit, edge) in chain.iter().zip([B, A].into_iter().cycle()) {
+        assert_eq!(world.edit_contract(edge, edit.clone())?, Durability::Safe);
+    }
+    Ok((world, routes))
+}
+
+#[test]
+fn a_stamp_holds_at_an_edge_that_lacks_the_safe_edits_before_it() -> Result<()> {
+    let chains = [
+        vec![insert(1)],
+        vec![delete()],
+        vec![insert(1), delete()],
+        vec![delete(), insert(1), insert(1), update(1)],
+    ];
+    chains.par_iter().try_for_each(|chain| {
+        for (last, expected) in [(delete(), None), (insert(0), Some(false.into()))] {
+            let (mut world, routes) = split_after(chain)?;
+            let commit = Request::Commit(world.prepare_edit(A, last)?, Durability::Safe);
+            assert_eq!(world.durability(C, commit)?, Durability::Safe, "{chain:?}");
+            assert_eq!(
+                [C, D].map(|edge| world.contract_at(edge)),
+                [0; 2].map(|_| expected.clone())
+            );
+
+            [A, B].into_iter().for_each(|edge| world.wipe(edge));
+            world.network.mend(&routes);
+            world.run_for(20_000)?;
+            for edge in [A, B, C, D] {
+                assert_eq!(world.contract_at(edge), expected, "{chain:?}");
+            }
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_delete_waits_for_the_removals_that_it_is_too_small_to_repeat() -> Result<()> {
+    let (mut world, routes) = split_after(&vec![insert(1); 20])?;
+    let commit = Request::Commit(world.prepare_edit(A, delete())?, Durability::Safe);
+    assert_eq!(world.durability(C, commit.clone())?, Durability::Saved);
+    world.network.mend(&routes);
+    world.run_for(15_000)?;
+    assert_eq!(world.durability(C, commit)?, Durability::Safe);
+    assert_eq!(world.contract_at(C), None);
+    Ok(())
 }
 
 #[test]

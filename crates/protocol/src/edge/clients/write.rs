@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use driftwood_flow::{Edit, Key, RelationId, TallyOp};
+use driftwood_flow::{Catalog, Edit, Key, RelationId, TallyOp};
 use driftwood_lattice::{DotSet, Lane, Lattice, Level};
 
 use super::{
@@ -31,8 +31,8 @@ pub(super) enum Commit {
 pub(super) struct OpenWrite {
     pub delivery: Option<Delivery>,
     wanted: Durability,
+    /// Its own edits, and the earlier ones that they rest on.
     dots: DotSet,
-    rests_on: DotSet,
     /// What a read must have reached to reflect it. An edge that only carries it may not have.
     seen: DotSet,
     levels: BTreeMap<Cell, u64>,
@@ -161,7 +161,8 @@ impl OpenWrite {
         }
         let edit = stamp.edit.as_ref().map(|bytes| parts.edits.decode(bytes)).transpose()?;
         let updates = stamp.batch.as_ref().map(Batch::updates).transpose()?.unwrap_or_default();
-        let dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();
+        let with_earlier = |edit: &Catalog| DotSet::join_all([edit.seen(), &stamp.rests_on]);
+        let dots = edit.as_ref().map(with_earlier).unwrap_or_default();
         if let Some((edit, bytes)) = edit.zip(stamp.edit) {
             parts.edits.commit(edit, &bytes, io.disk);
         }
@@ -169,16 +170,14 @@ impl OpenWrite {
             .batch
             .map(|batch| Delivery::start(batch, &updates, Reflection::Counts, parts, io));
         let batches_before = if delivery.is_some() { parts.ledgers.progress().0 } else { 0 };
-        let Stamp { rests_on, seen, levels, .. } = stamp;
-        Ok(Self { delivery, wanted, dots, rests_on, seen, levels, batches_before })
+        let Stamp { seen, levels, .. } = stamp;
+        Ok(Self { delivery, wanted, dots, seen, levels, batches_before })
     }
 
     fn durability(&self, parts: &Parts) -> Durability {
         let are_batches_safe = self.batches_before <= parts.ledgers.progress().1
             && self.delivery.iter().all(|delivery| delivery.is_safe_alone(&parts.ledgers));
-        let are_edits_safe = parts.edits.is_safe(&self.dots)
-            && parts.edits.is_safe(&self.rests_on)
-            && parts.would_recover(&self.dots);
+        let are_edits_safe = parts.edits.is_safe(&self.dots) && parts.would_recover(&self.dots);
         match are_edits_safe && are_batches_safe {
             true => Durability::Safe,
             false => Durability::Saved,

@@ -63,7 +63,7 @@ fn key(position: u64) -> Vec<u8> {
 }
 
 impl EditLog {
-    /// Replays the checkpoint, as from a peer at position 0, and then each entry.
+    /// Replays the checkpoint, as a difference at position 0, and then each entry.
     pub fn open(
         app: &App,
         least_bytes: usize,
@@ -82,7 +82,7 @@ impl EditLog {
         };
         if !checkpoint.is_empty() {
             let catalog = decode_catalog(&std::mem::take(&mut checkpoint), app);
-            replay(0, Origin::Peer, catalog.map_err(|_| OpenError::Damaged("checkpoint"))?);
+            replay(0, Origin::Difference, catalog.map_err(|_| OpenError::Damaged("checkpoint"))?);
         }
         let mut result = Ok(());
         disk.scan(&Space::Edits.key(&[]), &mut |key, record| {

@@ -12,16 +12,18 @@
 mod log;
 mod lone;
 mod news;
+mod removals;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use driftwood_flow::{App, Author, Catalog, Edit, EditError, Key, RelationId, Replica};
-use driftwood_lattice::{DotSet, Lattice};
+use driftwood_lattice::{DotRun, DotSet, Lattice};
 pub use log::stored_edits;
 use log::{EditLog, Origin, decode_catalog};
 use lone::LoneEdits;
 use news::News;
+use removals::Removals;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -43,6 +45,7 @@ pub(super) struct Edits {
     is_alone: bool,
     /// Clients' edits that `safe` still lacks.
     lone: LoneEdits,
+    removals: Removals,
     pub news: News,
     digest: Option<u64>,
     sources: BTreeMap<EdgeId, Source>,
@@ -53,7 +56,7 @@ pub(super) struct Edits {
 /// Edits that have their dots, and are merged nowhere yet.
 pub(super) struct Prepared {
     pub delta: Catalog,
-    /// The earlier edits without which its updates would not show.
+    /// The earlier edits without which it might not show.
     pub rests_on: DotSet,
 }
 
@@ -76,20 +79,17 @@ impl Edits {
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let (mut latest, mut safe) = (Replica::new(app.clone()), Publisher::new(app.clone(), run));
-        let mut lone = LoneEdits::default();
-        let log =
-            EditLog::open(
-                vocabulary,
-                tuning.log_bytes,
-                disk,
-                |position, origin, edit| match origin {
-                    Origin::Client => {
-                        latest.merge(&edit);
-                        lone.push(position, edit);
-                    }
-                    Origin::Peer | Origin::Difference => safe.merge_with_twin(&mut latest, &edit),
-                },
-            )?;
+        let (mut lone, mut removals) = (LoneEdits::default(), Removals::default());
+        let log = EditLog::open(vocabulary, tuning.log_bytes, disk, |position, origin, edit| {
+            removals.note(origin, &edit, latest.catalog());
+            match origin {
+                Origin::Client => {
+                    latest.merge(&edit);
+                    lone.push(position, edit);
+                }
+                Origin::Peer | Origin::Difference => safe.merge_with_twin(&mut latest, &edit),
+            }
+        })?;
         let mut edits = Self {
             latest,
             safe,
@@ -98,6 +98,7 @@ impl Edits {
             piece_bytes: tuning.piece_bytes,
             is_alone,
             lone,
+            removals,
             news: News::default(),
             digest: None,
             sources: BTreeMap::new(),
@@ -153,10 +154,11 @@ impl Edits {
         decode_catalog(edit, &self.vocabulary)
     }
 
-    /// Drafts a client's `edits` against the latest tables, so that they outlive the [`lone`] ones.
+    /// Drafts a client's `edits` against the latest tables, so that they hold at an edge that lacks
+    /// the earlier edits of their keys. See [`removals`].
     pub fn prepare(&self, author: &mut Author, edits: &[Edit]) -> Result<Prepared, EditError> {
         let mut delta = self.latest.prepare(author, edits)?;
-        let (mut rests_on, mut has_unsafe_rival) = (DotSet::default(), false);
+        let mut rests_on = self.removals.unlisted().clone();
         let mut deaths = BTreeMap::<RelationId, DotSet>::new();
         for edit in edits {
             let table = edit.table();
@@ -166,24 +168,20 @@ impl Edits {
                 }
                 Edit::Update { key, .. } | Edit::Delete { key, .. } => key.clone(),
             };
-            // The rows of this key that are dead here, but may be alive on other edges.
-            let latest = self.latest.catalog().table(table);
-            let safe_rows = self.safe.catalog().table(table).get(&key).map(|(dot, _)| dot);
-            let rows = safe_rows.chain(self.lone.rows(table, &key));
-            let mut removed = rows.filter(|&presence| latest.dead().contains(presence));
+            let removals = self.removals.of_key(table, key.clone(), &mut rests_on);
             if let Edit::Update { .. } = edit {
-                latest.get(&key).for_each(|(presence, _)| _ = rests_on.insert(presence));
-                // Such a row could hide the updated one. But to remove it could leave no row at all.
-                has_unsafe_rival |= removed.next().is_some();
+                let rows = self.latest.catalog().table(table).get(&key);
+                rows.for_each(|(presence, _)| _ = rests_on.insert(presence));
+                // A removed row could hide the updated one. But to repeat its removal could leave
+                // the key with no row at all, so the update waits for the edit that removed it.
+                removals.for_each(|removal| _ = rests_on.insert(removal.edit));
             } else {
-                removed.for_each(|presence| _ = deaths.entry(table).or_default().insert(presence));
+                removals.for_each(|it| _ = deaths.entry(table).or_default().insert(it.row));
             }
         }
         deaths.into_iter().for_each(|(table, dead)| delta.repeat_deaths(table, dead));
-        if has_unsafe_rival {
-            rests_on.merge(&self.lone.dots());
-        }
-        Ok(Prepared { delta, rests_on })
+        // An author's earlier dots may include those of stamps that were never committed.
+        Ok(Prepared { delta, rests_on: rests_on.intersection(self.seen()) })
     }
 
     /// Takes a client's edit, whose encoding is `bytes`.
@@ -211,6 +209,7 @@ impl Edits {
         disk: &mut dyn Storage,
     ) -> u64 {
         self.digest = None;
+        self.removals.note(origin, edit, self.latest.catalog());
         self.log.append(origin, edit.seen(), bytes, disk)
     }
 
@@ -286,6 +285,12 @@ impl Edits {
                 break;
             }
             self.on_edit(from, Origin::Peer, &edit, bytes, io);
+            // The peer calls an edit safe once this edge has what that rests on too. Most of it is
+            // by the authors of its predecessors, so say now what otherwise waits for a hello.
+            let predecessors = edit.predecessors();
+            let earlier =
+                DotSet::from_iter(predecessors.runs().map(|it| DotRun { first: 1, ..it }));
+            self.news.note_for(from, &earlier.intersection(self.latest.catalog().seen()));
         }
         Ok(())
     }

@@ -32,6 +32,13 @@ impl News {
         }
     }
 
+    /// Has `peer` alone told of `dots`.
+    pub fn note_for(&mut self, peer: EdgeId, dots: &DotSet) {
+        if !dots.is_empty() {
+            add(&mut self.held, [peer], dots);
+        }
+    }
+
     pub fn on_round(&mut self) {
         self.told_in_round = 0;
     }
