@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
     EdgeId, LedgerId, Storage, StoredForm, StoredRun, Updates, WriterId, stored_edits, stored_runs,
@@ -66,7 +66,8 @@ pub(super) enum Excuse {
     BehindDestroyed,
     /// A phone that was cloned with its witness wrote another update under the same stamp.
     SharesStamp,
-    /// It has outlived its ledger's disks, and no phone has been told since that it counts.
+    /// It has outlived its ledger's disks. One of them had it, or its phone or the keepers say that
+    /// it is in doubt. No phone has been told since that it counts.
     LedgerSealed,
 }
 
@@ -161,6 +162,10 @@ impl World {
         self.edge_disks().filter(|(_, disk)| disk.holds(claim)).map(|(seat, _)| seat)
     }
 
+    pub fn is_on_an_edge(&self, claim: usize) -> bool {
+        self.holders(&self.record.claims[claim]).next().is_some()
+    }
+
     pub fn is_on_a_phone(&self, claim: usize) -> bool {
         self.phones.iter().flat_map(|phone| &phone.folder.claims).any(|&(_, it)| it == claim)
     }
@@ -210,7 +215,7 @@ impl World {
     }
 
     fn note_if_last_copy(&mut self, number: usize) {
-        if self.holders(&self.record.claims[number]).next().is_some() {
+        if self.is_on_an_edge(number) {
             return;
         }
         let is_destroyed = !self.is_on_a_phone(number);
@@ -251,6 +256,11 @@ impl World {
         let is_sealed = stamp.is_some_and(|it| Some(it.ledger) == self.record.sealed);
         // A seal takes nothing that was called safe, unless two of the lost disks had it.
         let is_promised = claim.told >= Told::Safe && claim.copies.lost_at.len() < 2;
+        let is_doubtful = || {
+            claim.is_in_doubt
+                || !claim.copies.lost_at.is_empty()
+                || self.record.is_reported_in_doubt(claim)
+        };
         let is_hole = |other: &&Claim| {
             other.copies.is_destroyed
                 && !other.copies.is_skipped
@@ -262,8 +272,11 @@ impl World {
                 return Ok(is_excused.then_some(Excuse::NeverStored));
             }
             _ if self.record.shares_stamp(claim) => return Ok(Some(Excuse::SharesStamp)),
+            _ if self.record.is_stamp_reused(claim) => {
+                bail!("{} was never forked, but wrote twice under {stamp:?}", claim.writer)
+            }
             _ if claim.copies.is_destroyed => (Excuse::Destroyed, claim),
-            _ if is_sealed && !claim.outlives_seal && !is_promised => {
+            _ if is_sealed && !claim.outlives_seal && !is_promised && is_doubtful() => {
                 return Ok(Some(Excuse::LedgerSealed));
             }
             Some(hole) if !self.is_on_a_phone(number) => (Excuse::BehindDestroyed, hole),

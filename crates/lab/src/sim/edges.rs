@@ -15,7 +15,7 @@ use super::{
     copies::Contents,
     disk::{CommitError, Disk},
     mix::Mix,
-    record::Reading,
+    record::{Reading, Record},
     schema::relation,
     world::{Event, World},
 };
@@ -145,9 +145,10 @@ impl World {
         let contents = disk.contents().clone();
         let lost = std::mem::replace(&mut self.node(edge).disk, disk);
         self.node(edge).reading = Reading::default();
-        let version = self.node(edge).version.take();
-        self.record.has_lost_a_version |=
-            self.edges.iter().all(|node| node.version < version) && self.mix.has_upgrades;
+        self.node(edge).version = None;
+        let highest = self.edges.iter().filter_map(|node| node.version).max();
+        let Record { versions, lost_versions, .. } = &mut self.record;
+        lost_versions.extend(versions.iter().filter(|&&version| Some(version) > highest));
         self.node(edge).losses += 1;
         self.note_stored(edge, &contents);
         self.note_destroyed(edge, lost.contents());
@@ -259,6 +260,8 @@ impl World {
         let Charter { layout, roster, versions, .. } = &**process.edge.charter();
         let before = std::mem::replace(version, versions.current().map(|it| it.id()));
         ensure!(before <= *version, "edge {id} goes back from version {before:?} to {version:?}");
+        // The first version is in every edge's file, so no lost disk takes it along.
+        self.record.versions.extend(version.filter(|it| it.number > 1));
         if layout.version() > file.layout.version() && id.0.is_multiple_of(2) {
             *file = Charter { roster: roster.clone(), ..layout.clone().into() };
         }

@@ -140,7 +140,10 @@ impl World {
             }
             (Fault::PhoneCloned | Fault::PhoneForked, Some(mut folder)) => {
                 let identity = phone.identity.clone();
-                folder.disk.vouched = fault == Fault::PhoneForked;
+                if fault == Fault::PhoneForked {
+                    folder.disk.vouched = true;
+                    self.record.forked.insert(identity.subject.clone());
+                }
                 let edge = self.any_edge();
                 return self.add_phone(identity, edge, folder);
             }

@@ -71,11 +71,11 @@ impl World {
     fn check_reset(&mut self, number: usize, next: &Reading) -> Result<()> {
         self.tell_story(format!("phone {number} resets"));
         self.note_path("phones_reset");
+        let folder = &self.phones[number].folder;
         // A restore starts every phone afresh, and any row may rest on a version of the application.
-        if self.record.is_restored || self.record.has_lost_a_version {
+        if self.record.is_restored || !folder.versions.is_disjoint(&self.record.lost_versions) {
             return Ok(());
         }
-        let folder = &self.phones[number].folder;
         let claims = self.record.claims.iter().enumerate();
         let lost = claims.filter(|&(at, claim)| match folder.wrote.contains(&at) {
             true if claim.is_in_doubt || self.record.shares_stamp(claim) => true,

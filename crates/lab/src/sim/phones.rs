@@ -8,6 +8,7 @@ use driftwood_flow::{App, RelationId, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
     Caller, EdgeId, Refusal, Request, RequestId, Response, Start, SyncReply, SyncRequest,
+    VersionId,
     device::{Device, Exchange, Identity, Session, Stage, WriteId},
 };
 use rand::RngExt;
@@ -50,6 +51,8 @@ pub(super) struct Folder {
     pub resets: u64,
     /// A reset has found it with something lost, and no sync has ended current since.
     pub had_a_loss: bool,
+    /// The versions of the application that it has followed since a sync last ended current.
+    pub versions: BTreeSet<VersionId>,
     /// Whether a reply has told it of a seal.
     pub knows_seal: bool,
     /// The edits that edges had when they answered it.
@@ -232,6 +235,7 @@ impl World {
     ) -> Result<()> {
         let Phone { device, folder, identity, launch, .. } = &mut self.phones[number];
         let exchange = device.request(&mut folder.disk, &session)?;
+        folder.versions.insert(exchange.request.version);
         let caller = Caller { subject: identity.subject.clone(), role: identity.role.clone() };
         let request = Request::Sync(caller, SyncRequest::decode(&exchange.request.encode())?);
         let sync = OpenSync { phone: number, launch: *launch, edge, began, session, exchange };
@@ -284,6 +288,7 @@ impl World {
         phone.is_syncing = false;
         phone.synced_from = (outcome.settled && outcome.current).then_some(began);
         phone.folder.had_a_loss &= !outcome.current;
+        phone.folder.versions.retain(|_| !outcome.current);
         phone.current_from = outcome.current.then_some(began);
         let status = phone.device.status();
         let is_last_in_doubt = phone.device.stage(WriteId(status.saved)) == Stage::InDoubt;

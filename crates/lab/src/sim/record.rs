@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use driftwood_flow::{Key, RelationId, Rows, TallyKind, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
-use driftwood_protocol::{LedgerId, Millis, RequestId, Update};
+use driftwood_protocol::{Doubts, LedgerId, Millis, RequestId, Update, VersionId};
 
 use super::{
     copies::{Copies, Name},
@@ -37,8 +37,14 @@ pub(super) struct Record {
     pub sealed: Option<LedgerId>,
     /// The whole cluster has gone back to a backup.
     pub is_restored: bool,
-    /// A lost disk was the only one with some version of the application.
-    pub has_lost_a_version: bool,
+    /// What each keeper of the sealed ledger last reported.
+    pub doubts: Vec<Doubts>,
+    /// Phones that were cloned with their witness, and so may write twice under one stamp.
+    pub forked: BTreeSet<String>,
+    /// Every version of the application that has been applied, and in force at some edge.
+    pub versions: BTreeSet<VersionId>,
+    /// Those that a lost disk has left above the version of every edge.
+    pub lost_versions: BTreeSet<VersionId>,
 }
 
 /// A write, which must show in the end unless it is excused.
@@ -161,10 +167,36 @@ impl Record {
         self.claims.iter().filter(move |claim| claim.stamp().is_some_and(|it| it.ledger == ledger))
     }
 
-    /// Whether a clone of its phone wrote another update under its stamp.
+    /// Whether its phone was forked, and a copy wrote another update under its stamp.
     pub fn shares_stamp(&self, claim: &Claim) -> bool {
+        self.forked.contains(&claim.writer) && self.is_stamp_reused(claim)
+    }
+
+    pub fn is_stamp_reused(&self, claim: &Claim) -> bool {
         let sharers = self.claims.iter().filter(|other| other.stamp() == claim.stamp());
-        claim.stamp().is_some() && claim.writer != OPERATOR && sharers.count() > 1
+        claim.stamp().is_some() && sharers.count() > 1
+    }
+
+    /// Whether every keeper of the sealed ledger reports the write's writer, and its amount.
+    pub fn is_reported_in_doubt(&self, claim: &Claim) -> bool {
+        let (Some(stamp), Effect::Adds((tally, key), level) | Effect::Reaches((tally, key), level)) =
+            (claim.stamp(), claim.effect)
+        else {
+            return false;
+        };
+        let has_amount = |sum: Update| match Probe::of_effect(claim.effect) {
+            Some(probe) => probe.is_in(&sum),
+            None => {
+                (sum.cell.tally, &sum.cell.key) == (tally, &key.into())
+                    && Level::in_lane(sum.cell.lane, sum.amount).covers(&level)
+            }
+        };
+        let reports_it = |Doubts { cells, writers, .. }: &Doubts| {
+            let mut sums =
+                cells.iter().map(|it| Update { cell: it.cell.clone(), amount: it.amount });
+            writers.iter().any(|&(writer, _)| writer == stamp.writer) && sums.any(has_amount)
+        };
+        !self.doubts.is_empty() && self.doubts.iter().all(reports_it)
     }
 
     /// Whether a write that may have been shown anywhere has since been on no edge's disk. Disks

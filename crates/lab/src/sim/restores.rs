@@ -3,17 +3,18 @@
 //! The backup's snapshots are of different moments. All that was folded before it, and all that a
 //! phone still holds, must then count exactly once. So must every later write.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use driftwood_protocol::{Charter, EdgeId, copy_ledger, prepare_restored};
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::{disk::Disk, world::World};
+use super::{disk::Disk, record::Claim, world::World};
 
 impl World {
     /// Starts from a sound cluster, and returns how long the last agreement took.
     pub fn outlast_the_cluster(&mut self) -> Result<u64> {
         let faults = std::mem::take(&mut self.mix.faults);
         self.run_for(5000)?;
+        let backed_up = self.required_claims()?;
         let mut snapshots = Vec::new();
         for ledger in self.layout.ledgers() {
             let duration_ms = self.rng.random_range(1..2000);
@@ -31,6 +32,16 @@ impl World {
         for edge in self.layout.edges() {
             self.restore_edge(edge, &mut snapshots)?;
         }
+        // The verdict would take whatever the restore itself drops for destroyed with the disks.
+        for (number, was_on_an_edge) in backed_up {
+            let Claim { effect, writer, copies, .. } = &self.record.claims[number];
+            let is_kept = !copies.is_destroyed && (!was_on_an_edge || self.is_on_an_edge(number));
+            ensure!(
+                is_kept,
+                "{effect:?} by {writer} is older than the backup, and is not restored"
+            );
+            self.note_path("restored_writes_checked");
+        }
         self.drop_token();
 
         self.mix.faults = faults;
@@ -38,6 +49,17 @@ impl World {
         self.act_and_strike();
         self.run_for(10_000)?;
         self.heal_and_judge()
+    }
+
+    /// The claims that nothing excuses so far, each with whether an edge has it.
+    fn required_claims(&self) -> Result<Vec<(usize, bool)>> {
+        let mut required = Vec::new();
+        for number in 0..self.record.claims.len() {
+            if self.excuse(number)?.is_none() {
+                required.push((number, self.is_on_an_edge(number)));
+            }
+        }
+        Ok(required)
     }
 
     /// There is one of `snapshots` for each ledger.

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_flow::TallyOp;
 use driftwood_protocol::{
-    Charter, EdgeId, Goal, LedgerId, Progress, Refusal, Request, Response, Steward, Testimony,
-    Update, device::Stage,
+    Charter, Doubts, EdgeId, Goal, LedgerId, Progress, Refusal, Request, Response, Steward,
+    Testimony, Update, device::Stage,
 };
 use rand::{RngExt, seq::IteratorRandom};
 
@@ -119,6 +119,20 @@ impl World {
             let is_free = status.folded + status.in_doubt == status.saved && has_moved;
             let holds_nothing = status.folded == status.safe && device.begin_sync().unsent() == 0;
             ensure!(is_free && holds_nothing, "phone {number} is not released: {status:?}");
+        }
+        Ok(())
+    }
+
+    /// Asks the sealed ledger's keepers what is in doubt. One that does not say reports nothing.
+    pub fn note_doubts(&mut self) -> Result<()> {
+        let Some(ledger) = self.record.sealed else { return Ok(()) };
+        self.record.doubts.clear();
+        for keeper in self.layout.keepers(ledger).to_vec() {
+            let doubts = match self.call_and_wait(keeper, Request::Doubts(ledger, None))? {
+                Some(Ok(Response::Doubts(doubts))) => doubts,
+                _ => Doubts::default(),
+            };
+            self.record.doubts.push(doubts);
         }
         Ok(())
     }

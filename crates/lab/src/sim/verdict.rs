@@ -41,6 +41,7 @@ impl World {
         let lost = loop {
             let round = self.now;
             let is_reconciled = self.reconcile_versions()?;
+            self.note_doubts()?;
             for number in 0..self.phones.len() {
                 let edge = self.any_edge();
                 self.sync(number, edge)?;
