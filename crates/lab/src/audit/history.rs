@@ -67,6 +67,9 @@ pub enum Event {
     Fault { kind: FaultKind, held_us: Range<u64>, alone: bool },
     /// This edge has been told to retire, so from now on it may turn everyone away.
     Retiring,
+    /// An operator told this edge to catch up without the edges that it `waits_for`. These `mates`
+    /// share a ledger with it, and have not been destroyed.
+    StoppedWaiting { waits_for: Vec<usize>, mates: Vec<usize> },
     /// This phone's folder was copied `from` another's, without the witness: to run beside it at
     /// once, or else as a backup.
     Copied { from: usize, is_clone: bool },

@@ -44,6 +44,7 @@ fn tell(event: &Event, key: &[Cell]) -> String {
         Event::Fault { kind, alone: true, .. } => format!("FAULT {kind}"),
         Event::Fault { kind, .. } => format!("FAULT {kind}, with other edges"),
         Event::Retiring => "told to retire".into(),
+        Event::StoppedWaiting { waits_for, .. } => format!("told not to wait for {waits_for:?}"),
         Event::Copied { from, .. } => format!("copied from phone {from}"),
         Event::Settled { .. } => "no faults and no writes".into(),
     }

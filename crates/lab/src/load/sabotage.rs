@@ -21,6 +21,8 @@ pub enum Sabotage {
     FlipWireBit,
     /// One bound in ten is dropped from replies, so a campaign at its cap stays listed.
     DropBound,
+    /// Each exclusion names its two dots the wrong way round.
+    SwapExclusion,
     /// An impression is lost on the way up.
     LoseImpression,
     /// An impression is sent twice.
@@ -47,6 +49,10 @@ impl Sabotage {
             }
             (Self::DropRemoval, Item::Deaths(run)) if run.first % 10 == 1 => Ok(()),
             (Self::DropBound, Item::Bound { key: [Field::Int(id)], .. }) if id % 10 == 0 => Ok(()),
+            (
+                Self::SwapExclusion,
+                Item::Derivation { carrier, row: [Field::Bool(flag)], support },
+            ) => deliver(Item::Derivation { carrier, row: &[Field::Bool(!flag)], support }),
             (Self::StaleList, _) => Ok(()),
             _ => deliver(item),
         }

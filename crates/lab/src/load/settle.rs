@@ -21,8 +21,6 @@ use crate::workload::PlannedSync;
 
 /// The promise: all connected edges agree this soon after the last write.
 pub const AGREE_MAX: Duration = Duration::from_secs(60);
-/// An edge that can catch up by itself has done so in this time.
-const OPERATOR_EVERY: Duration = Duration::from_secs(20);
 /// An open real phone holds the whole view in memory.
 const LAST_SYNCS_AT_ONCE: usize = 16;
 const POLL_EVERY: Duration = Duration::from_millis(50);
@@ -88,12 +86,8 @@ pub async fn settle(
 /// that lacks impressions stands only once no edge holds a batch that is not folded.
 pub async fn await_agreement(run: &Run) -> anyhow::Result<Option<Agreement>> {
     let deadline = Instant::now() + AGREE_MAX;
-    let (mut short, mut operator_at) = (None, Instant::now() + OPERATOR_EVERY);
+    let mut short = None;
     while Instant::now() < deadline {
-        if operator_at <= Instant::now() {
-            tokio::task::block_in_place(|| run.cluster.give_up_the_destroyed())?;
-            operator_at = Instant::now() + OPERATOR_EVERY;
-        }
         let drained = short.is_some() && nothing_in_transit(run).await;
         let edges = run.cluster.running();
         if sample_agrees(run, &edges).await

@@ -54,6 +54,13 @@ impl Story {
         self.0[entry].during_us.start = began_us;
     }
 
+    /// Moves the entries from `first` on to a later time.
+    fn delay(&mut self, first: usize, by_s: u64) {
+        for Entry { during_us, .. } in &mut self.0[first..] {
+            *during_us = during_us.start + by_s * 1_000_000..during_us.end + by_s * 1_000_000;
+        }
+    }
+
     fn settle<const N: usize>(&mut self, readings: [(Replica, Json); N]) {
         let (began_us, replicas) = (self.now_us(), readings.iter().map(|it| it.0).collect());
         readings.into_iter().for_each(|(at, snapshot)| _ = self.read(at, snapshot));
@@ -306,6 +313,45 @@ fn a_full_disk_may_refuse_a_write_but_not_a_read() {
             }
         });
     });
+}
+
+#[test]
+fn a_full_disk_excuses_a_refused_read_only_after_a_missed_write_and_not_for_long() {
+    for lie in ["its own write", "a write that it has shown", "too late"] {
+        assert_caught(Promise::NeverRefused, |story, lies| {
+            let lie = if lies { lie } else { "" };
+            let read = |story: &mut Story, has_player| story.read(Edge(0), roster(has_player));
+            read(story, false);
+            story.fault(Edge(0), FaultKind::FullDisk, |story| {
+                if lie == "its own write" {
+                    story.send(Edge(0), Step::Write, &[insert_player()], refusal("disk_full"));
+                } else {
+                    story.write(Edge(1), insert_player(), Told::Safe);
+                }
+                read(story, lie == "a write that it has shown");
+            });
+            let answer = refusal("catching_up");
+            let refused = story.note(Edge(0), Event::Read { query: Query::default(), answer });
+            story.delay(refused, if lie == "too late" { 16 } else { 14 });
+        });
+    }
+}
+
+#[test]
+fn an_edge_may_need_an_operator_only_if_it_could_not_leave_the_destroyed_one_out() {
+    for mates_are_down in [false, true] {
+        assert_caught(Promise::NeverRefused, |story, lies| {
+            story.fault(Edge(3), FaultKind::Destroy, |_| ());
+            story.fault(Edge(1), FaultKind::Kill, |_| ());
+            if mates_are_down && !lies {
+                story.fault(Edge(2), FaultKind::Kill, |_| ());
+            }
+            let lost = story.0.len();
+            story.fault(Edge(0), FaultKind::PowerLoss, |_| ());
+            story.note(Edge(0), Event::StoppedWaiting { waits_for: vec![3], mates: vec![1, 2] });
+            story.delay(lost, if mates_are_down || lies { 11 } else { 9 });
+        });
+    }
 }
 
 #[test]

@@ -88,6 +88,13 @@ pub struct Cursor<Frontier = DotSet> {
     pub(super) bounds: Option<[u8; 8]>,
 }
 
+impl Cursor {
+    /// The edits whose effects the device has.
+    pub fn frontier(&self) -> &DotSet {
+        &self.frontier
+    }
+}
+
 /// A moment in one run of one edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Position {

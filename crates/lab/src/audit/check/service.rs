@@ -2,7 +2,9 @@
 
 use super::{
     Case, Promise, Verdict,
+    reflection::reflects,
     timeline::{Timeline, loses_disk},
+    writes::Write,
 };
 use crate::{
     audit::history::{Action, Entry, Event, Failure, Op, Replica},
@@ -13,6 +15,8 @@ use crate::{
 const SILENCE_MAX_US: u64 = 20_000_000;
 /// An edge notices that its disk has room within 8 s, and then needs a few more to catch up.
 const BEHIND_MAX_US: u64 = 15_000_000;
+/// By then an edge has left a destroyed one out of its quorum, and its mates have noted that.
+const LEAVE_OUT_US: u64 = 10_000_000;
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     let timeline = &case.timeline;
@@ -24,6 +28,16 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             Event::Opened { answer, .. } => answer.as_ref().err(),
             Event::Status { answer } => answer.as_ref().err(),
             Event::StreamRefused { failure, .. } => Some(failure),
+            Event::StoppedWaiting { waits_for, mates } => {
+                verdict.excuse("needed_an_operator");
+                for &awaited in waits_for {
+                    let had_to = had_to_wait(timeline, entry, Replica::Edge(awaited), mates);
+                    verdict.require(Promise::NeverRefused, had_to, &[], || {
+                        (format!("{at} had no reason to wait for edge {awaited}"), vec![entry])
+                    });
+                }
+                continue;
+            }
             _ => continue,
         };
         let is_allowed = failure.is_none_or(|failure| match at {
@@ -68,10 +82,10 @@ fn edge_may_fail(case: &Case, entry: usize, failure: &Failure) -> bool {
         ("unavailable", _) if timeline.is_retiring(*at, during_us.end) => true,
         ("disk_full" | "unavailable", Event::Write { .. }) => may_be_full(timeline, entry),
         ("catching_up", Event::Read { query, .. }) => {
-            !query.stale && (may_be_in_doubt(timeline, entry) || may_be_behind(timeline, entry))
+            !query.stale && (may_be_in_doubt(timeline, entry) || may_be_behind(case, entry))
         }
         ("catching_up", Event::StreamRefused { .. }) => {
-            may_be_in_doubt(timeline, entry) || may_be_behind(timeline, entry)
+            may_be_in_doubt(timeline, entry) || may_be_behind(case, entry)
         }
         ("behind" | "conflict", Event::StreamRefused { resumes, .. }) => *resumes,
         ("catching_up", _) => {
@@ -108,10 +122,69 @@ fn may_be_full(timeline: &Timeline, entry: usize) -> bool {
 }
 
 /// Whether the edge may have missed writes for a full disk, and not have fetched them yet.
-fn may_be_behind(timeline: &Timeline, entry: usize) -> bool {
+fn may_be_behind(case: &Case, entry: usize) -> bool {
+    let timeline = &case.timeline;
     let Entry { at, during_us, .. } = &timeline[entry];
     let lately = during_us.start.saturating_sub(BEHIND_MAX_US)..during_us.end;
-    may_be_full(timeline, entry) || timeline.suffers(*at, lately).contains(&FaultKind::FullDisk)
+    let is_elsewhere = |&attempt: &usize| {
+        let unsettled_us = timeline.until_settled(attempt);
+        timeline[attempt].at != *at
+            && unsettled_us.start <= during_us.end
+            && during_us.start < unsettled_us.end
+    };
+    let may_be_missed =
+        |write: &Write| write.applying.iter().any(is_elsewhere) && !has_shown(case, entry, write);
+    timeline.suffers(*at, lately).contains(&FaultKind::FullDisk)
+        && case.writes.all.iter().rev().any(may_be_missed)
+}
+
+/// Whether the edge of `entry` had shown every operation of `write`, in its last reading of each.
+fn has_shown(case: &Case, entry: usize, write: &Write) -> bool {
+    let Case { timeline, readings, .. } = case;
+    let sent_us = timeline[write.attempts[0]].during_us.start;
+    let earlier = &readings[..readings.partition_point(|it| it.entry < entry)];
+    write.ops.iter().all(|op| {
+        let last = earlier.iter().rev().find(|it| {
+            !it.is_stale && it.spans(op.variable, &op.key) && timeline.precedes(it.entry, entry)
+        });
+        last.filter(|it| sent_us <= timeline[it.entry].during_us.end).is_some_and(|reading| {
+            let (is_it, mut trial) =
+                (|_: &Write, it: &Op| std::ptr::eq(it, op), Verdict::default());
+            reflects(case, reading, is_it, Promise::NothingLost, &mut trial);
+            trial.passed()
+        })
+    })
+}
+
+/// Whether `awaited` was destroyed, and the edge of `entry` came to be in doubt before it could
+/// leave that one out: at about the same time, or while none of its `mates` could take note.
+fn had_to_wait(timeline: &Timeline, entry: usize, awaited: Replica, mates: &[usize]) -> bool {
+    use FaultKind::*;
+    let Entry { at: edge, during_us, .. } = &timeline[entry];
+    let spans_us = |replica: Replica, kinds: &'static [FaultKind]| {
+        let faults = timeline.faults_during(0..during_us.end).map(|it| &timeline[it]);
+        faults.filter_map(move |it| match it.event {
+            Event::Fault { kind, .. } if it.at == replica && kinds.contains(&kind) => {
+                Some(&it.during_us)
+            }
+            _ => None,
+        })
+    };
+    let Some(destroyed_us) = spans_us(awaited, &[Destroy]).next().map(|it| it.start) else {
+        return false;
+    };
+    let is_cut = |kind: &FaultKind| matches!(kind, Partition | PartitionOneWay);
+    spans_us(*edge, &[WipeDisk, OldDisk, PowerLoss]).any(|doubt_us| {
+        let between = |replica| timeline.suffers(replica, destroyed_us..doubt_us.end);
+        let is_away = |&mate: &usize| {
+            between(Replica::Edge(mate)).iter().any(|it| it.stops_the_edge() || is_cut(it))
+        };
+        if doubt_us.start <= destroyed_us + LEAVE_OUT_US {
+            destroyed_us <= doubt_us.end + LEAVE_OUT_US
+        } else {
+            mates.iter().all(is_away) || between(*edge).iter().any(is_cut)
+        }
+    })
 }
 
 /// Whether the edge is new, or has lost its witness or its disk since it last answered a read.

@@ -137,7 +137,7 @@ fn play(run: &Run, size: &Size, seed: u64, followers: &[Follower]) -> anyhow::Re
         let lanes = if change.is_some() {
             Default::default()
         } else {
-            schedule::plan(size, round, &mut dice)
+            schedule::plan(size, seed, round, &mut dice)
         };
         run.is_loading.store(true, Relaxed);
         thread::scope(|scope| {

@@ -12,7 +12,10 @@ use rand::{
 use super::{Dice, Size};
 use crate::{
     load::cluster::Fault,
-    workload::FaultKind::{self, *},
+    workload::{
+        FaultKind::{self, *},
+        draws::draws,
+    },
 };
 
 /// How many faults may be in force at once.
@@ -26,22 +29,21 @@ pub(super) struct Strike {
 }
 
 /// Every kind of fault that loses no disk, and one that does. The last round destroys an edge.
-pub(super) fn plan(size: &Size, round: usize, dice: &mut Dice) -> [Vec<Strike>; LANES] {
+pub(super) fn plan(size: &Size, seed: u64, round: usize, dice: &mut Dice) -> [Vec<Strike>; LANES] {
     let loss = if round + 1 == size.rounds && round > 0 {
         Destroy
     } else {
         [WipeDisk, OldDisk][round % 2]
     };
-    let harmless =
-        FaultKind::ALL.into_iter().filter(|it| !matches!(it, WipeDisk | OldDisk | Destroy));
-    let kinds = harmless.chain([Partition, loss]).filter(|&kind| is_possible(kind, size.edges));
+    let shuffled = FaultKind::ALL
+        .into_iter()
+        .filter(|it| !matches!(it, WipeDisk | OldDisk | Destroy | Reboot));
+    let kinds = shuffled.chain([Partition, loss]).filter(|&kind| is_possible(kind, size.edges));
     let mut kinds = Vec::from_iter(kinds);
     kinds.shuffle(dice);
-    let strikes = Vec::from_iter(kinds.into_iter().map(|kind| {
-        let fault = fault(kind, size.edges, dice);
-        let mut around = |ms: u64| Duration::from_millis(ms).mul_f64(dice.random_range(0.2..1.8));
-        Strike { fault, gap: around(size.fault_ms / 3), hold: around(size.fault_ms) }
-    }));
+    let mut strikes = Vec::from_iter(kinds.into_iter().map(|kind| strike(kind, size, dice)));
+    // This kind came later. With dice of its own, it leaves each seed's other faults as they were.
+    strikes.push(strike(Reboot, size, &mut draws(seed, "reboot", round as u64)));
     // These two never overlap at one edge: with no room to make its database, it does not start.
     let hit_by = |kind| {
         strikes.iter().filter(move |it| it.fault.kind == kind).flat_map(|it| &it.fault.edges)
@@ -62,6 +64,12 @@ pub(super) fn is_possible(kind: FaultKind, edges: usize) -> bool {
         Destroy => edges >= 3,
         _ => true,
     }
+}
+
+fn strike(kind: FaultKind, size: &Size, dice: &mut Dice) -> Strike {
+    let fault = fault(kind, size.edges, dice);
+    let mut around = |ms: u64| Duration::from_millis(ms).mul_f64(dice.random_range(0.2..1.8));
+    Strike { fault, gap: around(size.fault_ms / 3), hold: around(size.fault_ms) }
 }
 
 fn fault(kind: FaultKind, edges: usize, dice: &mut Dice) -> Fault {

@@ -2,6 +2,8 @@
 
 use std::{thread, time::Duration};
 
+use driftwood_client::Client;
+use driftwood_protocol::EdgeId;
 use rand::seq::IndexedRandom;
 use strum::VariantArray;
 
@@ -62,10 +64,33 @@ pub(super) fn settle(
         history.pop();
         drop(history);
         if run.log.now_us() - healed_us >= OPERATOR_US {
-            run.cluster.give_up_the_destroyed().unwrap_or_else(|why| eprintln!("{why}"));
+            give_up_the_destroyed(run, &edges).unwrap_or_else(|why| eprintln!("{why}"));
         }
         thread::sleep(PAUSE * (1 + (run.log.now_us() - healed_us) / 5_000_000) as u32);
     }
+}
+
+/// Does what `driftwood status` asks of an operator: tells each edge that waits only for destroyed
+/// ones to stop waiting. The checker judges whether it had a reason to wait.
+fn give_up_the_destroyed(run: &Run, running: &[usize]) -> anyhow::Result<()> {
+    let folder = run.cluster.folder();
+    let layout = &folder.file().ledgers;
+    for &edge in running.iter().filter(|_| run.administrator.is_none()) {
+        let began_us = run.log.now_us();
+        let mut client = Client::only_at(&folder.administrator()?, edge)?;
+        let waits_for = client.status().map(|it| it.waits_for).unwrap_or_default();
+        let waits_for = Vec::from_iter(waits_for.into_iter().map(usize::from));
+        if waits_for.is_empty() || waits_for.iter().any(|it| running.contains(it)) {
+            continue;
+        }
+        let keepers = layout.ledgers_of(EdgeId(edge as u16)).flat_map(|it| layout.keepers(it));
+        let keepers = keepers.map(|keeper| usize::from(keeper.0));
+        let mates = keepers.filter(|it| *it != edge && running.contains(it)).collect();
+        // One that cannot be told never agrees, and is reported for that.
+        _ = client.stop_waiting();
+        run.log.note(began_us, Replica::Edge(edge), Event::StoppedWaiting { waits_for, mates });
+    }
+    Ok(())
 }
 
 fn survey_phone(phone: &mut Phone, edge: Option<usize>) {

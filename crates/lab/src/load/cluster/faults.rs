@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use driftwood_client::Client;
 use tempfile::TempDir;
 
 use super::Cluster;
@@ -128,24 +127,6 @@ impl Cluster {
             }
         }
         Ok(started)
-    }
-
-    /// Does what `driftwood status` asks of an operator: tells each edge that waits only for
-    /// destroyed ones to stop waiting. It was in doubt before it could leave them out.
-    pub fn give_up_the_destroyed(&self) -> anyhow::Result<()> {
-        let in_force = self.in_force.lock().clone();
-        let destroyed = in_force.iter().filter(|fault| fault.kind == FaultKind::Destroy);
-        let destroyed = Vec::from_iter(destroyed.flat_map(|fault| &fault.edges).copied());
-        for edge in self.running().into_iter().filter(|_| !destroyed.is_empty()) {
-            let mut client = Client::only_at(&self.folder().administrator()?, edge)?;
-            let waits_for = client.status().map(|it| it.waits_for).unwrap_or_default();
-            if !waits_for.is_empty() && waits_for.iter().all(|&it| destroyed.contains(&it.into())) {
-                eprintln!("edge {edge} waits for {waits_for:?}, destroyed, and is told to stop");
-                // One that cannot be told never agrees, and is reported for that.
-                _ = client.stop_waiting();
-            }
-        }
-        Ok(())
     }
 
     /// Takes a snapshot of each of these edges' disks, freezing each for as long as that takes.

@@ -214,7 +214,9 @@ impl Download {
             }
             Next::Restart => {}
             Next::Apply => {
-                let holding = run.shelf.hold(rows.clone(), &received.bounds, &known());
+                let rows = Arc::clone(&rows);
+                rows.check_exclusions(self.course.cursor().frontier(), &known())?;
+                let holding = run.shelf.hold(rows, &received.bounds, &known());
                 let list = run.shelf.list(&holding, &known(), &run.plan);
                 let cursor = postcard::to_stdvec(self.course.cursor()).expect("a cursor encodes");
                 view.0 = Some(Arc::new((cursor.as_slice().into(), holding)));

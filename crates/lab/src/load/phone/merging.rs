@@ -18,6 +18,7 @@ use crate::load::{model::Wrong, run::Run, sabotage::Sabotage};
 #[derive(Debug, Default)]
 pub(super) struct Received<Set = Bits> {
     pub derivations: Set,
+    pub exclusions: Set,
     pub dead: Set,
     /// The names of the payloads that it has.
     pub values: Set,
@@ -81,8 +82,15 @@ impl Reader<'_> {
             Item::Derivation { carrier: 0, row, support } => {
                 into.derivations.insert(facts.derivation(model, row, support)?);
             }
-            // Exclusions matter only across a partition, and a light phone stays on its own side.
-            Item::Derivation { carrier: 1, row: [Field::Bool(_)], support: [_, _] } => {}
+            Item::Derivation {
+                carrier: 1,
+                row: &[Field::Bool(is_presence_first)],
+                support: &[first, second],
+            } => {
+                let (presence, update) =
+                    if is_presence_first { (first, second) } else { (second, first) };
+                into.exclusions.insert(facts.exclusion(presence, update));
+            }
             Item::Shadow { loser, winner } => {
                 into.shadows.push((facts.dot(loser), facts.dot(winner)));
             }
@@ -98,6 +106,7 @@ impl Reader<'_> {
 impl Received {
     fn add(&mut self, more: &Received<SparseBits>) {
         self.derivations.add(&more.derivations);
+        self.exclusions.add(&more.exclusions);
         self.dead.add(&more.dead);
         self.values.add(&more.values);
         self.bounds.add(&more.bounds);
@@ -105,9 +114,10 @@ impl Received {
     }
 
     fn sparse(self) -> Received<SparseBits> {
-        let [derivations, dead, values, bounds] =
-            [self.derivations, self.dead, self.values, self.bounds].map(|set| set.sparse());
-        Received { derivations, dead, values, bounds, shadows: self.shadows }
+        let [derivations, exclusions, dead, values, bounds] =
+            [self.derivations, self.exclusions, self.dead, self.values, self.bounds]
+                .map(|set| set.sparse());
+        Received { derivations, exclusions, dead, values, bounds, shadows: self.shadows }
     }
 }
 
@@ -115,7 +125,7 @@ impl Weigh for Received<SparseBits> {
     const BUDGET_BYTES: usize = 256 << 20;
 
     fn bytes(&self) -> usize {
-        let sets = [&self.derivations, &self.dead, &self.values, &self.bounds];
+        let sets = [&self.derivations, &self.exclusions, &self.dead, &self.values, &self.bounds];
         sets.map(SparseBits::bytes).iter().sum::<usize>() + size_of_val(&*self.shadows)
     }
 }
