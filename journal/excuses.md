@@ -24,11 +24,12 @@ A write must be there in the end, whatever its client was told, unless it has on
 |---|---|---|
 | `destroyed` | A fault destroyed its last copy, and none has come back | Two edges held it when their disks were destroyed; three, if it was folded |
 | `behind_destroyed` | The same of an earlier update of its writer | The same of that one |
-| `shares_stamp` | A clone of its phone wrote another update under its stamp | |
-| `ledger_sealed` | Its ledger lost all its disks, and no phone has been told since that it counts | Two of those disks held it, so it may be in the ledger's last totals |
+| `shares_stamp` | Its phone was cloned with its witness, and a copy wrote another update under its stamp. Any other shared stamp fails the history | |
+| `ledger_sealed` | Its ledger lost all its disks. One of them held it, or its phone or every keeper says that it is in doubt. No phone has been told since that it counts | Two of those disks held it, so it may be in the ledger's last totals |
 
 So a replica that drops the last copy by itself is never excused, however many disks were lost. Nor is a retired edge's disk a
-loss, unless two of those that it handed over to have been lost since.
+loss, unless two of those that it handed over to have been lost since. A restore destroys every disk, so it has a check of its own:
+each write that was required before the backup must outlive it.
 
 **Messages in flight and backups are not counted as copies.** A message may be lost, and a backup may never come back, so neither
 can be required. But when one does put the write on a disk, the write is required again.
@@ -60,7 +61,7 @@ covered all its counts. It needs none. Such a ledger does not fold, but it still
 |---|---|
 | At every step | Each count is at most the phone's own writes and those that two edges have held. Each row rests on edits that two edges have held. |
 | At every step | Reads go back only in a reset that the phone announces. |
-| At a reset | Something safe has left every edge's disk, or the phone's own update shares a stamp or is in doubt. If reads go back, the phone had it. A restore, or a lost version of the SQL file, also allows it. |
+| At a reset | Something safe has left every edge's disk, or the phone's own update shares a stamp or is in doubt. If reads go back, the phone had it. A restore also allows it, and so does a lost version of the SQL file that this phone followed. |
 | Once the edges agree | A sync that begins then, and ends current, leaves the phone equal to them, with no second try. Only its own updates that are still on their way may differ. |
 
 Before the fixes, these failed 38 of 300 ordinary histories, and 15 of 300 with no fault at all: a phone was sent a count a few

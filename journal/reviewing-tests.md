@@ -144,3 +144,26 @@ We found no lost, doubled or wrong count in the changes for speed. While one sub
 has just lost its contact. That costs time, and no answer.
 
 The table's fixes were applied as the reader wrote them, and so was one for the first finding. A phone now refuses such an edge, and stop 2 names the third.
+
+## A fifth reading: the checks that came with resets, seals and catching up
+
+Someone who wrote none of them found eight that were looser than they should be. All eight are now tighter.
+
+| What | How it was loose | Now |
+|---|---|---|
+| A shared stamp | It excused any phone, so a restored one that reused its writer passed | Only a phone that was forked. Any other shared stamp fails the history, an edge's too |
+| A restore | Whatever the restore itself dropped counted as destroyed, even if it was folded | Each write that was required before the backup must outlive the restore, on an edge if one had it |
+| A lost version of the SQL file | It allowed every later reset of every phone | Only of a phone that has followed that version since a sync last ended current |
+| `ledger_sealed` | It excused saved writes that had a surviving copy | Only one that a lost disk held, or that its phone or all three keepers report as in doubt. The verdict asks the keepers in each round |
+| Telling an edge to stop waiting | The load and the audit did so without asking why it waited, which hid any failure to recover alone | The load never does. The audit records it, counts it as `needed_an_operator`, and fails unless the edge came to be in doubt within 10 s of the destruction, or its surviving mates were all down, in doubt or cut off in between |
+| A refused read on a full disk | It passed though the edge had missed nothing, and with no bound on time | Only within 15 s of the fault, and after a write at another replica that the edge had not shown |
+| `reboot` in the audit's shuffle | Every old seed played another schedule | It is added after the shuffle, with dice of its own |
+| Exclusions on a light phone | They were accepted unread | The edge must have seen both dots, and no live row may rest on the excluded one. Each distinct set of rows is checked once |
+
+The reader expected the last check to cover the flag that says which dot is which. It does not: with the two swapped, no row rests on the update either.
+So no row that any phone was sent may rest on the update, and `--sabotage swap-exclusion` shows that this can fail.
+
+A wrong exclusion at first ended the sync. Then `drop-removal` never reached the check of the list, and its test failed. It is now reported, and the sync goes on.
+
+The tighter checks found no fault in the system, in 500 histories of each of ten kinds, or in the audit's and the load's tests. The audit's callers write all the time, so there
+a full disk nearly always has a missed write. Only the doctored histories show that half of the rule failing.

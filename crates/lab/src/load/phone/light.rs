@@ -215,7 +215,11 @@ impl Download {
             Next::Restart => {}
             Next::Apply => {
                 let rows = Arc::clone(&rows);
-                rows.check_exclusions(self.course.cursor().frontier(), &known())?;
+                // The list does not depend on them, so the sync goes on, and the list is judged too.
+                let checked = rows.check_exclusions(self.course.cursor().frontier(), &known());
+                if let Err(wrong) = checked {
+                    run.score.wrong(format_args!("light phone {}", sync.phone), wrong);
+                }
                 let holding = run.shelf.hold(rows, &received.bounds, &known());
                 let list = run.shelf.list(&holding, &known(), &run.plan);
                 let cursor = postcard::to_stdvec(self.course.cursor()).expect("a cursor encodes");
