@@ -52,8 +52,11 @@ A report that stayed unsafe for good would be useless to a game, and one that tu
   A book is now also short until it has reached its summary's marks.
 - **Two seals can have different summaries.** What one keeper has added to the older may be in the newer. When they meet, both are dropped, and the sums of distinct updates that remain are sound.
 - **A backup was told "safe" of a skipped update.** The original had let go of it, and had the keeper move its mark past it. The keeper now notes where such a gap ends, and the backup hears "in doubt".
-- **A seal emptied a live book** (seed 1385 of `--seals`). The edge that made the seal got its old disk back, and the ledger folded safe updates before the seal came round. A book that is whole, and in touch with a mate, now keeps its marks and totals.
+- **A seal emptied a live book** (seed 1385 of `--seals`). The edge that made the seal got its old disk back, and the ledger folded safe updates before the seal came round. Such a book now keeps its marks and totals.
   It cannot tell which of those updates the seal calls in doubt (seed 8), so it may list more for their writers than the phones do.
+- **It still emptied one that awaited a mate** (seeds 1002786 and 1005239, of 20,000). After a power cut all three did, and folded writes were lost. A book cannot tell by itself whether it is live or on an old disk.
+  So now each keeps its folded part, provisionally: it lets no writer go until both mates have that part too, and gives it up only to a mate that has folded something without it.
+- **The summary was taken from totals that lacked part of it** (seeds 1009982 and 1010339). A summary has unfolded updates too, so the difference came out too small, and the keeper's count and report with it. Those updates are now added first.
 
 ## What stays
 

@@ -115,7 +115,7 @@ fn two_keepers_fold_without_an_absent_third_and_lose_nothing() {
 fn a_sealed_ledger_reports_each_doubt_once_and_masks_nothing() {
     let histories = (0..40)
         .into_par_iter()
-        .chain([1385, 1452, 1530, 5196])
+        .chain([1385, 1452, 1530, 5196, 1002786, 1005239, 1009982, 1010339])
         .map(|seed| play(seed, Mix::with_a_seal(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));

@@ -221,6 +221,28 @@ fn a_live_ledger_keeps_what_it_folds_while_its_seal_is_on_the_way() -> Result<()
 }
 
 #[test]
+fn an_old_disk_gives_way_to_mates_that_have_gone_on_from_the_summary() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[100])?;
+    let across = [A, B, C].map(|near| [3, 4, 5].map(|far| (near, EdgeId(far)))).concat();
+    world.network.cut(&across);
+    world.upload(A, 0, &[100, 7])?;
+    world.run_for(8000)?;
+    let backup = world.node(A).disk.backup();
+    world.lose_the_keepers();
+    world.network.mend(&across);
+    world.seal_and_succeed()?;
+    world.upload(D, 1, &[20])?;
+    world.assert_count(120)?;
+    // Each side has now folded an update that the other lacks.
+    world.replace_disk(A, backup);
+    world.assert_count(120)?;
+    assert_eq!(world.status(A).ledgers[0].awaited, []);
+    world.upload(A, 0, &[100, 7])?;
+    world.assert_count(127)
+}
+
+#[test]
 fn keepers_that_seal_on_different_summaries_count_nothing_twice() -> Result<()> {
     let mut world = settled(6)?;
     world.upload(A, 0, &[1])?;

@@ -82,6 +82,22 @@ impl Book {
         FoldedAsk { ledger, generation, ticket: self.talks.ticket, digests, at_least }
     }
 
+    /// A mate may bring more from before a seal than this book has. Then this one must cover it.
+    pub(super) fn await_if_short(
+        &mut self,
+        asker: EdgeId,
+        ask: &FoldedAsk,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) {
+        let is_short = ask.at_least.iter().any(|(&it, mark)| mark.seq > self.applied(it).seq);
+        let is_sealed_mate = self.past == Past::Sealed && self.mates.contains(&asker);
+        if is_short && is_sealed_mate && self.awaited.insert(asker) {
+            self.loosen_pact();
+            self.checkpoint(cells, io.disk);
+        }
+    }
+
     pub(super) fn answer(
         &self,
         asker: EdgeId,
@@ -143,11 +159,11 @@ impl Book {
             return;
         }
         if answer.marks.iter().any(|(&writer, mark)| mark.seq > self.applied(writer).seq) {
-            let ahead = self.folded_marks.iter().filter(|&(writer, mine)| {
-                answer.differs.get(Marks::bucket(writer)) != Some(&false)
-                    && answer.marks.get(&writer).is_none_or(|theirs| theirs.seq < mine.seq)
-            });
-            let ahead = Vec::from_iter(ahead);
+            if self.is_provisional {
+                // The mate has gone on without this book, perhaps from the summary alone.
+                return self.start_afresh(pile, tree, io);
+            }
+            let ahead = self.marks_ahead_of(answer);
             if !ahead.is_empty() {
                 io.note("ledgers_ahead_of_mate");
                 self.ahead.extend(ahead);
@@ -170,6 +186,14 @@ impl Book {
             tree.save(io.disk);
             self.recount(pile, tree, io.disk);
         }
+        if self.is_provisional {
+            // The mate is not covered until it has all that this book kept. The next ask tells it so.
+            let mut lacked = self.marks_ahead_of(answer);
+            lacked.retain(|(it, mine)| answer.applied.get(it).is_none_or(|it| it.seq < mine.seq));
+            if !lacked.is_empty() {
+                return self.ahead.extend(lacked);
+            }
+        }
         self.ahead.clear();
         if answer.past == Past::Known {
             self.set_past(Past::Known, tree, io);
@@ -180,6 +204,14 @@ impl Book {
         let marks = answer.applied.iter().map(|(&writer, mark)| (writer, mark.seq)).collect();
         let (pledge, expires) = (answer.pledge, io.now + CLOSING_MS);
         self.closing.insert(mate, Closing { marks, pledge, expires });
+    }
+
+    /// The folded marks that are above those in a mate's answer.
+    fn marks_ahead_of(&self, answer: &FoldedAnswer) -> Vec<(WriterId, Mark)> {
+        Vec::from_iter(self.folded_marks.iter().filter(|&(writer, mine)| {
+            answer.differs.get(Marks::bucket(writer)) != Some(&false)
+                && answer.marks.get(&writer).is_none_or(|theirs| theirs.seq < mine.seq)
+        }))
     }
 
     /// Has every mate asked afresh. Answers that are on their way no longer count.
@@ -205,7 +237,8 @@ impl Book {
                 self.closing.insert(mate, closing);
             }
         }
-        if has_covered {
+        let is_confirmed = self.awaited.is_empty() && std::mem::take(&mut self.is_provisional);
+        if has_covered || is_confirmed {
             self.checkpoint(cells, io.disk);
         }
         has_covered

@@ -56,6 +56,8 @@ pub(super) struct Book {
     pub seal: Option<Arc<Seal>>,
     /// What a sealed book has folded without counting it.
     pub folded_doubts: Vector<u64>,
+    /// The folded part is from before the seal, and may yet be given up for a mate's.
+    pub is_provisional: bool,
     pub sending: Sending,
     /// Moves on whenever the folded part changes.
     pub generation: u64,
@@ -87,6 +89,10 @@ pub(super) struct Record {
 
 fn added_key(ledger: LedgerId) -> Vec<u8> {
     Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"+"])
+}
+
+fn provisional_key(ledger: LedgerId) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"?"])
 }
 
 /// What has been folded since the last checkpoint.
@@ -141,6 +147,7 @@ impl Book {
             folded_marks,
             folded_totals,
             folded_doubts,
+            is_provisional: io.disk.get(&provisional_key(id)).is_some(),
             ..Self::new(id, mates, io)
         })
     }
@@ -160,6 +167,7 @@ impl Book {
             folded_totals: Totals::default(),
             seal: None,
             folded_doubts: Vector::default(),
+            is_provisional: false,
             sending: Sending::default(),
             generation: 0,
             ahead: BTreeMap::new(),
@@ -179,6 +187,21 @@ impl Book {
         disk.delete_prefix(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));
         disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
         self.unsaved.batches.into_iter().for_each(|id| Pile::erase(id, disk));
+    }
+
+    /// Gives up a provisional folded part, and counts the pile from the summary on.
+    pub fn start_afresh(&mut self, pile: &mut Pile, tree: &mut Tree, io: &mut Io) {
+        io.note("old_books_given_up");
+        io.disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
+        (self.folded_marks, self.folded_totals) = Default::default();
+        (self.folded_doubts, self.ahead, self.is_provisional) = Default::default();
+        for id in Vec::from_iter(pile.of_ledger(self.id)) {
+            pile.note_uncounted(id, io.disk);
+        }
+        self.await_mates();
+        self.checkpoint(&mut tree.cells, io.disk);
+        tree.save(io.disk);
+        self.recount(pile, tree, io.disk);
     }
 
     /// Works out the applied part afresh, from the folded part and the pile.
@@ -219,6 +242,11 @@ impl Book {
         self.folded_marks.get(writer)
     }
 
+    /// How many of the writer's updates nobody need hold any longer.
+    pub fn folded_for_good(&self, writer: WriterId) -> u64 {
+        if self.is_provisional { 0 } else { self.folded(writer).seq }
+    }
+
     pub fn applied(&self, writer: WriterId) -> Mark {
         self.applied_marks.get(&writer).copied().unwrap_or_else(|| self.folded(writer))
     }
@@ -226,7 +254,7 @@ impl Book {
     /// While a mate is behind, a writer is the third copy of its last `reserve` updates.
     pub fn standing(&self, writer: WriterId, forked: bool, reserve: u64) -> Standing {
         let kept = if self.behind.is_empty() { 0 } else { reserve };
-        let folded = self.folded(writer).seq.saturating_sub(kept);
+        let folded = self.folded_for_good(writer).saturating_sub(kept);
         let skipped = self.seal.as_ref().map_or(0, |_| self.applied(writer.of_gaps()).seq);
         Standing { applied: self.applied(writer), folded, forked, skipped }
     }
@@ -376,6 +404,10 @@ impl Book {
         if self.past == Past::Sealed {
             disk.put(&added_key(self.id), &stored::encode(&totals));
             totals = cells.entries(|slot| self.folded_doubts.get(slot));
+            match self.is_provisional {
+                true => disk.put(&provisional_key(self.id), &[]),
+                false => disk.delete(&provisional_key(self.id)),
+            }
         }
         let (awaited, behind) = (self.awaited.clone(), self.behind.clone());
         let record = Record { awaited, past: self.past, pact: self.pact, behind, totals };

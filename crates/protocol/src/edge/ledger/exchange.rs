@@ -140,8 +140,9 @@ impl Ledgers {
         self.note_carried(id);
         let book = self.books.get(&id.ledger);
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
-        let folded =
-            book.filter(|it| !it.behind.contains(&from)).map_or(0, |it| it.folded(id.writer).seq);
+        let folded = book
+            .filter(|it| !it.behind.contains(&from))
+            .map_or(0, |it| it.folded_for_good(id.writer));
         let is_evidence = is_counted && book.is_some_and(|book| book.gives_evidence_to(from));
         let is_destroyed = self.is_destroyed(id.ledger);
         Some(Holding { id, on_disk, standing, folded, is_evidence, is_destroyed, totals })

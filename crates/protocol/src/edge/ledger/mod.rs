@@ -200,7 +200,7 @@ impl Ledgers {
         io: &mut Io,
     ) -> bool {
         let id = batch.id;
-        let folded = self.books.get(&id.ledger).map_or(0, |book| book.folded(id.writer).seq);
+        let folded = self.books.get(&id.ledger).map_or(0, |book| book.folded_for_good(id.writer));
         let is_new = id.after.max(folded) < id.last && self.pile.get(id).is_none();
         let applied = self.books.get(&id.ledger).map(|book| book.applied(id.writer).seq);
         let counted_from = applied.filter(|&mark| id.after <= mark);
@@ -374,12 +374,17 @@ impl Ledgers {
     }
 
     pub fn answer(
-        &self,
+        &mut self,
         asker: EdgeId,
         asks: &[FoldedAsk],
         tree: &mut Tree,
         io: &mut Io,
     ) -> Vec<FoldedAnswer> {
+        for ask in asks {
+            if let Some(book) = self.books.get_mut(&ask.ledger) {
+                book.await_if_short(asker, ask, &mut tree.cells, io);
+            }
+        }
         let asked = asks.iter().filter_map(|ask| Some((self.books.get(&ask.ledger)?, ask)));
         asked.map(|(book, ask)| book.answer(asker, ask, &self.pile, &mut tree.cells, io)).collect()
     }

@@ -20,6 +20,7 @@ use super::{
     Gap, Ledgers,
     book::Book,
     past::Past,
+    pile::Pile,
     slice::Slice,
     summary::{Coverage, Summary},
 };
@@ -216,7 +217,7 @@ impl Ledgers {
                 continue;
             }
             io.note("ledgers_sealed");
-            let successor = book.sealed(seal, &tree.cells, io);
+            let successor = book.sealed(seal, &self.pile, &mut tree.cells, io);
             self.books.remove(&ledger).into_iter().for_each(|book| book.erase(io.disk));
             self.withhold_former(ledger, tree, io.disk);
             self.take_on(successor, Past::Sealed, tree, io);
@@ -325,14 +326,14 @@ impl Ledgers {
 impl Book {
     /// The book that takes this one's place under `seal`.
     ///
-    /// A ledger may be alive when its seal arrives, and have folded more than the summary has. A
-    /// whole book keeps that: later updates lie above both its marks and the summary's, and so add to
-    /// the greater of the two totals. One that is out of touch must not: its mates may have gone on
-    /// without it, and then neither could adopt the other's state.
-    fn sealed(&mut self, seal: Arc<Seal>, cells: &Cells, io: &mut Io) -> Self {
+    /// A ledger may be alive when its seal arrives, and have folded more than the summary has. The
+    /// book keeps that: later updates lie above both its marks and the summary's, and so add to the
+    /// greater of the two totals. But it may be on an old disk, whose mates have gone on without it.
+    /// So what it keeps is *provisional* until both mates have it too.
+    fn sealed(&mut self, seal: Arc<Seal>, pile: &Pile, cells: &mut Cells, io: &mut Io) -> Self {
         let mut book = Self::new(self.id, self.mates.clone(), io);
-        let has_mate = self.mates.iter().any(|&mate| io.links.is_alive(mate, io.now));
-        if self.may_fold() && self.awaited.is_empty() && has_mate {
+        if self.may_fold() {
+            book.is_provisional = true;
             // Devices are told by the seal alone what is in doubt. Which cells the folded updates
             // were for is no longer known, so the record must allow for any above the summary.
             let is_hiding =
@@ -345,14 +346,42 @@ impl Book {
                     Mark { seq, chain: if may_hide { above as u32 } else { 0 } },
                 );
             }
-            for (slot, total) in self.folded_totals.settle().iter().filter(|it| it.1 > 0) {
-                let base =
-                    if cells.combine(slot) == Combine::Sum { seal.base.get(slot) } else { 0 };
-                *book.folded_totals.settle().entry(slot) = total.saturating_sub(base);
+            let mut sums = self.folded_totals.to_vector();
+            self.add_summarized(&mut sums, &seal, pile, cells, io.disk);
+            for (slot, sum) in sums.iter().filter(|it| it.1 > 0) {
+                *book.folded_totals.settle().entry(slot) = match cells.combine(slot) {
+                    Combine::Sum => sum.saturating_sub(seal.base.get(slot)),
+                    Combine::Max => self.folded_totals.settle().get(slot),
+                };
             }
         }
         book.seal = Some(seal);
         book
+    }
+
+    /// Adds to `sums` the unfolded updates that the sealed book will leave to the summary. Without
+    /// them, taking the summary's totals from the folded ones would take away other updates.
+    fn add_summarized(
+        &self,
+        sums: &mut Vector<u64>,
+        seal: &Seal,
+        pile: &Pile,
+        cells: &mut Cells,
+        disk: &mut dyn Storage,
+    ) {
+        for &writer in self.applied_marks.keys() {
+            let mut seq = self.folded(writer).seq;
+            for (id, _) in pile.of_writer(self.id, writer) {
+                if (id.after..id.last).contains(&seq)
+                    && let Some(all) = Slice::load(id, seq, id.last, None, cells, disk)
+                    && let Some(added) = Slice::load(id, seq, id.last, Some(seal), cells, disk)
+                {
+                    all.add_to(sums);
+                    added.take_from(sums);
+                    seq = id.last;
+                }
+            }
+        }
     }
 
     /// Where `slice` takes a writer that was at `mark`.
