@@ -167,3 +167,6 @@ A wrong exclusion at first ended the sync. Then `drop-removal` never reached the
 
 The tighter checks found no fault in the system, in 500 histories of each of ten kinds, or in the audit's and the load's tests. The audit's callers write all the time, so there
 a full disk nearly always has a missed write. Only the doctored histories show that half of the rule failing.
+
+Of three more audits at the default size, seed 2 broke `nothing_comes_back`, a check that did not change. A rename was stamped at one edge, and committed at another that lacked the row.
+A phone that had the row then synced on that side, and lost it until it had met an edge with both. By our reading it was sent the death of the old name, with no row to take its place.
