@@ -56,6 +56,29 @@ things had to change.
 A number in the charter tells phones of the restore. We first meant to take a snapshot of every edge. One keeper of each ledger is a third of that, and a
 copy of a mate's disk is an old disk like any other.
 
+## A loss that nobody has heard of
+
+An independent check cut a ledger's keepers off, let them fold a phone's update, and then lost all three disks. No other edge had heard the total, so the
+ledger looked whole, and nobody had a reason to seal it. The phone had let go of the update, and all that it wrote afterwards waited behind the gap for good.
+
+Only the phone knows. So each upload now says whether all before it was folded, and a keeper that lacks some of that takes it as a *claim* of a gap.
+We weighed three answers, and built the last.
+
+1. **Stamp the later updates anew.** A copy of the folder may deliver them under the old stamps too.
+2. **Fill the gap at once, as after a seal,** if the keeper is whole. But a keeper that was left out of a pact thinks itself whole. It would skip what its
+   mates had folded, and then see no reason to adopt their state. And an edge that was cut off may still carry some of the lost updates.
+3. **Fill it after a [roll call](resets.md),** once both mates say that they lack exactly the same run. The call brings every carried batch to a keeper. The
+   filler ends at the first batch that is held, so a gap with an island in it takes two.
+
+So it waits for every edge, as a reset does, and `status` names a silent one. A ledger that is short of its published totals fills nothing: they would
+hide the later counts, and `status` already advises a seal. A false claim needs a batch behind a gap, which is paced, and moves only its own writer's mark.
+
+A backup of the phone may bring the skipped updates later. They stay lost, as if it had not. If it brings them between a mate's answer and the filler,
+they count once, at only some keepers, like a clone's.
+
+The same history showed that `Status::safe` added up all of a phone's writers, so a later writer's safe update vouched for an earlier one that was stuck.
+It now stops at the first write that is only saved.
+
 ## How it is checked
 
 `driftwood-lab sim --seals` destroys a ledger under traffic, seals it amid faults, and half the time brings an old disk back. Each update that a phone is told is

@@ -39,6 +39,9 @@ pub struct Upload {
     /// The ledger had folded the updates up to here before it was sealed, or restored from a backup.
     /// The device no longer has them, so the ledger must not wait for any that it lacks.
     pub lost_up_to: Option<Mark>,
+    /// The device was told that all before `base` is folded, and has let go of it. If a keeper lacks
+    /// some of that, the device cannot send it again.
+    pub follows_folded: bool,
 }
 
 /// An edge's answer to a [`SyncRequest`].

@@ -166,8 +166,14 @@ impl Clients {
     ) {
         let ledger = cluster.layout.ledgers_of(home).next().expect("each edge keeps a ledger");
         let nonce: u64 = self.rng.random();
-        let uploads =
-            vec![Upload { lost_up_to: None, ledger, nonce, base: Mark::default(), updates }];
+        let uploads = vec![Upload {
+            lost_up_to: None,
+            follows_folded: false,
+            ledger,
+            nonce,
+            base: Mark::default(),
+            updates,
+        }];
         let version = VersionId::first(&cluster.app);
         let request = SyncRequest { version, uploads, downloads: Vec::new(), check: None };
         let caller = Caller { subject: nonce.to_string(), role: role.into() };

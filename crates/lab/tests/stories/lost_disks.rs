@@ -222,3 +222,28 @@ fn a_phone_is_not_reset_while_any_other_edge_has_a_copy_behind_a_partition() {
     scene.split("ABCEF|D");
     assert_is_never_reset(&mut scene, &mut phone, D, &[2, 3, 4]);
 }
+
+#[test]
+fn a_phone_goes_on_after_its_ledger_lost_folds_that_no_other_edge_had_heard_of() {
+    for (has_old_disks, edge) in [(false, A), (true, D)] {
+        let mut scene = Scene::new(6);
+        scene.await_whole_ledgers();
+        let backup = has_old_disks.then(|| scene.back_up(&[A, B, C]));
+        scene.sever("ABC|DEF");
+        let mut phone = scene.phone_with(1, CAP);
+        until(|| (phone.sync(A), phone.device.status().unwrap()), |(_, it)| it.folded == 1);
+        match &backup {
+            Some(backup) => scene.restore(&[A, B, C], backup),
+            None => scene.wipe(&[A, B, C]),
+        }
+        scene.heal();
+        scene.agree_on(&ALL_ADS);
+
+        phone.add(1, 7);
+        phone.sync_fully(edge);
+        scene.await_count(&scene.edges(), 1, 7);
+        assert_shows_everywhere(&scene, &mut phone, &ALL_ADS);
+        assert_eq!(phone.count(1), 7);
+        scene.driftwood("status --wait 60").unwrap();
+    }
+}

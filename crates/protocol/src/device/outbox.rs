@@ -152,14 +152,14 @@ impl Outbox {
         self.streams.last().filter(|stream| stream.open)
     }
 
-    /// How many updates have come as far as `reached` says of each stream.
+    /// How many updates have come as far as `reached` says of each stream, up to the first that has
+    /// not. A later stream may be ahead, but counting it would vouch for an earlier write.
     pub fn count(&self, reached: impl Fn(&Stream) -> u64) -> u64 {
-        let short = |it: &Stream| {
-            let (after, last) = (it.offset + reached(it), it.offset + it.head.seq);
-            (last - after).saturating_sub(self.in_doubt_within(after, last))
-        };
-        let short: u64 = self.streams.iter().map(short).sum();
-        (self.saved - short).saturating_sub(self.in_doubt())
+        let mut rests =
+            self.streams.iter().map(|it| (it.offset + reached(it), it.offset + it.head.seq));
+        let first = rests.find(|&(after, last)| self.in_doubt_within(after, last) < last - after);
+        let end = first.map_or(self.saved, |(after, _)| after);
+        end.saturating_sub(self.in_doubt_within(0, end))
     }
 
     pub fn in_doubt(&self) -> u64 {

@@ -180,7 +180,8 @@ impl Device {
             is_last &= end >= delivery.goal;
             bytes += updates.len();
             let &Stream { ledger, nonce, lost_up_to, .. } = stream;
-            uploads.push(Upload { ledger, nonce, base, updates, lost_up_to });
+            let follows_folded = base.seq == stream.folded;
+            uploads.push(Upload { ledger, nonce, base, updates, lost_up_to, follows_folded });
             ends.push(end);
         }
         let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));

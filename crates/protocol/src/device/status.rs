@@ -25,9 +25,10 @@ pub enum Stage {
 pub struct Status {
     /// How many updates have been saved.
     pub saved: u64,
-    /// How many of those are safe.
+    /// How many of those are safe, up to the first that is only saved. Unless some are in doubt, a write
+    /// is safe once this reaches its id.
     pub safe: u64,
-    /// How many of those are folded.
+    /// How many of those are folded, up to the first that is still to be.
     pub folded: u64,
     /// How many of the saved ones are [in doubt](Stage::InDoubt), and so neither safe nor folded.
     pub in_doubt: u64,

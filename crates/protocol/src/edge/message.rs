@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     catch_up::Credit,
-    ledger::{FoldedAnswer, FoldedAsk, Holding, Offered, Summary, Word},
+    ledger::{FoldedAnswer, FoldedAsk, GapWord, Holding, Offered, Summary, Word},
     lineages::Lineages,
     links::Session,
     outage::Progress,
@@ -101,6 +101,9 @@ pub(super) enum Message {
         ledger: LedgerId,
         changes: u64,
     },
+
+    /// About updates that a device has let go of, and that a keeper lacks.
+    Gap(GapWord),
 }
 
 /// The heartbeat of a link.

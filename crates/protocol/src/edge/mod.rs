@@ -325,6 +325,7 @@ impl Edge {
             }
             Message::Have(session, holdings) => ledgers.on_have(from, session, holdings, tree, io),
             Message::Pact(ledger, word) => ledgers.on_word(from, ledger, word, tree, io),
+            Message::Gap(word) => ledgers.on_gap_word(from, word, io),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),
             Message::Compare(theirs) => {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))
@@ -441,6 +442,7 @@ impl Edge {
             parts.quorum.on_round(neighbours, parts.edits.seen(), io);
         }
         clients.poll(parts, io);
+        parts.ledgers.pursue_gaps(&mut parts.roll_call, &mut parts.tree, io);
         parts.ledgers.poll(identity.catching_up, &mut parts.tree, io);
         // The first answer brings the edits in bulk. After it, the wait for the rest may be long.
         if (!identity.catching_up || catch_up.has_an_answer()) && !is_retired {

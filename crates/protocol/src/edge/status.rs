@@ -19,7 +19,8 @@ pub struct Status {
     pub links: Vec<(EdgeId, bool)>,
     /// The ledgers that it keeps.
     pub ledgers: Vec<LedgerStatus>,
-    /// Silent edges that may have what some device was shown. The device is not reset until they answer.
+    /// Silent edges that may have what some device was shown. It is not reset, and no gap that
+    /// it claims is filled, until they answer.
     pub resets_await: Vec<EdgeId>,
     /// Batches that it holds for other ledgers.
     pub carried_batches: usize,

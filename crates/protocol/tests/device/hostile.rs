@@ -34,7 +34,14 @@ fn upload(
         amount,
     };
     let updates = Updates::pack(&Vec::from_iter(amounts.into_iter().map(update))).encode();
-    Upload { ledger: LedgerId(0), nonce, base: Mark { seq, chain: 0 }, updates, lost_up_to: None }
+    Upload {
+        ledger: LedgerId(0),
+        nonce,
+        base: Mark { seq, chain: 0 },
+        updates,
+        lost_up_to: None,
+        follows_folded: false,
+    }
 }
 
 fn sync(uploads: impl IntoIterator<Item = Upload>) -> Request {

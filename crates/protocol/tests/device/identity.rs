@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use driftwood_flow::App;
 use driftwood_protocol::{
-    LedgerId, OpenError, Start,
-    device::{Device, Identity},
+    Caller, LedgerId, OpenError, Receipt, Start,
+    device::{Device, Identity, Stage},
 };
 
 use crate::{
@@ -132,4 +132,22 @@ fn a_disk_belongs_to_one_subject_and_one_application() {
     let other = Arc::new(App::from_sql("CREATE SET seen (id BIGINT PRIMARY KEY);").unwrap());
     let opened = Device::open(other, &phone.identity, start, &mut phone.disk);
     assert_eq!(opened.err(), Some(OpenError::Foreign("application")));
+}
+
+#[test]
+fn a_later_writer_that_is_safe_does_not_vouch_for_an_earlier_one() {
+    let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
+    let first = phone.show(1, 1);
+    phone.restore(&phone.disk.clone());
+    let second = phone.show(1, 1);
+    let mut session = phone.device.begin_sync();
+    let exchange = phone.device.request(&mut phone.disk, &session).unwrap();
+    let caller = Caller { subject: "a".into(), role: "phone".into() };
+    let mut reply = cluster.sync(0, caller, &exchange.request);
+    reply.receipts[0] = Receipt::default();
+    phone.device.receive(0, &mut phone.disk, &mut session, &exchange, &reply).unwrap();
+    assert!(phone.device.stage(first) == Stage::Saved && phone.device.stage(second) >= Stage::Safe);
+    assert_eq!(phone.device.status().safe, 0);
+    phone.sync(&mut cluster, 0);
+    assert_eq!(phone.device.status().safe, second.0);
 }

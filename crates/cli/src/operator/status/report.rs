@@ -102,9 +102,10 @@ fn delayed_resets(survey: &ClusterStatus) -> Option<String> {
     let awaited = BTreeSet::from_iter(statuses.flat_map(|it| &it.resets_await));
     (!awaited.is_empty()).then(|| {
         format!(
-            "Some device holds data that its edge lacks, and that may have been lost with a disk. It \
-             is not current, and is not reset, until these edges answer: {}. Bring each one back, or \
-             give its disk up with `driftwood cluster replace` or `driftwood cluster retire --gone`.",
+            "Some device holds data that its edge lacks, and that may have been lost with a disk. Its \
+             later writes may wait, and it is not current, and is not reset, until these edges answer: \
+             {}. Bring each one back, or give its disk up with `driftwood cluster replace` or \
+             `driftwood cluster retire --gone`.",
             seats(awaited)
         )
     })

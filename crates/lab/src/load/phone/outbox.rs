@@ -106,7 +106,14 @@ impl Outbox {
         campaigns.take(Updates::COUNT_MAX).for_each(|id| updates.push(update(id)));
         let updates = Updates::pack(&updates);
         delivery.end = updates.end(base);
-        Upload { ledger, nonce: writer.nonce, base, updates: updates.encode(), lost_up_to: None }
+        Upload {
+            ledger,
+            nonce: writer.nonce,
+            base,
+            updates: updates.encode(),
+            lost_up_to: None,
+            follows_folded: false,
+        }
     }
 
     /// Whether the upload in flight is the delivery's last.

@@ -306,7 +306,14 @@ fn a_stand_in_does_not_take_a_batch_that_follows_a_lone_one() -> Result<()> {
         let (ledger, end, updates) = (LedgerId(0), updates.end(base), updates.encode());
         let Phone { device, folder, .. } = &mut world.phones[0];
         let mut request = device.request(&mut folder.disk, &device.begin_download())?.request;
-        request.uploads = vec![Upload { ledger, nonce: 1, base, updates, lost_up_to: None }];
+        request.uploads = vec![Upload {
+            ledger,
+            nonce: 1,
+            base,
+            updates,
+            lost_up_to: None,
+            follows_folded: false,
+        }];
         let caller = Caller { subject: "another phone".into(), role: "phone".into() };
         // Only the second gets through to a stand-in, in between the retries of the first.
         world.network.drops_batches = true;

@@ -5,6 +5,7 @@ mod changes;
 mod confirmed;
 mod counts;
 mod excuses;
+mod gaps;
 mod losses;
 mod pacts;
 mod sealed;

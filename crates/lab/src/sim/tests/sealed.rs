@@ -60,7 +60,14 @@ impl World {
         let (updates, base) = (Updates::pack(&updates).encode(), Mark::default());
         let Phone { device, folder, .. } = &mut self.phones[0];
         let request = SyncRequest {
-            uploads: vec![Upload { ledger: LEDGER, nonce, base, updates, lost_up_to: None }],
+            uploads: vec![Upload {
+                ledger: LEDGER,
+                nonce,
+                base,
+                updates,
+                lost_up_to: None,
+                follows_folded: false,
+            }],
             ..device.request(&mut folder.disk, &device.begin_download())?.request
         };
         let caller = Caller { subject: "stranger".into(), role: "phone".into() };

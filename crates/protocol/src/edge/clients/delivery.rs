@@ -7,7 +7,7 @@ use crate::{
 };
 
 pub(super) struct Delivery {
-    id: BatchId,
+    pub id: BatchId,
     forked: bool,
     /// Whether its ledger was sealed when it came.
     was_sealed: bool,

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Caller, InDoubt, Millis, Refusal, SyncReply, SyncRequest, Updates, Upload, VersionId, WriterId,
-    batch::Batch,
+    batch::{Batch, BatchId},
     download,
     edge::{
         Io, Parts,
@@ -25,6 +25,8 @@ pub(super) struct OpenSync {
     pub deliveries: Vec<Delivery>,
     /// One for each delivery.
     prices: Vec<Price>,
+    /// The batches whose writers have let go of all before them.
+    after_folded: Vec<BatchId>,
     debtor: Debtor,
     downloads: Vec<download::Request>,
     pub check: Option<OpenCheck>,
@@ -52,7 +54,8 @@ impl OpenSync {
         }
         let check = request.check.map(|check| OpenCheck::start(*check, caller, pace, parts, io));
         let check = check.transpose()?;
-        let losses = Vec::from_iter(request.uploads.iter().map(|up| up.lost_up_to));
+        let losses =
+            Vec::from_iter(request.uploads.iter().map(|up| (up.lost_up_to, up.follows_folded)));
         let stamp = |upload| stamp(upload, caller, &parts.edits.vocabulary, &parts.ledgers);
         let batches = request.uploads.into_iter().map(stamp).collect::<Result<Vec<_>, _>>();
         let batches = batches.map_err(|refusal| match refusal {
@@ -72,8 +75,8 @@ impl OpenSync {
         if request.downloads.iter().any(|it| !parts.edits.safe.publishes(it.relation)) {
             parts.refresh();
         }
-        let mut behind_gaps = Vec::new();
-        for ((batch, _), lost) in batches.iter().zip(losses) {
+        let (mut behind_gaps, mut after_folded) = (Vec::new(), Vec::new());
+        for ((batch, _), (lost, follows_folded)) in batches.iter().zip(losses) {
             let is_believed = parts.ledgers.is_sealed(batch.id.ledger)
                 || parts.amendments.charter.restoration > 0;
             if let Some(lost) =
@@ -82,6 +85,8 @@ impl OpenSync {
                 pace.charge(debtor, WRITER_MS, io.now);
                 parts.ledgers.report_gap(Gap::new(batch.id, lost), &mut parts.tree, io);
                 behind_gaps.push(batch.id);
+            } else if follows_folded {
+                after_folded.push(batch.id);
             }
         }
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, parts, io);
@@ -90,6 +95,7 @@ impl OpenSync {
         Ok(Self {
             deliveries,
             prices,
+            after_folded,
             debtor,
             downloads: request.downloads,
             check,
@@ -110,10 +116,16 @@ impl OpenSync {
             && (self.patient_until <= now || self.downloads.iter().all(is_level))
     }
 
-    /// Only a keeper knows of a gap, so a carrier can charge for it only now.
-    pub fn charge_gaps(&self, pace: &mut Pace, ledgers: &Ledgers, io: &Io) {
-        let early = self.deliveries.iter().zip(&self.prices).filter(|(it, _)| it.is_early(ledgers));
-        pace.charge(self.debtor, early.map(|(_, price)| price.gap_ms).sum(), io.now);
+    /// Only a keeper knows of a gap, so a carrier can charge for it, and report it, only now.
+    pub fn mind_gaps(&self, pace: &mut Pace, ledgers: &mut Ledgers, io: &mut Io) {
+        for (delivery, price) in self.deliveries.iter().zip(&self.prices) {
+            if delivery.is_early(ledgers) {
+                pace.charge(self.debtor, price.gap_ms, io.now);
+                if self.after_folded.contains(&delivery.id) {
+                    ledgers.claim_gap(delivery.id, io);
+                }
+            }
+        }
     }
 
     pub fn finish(&self, has_lists: bool, parts: &mut Parts, io: &mut Io) -> Vec<Bytes> {

@@ -11,6 +11,7 @@
 mod adoption;
 mod book;
 mod carried;
+mod claimed_gaps;
 mod courier;
 mod draining;
 mod exchange;
@@ -36,6 +37,8 @@ use std::{
 pub(super) use adoption::{FoldedAnswer, FoldedAsk};
 use book::Book;
 use carried::CarriedSum;
+use claimed_gaps::GapClaim;
+pub(super) use claimed_gaps::GapWord;
 use courier::{Courier, Errand};
 pub(super) use exchange::{Holding, Offered};
 pub(super) use gaps::Gap;
@@ -90,6 +93,7 @@ pub(super) struct Ledgers {
     answers: Vec<(BatchId, Standing)>,
     /// The batches that a roll call may still be waiting for.
     undrained: BTreeSet<BatchId>,
+    gap_claims: BTreeMap<(LedgerId, WriterId), GapClaim>,
 }
 
 impl Ledgers {
@@ -135,6 +139,7 @@ impl Ledgers {
             seals,
             answers: Vec::new(),
             undrained: BTreeSet::new(),
+            gap_claims: BTreeMap::new(),
         };
         ledgers.load_former(tree, io.disk);
         for id in Vec::from_iter(ledgers.pile.ids()) {
@@ -299,6 +304,8 @@ impl Ledgers {
     pub fn on_new_session(&mut self, peer: EdgeId, now: Millis) {
         for book in self.books.values_mut().filter(|book| book.mates.contains(&peer)) {
             book.void_pledges();
+            let claims = self.gap_claims.iter_mut().filter(|((ledger, _), _)| *ledger == book.id);
+            claims.for_each(|(_, claim)| claim.ticket = None);
             if book.is_destroyed() {
                 // It may have been given a backup.
                 book.await_mates();
