@@ -84,9 +84,20 @@ the third keeper, and follows a loss with very few writes. That met it in 6 of 1
 It also found, in 1 of 1,000 `--upgrades` histories, that a reset which changed a view's edition kept the old edition's deaths. A row whose
 delete had been lost then never came back to that phone. Deaths are now carried over only to a state that has every edit that was shown.
 
+## Three checks that were too strict
+
+Each failed a sound history. Each was first loosened too far, and then narrowed to the case that needed it.
+
+| The check | Why it was wrong | The first repair also let through | Now |
+|---|---|---|---|
+| A safe update has been on two disks | An edge answers for a stamp. In four histories a stamp was on two disks, one was lost, and only then did a fork write under it. With the loss a moment later, the check passed. In one more, the stamp had become safe in a cluster of one. | A fork's update on one disk, after every copy of its rival was lost | A rival's past counts only while a disk holds that very update |
+| Reads go back only if the phone had what was lost | A reset takes several steps, and the first may remove what was lost | Any later reset, until a sync ended current | Until that reset is over |
+| One disk is safe only at an edge that is alone when it commits | It may take a write, and hear in the same transaction that the cluster has grown | A request that came after that news | Only what it took before |
+
 ## What is still loose
 
-- Disks are searched by stamp. Both updates under a shared stamp are excused, though one of them counts.
+- Disks are searched by stamp. Both updates under a shared stamp are excused, though one of them counts. The other's phone is told "safe", and
+  learns of the loss from `Status::forks` and a reset.
 - A published total can outlive its update, and hide later ones of no greater sum. For that key alone, the verdict compares sums
   and not digits.
 - An update behind a destroyed one has a copy, and still never counts, because a writer's mark has no holes.

@@ -9,7 +9,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use anyhow::{Result, bail, ensure};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
-    EdgeId, LedgerId, Storage, StoredForm, StoredRun, Updates, WriterId, stored_edits, stored_runs,
+    EdgeId, LedgerId, Storage, StoredForm, StoredRun, Update, Updates, WriterId, stored_edits,
+    stored_runs,
 };
 
 use super::{
@@ -76,7 +77,7 @@ impl Contents {
         Self { edits: stored_edits(disk), runs: stored_runs(disk) }
     }
 
-    fn holds(&self, claim: &Claim) -> bool {
+    pub fn holds(&self, claim: &Claim) -> bool {
         let is_real = |run: &StoredRun| match run.form {
             StoredForm::Batch(_) => true,
             StoredForm::Folded => !claim.copies.is_skipped,
@@ -87,6 +88,26 @@ impl Contents {
             Some(Name::Update(stamp)) => self.runs.iter().any(|it| stamp.is_in(it) && is_real(it)),
             None => false,
         }
+    }
+
+    /// Whether it holds this very update, and not another under its stamp, as far as can be told.
+    fn holds_itself(&self, claim: &Claim) -> bool {
+        let Some(stamp) = claim.stamp() else { return false };
+        self.runs.iter().filter(|run| stamp.is_in(run)).any(|run| match &run.form {
+            StoredForm::Batch(body) => Updates::decode(body).is_ok_and(|updates| {
+                let Update { cell, amount } =
+                    &updates.unpack()[(stamp.seq - run.after - 1) as usize];
+                let stored = Level::in_lane(cell.lane, *amount);
+                let is_at = |(tally, key)| cell.tally == tally && cell.key[0].as_int() == Some(key);
+                match claim.effect {
+                    Effect::Adds(place, level) => is_at(place) && level == stored,
+                    Effect::Reaches(place, level) => is_at(place) && level.covers(&stored),
+                    _ => false,
+                }
+            }),
+            StoredForm::Folded => true,
+            StoredForm::Filler => false,
+        })
     }
 
     fn skips(&self, stamp: UpdateStamp) -> bool {
@@ -173,12 +194,11 @@ impl World {
     /// Notes what is on a disk of `edge`, after that has changed.
     pub fn note_stored(&mut self, edge: EdgeId, disk: &Contents) {
         let process = self.edges[usize::from(edge.0)].process.as_ref();
-        let is_alone = process.is_some_and(|it| it.is_alone(edge));
         for claim in &mut self.record.claims {
             claim.copies.is_skipped |= claim.stamp().is_some_and(|stamp| disk.skips(stamp));
             if disk.holds(claim) {
                 claim.copies.stored_at.insert(edge);
-                claim.copies.was_alone |= is_alone;
+                claim.copies.was_alone |= process.is_some_and(|it| it.had_alone(edge, claim));
                 if std::mem::take(&mut claim.copies.is_destroyed) {
                     *self.paths.entry("writes_come_back").or_default() += 1;
                 }
@@ -234,12 +254,20 @@ impl World {
     /// No edge can know that a disk has just been lost, so one that had the write counts too.
     pub fn check_is_safe(&mut self, claim: usize) -> Result<()> {
         let claim = &self.record.claims[claim];
-        // Disks are searched by stamp, and one may have been lost before a clone wrote under it too.
-        let namesakes = self.record.claims.iter().filter(|other| other.name == claim.name);
-        let lost_at = namesakes.flat_map(|it| it.copies.lost_at.iter().copied());
-        let holders = BTreeSet::from_iter(self.holders(claim).chain(lost_at));
+        let mut holders = &self.holders(claim).collect() | &claim.copies.lost_at;
+        let mut due = claim.copies.due_for_safe();
+        if holders.len() < due && self.record.shares_stamp(claim) {
+            // An edge answers for a stamp. It may hold a clone's update under it, which became safe
+            // before this one was written. That one's past counts only while some disk still has it.
+            for rival in self.record.claims.iter().filter(|other| other.name == claim.name) {
+                if self.edge_disks().any(|(_, disk)| disk.holds_itself(rival)) {
+                    holders.extend(&rival.copies.lost_at);
+                    due = due.min(rival.copies.due_for_safe());
+                }
+            }
+        }
         ensure!(
-            holders.len() >= claim.copies.due_for_safe() || claim.is_void(),
+            holders.len() >= due || claim.is_void(),
             "{:?} is called safe, but only edges {holders:?} have had it",
             claim.effect
         );

@@ -15,7 +15,7 @@ use super::{
     copies::Contents,
     disk::{CommitError, Disk},
     mix::Mix,
-    record::{Reading, Record},
+    record::{Claim, Reading, Record},
     schema::relation,
     world::{Event, World},
 };
@@ -70,6 +70,8 @@ pub(super) struct Process {
     wrote: Vec<(RequestId, Contents)>,
     /// It was a cluster of one when its last transaction began.
     was_alone: bool,
+    /// If so, what requests wrote in that transaction after it had heard that the cluster has grown.
+    wrote_since_alone: Vec<Contents>,
     /// While it catches up.
     debt: Option<Debt>,
     /// It opened on a full disk, whose transaction stays open until there is room.
@@ -183,9 +185,11 @@ impl World {
         }
         if let Some(process) = process {
             process.was_alone = is_alone(&process.edge, id);
+            process.wrote_since_alone.clear();
         }
-        let mut outputs =
-            process.as_mut().map_or(Ok(Vec::new()), |it| it.run(now, clock, &self.mix, disk))?;
+        let mut outputs = process
+            .as_mut()
+            .map_or(Ok(Vec::new()), |it| it.run(id, now, clock, &self.mix, disk))?;
         if doom.take_if(|doom| *doom == Doom::BeforeCommit && !outputs.is_empty()).is_some() {
             self.kill(id);
             return Ok(());
@@ -244,7 +248,7 @@ impl World {
             claim.filter(|it| it.name.is_none()).map_or(Ok(()), |it| it.name_after(&wrote))?;
         }
         let contents = disk.contents().clone();
-        if !Arc::ptr_eq(before, &contents) || process.is_alone(id) {
+        if !Arc::ptr_eq(before, &contents) || process.was_alone || is_alone(&process.edge, id) {
             self.note_stored(id, &contents);
         }
         Ok(())
@@ -280,9 +284,18 @@ impl World {
                     edge.begin_outage(so_far);
                 }
                 let debt = edge.is_catching_up().then(|| self.debt());
-                let (inbox, open, wrote, was_alone) = Default::default();
-                let process =
-                    Process { edge, inbox, open, wrote, was_alone, debt, is_frozen, outrun: None };
+                let (inbox, open, wrote, was_alone, wrote_since_alone) = Default::default();
+                let process = Process {
+                    edge,
+                    inbox,
+                    open,
+                    wrote,
+                    was_alone,
+                    wrote_since_alone,
+                    debt,
+                    is_frozen,
+                    outrun: None,
+                };
                 self.node(id).process = Some(process);
             }
             Err(error) => {
@@ -340,14 +353,16 @@ fn is_alone(edge: &Edge, id: EdgeId) -> bool {
 }
 
 impl Process {
-    /// Whether it was a cluster of one at either end of its last transaction. It may have taken a
-    /// write, and then heard that the cluster has grown.
-    pub fn is_alone(&self, id: EdgeId) -> bool {
-        self.was_alone || is_alone(&self.edge, id)
+    /// Whether it has had a write on its disk as a cluster of one, in its last transaction. It may
+    /// have taken the write, and then heard that the cluster has grown.
+    pub fn had_alone(&self, id: EdgeId, claim: &Claim) -> bool {
+        let came_later = self.wrote_since_alone.iter().any(|wrote| wrote.holds(claim));
+        self.was_alone && !came_later || is_alone(&self.edge, id)
     }
 
     fn run(
         &mut self,
+        seat: EdgeId,
         now: Millis,
         clock: Millis,
         mix: &Mix,
@@ -371,7 +386,9 @@ impl Process {
                         too_early.extend(awaits.then_some(id));
                     }
                     let position = disk.position();
+                    let has_grown = self.was_alone && !is_alone(&self.edge, seat);
                     self.edge.handle_request(clock, disk, id, request);
+                    self.wrote_since_alone.extend(has_grown.then(|| disk.written_since(position)));
                     self.wrote.push((id, disk.written_since(position)));
                 }
                 _ => unreachable!("nothing else arrives"),

@@ -49,7 +49,7 @@ pub(super) struct Folder {
     pub reading: Reading,
     /// How many resets it had announced when it was last read.
     pub resets: u64,
-    /// A reset has found it with something lost, and no sync has ended current since.
+    /// An earlier step of the reset that is under way has found it with something lost.
     pub had_a_loss: bool,
     /// The versions of the application that it has followed since a sync last ended current.
     pub versions: BTreeSet<VersionId>,
@@ -168,7 +168,10 @@ impl World {
         });
         reading
             .and_then(|it| self.advance_phone(number, it, has_reset))
-            .with_context(|| format!("phone {number}"))
+            .with_context(|| format!("phone {number}"))?;
+        let Phone { device, folder, .. } = &mut self.phones[number];
+        folder.had_a_loss &= device.is_resetting();
+        Ok(())
     }
 
     /// Writes a little, or syncs.

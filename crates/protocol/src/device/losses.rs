@@ -68,6 +68,11 @@ pub(super) fn set_pending_check(disk: &mut dyn Storage, check: Option<&Check>) {
 }
 
 impl Device {
+    /// Whether a reset is under way. Each of its steps raises [`Self::resets`].
+    pub fn is_resetting(&self) -> bool {
+        self.losses.is_resetting()
+    }
+
     /// Says whether `reply` tells of a seal or a restore that concerns the device, and is news to it.
     pub(super) fn receive_losses(
         &mut self,

@@ -106,6 +106,64 @@ fn a_fork_excuses_only_the_updates_that_share_a_stamp_and_no_count_goes_back() -
     Ok(())
 }
 
+/// Phone 0 has written a probe, and phone 2 is a fork of it from just before.
+fn with_a_fork_that_is_one_update_behind() -> Result<World> {
+    let mut world = settled(3)?;
+    world.hand_over_a_probe(0, A)?;
+    world.run_for(1000)?;
+    let folder = world.phones[0].folder.clone();
+    world.phones[0].backups.push(folder);
+    world.inject(Fault::PhoneForked, A, 0, 0)?;
+    let probe = world.record.next_probe();
+    world.write_on_phone(0, probe).map(|()| world)
+}
+
+/// Seeds 1000897 and 1014067 of `--changes`, 1019935 of `--double-losses`, 1003393 of `--upgrades`.
+#[test]
+fn a_stamp_stays_safe_for_a_fork_that_writes_under_it_after_one_of_its_disks_is_lost() -> Result<()>
+{
+    let mut world = with_a_fork_that_is_one_update_behind()?;
+    let mut routes = world.isolate(C);
+    world.sync(0, A)?;
+    world.run_for(2000)?;
+    routes.extend(world.isolate(B));
+    world.wipe(B);
+    world.hand_over_a_probe(2, A)?;
+    world.run_for(3000)?;
+    assert_eq!(world.told()[1..], [Told::Safe; 2], "the script has gone astray");
+    world.network.mend(&routes);
+    let shared = Some(Excuse::SharesStamp);
+    assert_eq!(world.excuses()?, [None, shared, shared]);
+    Ok(())
+}
+
+#[test]
+fn the_lost_disk_of_an_update_that_is_gone_is_no_copy_of_a_forks_update() -> Result<()> {
+    let mut world = with_a_fork_that_is_one_update_behind()?;
+    [A, B].into_iter().for_each(|edge| _ = world.isolate(edge));
+    world.sync(0, B)?;
+    world.run_for(2000)?;
+    world.wipe(B);
+    assert!(world.record.claims[1].copies.has_left_the_edges, "the script has gone astray");
+    world.hand_over_a_probe(2, A)?;
+    world.run_for(3000)?;
+    assert!(world.check_is_safe(2).is_err_and(|why| why.to_string().contains("{EdgeId(0)}")));
+    Ok(())
+}
+
+/// In 20182, the stamp had become safe in a cluster of one.
+#[test]
+fn histories_in_which_a_fork_wrote_under_a_stamp_that_was_safe_already() {
+    let changes = [20182, 1000897, 1014067].map(|seed| (seed, Mix::with_changes(seed)));
+    let others = [
+        (1019935, Mix::with_double_losses(1019935)),
+        (1003393, Mix { has_upgrades: true, ..Mix::draw(1003393) }),
+    ];
+    for (seed, mix) in changes.into_iter().chain(others) {
+        assert_eq!(play(seed, mix).failed_seeds, [0; 0]);
+    }
+}
+
 /// Seed 2024137.
 #[test]
 fn the_two_disks_of_a_safe_edit_need_not_hold_it_at_the_same_time() -> Result<()> {
