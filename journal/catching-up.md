@@ -68,6 +68,8 @@ a witness that is present and disagrees overrules it.
   those extra seconds. It is enough that a mate has spoken in the last two rounds.
 - We first gave a founded edge's answers a rank of their own, with no count of hops. After a power cut that caught one before it had served, it and its members waited for each other: 3 of 618 histories.
 - On paper, we first believed a mate's note from an old disk. Two disks from the middle of an earlier split then excuse everyone else. An edge in doubt now drops the notes that it held.
+- We let the simulator found a lone edge only under the latest layout that anyone had chosen. In seed 1013915 of `--changes` an administrator chose the next one and was interrupted before it told
+  anyone. The edge lost power, and nobody founded it, so it had no vote and the cluster never grew. A real edge founds itself after a reboot, from its file. The simulated one now does too.
 
 ## What is left
 

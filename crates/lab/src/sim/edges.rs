@@ -53,6 +53,8 @@ pub(super) struct EdgeNode {
     pub wakes_at: Option<Millis>,
     /// Some edge in this seat has caught up.
     pub has_served: bool,
+    /// It was a cluster of one at its last commit, on this disk. A real edge notes that in a file.
+    pub is_noted_alone: bool,
     /// How often its disk has been replaced.
     pub losses: u32,
     /// What it has called safe, on any of its disks.
@@ -147,6 +149,7 @@ impl World {
         let contents = disk.contents().clone();
         let lost = std::mem::replace(&mut self.node(edge).disk, disk);
         self.node(edge).reading = Reading::default();
+        self.node(edge).is_noted_alone = false;
         self.node(edge).version = None;
         let highest = self.edges.iter().filter_map(|node| node.version).max();
         let Record { versions, lost_versions, .. } = &mut self.record;
@@ -175,10 +178,13 @@ impl World {
         if is_starting {
             self.start(id, clock)?;
         }
-        let EdgeNode { process, disk, doom, has_served, .. } = &mut self.edges[usize::from(id.0)];
-        // An operator founds an edge, and is never wrong about it.
+        let EdgeNode { process, disk, doom, has_served, is_noted_alone, .. } =
+            &mut self.edges[usize::from(id.0)];
+        // A lone edge that has only rebooted founds itself, as a real one does, though a later
+        // layout may have been chosen. An operator founds the others, and is never wrong about it.
         if let Some(Process { edge, .. }) = process {
-            let is_alone = edge.is_unfounded() && edge.charter().layout == self.layout;
+            let is_alone =
+                edge.is_unfounded() && (*is_noted_alone || edge.charter().layout == self.layout);
             if is_alone || !*has_served && !edge.is_unfounded() {
                 edge.found(clock, disk);
             }
@@ -256,11 +262,12 @@ impl World {
 
     /// Even seats keep their files current. Odd ones cannot write them.
     fn note_edges_charter(&mut self, id: EdgeId) -> Result<()> {
-        let EdgeNode { process: Some(process), file, version, .. } =
+        let EdgeNode { process: Some(process), file, version, is_noted_alone, .. } =
             &mut self.edges[usize::from(id.0)]
         else {
             return Ok(());
         };
+        *is_noted_alone = is_alone(&process.edge, id);
         let Charter { layout, roster, versions, .. } = &**process.edge.charter();
         let before = std::mem::replace(version, versions.current().map(|it| it.id()));
         ensure!(before <= *version, "edge {id} goes back from version {before:?} to {version:?}");

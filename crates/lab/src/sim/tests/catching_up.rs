@@ -15,7 +15,7 @@ impl World {
     }
 
     /// Inserts a tracer at `edge`, waits as long as the edge will for "safe", and says what it said.
-    fn insert_safely(&mut self, edge: EdgeId) -> Result<Told> {
+    pub(super) fn insert_safely(&mut self, edge: EdgeId) -> Result<Told> {
         let insert = self.insert_tracer();
         let claim = self.write_safely_at(edge, insert)?;
         self.run_for(2000)?;

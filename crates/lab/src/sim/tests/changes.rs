@@ -5,7 +5,7 @@ use driftwood_protocol::{Charter, Goal, Newcomer, Residence};
 use super::*;
 
 /// See `journal/changing-the-layout.md` for what each showed.
-const ONCE_FAILED: &[u64] = &[85, 248, 278];
+const ONCE_FAILED: &[u64] = &[85, 248, 278, 1_013_915];
 
 #[test]
 fn fixed_seeds_change_the_layout_amid_faults_and_keep_every_promise() {
@@ -89,6 +89,29 @@ fn an_elector_that_lost_its_disk_has_no_vote_until_both_others_have_answered() -
 
     world.network.mend(&routes);
     assert_eq!(finish(world)?.layout.edge_count(), 6);
+    Ok(())
+}
+
+/// Seed 1013915 of `--changes`.
+#[test]
+fn a_lone_edge_outlives_a_reboot_though_it_has_not_heard_the_layout_that_it_voted_for() -> Result<()>
+{
+    let mut world = unhealed(1)?;
+    world.appoint_beside(A, more("east", 1));
+    while world.layout.is_alone(A) {
+        assert!(world.now < 60_000);
+        world.run_for(1)?;
+    }
+    // The administrator is beside A, so the first route is its own.
+    let routes = [(A, A), (A, B), (B, A)];
+    world.network.cut(&routes);
+    world.inject(Fault::TotalPowerCut, A, 0, 400)?;
+    world.run_for(5000)?;
+    assert_eq!(world.status(A).ledgers[0].mates, [], "the script has gone astray");
+    assert_eq!(world.insert_safely(A)?, Told::Safe);
+
+    world.network.mend(&routes);
+    assert!(finish(world)?.layout.is_settled());
     Ok(())
 }
 
