@@ -70,6 +70,8 @@ a witness that is present and disagrees overrules it.
 - On paper, we first believed a mate's note from an old disk. Two disks from the middle of an earlier split then excuse everyone else. An edge in doubt now drops the notes that it held.
 - We let the simulator found a lone edge only under the latest layout that anyone had chosen. In seed 1013915 of `--changes` an administrator chose the next one and was interrupted before it told
   anyone. The edge lost power, and nobody founded it, so it had no vote and the cluster never grew. A real edge founds itself after a reboot, from its file. The simulated one now does too.
+- We sent the note of who is left out under the same topic as other lists of dots, and a link carries one long message of each topic at a time. In seed 1007319 of `--upgrades` the note went first in
+  every round, and shut out the news of six edits that the mate needed before it could take the note. They never became safe. Each kind of list now has its own topic.
 
 ## What is left
 

@@ -171,15 +171,21 @@ pub(super) struct Piece {
 }
 
 /// The kinds of message that can be long. One parcel of each may be under way on a link.
+///
+/// A second is dropped. So two messages that are each repeated once a round must not share a topic:
+/// the one that comes first in the round would shut the other out for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Topic {
     Edits,
     Totals,
     Answer,
-    /// Lists of dots or of digests, which are long only in odd cases.
-    Lists,
+    News,
     Charter,
     Summary,
+    Want,
+    Ask,
+    Lineages,
+    Absences,
 }
 
 impl Message {
@@ -190,11 +196,11 @@ impl Message {
             Self::Report(_) | Self::Totals(_) | Self::Carried(..) => Some(Topic::Totals),
             Self::Answer(_) => Some(Topic::Answer),
             Self::Charter(_) => Some(Topic::Charter),
-            Self::News(_)
-            | Self::Want(_)
-            | Self::Ask(_)
-            | Self::Lineages { .. }
-            | Self::Absences(..) => Some(Topic::Lists),
+            Self::News(_) => Some(Topic::News),
+            Self::Want(_) => Some(Topic::Want),
+            Self::Ask(_) => Some(Topic::Ask),
+            Self::Lineages { .. } => Some(Topic::Lineages),
+            Self::Absences(..) => Some(Topic::Absences),
             Self::Summary { .. } => Some(Topic::Summary),
             _ => None,
         }

@@ -221,3 +221,22 @@ impl Links {
         std::mem::take(&mut self.outputs)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftwood_lattice::{Actor, Dot, DotSet};
+
+    use super::*;
+
+    #[test]
+    fn a_long_list_of_one_kind_does_not_shut_out_those_of_other_kinds() {
+        let mut dots = DotSet::default();
+        (0..100).for_each(|actor| _ = dots.insert(Dot { actor: Actor(actor), seq: 1 }));
+        let mut links = Links::new(1, 0, 50);
+        links.send(EdgeId(1), Message::Absences(Default::default(), dots.clone()), 0);
+        links.send(EdgeId(1), Message::News(dots.clone()), 0);
+        links.send(EdgeId(1), Message::Want(dots), 0);
+        assert!(links.is_sending(EdgeId(1), Topic::News), "the lists are too short for parcels");
+        assert_eq!(links.flush(0).len(), 3);
+    }
+}
