@@ -7,7 +7,7 @@
 //!
 //! | The holder showed the key | The source has it | Shown |
 //! |---|---|---|
-//! | yes | no | The holder's row, unless the source has removed something that it rests on |
+//! | yes | no | The holder's row, unless the source has removed something that it rests on: see `Rewrites` |
 //! | no | yes | The source's row, unless the holder knows that something it rests on is removed |
 //! | yes | yes | One of the two rows, even if both are dead: see `Judge::prefers_own` |
 //!
@@ -51,7 +51,7 @@ pub struct Shown {
     /// The rows that did not come from the state which the source goes on to add to.
     own: Versions,
     /// The rows that did. The source's later versions replace these.
-    followed: BTreeMap<CarrierKey, Row>,
+    followed: Versions,
     tallies: Tallies,
 }
 
@@ -158,12 +158,10 @@ impl Shown {
         keys: &CarrierKeys,
         tallies: Tallies,
     ) -> Self {
-        let (mut own, mut followed) = (Versions::new(), BTreeMap::new());
+        let (mut own, mut followed) = (Versions::new(), Versions::new());
         for (key, derivation) in keys.compared(state).filter(|it| !overlay.hidden.contains(&it.0)) {
-            match is_replaced {
-                true => own.entry(key).or_default().push(derivation.clone()),
-                false => _ = followed.insert(key, derivation.row.clone()),
-            }
+            let versions = if is_replaced { &mut own } else { &mut followed };
+            versions.entry(key).or_default().push(derivation.clone());
         }
         for (key, derivation) in keys.compared(&overlay.kept) {
             own.entry(key).or_default().push(derivation.clone());
@@ -192,11 +190,15 @@ impl Shown {
         let mut judge = Judge::new(app, relation, self.tallies, state, tallies.clone());
         let mut theirs = BTreeMap::<_, Vec<_>>::new();
         keys.visible(state).for_each(|(key, it)| theirs.entry(key).or_default().push(it));
+        let rewrites = Rewrites::find(self.own.iter().chain(&self.followed), &theirs, &removals);
 
         let (mut kept, mut hidden) = (vec![BTreeSet::new(); keys.columns.len()], BTreeSet::new());
         for (key, mut own) in self.own {
             let carrier = key.0;
             let theirs = theirs.remove(&key).unwrap_or_default();
+            if theirs.is_empty() {
+                own.iter_mut().for_each(|mine| rewrites.follow(carrier, mine));
+            }
             let (own_stands, theirs_stand) =
                 (own.iter().any(stands), theirs.iter().copied().any(stands));
             // A dead row is kept only while the source has the key and offers nothing that stands.
@@ -218,7 +220,7 @@ impl Shown {
         // A dead row of the source's may take the place of one that was shown, but adds nothing.
         for (key, theirs) in theirs.into_iter().filter(|(_, it)| !it.iter().copied().any(stands)) {
             let shown = self.followed.get(&key);
-            if shown.is_none_or(|shown| judge.would_list(key.0, shown, &theirs[0].row)) {
+            if shown.is_none_or(|shown| judge.would_list(key.0, &shown[0].row, &theirs[0].row)) {
                 hidden.insert(key);
             }
         }
@@ -270,6 +272,56 @@ impl Shown {
             kept: ViewState::from_parts(carriers, DotSet::new(), shadows, BTreeMap::new()),
             hidden,
         }
+    }
+}
+
+/// Writes of the source's that killed some dots and yet changed no row, as inserting a contract again does.
+///
+/// Such a write also kills the rows that only the holder's side has, like a new campaign of that
+/// contract. A row that both sides have shows which dots took the place of the dead ones.
+struct Rewrites<'a> {
+    /// From a carrier and some dead dots, to the dots that replace them.
+    successors: BTreeMap<(usize, Vec<Dot>), Vec<Dot>>,
+    dead: &'a DotSet,
+}
+
+impl<'a> Rewrites<'a> {
+    fn find<'b>(
+        shown: impl Iterator<Item = (&'b CarrierKey, &'b Vec<Derivation>)>,
+        theirs: &BTreeMap<CarrierKey, Vec<&Derivation>>,
+        removals: &'a ViewState,
+    ) -> Self {
+        let mut rewrites = Self { successors: BTreeMap::new(), dead: removals.dead() };
+        for (key, shown) in shown {
+            // With several derivations of a row, there is no telling which replaced which.
+            let ([old], Some([new])) = (&shown[..], theirs.get(key).map(Vec::as_slice)) else {
+                continue;
+            };
+            let (dead, alive) = rewrites.split(old);
+            let mut added = new.support.dots().to_vec();
+            // If another of its dots has changed too, it may be that change which keeps the row in.
+            if old.row == new.row
+                && !dead.is_empty()
+                && !alive.is_empty()
+                && alive.iter().all(|dot| added.contains(dot))
+            {
+                added.retain(|dot| !alive.contains(dot));
+                rewrites.successors.insert((key.0, dead), added);
+            }
+        }
+        rewrites
+    }
+
+    /// Has `derivation` rest on the successors of its dead dots, if just those have been rewritten.
+    fn follow(&self, carrier: usize, derivation: &mut Derivation) {
+        let (dead, alive) = self.split(derivation);
+        if let Some(added) = self.successors.get(&(carrier, dead)) {
+            derivation.support = alive.into_iter().chain(added.iter().copied()).collect();
+        }
+    }
+
+    fn split(&self, derivation: &Derivation) -> (Vec<Dot>, Vec<Dot>) {
+        derivation.support.iter().partition(|&dot| self.dead.contains(dot))
     }
 }
 

@@ -157,3 +157,19 @@ fn a_contract_that_one_side_switches_off_as_the_other_switches_it_on_leaves_in_e
     roam(&mut second, &[C, A, B, D], &[1, 2, 4]);
     heal_and_check(&mut scene, &mut first, &[1, 2, 4]);
 }
+
+#[test]
+fn a_campaign_that_one_side_adds_stays_though_the_other_writes_its_contract_again() {
+    let mut scene = Scene::new(4);
+    scene.split("AB|CD");
+    scene.write_safely(A, [insert_campaign(9), update_campaign(9, json!({ "contract": 1 }))]);
+    scene.write_safely(C, [insert_contract(1)]);
+    let mut phone = scene.phone();
+    roam(&mut phone, &[A, C, D], &[1, 2, 3, 4, 9]);
+    scene.write_safely(C, [switch_contract(1, true)]);
+    roam(&mut phone, &[C, A, D], &[1, 2, 3, 4, 9]);
+    assert!(phone.dropped.is_empty());
+    scene.write_safely(C, [switch_contract(1, false)]);
+    roam(&mut phone, &[C, A], &[2, 3, 4]);
+    heal_and_check(&mut scene, &mut phone, &[2, 3, 4]);
+}

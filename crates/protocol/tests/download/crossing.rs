@@ -42,11 +42,14 @@ struct Score {
     lingered: u64,
     /// Rows that came back from an edge that had not heard of their removal.
     revived: u64,
+    /// Rows that left the phone though the merged list has them, at an edge that does not.
+    dropped_early: u64,
 }
 
 #[test]
 fn a_row_that_both_sides_list_stays_and_a_removal_arrives() {
     let score = play(Way::Overlay, false);
+    println!("{score:?}");
     assert!(score.crossings > 1000);
     assert_eq!((score.vanished, score.lingered, score.revived), (0, 0, 0));
 }
@@ -216,6 +219,9 @@ impl History {
         // An edge that is only behind lacks rows without having removed them.
         score.lingered +=
             count(&after, &|key| !is_behind && !edge.contains(key) && !merged.contains(key));
+        score.dropped_early += count(&before, &|key| {
+            !edge.contains(key) && merged.contains(key) && !after.contains(key)
+        });
         score.revived += count(&after, &|key| {
             edge.contains(key) && !before.contains(key) && !merged.contains(key)
         });
