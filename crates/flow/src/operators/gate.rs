@@ -45,7 +45,7 @@ pub(crate) struct GatePlan<'a> {
 /// A comparison of the count with an expression of the row.
 #[derive(Clone, serde::Serialize)]
 pub(crate) struct Limit {
-    value: Expr,
+    pub value: Expr,
     /// Whether the answer changes one past the value (`<=`, `>`), and not at it (`<`, `>=`).
     past_value: bool,
     /// Whether it is true until the answer changes (`<`, `<=`), and not from then on.

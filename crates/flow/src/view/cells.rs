@@ -29,15 +29,26 @@ pub(super) fn label(table: &Relation, presence: Dot, cell: &Cell<Value>) -> Opti
     Some(Derivation { row: Row::new(row), support: [presence, cell.dot()].into_iter().collect() })
 }
 
-/// The column and the version of each updated cell, by its dot.
-pub(super) struct Labels(BTreeMap<Dot, (usize, u64)>);
+/// How two concurrent updates of a cell compare, given their values, and their versions and dots.
+pub(super) fn compare(merge: Merge, values: [&Value; 2], updates: [(u64, Dot); 2]) -> Ordering {
+    let order = match merge {
+        Merge::LastWriter => updates[0].0.cmp(&updates[1].0),
+        Merge::Max => values[0].cmp(values[1]),
+        Merge::Min => values[1].cmp(values[0]),
+    };
+    order.then(updates[0].1.cmp(&updates[1].1))
+}
+
+/// The column, the version and the row's presence of each updated cell, by its dot.
+pub(super) struct Labels(BTreeMap<Dot, (usize, u64, Dot)>);
 
 impl Labels {
     pub fn new<'a>(labels: impl Iterator<Item = &'a Derivation>) -> Self {
         let read = |Derivation { row, support }: &Derivation| {
             let (column, version) = (row[0].as_int()?, row[1].as_int()?);
             let dot = support.iter().nth(row[2].as_int()? as usize)?;
-            Some((dot, (column as usize, version.cast_unsigned())))
+            let presence = support.iter().find(|&other| other != dot)?;
+            Some((dot, (column as usize, version.cast_unsigned(), presence)))
         };
         Self(labels.filter_map(read).collect())
     }
@@ -64,16 +75,10 @@ impl Labels {
         let mut row = own.row.to_vec();
         for (column, value) in row.iter_mut().enumerate() {
             // With no live update of theirs, our cell is the same or has replaced it.
-            let Some((their_version, their_dot)) = self.update(theirs, column, dead) else {
-                continue;
-            };
-            if let Some((own_version, own_dot)) = self.update(own, column, dead) {
-                let order = match table.columns[column].merge {
-                    Merge::LastWriter => own_version.cmp(&their_version),
-                    Merge::Max => own.row[column].cmp(&theirs.row[column]),
-                    Merge::Min => theirs.row[column].cmp(&own.row[column]),
-                };
-                match order.then(own_dot.cmp(&their_dot)) {
+            let Some(other @ (_, their_dot)) = self.update(theirs, column, dead) else { continue };
+            if let Some(mine @ (_, own_dot)) = self.update(own, column, dead) {
+                let values = [&own.row[column], &theirs.row[column]];
+                match compare(table.columns[column].merge, values, [mine, other]) {
                     Ordering::Equal => continue,
                     Ordering::Less => _ = dead.insert(own_dot),
                     Ordering::Greater => {
@@ -88,8 +93,13 @@ impl Labels {
         Derivation { row: Row::new(row), support: dots.filter(|&it| !dead.contains(it)).collect() }
     }
 
+    /// The presence dot of the row that a labelled `update` is of.
+    pub fn presence_under(&self, update: Dot) -> Dot {
+        self.0[&update].2
+    }
+
     /// The version and the dot of the update that `column` shows, if it shows one that is not dead.
-    fn update(&self, row: &Derivation, column: usize, dead: &DotSet) -> Option<(u64, Dot)> {
+    pub fn update(&self, row: &Derivation, column: usize, dead: &DotSet) -> Option<(u64, Dot)> {
         row.support.iter().filter(|&dot| !dead.contains(dot)).find_map(|dot| {
             self.0.get(&dot).filter(|label| label.0 == column).map(|label| (label.1, dot))
         })

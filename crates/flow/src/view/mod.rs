@@ -10,6 +10,7 @@ pub(crate) mod edition;
 mod exclusions;
 pub(crate) mod factors;
 pub(crate) mod held;
+mod limits;
 pub(crate) mod maintained;
 pub(crate) mod output;
 mod overlay;

@@ -9,11 +9,11 @@
 //! |---|---|---|
 //! | yes | no | The holder's row, unless the source has removed something that it rests on: see `Rewrites` |
 //! | no | yes | The source's row, unless the holder knows that something it rests on is removed |
-//! | yes | yes | One of the two rows, even if both are dead: see `Judge::prefers_own` |
+//! | yes | yes | One of the two rows, even if both are dead, with the newer [limits](super::limits): see `Judge::prefers_own` |
 //!
 //! A held table needs no such choice: it is merged exactly, [column by column](super::cells).
 //!
-//! Invariant: every row of a view is one that some replica derived, and no key is shown twice.
+//! Invariant: but for its limits, every row of a view is one that some replica derived. No key is shown twice.
 //! Cost: a pass over the view for each download. The overlay grows with the edits that the source lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,7 @@ use super::{
     cells::{self, LABELS, Labels},
     cut::Cut,
     exclusions,
+    limits::Limits,
     maintained::Maintained,
 };
 use crate::{
@@ -52,6 +53,7 @@ pub struct Shown {
     own: Versions,
     /// The rows that did. The source's later versions replace these.
     followed: Versions,
+    limit_labels: Vec<Derivation>,
     tallies: Tallies,
 }
 
@@ -63,6 +65,7 @@ type Versions = BTreeMap<CarrierKey, Vec<Derivation>>;
 pub(super) struct CarrierKeys {
     columns: Vec<Vec<usize>>,
     is_table: bool,
+    limits: Limits,
 }
 
 impl CarrierKeys {
@@ -76,11 +79,11 @@ impl CarrierKeys {
             }
             key
         };
-        let carriers = Cut::of(app, relation).carriers;
-        let mut columns = Vec::from_iter(carriers.iter().map(|plan| key_of(Keys::of(plan, app))));
+        let cut = Cut::of(app, relation);
+        let mut columns = Vec::from_iter(cut.carriers.iter().map(|it| key_of(Keys::of(it, app))));
         let is_table = cells::has_labels(&app[relation]);
         columns.extend(is_table.then(Vec::new));
-        Self { columns, is_table }
+        Self { columns, is_table, limits: Limits::of(app, &cut) }
     }
 
     fn key(&self, carrier: usize, row: &Row) -> CarrierKey {
@@ -89,9 +92,14 @@ impl CarrierKeys {
 
     /// The deaths and the shadows of `state`, with its exclusions among the shadows.
     fn removals(&self, state: &ViewState) -> ViewState {
-        let exclusions = state.carriers().skip(self.columns.len()).flatten();
+        let exclusions = state.carriers().skip(self.columns.len()).take(1).flatten();
         let shadows = exclusions.filter_map(exclusions::as_shadow).chain(state.shadows().clone());
         ViewState::from_parts(Vec::new(), state.dead().clone(), shadows.collect(), BTreeMap::new())
+    }
+
+    /// The labels of a view's limits.
+    fn limit_labels<'a>(&self, state: &'a ViewState) -> impl Iterator<Item = &'a Derivation> {
+        state.carriers().skip(self.columns.len() + 1).flatten()
     }
 
     /// The derivations of `state` that its own shadows do not hide, each with its key.
@@ -166,7 +174,9 @@ impl Shown {
         for (key, derivation) in keys.compared(&overlay.kept) {
             own.entry(key).or_default().push(derivation.clone());
         }
-        Self { removals: keys.removals(state).joined(&overlay.removals), own, followed, tallies }
+        let limit_labels = [state, &overlay.kept].into_iter().flat_map(|it| keys.limit_labels(it));
+        let removals = keys.removals(state).joined(&overlay.removals);
+        Self { removals, own, followed, limit_labels: limit_labels.cloned().collect(), tallies }
     }
 
     /// The overlay for the source's new `state`, whose bounds have been raised in `tallies`.
@@ -191,6 +201,9 @@ impl Shown {
         let mut theirs = BTreeMap::<_, Vec<_>>::new();
         keys.visible(state).for_each(|(key, it)| theirs.entry(key).or_default().push(it));
         let rewrites = Rewrites::find(self.own.iter().chain(&self.followed), &theirs, &removals);
+        let all_labels = self.limit_labels.iter().chain(keys.limit_labels(state));
+        let all_labels = BTreeSet::from_iter(all_labels.filter(|label| stands(label)));
+        let labels = Labels::new(all_labels.iter().copied());
 
         let (mut kept, mut hidden) = (vec![BTreeSet::new(); keys.columns.len()], BTreeSet::new());
         for (key, mut own) in self.own {
@@ -201,14 +214,31 @@ impl Shown {
             }
             let (own_stands, theirs_stand) =
                 (own.iter().any(stands), theirs.iter().copied().any(stands));
-            // A dead row is kept only while the source has the key and offers nothing that stands.
-            if own_stands || theirs_stand || theirs.is_empty() {
+            let mut merge_limits = |mine: &Derivation, other: &Derivation| {
+                let merge = |both| keys.limits.merge(carrier, both, &labels, removals.dead());
+                match (own_stands, theirs_stand) {
+                    (true, false) => None,
+                    (true, true) => merge([mine, other]),
+                    (false, true) => merge([other, mine]),
+                    // The row may be gone altogether. So it is listed only if both sides list it.
+                    (false, false) => merge([mine, other]).filter(|merged| {
+                        judge.at_source.lists(carrier, &other.row)
+                            && !judge.would_list(carrier, &mine.row, &merged.row)
+                    }),
+                }
+            };
+            let mut is_newer = own_stands && !theirs_stand;
+            if let ([mine], [other]) = (&own[..], &theirs[..])
+                && let Some(merged) = merge_limits(mine, other)
+            {
+                (own, is_newer) = (vec![merged], true);
+            } else if own_stands || theirs_stand || theirs.is_empty() {
+                // A dead row is kept only while the source has the key and offers nothing that stands.
                 own.retain(stands);
             }
             if let Some((mine, other)) = own.first().zip(theirs.first())
                 && mine.row != other.row
             {
-                let is_newer = own_stands && !theirs_stand;
                 match is_newer || judge.prefers_own(carrier, &mine.row, &other.row) {
                     true => _ = hidden.insert(key),
                     false => own.clear(),
@@ -224,6 +254,9 @@ impl Shown {
                 hidden.insert(key);
             }
         }
+        let dots = BTreeSet::from_iter(kept.iter().flatten().flat_map(|it| it.support.iter()));
+        let is_needed = |label: &&Derivation| label.support.iter().all(|dot| dots.contains(&dot));
+        kept.extend([BTreeSet::new(), all_labels.into_iter().filter(is_needed).cloned().collect()]);
         let kept = ViewState::from_parts(kept, DotSet::new(), BTreeSet::new(), BTreeMap::new());
         Overlay { removals, kept, hidden }
     }

@@ -20,6 +20,7 @@ use super::{
     cells,
     cut::Cut,
     exclusions,
+    limits::Limits,
 };
 use crate::{
     App, Catalog, Derivation, Expr, Plan, Relation, RelationId, Row, Value, ViewState,
@@ -35,6 +36,7 @@ pub(crate) struct Publication {
     bounds: Vec<Bounds>,
     whole_tallies: BTreeSet<RelationId>,
     has_labels: bool,
+    limits: Limits,
     delta: Delta,
 }
 
@@ -53,6 +55,8 @@ struct Delta {
     carriers: Vec<Vec<Derivation>>,
     /// The carrier after those: a table's [labels](cells), or a view's [`exclusions`].
     updates: Vec<Derivation>,
+    /// A view's last carrier: the labels of its [`Limits`].
+    limits: Vec<Derivation>,
     dead: DotSet,
     shadows: BTreeSet<(Dot, Dot)>,
     bounds: Outbox,
@@ -73,6 +77,7 @@ impl Publication {
             scans: cut.columns_read(app).into_iter().map(scan).collect(),
             carriers: cut.carriers.iter().map(|carrier| compiler.derivations(carrier)).collect(),
             graph: compiler.finish(),
+            limits: Limits::of(app, &cut),
             bounds: cut.lookups.into_iter().map(|lookup| Bounds::new(lookup, tallies)).collect(),
             whole_tallies: cut.whole_tallies,
             has_labels: cells::has_labels(&app[relation]),
@@ -97,19 +102,18 @@ impl Publication {
                 .shadows
                 .extend(rivals.map(|(rival, _)| (rival.min(presence), rival.max(presence))));
         }
-        if let Some(after) = after.filter(|_| self.has_labels || !scan.conditions.is_empty()) {
-            let Scan { relation, conditions, .. } = scan;
-            let is_new = |cell: &Cell<Value>| {
-                before.is_none_or(|before| before.dot_of(presence, cell.column()) != cell.dot())
-            };
-            let describe = |cell| match self.has_labels {
-                true => cells::label(relation, presence, &cell),
-                false => {
-                    let row = relation.row_of(after);
-                    exclusions::exclusion(relation, conditions, (presence, &row), &cell)
-                }
-            };
-            self.delta.updates.extend(after.updates().filter(is_new).filter_map(describe));
+        let Scan { relation, conditions, .. } = scan;
+        let is_new = |cell: &Cell<Value>| {
+            before.is_none_or(|before| before.dot_of(presence, cell.column()) != cell.dot())
+        };
+        for cell in after.into_iter().flat_map(Incarnation::updates).filter(is_new) {
+            self.delta.limits.extend(self.limits.labels((table, relation), presence, &cell));
+            if self.has_labels {
+                self.delta.updates.extend(cells::label(relation, presence, &cell));
+            } else if let Some(after) = after.filter(|_| !conditions.is_empty()) {
+                let row = (presence, &relation.row_of(after));
+                self.delta.updates.extend(exclusions::exclusion(relation, conditions, row, &cell));
+            }
         }
         let derive = |incarnation| scan.derive(presence, incarnation);
         let source = self.graph.source(scan.source);
@@ -140,9 +144,10 @@ impl Publication {
 
     /// What has changed since this was last called.
     pub fn take_delta(&mut self) -> ViewState {
-        let Delta { mut carriers, updates, dead, shadows, bounds } = take(&mut self.delta);
+        let Delta { mut carriers, updates, limits, dead, shadows, bounds } = take(&mut self.delta);
         carriers.resize_with(self.carriers.len(), Vec::new);
         carriers.push(updates);
+        carriers.extend((!self.has_labels).then_some(limits));
         let carriers = carriers.into_iter().map(BTreeSet::from_iter).collect();
         ViewState::from_parts(carriers, dead, shadows, bounds)
     }

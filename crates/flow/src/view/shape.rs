@@ -18,10 +18,8 @@ impl<'a> ViewShape<'a> {
         let domains = cut.carriers.iter().map(|plan| plan.domains(app).expect("it was checked"));
         let mut carriers: Vec<Vec<_>> =
             domains.map(|all| all.iter().map(|domain| domain.ty).collect()).collect();
-        carriers.push(match cells::has_labels(&app[view]) {
-            true => cells::LABEL_TYPES.to_vec(),
-            false => exclusions::TYPES.to_vec(),
-        });
+        carriers.extend((!cells::has_labels(&app[view])).then(|| exclusions::TYPES.to_vec()));
+        carriers.push(cells::LABEL_TYPES.to_vec());
         Some(Self { app, cut, carriers })
     }
 

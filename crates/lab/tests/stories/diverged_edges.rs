@@ -173,3 +173,25 @@ fn a_campaign_that_one_side_adds_stays_though_the_other_writes_its_contract_agai
     roam(&mut phone, &[C, A], &[2, 3, 4]);
     heal_and_check(&mut scene, &mut phone, &[2, 3, 4]);
 }
+
+/// One side gives campaign 3 another cap, and the other inserts its contract again.
+#[test]
+fn a_phone_counts_up_to_the_newer_cap_whichever_side_it_visits_first() {
+    let mut scene = Scene::new(4);
+    diverge(&mut scene, raise_cap());
+    scene.write_safely(A, [update_campaign(2, json!({ "cap": 2 }))]);
+    scene.write_safely(C, [insert_contract(2)]);
+    let mut phones = [scene.phone(), scene.phone()];
+    for (phone, [first, second]) in phones.iter_mut().zip([[A, C], [C, A]]) {
+        phone.sync(first);
+        roam(phone, &[second], &[1, 2, 3]);
+    }
+    for phone in &mut phones {
+        phone.add(2, 2);
+        phone.add(3, 19);
+        assert_eq!(phone.ads(), [1, 3]);
+        phone.restart();
+        phone.add(3, 1);
+        assert_eq!(phone.ads(), [1]);
+    }
+}

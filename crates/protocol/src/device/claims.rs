@@ -74,11 +74,11 @@ impl Device {
 }
 
 /// The level of a key of `tally` at `base`, after updates that come to `added`.
-pub(super) fn on_top(app: &App, tally: RelationId, base: Level, added: Level) -> Level {
+fn on_top(app: &App, tally: RelationId, base: Level, added: Level) -> Level {
     lanewise(|lane| combine(app, tally).apply(base.lane(lane), added.lane(lane)))
 }
 
-pub(super) fn lanewise(number: impl Fn(Lane) -> u64) -> Level {
+fn lanewise(number: impl Fn(Lane) -> u64) -> Level {
     Level { up: number(Lane::Up), down: number(Lane::Down) }
 }
 

@@ -131,7 +131,7 @@ impl Device {
         self.subscriptions = Subscriptions::open(self.app.clone(), disk)?;
         if is_over {
             let unsafe_totals = self.unsafe_totals(disk)?;
-            OwnLevel::rebuild(disk, &self.app, self.subscriptions.holder(), &unsafe_totals)?;
+            OwnLevel::rebuild(disk, &self.app, &unsafe_totals)?;
         }
         OwnLevel::restore(disk, &self.app, self.subscriptions.holder_mut())?;
         self.losses.resets += 1;

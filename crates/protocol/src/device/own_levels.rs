@@ -8,7 +8,7 @@ use driftwood_flow::{App, Holder, Key, RelationId};
 use driftwood_lattice::Level;
 use serde::{Deserialize, Serialize};
 
-use super::claims::{Levels, lanewise, on_top};
+use super::claims::Levels;
 use crate::{
     OpenError, Storage,
     storage::{Space, require},
@@ -34,20 +34,16 @@ impl OwnLevel {
     }
 
     /// Ends a reset. A number can no longer be split into what was lost and what was not. So each falls
-    /// to the bound that `holder` has been sent, with the `unsafe_totals` on top.
+    /// to the edge's bound, or to the `unsafe_totals` if they are more. They cannot
+    /// go on top of it: if a reply was lost, the bound counts some of them already.
     pub fn rebuild(
         disk: &mut dyn Storage,
         app: &App,
-        holder: &Holder,
         unsafe_totals: &Levels,
     ) -> Result<(), OpenError> {
         let mut kept = Vec::new();
         Self::scan(disk, app, |place, own| {
-            let Some(&added) = unsafe_totals.get(&place) else { return };
-            let level = on_top(app, place.0, holder.level(place.0, &place.1), added);
-            // The bound may count some of them already, if a reply was lost.
-            let level = lanewise(|lane| level.lane(lane).min(own.level.lane(lane)));
-            kept.push((place, Self { level, ..own }));
+            kept.extend(unsafe_totals.get(&place).map(|&level| (place, Self { level, ..own })));
         })?;
         disk.delete_prefix(&Space::Levels.key(&[]));
         kept.into_iter().for_each(|((tally, key), own)| own.save(disk, tally, &key));

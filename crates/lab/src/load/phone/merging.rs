@@ -91,6 +91,8 @@ impl Reader<'_> {
                     if is_presence_first { (first, second) } else { (second, first) };
                 into.exclusions.insert(facts.exclusion(presence, update));
             }
+            // Only a phone that crosses a partition reads the labels of caps.
+            Item::Derivation { carrier: 2, row: [_, _, _], support: [_, _] } => {}
             Item::Shadow { loser, winner } => {
                 into.shadows.push((facts.dot(loser), facts.dot(winner)));
             }
