@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_lattice::{DotSet, Level};
+use driftwood_lattice::{Dot, DotSet, Level};
 
 use crate::{
     App, Definition, Key, Overlay, Relation, RelationId, Row, Rows, Shown, Step, ViewState,
@@ -124,9 +124,16 @@ impl Holder {
     }
 
     /// The overlay that keeps what was `shown`, for a state whose source lacks some of the edits
-    /// behind that. Both must be of the edition that `source` has.
-    pub fn reconcile(&self, relation: RelationId, source: &App, shown: Shown) -> Overlay {
-        self.held[&relation].reconcile(shown, source, relation, &self.tallies)
+    /// behind that. Both must be of the edition that `source` has. `awaited` has a presence dot for
+    /// each update that the source has without its row.
+    pub fn reconcile(
+        &self,
+        relation: RelationId,
+        source: &App,
+        shown: Shown,
+        awaited: &[Dot],
+    ) -> Overlay {
+        self.held[&relation].reconcile(shown.sparing(awaited), source, relation, &self.tallies)
     }
 
     /// Reads `relation` through `overlay` from now on. Take it off again before the next merge.

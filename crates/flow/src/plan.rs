@@ -105,7 +105,7 @@ impl Plan {
     }
 
     /// The variables that it scans or looks up.
-    pub(crate) fn variables(&self) -> BTreeSet<RelationId> {
+    pub fn variables(&self) -> BTreeSet<RelationId> {
         let own = match self {
             Self::Scan(variable) | Self::Lookup { tally: variable, .. } => Some(*variable),
             _ => None,

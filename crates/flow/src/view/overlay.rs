@@ -54,6 +54,8 @@ pub struct Shown {
     /// The rows that did. The source's later versions replace these.
     followed: Versions,
     limit_labels: Vec<Derivation>,
+    /// How many updates of each row the source has without the row itself.
+    awaited: BTreeMap<Dot, usize>,
     tallies: Tallies,
 }
 
@@ -176,7 +178,20 @@ impl Shown {
         }
         let limit_labels = [state, &overlay.kept].into_iter().flat_map(|it| keys.limit_labels(it));
         let removals = keys.removals(state).joined(&overlay.removals);
-        Self { removals, own, followed, limit_labels: limit_labels.cloned().collect(), tallies }
+        Self {
+            removals,
+            own,
+            followed,
+            limit_labels: limit_labels.cloned().collect(),
+            awaited: BTreeMap::new(),
+            tallies,
+        }
+    }
+
+    /// Notes a presence dot for each update that the source has without its row.
+    pub(crate) fn sparing(mut self, awaited: &[Dot]) -> Self {
+        awaited.iter().for_each(|&presence| *self.awaited.entry(presence).or_default() += 1);
+        self
     }
 
     /// The overlay for the source's new `state`, whose bounds have been raised in `tallies`.
@@ -210,7 +225,15 @@ impl Shown {
             let carrier = key.0;
             let theirs = theirs.remove(&key).unwrap_or_default();
             if theirs.is_empty() {
-                own.iter_mut().for_each(|mine| rewrites.follow(carrier, mine));
+                for mine in &mut own {
+                    rewrites.follow(carrier, mine);
+                    // Such an update kills the cell before it, but the source cannot derive the new row.
+                    let updates = mine.support.iter().filter_map(|dot| self.awaited.get(&dot));
+                    let (dead, alive) = rewrites.split(mine);
+                    if dead.len() <= updates.sum() {
+                        mine.support = alive.into_iter().collect();
+                    }
+                }
             }
             let (own_stands, theirs_stand) =
                 (own.iter().any(stands), theirs.iter().copied().any(stands));

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use driftwood::Value;
-use driftwood_client::api::Operation;
+use driftwood_client::api::{Durability, Operation};
 use serde_json::json;
 
 use crate::{phone::Phone, scene::*};
@@ -194,4 +194,19 @@ fn a_phone_counts_up_to_the_newer_cap_whichever_side_it_visits_first() {
         phone.add(3, 1);
         assert_eq!(phone.ads(), [1]);
     }
+}
+
+#[test]
+fn a_row_stays_at_an_edge_that_has_an_update_of_it_but_not_its_insert() {
+    let mut scene = Scene::new(4);
+    scene.split("AB|CD");
+    scene.write_safely(A, [insert_campaign(9), update_campaign(9, json!({ "contract": 1 }))]);
+    let mut phone = scene.phone();
+    roam(&mut phone, &[A], &[1, 2, 3, 4, 9]);
+    let update = update_campaign(9, json!({ "payload": "bmV3" }));
+    let stamp = scene.client(A).prepare(vec![update]).unwrap();
+    scene.client(C).commit(stamp, Durability::Saved).unwrap();
+    scene.write_safely(C, [delete_campaign(4)]);
+    roam(&mut phone, &[C, D, A, C], &[1, 2, 3, 9]);
+    heal_and_check(&mut scene, &mut phone, &[1, 2, 3, 9]);
 }

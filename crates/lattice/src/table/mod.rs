@@ -180,7 +180,8 @@ impl<R: Record> Table<R> {
         self.live.get(&presence).expect("only live incarnations are indexed")
     }
 
-    fn waiting_cells(&self) -> impl Iterator<Item = (Dot, &Cell<R::Value>)> {
+    /// The same updates as [`Self::waiting`], each with the presence dot that it waits for.
+    pub fn waiting_cells(&self) -> impl Iterator<Item = (Dot, &Cell<R::Value>)> {
         self.waiting.iter().flat_map(|(presence, cells)| cells.iter().map(|cell| (*presence, cell)))
     }
 

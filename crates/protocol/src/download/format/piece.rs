@@ -43,6 +43,8 @@ pub struct Header {
     pub(in crate::download) resume: Option<Resume>,
     /// How many of the wanted names are answered.
     pub(in crate::download) answers: usize,
+    /// For each update that the edge has without its row, that row's presence dot.
+    pub(in crate::download) awaited: Vec<Dot>,
 }
 
 /// The edits that the edge had seen.
@@ -58,11 +60,23 @@ pub enum Seen {
 impl Header {
     /// The header of a piece that is no step of a round.
     pub(in crate::download) fn bare(relation: RelationId, seen: Seen) -> Self {
-        Self { relation, seen, position: None, bounds: None, resume: None, answers: 0 }
+        Self {
+            relation,
+            seen,
+            position: None,
+            bounds: None,
+            resume: None,
+            answers: 0,
+            awaited: Vec::new(),
+        }
     }
 }
 
 impl<'a> Piece<'a> {
+    pub(in crate::download) fn awaited(&self) -> &[Dot] {
+        &self.header.awaited
+    }
+
     /// Reads the header of the answer to `request`. [`Self::visit`] reads and checks the rest.
     pub fn decode(request: &Request, bytes: &'a [u8]) -> Result<Self, DownloadError> {
         let mut bytes = Reader(bytes);

@@ -7,7 +7,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use driftwood_lattice::{DotSet, Lattice};
+use driftwood_flow::{Definition, RelationId, Replica};
+use driftwood_lattice::{Dot, DotSet, Lattice};
 
 use super::{
     feed::{Feed, Names},
@@ -25,9 +26,12 @@ use crate::download::{
 
 /// A round goes through the buckets twice: for the large values, then for the records that name them.
 const STEPS: u16 = 2 * BUCKETS;
+/// Keeps a header within about 16 KB. As a rule no update waits.
+const AWAITED_MAX: usize = 1024;
 
-/// The piece that answers `request`. The feed shows exactly the edits of `seen`.
-pub(super) fn answer(feed: &Feed, run: u64, seen: &DotSet, request: &Request) -> Vec<Bytes> {
+/// The piece that answers `request`. The feed shows exactly the edits that `replica` has.
+pub(super) fn answer(feed: &Feed, run: u64, replica: &Replica, request: &Request) -> Vec<Bytes> {
+    let seen = replica.catalog().seen();
     let budget_bytes = request.piece_bytes.min(Request::PIECE_BYTES_MAX) as usize;
     let Some(needs) = Needs::new(feed, run, seen, request) else {
         let header = Header::bare(request.relation, Seen::Unplaced);
@@ -55,8 +59,16 @@ pub(super) fn answer(feed: &Feed, run: u64, seen: &DotSet, request: &Request) ->
         bounds: Some(feed.bounds_digest.to_le_bytes()),
         resume,
         answers,
+        awaited: if resume.is_none() { awaited(replica, request.relation) } else { Vec::new() },
     };
     writer.finish(&header, &feed.codebook)
+}
+
+/// The rows under `view` that updates wait for. A held table keeps such a row without being told.
+fn awaited(replica: &Replica, view: RelationId) -> Vec<Dot> {
+    let Definition::View(plan) = &replica.app()[view].definition else { return Vec::new() };
+    let tables = plan.variables().into_iter().map(|id| replica.catalog().table(id));
+    tables.flat_map(|table| table.waiting_cells()).map(|it| it.0).take(AWAITED_MAX).collect()
 }
 
 /// How to tell `seen` to a device that has `known`.

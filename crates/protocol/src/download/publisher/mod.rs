@@ -167,7 +167,7 @@ impl Publisher {
             self.step();
         }
         self.publish(request.relation);
-        answer::answer(&self.feeds[&request.relation], self.run, self.catalog().seen(), request)
+        answer::answer(&self.feeds[&request.relation], self.run, &self.replica, request)
     }
 
     fn publish(&mut self, relation: RelationId) {

@@ -257,7 +257,7 @@ impl Subscription {
             false => self.merge_pieces(disk, holder, last, bytes, false)?,
         };
         if let Some(shown) = shown {
-            let overlay = holder.reconcile(relation, &self.source, shown);
+            let overlay = holder.reconcile(relation, &self.source, shown, last.awaited());
             self.ahead = shown_frontier.joined(frontier);
             ahead::save(disk, relation, &self.ahead, &overlay);
             holder.set_overlay(relation, Some(overlay));
