@@ -37,7 +37,7 @@ cut, before any fold, where the planner nearly always knows a key. Where it does
 Three more were weighed on paper.
 
 - *Guess the merged row,* column by column. It needs to know which dot is behind which column, which a download does not say. With a computed column it could also
-  show a value that no replica ever had. The overlay only ever shows a row that some edge derived.
+  show a value that no replica ever had. The overlay shows only rows that some edge derived, but for [their caps](#when-counts-rise-after-the-choice).
 - *Ask the edge about the few keys in question,* to save the whole download. An edge has no index from keys to derivations, so each such request would scan the view.
 - *Let phones carry the edits across, encrypted.* That is exact. But a phone would need every edit that some edge may lack, so one dead edge would double every download.
 
@@ -48,6 +48,29 @@ So it tries each version against the view's conditions, each with its own side's
 
 The first 20,000 histories found one bug, in two of them. A dead row of the edge's may replace one that the phone shows, and it also replaced one that a cap kept out of the list.
 They also showed that the check was too strict in one case: it took a row that an edge lacked for removed, when that edge was only behind.
+
+## When counts rise after the choice
+
+That rule was not enough, as an independent check showed. A raises a cap from 10 to 30, and C inserts the contract again. A phone goes from C to A. Both sides list the ad, so it keeps its own version, with the cap of 10.
+Ten impressions later it drops an ad that every edge lists. Our random histories missed this, because their phone never counts.
+
+Always taking the higher cap is no cure. To the phone, that history looks just like one in which its own side lowered the cap from 30 to 10. Nor is switching versions once the lower cap is reached, for the same reason.
+We built neither. The phone needs to know which cap is the newer, so a view's state now labels the updates of each column that a count is compared with (`flow/src/view/limits.rs`), and the phone puts the newer cap in the version that it keeps.
+If no update explains the difference, one side inserted the row again, and the number of dead dots shows which.
+
+| Attempt | Histories | Lost | Lingered | Came back |
+|---|---|---|---|---|
+| Always take the newer cap | 1,000 | 0 | 3 | 8 |
+| But never let that bring a dead row into the view | 4,000 | 0 | 13 | 0 |
+| And drop it if the edge does not list its own version | 6,000 | 1 | 0 | 0 |
+| **And keep our cap when the edge's row stands, but its cap loses** | 12,000 | 0 | 0 | 0 |
+
+Two dead versions may mean that the row is gone altogether. The old rule had been hiding such rows by luck.
+
+## When an update outruns its insert
+
+A stamp can bring an edge an update of a row that it lacks. The edge then publishes the death of the old cell, and has no row to put in its place. So a phone that had the row dropped it for a sync or two. An audit found that.
+An edge cannot hold such a death back, because a table does not record which edit killed a dot. Instead the last piece of a download names the rows that updates wait for, as a rule none, and the phone forgives such a row one death for each.
 
 ## When both sides wrote one cell
 
@@ -89,5 +112,12 @@ the phone's last side lists. A phone that holds the tables has none of the first
   In histories that allow such writes, on three contracts and seven campaigns, no row was lost, 279 lingered and 91 came back, in 18,108 syncs. The same goes for a condition that reads two columns.
 - **Neither side's edits remove the row, but both together do.** One lowers a cap, say, and the other counts up to it. Nobody has computed that.
 - **The two sides run SQL files in which the view differs.** Their rows cannot be compared. The phone keeps its list, and is told that it is not current.
+- **One side counted up to the cap and also took the row out of the view, and the other side's write undoes only the second.** An edge sends no count for a row that it does not derive. The phone could ask for it, and does not yet.
 
-One case errs the other way. A row that only the phone's side has added leaves, if the other side has rewritten something that it rests on, such as its contract. It returns when the sides meet.
+Two cases err the other way, and also end when the sides meet.
+
+- **A row that only the phone's side has added** rests on something that the other side has rewritten, such as its contract. If some row that both sides list rests on that contract too, and shows nothing new, the phone learns
+  from it which dots replaced which, and keeps its row. Otherwise the row leaves. In 6,000 histories that cut such early drops only from 1,862 to 1,755, since most random rewrites change a value.
+- **A row that the phone does not show** is not added from an edge whose version it knows to be dead, though the merge may list it.
+
+With inserts of one key on three sides at once, one row that all three lists had left the phone, in 108,238 syncs (seed 5357 of that test, before the labels of caps). Keeping the versions that were passed over did not help.

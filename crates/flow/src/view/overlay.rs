@@ -228,9 +228,10 @@ impl Shown {
                 for mine in &mut own {
                     rewrites.follow(carrier, mine);
                     // Such an update kills the cell before it, but the source cannot derive the new row.
-                    let updates = mine.support.iter().filter_map(|dot| self.awaited.get(&dot));
+                    let updates: usize =
+                        mine.support.iter().filter_map(|dot| self.awaited.get(&dot)).sum();
                     let (dead, alive) = rewrites.split(mine);
-                    if dead.len() <= updates.sum() {
+                    if dead.len() <= updates {
                         mine.support = alive.into_iter().collect();
                     }
                 }

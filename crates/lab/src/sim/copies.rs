@@ -260,7 +260,8 @@ impl World {
             // An edge answers for a stamp. It may hold a clone's update under it, which became safe
             // before this one was written. That one's past counts only while some disk still has it.
             for rival in self.record.claims.iter().filter(|other| other.name == claim.name) {
-                if self.edge_disks().any(|(_, disk)| disk.holds_itself(rival)) {
+                let has_it = |disk: &Contents| disk.holds(rival) && disk.holds_itself(rival);
+                if !rival.copies.has_left_the_edges && self.edge_disks().any(|it| has_it(it.1)) {
                     holders.extend(&rival.copies.lost_at);
                     due = due.min(rival.copies.due_for_safe());
                 }

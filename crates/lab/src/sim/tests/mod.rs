@@ -139,7 +139,8 @@ fn new_files_among_every_fault_break_no_promise() {
 
 #[test]
 fn a_restored_cluster_counts_what_phones_still_hold_once() {
-    let histories = (0..40).into_par_iter().map(|seed| play(seed, Mix::with_a_restore(seed)));
+    let seeds = (0..40).into_par_iter().chain([1_006_332]);
+    let histories = seeds.map(|seed| play(seed, Mix::with_a_restore(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
     assert!(summary.paths.contains_key("gaps_filled"));

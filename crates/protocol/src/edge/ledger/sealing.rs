@@ -332,7 +332,8 @@ impl Book {
     /// So what it keeps is *provisional* until both mates have it too.
     fn sealed(&mut self, seal: Arc<Seal>, pile: &Pile, cells: &mut Cells, io: &mut Io) -> Self {
         let mut book = Self::new(self.id, self.mates.clone(), io);
-        if self.may_fold() {
+        let is_alive = self.may_fold();
+        if is_alive {
             book.is_provisional = true;
             // Devices are told by the seal alone what is in doubt. Which cells the folded updates
             // were for is no longer known, so the record must allow for any above the summary.
