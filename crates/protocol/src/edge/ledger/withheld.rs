@@ -229,7 +229,12 @@ impl Ledgers {
         };
         let mut forget = |id, after| {
             disk.delete(&key_in(Space::Withheld, id));
-            load(id, after, None, disk)
+            // A batch that waited behind a lone one may have been folded and erased meanwhile. Its
+            // cells then stay withheld until no part is left.
+            match self.pile.get(id) {
+                Some(_) => load(id, after, None, disk),
+                None => Some(Arc::default()),
+            }
         };
         while self.former.release_shown((ledger, writer), &self.pile, &mut forget).is_some() {
             self.has_released = true;
@@ -278,7 +283,11 @@ impl Ledgers {
         disk.scan(&Space::Withheld.key(&[]), &mut |key, _| ids.extend(parse_key(key)));
         self.former = Withheld::default();
         for &id in &ids {
-            if let Some(slice) = Slice::load(id, id.after, id.last, None, &mut tree.cells, disk) {
+            if self.pile.get(id).is_none() {
+                disk.delete(&key_in(Space::Withheld, id));
+            } else if let Some(slice) =
+                Slice::load(id, id.after, id.last, None, &mut tree.cells, disk)
+            {
                 self.former.add(id, Arc::new(slice));
                 self.former.show(.., |_| true, |_| {});
             }
