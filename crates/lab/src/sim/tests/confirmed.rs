@@ -177,6 +177,29 @@ fn an_edge_that_fetches_a_delete_first_fetches_the_insert_that_it_removes() -> R
 }
 
 #[test]
+fn an_edge_that_fetches_a_delete_first_fetches_the_removals_that_it_does_not_repeat() -> Result<()>
+{
+    let mut world = settled(3)?;
+    world.edit_contract(A, insert(1))?;
+    // B misses more inserts than a delete repeats removals, so the delete does not name B's row.
+    world.network.cut(&[(C, B)]);
+    world.hold((A, B));
+    let write = |edit| Request::Write(operator(), vec![Write::Table(edit)], Durability::Saved);
+    for _ in 0..20 {
+        world.call_and_wait(A, write(insert(0)))?.context("no answer")??;
+    }
+    world.run_for(50)?;
+    world.stop_holding((A, B));
+    assert_eq!(world.contract_at(B), Some(true.into()));
+    world.call_and_wait(A, write(delete()))?.context("no answer")??;
+    world.run_for(200)?;
+    assert_eq!(world.contract_at(B), None);
+    // A digest would have brought the inserts too, only later.
+    assert!(world.status(B).events.contains_key("edits_asked_for_in_order"));
+    Ok(())
+}
+
+#[test]
 fn an_add_is_not_lost_with_an_earlier_one_of_its_edge() -> Result<()> {
     let mut world = settled(6)?;
     let [d, e, f] = [3, 4, 5].map(EdgeId);

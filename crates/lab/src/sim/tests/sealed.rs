@@ -228,6 +228,35 @@ fn a_live_ledger_keeps_what_it_folds_while_its_seal_is_on_the_way() -> Result<()
 }
 
 #[test]
+fn keepers_that_all_await_their_mates_keep_what_they_folded_before_the_seal_came() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[1])?;
+    // Only an administrator holds the seal, whose summary lacks the next update.
+    let routes = world.isolate(C);
+    let seal = world.ask(C, Request::Seal { ledger: LEDGER, anyway: true })??;
+    let Response::Amended(testimony) = seal else { bail!("{seal:?}") };
+    world.wipe(C);
+    world.network.mend(&routes);
+    world.run_for(8000)?;
+    world.upload(A, 0, &[1, 10])?;
+    world.run_for(8000)?;
+    // After a power cut, each keeper hears of the seal before it hears from a mate.
+    let routes = [A, B, C].map(|edge| world.isolate(edge)).concat();
+    world.inject(Fault::TotalPowerCut, A, 0, 400)?;
+    world.run_for(2000)?;
+    for edge in [A, B, C] {
+        let book = &world.status(edge).ledgers[0];
+        assert_eq!((book.unfolded_batches, book.awaited.len()), (0, 2));
+        world.ask(edge, Request::Amend(testimony.charter.clone().into()))??;
+    }
+    world.network.mend(&routes);
+    world.succeed(LEDGER, testimony.charter)?;
+    // The published 11 would hide the loss, but for a later update.
+    world.upload(D, 1, &[100])?;
+    world.assert_count(111)
+}
+
+#[test]
 fn an_old_disk_gives_way_to_mates_that_have_gone_on_from_the_summary() -> Result<()> {
     let mut world = settled(6)?;
     world.upload(A, 0, &[100])?;
