@@ -97,3 +97,16 @@ Three short tests came of it: `rights.rs` and `combined.rs`, among the command's
 not yet heard of a seal, and expected that to count. It expected a stamp from a lost version to commit before that file was applied again, and a backup while seats moved.
 
 **What it did not see.** Its reboots erase the witness, but keep unsynced writes. It has no full disk, and no skewed clock. The machine was far too busy to judge the five seconds.
+
+## An independent check of lost disks and partitions
+
+After the fixes of [catching up](catching-up.md), [resets](resets.md) and [crossing a partition](crossing-a-partition.md), someone who had written none of them listed the promises, and checked them from outside, on 1 to 12 edges.
+Its scripts are not in the repository. The first run had 129 stories and 53 random runs, with 321,000 writes, 104,000 syncs and 341 lost disks. Nothing counted twice, and no wiped edge answered early. It found these.
+
+- A safe delete had no effect at an edge that lacked the safe insert before it. Fixed.
+- A phone was stuck for good after its ledger lost folds that it had not published. Fixed.
+- A phone that crossed a partition kept a stale cap. Partly fixed.
+
+Its author had loosened three checks after they failed. A second person found that, and a third made them strict again. That run, of `80ffa2a`, had 73,000 writes, 24,000 syncs and 95 lost disks, and caught all 24 doctored records.
+All 11 random runs passed, and **14 of 135 stories failed**. In every one a phone that holds a view crosses a partition: see [what is open](crossing-a-partition.md#open).
+The check excuses 16% of safe writes over HTTP, because from outside it cannot tell which two disks held one. Its disks were in memory, so it lost no unsynced write.

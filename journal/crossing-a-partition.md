@@ -112,12 +112,28 @@ the phone's last side lists. A phone that holds the tables has none of the first
   In histories that allow such writes, on three contracts and seven campaigns, no row was lost, 279 lingered and 91 came back, in 18,108 syncs. The same goes for a condition that reads two columns.
 - **Neither side's edits remove the row, but both together do.** One lowers a cap, say, and the other counts up to it. Nobody has computed that.
 - **The two sides run SQL files in which the view differs.** Their rows cannot be compared. The phone keeps its list, and is told that it is not current.
-- **One side counted up to the cap and also took the row out of the view, and the other side's write undoes only the second.** An edge sends no count for a row that it does not derive. The phone could ask for it, and does not yet.
 
-Two cases err the other way, and also end when the sides meet.
+One case errs the other way. A row that only the phone's side has added leaves, if the other side has rewritten something that it rests on, such as its contract. But if some row that both sides list rests on that contract too,
+and shows nothing new, the phone learns from it which dots replaced which, and keeps its row. In 6,000 histories that cut such early drops only from 1,862 to 1,755, since most random rewrites change a value.
 
-- **A row that only the phone's side has added** rests on something that the other side has rewritten, such as its contract. If some row that both sides list rests on that contract too, and shows nothing new, the phone learns
-  from it which dots replaced which, and keeps its row. Otherwise the row leaves. In 6,000 histories that cut such early drops only from 1,862 to 1,755, since most random rewrites change a value.
-- **A row that the phone does not show** is not added from an edge whose version it knows to be dead, though the merge may list it.
+## Open
 
-With inserts of one key on three sides at once, one row that all three lists had left the phone, in 108,238 syncs (seed 5357 of that test, before the labels of caps). Keeping the versions that were passed over did not help.
+An independent check of `80ffa2a` found these wrong answers on real edges, split `AB|CD`. In each the phone holds the view, and is told that it is current. Each ends when the sides meet.
+
+| History | What the phone does |
+|---|---|
+| C counts up to the cap and deletes the contract. A inserts the contract again. Sync at A, then C | Keeps the ad. An edge sends no count for a row that it does not derive |
+| A rewrites the contract. C reaches the cap, or deletes the campaign. Sync at A, then C. C raises the cap, or inserts the campaign again | Lacks the ad. It takes no new row that it knows to rest on a dead dot |
+| C inserts the contract again. Sync at C. Both sides insert the same new campaign on it. Sync at A | Lacks the ad, for the same reason |
+| A raises the cap, and C inserts the contract again. The phone counts up to the old cap, and syncs at A, C and A | Drops the ad at C, and does not regain it at A |
+| A sets the cap to 0, which wins. C sets it to 30, and inserts the contract again. Sync at C, then A | Keeps the ad |
+| A inserts the contract as inactive. C moves the campaign away, and after a sync moves it back. Sync at C | Lists the ad until it next syncs at A |
+| Three sides. One moves the campaign, and another raises its cap and counts past the old one | Drops the ad, if it holds the counts too |
+
+Our own histories, with inserts of one key on three sides at once, lost one row in 108,238 syncs (seed 5357, before caps had labels).
+
+Each fix so far has added a rule to the overlay, and each check has then found a history that the rules miss. They have one cause: the phone guesses which dot stands for which row and column, and forgets a version once it has passed it over.
+So the next attempt should not be another rule. Two designs would remove the guessing, and neither has been built.
+
+- **While edges are diverged from it, send the phone the join's inputs for the rows in question,** projected to the columns that the view reads, and merge them as held tables are merged. That shows it contracts, which its role may not read.
+- **Let the phone carry the edits that the edge lacks, encrypted,** and have the edge derive the merge. We rejected that above for its cost while an edge is dead. But it is exact, needs no overlay, and could be limited to the most recent edits.

@@ -18,7 +18,7 @@ use crate::shell::{self, cargo};
 const SWITCH: &str = "DRIFTWOOD_MUTANT";
 const TEST: &str = "test --no-fail-fast --package driftwood-lab --package driftwood-edge \
                     --package driftwood-protocol --package driftwood-store --package driftwood-flow \
-                    --lib --test lab --test edge --test device --test download --test sql \
+                    --lib --test lab --test edge --test device --test download --test flow --test sql \
                     --test store --test stories --package driftwood-cli --test cli";
 
 #[derive(Deserialize)]

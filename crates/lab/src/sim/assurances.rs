@@ -169,7 +169,7 @@ impl World {
 
     /// An edge that has just caught up must have all that some other edge had when it began, all
     /// that each reachable mate had, and all that some edge of the reachable rest had.
-    pub fn check_caught_up(&mut self, edge: EdgeId, debt: &Debt) -> Result<()> {
+    pub fn check_caught_up(&mut self, edge: EdgeId, debt: &Debt, is_first: bool) -> Result<()> {
         if self.layout.is_alone(edge) {
             return Ok(());
         }
@@ -183,7 +183,14 @@ impl World {
         }
         let mine = &self.edges[usize::from(edge.0)].reading;
         let covers = |other: &EdgeId| mine.covers(&debt.readings[usize::from(other.0)]);
-        let is_reachable = |&other: &EdgeId| self.is_untroubled((edge, other), debt.since);
+        // An edge with a full disk answers no question. The first edge in a seat has lost nothing,
+        // and waits for no edge that is silent.
+        let is_silent = |other: EdgeId| {
+            let process = &self.edges[usize::from(other.0)].process;
+            is_first && process.as_ref().is_some_and(|it| it.is_frozen)
+        };
+        let is_reachable =
+            |&other: &EdgeId| self.is_untroubled((edge, other), debt.since) && !is_silent(other);
         let shares_ledger =
             |a, b| self.layout.ledgers_of(a).any(|l| self.layout.keepers(l).contains(&b));
         let others = self.layout.edges().filter(|&other| other != edge);

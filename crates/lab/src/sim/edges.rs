@@ -77,7 +77,7 @@ pub(super) struct Process {
     /// While it catches up.
     debt: Option<Debt>,
     /// It opened on a full disk, whose transaction stays open until there is room.
-    is_frozen: bool,
+    pub is_frozen: bool,
     /// While it is frozen: a mate that has had more than it, and since when.
     pub outrun: Option<(EdgeId, Millis)>,
 }
@@ -349,9 +349,11 @@ impl World {
             node.was_whole |= !is_waiting && status.ledgers.iter().all(|l| !l.destroyed);
         }
         let caught_up = node.process.as_mut().filter(|process| !process.edge.is_catching_up());
+        let is_first = !node.has_served && node.losses == 0;
         node.has_served |= caught_up.is_some();
         let Some(debt) = caught_up.and_then(|process| process.debt.take()) else { return Ok(()) };
-        self.check_caught_up(id, &debt).with_context(|| format!("edge {id} says it has caught up"))
+        self.check_caught_up(id, &debt, is_first)
+            .with_context(|| format!("edge {id} says it has caught up"))
     }
 }
 
