@@ -182,6 +182,12 @@ impl Book {
         }
     }
 
+    /// The folded batches that are still on disk, if some mate may lack them.
+    pub fn folded_at_two(&self, disk: &mut dyn Storage) -> Vec<Batch> {
+        let ids = self.unsaved.batches.iter().filter(|_| !self.behind.is_empty());
+        ids.filter_map(|&id| Pile::load(id, disk)).collect()
+    }
+
     /// Takes the book off the disk, with the batches that have gone into it.
     pub fn erase(self, disk: &mut dyn Storage) {
         disk.delete_prefix(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));

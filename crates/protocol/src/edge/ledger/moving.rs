@@ -35,7 +35,15 @@ impl Ledgers {
         let given_up = self.books.extract_if(.., |ledger, _| !kept.contains(ledger));
         for (ledger, book) in Vec::from_iter(given_up) {
             io.note("ledgers_given_up");
+            // A keeper that was given up for dead may have folded under a pact, and its partner may
+            // have lost its disk since. Totals cannot be handed over, but batches can be carried.
+            let batches = book.folded_at_two(io.disk);
             book.erase(io.disk);
+            for batch in batches {
+                if !self.holds(batch.id) {
+                    self.pile.insert(&batch, None, None, io.disk);
+                }
+            }
             self.withhold_former(ledger, tree, io.disk);
         }
         for ledger in kept {
