@@ -75,6 +75,44 @@ fn after_a_restore_a_phone_is_not_safe_until_a_keeper_has_filled_its_gap() -> Re
     Ok(())
 }
 
+#[test]
+fn a_ledger_that_is_lost_with_its_summaries_is_found_out_by_its_published_totals() -> Result<()> {
+    let mut world = settled(6)?;
+    world.count_exactly_at(&[A])?;
+    let routes = [A, B, C].map(|edge| world.isolate(edge)).concat();
+    // Each outsider gets the totals back from its mates, but only a keeper sends a summary.
+    for edge in (3..6).map(EdgeId) {
+        world.wipe(edge);
+        world.run_for(8000)?;
+    }
+    [A, B, C].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.run_for(15_000)?;
+    for edge in [A, B, C] {
+        let ledger = world.status(edge).ledgers.remove(0);
+        assert_eq!((ledger.destroyed, ledger.uncounted), (true, 1), "edge {edge}");
+    }
+    world.hand_over_a_probe(0, A)?;
+    world.run_for(3000)?;
+    assert_eq!(world.told()[1..], [Told::Nothing]);
+    Ok(())
+}
+
+#[test]
+fn after_a_restore_no_count_is_masked_by_what_a_later_snapshot_had_heard() -> Result<()> {
+    let mut world = settled(6)?;
+    world.count_exactly_at(&[A])?;
+    let earlier = world.node(A).disk.backup();
+    world.count_exactly_at(&[A])?;
+    // The other ledger's snapshot has heard of a count that this ledger's own lacks.
+    let mut snapshots = [earlier, world.node(EdgeId(3)).disk.backup()];
+    world.layout.edges().for_each(|edge| world.kill(edge));
+    for edge in world.layout.edges() {
+        world.restore_edge(edge, &mut snapshots)?;
+    }
+    world.count_exactly_at(&[A])
+}
+
 /// Seed 2562 of `--upgrades`.
 #[test]
 fn a_write_is_not_safe_on_a_mate_that_lacks_the_one_before_it() -> Result<()> {
