@@ -65,7 +65,7 @@ If no update explains the difference, one side inserted the row again, and the n
 | And drop it if the edge does not list its own version | 6,000 | 1 | 0 | 0 |
 | **And keep our cap when the edge's row stands, but its cap loses** | 12,000 | 0 | 0 | 0 |
 
-Two dead versions may mean that the row is gone altogether. The old rule had been hiding such rows by luck.
+Two dead versions may mean that the row is gone altogether. The old rule had been hiding such rows by luck. The next independent check found the mirror of the last case, where our row stands and our cap loses. That is fixed too.
 
 ## When an update outruns its insert
 
@@ -126,7 +126,6 @@ An independent check of `80ffa2a` found these wrong answers on real edges, split
 | A rewrites the contract. C reaches the cap, or deletes the campaign. Sync at A, then C. C raises the cap, or inserts the campaign again | Lacks the ad. It takes no new row that it knows to rest on a dead dot |
 | C inserts the contract again. Sync at C. Both sides insert the same new campaign on it. Sync at A | Lacks the ad, for the same reason |
 | A raises the cap, and C inserts the contract again. The phone counts up to the old cap, and syncs at A, C and A | Drops the ad at C, and does not regain it at A |
-| A sets the cap to 0, which wins. C sets it to 30, and inserts the contract again. Sync at C, then A | Keeps the ad |
 | A inserts the contract as inactive. C moves the campaign away, and after a sync moves it back. Sync at C | Lists the ad until it next syncs at A |
 | Three sides. One moves the campaign, and another raises its cap and counts past the old one | Drops the ad, if it holds the counts too |
 

@@ -241,8 +241,7 @@ impl Shown {
             let mut merge_limits = |mine: &Derivation, other: &Derivation| {
                 let merge = |both| keys.limits.merge(carrier, both, &labels, removals.dead());
                 match (own_stands, theirs_stand) {
-                    (true, false) => None,
-                    (true, true) => merge([mine, other]),
+                    (true, _) => merge([mine, other]),
                     (false, true) => merge([other, mine]),
                     // The row may be gone altogether. So it is listed only if both sides list it.
                     (false, false) => merge([mine, other]).filter(|merged| {

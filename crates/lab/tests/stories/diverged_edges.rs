@@ -210,3 +210,16 @@ fn a_row_stays_at_an_edge_that_has_an_update_of_it_but_not_its_insert() {
     roam(&mut phone, &[C, D, A, C], &[1, 2, 3, 9]);
     heal_and_check(&mut scene, &mut phone, &[1, 2, 3, 9]);
 }
+
+#[test]
+fn a_cap_that_wins_reaches_a_phone_from_a_side_whose_contract_is_old() {
+    let mut scene = Scene::new(4);
+    diverge(&mut scene, raise_cap());
+    // The longer history wins.
+    scene.write_safely(A, [update_campaign(3, json!({ "cap": 0 }))]);
+    scene.write_safely(C, [update_campaign(3, json!({ "cap": 30 }))]);
+    let mut phone = scene.phone();
+    roam(&mut phone, &[C], &[1, 2, 3]);
+    roam(&mut phone, &[A, C, B], &[1, 2]);
+    heal_and_check(&mut scene, &mut phone, &[1, 2]);
+}
