@@ -72,6 +72,8 @@ a witness that is present and disagrees overrules it.
   anyone. The edge lost power, and nobody founded it, so it had no vote and the cluster never grew. A real edge founds itself after a reboot, from its file. The simulated one now does too.
 - We sent the note of who is left out under the same topic as other lists of dots, and a link carries one long message of each topic at a time. In seed 1007319 of `--upgrades` the note went first in
   every round, and shut out the news of six edits that the mate needed before it could take the note. They never became safe. Each kind of list now has its own topic.
+- The simulator excused a safe edit whose second disk was lost after the word "safe", but not just before it, which no edge can tell apart. In seed 2012888 of `--changes` two mates confirmed an edit and were wiped,
+  the last 34 ms before that word. Then its edge was wiped too, and only a joining edge had it, which is in no quorum. If no keeper has the edit, a mate's disk lost with it in the last second now counts as its second disk.
 
 ## What is left
 

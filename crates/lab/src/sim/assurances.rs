@@ -18,6 +18,8 @@ use super::{
 const FRESH_MS: u64 = 5000;
 /// An edge with a full disk has heard its mates by then: two rounds of hellos, and their way.
 const NOTICE_MS: u64 = 2500;
+/// An edge may not have heard that a mate has lost its disk until then: a round of hellos, and its way.
+const UNHEARD_MS: u64 = 1000;
 
 /// What each edge showed when one of them began to catch up.
 pub(super) struct Debt {
@@ -31,7 +33,8 @@ pub(super) struct Debt {
 /// An edit that an edge has called safe.
 pub(super) struct SafeEdit {
     effect: Effect,
-    /// The other edges that showed it then, each with how many disks it had lost.
+    /// The other edges that showed it then, each with how many disks it had lost. If no keeper did,
+    /// also the mates whose disks had just been lost with it.
     holders: Vec<(usize, u32)>,
     /// The charter's, at that edge.
     revision: u64,
@@ -121,9 +124,30 @@ impl World {
             let revision = process.edge.charter().revision();
             let others = self.edges.iter().enumerate().filter(|&(other, _)| other != seat);
             let holders = others.filter(|(_, it)| self.record.shows_edit(&it.reading, effect));
-            let holders = holders.map(|(other, node)| (other, node.losses)).collect();
+            let mut holders = Vec::from_iter(holders.map(|(other, node)| (other, node.losses)));
+            // No quorum has an edge that keeps no ledger. If only those have the edit, it was called
+            // safe on the word of a disk that is gone, which is right only if that has just happened.
+            let keeps_nothing = |&(other, _): &(usize, u32)| {
+                self.layout.ledgers_of(EdgeId(other as u16)).next().is_none()
+            };
+            if holders.iter().all(keeps_nothing) {
+                holders.extend(self.mates_that_just_lost(edge, effect));
+            }
             self.node(edge).safe_edits.push(SafeEdit { effect, holders, revision });
         }
+    }
+
+    /// Each with how many disks it had lost before that one.
+    fn mates_that_just_lost(&self, edge: EdgeId, effect: Effect) -> Vec<(usize, u32)> {
+        let ledgers = self.layout.ledgers_near(edge).into_iter();
+        let mates = ledgers.flat_map(|it| self.layout.keepers(it)).filter(|&&mate| mate != edge);
+        let just_lost = |mate: &EdgeId| {
+            let node = &self.edges[usize::from(mate.0)];
+            let (at, shown) = node.last_loss.as_ref()?;
+            (self.now < at + UNHEARD_MS && self.record.shows_edit(shown, effect))
+                .then(|| (usize::from(mate.0), node.losses - 1))
+        };
+        mates.filter_map(just_lost).collect()
     }
 
     /// An edge that has just caught up must show each edit that it called safe before, wherever the

@@ -57,6 +57,8 @@ pub(super) struct EdgeNode {
     pub is_noted_alone: bool,
     /// How often its disk has been replaced.
     pub losses: u32,
+    /// When it last lost a disk, and what it showed until then.
+    pub last_loss: Option<(Millis, Reading)>,
     /// What it has called safe, on any of its disks.
     pub safe_edits: Vec<SafeEdit>,
     /// What the core that met a full disk hands on to the next.
@@ -148,7 +150,8 @@ impl World {
     pub fn swap_disk(&mut self, edge: EdgeId, disk: Disk) {
         let contents = disk.contents().clone();
         let lost = std::mem::replace(&mut self.node(edge).disk, disk);
-        self.node(edge).reading = Reading::default();
+        let shown = std::mem::take(&mut self.node(edge).reading);
+        self.node(edge).last_loss = Some((self.now, shown));
         self.node(edge).is_noted_alone = false;
         self.node(edge).version = None;
         let highest = self.edges.iter().filter_map(|node| node.version).max();

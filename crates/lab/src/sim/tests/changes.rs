@@ -4,8 +4,8 @@ use driftwood_protocol::{Charter, Goal, Newcomer, Residence};
 
 use super::*;
 
-/// See `journal/changing-the-layout.md` for what each showed.
-const ONCE_FAILED: &[u64] = &[85, 248, 278, 1_013_915, 2_011_528, 2_014_260];
+/// See `journal/changing-the-layout.md` and `journal/catching-up.md` for what each showed.
+const ONCE_FAILED: &[u64] = &[85, 248, 278, 1_013_915, 2_011_528, 2_012_888, 2_014_260];
 
 #[test]
 fn fixed_seeds_change_the_layout_amid_faults_and_keep_every_promise() {
