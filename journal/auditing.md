@@ -109,4 +109,5 @@ Its scripts are not in the repository. The first run had 129 stories and 53 rand
 
 Its author had loosened three checks after they failed. A second person found that, and a third made them strict again. That run, of `80ffa2a`, had 73,000 writes, 24,000 syncs and 95 lost disks, and caught all 24 doctored records.
 All 11 random runs passed, and **14 of 135 stories failed**. In every one a phone that holds a view crosses a partition: see [what is open](crossing-a-partition.md#open).
-The check excuses 16% of safe writes over HTTP, because from outside it cannot tell which two disks held one. Its disks were in memory, so it lost no unsynced write.
+At `320c4ae`, after the last fix, 12 failed.
+The check excuses 16 to 20% of safe writes over HTTP, because from outside it cannot tell which two disks held one. Its disks were in memory, so it lost no unsynced write.

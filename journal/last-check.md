@@ -86,3 +86,25 @@ so neither can adopt: the ledger stays short, and the retirement that was under 
 We had not confirmed that, or fixed it ([we have since](catching-up.md)). An edge that is catching up should probably never conclude that it is alone from a charter that it was told.
 
 **Not run:** most of this round's planted bugs through `cargo xtask mutants`. Nothing asserts that carriers let go of their batches while a keeper stays dead.
+
+## After the fixes of wrong answers
+
+The large simulations ran three times, each on new seeds, on 16 to 28 virtual machines. At `5dd30c2`, 12 of about 188,000 histories failed. At `80ffa2a`, 5 of 240,000 did. All those pass now: some showed bugs, and some a wrong check.
+The last run was of `320c4ae`, after the last change to the runtime.
+
+| Check | Result |
+|---|---|
+| `sim --first-seed 3000000`, 100,016 histories | None failed |
+| 20,020 each of `--double-losses`, `--seals`, `--restores`, `--upgrades`, `--absences` and `--calm` | None failed |
+| 20,020 of `--changes` | **Four failed, and are open** |
+| `storm-with-faults.toml`, seeds 13016 to 13018, each on 8 cores | All 281,834 syncs finished, and nothing was wrong, lost or doubled. Agreed in 2.6, 6.1 and 10.8 s |
+| The same at `80ffa2a`, seeds 12016 to 12018 | Nothing wrong either. Agreed in 2.1, 2.6 and 53.6 s. In the slow one the load tool ran over a minute behind |
+| 143 planted bugs | All caught, once [six survivors](mutants.md#a-second-guard-hides-the-first) were dealt with. Twenty ran at `320c4ae`, and the rest at `8f9f82b` |
+| [The independent check](auditing.md#an-independent-check-of-lost-disks-and-partitions) | All 11 random runs passed. **12 of 135 stories failed**, all of them [a phone that crosses a partition](crossing-a-partition.md#open) |
+
+**The open ones** replay with `driftwood-lab sim --changes --seeds 1 --trace --first-seed N`. We do not know yet whether the system or the check is wrong.
+
+- 3002382, 3003427 and 3017463: an add is called safe that only one edge has had. Each fails within half a second of a layout that shrinks the cluster to one or two edges.
+- 3014679: an edit that nobody was told of is lost, though the simulator does not see every copy destroyed.
+
+Each run of `--changes` has found new failures, at about one in 5,000 histories. Expect more there.

@@ -1,7 +1,7 @@
 # Planted bugs: can the checks fail?
 
 `cargo xtask mutants [NAME..]` plants the bugs of `xtask/mutants.toml` in a scratch copy, one at a time, and
-prints the tests that fail. All 40 are caught now. Seven needed a new check. All figures are ours.
+prints the tests that fail. The first 40 are listed here, and seven of them needed a new check. There are now 143. All figures are ours.
 
 ## How
 
@@ -74,3 +74,8 @@ hide it: safe takes two copies, and it cuts the power of one edge. Those bugs ne
 
 **Folding while in doubt loses nothing** that we could find. It starves the keeper instead: each fold outdates the
 answer that it awaits, so it never recovers under steady writes.
+
+## A second guard hides the first
+
+When all 142 bugs of that time were run, six survived. In four, a later fix had added a second guard that covered for the planted bug in every history that we had. One had been caught only by two seeds, whose histories had shifted.
+And one was caught by a test that `cargo xtask mutants` did not run. Four now have a scripted history of their own. `write-safe-at-one-copy` now removes both of its guards.
