@@ -77,5 +77,5 @@ answer that it awaits, so it never recovers under steady writes.
 
 ## A second guard hides the first
 
-When all 142 bugs of that time were run, six survived. In four, a later fix had added a second guard that covered for the planted bug in every history that we had. One had been caught only by two seeds, whose histories had shifted.
+When all 142 bugs of that time were run, six survived. In three, a later fix had added a second guard that covered for the planted bug in every history that we had. One had been caught only by two seeds, whose histories had shifted. No history reached another.
 And one was caught by a test that `cargo xtask mutants` did not run. Four now have a scripted history of their own. `write-safe-at-one-copy` now removes both of its guards.
