@@ -174,3 +174,9 @@ That is [now fixed](crossing-a-partition.md#when-an-update-outruns-its-insert).
 
 Seeds 2036928 and 2091045 failed because a founding edge did not wait for a mate whose disk was full. Such a mate used to be killed, and now stays up but answers nothing, so the check took it for reachable.
 Someone else agreed that the check was wrong, and narrowed our replacement: the seat must never have lost a disk, and the mate must really be silent.
+
+A last review left two things **open**.
+
+- `320c4ae` excuses an edit whose confirming disk was lost in the second before it was called safe. No edge can know of such a loss at once, but the excuse is too wide: it holds even if the edge had already heard the mate's new session.
+  And in that history (`--changes` seed 2012888) a joining edge still had the edit, so waiting for every edge would have kept the promise.
+- `write-safe-at-one-copy` now removes both guards, so no check notices if `Edits::is_safe` alone is removed there. Either that guard is redundant, or it needs a test.

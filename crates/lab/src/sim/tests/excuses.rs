@@ -82,12 +82,7 @@ fn an_edge_that_drops_the_last_copy_itself_is_not_excused_by_any_number_of_lost_
 /// Seeds 364 and 433: after a restart, a keeper took the other of two batches with one stamp.
 #[test]
 fn a_fork_excuses_only_the_updates_that_share_a_stamp_and_no_count_goes_back() -> Result<()> {
-    let mut world = settled(3)?;
-    world.hand_over_a_probe(0, A)?;
-    world.run_for(1000)?;
-    let folder = world.phones[0].folder.clone();
-    world.phones[0].backups.push(folder);
-    world.inject(Fault::PhoneForked, A, 0, 0)?;
+    let mut world = with_a_fork()?;
     // With C away nothing folds. The clone's batch comes second, but its name sorts first.
     let routes = world.isolate(C);
     for (phone, writes) in [(0, 2), (2, 1)] {
@@ -106,14 +101,20 @@ fn a_fork_excuses_only_the_updates_that_share_a_stamp_and_no_count_goes_back() -
     Ok(())
 }
 
-/// Phone 0 has written a probe, and phone 2 is a fork of it from just before.
-fn with_a_fork_that_is_one_update_behind() -> Result<World> {
+/// Phone 2 is a fork of phone 0, which has handed over one probe.
+fn with_a_fork() -> Result<World> {
     let mut world = settled(3)?;
     world.hand_over_a_probe(0, A)?;
     world.run_for(1000)?;
     let folder = world.phones[0].folder.clone();
     world.phones[0].backups.push(folder);
     world.inject(Fault::PhoneForked, A, 0, 0)?;
+    Ok(world)
+}
+
+/// Phone 0 has written a probe, and phone 2 is a fork of it from just before.
+fn with_a_fork_that_is_one_update_behind() -> Result<World> {
+    let mut world = with_a_fork()?;
     let probe = world.record.next_probe();
     world.write_on_phone(0, probe).map(|()| world)
 }

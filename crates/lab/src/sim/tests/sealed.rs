@@ -1,7 +1,8 @@
 //! What a sealed ledger counts, and what it leaves in doubt.
 
 use driftwood_protocol::{
-    Cell, CellInDoubt, LedgerId, Mark, SyncReply, SyncRequest, Update, Updates, Upload, WriterId,
+    Cell, CellInDoubt, Charter, LedgerId, Mark, SyncReply, SyncRequest, Update, Updates, Upload,
+    WriterId,
     device::{Stage, WriteId},
 };
 
@@ -209,8 +210,8 @@ fn a_safe_add_that_a_stand_in_holds_is_counted_after_the_seal() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_live_ledger_keeps_what_it_folds_while_its_seal_is_on_the_way() -> Result<()> {
+/// A live ledger, and a charter that seals it, which no edge has. Its summary lacks the last update.
+fn with_a_seal_on_the_way() -> Result<(World, Charter)> {
     let mut world = settled(6)?;
     world.upload(A, 0, &[1])?;
     // The edge that makes the seal loses its disk before it has told another.
@@ -221,24 +222,21 @@ fn a_live_ledger_keeps_what_it_folds_while_its_seal_is_on_the_way() -> Result<()
     world.network.mend(&routes);
     world.run_for(8000)?;
     world.upload(A, 0, &[1, 10])?;
+    Ok((world, testimony.charter))
+}
+
+#[test]
+fn a_live_ledger_keeps_what_it_folds_while_its_seal_is_on_the_way() -> Result<()> {
+    let (mut world, sealed) = with_a_seal_on_the_way()?;
     assert_eq!(world.status(A).ledgers[0].unfolded_batches, 0);
-    world.succeed(LEDGER, testimony.charter)?;
+    world.succeed(LEDGER, sealed)?;
     assert_eq!(world.upload(D, 1, &[100])?.in_doubt, []);
     world.assert_count(111)
 }
 
 #[test]
 fn keepers_that_all_await_their_mates_keep_what_they_folded_before_the_seal_came() -> Result<()> {
-    let mut world = settled(6)?;
-    world.upload(A, 0, &[1])?;
-    // Only an administrator holds the seal, whose summary lacks the next update.
-    let routes = world.isolate(C);
-    let seal = world.ask(C, Request::Seal { ledger: LEDGER, anyway: true })??;
-    let Response::Amended(testimony) = seal else { bail!("{seal:?}") };
-    world.wipe(C);
-    world.network.mend(&routes);
-    world.run_for(8000)?;
-    world.upload(A, 0, &[1, 10])?;
+    let (mut world, sealed) = with_a_seal_on_the_way()?;
     world.run_for(8000)?;
     // After a power cut, each keeper hears of the seal before it hears from a mate.
     let routes = [A, B, C].map(|edge| world.isolate(edge)).concat();
@@ -247,10 +245,10 @@ fn keepers_that_all_await_their_mates_keep_what_they_folded_before_the_seal_came
     for edge in [A, B, C] {
         let book = &world.status(edge).ledgers[0];
         assert_eq!((book.unfolded_batches, book.awaited.len()), (0, 2));
-        world.ask(edge, Request::Amend(testimony.charter.clone().into()))??;
+        world.ask(edge, Request::Amend(sealed.clone().into()))??;
     }
     world.network.mend(&routes);
-    world.succeed(LEDGER, testimony.charter)?;
+    world.succeed(LEDGER, sealed)?;
     // The published 11 would hide the loss, but for a later update.
     world.upload(D, 1, &[100])?;
     world.assert_count(111)
