@@ -15,11 +15,12 @@ design" is the document that the project began from. Entries say which of its ch
 **Counting once**
 - [ledgers](ledgers.md), [gossip](gossip.md): between edges
 - [tree-of-totals](tree-of-totals.md), [a-thousand-edges](a-thousand-edges.md), [edge-memory](edge-memory.md): at 30, 300 and 1,000 edges
-- [what-a-write-rests-on](what-a-write-rests-on.md), [counting-after-a-seal](counting-after-a-seal.md): keeping what was confirmed
+- [what-a-write-rests-on](what-a-write-rests-on.md), [counting-after-a-seal](counting-after-a-seal.md), [safe-or-in-doubt](safe-or-in-doubt.md): keeping what was confirmed
 - [safe-counts](safe-counts.md): which counts a phone is sent, and what a carrier may count in a partition
 - [dead-keepers](dead-keepers.md), [sealing](sealing.md): a keeper that is gone, a ledger that is lost, and backups
 - [catching-up](catching-up.md): whom an edge waits for after it has lost its disk, and founding
 - [changing-the-layout](changing-the-layout.md): the charter, seats that move, and the one vote
+- [giving-up-a-ledger](giving-up-a-ledger.md): when an edge may erase a ledger that it no longer keeps, and what it can hand back
 - [placement](placement.md): even loads in any zones
 - [device-outbox](device-outbox.md), [witness](witness.md): on a phone, and after a restore
 - [resets](resets.md): telling what is lost from what is out of reach, and taking it off a phone
@@ -37,12 +38,15 @@ design" is the document that the project began from. Entries say which of its ch
 
 **Speed**
 - [baseline](baseline.md), [comparing](comparing.md): what we measure against
-- [counting](counting.md), [commits](commits.md), [counting-less](counting-less.md): the upload, and the shell
-- [download-bytes](download-bytes.md), [shared-segments](shared-segments.md), [view-or-inputs](view-or-inputs.md): the download
+- [counting](counting.md), [commits](commits.md), [counting-less](counting-less.md), [write-path](write-path.md): the upload, and the shell
+- [download-bytes](download-bytes.md), [packs](packs.md), [shared-segments](shared-segments.md), [view-or-inputs](view-or-inputs.md): the download
 - [phone](phone.md): a real phone's time, memory and disk
+- [fetching-packs](fetching-packs.md): a device between a cache, an edge and a link that drops
 
 **Checks, and the bugs that they found**
 - [checking-flow](checking-flow.md), [checking-replies](checking-replies.md), [large-loads](large-loads.md), [simulation](simulation.md), [excuses](excuses.md), [model-checking](model-checking.md)
+- [slow-links](slow-links.md): playing a phone's link, and what that showed
+- [serving-packs](serving-packs.md): `sendfile` against TLS, and thousands of slow readers in bounded memory
 - [many-machines](many-machines.md): checking a load that a thousand machines play
 - [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
 - [mutants](mutants.md), [reviewing-tests](reviewing-tests.md): whether the checks can fail

@@ -108,6 +108,13 @@ Its scripts are not in the repository. The first run had 129 stories and 53 rand
 - A phone that crossed a partition kept a stale cap. Partly fixed.
 
 Its author had loosened three checks after they failed. A second person found that, and a third made them strict again. That run, of `80ffa2a`, had 73,000 writes, 24,000 syncs and 95 lost disks, and caught all 24 doctored records.
-All 11 random runs passed, and **14 of 135 stories failed**. In every one a phone that holds a view crosses a partition: see [what is open](crossing-a-partition.md#open).
+All 11 random runs passed, and **14 of 135 stories failed**. In every one a phone that holds a view crosses a partition, which led to [a new design](crossing-a-partition.md).
 At `320c4ae`, after the last fix, 12 failed.
 The check excuses 16 to 20% of safe writes over HTTP, because from outside it cannot tell which two disks held one. Its disks were in memory, so it lost no unsynced write.
+
+## The same check, grown
+
+After the new design for crossing a partition, and again after packs, the check got more stories: shrinking and retiring, clones and backups, cut downloads, and caches that lie.
+It failed 9 of 229 runs, and then 8 of 290. Those faults were fixed. At `e8a2c44` it passed 289 of 290: 278 stories and 12 random runs, with 44,000 writes over HTTP, 37,000 on phones,
+27,000 syncs, 163,000 reads and 1,701 faults. It caught all 25 doctored records, and found no wrong answer. In the one failure a phone was killed three times, resumed each time at another edge,
+and downloaded 1.30 times the bytes, where the limit is 1.25.

@@ -52,6 +52,62 @@ also has what [resets](../docs/devices.md#when-the-cluster-loses-data) and [full
 | Idle | 863 | 1,244 |
 | The storm | 51,604 | 52,082 |
 
+## A third copy
+
+The quorum covers one lost disk. In seed 2012888 of `--changes`, two mates confirmed an edit and were wiped, and then its own edge was. Only a joining edge still had it, and
+that is in no quorum, so the edge answered without it. Ten real edges do the same when two mates are wiped and an edge outside their quorums has their safe delete.
+
+**A member now vouches for an edge** only once its present disk has fetched all that edge's edits, at a time when that edge was not in doubt. That takes one question on
+each link after a lost disk or a new layout. If every member that it waits for vouches, an edge needs nobody else. If *any* does not, that one may have held the second copy, and the edge needs
+the edits of every edge. So a pair with a pact can still be wiped in turn: each fetched the other's edits when it caught up.
+
+We weighed three ways to hear every edge, and built only the last:
+
+| | Why not |
+|---|---|
+| Ask each one | After a power cut, 1,000 edges would open 500,000 links |
+| The [roll call](resets.md) | Edges in doubt take no part in it, and one dead edge stops it for all |
+| Gossip the set of edges whose edits one has (`edge/gather.rs`) | |
+
+**What about an edge that is dead?** Say that D has been silent for an hour, and then A and its mate B are cut off and lose their disks. Perhaps D is gone for good. Or perhaps it
+came back beside A and B, and has an edit that they made safe. The survivors have seen the same in both cases. To wait is to need an operator for any two related losses, or two lost
+witnesses, while any edge of 1,000 is down, and the audit fails an edge that waits like that. So an edge that was left out is not waited for here either. That is the one case
+that remains, and the simulator allows it only if a second disk with the edit was lost. An edge must therefore be able to leave out edges to which it has no link, so hellos now list
+up to 16 silent edges (`links/silences.rs`).
+
+| Simulated, in virtual time | Before | Now |
+|---|---|---|
+| Two mates of 30 edges, or of 300, are wiped and answer again | not measured | 1.5 s, 2.3 s |
+| A power cut of 300 edges | 5.3 s | 5.3 s |
+| A power cut of 1,000 edges | not measured | 11 s |
+| Idle gossip among 30 edges, in bytes a second to each | 1,244 | 1,282 |
+
+The three new bytes took a hello past 64, and a test that chokes a link at that size failed. Two digests in it were varints, and at eight bytes each they give the three back.
+The 1,282 are from before that.
+
+Since a new layout ends all vouching, the guarantee now also holds for edits from earlier layouts.
+
+The count of hops stays, since the gossip carries no counts. With both guards, no test noticed the planted bug that removes the hops, so one now loses only the totals.
+
+## A late word from a lost disk
+
+We found this by reading, and a scripted history then showed it. B commits a stamp and is wiped, and catches up without the edit. Its old run's "I have this edit" then reaches A, where a client
+commits the stamp again. Runs are random, so A took the old run for yet another new one, and said "safe" with one copy. Real links allow it: each connection is read by a task of its own,
+and an old one is closed only after nine silent seconds. [Batches](ledgers.md) had the same fault once, and their answers echo the session. The news of edits answers no question, so it cannot.
+
+We weighed three ways, and built only the last:
+
+| | Why not |
+|---|---|
+| Ignore runs that another has followed | If the old run is first heard *after* the new one, the edge ignores the live run for good |
+| Echo the session in every message | Eight more bytes in each, and a hello has none to spare |
+| Challenge a run that follows another, and believe nothing about its disk until it has answered | |
+
+That costs two short messages on each link after a restart, beside the first hellos. The same guard covers the edges that a retired edge hands over to, and the words about pacts, gaps and marks.
+It cannot cover a wipe that the edge has not heard of at all. But then the new disk has not fetched that edge's edits, and does not vouch for it.
+
+A late answer to an edge in doubt was never a fault. It echoes a nonce, so it was made after that edge lost its disk, and brings all that it vouches for.
+
 ## Founding
 
 No disk can show that it is the first in its seat, so that is an operator's word: a file beside the edge's keys, which the edge uses up. It cannot be in `cluster.toml`, whose old copies
@@ -72,14 +128,21 @@ a witness that is present and disagrees overrules it.
   anyone. The edge lost power, and nobody founded it, so it had no vote and the cluster never grew. A real edge founds itself after a reboot, from its file. The simulated one now does too.
 - We sent the note of who is left out under the same topic as other lists of dots, and a link carries one long message of each topic at a time. In seed 1007319 of `--upgrades` the note went first in
   every round, and shut out the news of six edits that the mate needed before it could take the note. They never became safe. Each kind of list now has its own topic.
-- The simulator excused a safe edit whose second disk was lost after the word "safe", but not just before it, which no edge can tell apart. In seed 2012888 of `--changes` two mates confirmed an edit and were wiped,
-  the last 34 ms before that word. Then its edge was wiped too, and only a joining edge had it, which is in no quorum. If no keeper has the edit, a mate's disk lost with it in the last second now counts as its second disk.
+- We first took seed 2012888 for a fault of the simulator, since the last mate was wiped 34 ms before the word "safe", and had it excuse any disk that was lost in the second before. That hid
+  [a wrong answer](#a-third-copy). The excuse is gone, and the check now follows every edit by its dots.
+- The simulator founded every seat that had never served, however it had lost its disk. A real seat keeps its file only if the data's disk alone is lost, and `cluster replace` writes none.
+  Odd seats, and replaced machines, now lose it.
 
 ## What is left
 
 - A snapshot of a lone edge's whole machine, restored after the cluster grew and with no witness left, is a reboot as far as anything on that machine can tell.
 - The first files of two seats, copied again to two wiped machines that hear only each other, are a new cluster.
-- The guarantee is for the edits that an edge itself called safe, under one layout. What it only showed, and counts, are as fresh as its quorum's.
+- The guarantee is for the edits that an edge itself called safe, under a layout that it has heard of again. What it only showed, and counts, are as fresh as its quorum's.
 - Two lost disks can still end a ledger whose third keeper has never run. Founding does not change that: no other disk has the batches behind its published totals.
 
 **Open:** an edge that answers one that is catching up sends every batch that it carries for that edge's ledgers, in one message (`Ledgers::carried_for`). After a minute of storm with those keepers away, we reckon that at 100 MB or more. It should go in pieces.
+
+## Gathering must outlast an epoch
+
+The first version of `gather.rs` began afresh in each epoch. But an edge that has just caught up begins a new one, in case its totals have hidden some updates. So after a power cut in which a disk was lost too,
+each edge that finished made the rest start over. Three of 240,000 histories, with 38 and 59 edges, were still waiting 30 s after healing. The set is now tied to the disks alone, and those three agree in 12 to 14 s.

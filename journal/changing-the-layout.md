@@ -63,7 +63,7 @@ excuses nothing. A replaced machine may go on answering whoever has not heard.
 | 12110 | A new ledger called itself destroyed | Stop 3 of the promises: two of its disks were lost before any keeper was whole. That held of new clusters, and now holds of new ledgers. |
 
 Seed 2014260 showed **a bug**: a keeper that was given up for dead folded under a pact, its partner was wiped, and it then erased its book with the last copy of a batch.
-It now carries the folded batches that are still on its disk. Those that a checkpoint has replaced by totals cannot be handed over: that is the loss of two disks.
+We had it carry the folded batches that were still on its disk, and called the rest the loss of two disks. [That was wrong](giving-up-a-ledger.md).
 
 Seeds replay only at the commit that they were found at. After those changes, 3,000 histories (from seed 10,000) and 400 with `--upgrades` too had no failure.
 Eleven planted bugs each fail a test. But letting eras mix fails only because a path is no longer reached: none of the suite's histories loses data by it.

@@ -86,3 +86,61 @@ doubled or backward, and every sync finished.
 
 In the storm the busiest edge's core was full, and 336 attempts were turned away. So 118 is not the main job's number, which
 needs the slowest 1% under 250 ms.
+
+## Packs, a cache, and thousands of frontiers
+
+These figures were taken at a load average of 60 to 190 on 32 cores, once each, without cross-crate LTO. The edges and the tool were
+starved, so waits mean nothing, and CPU times are too high.
+
+### Checking a pack
+
+Many phones get the same parts. The first to get one decrypts it, checks it as a piece, and leaves its encrypted bytes and its bits with the tool.
+The others compare their bytes with those, and take the bits. Each still decrypts the pack's last part, or a reply with the wrong key would pass.
+That hid a planted bug at first: with the comparison removed, a phone whose every part was damaged still failed, at its last. The test now asks *where* it failed.
+
+`cache_share` is counted at the phones, from nginx's `X-Cache` header. nginx's own log would count bytes that a link dropped before they arrived.
+
+### Each phone at its own point in the history
+
+Phones shared about 35 stops in `storm.toml`. Any sharing by cursor would have looked good. A frontier of its own takes a write of its own, and a download.
+
+| Option | Result |
+|---|---|
+| A stop for each few phones, as stops were | Not built: the write, its spread, the scouts and the uploads would each wait for the one before |
+| Small writes in a row, while scouts sync as fast as they can | 4,358 frontiers in 6,000 steps at most, and 3,860 in 5,000. The history took about 250 s, at 60 ms a step, with edges a tenth busy |
+| **The same, but steps are joined where they average over 40 ms** | With three editing edges a step had taken 300 ms, which would have added over 20 minutes to `mobile.toml` |
+
+A scout's view is dated by the last step that had *begun* when its reply came, so no phone gets an edit from after its own time.
+
+### When the list changes fast
+
+To reproduce the 25 ms a sync we played `storm.toml` with 3,000 phones in 20 s, 100 edits a second and `reach_cap = 0.3`. It took 25.8 ms. We had expected
+nearly all of that in checking. Half was on other threads, and does not grow with the syncs: the 100 real phones, and the model's ten snapshots a second.
+
+Of the light phones' half, most came from no two phones having the same rows, so that nothing that had been remembered was of use:
+
+| Cause | Change |
+|---|---|
+| Four passes over every derivation for each new set of rows: the dead, the payloads, the exclusions and the list | Each starts from the last result of any phone, and follows indexes from the dots and derivations that differ |
+| For each bound that a phone holds, a look at every level that its campaign has ever had | Two passes over the phone's own bounds. We had taken this entry of the profile for the first cause, and found it only when it stayed |
+| Decoding blocks that the edge had packed anew after each edit | A pack stays the same for many phones |
+
+| The same at `--stretch 2`, side by side | Before, without packs | After |
+|---|---|---|
+| The threads that play light phones, for each sync | 13.5 ms | 8.4 ms |
+| All the tool's CPU, for each sync | 31 ms | 25 ms |
+
+**That is less than we wanted.** In so small a run the real phones and the snapshots are now two thirds, and we left both: one is the shipped library, and the other
+the checker itself. The largest of the rest is decoding packs and tails, which are soon replaced at this rate of edits. In the whole of `storm.toml` the tool takes 7 to 8 ms a sync.
+
+### Behind nginx
+
+| `storm.toml`, seed 1301, 3,860 frontiers, side by side | No cache | `--cache` |
+|---|---|---|
+| Edges' CPU for each return | 4.3 ms | 3.6 ms |
+| nginx's | | 0.47 ms |
+| `cache_share` | | 89.7% |
+
+Nothing was wrong, lost or doubled. But the 60 s of load took 140, so these only show that it works: `docs/performance.md` has figures from a quiet machine.
+Seed 101 gave a share of 96.6%, with nginx's default `proxy_cache_lock_timeout`. Requests that wait for the lock look again only every 500 ms, twice the
+job's limit on a wait, so we ship 100 ms. On a starved machine that lets more requests past the cache. The two settings have not been compared on one seed.

@@ -36,6 +36,10 @@ once among all copies of a phone. So nothing is stamped anew.
 | 12,000 | 70 KB | 71% |
 | 280,000 | 130 KB | 6% |
 
+That was too coarse for small ledgers. In seed 7002310 of `--seals`, two writers shared a bucket, and an update that had been called safe was left out. So up to 16,384 writers a summary now
+names them all, which is about 100 KB for 12,000, by calculation. The table holds beyond that.
+Each mark has since got [its hash](safe-or-in-doubt.md#a-clone-at-a-sealed-ledger), which makes these sizes about half as large again.
+
 A writer that is not told apart still has counted whatever lies above its bucket's mark.
 
 Each keeper sends its summary with the round's reports, if it has counted anything, within a budget of 10 KB/s. A small ledger's is then as new as its published totals. Pinecrest's is about 20 s old in a

@@ -28,7 +28,7 @@ which the phone has met. After each sync the phone's list is compared with its l
 `HISTORIES` sets their number. The three losers stay in that test, to show that it can fail.
 
 With the overlay, the phone fetches the edge's whole state, but for the payloads that it has. It holds that state unmerged, so later syncs on that
-side are incremental as usual. Beside it, it keeps the deaths that the edge lacks, and its own version of the rows that differ. The two are compared by
+side are incremental as usual. Beside it, it keeps what it knew besides. The two are compared by
 key (`flow/src/view/overlay.rs`). The first edge that has both sides' edits ends the overlay.
 
 We had rejected "a provisional row beside the lattice" because it needs a key, which not every view has. That was a wrong guess. The comparison is made below the
@@ -37,102 +37,92 @@ cut, before any fold, where the planner nearly always knows a key. Where it does
 Three more were weighed on paper.
 
 - *Guess the merged row,* column by column. It needs to know which dot is behind which column, which a download does not say. With a computed column it could also
-  show a value that no replica ever had. The overlay shows only rows that some edge derived, but for [their caps](#when-counts-rise-after-the-choice).
+  show a value that no replica ever had. We later [built this](#the-second-overlay), without the guessing.
 - *Ask the edge about the few keys in question,* to save the whole download. An edge has no index from keys to derivations, so each such request would scan the view.
 - *Let phones carry the edits across, encrypted.* That is exact. But a phone would need every edit that some edge may lack, so one dead edge would double every download.
 
-## When both sides changed one row
+## The first overlay: a rule for each case
 
-Then neither version is the newer, and the phone must pick one. Keeping its own misses a cap that the other side lowered. Taking the edge's undoes a cap that its own side lowered.
-So it tries each version against the view's conditions, each with its own side's counts, and lists the row just if both sides do.
+The first overlay (`33c14bf`) kept one version of each row that differed, and changed it at each sync. It passed our histories, and each independent check then found one that it missed.
 
-The first 20,000 histories found one bug, in two of them. A dead row of the edge's may replace one that the phone shows, and it also replaced one that a cap kept out of the list.
-They also showed that the check was too strict in one case: it took a row that an edge lacked for removed, when that edge was only behind.
+| History | Rule that we added |
+|---|---|
+| Each side changed the row, and one lowered its cap | Try each version with its own side's counts |
+| One side raised the cap, and the phone counted up to the old one | Label updates of caps, and take the newer. Four attempts, as each brought back some removed row |
+| One side set `active` to false, and the other to true | Name the updates that keep a row out |
+| One side added a campaign, and the other inserted its contract again | Learn from a row that both sides have which dots replaced which |
+| A stamp brought an edge an update of a row that it lacked | Name such rows in each download |
+| The phone holds the tables | Label every update, and merge column by column |
 
-## When counts rise after the choice
+The last check still failed 12 of its 135 stories. They had three causes.
 
-That rule was not enough, as an independent check showed. A raises a cap from 10 to 30, and C inserts the contract again. A phone goes from C to A. Both sides list the ad, so it keeps its own version, with the cap of 10.
-Ten impressions later it drops an ad that every edge lists. Our random histories missed this, because their phone never counts.
+- **The phone forgot.** A version that it had passed over was gone, so a row that one side removed and then listed again never came back.
+- **It guessed.** It could not tell which dot stood for which row, nor that two inserts were of one contract.
+- **It lacked counts.** An edge sends a count only for the rows that it derives, and only up to the cap that it knows.
 
-Always taking the higher cap is no cure. To the phone, that history looks just like one in which its own side lowered the cap from 30 to 10. Nor is switching versions once the lower cap is reached, for the same reason.
-We built neither. The phone needs to know which cap is the newer, so a view's state now labels the updates of each column that a count is compared with (`flow/src/view/limits.rs`), and the phone puts the newer cap in the version that it keeps.
-If no update explains the difference, one side inserted the row again, and the number of dead dots shows which.
+Looking for the third, we found a wrong answer that needs no divergence at all. A raises a cap from 10 to 20. C, which is only behind, counts 25. It tells the phone "at least 10", and the ad runs on.
 
-| Attempt | Histories | Lost | Lingered | Came back |
+## The second overlay
+
+It removes each cause, and all six rules.
+
+**The phone keeps the last state of every side** (`side.rs`), and decides each key afresh from those. That costs little: an edge has exactly the derivations whose dots it has seen and not killed.
+So one pool of derivations serves all sides, and each needs only its frontier, its deaths and its bounds.
+
+**Labels say which write replaced which** (`labels.rs`). Every update of a column that the view reads has one, with its version and whether its value fails the view's conditions. An insert over a row has one too,
+with the presence dot of that row's first insert, its *origin*. From these the phone works out which insert and which update win, as the edges will. It puts the winners into a derivation (`merge.rs`), if
+the view only tests the column, or only copies it and some side has sent the value. That covers Pinecrest's view but for a change of contract, where the side that made the change has the right row anyway. Held tables use the same code.
+
+**The phone asks for exact counts** of the rows that rest on edits which its edge lacks. That takes one more round trip, and only at such an edge. The edge answers only for rows that it derives, or has derived since it started.
+
+What is left is `judge.rs`. If the labels cannot tell, the phone shows a row that all sides list, and drops any other. And a row stays out if a side that has written it does not list it and has not told its count, since that side may have reached the cap.
+
+The histories now also check the rule as the promise words it, against each side's list when the phone last saw it, and with the edge's true counts. The second mode lets both sides insert or move one row.
+
+| In 3,000 histories of each mode | Withheld, though all sides and the merge list it | Removed by a side and in the merge, but still listed | Lost | Dropped early |
 |---|---|---|---|---|
-| Always take the newer cap | 1,000 | 0 | 3 | 8 |
-| But never let that bring a dead row into the view | 4,000 | 0 | 13 | 0 |
-| And drop it if the edge does not list its own version | 6,000 | 1 | 0 | 0 |
-| **And keep our cap when the edge's row stands, but its cap loses** | 12,000 | 0 | 0 | 0 |
+| First overlay | 112 and 130 | 75 and 509 | 0 | 820 and 983 |
+| **Second** | **0** | **0** | **0** | 719 and 851 |
 
-Two dead versions may mean that the row is gone altogether. The old rule had been hiding such rows by luck. The next independent check found the mirror of the last case, where our row stands and our cap loses. That is fixed too.
+The last column counts rows that leave though the merge lists them, at an edge that does not. The promise allows those. The table leaves out [what a holder cannot know](#what-the-holder-of-a-view-cannot-know).
 
-## When an update outruns its insert
+Wrong guesses on the way:
 
-A stamp can bring an edge an update of a row that it lacks. The edge then publishes the death of the old cell, and has no row to put in its place. So a phone that had the row dropped it for a sync or two. An audit found that.
-An edge cannot hold such a death back, because a table does not record which edit killed a dot. Instead the last piece of a download names the rows that updates wait for, as a rule none, and the phone forgives such a row one death for each.
+- *A row enters if no side objects.* With three sides, one that had never heard of the row let in a version that was dead. Now all must list it.
+- *A row stays if the phone and the edge both list it.* That kept a campaign which was moved back to a contract that the other side had ended.
+- *Any side that has written a row's contract may have counted it to its cap.* Not if it has never seen the campaign.
+- *A row that every side lists can stay.* An independent check showed one whose winning insert was on a contract that the other side had switched off. The labels prove that, if the key picks out one row of each table.
+- *Always ask for counts.* A phone that holds the counts too then got them a round trip before the higher cap, and its ad flickered. It need not ask.
+- *Of two inserts in a held table, compare their presence dots.* Compare those of the inserts that they merge into. One history in 8,000 showed it.
 
-## When both sides wrote one cell
-
-One side sets a contract's `active` to false, and the other to true. Each row then rests on a write that nobody has killed, so the ad ran on, whichever side the phone visited first. We first wrote that down as
-something a phone cannot know. An independent check called it what it was, a removal that does not arrive.
-
-Naming every updated cell, as for a table below, would settle each such conflict exactly. We reckon it at 33 KB a return, for a fault that is rare, and did not build it. Instead a view's state names only the updates
-that keep their row out of the view. The overlay then shows nothing that rests on that row. A return grew from 1,634,382 to 1,638,375 bytes. If the write of true wins in the end, the ad is off the phone until the sides meet.
-
-## A phone that holds tables
-
-Picking a version is not enough there. An independent check crossed all 289 pairs of 17 kinds of edit on real edges. Phones that held the view lost no row. But one that held
-the tables, and derived `ads` itself, kept an ad whose cap the other side had set to 0, because its own side had changed the payload. The conditions that matter were in a view that the
-overlay never sees.
-
-A table's rows can be merged exactly, if the phone knows which dot is behind which column. So a table's state now has a *label* for each updated cell: its column and its version,
-as one more kind of derivation, which needed no change of format. After every sync of the random histories, a held table equals the merge, also where both sides wrote one cell or inserted one key.
-Two first attempts did not: one ignored concurrent inserts, and one dropped a label that a kept row still needed. A return to a phone that holds all of Pinecrest's inputs grew from 1.39 to 1.46 MB.
+We weighed two exact designs again, on paper. Carrying encrypted edits makes every phone pay for every edit in the cluster, even one that holds twenty rows. Labelling each row with a hash of its key, in place of its origin,
+adds about 360 KB to an install, and lets a phone test whether any key exists.
 
 ## Cost
 
 At Pinecrest's size, after 500 edits on each side, in a test build on a busy machine:
 
-| | Down | The phone's CPU |
+| | First overlay | Second |
 |---|---|---|
-| A sync on the phone's own side | 32 KB | 12 ms |
-| The sync that crosses | 333 KB, against 6.8 MB for an install | 312 ms |
-| Each later sync, until the sides meet | as usual | 124 ms |
+| The sync that crosses, against 6.5 MB for an install | 181 KB, 235 ms | 181 KB, 250 ms |
+| Each later sync, until the sides meet | One request, 110 ms | Two requests, 140 ms |
+| The overlay on disk | 21 KB | 78 KB |
+| An ordinary return | 1,737,551 bytes | 1,749,077 |
 
-The overlay took 150 KB of disk. Nothing changes for a phone that meets no diverged edge.
+The first version of the second took 480 ms for each later sync, as it tested every derivation against every side. Now it first finds the dots on which the sides differ.
 
 ## What the holder of a view cannot know
 
-It holds the view and not the tables, and is not allowed to see the tables. So in these cases a removal waits until the sides meet. The row is then one that
-the phone's last side lists. A phone that holds the tables has none of the first two, at [the price that we measured](view-or-inputs.md).
+It is told no key, value or count of a row that the view leaves out. So it cannot tell these pairs of histories apart. Each lasts until the sides meet. A phone that holds the tables has none of them, at [the price that we measured](view-or-inputs.md).
 
-- **Both sides inserted the same key, or changed the same join column,** and one of the two writes takes the row out of the view. That write is in no derivation, so to the phone the row looks like one that only
-  the other side has added. To tell the two apart, every download would have to name the key of every row, those that the phone may not see included: about 360 KB in an install, and several MB of memory.
-  In histories that allow such writes, on three contracts and seven campaigns, no row was lost, 279 lingered and 91 came back, in 18,108 syncs. The same goes for a condition that reads two columns.
-- **Neither side's edits remove the row, but both together do.** One lowers a cap, say, and the other counts up to it. Nobody has computed that.
-- **The two sides run SQL files in which the view differs.** Their rows cannot be compared. The phone keeps its list, and is told that it is not current.
+| One history | The other | The phone |
+|---|---|---|
+| A inserts a new campaign | C also inserts that key, on an inactive contract, and wins | Lists it. Otherwise no new row could cross |
+| A deletes contract 1. C moves a campaign to it | A has also inserted contract 1 again | Lists it if every side does, and otherwise drops it |
+| A has removed a campaign. B deletes contract 1, and C moves the campaign to it | A has never listed it, and B has also inserted contract 1 again | Drops it |
+| A activates a contract | C has also counted one of its campaigns to the cap, and has never derived that row | Lists it |
+| The phone left A with a campaign at its cap of 10, and C raises that to 20 | A had counted 25 | Lists it, until some edge tells it that count |
 
-One case errs the other way. A row that only the phone's side has added leaves, if the other side has rewritten something that it rests on, such as its contract. But if some row that both sides list rests on that contract too,
-and shows nothing new, the phone learns from it which dots replaced which, and keeps its row. In 6,000 histories that cut such early drops only from 1,862 to 1,755, since most random rewrites change a value.
+Two tests play the second and third pairs, and show that the phone is sent the same bytes. A row that only the writes of two sides together remove leaves if the labels show that it fails a condition, and otherwise stays. And if the sides run SQL files in which the view differs, their rows cannot be compared. The phone then keeps its list, and is told that it is not current.
 
-## Open
-
-An independent check of `80ffa2a` found these wrong answers on real edges, split `AB|CD`. In each the phone holds the view, and is told that it is current. Each ends when the sides meet.
-
-| History | What the phone does |
-|---|---|
-| C counts up to the cap and deletes the contract. A inserts the contract again. Sync at A, then C | Keeps the ad. An edge sends no count for a row that it does not derive |
-| A rewrites the contract. C reaches the cap, or deletes the campaign. Sync at A, then C. C raises the cap, or inserts the campaign again | Lacks the ad. It takes no new row that it knows to rest on a dead dot |
-| C inserts the contract again. Sync at C. Both sides insert the same new campaign on it. Sync at A | Lacks the ad, for the same reason |
-| A raises the cap, and C inserts the contract again. The phone counts up to the old cap, and syncs at A, C and A | Drops the ad at C, and does not regain it at A |
-| A inserts the contract as inactive. C moves the campaign away, and after a sync moves it back. Sync at C | Lists the ad until it next syncs at A |
-| Three sides. One moves the campaign, and another raises its cap and counts past the old one | Drops the ad, if it holds the counts too |
-
-Our own histories, with inserts of one key on three sides at once, lost one row in 108,238 syncs (seed 5357, before caps had labels).
-
-Each fix so far has added a rule to the overlay, and each check has then found a history that the rules miss. They have one cause: the phone guesses which dot stands for which row and column, and forgets a version once it has passed it over.
-So the next attempt should not be another rule. Two designs would remove the guessing, and neither has been built.
-
-- **While edges are diverged from it, send the phone the join's inputs for the rows in question,** projected to the columns that the view reads, and merge them as held tables are merged. That shows it contracts, which its role may not read.
-- **Let the phone carry the edits that the edge lacks, encrypted,** and have the edge derive the merge. We rejected that above for its cost while an edge is dead. But it is exact, needs no overlay, and could be limited to the most recent edits.
+The first overlay settled the second pair the other way, and so ran ads of deleted contracts. The histories count the first three pairs apart, under `hidden`. With conflicts allowed, on three contracts and seven campaigns, they were 159 rows kept, 13 listed again and 2 lost in 54,000 crossings.

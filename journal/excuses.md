@@ -28,7 +28,7 @@ A write must be there in the end, whatever its client was told, unless it has on
 | `ledger_sealed` | Its ledger lost all its disks. One of them held it, or its phone or every keeper says that it is in doubt. No phone has been told since that it counts | Two of those disks held it, so it may be in the ledger's last totals |
 
 So a replica that drops the last copy by itself is never excused, however many disks were lost. Nor is a retired edge's disk a
-loss, unless two of those that it handed over to have been lost since. A restore destroys every disk, so it has a check of its own:
+loss, unless two of those that it handed over to have been lost since, or [a backup took its place too late](giving-up-a-ledger.md#the-check-that-was-wrong). A restore destroys every disk, so it has a check of its own:
 each write that was required before the backup must outlive it.
 
 **Messages in flight and backups are not counted as copies.** A message may be lost, and a backup may never come back, so neither

@@ -96,15 +96,29 @@ The last run was of `320c4ae`, after the last change to the runtime.
 |---|---|
 | `sim --first-seed 3000000`, 100,016 histories | None failed |
 | 20,020 each of `--double-losses`, `--seals`, `--restores`, `--upgrades`, `--absences` and `--calm` | None failed |
-| 20,020 of `--changes` | **Four failed, and are open** |
+| 20,020 of `--changes` | **Four failed** |
 | `storm-with-faults.toml`, seeds 13016 to 13018, each on 8 cores | All 281,834 syncs finished, and nothing was wrong, lost or doubled. Agreed in 2.6, 6.1 and 10.8 s |
 | The same at `80ffa2a`, seeds 12016 to 12018 | Nothing wrong either. Agreed in 2.1, 2.6 and 53.6 s. In the slow one the load tool ran over a minute behind |
 | 143 planted bugs | All caught, once [six survivors](mutants.md#a-second-guard-hides-the-first) were dealt with. Twenty ran at `320c4ae`, and the rest at `8f9f82b` |
-| [The independent check](auditing.md#an-independent-check-of-lost-disks-and-partitions) | All 11 random runs passed. **12 of 135 stories failed**, all of them [a phone that crosses a partition](crossing-a-partition.md#open) |
+| [The independent check](auditing.md#an-independent-check-of-lost-disks-and-partitions) | All 11 random runs passed. **12 of 135 stories failed**, all of them [a phone that crosses a partition](crossing-a-partition.md) |
 
-**The open ones** replay with `driftwood-lab sim --changes --seeds 1 --trace --first-seed N`. We do not know yet whether the system or the check is wrong.
+The four were 3002382, 3003427 and 3017463, in which an add was called safe on one edge just as the cluster shrank, and 3014679, which lost an edit that nobody had been told of.
+They and the twelve stories have since been fixed.
 
-- 3002382, 3003427 and 3017463: an add is called safe that only one edge has had. Each fails within half a second of a layout that shrinks the cluster to one or two edges.
-- 3014679: an edit that nobody was told of is lost, though the simulator does not see every copy destroyed.
+## After packs
 
-Each run of `--changes` has found new failures, at about one in 5,000 histories. Expect more there.
+Each sweep of the simulator used new seeds, and most found something. So we swept again after each round of fixes.
+
+| Commit | Histories | Failed | |
+|---|---|---|---|
+| `5c99172` | 168,000 | 4 | Fixed |
+| `f6065d0` | 240,000 | 4 | Fixed |
+| `308f20c`, the first with packs | 115,000 | 2 | Fixed. One was an old bug: a download that was resumed could keep stale counts |
+| `e8a2c44` | 240,000 | 3 | The check was wrong |
+
+In the last three (`--absences` 16002573, `--changes` 16008314 and 16010465) an edge caught up without a mate whose disk was full, and which therefore answered nothing. One had left that mate out, as it may.
+The other two were the first edges to serve in their seats, and so had promised nothing. The check took a mate with a full disk to be reachable, and asked nothing at all about a mate that was down.
+It now asks for all that *every* mate had, and excuses a silent one only for those two reasons.
+
+At `e8a2c44`, `storm-with-faults.toml` on seeds 16300 to 16302 finished all 281,796 syncs with nothing wrong, lost or doubled, and agreed within 1.8 s.
+Five of 206 planted bugs survived, and two more made a test hang.

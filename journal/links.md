@@ -14,6 +14,13 @@ slow down, and healing would wait for them.
 **The sender drops, the receiver waits.** The core repeats what matters, so a full queue drops. But bytes that have crossed the network are not thrown
 away: when the inbox is full, the receiver stops reading. Edges and clients have separate budgets, so devices cannot fill the edges' share.
 
+**One long message of each topic is under way on a link, and a second is dropped.** Reports, answers to comparisons and carried sums shared a topic, whatever node they were about.
+Each round sends them in the same order, so once they passed a piece (1 MB), the first shut out the others for as long as it kept changing. A test that sends seven such messages saw two leave.
+Each kind now has a topic for each node, and summaries one for each ledger. A queue would need a bound, and would deliver totals that are out of date.
+
+**Carried batches go in pages.** A wiped keeper was sent all that an edge carried for it in one answer. That was built in memory in one turn, and beyond 2 GB was never taken, so the keeper would have waited for good.
+A page is 2 MB and says where the next begins, and the edge has not answered until the last. Leaving the batches to the usual offers would be simpler, but the keeper could then not tell when it has them all.
+
 **The seat is claimed, then proved.** The dialler says its seat, and the TLS library checks that its certificate has that seat's name. So we parse no X.509.
 
 **Reads run on the core's thread**, just after a commit. A snapshot for other threads would mean a copy or a persistent structure for every view, on a machine with one core.

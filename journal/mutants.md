@@ -78,4 +78,5 @@ answer that it awaits, so it never recovers under steady writes.
 ## A second guard hides the first
 
 When all 142 bugs of that time were run, six survived. In three, a later fix had added a second guard that covered for the planted bug in every history that we had. One had been caught only by two seeds, whose histories had shifted. No history reached another.
-And one was caught by a test that `cargo xtask mutants` did not run. Four now have a scripted history of their own. `write-safe-at-one-copy` now removes both of its guards.
+And one was caught by a test that `cargo xtask mutants` did not run. Four now have a scripted history of their own. `write-safe-at-one-copy` now removes both of its guards. Neither is redundant: one asks whose disk has the edit, and the other whether the edge's earlier edits have
+a second copy too. `edit-safe-before-an-earlier-one` removes only the latter, and has a scripted history.

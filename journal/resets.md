@@ -56,7 +56,7 @@ cannot read at all.
 ## What the phone does
 
 It fetches each relation whole, as it does [across a partition](crossing-a-partition.md), and then forgets what it had kept besides. A restore from a backup now goes the same way, and no longer
-empties the list first. The phone's own number for a key is a bound with its writes on top, and cannot be taken apart. So it falls to the new bound, or to the sum of the updates that are not safe yet if that is more.
+empties the list first. The phone's own number for a key is a bound with its writes on top, and cannot be taken apart. So it falls to the new bound, or to the sum of the updates that are neither safe nor in doubt if that is more.
 We first added the two. `sim --restores` seed 1006332 showed that to count a write twice: after a lost reply, the bound has it already.
 
 Listeners get the reset event that they already had. No SDK changed.
@@ -66,6 +66,9 @@ Listeners get the reset event that they already had. No SDK changed.
 - **A fork is not always a loss.** At first a fork reset the phone at once. But a clone that only wrote *further* loses nothing of the original's. Now a fork only makes it check.
 - **A fork was reported once.** The keeper took the hash of the batch that showed it, so if that one reply was lost, the phone never knew. The hash is now of what was counted.
 - **A phone's first reply can bring a seal.** We skipped the check for a phone that had never met an edge. But a restored one has updates of its own that will never count.
+- **An update can be in doubt without ever being safe** (`sim --changes`, seed 14001953). A new ledger lost the only disk that had counted one clone's updates, so it was short of its published totals, and called nothing safe.
+  It told the other clones that it had skipped theirs. They took whatever was not safe to be on its way, left it out of their checks, and showed it for good. Now a check claims what is in doubt, and a reset drops it.
+  We first suspected their syncs, which never settled. But that is true to the facts: the phone must bring those updates again after a seal.
 - **A loss goes on losing.** In 2 of 2,500 histories with double losses, a phone passed its check and was above the edges later. A total had outlived its batch, and hid
   the phone's next updates. Nothing can be added to such a total, since the batch may yet be sent again. A flag in the receipt would be lost with a reply, and a keeper that
   watches at all times takes every total that overtakes its batch for a loss. So an edge measures the surplus when it has recovered, and begins an epoch whenever that shrinks.
@@ -75,3 +78,8 @@ Listeners get the reset event that they already had. No SDK changed.
 - A surplus that no recovering edge heard of is not watched: one that only a cut-off edge held at the time. A phone can then stay above the edges on that key until the next epoch.
 - A retired edge is not asked. If it has yet to hand over the last copy of something, a phone may be reset and then be sent that thing again.
 - A check costs about seven bytes a key, and a quarter of them are the positions that a batch's format needs and a check does not.
+
+## A check that a new version makes incomplete
+
+An edge judges claims only of the tallies that the role reads. So a phone that had passed its check, and was then granted another tally by a new SQL file, could show a lost count of its own there for good. A simulated history of upgrades, with a cloned phone, showed it.
+A phone now checks again whenever a new version lets it read a tally that it could not before.

@@ -175,8 +175,37 @@ That is [now fixed](crossing-a-partition.md#when-an-update-outruns-its-insert).
 Seeds 2036928 and 2091045 failed because a founding edge did not wait for a mate whose disk was full. Such a mate used to be killed, and now stays up but answers nothing, so the check took it for reachable.
 Someone else agreed that the check was wrong, and narrowed our replacement: the seat must never have lost a disk, and the mate must really be silent.
 
-A last review left two things **open**.
+A last review found two more things. Both are now fixed: see [a third copy](catching-up.md#a-third-copy) and [mutants.md](mutants.md#a-second-guard-hides-the-first).
 
-- `320c4ae` excuses an edit whose confirming disk was lost in the second before it was called safe. No edge can know of such a loss at once, but the excuse is too wide: it holds even if the edge had already heard the mate's new session.
+- `320c4ae` excused an edit whose confirming disk was lost in the second before it was called safe. No edge can know of such a loss at once, but the excuse was too wide: it held even if the edge had already heard the mate's new session.
   And in that history (`--changes` seed 2012888) a joining edge still had the edit, so waiting for every edge would have kept the promise.
-- `write-safe-at-one-copy` now removes both guards, so no check notices if `Edits::is_safe` alone is removed there. Either that guard is redundant, or it needs a test.
+- `write-safe-at-one-copy` removed both guards, so no check noticed if `Edits::is_safe` alone was removed there.
+
+## A sixth reading: crossing phones, doubts and third copies
+
+A review read each change to an existing test since `33c14bf`.
+
+**The old check of crossing phones was wrong, but its replacement excused too much.** A new test plays pairs of histories in which a phone is sent the same bytes, though one merge lists the row and the other does not.
+So no phone can keep the promise, and also never lose or regain such a row. But that is true of the class, and not of each history in it: a side that has inserted nothing cannot have inserted a contract again, and the phone does not use that.
+
+| What | How it was loose | Now |
+|---|---|---|
+| A row that comes back | Any delete of any owner that it ever had was an excuse, even one that the phone had not met | One side moved it to an owner that another deleted, and the phone has met both |
+| A row that vanishes | Any side that lacked it was an excuse | That side has inserted or deleted a row under it. Without conflicts nothing excuses it, as before |
+| The device tests' `drain` | Any update could end in doubt | Only after a fork |
+| A reset for a write that only retired edges had | The write could become safe afterwards, and then excused every later reset | It was safe at that time |
+| A wiped edge with an old layout | It owed no safe edit at all | It owes those of its own layout and earlier, from each edge that it knows |
+| An edge that was left out | The core's word was enough | The simulator must also have seen that edge down, or a message of its lost or late. That is a weak bound, as it does not ask when |
+
+**The narrower excuse showed two more histories.** With `HISTORIES=4000`, `crossing.rs` failed on seeds 2350 and 3918. The phone, its edge, a second side and the merge all list a row. It leaves the phone, because a third side,
+which has written nothing under it, does not list it (`Judge::choose`). We tried to let only a side that has touched the row object. That cured neither, and kept a removed row in seed 995.
+The row now stays if the deleting side lists it on a new owner. Seed 3918 is left, and is excused again. A second pair of twin histories shows why: the phone cannot tell a side that never listed a row from one that removed it.
+
+**These stand.**
+
+- **`check_is_safe`.** Its seed no longer needs the change, but a scripted history does. In that one the old check failed an edge that was right.
+- **`judge_syncs` and `check_doubts`.** Each doubt must now have a reason, and a clone's excuses no lost count. `check_not_known_to_be_dropped` only adds a check, and so does the test of a fork's safe stamp.
+- **`note_released`.** A write that was called safe still needs two lost disks, and a test shows both cases.
+- **`is_founded`.** It excuses no more edges than before, and even seats are still founded after a wipe.
+- **The load tool's labels.** Each exclusion is checked as before. The other labels are not read there, as those of caps were not.
+- **The shared bucket** keeps its assertions, under a setting that still reaches that path. The story of a ledger that had published nothing drops `--anyway`, which is stricter. The planted bugs follow their code.

@@ -73,7 +73,7 @@ We weighed three answers, and built the last.
 So it waits for every edge, as a reset does, and `status` names a silent one. A ledger that is short of its published totals fills nothing: they would
 hide the later counts, and `status` already advises a seal. A false claim needs a batch behind a gap, which is paced, and moves only its own writer's mark.
 
-A backup of the phone may bring the skipped updates later. They stay lost, as if it had not. If it brings them between a mate's answer and the filler,
+A backup of the phone may bring the skipped updates later. They stay lost, and it [is told so](safe-or-in-doubt.md). If it brings them between a mate's answer and the filler,
 they count once, at only some keepers, like a clone's.
 
 The same history showed that `Status::safe` added up all of a phone's writers, so a later writer's safe update vouched for an earlier one that was stuck.

@@ -17,6 +17,8 @@ pub struct Config {
     /// Whether the device learns of edges that join or retire, and remembers them. It does unless
     /// this is cleared, as it should be if devices reach edges only through a proxy.
     pub learns_edges: bool,
+    /// An HTTP proxy, as `http://HOST:PORT`. If set, every connection is tunnelled through it.
+    pub proxy: Option<String>,
     /// The certificate of the cluster's CA, in PEM. No other is trusted.
     pub ca_pem: String,
     /// The device's token. An expired one is good for everything but syncing.
@@ -38,11 +40,12 @@ pub struct Retry {
     /// How long an edge may say nothing before another is tried. Keep it above the slowest round
     /// trip plus a second. Large uploads are given more.
     pub silence: Duration,
-    /// The wait after the first failure of a sync. It doubles with each one.
+    /// The wait after the first failure of a sync. It doubles with each one that got no further.
     pub backoff_first: Duration,
     /// The longest wait between two attempts of a sync.
     pub backoff_max: Duration,
-    /// A sync starts no new attempt once it is this old. Zero makes a single attempt.
+    /// A sync starts no new attempt once it has gone this long without getting further in a large
+    /// upload or download. Zero makes a single attempt.
     pub patience: Duration,
     /// In the background, the interval doubles after each failed sync, up to this.
     pub offline_interval_max: Duration,
@@ -60,6 +63,7 @@ impl Config {
             app: app.into(),
             edges: edges.into_iter().map(Into::into).collect(),
             learns_edges: true,
+            proxy: None,
             ca_pem: ca_pem.into(),
             token: token.into(),
             store: StoreOptions::default(),

@@ -45,7 +45,7 @@ impl Device {
     /// Opens the device in `folder`, or makes a new one there. Needs no network.
     pub fn open(folder: impl AsRef<Path>, config: Config) -> Result<Self, Error> {
         let token = Token::parse(&config.token)?;
-        let network = Network::new(config.edges, &config.ca_pem, config.retry)?;
+        let network = Network::new(&config)?;
         let mut store = Store::open(folder.as_ref(), config.store)?;
         store.limit_cache(CACHE_KIB)?;
         store.limit_log(LOG_KIB)?;

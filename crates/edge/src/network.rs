@@ -2,7 +2,7 @@
 //! brings something else in [`ServeOptions::network`](crate::ServeOptions::network).
 //! TLS runs on top, so a network is trusted with nothing.
 
-use std::{fmt::Debug, io, pin::Pin};
+use std::{any::Any, fmt::Debug, io, pin::Pin};
 
 use driftwood_protocol::EdgeId;
 use tokio::{
@@ -15,14 +15,15 @@ pub trait Network: Debug + Send + Sync {
     /// Connects to another edge, whose address is `host:port`.
     fn dial<'a>(&'a self, edge: EdgeId, address: &'a str) -> Dialling<'a>;
 
-    /// The stream to use for a client that has just connected.
+    /// The stream to use for a client that has just connected. Packs go through it too, and
+    /// are sent without a copy only if it is `socket` itself.
     fn admit_client(&self, socket: Box<dyn Stream>) -> Box<dyn Stream>;
 }
 
 /// One connection.
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + Any> Stream for T {}
 
 /// A connection that is being opened.
 pub type Dialling<'a> = Pin<Box<dyn Future<Output = io::Result<Box<dyn Stream>>> + Send + 'a>>;

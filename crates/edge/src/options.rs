@@ -40,6 +40,11 @@ pub struct ServeOptions {
     #[arg(long, value_name = "MB")]
     pub max_data_mb: Option<u64>,
 
+    /// Where devices should look for packs first: an HTTP cache whose origin is this edge's
+    /// /v1/packs.
+    #[arg(long, value_name = "URL", env = "DRIFTWOOD_PACKS_AT")]
+    pub packs_at: Option<String>,
+
     /// Threads for TLS and HTTP, beside the core's one. Raise it on a machine with cores to spare
     /// [default: 1].
     #[arg(long, value_name = "N")]

@@ -18,8 +18,8 @@ use crate::{
     keyring::Keyring,
 };
 
-/// How much of a reply is encrypted for one write: few calls, but still within the core's cache.
-pub const WRITE_BYTES: usize = 256 << 10;
+/// How much of a reply is encrypted for one write. Each slow reader holds this much.
+pub(crate) const WRITE_BYTES: usize = 32 << 10;
 
 /// One edge's three uses of its certificate.
 pub(crate) struct Tls {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use driftwood_protocol::{
     Caller, Edge, EdgeId, Layout, MemoryStorage, Millis, OpenError, Output, Refusal, Request,
-    RequestId, Response, Start, Tuning,
+    RequestId, Response, Start, Tuning, download::PackId,
 };
 
 use crate::library::{self, APP};
@@ -24,6 +24,8 @@ pub struct Cluster {
     pub edges: BTreeMap<u16, (Edge, MemoryStorage)>,
     /// Every message that was sent: from, to, and the bytes.
     pub traffic: Vec<(u16, u16, Bytes)>,
+    /// Every pack that an edge has made.
+    pub packs: BTreeMap<PackId, Bytes>,
     reply: Option<Result<Response, Refusal>>,
 }
 
@@ -34,10 +36,10 @@ pub fn caller(role: &str) -> Caller {
 impl Cluster {
     /// A cluster with `size` seats, and no edge running.
     pub fn new(size: u16) -> Self {
-        let (edges, traffic) = Default::default();
+        let (edges, traffic, packs) = Default::default();
         // So small that a short story has long messages, checkpoints and a tree with levels.
         let tuning = Tuning { fan_out: 2, piece_bytes: 600, log_bytes: 400, ..Tuning::default() };
-        Self { size, tuning, now_ms: 0, starts: 0, edges, traffic, reply: None }
+        Self { size, tuning, now_ms: 0, starts: 0, edges, traffic, packs, reply: None }
     }
 
     /// A cluster with an edge running on each of `disks`.
@@ -90,6 +92,7 @@ impl Cluster {
                             self.traffic.push((seat, to.0, message))
                         }
                         Output::Reply { response, .. } => self.reply = Some(response),
+                        Output::Pack { id, bytes } => _ = self.packs.insert(id, bytes),
                         Output::Changed(_) => {}
                     }
                 }

@@ -1,9 +1,12 @@
 //! A real device, without its network or its database.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use driftwood_protocol::{
     LedgerId, MemoryStorage, OpenError, Request, Response, Start, SyncReply, SyncRequest,
-    device::{Device, Identity},
+    device::{Device, DeviceError, Identity, Session},
+    download::{DownloadError, PackId},
 };
 
 use crate::{
@@ -14,6 +17,12 @@ use crate::{
 pub struct Phone {
     pub device: Device,
     pub disk: MemoryStorage,
+}
+
+/// What a sync waits for.
+pub enum Need {
+    Reply(SyncRequest),
+    Part(PackId, Range<usize>),
 }
 
 impl Phone {
@@ -37,11 +46,38 @@ impl Phone {
 
     /// One sync, with whatever `answer` says to each request. `None` if it did not end.
     pub fn sync(&mut self, mut answer: impl FnMut(SyncRequest) -> Option<Bytes>) -> Option<()> {
-        let mut session = self.device.begin_sync();
+        let session = self.device.begin_sync();
+        self.converse(session, &mut |need| match need {
+            Need::Reply(request) => answer(request),
+            Need::Part(..) => None,
+        })
+    }
+
+    /// The same with packs. `answer` is asked for each reply and each part, until it has none.
+    pub fn sync_with_packs(&mut self, mut answer: impl FnMut(Need) -> Option<Bytes>) -> Option<()> {
+        let session = self.device.begin_sync().with_packs();
+        self.converse(session, &mut answer)
+    }
+
+    fn converse(
+        &mut self,
+        mut session: Session,
+        answer: &mut dyn FnMut(Need) -> Option<Bytes>,
+    ) -> Option<()> {
         for _ in 0..100 {
-            let exchange = self.device.request(&mut self.disk, &session).ok()?;
-            let reply = SyncReply::decode(&answer(exchange.request.clone())?).ok()?;
-            self.device.receive(0, &mut self.disk, &mut session, &exchange, &reply).ok()?;
+            if let Some(fetch) = session.fetch() {
+                let start = fetch.range().start as usize;
+                let part = answer(Need::Part(fetch.id(), start..start + fetch.part_bytes()?))?;
+                match self.device.receive_part(0, &mut self.disk, &mut session, &part) {
+                    Err(DeviceError::Download(DownloadError::WrongPart)) => session.give_up_pack(),
+                    received => received.ok()?,
+                }
+            } else {
+                let exchange = self.device.request(&mut self.disk, &session).ok()?;
+                let reply =
+                    SyncReply::decode(&answer(Need::Reply(exchange.request.clone()))?).ok()?;
+                self.device.receive(0, &mut self.disk, &mut session, &exchange, &reply).ok()?;
+            }
             if session.outcome().is_some() {
                 return Some(());
             }

@@ -31,7 +31,7 @@ impl WriterId {
         Self::derive("driftwood edge writer", &lineage.to_le_bytes(), number)
     }
 
-    /// The writer under whose mark a sealed ledger notes where this one's last gap ends.
+    /// The writer under whose mark a ledger notes where this one's last gap ends.
     pub(crate) fn of_gaps(self) -> Self {
         Self::derive("driftwood gaps of a writer", &self.0, 0)
     }
@@ -70,6 +70,17 @@ impl Mark {
     #[inline]
     pub(crate) fn next(self, cell_fingerprint: u64, amount: u64) -> Self {
         self.then(Self { seq: 1, chain: mix(cell_fingerprint, amount) as u32 })
+    }
+
+    /// Whether its hash is unknown: storage version 2 kept none in a sealed ledger. A real hash is 0
+    /// as rarely as two collide.
+    pub(crate) fn lacks_hash(self) -> bool {
+        self.seq > 0 && self.chain == 0
+    }
+
+    /// Whether other updates have led to the same place.
+    pub(crate) fn contradicts(self, other: Self) -> bool {
+        self.seq == other.seq && self != other && !self.lacks_hash() && !other.lacks_hash()
     }
 
     /// The updates from `start` to here, as if they were their writer's first. It undoes [`Self::then`].
@@ -114,6 +125,26 @@ pub(crate) struct Batch {
     pub chain: u32,
     /// Encoded [`Updates`].
     pub body: Bytes,
+    /// Its writer has let go of all that comes before it. If a keeper lacks some of that, only
+    /// other edges can still bring it.
+    pub follows_folded: bool,
+}
+
+/// A batch in a [`Stamp`](crate::Stamp), whose form clients keep. It is its writer's first, and so
+/// follows nothing.
+pub(crate) mod in_stamp {
+    use serde::{Deserializer, Serializer};
+
+    use super::{Batch, BatchId, Bytes, Deserialize, Serialize};
+
+    pub fn serialize<S: Serializer>(batch: &Option<Batch>, to: S) -> Result<S::Ok, S::Error> {
+        batch.as_ref().map(|it| (it.id, it.chain, &it.body)).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Batch>, D::Error> {
+        let parts = Option::<(BatchId, u32, Bytes)>::deserialize(from)?;
+        Ok(parts.map(|(id, chain, body)| Batch { id, chain, body, follows_folded: false }))
+    }
 }
 
 impl Batch {
@@ -124,9 +155,11 @@ impl Batch {
         base: Mark,
         updates: &Updates,
         body: Bytes,
+        follows_folded: bool,
     ) -> Result<Self, WireError> {
         let last = base.seq.checked_add(updates.len() as u64).ok_or(WireError::Malformed)?;
-        Ok(Self { id: BatchId { ledger, writer, after: base.seq, last }, chain: base.chain, body })
+        let id = BatchId { ledger, writer, after: base.seq, last };
+        Ok(Self { id, chain: base.chain, body, follows_folded })
     }
 
     /// Whether it only stands for updates that were lost with a ledger's disks. It holds none, and

@@ -10,7 +10,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{OpenError, Storage, device, download};
+use crate::{OpenError, Storage, device, download, edge};
 
 /// The version of the records, and of the database that holds them.
 pub const STORAGE_VERSION: u32 = 3;
@@ -25,6 +25,7 @@ pub fn migrate(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
     if version < 3 {
         device::migrate_record(disk)?;
         download::migrate_views(disk)?;
+        edge::migrate_sealed_books(disk)?;
     }
     Ok(())
 }

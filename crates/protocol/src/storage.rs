@@ -80,6 +80,8 @@ pub(crate) enum Space {
     Levels = 18,
     /// The views that a device holds.
     Views = 19,
+    /// Where an edge's packs start from.
+    Checkpoints = 20,
 }
 
 impl Space {

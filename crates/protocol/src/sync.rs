@@ -22,6 +22,8 @@ pub struct SyncRequest {
     pub downloads: Vec<download::Request>,
     /// Whether the cluster still has what the device was shown in an earlier epoch.
     pub check: Option<Box<Check>>,
+    /// Whether a download may be answered with the name of a [pack](download::Fetch).
+    pub takes_packs: bool,
 }
 
 /// Some of one writer's updates. With none, it only asks how the writer stands.
@@ -82,6 +84,9 @@ pub struct Receipt {
     pub safe: bool,
     /// How the writer stands at one of its keepers, if one answered in time.
     pub standing: Option<Standing>,
+    /// What another keeper has counted, if that is more. It may have a clone's updates under the
+    /// same stamps, which only the device can tell.
+    pub further: Option<Mark>,
 }
 
 /// A run of an upload's updates, of which nobody can tell whether the counts have them.
@@ -106,9 +111,12 @@ pub struct Standing {
     pub folded: u64,
     /// The upload disagreed with what was counted before under the same stamps.
     pub forked: bool,
-    /// In a sealed ledger: `applied` was moved up to here without the updates, which a copy of the
-    /// device had let go of.
+    /// Some updates up to here may not count, though `applied` is past them. The ledger had lost them
+    /// and a copy of the device had let go of them, or keepers have counted different clones' updates.
     pub skipped: u64,
+    /// In a sealed ledger, the writer's mark in the summary. Updates up to there are taken to be
+    /// counted already, so it too must be a place in the device's own sequence.
+    pub summarized: Option<Mark>,
 }
 
 /// A ledger that a device could take as its home.
@@ -142,13 +150,14 @@ impl SyncRequest {
         if uploads.len() > Self::UPLOADS_MAX || rest.len() > Self::DOWNLOADS_BYTES_MAX {
             return Err(WireError::Malformed);
         }
-        let (downloads, check): (Vec<download::Request>, _) = wire::decode_rest(rest)?;
+        let (downloads, check, takes_packs): (Vec<download::Request>, _, _) =
+            wire::decode_rest(rest)?;
         // Asking for one relation twice would only multiply the reply.
         let relations = BTreeSet::from_iter(downloads.iter().map(|download| download.relation));
         if downloads.len() > relations.len().min(Self::DOWNLOADS_MAX) {
             return Err(WireError::Malformed);
         }
-        Ok(Self { version, uploads, downloads, check })
+        Ok(Self { version, uploads, downloads, check, takes_packs })
     }
 }
 
@@ -162,6 +171,11 @@ impl SyncReply {
         let lengths: Vec<usize> = pieces.iter().map(|p| p.iter().map(Bytes::len).sum()).collect();
         let head = wire::encode(&(self, lengths));
         [head].into_iter().chain(pieces.into_iter().flatten()).collect()
+    }
+
+    /// Reads the start of a body that was cut short: all of the reply but its pieces.
+    pub fn decode_head(bytes: &[u8]) -> Result<Self, WireError> {
+        wire::decode_front(bytes).map(|((reply, _), _): ((Self, Vec<usize>), _)| reply)
     }
 
     /// Reads the body of a reply. The pieces share its memory.

@@ -241,11 +241,18 @@ fn describe(progress: &Progress) -> Option<String> {
         ),
         Progress::Rival => "another administrator's vote to end".into(),
         Progress::Newcomers(edges) => format!("{} to start and catch up", listed("edge", edges)),
+        Progress::Keepers(edges) => format!(
+            "{} to answer, since a seat moves only when every keeper has its ledger; \
+             `{driftwood} cluster replace` or `{driftwood} cluster retire --gone` each that is lost",
+            listed("edge", edges)
+        ),
         Progress::Copies(copies) => {
             let (ledgers, edges): (Vec<_>, Vec<_>) = copies.iter().copied().unzip();
             format!("{} to be whole at {}", listed("ledger", &ledgers), listed("edge", &edges))
         }
         Progress::Retiree(edge) => format!("edge {edge} to answer; if it never will, add --gone"),
-        Progress::Handover(edge) => format!("edge {edge} to hand over what it holds"),
+        Progress::Handover(edge) => {
+            format!("edge {edge} to hand over what it holds, until two keepers have all of it")
+        }
     })
 }

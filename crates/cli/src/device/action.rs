@@ -176,7 +176,9 @@ fn status(device: &Device) -> Result<Answer> {
     }
     if status.in_doubt > 0 {
         let updates = status.in_doubt;
-        text += &format!("\nIn doubt: {updates}. Their ledger lost all its disks, and was sealed.");
+        text += &format!(
+            "\nIn doubt: {updates}. Their ledger lost data, or a clone used their stamps."
+        );
     }
     if status.forks > 0 {
         text += "\nThis device was cloned together with its witness, and some writes may be lost.";

@@ -55,11 +55,14 @@ fn check_is_lost(change: &Change, keeper: EdgeId, ledger: u16, anyway: bool) -> 
             );
         };
         let kept = status.ledgers.iter().find(|it| it.ledger == ledger);
-        match kept.filter(|it| status.caught_up && it.awaited.is_empty()) {
+        // An old disk that has folded what its mates lack may wait for them for good. Only a seal ends that.
+        match kept.filter(|it| status.caught_up && (anyway || it.awaited.is_empty())) {
             Some(it) if it.destroyed || it.sealed || anyway => return Ok(()),
+            // It has counted nothing, as when it was lost before any other edge had heard from it.
+            Some(it) if it.writers == 0 && it.unfolded_batches == it.early_batches => return Ok(()),
             Some(LedgerStatus { writers, .. }) => bail!(
                 "edge {keeper} has a copy of ledger {ledger}, with {writers} writers, so it is not \
-                 sealed; if that is only an old backup, use --anyway"
+                 sealed; if that is only an old backup, or has all been written since the loss, use --anyway"
             ),
             None => change.wait_for(&format!("edge {keeper} to hear from its mates"))?,
         }

@@ -1,21 +1,25 @@
 //! HTTPS to one edge: a new TLS connection for each sync, kept for all its requests.
+//! Packs may also come from elsewhere, on connections that carry no token.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::io::Read;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::{SyncReply, SyncRequest, download};
-use ureq::http::{Response, StatusCode, header};
-use ureq::tls::{PemItem, RootCerts, TlsConfig};
+use ureq::http::{Response, StatusCode, Uri, header};
+use ureq::tls::{PemItem, RootCerts, TlsConfig, TlsConfigBuilder};
 use ureq::unversioned::resolver::DefaultResolver;
-use ureq::unversioned::transport::{Connector, RustlsConnector, TcpConnector};
-use ureq::{Agent, Body};
+use ureq::unversioned::transport::{
+    ConnectProxyConnector, Connector, RustlsConnector, TcpConnector,
+};
+use ureq::{Agent, Body, Proxy, ProxyProtocol};
 
 use super::meter::Meter;
 use super::neighbourhood::Neighbourhood;
-use crate::Error;
+use super::sources::Source;
+use crate::{Config, Error};
 
 /// Even an edge that keeps trickling bytes must finish a reply in this time.
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(10 * 60);
@@ -24,16 +28,47 @@ const REQUEST_TIME_MAX: Duration = Duration::from_secs(10 * 60);
 const PIECE_BYTES_MAX: u64 = 2 * download::Request::PIECE_BYTES_MAX as u64;
 const OTHER_BYTES_MAX: u64 = 1 << 20;
 
+/// What all of a device's connections have in common.
+#[derive(Default)]
+pub(super) struct Settings {
+    tls: TlsConfig,
+    proxy: Option<Proxy>,
+    silence: Duration,
+}
+
 pub(super) struct Connection<'a> {
-    agent: Agent,
-    edge: &'a str,
+    agent: RefCell<Agent>,
+    /// For caches and plain HTTP. It shares no connection with `agent`, and never has the token.
+    untrusted: Agent,
+    pub(super) edge: &'a str,
+    settings: &'a Settings,
+    meter: Meter,
+    /// The cache that the last reply named.
+    packs_at: RefCell<Option<String>>,
     turned_uploads_down: Cell<bool>,
     /// Of the cluster's edges, as the last reply had it.
     pub(super) revision: Cell<u64>,
 }
 
+/// Why a source did not give the rest of a pack.
+pub(super) enum Failure {
+    /// It did not answer, or stopped. That may be the link's fault.
+    Broken(Error),
+    /// It answered, but not with the pack's bytes, or too slowly.
+    Unfit,
+    /// The attempt is over, whatever the source.
+    Fatal(Error),
+}
+
+/// What came back for a sync request.
+pub(super) enum Answer {
+    Whole(SyncReply),
+    /// The link broke among the pieces. This is the reply without them.
+    Cut(SyncReply, Error),
+}
+
 /// Settings that trust the certificates in `ca_pem`, and no others.
-pub(super) fn trusting(ca_pem: &str) -> Result<TlsConfig, Error> {
+fn trusting(ca_pem: &str) -> Result<TlsConfig, Error> {
     let certificate = |item| match item {
         Ok(PemItem::Certificate(certificate)) => Some(certificate),
         _ => None,
@@ -44,6 +79,10 @@ pub(super) fn trusting(ca_pem: &str) -> Result<TlsConfig, Error> {
             "the CA is no certificate; give the text of its PEM file".into(),
         ));
     }
+    Ok(tls_settings().root_certs(RootCerts::new_with_certs(&roots)).build())
+}
+
+fn tls_settings() -> TlsConfigBuilder {
     // Named, because the application may have enabled another provider too.
     #[allow(
         deprecated,
@@ -52,34 +91,69 @@ pub(super) fn trusting(ca_pem: &str) -> Result<TlsConfig, Error> {
     let mut provider = rustls::crypto::ring::default_provider();
     // The default offers P-384 first, which is slow, and which edges answer with a round trip more.
     provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
-    let provider = Arc::new(provider);
-    let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(provider);
-    Ok(tls.root_certs(RootCerts::new_with_certs(&roots)).build())
+    TlsConfig::builder().unversioned_rustls_crypto_provider(Arc::new(provider))
 }
 
-impl<'a> Connection<'a> {
-    /// Connects with the first request.
-    pub(super) fn new(edge: &'a str, tls: &TlsConfig, silence: Duration, meter: &Meter) -> Self {
+/// The proxy at `url`. It is asked to tunnel plain HTTP too, and so has no say in what it carries.
+fn tunnel(url: &str) -> Result<Proxy, Error> {
+    let wrong =
+        || Error::Config(format!("`{url}` is no proxy's URL; write it as http://HOST:PORT"));
+    let given = Proxy::new(url).ok().filter(|it| it.protocol() == ProxyProtocol::Http);
+    let given = given.ok_or_else(wrong)?;
+    let proxy = Proxy::builder(ProxyProtocol::Http).host(given.host()).port(given.port());
+    proxy.force_tunnel(true).build().map_err(|_| wrong())
+}
+
+impl Settings {
+    pub(super) fn new(config: &Config) -> Result<Self, Error> {
+        let proxy = config.proxy.as_deref().map(tunnel).transpose()?;
+        Ok(Self { tls: trusting(&config.ca_pem)?, proxy, silence: config.retry.silence })
+    }
+
+    fn agent(&self, tls: TlsConfig, meter: &Meter) -> Agent {
+        let silence = Some(self.silence);
         let config = Agent::config_builder()
-            .tls_config(tls.clone())
-            .proxy(None)
+            .tls_config(tls)
+            .proxy(self.proxy.clone())
             .max_redirects(0)
             .http_status_as_error(false)
             .user_agent("")
             .accept("")
-            .timeout_resolve(Some(silence))
+            .timeout_resolve(silence)
             // TCP's handshake, then TLS's.
-            .timeout_connect(Some(silence))
-            .timeout_per_read(Some(silence))
-            .timeout_per_write(Some(silence))
+            .timeout_connect(silence)
+            .timeout_per_read(silence)
+            .timeout_per_write(silence)
             .timeout_global(Some(REQUEST_TIME_MAX));
         let connector =
-            ().chain(TcpConnector::default())
+            ().chain(ConnectProxyConnector::default())
+                .chain(TcpConnector::default())
                 .chain(meter.clone())
                 .chain(RustlsConnector::default());
+        Agent::with_parts(config.build(), connector, DefaultResolver::default())
+    }
+}
+
+/// The URL of plain HTTP on the same port as the edge's HTTPS.
+fn without_tls(edge: &str) -> String {
+    let uri: Uri = edge.parse().unwrap_or_default();
+    let (host, port) = (uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(443));
+    format!("http://{host}:{port}{}", uri.path().trim_end_matches('/'))
+}
+
+impl<'a> Connection<'a> {
+    /// Connects with the first request.
+    pub(super) fn new(edge: &'a str, settings: &'a Settings, meter: &Meter) -> Self {
+        // A device has only its cluster's CA, which does not sign for a CDN. Nor need it: a cache
+        // is sent no secret, and is believed no more over HTTPS than over plain HTTP.
+        let any_certificate = tls_settings().disable_verification(true).build();
         Self {
-            agent: Agent::with_parts(config.build(), connector, DefaultResolver::default()),
+            agent: RefCell::new(settings.agent(settings.tls.clone(), meter)),
+            untrusted: settings.agent(any_certificate, meter),
             edge,
+            settings,
+            meter: meter.clone(),
+            packs_at: RefCell::default(),
             turned_uploads_down: Cell::new(false),
             revision: Cell::new(0),
         }
@@ -90,8 +164,8 @@ impl<'a> Connection<'a> {
         self.turned_uploads_down.get()
     }
 
-    pub(super) fn send(&self, token: &str, request: &SyncRequest) -> Result<SyncReply, Error> {
-        let mut response = (self.agent.post(format!("{}/v1/device/sync", self.edge)))
+    pub(super) fn send(&self, token: &str, request: &SyncRequest) -> Result<Answer, Error> {
+        let mut response = (self.agent.borrow().post(format!("{}/v1/device/sync", self.edge)))
             .header(header::AUTHORIZATION, format!("Bearer {token}"))
             .content_type("application/octet-stream")
             .send(&request.encode()[..])
@@ -101,19 +175,68 @@ impl<'a> Connection<'a> {
             self.turned_uploads_down.set(blames_content && !request.uploads.is_empty());
             return Err(self.refusal(response));
         }
-        let revision = response.headers().get("edges-revision");
-        self.revision.set(revision.and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(0));
+        let header = |name| response.headers().get(name)?.to_str().ok();
+        self.revision.set(header("edges-revision").and_then(|it| it.parse().ok()).unwrap_or(0));
+        self.packs_at.replace(header("packs-at").map(|url| url.trim_end_matches('/').into()));
         let limit = OTHER_BYTES_MAX + request.downloads.len() as u64 * PIECE_BYTES_MAX;
         // A buffer that doubled as it went would leave as much again in holes.
         let mut body =
             Vec::with_capacity(response.body().content_length().unwrap_or(0).min(limit) as usize);
         let mut reader = response.body_mut().with_config().limit(limit).reader();
-        reader.read_to_end(&mut body).map_err(|cause| self.unavailable(cause))?;
-        SyncReply::decode(&Bytes::from(body)).map_err(|cause| self.unavailable(cause))
+        if let Err(cause) = reader.read_to_end(&mut body) {
+            let head = SyncReply::decode_head(&body).map_err(|_| self.unavailable(&cause))?;
+            return Ok(Answer::Cut(head, self.unavailable(cause)));
+        }
+        let reply = SyncReply::decode(&Bytes::from(body));
+        reply.map(Answer::Whole).map_err(|cause| self.unavailable(cause))
+    }
+
+    /// The URL of the cache that the edge has named, if any.
+    pub(super) fn cache(&self) -> Option<String> {
+        self.packs_at.borrow().clone()
+    }
+
+    /// Closes the connection to the edge. The next request opens another.
+    pub(super) fn hang_up(&self) {
+        self.agent.replace(self.settings.agent(self.settings.tls.clone(), &self.meter));
+    }
+
+    /// The bytes of a pack from `offset` on.
+    pub(super) fn get(
+        &self,
+        source: &Source,
+        id: download::PackId,
+        offset: u64,
+    ) -> Result<impl Read + Send + 'static, Failure> {
+        let mut request = match source {
+            Source::Cache(url) => self.untrusted.get(format!("{url}/{id}")),
+            Source::Plain => {
+                self.untrusted.get(format!("{}/v1/packs/{id}", without_tls(self.edge)))
+            }
+            Source::Tls => self.agent.borrow().get(format!("{}/v1/packs/{id}", self.edge)),
+        };
+        if offset > 0 {
+            request = request.header(header::RANGE, format!("bytes={offset}-"));
+        }
+        // Or a cache could trickle its headers for as long as a whole request may take.
+        let headers_within = (*source != Source::Tls).then_some(self.settings.silence);
+        let config = request.config().timeout_recv_response(headers_within);
+        let response =
+            config.build().call().map_err(|cause| Failure::Broken(self.unavailable(cause)))?;
+        match response.status() {
+            StatusCode::PARTIAL_CONTENT => Ok(response.into_body().into_reader()),
+            // A source that ignores the range would send again what the device has.
+            StatusCode::OK if offset == 0 => Ok(response.into_body().into_reader()),
+            // To give up the pack would only ask more of an edge that is busy.
+            StatusCode::SERVICE_UNAVAILABLE if *source == Source::Tls => {
+                Err(Failure::Fatal(self.refusal(response)))
+            }
+            _ => Err(Failure::Unfit),
+        }
     }
 
     pub(super) fn ask_for_edges(&self, token: &str) -> Result<Neighbourhood, Error> {
-        let request = self.agent.get(format!("{}/v1/edges", self.edge));
+        let request = self.agent.borrow().get(format!("{}/v1/edges", self.edge));
         let response = request.header(header::AUTHORIZATION, format!("Bearer {token}")).call();
         let body = response
             .and_then(|it| it.into_body().with_config().limit(OTHER_BYTES_MAX).read_to_vec());
@@ -123,6 +246,10 @@ impl<'a> Connection<'a> {
 
     pub(super) fn unavailable(&self, cause: impl ToString) -> Error {
         Error::Unavailable { edge: self.edge.into(), cause: cause.to_string(), retry_after: None }
+    }
+
+    pub(super) fn stopped(&self) -> Error {
+        self.unavailable("syncing was stopped")
     }
 
     fn refusal(&self, mut response: Response<Body>) -> Error {
@@ -153,9 +280,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn plain_http_goes_to_the_port_of_https() {
+        assert_eq!(without_tls("https://[::1]:7400"), "http://[::1]:7400");
+        assert_eq!(without_tls("https://a.example/edge-1"), "http://a.example:443/edge-1");
+    }
+
+    #[test]
     fn a_busy_edges_message_and_its_retry_after_are_passed_on() {
-        let connection =
-            Connection::new("https://a", &TlsConfig::default(), Duration::MAX, &Meter::default());
+        let settings = Settings::default();
+        let connection = Connection::new("https://a", &settings, &Meter::default());
         let body = Body::builder().data(r#"{"error": {"code": "overloaded", "message": "busy"}}"#);
         let response = Response::builder().status(503).header("Retry-After", "7").body(body);
         assert!(matches!(

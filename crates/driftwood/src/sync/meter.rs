@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use ureq::Error;
-use ureq::unversioned::transport::{Buffers, ConnectionDetails, Connector, NextTimeout, Transport};
+use ureq::unversioned::transport::{
+    Buffers, ConnectionDetails, Connector, Either, NextTimeout, Transport,
+};
 
 /// A request sits in the socket's buffer long after it was "sent". Allow it this rate, in bytes.
 const SLOW_LINK_BYTES_PER_S: f64 = 32_000.0;
@@ -36,10 +38,18 @@ impl Meter {
 }
 
 impl<T: Transport> Connector<T> for Meter {
-    type Out = Metered<T>;
+    type Out = Either<T, Metered<T>>;
 
-    fn connect(&self, _: &ConnectionDetails, inner: Option<T>) -> Result<Option<Self::Out>, Error> {
-        Ok(inner.map(|transport| Metered { transport, meter: self.clone(), unanswered: 0 }))
+    fn connect(
+        &self,
+        details: &ConnectionDetails,
+        inner: Option<T>,
+    ) -> Result<Option<Self::Out>, Error> {
+        // A tunnel runs inside the connection to the proxy, which has been through here already.
+        Ok(inner.map(|transport| match details.config.proxy() {
+            Some(_) => Either::A(transport),
+            None => Either::B(Metered { transport, meter: self.clone(), unanswered: 0 }),
+        }))
     }
 }
 

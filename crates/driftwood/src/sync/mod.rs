@@ -6,8 +6,10 @@ mod connection;
 mod edges;
 mod meter;
 mod neighbourhood;
+mod packs;
 mod run;
 mod signal;
+mod sources;
 
 pub use background::BackgroundSync;
 pub(crate) use run::Network;

@@ -1,23 +1,28 @@
 //! One sync: attempts at one edge after another, until the writes are safe and the views current.
 //!
-//! Each reply is committed before the next request is built, so an attempt that fails loses only
-//! the request in flight.
+//! Each reply is committed before the next request is built, and each part of a pack as it arrives,
+//! so an attempt that fails loses only what was in flight.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use driftwood_protocol::Storage;
 use driftwood_protocol::device::{Outcome, Session};
-use ureq::tls::TlsConfig;
 
 use super::backoff::Backoff;
-use super::connection::{self, Connection};
+use super::connection::{Answer, Connection, Settings};
 use super::edges::{self, Edges};
 use super::meter::Meter;
 use super::neighbourhood::Neighbourhood;
+use super::packs::Transfer;
 use super::signal::{Call, Signal};
+use super::sources::Sources;
 use crate::device::lock;
-use crate::{Device, DeviceError, Error, Retry};
+use crate::{Config, Device, DeviceError, Error, Retry};
+
+/// A reply with this many bytes of pieces is a step of a large download.
+const LARGE_REPLY_BYTES: usize = 32 << 10;
 
 /// How a sync ended, if any edge served it.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -38,13 +43,13 @@ pub struct SyncReport {
     pub denied: Option<String>,
     /// How many times an edge was tried.
     pub attempts: u32,
-    /// Bytes sent, with TLS and HTTP, in all attempts.
+    /// Bytes sent, with TLS and HTTP, in all attempts, to edges and to caches.
     pub bytes_up: u64,
     /// Bytes received, likewise.
     pub bytes_down: u64,
 }
 
-/// How far a sync has come. It is told before each request.
+/// How far a sync has come. It is told before each request, and as the parts of a pack arrive.
 #[derive(Clone, Copy, Debug)]
 pub struct SyncProgress<'a> {
     /// The URL of the edge that is being tried.
@@ -61,25 +66,32 @@ pub struct SyncProgress<'a> {
 
 /// How a device reaches its cluster.
 pub(crate) struct Network {
-    tls: TlsConfig,
+    settings: Settings,
     pub(super) retry: Retry,
     edges: Mutex<Edges>,
+    pub(super) sources: Mutex<Sources>,
+    /// A reply has been cut short since a sync last ended, so the link may not last for a large piece.
+    is_dropping: AtomicBool,
     /// Held for an attempt: two at once would only fetch the same pieces twice.
     turn: Mutex<()>,
 }
 
-struct Run<'a> {
-    device: &'a Device,
-    signal: &'a Signal,
+pub(super) struct Run<'a> {
+    pub(super) device: &'a Device,
+    pub(super) signal: &'a Signal,
     on_progress: &'a mut dyn FnMut(SyncProgress),
     meter: Meter,
     attempts: u32,
+    /// This attempt has done some of a long upload or download, which the next need not repeat.
+    pub(super) has_advanced: bool,
 }
 
 impl Network {
-    pub(crate) fn new(edges: Vec<String>, ca_pem: &str, retry: Retry) -> Result<Self, Error> {
-        let (tls, edges) = (connection::trusting(ca_pem)?, Mutex::new(Edges::new(edges)?));
-        Ok(Self { tls, retry, edges, turn: Mutex::new(()) })
+    pub(crate) fn new(config: &Config) -> Result<Self, Error> {
+        let settings = Settings::new(config)?;
+        let edges = Mutex::new(Edges::new(config.edges.clone())?);
+        let (sources, is_dropping, turn) = Default::default();
+        Ok(Self { settings, retry: config.retry, edges, sources, is_dropping, turn })
     }
 
     /// Has the device learn of edges, starting from what it has learned before.
@@ -106,7 +118,8 @@ impl Device {
         self.sync_until_stopped(&Signal::default(), &mut on_progress)
     }
 
-    /// Makes one attempt at the edge with this URL, and tries no other.
+    /// Makes one attempt at the edge with this URL, and tries no other. If the link drops while a
+    /// pack is being fetched, the attempt goes on when it is back, within two seconds.
     pub fn sync_at(&self, edge: &str) -> Result<SyncReport, Error> {
         let edge = edges::checked_url(edge)?;
         let (signal, mut on_progress) = (Signal::default(), |_: SyncProgress| {});
@@ -134,13 +147,20 @@ impl<'a> Run<'a> {
         signal: &'a Signal,
         on_progress: &'a mut dyn FnMut(SyncProgress),
     ) -> Self {
-        Self { device, signal, on_progress, meter: Meter::default(), attempts: 0 }
+        Self {
+            device,
+            signal,
+            on_progress,
+            meter: Meter::default(),
+            attempts: 0,
+            has_advanced: false,
+        }
     }
 
     fn fail_over(&mut self) -> Result<SyncReport, Error> {
         let Network { retry, edges, .. } = self.device.network();
-        let started = Instant::now();
-        let mut backoff = Backoff::new(retry.backoff_first, retry.backoff_max);
+        let afresh = || (Instant::now(), Backoff::new(retry.backoff_first, retry.backoff_max));
+        let (mut started, mut backoff) = afresh();
         let (mut served, mut failure) = (None, None);
         loop {
             let (edge, asked) = lock(edges).current()?;
@@ -166,6 +186,9 @@ impl<'a> Run<'a> {
                     tracing::debug!(%error, "trying another edge");
                     lock(edges).leave(&edge, retry_after);
                     failure = Some(error);
+                    if self.has_advanced {
+                        (started, backoff) = afresh();
+                    }
                 }
                 // Most likely every edge would refuse. In case not, start elsewhere next time.
                 Err(error @ (Error::Refused { .. } | Error::Unauthorized { .. })) => {
@@ -180,14 +203,14 @@ impl<'a> Run<'a> {
     fn attempt(&mut self, edge: &str) -> Result<Outcome, Error> {
         let (device, network) = (self.device, self.device.network());
         let _turn = lock(&network.turn);
-        self.attempts += 1;
-        let connection = Connection::new(edge, &network.tls, network.retry.silence, &self.meter);
+        (self.attempts, self.has_advanced) = (self.attempts + 1, false);
+        let connection = Connection::new(edge, &network.settings, &self.meter);
         let session = device.state().core()?.begin_sync();
-        let outcome = self.converse(&connection, edge, session);
+        let outcome = self.converse(&connection, session);
         if connection.turned_uploads_down() {
             // The writes must wait, but the views need not. The caller hears of the first failure.
             let session = device.state().core()?.begin_download();
-            if let Err(error) = self.converse(&connection, edge, session) {
+            if let Err(error) = self.converse(&connection, session) {
                 tracing::debug!(%error, "cannot download either");
             }
         }
@@ -211,43 +234,83 @@ impl<'a> Run<'a> {
         })
     }
 
-    fn converse(
-        &mut self,
-        connection: &Connection,
-        edge: &str,
-        mut session: Session,
-    ) -> Result<Outcome, Error> {
-        let device = self.device;
-        while !self.signal.is_stopped() {
-            (self.on_progress)(SyncProgress {
-                edge,
-                attempt: self.attempts,
-                unsent: session.unsent(),
-                bytes_up: self.meter.bytes_up(),
-                bytes_down: self.meter.bytes_down(),
-            });
-            let exchange = device.transact(|core, disk| core.request(disk, &session))?;
-            let token = device.state().token.text.clone();
-            let reply = connection.send(&token, &exchange.request)?;
-            match device.transact(|core, disk| {
-                core.receive(now_ms(), disk, &mut session, &exchange, &reply)
-            }) {
-                Err(Error::Device(
-                    cause @ (DeviceError::WrongReply | DeviceError::Download(_)),
-                )) => {
-                    return Err(connection.unavailable(cause));
-                }
-                Err(Error::Device(cause @ DeviceError::OtherApp)) => {
-                    return Err(Error::Refused { edge: edge.into(), message: cause.to_string() });
-                }
-                received => received?,
-            }
+    fn converse(&mut self, connection: &Connection, session: Session) -> Result<Outcome, Error> {
+        let is_dropping = &self.device.network().is_dropping;
+        let mut session = session.with_packs().with_small_pieces(is_dropping.load(Relaxed));
+        loop {
             if let Some(outcome) = session.outcome() {
-                device.state().trim_disk();
+                is_dropping.store(false, Relaxed);
+                self.device.state().trim_disk();
                 return Ok(outcome);
             }
+            if self.signal.is_stopped() {
+                return Err(connection.stopped());
+            }
+            self.tell_progress(connection, &session);
+            match Transfer::begin(self, connection, &mut session) {
+                Some(transfer) => transfer.finish()?,
+                None => self.exchange(connection, &mut session)?,
+            }
         }
-        Err(connection.unavailable("syncing was stopped"))
+    }
+
+    /// One request, and its reply.
+    fn exchange(&mut self, connection: &Connection, session: &mut Session) -> Result<(), Error> {
+        let device = self.device;
+        let exchange = device.transact(|core, disk| core.request(disk, session))?;
+        let token = device.state().token.text.clone();
+        match connection.send(&token, &exchange.request)? {
+            Answer::Whole(reply) => {
+                let safe_before = device.status()?.safe;
+                let received = device.transact(|core, disk| {
+                    core.receive(now_ms(), disk, session, &exchange, &reply)
+                });
+                self.blame_edge(connection, received)?;
+                // Only a step of something long counts. Every attempt gets some reply, and an
+                // application that keeps writing would keep a failing sync going for ever.
+                let has_uploaded = session.unsent() > 0 && device.status()?.safe > safe_before;
+                let piece_bytes: usize = reply.pieces.iter().map(|piece| piece.len()).sum();
+                let has_downloaded = piece_bytes >= LARGE_REPLY_BYTES && session.fetch().is_none();
+                self.has_advanced |= has_uploaded || has_downloaded;
+                Ok(())
+            }
+            Answer::Cut(head, error) => {
+                device.network().is_dropping.store(true, Relaxed);
+                let received = device.transact(|core, disk| {
+                    core.receive_head(now_ms(), disk, session.clone(), &exchange, &head)
+                });
+                self.blame_edge(connection, received).and(Err(error))
+            }
+        }
+    }
+
+    /// Turns the core's complaints about what an edge has sent into that edge's failure.
+    pub(super) fn blame_edge(
+        &mut self,
+        connection: &Connection,
+        received: Result<(), Error>,
+    ) -> Result<(), Error> {
+        match received {
+            Err(Error::Device(cause @ (DeviceError::WrongReply | DeviceError::Download(_)))) => {
+                // The download may have started over, and may do so at every attempt.
+                self.has_advanced = false;
+                Err(connection.unavailable(cause))
+            }
+            Err(Error::Device(cause @ DeviceError::OtherApp)) => {
+                Err(Error::Refused { edge: connection.edge.into(), message: cause.to_string() })
+            }
+            received => received,
+        }
+    }
+
+    pub(super) fn tell_progress(&mut self, connection: &Connection, session: &Session) {
+        (self.on_progress)(SyncProgress {
+            edge: connection.edge,
+            attempt: self.attempts,
+            unsent: session.unsent(),
+            bytes_up: self.meter.bytes_up(),
+            bytes_down: self.meter.bytes_down(),
+        });
     }
 
     fn report(&self, edge: String, outcome: Outcome) -> SyncReport {
@@ -260,6 +323,6 @@ impl<'a> Run<'a> {
     }
 }
 
-fn now_ms() -> u64 {
+pub(super) fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO).as_millis() as u64
 }

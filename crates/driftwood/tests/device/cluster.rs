@@ -5,23 +5,28 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use driftwood::{App, Config, Device, Value, Write, WriteId};
+use driftwood_client::Client;
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
 use driftwood_edge::{ServeOptions, Server};
 
 /// How long a test waits for something that should happen.
 pub const LIMIT: Duration = Duration::from_secs(60);
 
-/// Phones can write all of this, so no test needs the edges' other API.
+/// Phones can write all of this but `songs`, which is for large downloads.
 const SQL: &str = "
     CREATE TABLE plays (song BIGINT PRIMARY KEY, count COUNTER);
     CREATE SET playlist (song BIGINT PRIMARY KEY);
     CREATE VIEW fresh AS
     SELECT l.song FROM playlist l LEFT JOIN plays p ON p.song = l.song WHERE p.count < 3;
-    GRANT SELECT ON plays, playlist, fresh TO phone;
+    CREATE TABLE songs (song BIGINT PRIMARY KEY, audio BYTEA NOT NULL);
+    GRANT ALL ON songs TO operator;
+    GRANT SELECT ON plays, playlist, fresh, songs TO phone;
     GRANT SELECT ON plays TO listener;
     GRANT INSERT ON plays, playlist TO phone WITH (max_keys = 100000);";
 
 pub struct Cluster {
+    /// The cache that edges name, if they are started from now on.
+    pub packs_at: Option<String>,
     servers: Vec<Option<Server>>,
     keys: ClusterFolder,
     root: tempfile::TempDir,
@@ -34,7 +39,12 @@ impl Cluster {
         fs::write(root.path().join("app.sql"), SQL).unwrap();
         let keys =
             ClusterFolder::create(&root.path().join("keys"), Addresses::loopback(size).unwrap());
-        Self { servers: (0..size).map(|_| None).collect(), keys: keys.unwrap(), root }
+        Self {
+            packs_at: None,
+            servers: (0..size).map(|_| None).collect(),
+            keys: keys.unwrap(),
+            root,
+        }
     }
 
     /// A cluster all of whose edges have caught up.
@@ -50,7 +60,8 @@ impl Cluster {
 
     pub fn start(&mut self, seat: usize) {
         let (app, cluster) = (self.path("app.sql"), Some(self.keys.path().into()));
-        let options = ServeOptions { app, cluster, edge: seat as u16, ..ServeOptions::default() };
+        let (edge, packs_at) = (seat as u16, self.packs_at.clone());
+        let options = ServeOptions { app, cluster, edge, packs_at, ..ServeOptions::default() };
         self.servers[seat] = Some(Server::start(&options).unwrap());
     }
 
@@ -87,6 +98,11 @@ impl Cluster {
     pub fn config(&self, subject: &str) -> Config {
         let profile = self.keys.profile(self.token(subject)).unwrap();
         Config::new(App::from_sql(SQL).unwrap(), profile.edges, profile.ca, profile.token)
+    }
+
+    pub fn operator(&self) -> Client {
+        let profile = self.keys.profile(self.token_as("operator", "operator")).unwrap();
+        Client::new(&profile).unwrap().with_patience(LIMIT).insisting_on_safe()
     }
 
     /// Opens the folder named `subject`, subscribed to `plays`.

@@ -1,6 +1,7 @@
 //! Syncs over networks that fail.
 
-use std::net::TcpListener;
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc;
 use std::thread;
@@ -145,6 +146,26 @@ fn background_syncing_can_be_woken_and_lets_go_of_the_folder_when_dropped() {
     assert!(phone.wait_for_stage(write, Stage::Safe, LIMIT).unwrap());
     drop((syncing, phone));
     cluster.phone("a");
+}
+
+#[test]
+fn a_sync_goes_through_a_proxy_and_its_bytes_are_counted_once() {
+    let (cluster, proxy) = (Cluster::running(1), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut config = cluster.config("a");
+    config.proxy = Some(url_of(&proxy).replace("https", "http"));
+    let tunnel = thread::spawn(move || {
+        let mut device = proxy.accept().unwrap().0;
+        let lines = BufReader::new(&device).lines().map(Result::unwrap);
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        let mut edge = TcpStream::connect(head[0].split(' ').nth(1).unwrap()).unwrap();
+        device.write_all(b"HTTP/1.1 200 OK\r\n\r\n").unwrap();
+        let (mut from, mut to) = (edge.try_clone().unwrap(), device.try_clone().unwrap());
+        thread::spawn(move || io::copy(&mut from, &mut to));
+        let head_bytes: usize = head.iter().map(|line| line.len() + 2).sum();
+        head_bytes as u64 + 2 + io::copy(&mut device, &mut edge).unwrap()
+    });
+    let report = cluster.open("a", config).sync_at(&cluster.url(0)).unwrap();
+    assert_eq!(report.bytes_up, tunnel.join().unwrap());
 }
 
 #[test]

@@ -126,8 +126,10 @@ impl LedgerReport {
             "Its keepers run, but do not all reach each other. Check the network between them."
                 .into()
         } else if self.trouble.is_some() {
-            "A keeper is copying it, which takes seconds. If that never ends, empty its folder."
-                .into()
+            format!(
+                "A keeper is copying it, which takes seconds. If that never ends, empty its folder, \
+                 or if that is the last copy of a lost ledger, `driftwood ledger seal {id} --anyway`."
+            )
         } else if self.uncounted > 0 {
             format!(
                 "Its published totals are {} above what its keepers have, and hide as many later updates. \

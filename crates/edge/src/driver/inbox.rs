@@ -35,7 +35,7 @@ const BUSY_QUEUED_REQUESTS: usize = 64;
 /// Syncs that wait for other edges each hold a connection, and may all be ready at once.
 const BUSY_OPEN_SYNCS: usize = 384;
 /// So many gain little by waiting for more.
-const FULL_GROUP_REQUESTS: usize = 24;
+const FULL_GROUP_REQUESTS: usize = 16;
 const READS: usize = 256;
 /// Threshold reads and streams.
 const WAITS: usize = 1024;

@@ -44,6 +44,7 @@ use crate::{
     failure::Failure,
     links::{Label, Letter, Outbox},
     metrics::Metrics,
+    packs::Packs,
 };
 
 /// A group is cut off after this much work, so that its first request is not kept waiting.
@@ -67,6 +68,7 @@ struct Shell {
     pace: Pace,
     hurry: Hurry,
     outbox: Outbox,
+    packs: Arc<Packs>,
     repliers: BTreeMap<RequestId, Replier>,
     next_request: RequestId,
     reads: Vec<Read>,
@@ -82,6 +84,7 @@ impl Driver {
         store: Store,
         events: Events,
         outbox: Outbox,
+        packs: Arc<Packs>,
         metrics: Arc<Metrics>,
     ) -> Result<Self, ServeError> {
         let mut shell = Shell {
@@ -94,6 +97,7 @@ impl Driver {
             pace: Pace::new(Instant::now()),
             hurry: Hurry::default(),
             outbox,
+            packs,
             repliers: BTreeMap::new(),
             next_request: RequestId(0),
             reads: Vec::new(),
@@ -128,6 +132,8 @@ impl Driver {
                 Err(error) => {
                     let so_far = self.edge.outage().clone();
                     drop(self.edge);
+                    // The next core will not know these, and the disk may be full.
+                    self.shell.packs.clear();
                     self.shell.fail_requests(&error, first_request);
                     // Opening the core again might not meet the same record.
                     if let StoreError::Damaged(_) = error {
@@ -252,6 +258,7 @@ impl Shell {
         let (mut letters, mut replies) = (Vec::new(), Vec::new());
         for output in outputs {
             match output {
+                Output::Pack { id, bytes } => self.packs.keep(id, &bytes),
                 Output::Send { to, message, is_batches } => {
                     let label = Label { is_batches, haste: self.hurry.haste_to(to) };
                     letters.extend(self.outbox.address(to, message, label));

@@ -14,7 +14,7 @@ use std::{
 use driftwood_protocol::EdgeId;
 
 /// A sync waits for three turns: its own, its second copy's, and the one that hears of that.
-const GAP: Duration = Duration::from_millis(20);
+const GAP: Duration = Duration::from_millis(40);
 /// How many turns may follow one another at once, after a quiet time.
 const BURST: u32 = 4;
 

@@ -12,8 +12,13 @@ use hyper::body::Body as _;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
-use super::Service;
-use crate::{api::ErrorCode, budget::Share, failure::Failure};
+use super::{BUFFERS_BYTES, Service};
+use crate::{
+    api::ErrorCode,
+    budget::{Budget, Share},
+    failure::Failure,
+    readers::SMALL_REPLY_BYTES,
+};
 
 /// For a request that names a few keys.
 pub(super) const SMALL_BYTES: usize = 256 << 10;
@@ -74,9 +79,16 @@ impl Service {
         Ok((value, bytes))
     }
 
-    pub(super) fn charge(&self, bytes: usize) -> Result<Share, Failure> {
+    fn charge(&self, bytes: usize) -> Result<Share, Failure> {
         self.buffers.try_take(bytes).ok_or_else(Failure::overloaded)
     }
+}
+
+/// Takes room for a reply. A large one leaves a quarter of the buffers free, so that clients who
+/// read slowly cannot keep requests out.
+pub(super) fn charge_reply(buffers: &Budget, bytes: usize) -> Result<Share, Failure> {
+    let leaves_room = bytes <= SMALL_REPLY_BYTES || buffers.left() >= bytes + BUFFERS_BYTES / 4;
+    buffers.try_take(bytes).filter(|_| leaves_room).ok_or_else(Failure::overloaded)
 }
 
 /// The one parameter of a path.
@@ -89,4 +101,17 @@ pub(super) fn query<T: DeserializeOwned>(query: Option<String>) -> Result<T, Fai
     let text = query.unwrap_or_default();
     serde_path_to_error::deserialize(serde_html_form::Deserializer::from_bytes(text.as_bytes()))
         .map_err(|error| Failure::invalid(format!("the query is not valid: {error}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_replies_leave_room_for_requests_and_small_replies() {
+        let buffers = Budget::new(BUFFERS_BYTES);
+        let _held = Vec::from_iter((0..1000).flat_map(|_| charge_reply(&buffers, 1 << 20)));
+        assert_eq!(buffers.left(), BUFFERS_BYTES / 4);
+        assert!(charge_reply(&buffers, SMALL_REPLY_BYTES).is_ok());
+    }
 }

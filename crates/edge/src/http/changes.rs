@@ -147,7 +147,7 @@ fn look(
     subject.check(committed)?;
     committed.check_stale(false)?;
     let (relation, app) = (subject.relation, committed.replica().app().clone());
-    let charge = |bytes| buffers.try_take(bytes).ok_or_else(Failure::overloaded);
+    let charge = |bytes| body::charge_reply(buffers, bytes);
     let token = committed.read_token(None, relation, &Key::new([]));
     let feed = committed.feed(relation);
     let head = feed.head();

@@ -2,7 +2,7 @@
 
 use std::{
     convert::Infallible,
-    future, iter,
+    future,
     time::{Duration, Instant},
 };
 
@@ -17,11 +17,13 @@ use axum::{
     response::IntoResponse,
 };
 use bytes::Bytes;
-use driftwood_protocol::{Caller, Charter, Refusal, Request, Response, Stage, SyncRequest};
+use driftwood_protocol::{
+    Caller, Charter, Refusal, Request, Response, Stage, SyncRequest, download,
+};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::{Service, Shared, listener::BUFFER_BYTES, turnstile::Turn};
+use super::{Service, Shared, turnstile::Turn};
 use crate::{
     api::{EdgeList, ErrorCode},
     failure::Failure,
@@ -38,7 +40,10 @@ const CATCHING_UP_PATIENCE: Duration = Duration::from_millis(50);
 #[utoipa::path(
     post, path = "/v1/device/sync", tag = "devices",
     request_body(description = "An encoded `SyncRequest`", content(("application/octet-stream"))),
-    responses((status = OK, description = "An encoded `SyncReply`", content(("application/octet-stream")))),
+    responses((
+        status = OK, description = "An encoded `SyncReply`", content(("application/octet-stream")),
+        headers(("packs-at" = String, description = "Where to look for packs first, if there is a cache")),
+    )),
 )]
 pub(super) async fn sync(
     State(service): Shared,
@@ -46,9 +51,10 @@ pub(super) async fn sync(
     Extension(turn): Extension<Turn>,
     body: Body,
 ) -> Result<impl IntoResponse, Failure> {
-    let has_room = turn == Turn::Taken && service.inbox.replies().has_room();
-    let answered =
-        if has_room { answer(&service, caller, body).await } else { Err(Failure::overloaded()) };
+    let answered = match turn {
+        Turn::Taken => answer(&service, caller, body).await,
+        Turn::Missed => Err(Failure::overloaded()),
+    };
     let chunks = answered.map_err(|failure| match failure.detail.code {
         ErrorCode::Overloaded => service.appointments.refuse(Instant::now()),
         _ => failure,
@@ -58,10 +64,11 @@ pub(super) async fn sync(
         (CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
         (CONTENT_LENGTH, length.into()),
     ];
-    let chunks = futures_util::stream::iter(cut_at_writes(chunks).map(Ok::<_, Infallible>));
+    let chunks = futures_util::stream::iter(chunks.into_iter().map(Ok::<_, Infallible>));
     let revision = Some(service.charter.borrow().revision()).filter(|&revision| revision > 0);
     let revision = revision.map(|revision| [("edges-revision", HeaderValue::from(revision))]);
-    Ok((headers, revision, Body::from_stream(chunks)))
+    let packs_at = service.packs_at.clone().map(|url| [("packs-at", url)]);
+    Ok((headers, revision, packs_at, Body::from_stream(chunks)))
 }
 
 /// Some edges at which to sync, and those at which not to
@@ -72,11 +79,13 @@ pub(super) async fn sync(
 pub(super) async fn edges(State(service): Shared) -> Json<EdgeList> {
     let charter = service.charter.borrow().clone();
     let Charter { layout, roster, .. } = &*charter;
-    let urls = |stage| {
-        let edges = roster.iter().filter(|&(edge, _)| layout.stage(edge) == Some(stage));
+    let urls = |stages: &[Stage]| {
+        let is_in = |edge| layout.stage(edge).is_some_and(|stage| stages.contains(&stage));
+        let edges = roster.iter().filter(|&(edge, _)| is_in(edge));
         Vec::from_iter(edges.map(|(_, residence)| format!("https://{}", residence.client)))
     };
-    let (mut serving, mut retired) = (urls(Stage::Serving), urls(Stage::Retired));
+    let mut serving = urls(&[Stage::Serving]);
+    let mut retired = urls(&[Stage::HandingOver, Stage::Retired]);
     // A later edge may have been given the same address.
     retired.retain(|url| !serving.contains(url));
     retired.drain(..retired.len().saturating_sub(RETIRED_LISTED_MAX));
@@ -87,8 +96,16 @@ pub(super) async fn edges(State(service): Shared) -> Json<EdgeList> {
 
 async fn answer(service: &Service, caller: Caller, body: Body) -> Result<Vec<Bytes>, Failure> {
     let body = service.receive(body, SyncRequest::BYTES_MAX).await?;
-    let request = SyncRequest::decode(&body).map_err(Refusal::from)?;
+    let mut request = SyncRequest::decode(&body).map_err(Refusal::from)?;
     let wants_lists = !request.downloads.is_empty();
+    // With packs the reply is small as a rule, and needs no room.
+    if wants_lists && !request.takes_packs && !service.inbox.replies().has_room() {
+        return Err(Failure::overloaded());
+    }
+    // Slow readers hold much already, so a download that has no pack comes in pieces that need no room.
+    if service.inbox.replies().is_short() {
+        request.downloads.iter_mut().for_each(download::Request::shrink);
+    }
     let response = tokio::select! {
         response = service.inbox.request(Request::Sync(caller, request)) => response?,
         () = is_stuck_catching_up(service), if wants_lists => {
@@ -97,20 +114,6 @@ async fn answer(service: &Service, caller: Caller, body: Body) -> Result<Vec<Byt
     };
     let Response::Synced(chunks) = response else { unreachable!("a sync is answered by Synced") };
     Ok(chunks)
-}
-
-/// The same bytes, with a cut wherever the connection's buffer is full. A chunk that overfilled it
-/// would cost a second, small write, and wake the device twice.
-fn cut_at_writes(chunks: Vec<Bytes>) -> impl Iterator<Item = Bytes> {
-    let (mut chunks, mut rest, mut queued_bytes) = (chunks.into_iter(), Bytes::new(), 0);
-    iter::from_fn(move || {
-        while rest.is_empty() {
-            rest = chunks.next()?;
-        }
-        let chunk = rest.split_to(rest.len().min(BUFFER_BYTES - queued_bytes));
-        queued_bytes = (queued_bytes + chunk.len()) % BUFFER_BYTES;
-        Some(chunk)
-    })
 }
 
 /// Ends if a core that has no lists to give is slow to say so. Merging a whole state takes it a

@@ -1,4 +1,7 @@
 //! Clients' connections. No client can hold one without making progress.
+//!
+//! A connection's first byte says whether it is TLS, which has the whole API, or plain HTTP, which
+//! has only packs.
 
 use std::{future, io, pin::pin, sync::Arc, time::Duration};
 
@@ -15,13 +18,14 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::server::TlsStream;
 
 use super::{
-    Service, router,
+    BUFFERS_BYTES, Service, plain, router,
     turnstile::Turn,
     visitor::{Subjects, Visitor},
 };
 use crate::{
     door::Door,
     network,
+    readers::{Reader, Readers},
     socket::{Socket, within},
     tls::WRITE_BYTES,
 };
@@ -29,23 +33,29 @@ use crate::{
 const CONNECTIONS: u32 = 4096;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// For a request's headers, counted from the reply before: so also how long one may idle.
-const HEADERS_LIMIT: Duration = Duration::from_secs(30);
+pub(super) const HEADERS_LIMIT: Duration = Duration::from_secs(30);
 /// For a client that has stopped reading.
 const WRITE_LIMIT: Duration = Duration::from_secs(30);
 const LINGER_LIMIT: Duration = Duration::from_secs(5);
-/// For headers, and for a reply's bytes that are queued to be written. TLS takes it in one write,
-/// with a reply's headers.
-pub(super) const BUFFER_BYTES: usize = WRITE_BYTES - (16 << 10);
+/// For one that holds a reply, while memory for replies is short. A link of 250 kbit/s meets it.
+const WRITE_LIMIT_WHEN_SHORT: Duration = Duration::from_secs(3);
+const LOOK_AT_READERS_EVERY: Duration = Duration::from_millis(500);
+/// For headers, and for a reply's bytes that are queued to be written.
+const BUFFER_BYTES: usize = 128 << 10;
+/// The first byte of every TLS connection, and of no HTTP request.
+const TLS_HANDSHAKE: u8 = 0x16;
 
 /// Serves clients until the service is stopping, then waits for their open requests.
 pub(crate) async fn accept_clients(listener: TcpListener, service: Arc<Service>) {
     let (router, door) = (router(service.clone()), Door::new(CONNECTIONS));
-    let subjects = Subjects::default();
+    let (subjects, readers) = (Subjects::default(), Readers::default());
+    tokio::spawn(watch_readers(readers.clone(), service.clone()));
     while let Some((stream, place)) =
         service.stopping.run_until_cancelled(door.admit(&listener)).await
     {
         let (router, service) = (router.clone(), service.clone());
-        let guest = Guest { door: door.clone(), visitor: Visitor::new(subjects.clone()) };
+        let visitor = Visitor::new(subjects.clone());
+        let guest = Guest { door: door.clone(), visitor, reader: readers.new_reader() };
         tokio::spawn(async move {
             service.metrics.client_connections.inc();
             tokio::select! {
@@ -57,6 +67,9 @@ pub(crate) async fn accept_clients(listener: TcpListener, service: Arc<Service>)
                 () = guest.is_stranger_in_a_crowd() => {
                     service.metrics.evicted_connections.inc();
                 }
+                () = guest.reader.eviction() => {
+                    service.metrics.evicted_connections.inc();
+                }
             }
             service.metrics.client_connections.dec();
             drop(place);
@@ -66,19 +79,42 @@ pub(crate) async fn accept_clients(listener: TcpListener, service: Arc<Service>)
     door.emptied().await;
 }
 
+/// Takes replies away from stalled readers before others are refused for lack of memory.
+async fn watch_readers(readers: Readers, service: Arc<Service>) {
+    loop {
+        tokio::time::sleep(LOOK_AT_READERS_EVERY).await;
+        service.metrics.slow_readers.set(readers.waiting() as i64);
+        if service.inbox.replies().is_short() || service.buffers.left() < BUFFERS_BYTES / 2 {
+            readers.evict_stalled(WRITE_LIMIT_WHEN_SHORT);
+        }
+    }
+}
+
 /// One connection, as its door sees it.
 struct Guest {
     door: Arc<Door>,
     visitor: Visitor,
+    reader: Arc<Reader>,
 }
 
 impl Guest {
-    /// Ends if its place is needed and it has shown no token. It is owed nothing.
+    /// Ends if its place is needed and it has shown no token. One that is taking a reply may stay,
+    /// since [`Readers`] bounds those.
     async fn is_stranger_in_a_crowd(&self) {
-        self.door.crowding().await;
-        if self.visitor.requests() > 0 {
-            future::pending().await
+        loop {
+            self.door.crowding().await;
+            if self.visitor.requests() > 0 {
+                future::pending().await
+            } else if !self.reader.is_waiting() {
+                return;
+            }
         }
+    }
+
+    fn socket(&self, stream: TcpStream, service: &Service) -> io::Result<Socket> {
+        let stream = service.network.admit_client(network::stream(stream)?);
+        let socket = Socket::new(stream, service.metrics.client_wire.clone(), None, WRITE_LIMIT);
+        Ok(socket.read_by(self.reader.clone()))
     }
 
     /// Ends if its place is needed and it has made no new request. It is owed the open reply.
@@ -99,6 +135,16 @@ async fn serve(
     guest: &Guest,
     service: &Service,
 ) -> io::Result<()> {
+    let mut first = [0];
+    let peeked = within(HANDSHAKE_LIMIT, stream.peek(&mut first));
+    if service.stopping.run_until_cancelled(peeked).await.unwrap_or(Ok(0))? == 0 {
+        return Ok(());
+    }
+    // A pack costs the core nothing, and ends a sync that it has already paid for. So it needs no turn.
+    if first != [TLS_HANDSHAKE] {
+        return Box::pin(plain::answer_requests(guest.socket(stream, service)?, service)).await;
+    }
+    guest.reader.note_holds_replies();
     let turn = service.turnstile.pass(&service.inbox).await;
     let turn = turn.inspect_err(|_| _ = service.metrics.turned_away_connections.inc())?;
     // Boxed, so that the thousands who may wait at the turnstile are small.
@@ -112,8 +158,7 @@ async fn converse(
     guest: &Guest,
     service: &Service,
 ) -> io::Result<()> {
-    let stream = service.network.admit_client(network::stream(stream)?);
-    let socket = Socket::new(stream, service.metrics.client_wire.clone(), None, WRITE_LIMIT);
+    let socket = guest.socket(stream, service)?;
     let tls = service.keyring.keys().tls.clients.clone();
     let mut stream = within(HANDSHAKE_LIMIT, tls.accept(socket)).await?;
     stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));

@@ -1,7 +1,7 @@
 //! The HTTPS API. Handlers check and convert; the core's thread does the rest.
 //!
-//! Closed by default: every route but the two probes and the console's files lies behind [`auth::require_token`], and the
-//! OpenAPI document is made from the same table as the router.
+//! Closed by default: every route but the two probes, packs and the console's files lies behind
+//! [`auth::require_token`], and the OpenAPI document is made from the same table as the router.
 
 mod administer;
 mod appointments;
@@ -14,7 +14,9 @@ mod device;
 mod explain;
 mod inspect;
 mod listener;
+mod pack;
 mod pinned;
+mod plain;
 mod read;
 mod seal;
 mod sealing;
@@ -35,7 +37,7 @@ use axum::{
     Router,
     extract::{MatchedPath, Request, State},
     http::{HeaderValue, header::CONNECTION},
-    middleware::{Next, from_fn, from_fn_with_state},
+    middleware::{Next, from_fn_with_state},
     response::Response,
 };
 use driftwood_flow::RelationId;
@@ -61,6 +63,7 @@ use crate::{
     keyring::Keyring,
     metrics::Metrics,
     network::Network,
+    packs::Packs,
 };
 
 /// The bound on the bodies of all requests and replies together, but for the replies to devices.
@@ -79,6 +82,9 @@ pub(crate) struct Service {
     pub appointments: Appointments,
     pub surveyor: Surveyor,
     pub snapshots: backup::Snapshots,
+    pub packs: Arc<Packs>,
+    /// Where devices should look for packs first.
+    pub packs_at: Option<HeaderValue>,
     pub network: Arc<dyn Network>,
     pub metrics: Arc<Metrics>,
     /// That of the SQL file which the edge was started with.
@@ -92,7 +98,10 @@ pub(crate) struct Service {
 type Shared = State<Pinned>;
 
 fn open_routes() -> OpenApiRouter<Arc<Service>> {
-    OpenApiRouter::new().routes(routes!(inspect::health)).routes(routes!(inspect::ready))
+    OpenApiRouter::new()
+        .routes(routes!(inspect::health))
+        .routes(routes!(inspect::ready))
+        .routes(routes!(pack::pack))
 }
 
 fn closed_routes() -> OpenApiRouter<Arc<Service>> {
@@ -135,27 +144,23 @@ fn router(service: Arc<Service>) -> Router {
             ErrorCode::MethodNotAllowed,
             "this route takes another method; see /v1/openapi.json",
         ))
-        .layer(from_fn(close_if_unread))
-        .layer(from_fn_with_state(service.clone(), count))
+        .layer(from_fn_with_state(service.clone(), conclude))
         .with_state(service)
 }
 
-/// These refusals may leave a body unread, which ends the connection. A client that is not told
-/// would send its next request into it.
-async fn close_if_unread(request: Request, next: Next) -> Response {
+/// What follows every request. It is one layer, since each is cloned and boxed for every request.
+async fn conclude(State(service): State<Arc<Service>>, request: Request, next: Next) -> Response {
+    let (began, route) = (Instant::now(), request.extensions().get::<MatchedPath>().cloned());
     let has_body = !hyper::body::Body::is_end_stream(request.body());
     let mut response = next.run(request).await;
-    if has_body && matches!(response.status().as_u16(), 401 | 404 | 405 | 408 | 413 | 429) {
+    let status = response.status().as_u16();
+    // These refusals may leave a body unread, which ends the connection. A client that is not told
+    // would send its next request into it.
+    if has_body && matches!(status, 401 | 404 | 405 | 408 | 413 | 429) {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
-    response
-}
-
-async fn count(State(service): Shared, request: Request, next: Next) -> Response {
-    let (began, route) = (Instant::now(), request.extensions().get::<MatchedPath>().cloned());
-    let response = next.run(request).await;
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
-    service.metrics.count_request(route, response.status().as_u16(), began.elapsed());
+    service.metrics.count_request(route, status, began.elapsed());
     response
 }
 

@@ -223,7 +223,7 @@ impl Pinned {
             stale: picked.is_stale,
         };
         let json = serde_json::to_vec(&page).expect("a page is plain data");
-        let share = self.charge(json.len())?;
+        let share = body::charge_reply(&self.buffers, json.len())?;
         let body = Bytes::from_owner(Charged(json, share));
         Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
     }

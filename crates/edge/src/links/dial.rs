@@ -31,8 +31,8 @@ const BACKOFF_FIRST: Duration = Duration::from_millis(25);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// A connection that has carried no message for this long is closed until the next one.
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
-/// The most that one TLS record holds.
-const RECORD_BYTES: usize = 16 << 10;
+/// Messages are gathered into writes of up to this size. Each write wakes the other edge.
+const WRITE_BYTES: usize = 60 << 10;
 
 /// Where the core's thread leaves messages for other edges.
 pub(crate) struct Outbox {
@@ -130,7 +130,7 @@ impl Dialler {
         let (reader, writer) = tokio::io::split(stream);
         tracing::debug!(edge = self.to.0, "linked");
         tokio::select! {
-            outcome = self.send_from(first, BufWriter::with_capacity(RECORD_BYTES, writer)) => outcome,
+            outcome = self.send_from(first, writer) => outcome,
             outcome = hear_heartbeats(reader, &links, peer) => outcome,
         }
     }
@@ -152,10 +152,11 @@ impl Dialler {
     async fn send_from(
         &mut self,
         first: Queued,
-        mut writer: impl AsyncWrite + Unpin,
+        mut stream: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
         let (mut next, mut last_used) = (Some(first), Instant::now());
         while last_used.elapsed() < IDLE_LIMIT || next.is_some() {
+            let mut writer = BufWriter::with_capacity(WRITE_BYTES, &mut stream);
             if next.is_none() {
                 writer.write_u32(Header::HEARTBEAT.encode()).await?;
             }
@@ -168,13 +169,15 @@ impl Dialler {
                 (next, last_used) = (self.queue.try_recv().ok(), Instant::now());
             }
             writer.flush().await?;
+            // A link that waits holds no buffer.
+            drop(writer);
             next = match timeout(HEARTBEAT, self.queue.recv()).await {
                 Ok(None) => break,
                 Ok(queued) => queued,
                 Err(_silence) => None,
             };
         }
-        writer.shutdown().await
+        stream.shutdown().await
     }
 }
 

@@ -38,6 +38,9 @@ pub enum ServeError {
         /// How many edges the cluster has.
         count: usize,
     },
+    /// `--packs-at` is not the URL of a folder.
+    #[error("--packs-at needs a URL with no query, such as https://cdn.example.com/0; not {0:?}")]
+    PacksAt(String),
     /// The seat has been given to another machine, or closed.
     #[error(
         "edge {0} has been replaced, or has retired; keep this one stopped, or add it as a new edge"

@@ -14,6 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use axum::http::{HeaderValue, Uri};
 use driftwood_flow::App;
 use driftwood_protocol::{Charter, EdgeId};
 use driftwood_store::{Options, Store};
@@ -37,6 +38,7 @@ use crate::{
     links::{self, Directory, Hello, Links, Outbox},
     metrics::Metrics,
     network::Direct,
+    packs::Packs,
 };
 
 /// How long open requests get to finish when the edge stops.
@@ -66,6 +68,7 @@ impl Server {
     /// Opens the edge's data and starts serving. It may still have to catch up: see `/ready`.
     pub fn start(options: &ServeOptions) -> Result<Self, ServeError> {
         let app = load_app(&options.app)?;
+        let packs_at = options.packs_at.as_deref().map(parse_packs_at).transpose()?;
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(options.network_threads.map_or(1, NonZero::get))
             .max_blocking_threads(4)
@@ -78,6 +81,8 @@ impl Server {
         let keyring = Arc::new(Keyring::load(&folder, seat)?);
         let (inbox, events) = Inbox::new();
         let (publisher, charter) = watch::channel(Arc::new(file.charter()));
+        let metrics = Metrics::new();
+        let packs = Arc::new(Packs::new(data.clone(), metrics.clone()));
         let service = Arc::new(Service {
             cluster: file.id,
             seat,
@@ -90,7 +95,9 @@ impl Server {
             snapshots: Arc::new(data.clone().into()),
             surveyor: Surveyor::new(keyring.clone()),
             network: options.network.clone().unwrap_or_else(|| Arc::new(Direct)),
-            metrics: Metrics::new(),
+            packs: packs.clone(),
+            packs_at,
+            metrics,
             file_digest: app.digest(),
             started: Instant::now(),
             // Many JSON readers hold only 53 bits.
@@ -119,7 +126,7 @@ impl Server {
         if options.cluster.is_none() {
             folder.found_if_alone()?;
         }
-        let driver = Driver::open(identity, store, events, outbox, service.metrics.clone())?;
+        let driver = Driver::open(identity, store, events, outbox, packs, service.metrics.clone())?;
         // Only now, so that a folder which is refused is left as it was.
         if options.cluster.is_none() {
             seat::redirect_operator(&folder, &url)?;
@@ -131,14 +138,19 @@ impl Server {
             driver.run()
         })?;
 
-        if options.cluster.is_some() {
+        let applied = if options.cluster.is_some() {
             edited::warn_unless_in_force(&service, &app, &options.app);
-        } else if let Err(error) =
+            Ok(())
+        } else {
             runtime.block_on(edited::apply(&service, &folder, &app, &options.app))
-        {
-            service.inbox.stop();
-            return core.join().unwrap_or(Err(ServeError::Panicked)).and(Err(error));
-        }
+        };
+        let clients = match applied.and_then(|()| seat::listen(clients)) {
+            Ok(listener) => listener,
+            Err(error) => {
+                service.inbox.stop();
+                return core.join().unwrap_or(Err(ServeError::Panicked)).and(Err(error));
+            }
+        };
         if let Some(listener) = peers {
             runtime.spawn(links::accept_links(listener, links.clone(), service.inbox.clone()));
             runtime.spawn(keep_file_current(folder.clone(), charter));
@@ -222,6 +234,14 @@ async fn keep_file_current(folder: ClusterFolder, mut charters: watch::Receiver<
 fn load_app(path: &Path) -> Result<Arc<App>, ServeError> {
     let app = App::from_sql(&cluster::read(path)?);
     app.map(Arc::new).map_err(|error| ServeError::Sql(path.to_owned(), Box::new(error)))
+}
+
+fn parse_packs_at(url: &str) -> Result<HeaderValue, ServeError> {
+    let is_valid = url.parse::<Uri>().is_ok_and(|uri| {
+        matches!(uri.scheme_str(), Some("http" | "https")) && uri.query().is_none()
+    });
+    let value = url.trim_end_matches('/').parse().ok().filter(|_| is_valid);
+    value.ok_or_else(|| ServeError::PacksAt(url.to_owned()))
 }
 
 fn open_store(data: &Path, options: &ServeOptions) -> Result<Store, ServeError> {

@@ -13,13 +13,18 @@ use tracing_subscriber::{
 
 use crate::{ServeError, ServeOptions, Server, cluster::OPERATOR_ROLE};
 
+/// For 4,096 clients, at most 1,536 packs and as many that readers linger on, and the links.
+const FILES_NEEDED: u64 = 8192;
+
 /// Runs an edge until SIGTERM or SIGINT, or until it fails.
 ///
 /// Logs go to standard error. `DRIFTWOOD_LOG` filters them, as `warn` or `info,driftwood_edge=debug`.
 pub fn serve(options: &ServeOptions) -> Result<(), ServeError> {
     start_logs(options.log_json);
-    if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
+    match rlimit::increase_nofile_limit(1 << 16) {
+        Ok(FILES_NEEDED..) => {}
+        Ok(limit) => tracing::warn!(limit, "raise the hard limit on open files to {FILES_NEEDED}"),
+        Err(error) => tracing::warn!(%error, "cannot raise the limit on open files"),
     }
     let server = Server::start(options)?;
     server.runtime.spawn(super::memory::give_back_regularly());

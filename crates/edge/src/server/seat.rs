@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 
 use crate::{
     ServeError, ServeOptions,
@@ -21,20 +21,26 @@ pub(super) struct Seat {
     pub folder: ClusterFolder,
     pub data: PathBuf,
     pub url: String,
-    pub clients: TcpListener,
-    /// None for an edge that runs without a cluster's folder.
+    /// Not listening yet, so that a device is refused at once and tries another edge.
+    pub clients: TcpSocket,
+    /// None for an edge that runs without a cluster's folder. It is listening already: other edges
+    /// have nowhere else to go, and one that was refused would back off.
     pub peers: Option<TcpListener>,
 }
 
 impl Seat {
     /// Call it inside the runtime.
     pub fn take(options: &ServeOptions) -> Result<Self, ServeError> {
-        match &options.cluster {
+        let seat = match &options.cluster {
             Some(path) => Self::in_cluster(ClusterFolder::open(path)?, options),
             None => {
                 Self::alone(options.data.as_deref().unwrap_or(Path::new(ALONE_FOLDER)), options)
             }
+        }?;
+        if let Err(error) = socket::limit_unsent(&seat.clients) {
+            tracing::warn!(%error, "cannot bound the kernel's memory for slow clients");
         }
+        Ok(seat)
     }
 
     fn in_cluster(folder: ClusterFolder, options: &ServeOptions) -> Result<Self, ServeError> {
@@ -42,11 +48,11 @@ impl Seat {
         let addresses = edges.get(usize::from(seat));
         let addresses = addresses.ok_or(ServeError::NoSuchSeat { seat, count: edges.len() })?;
         let has_peer_port = addresses.peer != addresses.client;
-        let peers = has_peer_port.then(|| listen(options.listen_peers, &addresses.peer));
+        let peers = has_peer_port.then(|| listen(bind(options.listen_peers, &addresses.peer)?));
         Ok(Self {
             data: options.data.clone().unwrap_or_else(|| folder.data_path(seat)),
             url: addresses.url(),
-            clients: listen(options.listen, &addresses.client)?,
+            clients: bind(options.listen, &addresses.client)?,
             peers: peers.transpose()?,
             folder,
         })
@@ -57,7 +63,7 @@ impl Seat {
         if options.edge != 0 {
             return Err(ServeError::NoSuchSeat { seat: options.edge, count: 1 });
         }
-        let clients = listen(options.listen, ALONE_ADDRESS)?;
+        let clients = bind(options.listen, ALONE_ADDRESS)?;
         let mut address = clients.local_addr()?;
         if address.ip().is_unspecified() {
             address.set_ip(Ipv4Addr::LOCALHOST.into());
@@ -87,7 +93,7 @@ pub(super) fn redirect_operator(folder: &ClusterFolder, url: &str) -> Result<(),
 
 /// An edge that others reach by a host's name listens on all its interfaces, since that name may
 /// mean something else to the host itself.
-fn listen(chosen: Option<SocketAddr>, advertised: &str) -> Result<TcpListener, ServeError> {
+fn bind(chosen: Option<SocketAddr>, advertised: &str) -> Result<TcpSocket, ServeError> {
     let by_name = || {
         let (host, port) = advertised.rsplit_once(':')?;
         let ip = if host == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
@@ -96,5 +102,11 @@ fn listen(chosen: Option<SocketAddr>, advertised: &str) -> Result<TcpListener, S
     let address = chosen.or_else(|| advertised.parse().ok()).or_else(by_name).ok_or_else(|| {
         ServeError::Listen(advertised.to_owned(), std::io::Error::other("it is not host:port"))
     })?;
-    socket::listen(address).map_err(|error| ServeError::Listen(address.to_string(), error))
+    socket::bind(address).map_err(|error| ServeError::Listen(address.to_string(), error))
+}
+
+/// It fails if another process has bound the same address meanwhile, and listened first.
+pub(super) fn listen(socket: TcpSocket) -> Result<TcpListener, ServeError> {
+    let address = socket.local_addr()?;
+    socket::listen(socket).map_err(|error| ServeError::Listen(address.to_string(), error))
 }

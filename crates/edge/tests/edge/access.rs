@@ -8,16 +8,18 @@ use serde_json::{Value, json};
 use crate::harness::*;
 
 #[test]
-fn every_route_but_the_probes_needs_a_token() {
+fn every_route_but_the_probes_and_packs_needs_a_token() {
     let cluster = Cluster::start(PINECREST, 1);
     let mut stranger = cluster.operator(0);
     stranger.authorization = None;
     let document: Value = driftwood_edge::openapi().parse().unwrap();
     for (path, methods) in document["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
-            let reply = stranger.send(&method.to_uppercase(), &path.replace("{name}", "ads"), &[]);
+            let url = path.replace("{name}", "ads").replace("{id}", &"0".repeat(32));
+            let reply = stranger.send(&method.to_uppercase(), &url, &[]);
             match path.as_str() {
                 "/health" | "/ready" => drop(reply.ok()),
+                "/v1/packs/{id}" => drop(reply.fails(404, "not_found")),
                 _ => drop(reply.fails(401, "unauthorized")),
             }
         }

@@ -1,27 +1,27 @@
 //! Clients that try to take what others need.
 
 use std::{
-    io::{Read, Write},
-    net::TcpStream,
-    sync::Arc,
+    io::{self, Read, Write},
+    net::{SocketAddr, TcpStream},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use driftwood_edge::Server;
-use driftwood_protocol::Upload;
+use driftwood_protocol::{Upload, download::Fetch};
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::json;
+use socket2::{Domain, Socket, Type};
 
-use crate::{harness::*, links::trusting};
+use crate::{harness::*, links::trusting, packs::*};
 
 /// How many connections an edge holds for clients.
 const CONNECTIONS: usize = 4096;
 
-/// The value of a counter in the edge's metrics.
-fn metric(cluster: &Cluster, name: &str) -> usize {
-    let text = String::from_utf8(cluster.operator(0).get("/metrics").body.into()).unwrap();
-    let prefix = format!("driftwood_{name}_total ");
-    text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+/// A test that fills a port takes 8,000 descriptors, and several together could run out.
+fn take_turns() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn connect(address: &str) -> TcpStream {
@@ -29,12 +29,62 @@ fn connect(address: &str) -> TcpStream {
     TcpStream::connect(address).unwrap()
 }
 
+/// A connection that takes hardly more than its owner reads.
+fn connect_narrowly(cluster: &Cluster) -> TcpStream {
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let address: SocketAddr = cluster.folder.file().edges[0].client.parse().unwrap();
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.set_recv_buffer_size(8 << 10).unwrap();
+    socket.connect(&address.into()).unwrap();
+    socket.into()
+}
+
+/// A plain connection on which `path` has been asked for, and nothing read.
+fn begin_download(cluster: &Cluster, path: &str) -> Plain {
+    let mut plain = Plain::over(connect_narrowly(cluster));
+    plain.send("GET", path, &[]);
+    plain
+}
+
+/// A download that goes on only when it is told to.
+struct Download {
+    plain: Plain,
+    body: Vec<u8>,
+}
+
+impl Download {
+    fn begin(cluster: &Cluster, path: &str) -> Self {
+        let mut plain = begin_download(cluster, path);
+        // This leaves the body unread.
+        assert_eq!(plain.receive("HEAD").unwrap().status, 200);
+        Self { plain, body: Vec::new() }
+    }
+
+    fn read(&mut self, bytes: u64) {
+        (&mut self.plain.0).take(bytes).read_to_end(&mut self.body).unwrap();
+    }
+
+    fn finish(mut self, fetch: Fetch) {
+        self.read(fetch.range().end - self.body.len() as u64);
+        assert_is_pack(&self.body, fetch);
+    }
+}
+
 /// A connection on which `request` has been sent, with a phone's token.
 fn send(cluster: &Cluster, subject: &str, request: &str) -> impl Read + use<> {
+    send_over(connect(&cluster.folder.file().edges[0].client), cluster, subject, request)
+}
+
+fn send_over(
+    tcp: TcpStream,
+    cluster: &Cluster,
+    subject: &str,
+    request: &str,
+) -> impl Read + Write + use<> {
     let token = cluster.folder.signer().unwrap().mint(subject, "phone", 0, PATIENCE);
     let config = Arc::new(trusting(cluster).with_no_client_auth());
     let tls = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
-    let mut stream = StreamOwned::new(tls, connect(&cluster.folder.file().edges[0].client));
+    let mut stream = StreamOwned::new(tls, tcp);
     stream.sock.set_nodelay(true).unwrap();
     let request = format!("{request}\r\nauthorization: Bearer {token}\r\n\r\n");
     stream.write_all(request.as_bytes()).unwrap();
@@ -43,6 +93,7 @@ fn send(cluster: &Cluster, subject: &str, request: &str) -> impl Read + use<> {
 
 #[test]
 fn silent_connections_give_way_to_a_phone() {
+    let _turn = take_turns();
     let cluster = Cluster::start(PINECREST, 1);
     let address = &cluster.folder.file().edges[0].client;
     let mut silent = Vec::new();
@@ -56,6 +107,7 @@ fn silent_connections_give_way_to_a_phone() {
 
 #[test]
 fn a_burst_of_silent_connections_does_not_keep_a_phone_out() {
+    let _turn = take_turns();
     let cluster = Cluster::start(PINECREST, 1);
     let address = &cluster.folder.file().edges[0].client;
     let _silent = Vec::from_iter((0..CONNECTIONS + 100).map(|_| connect(address)));
@@ -64,6 +116,7 @@ fn a_burst_of_silent_connections_does_not_keep_a_phone_out() {
 
 #[test]
 fn idle_connections_with_good_tokens_give_way_to_a_phone_but_streams_do_not() {
+    let _turn = take_turns();
     let cluster = Cluster::start(PINECREST, 1);
     let mut stream = cluster.operator(0).stream("contracts", None).skip(2);
     let idle = |n: usize| send(&cluster, &n.to_string(), "GET /v1/schema HTTP/1.1");
@@ -72,6 +125,91 @@ fn idle_connections_with_good_tokens_give_way_to_a_phone_but_streams_do_not() {
     assert!(metric(&cluster, "evicted_connections") > 0, "it got in only by a time limit");
     cluster.operator(0).write([contract(1)]);
     assert_eq!(stream.next().unwrap().2["added"], json!([{"id": 1, "active": true}]));
+}
+
+#[test]
+fn stalled_readers_of_a_pack_give_way_to_a_phone_and_to_a_reader_that_goes_on() {
+    let _turn = take_turns();
+    let cluster = Cluster::start(PINECREST, 1);
+    load_ads(&cluster, 6000);
+    let fetch = named_pack(&cluster);
+    let (path, mut stalled) = (path_of(&fetch), Vec::new());
+    let mut oldest = Download::begin(&cluster, &path);
+    while stalled.len() < CONNECTIONS + 100 {
+        stalled.extend((0..200).map(|_| begin_download(&cluster, &path)));
+        oldest.read(200 << 10);
+    }
+    Download::begin(&cluster, &path_of(&named_pack(&cluster))).finish(fetch.clone());
+    oldest.finish(fetch);
+    assert!(metric(&cluster, "evicted_connections") > 1000, "they left only by a time limit");
+    let end = stalled[0].receive("GET").unwrap_err().kind();
+    assert_eq!(end, io::ErrorKind::ConnectionReset, "the kernel kept what it had not sent");
+}
+
+#[test]
+fn silent_connections_do_not_push_out_a_reader_of_a_pack() {
+    let _turn = take_turns();
+    let cluster = Cluster::start(PINECREST, 1);
+    load_ads(&cluster, 1000);
+    let fetch = named_pack(&cluster);
+    let download = Download::begin(&cluster, &path_of(&fetch));
+    let address = &cluster.folder.file().edges[0].client;
+    let _silent = Vec::from_iter((0..CONNECTIONS + 100).map(|_| connect(address)));
+    eventually("the port has made room", || metric(&cluster, "evicted_connections") > 100);
+    download.finish(fetch);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn little_of_a_pack_is_buffered_for_a_reader_that_has_stalled() {
+    let cluster = Cluster::start(PINECREST, 1);
+    load_ads(&cluster, 3000);
+    let path = path_of(&named_pack(&cluster));
+    let _plain = begin_download(&cluster, &path);
+    eventually("the edge waits for the reader", || metric(&cluster, "slow_readers") == 1);
+    let plain_bytes = metric(&cluster, "pack_sent_bytes");
+    let request = format!("GET {path} HTTP/1.1");
+    let _tls = send_over(connect_narrowly(&cluster), &cluster, "mallory", &request);
+    eventually("the edge waits for both", || metric(&cluster, "slow_readers") == 2);
+    let tls_bytes = metric(&cluster, "pack_sent_bytes") - plain_bytes;
+    assert!(plain_bytes <= 128 << 10 && tls_bytes <= 192 << 10, "{plain_bytes}, {tls_bytes}");
+}
+
+#[test]
+fn stalled_readers_of_large_pages_never_keep_a_phone_out_and_soon_lose_their_pages() {
+    let cluster = Cluster::start(PINECREST, 1);
+    load_ads(&cluster, 4000);
+    let path = "/v1/relations/ads?limit=100000";
+    let ask = |n: usize| {
+        let request = format!("GET {path} HTTP/1.1");
+        let mut stream = send_over(connect_narrowly(&cluster), &cluster, &n.to_string(), &request);
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    };
+    let _stalled = Vec::from_iter((0..40).map(ask));
+    let fetch = named_pack(&cluster);
+    Download::begin(&cluster, &path_of(&fetch)).finish(fetch);
+    eventually("they are evicted", || metric(&cluster, "evicted_connections") > 0);
+    eventually("a page is served", || cluster.operator(0).get(path).status == 200);
+}
+
+#[test]
+fn while_stalled_readers_hold_large_replies_a_download_with_no_pack_comes_in_small_pieces() {
+    let cluster = Cluster::start(PINECREST, 1);
+    load_ads(&cluster, 4000);
+    let (sync, mut stalled) = (install(false), Vec::new());
+    let body = sync.encode();
+    let head = format!("POST /v1/device/sync HTTP/1.1\r\ncontent-length: {}", body.len());
+    eventually("a piece is small", || {
+        let subject = stalled.len().to_string();
+        let mut stream = send_over(connect_narrowly(&cluster), &cluster, &subject, &head);
+        stream.write_all(&body).unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stalled.push(stream);
+        let reply = cluster.client(0, "honest", "phone").sync(&sync);
+        assert_eq!(reply.status, 200, "{reply:?}");
+        (32 << 10..128 << 10).contains(&reply.body.len())
+    });
 }
 
 #[test]

@@ -1,5 +1,12 @@
 //! Restarts, and disks that are empty, full or someone else's.
 
+use std::{
+    fs::File,
+    io::{ErrorKind, Write},
+    net::TcpStream,
+    process::Command,
+};
+
 use driftwood_edge::{ServeOptions, Server};
 use driftwood_protocol::Storage;
 use driftwood_store::{Options, Store};
@@ -181,4 +188,25 @@ fn a_stored_batch_that_does_not_decode_stops_its_keeper_and_its_carrier() {
         let error = Server::start(&cluster.options(seat)).err().expect("it starts").to_string();
         assert!(error.contains("damaged"), "{error}");
     }
+}
+
+#[test]
+fn an_edge_refuses_clients_until_it_has_read_its_disk() {
+    let cluster = Cluster::make(PINECREST, 1);
+    // The last thing that a new edge reads. As a pipe, it holds the edge there.
+    let note = cluster.folder.path().join("edges/0/standing");
+    let text = std::fs::read(&note).unwrap();
+    std::fs::remove_file(&note).unwrap();
+    assert!(Command::new("mkfifo").arg(&note).status().unwrap().success());
+
+    let (options, address) = (cluster.options(0), &cluster.folder.file().edges[0].client);
+    let opening = std::thread::spawn(move || Server::start(&options).unwrap());
+    let mut pipe = File::create(&note).unwrap();
+    let early = TcpStream::connect(address).map(drop).map_err(|error| error.kind());
+    std::fs::remove_file(&note).unwrap();
+    pipe.write_all(&text).unwrap();
+    drop(pipe);
+    let _server = opening.join().unwrap();
+    assert_eq!(early, Err(ErrorKind::ConnectionRefused));
+    cluster.await_ready(0);
 }

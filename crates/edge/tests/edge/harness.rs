@@ -231,6 +231,16 @@ pub fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
+/// The value of a counter or a gauge in the first edge's metrics.
+pub fn metric(cluster: &Cluster, name: &str) -> usize {
+    let text = String::from_utf8(cluster.operator(0).get("/metrics").body.into()).unwrap();
+    let value = |line: &str| {
+        let rest = line.strip_prefix("driftwood_")?.strip_prefix(name)?;
+        rest.trim_start_matches("_total").strip_prefix(' ')?.parse().ok()
+    };
+    text.lines().find_map(value).unwrap()
+}
+
 #[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let deadline = Instant::now() + PATIENCE;
@@ -280,5 +290,6 @@ pub fn impressions(campaign: i64, count: u64) -> SyncRequest {
         uploads: vec![upload],
         downloads: Vec::new(),
         check: None,
+        takes_packs: false,
     }
 }

@@ -7,6 +7,7 @@ mod explaining;
 mod harness;
 mod links;
 mod operating;
+mod packs;
 mod reads;
 mod replication;
 mod streams;

@@ -11,7 +11,10 @@ use driftwood_lattice::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::edit::{EditError, check_key, check_update, table_named};
+use super::{
+    edit::{EditError, check_key, check_update, table_named},
+    origin,
+};
 use crate::{App, Key, Relation, RelationId, Row, Value};
 
 /// The state of every table, or a delta of it.
@@ -59,7 +62,7 @@ impl Catalog {
     /// For a delta: the dots of the earlier edits whose rows and cells it removes or updates.
     pub fn predecessors(&self) -> DotSet {
         let mut dots = DotSet::join_all(self.tables.values().map(Table::dead));
-        self.tables.values().flat_map(Table::awaited).for_each(|dot| _ = dots.insert(dot));
+        dots.merge(&self.tables.values().flat_map(Table::awaited).collect());
         dots.difference(&self.seen)
     }
 
@@ -147,6 +150,7 @@ fn check_table(relation: &Relation, table: &Table<Row>) -> Result<(), EditError>
         incarnation
             .columns()
             .zip(rest)
+            .filter(|&(id, _)| id != origin::COLUMN)
             .try_for_each(|(id, value)| check_value(id, value).map(drop))?;
         incarnation.updates().try_for_each(|cell| check_cell(&cell))?;
     }

@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 
 use driftwood_lattice::{
     Actor, DotSet,
-    table::{ColumnRule, Draft},
+    table::{ColumnRule, Draft, Table},
 };
 use serde::{Deserialize, Serialize};
 
+use super::origin;
 use crate::{App, Catalog, Column, Definition, Key, Relation, RelationId, Row, Type, Value};
 
 /// One write to a table.
@@ -73,11 +74,16 @@ impl Edit {
         *table
     }
 
-    fn write(&self, relation: &Relation, draft: &mut Draft<Row>) -> Result<(), EditError> {
+    fn write(
+        &self,
+        relation: &Relation,
+        table: &Table<Row>,
+        draft: &mut Draft<Row>,
+    ) -> Result<(), EditError> {
         match self {
             Self::Insert { row, .. } => {
                 check_row(relation, row)?;
-                draft.insert(&relation.heading, row.clone());
+                origin::insert(relation, table, draft, row);
             }
             Self::Update { key, columns, .. } => {
                 check_key(relation, key)?;
@@ -113,14 +119,14 @@ impl Author {
         edits: &[Edit],
     ) -> Result<Catalog, EditError> {
         let mut drafts = BTreeMap::new();
-        for edit in edits {
+        for edit in with_updates_sorted(edits) {
             let id = edit.table();
             let relation = table_named(app, id)?;
             let draft = drafts.entry(id).or_insert_with(|| {
                 let last_seq = self.last_seqs.get(&id).copied().unwrap_or(0);
                 catalog.table(id).draft(relation.key_len, self.actor(id), last_seq)
             });
-            edit.write(relation, draft)?;
+            edit.write(relation, catalog.table(id), draft)?;
         }
         let seen: DotSet = drafts.values().map(Draft::minted).collect();
         self.last_seqs.extend(drafts.iter().map(|(&id, draft)| (id, draft.minted().last)));
@@ -131,6 +137,22 @@ impl Author {
     fn actor(&self, table: RelationId) -> Actor {
         Actor(xxhash_rust::xxh3::xxh3_64_with_seed(&self.id.to_le_bytes(), table.0.into()))
     }
+}
+
+/// The same edits, with each run of updates in the order of its keys. Updates of different keys
+/// commute, and those of one key keep their order.
+///
+/// Every replica goes through a delta in the order of its dots. If that is the order of the rows, it
+/// finds each row next to the last, and a bulk edit waits far less on memory.
+fn with_updates_sorted(edits: &[Edit]) -> Vec<&Edit> {
+    fn updated(edit: &Edit) -> Option<(RelationId, &Key)> {
+        if let Edit::Update { table, key, .. } = edit { Some((*table, key)) } else { None }
+    }
+    let mut edits = Vec::from_iter(edits);
+    for updates in edits.split_mut(|edit| updated(edit).is_none()) {
+        updates.sort_by_key(|edit| updated(edit));
+    }
+    edits
 }
 
 pub(super) fn table_named(app: &App, id: RelationId) -> Result<&Relation, EditError> {

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod edit;
+pub(crate) mod origin;
 mod slots;
 pub(crate) mod tallies;
 pub(crate) mod visible;

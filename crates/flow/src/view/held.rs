@@ -4,15 +4,17 @@
 //! rest on a shadowed incarnation, and then the overlay's differences. Cost: that of the state's
 //! merge, and one more scan of the supports when a shadow comes or goes.
 
-use driftwood_lattice::Dot;
+use std::collections::BTreeSet;
+
+use driftwood_lattice::{Dot, DotSet};
 
 use super::{
     Overlay, Shown,
     maintained::{Listener, Maintained},
-    overlay::CarrierKeys,
+    overlay::Carriers,
 };
 use crate::{
-    App, Derivation, Relation, RelationId, ViewState, graph::Sign, inputs::tallies::Tallies,
+    App, Derivation, Key, Relation, RelationId, ViewState, graph::Sign, inputs::tallies::Tallies,
 };
 
 /// A view's state, and what it reads as.
@@ -20,7 +22,7 @@ pub(crate) struct Held {
     pub state: ViewState,
     pub view: Maintained,
     pub overlay: Option<Overlay>,
-    keys: CarrierKeys,
+    carriers: Carriers,
     /// The presence dots that are shadowed, in order.
     losers: Vec<Dot>,
 }
@@ -28,18 +30,34 @@ pub(crate) struct Held {
 impl Held {
     pub fn new(app: &App, relation: RelationId, shown: &Relation, tallies: &mut Tallies) -> Self {
         let view = Maintained::of_carriers(app, relation, shown, tallies);
-        let keys = CarrierKeys::of(app, relation);
-        Self { state: ViewState::default(), view, overlay: None, keys, losers: Vec::new() }
+        let carriers = Carriers::of(app, relation);
+        Self { state: ViewState::default(), view, overlay: None, carriers, losers: Vec::new() }
     }
 
-    pub fn shown(&self, is_replaced: bool, tallies: &Tallies) -> Shown {
+    pub fn shown(&self, left_at: Option<DotSet>, tallies: Tallies) -> Shown {
         let none = Overlay::default();
-        let overlay = self.overlay.as_ref().unwrap_or(&none);
-        Shown::new(&self.state, overlay, is_replaced, &self.keys, tallies.clone())
+        Shown::new(
+            &self.state,
+            self.overlay.as_ref().unwrap_or(&none),
+            left_at,
+            &self.carriers,
+            tallies,
+        )
     }
 
-    pub fn reconcile(&self, shown: Shown, app: &App, id: RelationId, tallies: &Tallies) -> Overlay {
-        shown.reconcile(app, id, &self.state, &self.keys, tallies)
+    pub fn reconcile(
+        &self,
+        shown: Shown,
+        view: (&App, RelationId),
+        frontier: DotSet,
+        tallies: &Tallies,
+    ) -> Overlay {
+        shown.reconcile(view, &self.carriers, (&self.state, frontier), tallies)
+    }
+
+    pub fn tally_keys_under(&self, edits: &DotSet) -> BTreeSet<(RelationId, Key)> {
+        let states = self.overlay.iter().map(Overlay::derivations).chain([&self.state]);
+        self.carriers.tally_keys_under(states, edits)
     }
 
     pub fn set_overlay(
@@ -48,15 +66,15 @@ impl Held {
         tallies: &mut Tallies,
         listener: &mut dyn Listener,
     ) {
-        let Self { state, view, keys, .. } = self;
+        let Self { state, view, carriers, .. } = self;
         if let Some(old) = &self.overlay {
-            old.differences(state, keys, |carrier, row, sign| {
+            old.differences(state, carriers, |carrier, row, sign| {
                 let undone = if sign == Sign::Added { Sign::Removed } else { Sign::Added };
                 view.feed(carrier, row, undone);
             });
         }
         if let Some(new) = &overlay {
-            new.differences(state, keys, |at, row, sign| _ = view.feed(at, row, sign));
+            new.differences(state, carriers, |at, row, sign| _ = view.feed(at, row, sign));
         }
         view.run(tallies, &[], listener);
         self.overlay = overlay;

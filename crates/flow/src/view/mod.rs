@@ -2,20 +2,22 @@
 
 mod ahead;
 mod bounds;
-mod cells;
 mod contents;
 pub(crate) mod cut;
 mod derivation;
 pub(crate) mod edition;
-mod exclusions;
 pub(crate) mod factors;
 pub(crate) mod held;
-mod limits;
+mod judge;
+mod labels;
 pub(crate) mod maintained;
+mod merge;
 pub(crate) mod output;
 mod overlay;
 pub(crate) mod publication;
+mod reads;
 mod shape;
+mod side;
 mod state;
 
 pub use contents::Content;

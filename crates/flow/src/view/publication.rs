@@ -12,18 +12,17 @@ use std::{
 
 use driftwood_lattice::{
     Dot, DotSet, Lattice,
-    table::{Cell, Incarnation, Transition},
+    table::{Incarnation, Transition},
 };
 
 use super::{
     bounds::{Bounds, Outbox, send},
-    cells,
     cut::Cut,
-    exclusions,
-    limits::Limits,
+    labels,
+    reads::Reads,
 };
 use crate::{
-    App, Catalog, Derivation, Expr, Plan, Relation, RelationId, Row, Value, ViewState,
+    App, Catalog, Derivation, Key, Plan, Relation, RelationId, Row, Value, ViewState,
     graph::{Compiler, Graph, NodeId, Sign},
     inputs::tallies::{Rise, Tallies},
 };
@@ -35,8 +34,7 @@ pub(crate) struct Publication {
     carriers: Vec<NodeId>,
     bounds: Vec<Bounds>,
     whole_tallies: BTreeSet<RelationId>,
-    has_labels: bool,
-    limits: Limits,
+    reads: Reads,
     delta: Delta,
 }
 
@@ -45,18 +43,13 @@ struct Scan {
     source: NodeId,
     columns: BTreeSet<usize>,
     relation: Relation,
-    /// Those by which an update can [exclude](exclusions) its row.
-    conditions: Vec<Expr>,
 }
 
 /// The parts of the next delta.
 #[derive(Default)]
 struct Delta {
     carriers: Vec<Vec<Derivation>>,
-    /// The carrier after those: a table's [labels](cells), or a view's [`exclusions`].
-    updates: Vec<Derivation>,
-    /// A view's last carrier: the labels of its [`Limits`].
-    limits: Vec<Derivation>,
+    labels: [Vec<Derivation>; 2],
     dead: DotSet,
     shadows: BTreeSet<(Dot, Dot)>,
     bounds: Outbox,
@@ -67,20 +60,17 @@ impl Publication {
     pub fn new(app: &App, relation: RelationId, catalog: &Catalog, tallies: &mut Tallies) -> Self {
         let cut = Cut::of(app, relation);
         let mut compiler = Compiler::new(app, tallies);
-        let mut conditions = exclusions::conditions(&cut);
         let scan = |(table, columns)| {
             let source = compiler.source(Arc::new(Plan::Scan(table)));
-            let conditions = conditions.remove(&table).unwrap_or_default();
-            (table, Scan { source, columns, relation: app[table].clone(), conditions })
+            (table, Scan { source, columns, relation: app[table].clone() })
         };
         let mut publication = Self {
             scans: cut.columns_read(app).into_iter().map(scan).collect(),
             carriers: cut.carriers.iter().map(|carrier| compiler.derivations(carrier)).collect(),
             graph: compiler.finish(),
-            limits: Limits::of(app, &cut),
+            reads: Reads::of(app, &cut),
             bounds: cut.lookups.into_iter().map(|lookup| Bounds::new(lookup, tallies)).collect(),
             whole_tallies: cut.whole_tallies,
-            has_labels: cells::has_labels(&app[relation]),
             delta: Delta::default(),
         };
         publication.load(catalog, tallies);
@@ -102,19 +92,7 @@ impl Publication {
                 .shadows
                 .extend(rivals.map(|(rival, _)| (rival.min(presence), rival.max(presence))));
         }
-        let Scan { relation, conditions, .. } = scan;
-        let is_new = |cell: &Cell<Value>| {
-            before.is_none_or(|before| before.dot_of(presence, cell.column()) != cell.dot())
-        };
-        for cell in after.into_iter().flat_map(Incarnation::updates).filter(is_new) {
-            self.delta.limits.extend(self.limits.labels((table, relation), presence, &cell));
-            if self.has_labels {
-                self.delta.updates.extend(cells::label(relation, presence, &cell));
-            } else if let Some(after) = after.filter(|_| !conditions.is_empty()) {
-                let row = (presence, &relation.row_of(after));
-                self.delta.updates.extend(exclusions::exclusion(relation, conditions, row, &cell));
-            }
-        }
+        labels::publish(&self.reads, (table, &scan.relation), transition, &mut self.delta.labels);
         let derive = |incarnation| scan.derive(presence, incarnation);
         let source = self.graph.source(scan.source);
         source.replace(before.map(derive), after.map(derive));
@@ -142,12 +120,16 @@ impl Publication {
         }
     }
 
+    /// Whether a row that it derives, or has derived, looks up this key.
+    pub fn has_looked_up(&self, tally: RelationId, key: &Key) -> bool {
+        self.bounds.iter().any(|bounds| bounds.has_looked_up(tally, key))
+    }
+
     /// What has changed since this was last called.
     pub fn take_delta(&mut self) -> ViewState {
-        let Delta { mut carriers, updates, limits, dead, shadows, bounds } = take(&mut self.delta);
+        let Delta { mut carriers, labels, dead, shadows, bounds } = take(&mut self.delta);
         carriers.resize_with(self.carriers.len(), Vec::new);
-        carriers.push(updates);
-        carriers.extend((!self.has_labels).then_some(limits));
+        carriers.extend(labels);
         let carriers = carriers.into_iter().map(BTreeSet::from_iter).collect();
         ViewState::from_parts(carriers, dead, shadows, bounds)
     }

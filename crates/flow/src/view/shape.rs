@@ -1,6 +1,6 @@
 //! What a state of one view may hold, so that one can be checked before it is built.
 
-use super::{cells, cut::Cut, exclusions};
+use super::{cut::Cut, labels};
 use crate::{App, Key, RelationId, Type, Value};
 
 /// The carriers and tallies of one view.
@@ -18,14 +18,18 @@ impl<'a> ViewShape<'a> {
         let domains = cut.carriers.iter().map(|plan| plan.domains(app).expect("it was checked"));
         let mut carriers: Vec<Vec<_>> =
             domains.map(|all| all.iter().map(|domain| domain.ty).collect()).collect();
-        carriers.extend((!cells::has_labels(&app[view])).then(|| exclusions::TYPES.to_vec()));
-        carriers.push(cells::LABEL_TYPES.to_vec());
+        carriers.extend(labels::TYPES.map(|types| types.iter().copied().map(Some).collect()));
         Some(Self { app, cut, carriers })
     }
 
     /// How many columns the rows of `carrier` have, if there is such a carrier.
     pub fn width(&self, carrier: usize) -> Option<usize> {
         self.carriers.get(carrier).map(Vec::len)
+    }
+
+    /// Whether `carrier` holds the labels of cells, of which there are many, with few different rows.
+    pub fn repeats_rows(&self, carrier: usize) -> bool {
+        carrier == self.cut.carriers.len()
     }
 
     /// Whether `carrier` exists, and may hold this row.

@@ -52,6 +52,17 @@ fn later_edits_see_earlier_ones_and_a_refused_list_mints_nothing() {
     assert!(server.replica.read(table).contains(&[1.into(), true.into()]));
 }
 
+#[test]
+fn the_last_update_of_each_key_wins_however_a_write_orders_its_keys() {
+    let [mut server] = Server::several("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT);");
+    let table = server.id("t");
+    let set = |n: i64| Edit::Update { table, key: (n % 3).into(), columns: vec![(1, n.into())] };
+    let inserts = (0..3).map(|id: i64| insert(table, &[id.into(), 99.into()]));
+    let edits = Vec::from_iter(inserts.chain((0..90).rev().map(set)));
+    server.merge(&server.replica.prepare(&mut Author::new(7), &edits).unwrap());
+    assert_eq!(server.rows("t"), [[0, 0], [1, 1], [2, 2]]);
+}
+
 /// Replicas may then differ, but each must still show the views of its own tables.
 #[test]
 fn dots_minted_twice_do_not_tear_a_view_from_its_table() {

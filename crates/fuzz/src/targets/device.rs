@@ -1,29 +1,70 @@
 //! Into a device's core: from an edge, and from its disk.
 
 use bytes::Bytes;
-use driftwood_protocol::SyncReply;
+use driftwood_protocol::{MemoryStorage, SyncReply, download::PackSizes};
 
 use super::{Samples, named};
 use crate::{
     cluster::Cluster,
-    frames,
-    phone::Phone,
+    frames, library,
+    phone::{Need, Phone},
     story::{EDGES, STORY},
 };
 
 /// A byte that says whether the phone installs or returns, then the replies to its requests.
 pub fn reply(input: &[u8]) -> Option<()> {
-    let (which, replies) = input.split_first()?;
-    let mut replies = frames::split(replies).map(Bytes::copy_from_slice).peekable();
-    SyncReply::decode(replies.peek()?).ok()?;
-    let sync = if which % 2 == 0 { &STORY.install } else { &STORY.return_ };
-    let mut phone = Phone::open(sync.disk.clone()).unwrap();
-    let ended = phone.sync(|_| replies.next());
+    play_back(input, |phone, replies| phone.sync(|_| replies.next()))
+}
+
+/// The same for a phone that takes packs: replies with manifests and tails, and the parts between.
+pub fn pack(input: &[u8]) -> Option<()> {
+    play_back(input, |phone, answers| phone.sync_with_packs(|_| answers.next()))
+}
+
+fn play_back(
+    input: &[u8],
+    sync: fn(&mut Phone, &mut dyn Iterator<Item = Bytes>) -> Option<()>,
+) -> Option<()> {
+    let (which, answers) = input.split_first()?;
+    let mut answers = frames::split(answers).map(Bytes::copy_from_slice).peekable();
+    SyncReply::decode_head(answers.peek()?).ok()?;
+    let before = if which % 2 == 0 { &STORY.install } else { &STORY.return_ };
+    let mut phone = Phone::open(before.disk.clone()).unwrap();
+    let ended = sync(&mut phone, &mut answers);
     phone.read();
     let mut phone = Phone::open(phone.disk).expect("a device reads what it wrote");
     assert!(phone.borrow(3), "a reply has stopped the device from writing");
     phone.read();
     ended
+}
+
+pub fn packs() -> Samples {
+    let sample = |which: u8, disk: &MemoryStorage| {
+        let mut cluster = Cluster::new(EDGES);
+        cluster.tuning.packs = PackSizes { part_bytes: 100, least_bytes: 0, checkpoint_edits: 1 };
+        (0..).zip(&STORY.disks).for_each(|(seat, it)| cluster.start(seat, it.clone()).unwrap());
+        cluster.run(5000);
+        let (mut answers, mut parts) = (Vec::new(), 0);
+        // The second phone is sent the first one's packs, and what has changed since as their tails.
+        for number in [3, 4] {
+            cluster.edit(0, [library::revise(number - 2), library::stock(number)].concat());
+            (answers, parts) = (Vec::new(), 0);
+            let ended = Phone::open(disk.clone()).unwrap().sync_with_packs(|need| {
+                answers.push(match need {
+                    Need::Reply(request) => cluster.answer(0, request)?,
+                    Need::Part(id, range) => {
+                        parts += 1;
+                        cluster.packs[&id].slice(range)
+                    }
+                });
+                answers.last().cloned()
+            });
+            ended.expect("an honest sync ends");
+        }
+        assert!(parts > 1, "the sample has no packs");
+        [vec![which], frames::join(answers)].concat()
+    };
+    named([("install", sample(0, &STORY.install.disk)), ("return", sample(1, &STORY.return_.disk))])
 }
 
 pub fn replies() -> Samples {

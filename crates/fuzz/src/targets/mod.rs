@@ -20,13 +20,14 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 14] = [
+pub static TARGETS: [Target; 15] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
     Target { name: "read-token", run: edge::read_token, samples: edge::read_tokens },
     Target { name: "edge-disk", run: edge::disk, samples: edge::disks },
     Target { name: "sync-reply", run: device::reply, samples: device::replies },
+    Target { name: "pack", run: device::pack, samples: device::packs },
     Target { name: "device-disk", run: device::disk, samples: device::disks },
     Target { name: "catalog", run: flow::catalog, samples: flow::catalogs },
     Target { name: "view-state", run: flow::view_state, samples: flow::view_states },

@@ -18,7 +18,7 @@ use tokio::{
 use tokio_rustls::TlsConnector;
 use tokio_util::io::{InspectReader, InspectWriter};
 
-use crate::load::https::{Meter, connector};
+use crate::load::{https::connector, link::Meter};
 
 const START_MAX: Duration = Duration::from_secs(60);
 

@@ -19,7 +19,7 @@ pub fn play(stage: &Stage, plan: Plan, whole: &Plan) -> anyhow::Result<Point> {
     let real_phones = (history::REAL_PHONES as f64 * share).ceil() as usize;
     let scratch = Arc::new(stage.scratch()?);
     stage.run(async {
-        let run = Arc::new(Run::start(plan, scratch.clone(), stage.cores.clone(), None)?);
+        let run = Arc::new(Run::start(plan, scratch.clone(), stage.cores.clone(), None, None)?);
         tokio::select! {
             point = phases(stage, &run, real_phones) => point,
             error = run.keep_time() => Err(error),

@@ -10,7 +10,7 @@ use tokio::{task::JoinSet, time::sleep_until};
 
 use super::point::hopeless;
 use crate::{
-    load::{https::Meter, score::Score},
+    load::{link::Meter, score::Score},
     workload::{Plan, PlannedPhone, PlannedSync},
 };
 

@@ -67,5 +67,11 @@ fn request(app: &App, writers: Range<u64>, amount: u64) -> Result<SyncRequest> {
         }
     };
     let uploads = writers.map(upload).collect();
-    Ok(SyncRequest { version: VersionId::first(app), uploads, downloads: Vec::new(), check: None })
+    Ok(SyncRequest {
+        version: VersionId::first(app),
+        uploads,
+        downloads: Vec::new(),
+        check: None,
+        takes_packs: false,
+    })
 }

@@ -7,6 +7,7 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command},
+    time::{Duration, Instant},
 };
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
@@ -84,6 +85,23 @@ impl Machine {
             _ = process.wait();
         }
         self.state = State::Down;
+    }
+
+    /// SIGTERM, and returns once the process has ended. Fails if that takes over `patience`.
+    pub fn stop(&mut self, patience: Duration) -> io::Result<()> {
+        let deadline = Instant::now() + patience;
+        if let Some(process) = self.process() {
+            kill_process(Pid::from_child(process), Signal::TERM)?;
+            // `wait` would close its input, which ends it by another path.
+            while process.try_wait()?.is_none() {
+                if Instant::now() > deadline {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
+        self.kill();
+        Ok(())
     }
 
     /// Freezes a running process, and returns once all its threads have stopped.

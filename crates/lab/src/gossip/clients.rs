@@ -175,7 +175,13 @@ impl Clients {
             updates,
         }];
         let version = VersionId::first(&cluster.app);
-        let request = SyncRequest { version, uploads, downloads: Vec::new(), check: None };
+        let request = SyncRequest {
+            version,
+            uploads,
+            downloads: Vec::new(),
+            check: None,
+            takes_packs: false,
+        };
         let caller = Caller { subject: nonce.to_string(), role: role.into() };
         cluster.ask(at, Request::Sync(caller, request));
     }

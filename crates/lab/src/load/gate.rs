@@ -9,8 +9,12 @@ use std::convert::Infallible;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
+use crate::workload::Plan;
+
 /// Each may hold a reply of 2 MB.
 const CONNECTIONS_MAX: usize = 4096;
+/// A sync on a slow link stays open for many seconds, however fast the tool and the edges are.
+const SLOW_CONNECTIONS_MAX: usize = 16_384;
 /// An edge's pipe, its change stream, and the operator's connections to it.
 const FILES_PER_EDGE: usize = 6;
 /// For real phones' folders, and the tool's own few.
@@ -30,11 +34,14 @@ pub struct Gate {
 }
 
 impl Gate {
-    /// A gate that leaves enough files for watching this many edges.
-    pub fn new(edges: usize) -> Self {
+    /// A gate that leaves enough files for watching the edges.
+    pub fn new(plan: &Plan) -> Self {
+        let is_slow =
+            plan.cohorts().any(|(_, phones)| !phones.is_empty() && plan.has_link(phones.start));
+        let most = if is_slow { SLOW_CONNECTIONS_MAX } else { CONNECTIONS_MAX };
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-        let spare = files.saturating_sub(FILES_RESERVED + FILES_PER_EDGE * edges);
-        Self::of_width(spare.clamp(CONNECTIONS_MIN, CONNECTIONS_MAX))
+        let spare = files.saturating_sub(FILES_RESERVED + FILES_PER_EDGE * plan.edges());
+        Self::of_width(spare.clamp(CONNECTIONS_MIN, most))
     }
 
     /// A gate for a tool that shares its machine with edges, and so has little memory to spare.

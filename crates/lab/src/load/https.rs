@@ -1,10 +1,7 @@
-//! HTTPS to the edges. Every connection makes a full handshake, and counts its bytes.
+//! HTTPS to the edges. Every connection makes a full handshake, over a [`Link`].
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -15,7 +12,7 @@ use driftwood_edge::{
 };
 use http_body_util::{BodyExt, Full};
 use hyper::{
-    Method, Request, Response,
+    Method, Request, Response, StatusCode,
     body::{Body, Incoming},
     client::conn::http1,
     header,
@@ -23,16 +20,17 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
-use tokio::{io::BufReader, net::TcpStream};
+use tokio::io::BufReader;
 use tokio_rustls::TlsConnector;
-use tokio_util::{
-    io::{InspectReader, InspectWriter},
-    task::AbortOnDropHandle,
-};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::link::{Link, Stream};
 
 const BODY_BYTES_MAX: usize = 256 << 20;
 /// TLS would read the socket 4 KB at a time.
 const READ_BYTES: usize = 64 << 10;
+/// Thousands of downloads are open at once, and a larger buffer would not stay in a core's cache.
+const BUFFER_BYTES_MAX: usize = 128 << 10;
 
 /// Opens connections to one cluster's edges.
 pub struct Https {
@@ -44,8 +42,14 @@ pub struct Https {
 pub struct Connection {
     sender: http1::SendRequest<Full<Bytes>>,
     host: String,
+    patience: Patience,
+    driver: Option<AbortOnDropHandle<hyper::Result<()>>>,
+}
+
+/// A step fails once nothing has crossed `link` for `silence`.
+struct Patience {
     silence: Duration,
-    _driver: AbortOnDropHandle<hyper::Result<()>>,
+    link: Arc<Link>,
 }
 
 /// Open connections that wait for their next call.
@@ -65,13 +69,11 @@ pub struct Call<'a> {
     pub body: Option<(&'static str, Bytes)>,
 }
 
-/// Bytes that crossed some sockets, TLS included.
-#[derive(Debug, Default)]
-pub struct Meter {
-    /// Received.
-    pub down: AtomicU64,
-    /// Sent.
-    pub up: AtomicU64,
+/// A body that did not arrive whole.
+pub struct CutBody {
+    /// What did arrive.
+    pub start: Bytes,
+    pub error: CallError,
 }
 
 /// Why a call has no answer.
@@ -123,25 +125,16 @@ impl Https {
         &self,
         edge: usize,
         silence: Duration,
-        meter: &Arc<Meter>,
+        link: &Arc<Link>,
     ) -> Result<Connection, CallError> {
-        let host = self.addresses[edge].clone();
-        let socket = within(silence, TcpStream::connect(&host)).await?;
-        socket.set_nodelay(true).map_err(broken)?;
-        let name = host.rsplit_once(':').map_or(&*host, |(name, _)| name.trim_matches(['[', ']']));
+        let host = &self.addresses[edge];
+        let patience = Patience { silence, link: link.clone() };
+        let socket = patience.open(host).await?;
+        let name = host.rsplit_once(':').map_or(&**host, |(name, _)| name.trim_matches(['[', ']']));
         let name = ServerName::try_from(name.to_owned()).map_err(broken)?;
-        let (down, up) = (meter.clone(), meter.clone());
-        let socket = InspectWriter::new(socket, move |sent: &[u8]| {
-            up.up.fetch_add(sent.len() as u64, Relaxed);
-        });
-        let socket = InspectReader::new(socket, move |received: &[u8]| {
-            down.down.fetch_add(received.len() as u64, Relaxed);
-        });
         let socket = BufReader::with_capacity(READ_BYTES, socket);
-        let stream = within(silence, self.tls.connect(name, socket)).await?;
-        let (sender, driver) = within(silence, http1::handshake(TokioIo::new(stream))).await?;
-        let _driver = AbortOnDropHandle::new(tokio::spawn(driver));
-        Ok(Connection { sender, host, silence, _driver })
+        let stream = patience.within(self.tls.connect(name, socket)).await?;
+        Connection::over(stream, host, patience).await
     }
 }
 
@@ -152,7 +145,7 @@ impl Spares {
 
     /// One that the edge has not closed.
     pub fn take(&self, edge: usize) -> Option<Connection> {
-        std::iter::from_fn(|| self.idle[edge].lock().pop()).find(|it| !it.sender.is_closed())
+        std::iter::from_fn(|| self.idle[edge].lock().pop()).find(|it| !it.is_closed())
     }
 
     /// Keeps it, if there is room.
@@ -169,6 +162,34 @@ impl Spares {
 }
 
 impl Connection {
+    /// Connects to `host:port` without TLS.
+    pub async fn plain(host: &str, silence: Duration, link: &Arc<Link>) -> Result<Self, CallError> {
+        let patience = Patience { silence, link: link.clone() };
+        Self::over(patience.open(host).await?, host, patience).await
+    }
+
+    async fn over(
+        stream: impl Stream + 'static,
+        host: &str,
+        patience: Patience,
+    ) -> Result<Self, CallError> {
+        let handshake =
+            http1::Builder::new().max_buf_size(BUFFER_BYTES_MAX).handshake(TokioIo::new(stream));
+        let (sender, driver) = patience.within(handshake).await?;
+        let driver = Some(AbortOnDropHandle::new(tokio::spawn(driver)));
+        Ok(Self { sender, host: host.into(), patience, driver })
+    }
+
+    /// Closes it. [`Self::is_closed`] says so from then on.
+    pub fn hang_up(&mut self) {
+        self.driver = None;
+    }
+
+    /// Whether it can take no more calls.
+    pub fn is_closed(&self) -> bool {
+        self.driver.is_none() || self.sender.is_closed()
+    }
+
     /// The whole body of a successful answer.
     pub async fn call(&mut self, call: Call<'_>) -> Result<Bytes, CallError> {
         let body = self.stream(call).await?;
@@ -177,6 +198,11 @@ impl Connection {
 
     /// The body of a successful answer, as it comes.
     pub async fn stream(&mut self, call: Call<'_>) -> Result<Incoming, CallError> {
+        Ok(self.respond(call).await?.into_body())
+    }
+
+    /// A successful answer, whose body is still to come.
+    pub async fn respond(&mut self, call: Call<'_>) -> Result<Response<Incoming>, CallError> {
         let request = Request::builder()
             .uri(call.path)
             .header(header::HOST, &self.host)
@@ -188,17 +214,45 @@ impl Connection {
                 .body(Full::new(body)),
             None => request.body(Full::default()),
         };
-        within(self.silence, self.sender.ready()).await?;
-        let response = self.sender.send_request(request.map_err(broken)?);
-        let response = within(self.silence, response).await?;
+        let response = self.send(request.map_err(broken)?).await?;
         if response.status().is_success() {
-            Ok(response.into_body())
+            Ok(response)
         } else {
             Err(self.refusal(response).await.unwrap_or_else(|error| error))
         }
     }
 
-    async fn refusal(&self, response: Response<Incoming>) -> Result<CallError, CallError> {
+    /// Any answer to a GET, with no token, of the bytes from `offset` on.
+    pub async fn get_from(
+        &mut self,
+        path: &str,
+        offset: u64,
+    ) -> Result<Response<Incoming>, CallError> {
+        let mut request = Request::builder().uri(path).header(header::HOST, &self.host);
+        if offset > 0 {
+            request = request.header(header::RANGE, format!("bytes={offset}-"));
+        }
+        self.send(request.body(Full::default()).map_err(broken)?).await
+    }
+
+    /// The next bytes of a body, unless it has ended.
+    pub async fn next_chunk(&self, body: &mut Incoming) -> Result<Option<Bytes>, CallError> {
+        let frame = self.patience.within(async { body.frame().await.transpose() }).await?;
+        Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+    }
+
+    async fn send(
+        &mut self,
+        request: Request<Full<Bytes>>,
+    ) -> Result<Response<Incoming>, CallError> {
+        self.patience.within(self.sender.ready()).await?;
+        let response = self.patience.within(self.sender.send_request(request)).await?;
+        self.patience.note(response.status());
+        Ok(response)
+    }
+
+    /// The error that an unsuccessful answer holds.
+    pub async fn refusal(&self, response: Response<Incoming>) -> Result<CallError, CallError> {
         let seconds = response.headers().get(header::RETRY_AFTER);
         let retry_after = seconds.and_then(|s| s.to_str().ok()?.parse().ok());
         let body = self.collect(response.into_body()).await?;
@@ -207,18 +261,23 @@ impl Connection {
         Ok(CallError::Refused { code: error.code, message: error.message, retry_after })
     }
 
-    async fn collect(&self, mut body: Incoming) -> Result<Bytes, CallError> {
+    async fn collect(&self, body: Incoming) -> Result<Bytes, CallError> {
+        self.collect_some(body).await.map_err(|cut| cut.error)
+    }
+
+    /// All of a body, or as much as arrived.
+    pub async fn collect_some(&self, mut body: Incoming) -> Result<Bytes, CutBody> {
         let expected = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         let mut whole = BytesMut::with_capacity(expected.min(BODY_BYTES_MAX));
-        while let Some(frame) =
-            within(self.silence, async { body.frame().await.transpose() }).await?
-        {
-            whole.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
-            if whole.len() > BODY_BYTES_MAX {
-                return Err(broken("the answer has no end"));
+        let error = loop {
+            match self.next_chunk(&mut body).await {
+                Ok(None) => return Ok(whole.freeze()),
+                Ok(Some(chunk)) if whole.len() <= BODY_BYTES_MAX => whole.extend_from_slice(&chunk),
+                Ok(Some(_)) => break broken("the answer has no end"),
+                Err(error) => break error,
             }
-        }
-        Ok(whole.freeze())
+        };
+        Err(CutBody { start: whole.freeze(), error })
     }
 }
 
@@ -227,9 +286,26 @@ pub fn broken(error: impl ToString) -> CallError {
     CallError::Broken(error.to_string())
 }
 
-async fn within<T, E: ToString>(
-    silence: Duration,
-    step: impl Future<Output = Result<T, E>>,
-) -> Result<T, CallError> {
-    tokio::time::timeout(silence, step).await.map_err(|_| CallError::Silence)?.map_err(broken)
+impl Patience {
+    fn note(&self, status: StatusCode) {
+        use StatusCode as Code;
+        let is_refusal = matches!(status, Code::SERVICE_UNAVAILABLE | Code::TOO_MANY_REQUESTS);
+        self.link.was_refused.fetch_or(is_refusal, Relaxed);
+        self.link.was_answered.fetch_or(status.is_success(), Relaxed);
+    }
+
+    async fn open(&self, host: &str) -> Result<impl Stream + use<>, CallError> {
+        self.within(self.link.open(host)).await
+    }
+
+    async fn within<T, E: ToString>(
+        &self,
+        step: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, CallError> {
+        tokio::select! {
+            biased;
+            done = step => done.map_err(broken),
+            () = self.link.silent_for(self.silence) => Err(CallError::Silence),
+        }
+    }
 }

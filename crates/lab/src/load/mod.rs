@@ -4,6 +4,7 @@
 //! `docs/lab.md` says what is checked and how each figure is measured.
 
 pub mod attached;
+mod cache;
 mod census;
 pub mod cluster;
 mod faults;
@@ -11,6 +12,7 @@ mod gate;
 mod gossip;
 pub(crate) mod history;
 pub(crate) mod https;
+pub(crate) mod link;
 pub mod model;
 mod operator;
 pub(crate) mod phone;
@@ -20,6 +22,7 @@ pub(crate) mod run;
 mod sabotage;
 pub(crate) mod score;
 pub(crate) mod settle;
+mod timeline;
 pub(crate) mod watch;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
@@ -28,6 +31,7 @@ use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::{
+    cache::Cache,
     census::Census,
     cluster::{Cores, Scratch},
     run::Run,
@@ -65,6 +69,10 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", default_value = "10")]
     idle: u64,
 
+    /// Puts an empty nginx in front of the edges' packs. Installs it with apt-get if it is missing.
+    #[arg(long)]
+    cache: bool,
+
     /// Ends the output with one line of JSON.
     #[arg(long)]
     json: bool,
@@ -88,6 +96,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let workload = workload.with_context(|| format!("in {}", options.file.display()))?;
     let overrides = Overrides { edges: options.edges, scale: options.scale, seed: options.seed };
     let plan = Plan::new(&workload, overrides)?.stretched(options.stretch)?;
+    let cache = options.cache.then(Cache::prepare).transpose()?;
     raise_file_limit()?;
     let cores = Cores::split_keeping(plan.edges(), options.tool_cores)?;
     cores.pin_tool()?;
@@ -99,10 +108,11 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let report = runtime.block_on(async {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let blank = Census::blank();
-        let run = Arc::new(Run::start(plan, scratch.clone(), cores, options.sabotage)?);
+        let (blank, idle) = (Census::blank(), Duration::from_secs(options.idle));
+        let run =
+            Arc::new(Run::start(plan, scratch.clone(), cores, options.sabotage, cache.clone())?);
         tokio::select! {
-            report = phases(&run, blank, Duration::from_secs(options.idle)) => report,
+            report = phases(&run, blank, idle, cache.as_deref()) => report,
             error = run.keep_time() => Err(error),
             _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
             _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
@@ -117,11 +127,22 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn phases(run: &Arc<Run>, blank: Census, idle: Duration) -> anyhow::Result<report::Report> {
+async fn phases(
+    run: &Arc<Run>,
+    blank: Census,
+    idle: Duration,
+    cache: Option<&str>,
+) -> anyhow::Result<report::Report> {
     let phones = history::play(run, history::REAL_PHONES).await?;
+    // It starts only now, so that the history cannot have warmed it.
+    let mut cache = match cache {
+        Some(address) => Some(Cache::start(run, address).await?),
+        None => None,
+    };
     let mut watch = watch::Watch::start(run).await?;
     let before_load = Census::take(run, &watch.gossip).await?;
     let played = play::load(run, phones).await?;
+    let cache_cpu_s = cache.as_mut().map(Cache::cpu_s).transpose()?;
     let (after_load, settled) = tokio::try_join!(
         Census::take(run, &watch.gossip),
         settle::settle(run, played.phones, played.last_write_at, &watch)
@@ -135,7 +156,15 @@ async fn phases(run: &Arc<Run>, blank: Census, idle: Duration) -> anyhow::Result
         phases.push(("idle", Census::take(run, &watch.gossip).await?.since(&before_rest)));
     }
     run.cluster.check_alive()?;
-    Ok(report::Report::new(run, played.start, played.healed_at, &settled, &watch, phases))
+    Ok(report::Report::new(
+        run,
+        played.start,
+        played.healed_at,
+        &settled,
+        &watch,
+        phases,
+        cache_cpu_s,
+    ))
 }
 
 /// Each open sync has a socket, and an overloaded cluster leaves many open.

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use driftwood_edge::api::{Durability, JsonRow, Page, ReadRequest, WriteReply};
+use driftwood_edge::api::{Durability, JsonRow, Page, ReadRequest, ReadTokenReply, WriteReply};
 use hyper::body::Incoming;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value as Json, json};
@@ -59,6 +59,12 @@ impl Operator {
 
     pub async fn read(&self, edge: usize, request: &ReadRequest) -> Result<Page, CallError> {
         self.post(edge, "/v1/read", request).await
+    }
+
+    /// A read token that stands for both of these.
+    pub async fn join_tokens(&self, token: &str, also: &str) -> Result<String, CallError> {
+        let request = json!({ "reads": [], "token": token, "also": also });
+        Ok(self.post::<ReadTokenReply>(0, "/v1/read-token", &request).await?.token)
     }
 
     /// Every row of a relation.

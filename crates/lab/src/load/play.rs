@@ -17,7 +17,7 @@ use super::{
     operator::operation,
     phone::{Errand, Outcome, Phone},
     run::Run,
-    score::by_cause,
+    timeline::{sample_sizes, show_progress},
 };
 use crate::workload::{PlannedEdit, PlannedSync};
 
@@ -25,9 +25,6 @@ use crate::workload::{PlannedEdit, PlannedSync};
 const LIGHT_PHONES_KEPT: u32 = 400;
 /// Beyond this many, syncs that are due start late. Each holds its batch.
 const OPEN_SYNCS_MAX: usize = 20_000;
-const PROGRESS_EVERY: Duration = Duration::from_secs(5);
-/// After the load's end, open syncs are given up only when none has finished for this long.
-const STALL_MAX: Duration = Duration::from_secs(60);
 
 /// What the load leaves for the last phase.
 pub struct Played {
@@ -120,6 +117,7 @@ pub async fn load(run: &Arc<Run>, phones: Vec<Phone>) -> anyhow::Result<Played> 
     let ((phones, last_sync_at), last_edit_at, healed_at) = tokio::select! {
         done = work => done?,
         never = show_progress(run, start) => match never {},
+        never = sample_sizes(run) => match never {},
     };
     let last_write_at = healed_at.into_iter().fold(last_sync_at.max(last_edit_at), Instant::max);
     Ok(Played { start, last_write_at, healed_at, phones })
@@ -171,11 +169,18 @@ async fn take_turn(
     let (sync, next) =
         (planned.syncs[turn.sync as usize], planned.syncs.get(turn.sync as usize + 1));
     let due_at = start.plus(sync.due_s);
-    let errand = Errand { due_at: due_at.max(turn.begins_at(start)), ..Errand::before(next) };
-    let Outcome::Finished(at, meter) = phone.sync(&run, &sync, errand).await? else {
+    let link = run.plan.link(&sync);
+    let errand = Errand { due_at: due_at.max(turn.begins_at(start)), link, ..Errand::before(next) };
+    let Outcome::Finished(at, link) = phone.sync(&run, &sync, errand).await? else {
         return Ok(None);
     };
-    run.score.totals().cohorts[planned.cohort].finish(at - due_at, &meter);
+    let (wait, totals) = (at - due_at, &mut *run.score.totals());
+    totals.recent_waits.record(wait);
+    let score = &mut totals.cohorts[planned.cohort];
+    score.finish(wait, &link.meter);
+    if let Some(own_time) = link.own_time() {
+        score.over_link.record(wait.div_f64(own_time.as_secs_f64()));
+    }
     Ok(Some((turn.place, phone, next.copied())))
 }
 
@@ -211,31 +216,5 @@ async fn write(run: Arc<Run>, start: Start, edits: Vec<PlannedEdit>) {
             }
         }
         Err(_) => run.score.totals().edits.unanswered += 1,
-    }
-}
-
-/// Prints a line now and then, and gives up syncs that are stuck after the load's end.
-async fn show_progress(run: &Run, start: Start) -> std::convert::Infallible {
-    let (mut finished_before, mut moved_at) = (0, start.plus(run.plan.duration_s()));
-    loop {
-        tokio::time::sleep(PROGRESS_EVERY).await;
-        let totals = run.score.totals();
-        let (finished, due) = (totals.syncs_finished(), totals.syncs_due());
-        let rate = (finished - finished_before) as f64 / PROGRESS_EVERY.as_secs_f64();
-        let waits = totals.cohorts.iter().max_by_key(|cohort| cohort.due).map(|c| &c.waits);
-        let p99_ms = waits.and_then(|waits| waits.quantile_ms(0.99)).unwrap_or(0.0);
-        let (retries, wrong) = (by_cause(&totals.retries), totals.wrong_answers);
-        eprintln!(
-            "load: {:>3.0} of {:.0} s, {finished} of {due} syncs, {rate:.0}/s, p99 {p99_ms:.0} ms, \
-             {wrong} wrong, retries: {retries}{}",
-            start.at.elapsed().as_secs_f64(),
-            start.stretch * run.plan.duration_s(),
-            if totals.tool_is_the_limit() { "; THE TOOL IS BEHIND" } else { "" },
-        );
-        if finished > finished_before {
-            (finished_before, moved_at) = (finished, moved_at.max(Instant::now()));
-        } else if moved_at.elapsed() > STALL_MAX {
-            run.give_up.cancel();
-        }
     }
 }

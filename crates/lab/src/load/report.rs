@@ -15,6 +15,7 @@ use super::{
     run::Run,
     score::{CohortScore, Totals, Waits, by_cause},
     settle::Settled,
+    timeline::{self, Period},
     watch::Watch,
 };
 use crate::workload::FaultKind;
@@ -33,9 +34,13 @@ pub struct Report {
     disks_in_memory: bool,
     phones: u32,
     real_phones: u64,
+    /// How many different frontiers the light phones returned from.
+    frontiers: usize,
     syncs_due: u64,
     syncs_finished: u64,
     retries: BTreeMap<&'static str, u64>,
+    refusals: u64,
+    uploads_after_receipt: u64,
     wrong_answers: u64,
     lost: Option<u64>,
     doubled: Option<u64>,
@@ -46,6 +51,9 @@ pub struct Report {
     first_answer_s: BTreeMap<FaultKind, f64>,
     edge_cpu_s: f64,
     syncs_per_cpu_s: Option<f64>,
+    cache_cpu_s: Option<f64>,
+    /// The bytes that the cache served without asking an edge, over all bytes down.
+    cache_share: Option<f64>,
     caps_reached: usize,
     caps_edited: usize,
     cap_lag_p50_ms: Option<f64>,
@@ -61,7 +69,10 @@ pub struct Report {
     /// From the last fault's end, even if syncs went on after it.
     agree_after_faults_s: Option<f64>,
     edge_rss_max_mb: Option<f64>,
+    /// During the load: resident, plus the kernel's memory for its sockets.
+    edge_memory_max_mb: Option<f64>,
     edge_disk_max_mb: f64,
+    edge_packs_max_mb: Option<f64>,
     gossip_bytes_per_edge_s: f64,
     gossip_bytes_max_edge_s: f64,
     idle_gossip_bytes_per_edge_s: Option<f64>,
@@ -72,6 +83,7 @@ pub struct Report {
     edit_wait_p99_ms: Option<f64>,
     cohorts: BTreeMap<String, CohortReport>,
     phases: BTreeMap<&'static str, Phase>,
+    timeline: Vec<Period>,
     tool: ToolReport,
     findings: Vec<String>,
 }
@@ -92,6 +104,8 @@ pub struct CohortReport {
     wait_p50_ms: Option<f64>,
     wait_p99_ms: Option<f64>,
     wait_max_ms: Option<f64>,
+    wait_over_link_p50: Option<f64>,
+    wait_over_link_p99: Option<f64>,
     bytes_down_mean: Option<f64>,
     bytes_up_mean: Option<f64>,
 }
@@ -104,6 +118,7 @@ impl Report {
         settled: &Settled,
         watch: &Watch,
         phases: Vec<(&'static str, Phase)>,
+        cache_cpu_s: Option<f64>,
     ) -> Self {
         let caps = run.model.cap_lags(start.at, &run.cluster.running());
         let removals = run.model.removal_lags(start.at, &run.cluster.running());
@@ -126,9 +141,12 @@ impl Report {
             disks_in_memory: run.scratch.is_in_memory(),
             phones: run.plan.phone_count(),
             real_phones: totals.real_phones,
+            frontiers: totals.frontiers,
             syncs_due,
             syncs_finished,
             retries: totals.retries.clone(),
+            refusals: totals.refusals,
+            uploads_after_receipt: totals.uploads_after_receipt,
             wrong_answers: totals.wrong_answers,
             lost: settled.miscount.map(|miscount| miscount.lost),
             doubled: settled.miscount.map(|miscount| miscount.doubled),
@@ -138,6 +156,8 @@ impl Report {
             first_answer_s: totals.faults.first_answer_s.clone(),
             edge_cpu_s,
             syncs_per_cpu_s: ratio(syncs_finished, edge_cpu_s),
+            cache_cpu_s,
+            cache_share: cache_cpu_s.and(totals.cache_share()),
             caps_reached: caps.lags.len(),
             caps_edited: caps.edited,
             cap_lag_p50_ms: quantile_ms(&caps.lags, 0.5),
@@ -154,6 +174,8 @@ impl Report {
                 .zip(healed_at)
                 .map(|(end, start)| (end - start).as_secs_f64()),
             edge_rss_max_mb: rss_bytes.map(|bytes| bytes as f64 / 1e6),
+            edge_memory_max_mb: totals.sizes.map(|sizes| sizes.edge_memory_mb),
+            edge_packs_max_mb: totals.sizes.map(|sizes| sizes.edge_packs_mb),
             edge_disk_max_mb: run.cluster.measure_disks() as f64 / 1e6,
             gossip_bytes_per_edge_s: gossip.mean,
             gossip_bytes_max_edge_s: gossip.max,
@@ -166,6 +188,7 @@ impl Report {
             cohorts: cohorts.map(|((name, _), score)| (name, CohortReport::new(score))).collect(),
             tool: ToolReport::new(&totals, phases.get("load")),
             phases,
+            timeline: totals.timeline.clone(),
             findings: totals.findings.clone(),
         }
     }
@@ -191,6 +214,8 @@ impl CohortReport {
             wait_p50_ms: score.waits.quantile_ms(0.5),
             wait_p99_ms: score.waits.quantile_ms(0.99),
             wait_max_ms: score.waits.quantile_ms(1.0),
+            wait_over_link_p50: score.over_link.quantile_ms(0.5).map(|ms| ms / 1000.0),
+            wait_over_link_p99: score.over_link.quantile_ms(0.99).map(|ms| ms / 1000.0),
             bytes_down_mean: ratio(score.down_bytes, score.waits.count() as f64),
             bytes_up_mean: ratio(score.up_bytes, score.waits.count() as f64),
         }
@@ -232,6 +257,7 @@ impl fmt::Display for Report {
             f,
             "\nSeed {seed}, {edges} edges on {edge_cores} cores, {phones} phones ({real_phones} real)"
         )?;
+        writeln!(f, "The light phones return from {} different frontiers", self.frontiers)?;
         if self.stretch != 1.0 {
             writeln!(
                 f,
@@ -244,6 +270,7 @@ impl fmt::Display for Report {
         }
         writeln!(f)?;
         CohortReport::table(f, &self.cohorts)?;
+        timeline::table(f, &self.timeline)?;
         row(f, "mean/max", Phase::HEAD.map(String::from))?;
         for name in ["history", "load", "idle"] {
             self.phases.get(name).map_or(Ok(()), |phase| row(f, name, phase.cells()))?;
@@ -268,25 +295,41 @@ impl fmt::Display for ToolReport {
     }
 }
 
-fn row(f: &mut fmt::Formatter<'_>, name: &str, cells: [String; 7]) -> fmt::Result {
-    writeln!(f, "{name:<12}{}", cells.map(|cell| format!("{cell:>14}")).concat())
+pub fn row<const N: usize>(
+    f: &mut fmt::Formatter<'_>,
+    name: &str,
+    cells: [String; N],
+) -> fmt::Result {
+    writeln!(f, "{name:<16}{}", cells.map(|cell| format!("{cell:>14}")).concat())
 }
 
 impl CohortReport {
     pub fn table(f: &mut fmt::Formatter<'_>, cohorts: &BTreeMap<String, Self>) -> fmt::Result {
-        let head = ["due", "finished", "p50 ms", "p99 ms", "max ms", "bytes down", "bytes up"];
+        let head = [
+            "due",
+            "finished",
+            "p50 ms",
+            "p99 ms",
+            "max ms",
+            "p50 / link",
+            "p99 / link",
+            "bytes down",
+            "bytes up",
+        ];
         row(f, "cohort", head.map(String::from))?;
         cohorts.iter().try_for_each(|(name, cohort)| row(f, name, cohort.cells()))?;
         writeln!(f)
     }
 
-    fn cells(&self) -> [String; 7] {
+    fn cells(&self) -> [String; 9] {
         [
             self.syncs_due.to_string(),
             self.syncs_finished.to_string(),
             shown(self.wait_p50_ms, 1),
             shown(self.wait_p99_ms, 1),
             shown(self.wait_max_ms, 1),
+            shown(self.wait_over_link_p50, 2),
+            shown(self.wait_over_link_p99, 2),
             shown(self.bytes_down_mean, 0),
             shown(self.bytes_up_mean, 0),
         ]
@@ -294,7 +337,7 @@ impl CohortReport {
 }
 
 impl Report {
-    fn lines(&self) -> [(&'static str, String); 15] {
+    fn lines(&self) -> [(&'static str, String); 18] {
         let Self { edge_cpu_s, caps_reached, impressions_past_cap, wrong_answers, .. } = self;
         let Self { edits_accepted, edits_refused, edits_unanswered, backward_reads, .. } = self;
         let count = |count: Option<u64>| shown(count.map(|count| count as f64), 0);
@@ -305,16 +348,28 @@ impl Report {
         let caps = [self.cap_lag_p50_ms, self.cap_lag_p99_ms, self.cap_lag_calm_p99_ms];
         let removals =
             [self.removal_lag_p50_ms, self.removal_lag_p99_ms, self.removal_lag_calm_p99_ms];
+        let (resident, with_sockets) =
+            (shown(self.edge_rss_max_mb, 0), shown(self.edge_memory_max_mb, 0));
+        let packs = shown(self.edge_packs_max_mb, 0);
         let (gossip, most) = (self.gossip_bytes_per_edge_s, self.gossip_bytes_max_edge_s);
         [
             ("syncs per CPU-s", format!("{} ({edge_cpu_s:.1} s)", shown(self.syncs_per_cpu_s, 0))),
+            ("cache", self.cache()),
             ("retries", by_cause(&self.retries)),
+            ("refusals", format!("{} syncs", self.refusals)),
+            (
+                "uploaded again",
+                format!("{} batches, after their receipt", self.uploads_after_receipt),
+            ),
             ("cap lag", lags(caps, caps_reached)),
             ("removal lag", lags(removals, &self.removals_timed)),
             ("past the cap", format!("{impressions_past_cap} impressions")),
             ("time to agree", format!("{} s", shown(self.agree_s, 2))),
-            ("edge memory", format!("{} MB at most", shown(self.edge_rss_max_mb, 0))),
-            ("edge disk", format!("{:.0} MB at most", self.edge_disk_max_mb)),
+            (
+                "edge memory",
+                format!("{resident} MB at most; in the load, {with_sockets} with sockets"),
+            ),
+            ("edge disk", format!("{:.0} MB at most, and {packs} of packs", self.edge_disk_max_mb)),
             ("gossip", format!("{gossip:.0} bytes/s to an edge, {most:.0} at most")),
             ("ledger", format!("{} bytes a phone", shown(self.ledger_bytes_per_phone, 1))),
             (
@@ -328,6 +383,13 @@ impl Report {
             ("answers", format!("{wrong_answers} wrong, {backward_reads} backward")),
             ("impressions", format!("{} lost, {} doubled", count(self.lost), count(self.doubled))),
         ]
+    }
+
+    fn cache(&self) -> String {
+        let Some(cpu_s) = self.cache_cpu_s else { return "none".into() };
+        let percent = shown(self.cache_share.map(|share| 100.0 * share), 1);
+        let with_cache = shown(ratio(self.syncs_finished, self.edge_cpu_s + cpu_s), 0);
+        format!("{percent}% of bytes down; with its {cpu_s:.1} s, {with_cache} syncs per CPU-s")
     }
 
     fn faults(&self) -> String {

@@ -59,15 +59,16 @@ pub struct Pinecrest {
 }
 
 impl Run {
-    /// Starts the edges.
+    /// Starts the edges. They name the `cache` at that address to phones, if there is one.
     pub fn start(
         plan: Plan,
         scratch: Arc<Scratch>,
         cores: Cores,
         sabotage: Option<Sabotage>,
+        cache: Option<String>,
     ) -> anyhow::Result<Self> {
         let faults = plan.faults().iter().map(|fault| fault.kind).collect();
-        let setup = Setup { faults, ..Setup::new(plan.edges(), APP_SQL) };
+        let setup = Setup { faults, cache, ..Setup::new(plan.edges(), APP_SQL) };
         let cluster = Cluster::start(setup, scratch.clone(), cores.clone())?;
         Self::on(cluster, plan, scratch, cores, sabotage)
     }
@@ -100,7 +101,7 @@ impl Run {
             score: Score::new(&plan),
             operator: Operator::new(https.clone(), token, plan.edges()),
             spares: Spares::new(plan.edges(), SPARES_MAX.div_ceil(plan.edges())),
-            gate: Gate::new(plan.edges()),
+            gate: Gate::new(&plan),
             app: Pinecrest::compile()?,
             facts: Facts::default(),
             shelf: Shelf::default(),

@@ -51,8 +51,11 @@ impl Sabotage {
             (Self::DropBound, Item::Bound { key: [Field::Int(id)], .. }) if id % 10 == 0 => Ok(()),
             (
                 Self::SwapExclusion,
-                Item::Derivation { carrier, row: [Field::Bool(flag)], support },
-            ) => deliver(Item::Derivation { carrier, row: &[Field::Bool(!flag)], support }),
+                Item::Derivation { carrier, row: [Field::Bool(flag), rest @ ..], support },
+            ) => {
+                let row = &[&[Field::Bool(!flag)], rest].concat();
+                deliver(Item::Derivation { carrier, row, support })
+            }
             (Self::StaleList, _) => Ok(()),
             _ => deliver(item),
         }

@@ -5,7 +5,11 @@ use std::{collections::BTreeMap, fmt::Display, sync::atomic::Ordering::Relaxed, 
 use hdrhistogram::Histogram;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::https::Meter;
+use super::{
+    link::Meter,
+    report::ratio,
+    timeline::{Period, Sizes},
+};
 use crate::workload::{FaultKind, Plan};
 
 /// The most findings that are kept in words. All are counted.
@@ -20,6 +24,8 @@ pub struct Totals {
     pub cohorts: Vec<CohortScore>,
     pub edits: EditScore,
     pub real_phones: u64,
+    /// How many different frontiers the light phones had when the load began.
+    pub frontiers: usize,
     /// How long the tool itself made each attempt of a light phone wait, during the load.
     pub held_back: Waits,
     pub faults: FaultScore,
@@ -27,6 +33,16 @@ pub struct Totals {
     pub backward_reads: u64,
     /// Attempts that failed and were tried again, by cause.
     pub retries: BTreeMap<&'static str, u64>,
+    /// Syncs of the load that an edge told, at least once, to come back later.
+    pub refusals: u64,
+    /// Light phones' batches that were sent again, though the reply with their receipt had begun.
+    pub uploads_after_receipt: u64,
+    /// The largest in the load.
+    pub sizes: Option<Sizes>,
+    pub timeline: Vec<Period>,
+    /// Since the end of the timeline.
+    pub recent_waits: Waits,
+    pub recent_sizes: Sizes,
     pub findings: Vec<String>,
 }
 
@@ -37,6 +53,9 @@ pub struct CohortScore {
     /// Of the finished syncs.
     pub down_bytes: u64,
     pub up_bytes: u64,
+    cached_bytes: u64,
+    /// Each wait over its link's own time, as that many seconds.
+    pub over_link: Waits,
 }
 
 #[derive(Default)]
@@ -67,6 +86,11 @@ impl Score {
 
     pub fn totals(&self) -> MutexGuard<'_, Totals> {
         self.0.lock()
+    }
+
+    /// Counts something that failed and is tried again.
+    pub fn retry(&self, cause: &'static str) {
+        *self.totals().retries.entry(cause).or_default() += 1;
     }
 
     /// Counts a wrong answer, given to `reader`.
@@ -107,6 +131,12 @@ impl Totals {
         self.cohorts.iter().map(|cohort| cohort.waits.count()).sum()
     }
 
+    /// The bytes that a cache served without asking an edge, over all bytes down.
+    pub fn cache_share(&self) -> Option<f64> {
+        let sum = |bytes: fn(&CohortScore) -> u64| self.cohorts.iter().map(bytes).sum::<u64>();
+        ratio(sum(|cohort| cohort.cached_bytes), sum(|cohort| cohort.down_bytes) as f64)
+    }
+
     /// Whether the slowest waits owe much to the tool.
     pub fn tool_is_the_limit(&self) -> bool {
         self.held_back.quantile_ms(0.99) > Some(HELD_BACK_MAX_MS)
@@ -130,6 +160,7 @@ impl CohortScore {
     pub fn finish(&mut self, wait: Duration, meter: &Meter) {
         self.waits.record(wait);
         self.down_bytes += meter.down.load(Relaxed);
+        self.cached_bytes += meter.cached.load(Relaxed);
         self.up_bytes += meter.up.load(Relaxed);
     }
 }

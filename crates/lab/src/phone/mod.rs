@@ -54,7 +54,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let scratch = Arc::new(Scratch::create(&options.dir)?);
     let runtime = tokio::runtime::Runtime::new()?;
     let samples = runtime.block_on(async {
-        let run = Arc::new(Run::start(plan, scratch.clone(), cores, None)?);
+        let run = Arc::new(Run::start(plan, scratch.clone(), cores, None, None)?);
         tokio::select! {
             samples = journey::play(&run, &options.away) => samples,
             never = run.gate.keep_turning() => match never {},

@@ -1,14 +1,19 @@
 //! Checks of what an edge says, at the moment that it says it: "safe", "caught up", and "here is
 //! your list". Each looks behind the edge's back, at the other edges' disks.
 
-use anyhow::{Result, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use driftwood_lattice::{DotSet, Lattice};
 use driftwood_protocol::{
-    Durability, EdgeId, Millis, RequestId, Response, SyncReply, Updates, WriterId,
+    Durability, EdgeId, Mark, Millis, RequestId, Response, SyncReply, SyncRequest, Updates,
+    WriterId, device::Stage,
 };
 
 use super::{
-    copies::UpdateStamp,
+    copies::{Name, UpdateStamp},
+    edges::Process,
     operators::Job,
     record::{Effect, Probe, Reading},
     world::{Call, World},
@@ -18,23 +23,22 @@ use super::{
 const FRESH_MS: u64 = 5000;
 /// An edge with a full disk has heard its mates by then: two rounds of hellos, and their way.
 const NOTICE_MS: u64 = 2500;
-/// An edge may not have heard that a mate has lost its disk until then: a round of hellos, and its way.
-const UNHEARD_MS: u64 = 1000;
 
 /// What each edge showed when one of them began to catch up.
 pub(super) struct Debt {
     since: Millis,
     disks_lost: u32,
     readings: Vec<Reading>,
+    /// How many disks each had lost.
+    losses: Vec<u32>,
     /// The charter's, if every edge had come that far.
     revision: Option<u64>,
 }
 
 /// An edit that an edge has called safe.
 pub(super) struct SafeEdit {
-    effect: Effect,
-    /// The other edges that showed it then, each with how many disks it had lost. If no keeper did,
-    /// also the mates whose disks had just been lost with it.
+    dots: DotSet,
+    /// The other edges that had it then, each with how many disks it had lost.
     holders: Vec<(usize, u32)>,
     /// The charter's, at that edge.
     revision: u64,
@@ -45,7 +49,8 @@ impl World {
         match (self.calls.get(&id), reply) {
             (Some(Call::Phone(sync)), Response::Synced(chunks)) => {
                 let reply = SyncReply::decode(&Bytes::from(chunks.concat()))?;
-                let subject = &self.phones[sync.phone].identity.subject;
+                self.check_packs_are_kept(edge, &reply)?;
+                let subject = &self.phones[sync.attempt.phone].identity.subject;
                 let (mut own, mut safe) = (Vec::new(), Vec::new());
                 for (upload, receipt) in sync.exchange.request.uploads.iter().zip(&reply.receipts) {
                     let updates = Updates::decode(&upload.updates)?.unpack();
@@ -68,11 +73,78 @@ impl World {
             ) => {
                 for claim in claims.clone() {
                     self.check_is_safe(claim)?;
-                    self.note_safe_edit(edge, self.record.claims[claim].effect);
+                    self.note_safe_edit(edge, claim);
                 }
+            }
+            (_, Response::Amended(testimony)) if testimony.has_handed_over => {
+                self.node(edge).has_new_disk = false;
             }
             _ => {}
         }
+        Ok(())
+    }
+
+    /// A phone has just called `claims` safe. No keeper's answer in `reply` may have shown that its
+    /// ledger has passed over one, for a clone's update or for a gap.
+    pub fn check_not_known_to_be_dropped(
+        &self,
+        claims: &BTreeSet<usize>,
+        request: &SyncRequest,
+        reply: &SyncReply,
+    ) -> Result<()> {
+        for (upload, receipt) in request.uploads.iter().zip(&reply.receipts) {
+            let Some(standing) = receipt.standing else { continue };
+            let end =
+                Updates::decode(&upload.updates)?.unpack().iter().fold(upload.base, Mark::after);
+            let is_sealed = reply.sealed.contains(&upload.ledger);
+            let mut marks = [standing.applied].into_iter().chain(standing.summarized);
+            let differs = marks.any(|mark| mark.seq == end.seq && mark != end);
+            for &number in claims {
+                let claim = &self.record.claims[number];
+                let writer = WriterId::of_device(&claim.writer, upload.nonce);
+                let is_skipped =
+                    !is_sealed && claim.copies.is_skipped && !self.is_on_an_edge(number);
+                ensure!(
+                    !(differs || is_skipped) || claim.stamp().is_none_or(|it| it.writer != writer),
+                    "{:?} is called safe, though its keeper has counted {standing:?} without it",
+                    claim.effect
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// A phone may doubt a write only if its ledger is sealed, or a clone has written under its
+    /// writer, or the ledger has skipped it or a later one.
+    pub fn check_new_doubts(&mut self, number: usize) -> Result<()> {
+        let phone = &self.phones[number];
+        let doubted = phone.claims_at(Stage::InDoubt..=Stage::InDoubt);
+        for &at in doubted.difference(&phone.folder.doubted) {
+            let claim = &self.record.claims[at];
+            let stamp = claim.stamp().context("a phone's write has a stamp")?;
+            let (mut is_cloned, mut is_skipped) = (false, false);
+            for (number, other) in self.record.claims.iter().enumerate() {
+                if let Some(theirs) = other.stamp().filter(|it| it.writer == stamp.writer) {
+                    is_cloned |= !phone.folder.wrote.contains(&number);
+                    is_skipped |= other.copies.is_skipped && stamp.seq <= theirs.seq;
+                }
+            }
+            is_cloned &= self.record.forked.contains(&claim.writer);
+            let is_sealed =
+                phone.folder.knows_seal && self.record.sealed.is_none_or(|it| it == stamp.ledger);
+            ensure!(
+                is_sealed || is_cloned || is_skipped,
+                "phone {number} doubts {:?} for no reason",
+                claim.effect
+            );
+            let has_other_doubt = !is_sealed || is_cloned && phone.device.status().forks > 0;
+            let claim = &mut self.record.claims[at];
+            // A clone's doubt excuses nothing: only a stamp that is really shared does.
+            claim.is_in_doubt |= is_sealed || is_skipped;
+            claim.has_other_doubt |= has_other_doubt;
+            *self.paths.entry("doubts_explained").or_default() += 1;
+        }
+        self.phones[number].folder.doubted = doubted;
         Ok(())
     }
 
@@ -114,57 +186,61 @@ impl World {
             process.is_none_or(|process| process.edge.charter().revision() >= revision)
         };
         let revision = self.present_edges().all(is_current).then_some(revision);
-        Debt { since: self.now, disks_lost: self.record.disks_lost, readings, revision }
+        let losses = self.edges.iter().map(|node| node.losses).collect();
+        Debt { since: self.now, disks_lost: self.record.disks_lost, readings, losses, revision }
     }
 
-    fn note_safe_edit(&mut self, edge: EdgeId, effect: Effect) {
+    fn note_safe_edit(&mut self, edge: EdgeId, claim: usize) {
         let seat = usize::from(edge.0);
         let Some(process) = &self.edges[seat].process else { return };
-        if matches!(effect, Effect::Inserts(_) | Effect::Deletes(_)) {
-            let revision = process.edge.charter().revision();
-            let others = self.edges.iter().enumerate().filter(|&(other, _)| other != seat);
-            let holders = others.filter(|(_, it)| self.record.shows_edit(&it.reading, effect));
-            let mut holders = Vec::from_iter(holders.map(|(other, node)| (other, node.losses)));
-            // No quorum has an edge that keeps no ledger. If only those have the edit, it was called
-            // safe on the word of a disk that is gone, which is right only if that has just happened.
-            let keeps_nothing = |&(other, _): &(usize, u32)| {
-                self.layout.ledgers_of(EdgeId(other as u16)).next().is_none()
-            };
-            if holders.iter().all(keeps_nothing) {
-                holders.extend(self.mates_that_just_lost(edge, effect));
-            }
-            self.node(edge).safe_edits.push(SafeEdit { effect, holders, revision });
-        }
+        let Some(Name::Edit(dots)) = self.record.claims[claim].name.clone() else { return };
+        let revision = process.edge.charter().revision();
+        let others = self.edges.iter().enumerate().filter(|&(other, _)| other != seat);
+        let holders = others.filter(|(_, it)| it.reading.dots.covers(&dots));
+        let holders = holders.map(|(other, node)| (other, node.losses)).collect();
+        self.node(edge).safe_edits.push(SafeEdit { dots, holders, revision });
     }
 
-    /// Each with how many disks it had lost before that one.
-    fn mates_that_just_lost(&self, edge: EdgeId, effect: Effect) -> Vec<(usize, u32)> {
-        let ledgers = self.layout.ledgers_near(edge).into_iter();
-        let mates = ledgers.flat_map(|it| self.layout.keepers(it)).filter(|&&mate| mate != edge);
-        let just_lost = |mate: &EdgeId| {
-            let node = &self.edges[usize::from(mate.0)];
-            let (at, shown) = node.last_loss.as_ref()?;
-            (self.now < at + UNHEARD_MS && self.record.shows_edit(shown, effect))
-                .then(|| (usize::from(mate.0), node.losses - 1))
-        };
-        mates.filter_map(just_lost).collect()
-    }
-
-    /// An edge that has just caught up must show each edit that it called safe before, wherever the
-    /// second copy is and whatever is cut off. It could have waited, unless a copy's disk is lost.
-    fn check_safe_edits_are_back(&mut self, edge: EdgeId) -> Result<()> {
+    /// An edge that has just caught up must have each edit that it called safe before, if any edge
+    /// has had it all the while, whatever is cut off. It may do without an edge that was left out,
+    /// but that is an excuse only if a second disk with the edit has been lost.
+    fn check_safe_edits_are_back(&mut self, edge: EdgeId, debt: &Debt) -> Result<()> {
+        let safe_edits = std::mem::take(&mut self.node(edge).safe_edits);
         let node = &self.edges[usize::from(edge.0)];
-        let is_intact = |&(seat, losses): &(usize, u32)| self.edges[seat].losses == losses;
-        let is_due = |it: &&SafeEdit| {
-            it.revision == self.administration.charter.revision()
-                && !it.holders.is_empty()
-                && it.holders.iter().all(is_intact)
-        };
-        for &SafeEdit { effect, .. } in node.safe_edits.iter().filter(is_due) {
-            let is_back = self.record.shows_edit(&node.reading, effect);
-            ensure!(is_back, "it lacks {effect:?}, which it called safe");
-            *self.paths.entry("safe_edits_recovered").or_default() += 1;
+        let Some(Process { edge: core, .. }) = &node.process else { return Ok(()) };
+        // What it may be without now, it does not owe after its next loss.
+        let (back, missing): (Vec<_>, Vec<_>) =
+            safe_edits.into_iter().partition(|it| node.reading.dots.covers(&it.dots));
+        let latest = self.administration.charter.revision();
+        for SafeEdit { dots, holders, revision } in missing {
+            // An edge cannot wait for those that it does not know of.
+            let known = core.charter();
+            let is_unknown = |other: EdgeId| {
+                revision < latest
+                    && known.revision() < latest
+                    && (known.revision() < revision || known.layout.stage(other).is_none())
+            };
+            let is_intact = |&(seat, losses): &(usize, u32)| self.edges[seat].losses == losses;
+            let has_lost_a_copy = !holders.iter().all(is_intact);
+            let others = self.layout.edges().chain(self.layout.handing_over());
+            for other in others.filter(|&other| other != edge && !is_unknown(other)) {
+                let seat = usize::from(other.0);
+                let had_it = debt.readings.get(seat).is_some_and(|it| it.dots.covers(&dots));
+                if had_it && is_intact(&(seat, debt.losses[seat])) {
+                    ensure!(
+                        has_lost_a_copy
+                            && core.may_catch_up_without(other)
+                            && self.was_ever_silent(other),
+                        "it lacks {dots:?}, which it called safe, and edge {other} has"
+                    );
+                    *self.paths.entry("third_copies_left_out").or_default() += 1;
+                }
+            }
         }
+        if !back.is_empty() {
+            *self.paths.entry("safe_edits_recovered").or_default() += back.len() as u64;
+        }
+        self.node(edge).safe_edits = back;
         Ok(())
     }
 
@@ -192,12 +268,14 @@ impl World {
     }
 
     /// An edge that has just caught up must have all that some other edge had when it began, all
-    /// that each reachable mate had, and all that some edge of the reachable rest had.
+    /// that each mate had, and all that some edge of the reachable rest had. It may do without a
+    /// mate that was silent only if that mate is left out, or if no edge has served in its own seat
+    /// before: then it `is_first`, and has promised nothing.
     pub fn check_caught_up(&mut self, edge: EdgeId, debt: &Debt, is_first: bool) -> Result<()> {
+        self.check_safe_edits_are_back(edge, debt)?;
         if self.layout.is_alone(edge) {
             return Ok(());
         }
-        self.check_safe_edits_are_back(edge)?;
         // Who its mates are is clear only while the layout stays as it was, and it knows that layout.
         let revision = self.administration.charter.revision();
         let process = self.edges[usize::from(edge.0)].process.as_ref();
@@ -207,14 +285,16 @@ impl World {
         }
         let mine = &self.edges[usize::from(edge.0)].reading;
         let covers = |other: &EdgeId| mine.covers(&debt.readings[usize::from(other.0)]);
-        // An edge with a full disk answers no question. The first edge in a seat has lost nothing,
-        // and waits for no edge that is silent.
-        let is_silent = |other: EdgeId| {
-            let process = &self.edges[usize::from(other.0)].process;
-            is_first && process.as_ref().is_some_and(|it| it.is_frozen)
+        // An edge with a full disk answers no question.
+        let has_had_room = |other: EdgeId| {
+            let node = &self.edges[usize::from(other.0)];
+            node.thawed_at <= debt.since && node.process.as_ref().is_none_or(|it| !it.is_frozen)
         };
-        let is_reachable =
-            |&other: &EdgeId| self.is_untroubled((edge, other), debt.since) && !is_silent(other);
+        let is_untroubled = |other: EdgeId| self.is_untroubled((edge, other), debt.since);
+        let is_silent = |other: EdgeId| !is_untroubled(other) || !has_had_room(other);
+        let may_do_without = |other: EdgeId| {
+            is_first || process.is_some_and(|it| it.edge.may_catch_up_without(other))
+        };
         let shares_ledger =
             |a, b| self.layout.ledgers_of(a).any(|l| self.layout.keepers(l).contains(&b));
         let others = self.layout.edges().filter(|&other| other != edge);
@@ -222,18 +302,33 @@ impl World {
 
         let may_all_be_lost = self.record.disks_lost > debt.disks_lost;
         ensure!(may_all_be_lost || mates.iter().chain(&rest).any(covers), "it has no edge's state");
-        for mate in mates.iter().filter(|mate| is_reachable(mate)) {
-            ensure!(covers(mate), "it lacks something that its mate {mate} had");
+        for &mate in &mates {
+            let seat = usize::from(mate.0);
+            let is_excused = self.edges[seat].losses != debt.losses[seat]
+                || is_silent(mate) && may_do_without(mate);
+            ensure!(is_excused || covers(&mate), "it lacks something that its mate {mate} had");
         }
         // An edge that keeps no ledger is in no subtree.
         rest.retain(|&it| self.layout.ledgers_of(it).next().is_some());
         // A mate that keeps a second ledger may answer for that one's subtree.
         let is_apart = rest.iter().all(|&it| mates.iter().all(|&mate| !shares_ledger(mate, it)));
+        let is_reachable =
+            |&it: &EdgeId| is_untroubled(it) && (has_had_room(it) || !may_do_without(it));
         if !rest.is_empty() && is_apart && rest.iter().all(is_reachable) {
             ensure!(rest.iter().any(covers), "it has the state of no edge beyond its mates");
         }
         *self.paths.entry("catch_ups_checked").or_default() += 1;
         Ok(())
+    }
+
+    /// Whether `edge` has given any other a reason to leave it out: it has been down or full, or one
+    /// of its messages has been lost or late.
+    fn was_ever_silent(&self, edge: EdgeId) -> bool {
+        let node = &self.edges[usize::from(edge.0)];
+        node.stopped > 0
+            || node.troubled_until > 0
+            || node.process.as_ref().is_none_or(|it| it.is_frozen)
+            || self.network.troubled_until.keys().any(|&(from, _)| from == edge)
     }
 
     /// Whether both edges have run, and all their messages have been on time, ever `since`.

@@ -52,6 +52,12 @@ impl Administration {
         Self { earlier: vec![charter.clone()], charter, ..Self::default() }
     }
 
+    /// Interrupts every administrator for good.
+    #[cfg(test)]
+    pub fn interrupt_all(&mut self) {
+        self.at_work.clear();
+    }
+
     /// Whether some edge may be given up, or has been and its seats have not settled.
     pub fn is_giving_up(&self) -> bool {
         self.at_work.values().any(|it| matches!(it.goal, Goal::Retire { may_be_gone: true, .. }))
@@ -187,7 +193,7 @@ impl World {
                 let stopped = node.stopped + 1;
                 let released = EdgeNode { is_released: true, stopped, ..EdgeNode::default() };
                 let retired = std::mem::replace(node, released);
-                self.note_released(retired.disk.contents());
+                self.note_released(retired.disk.contents(), retired.has_new_disk);
                 self.administration.at_work.retain(
                     |_, other| !matches!(other.goal, Goal::Retire { edge: it, .. } if it == edge),
                 );
@@ -224,6 +230,7 @@ impl World {
                 self.replace_disk(edge, Disk::default());
             }
         }
+        self.note_out_of_reach();
         self.tell_story(format!("the layout is {:?}", self.layout));
         Ok(())
     }

@@ -9,8 +9,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use anyhow::{Result, bail, ensure};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
-    EdgeId, LedgerId, Storage, StoredForm, StoredRun, Update, Updates, WriterId, stored_edits,
-    stored_runs,
+    EdgeId, LedgerId, Stage, Storage, StoredForm, StoredRun, Update, Updates, WriterId,
+    stored_edits, stored_runs,
 };
 
 use super::{
@@ -46,12 +46,16 @@ pub(super) struct Copies {
     stored_at: BTreeSet<EdgeId>,
     /// The edges that had it on a disk when that was destroyed.
     lost_at: BTreeSet<EdgeId>,
+    /// Those of them that lost it after it had last left the edges' disks, if it ever has.
+    lost_since_back: BTreeSet<EdgeId>,
     /// The edge of a cluster of one has had it, so one copy made it safe.
     was_alone: bool,
     /// A filler has moved its writer's mark past it, so that mark is no copy.
-    is_skipped: bool,
+    pub is_skipped: bool,
     /// At some time a fault left it on no edge's disk.
     pub has_left_the_edges: bool,
+    /// At some time after it was safe, only edges that had been given up, or had handed over, had it on disk.
+    pub was_out_of_reach: bool,
     /// A fault destroyed its last copy, the phones' included, and none has come back.
     pub is_destroyed: bool,
 }
@@ -212,18 +216,37 @@ impl World {
         for number in 0..self.record.claims.len() {
             let claim = &self.record.claims[number];
             if disk.holds(claim) && self.holders(claim).all(|holder| holder != edge) {
-                self.record.claims[number].copies.lost_at.insert(edge);
+                let copies = &mut self.record.claims[number].copies;
+                copies.lost_at.insert(edge);
+                copies.lost_since_back.insert(edge);
                 self.note_if_last_copy(number);
             }
+        }
+        self.note_out_of_reach();
+    }
+
+    /// Notes the writes that are left only on edges for which an administrator has said not to wait.
+    pub fn note_out_of_reach(&mut self) {
+        for number in 0..self.record.claims.len() {
+            let is_given_up = |edge| self.layout.stage(edge) == Some(Stage::Retired);
+            let holders = Vec::from_iter(self.holders(&self.record.claims[number]));
+            let copies = &mut self.record.claims[number].copies;
+            copies.was_out_of_reach |= copies.has_been_safe()
+                && !holders.is_empty()
+                && holders.into_iter().all(is_given_up);
         }
     }
 
     /// Notes that a retired edge's disk has been thrown away. It had handed everything over, so
     /// that excuses a write only if those who took it have lost it since.
-    pub fn note_released(&mut self, disk: &Contents) {
+    ///
+    /// If the disk `is_new`, a fault put it in after the edge had said so. A write that faults had
+    /// destroyed, and that came back on that backup, is then destroyed again.
+    pub fn note_released(&mut self, disk: &Contents, is_new: bool) {
         for number in 0..self.record.claims.len() {
             let claim = &self.record.claims[number];
-            if disk.holds(claim) && claim.copies.lost_at.len() >= 2 {
+            let came_too_late = is_new && claim.copies.has_left_the_edges;
+            if disk.holds(claim) && (claim.copies.lost_at.len() >= 2 || came_too_late) {
                 self.note_if_last_copy(number);
             }
         }
@@ -241,6 +264,7 @@ impl World {
         let is_destroyed = !self.is_on_a_phone(number);
         let copies = &mut self.record.claims[number].copies;
         (copies.has_left_the_edges, copies.is_destroyed) = (true, is_destroyed);
+        copies.lost_since_back.clear();
         if copies.has_been_safe() {
             self.note_path(if is_destroyed { "safe_writes_destroyed" } else { "left_to_a_phone" });
             self.note_phones_ahead(number);
@@ -261,9 +285,11 @@ impl World {
             // before this one was written. That one's past counts only while some disk still has it.
             for rival in self.record.claims.iter().filter(|other| other.name == claim.name) {
                 let has_it = |disk: &Contents| disk.holds(rival) && disk.holds_itself(rival);
-                if !rival.copies.has_left_the_edges && self.edge_disks().any(|it| has_it(it.1)) {
-                    holders.extend(&rival.copies.lost_at);
-                    due = due.min(rival.copies.due_for_safe());
+                if self.edge_disks().any(|it| has_it(it.1)) {
+                    holders.extend(&rival.copies.lost_since_back);
+                    if !rival.copies.has_left_the_edges {
+                        due = due.min(rival.copies.due_for_safe());
+                    }
                 }
             }
         }

@@ -15,6 +15,7 @@ use super::{
     copies::Contents,
     disk::{CommitError, Disk},
     mix::Mix,
+    packs::Packs,
     record::{Claim, Reading, Record},
     schema::relation,
     world::{Event, World},
@@ -34,6 +35,8 @@ pub(super) struct EdgeNode {
     pub file: Charter,
     /// It has retired, and its disk has been thrown away.
     pub is_released: bool,
+    /// Its disk was put in after it last said that it had handed over, so it never spoke for that one.
+    pub has_new_disk: bool,
     pub backups: Vec<Disk>,
     /// How many faults keep it from running.
     pub stopped: u32,
@@ -51,22 +54,24 @@ pub(super) struct EdgeNode {
     /// When it was last down, paused or wrong about the time.
     pub troubled_until: Millis,
     pub wakes_at: Option<Millis>,
-    /// Some edge in this seat has caught up.
-    pub has_served: bool,
+    /// The file that lets it take itself for the first edge in its seat is used up, or gone.
+    pub is_founded: bool,
     /// It was a cluster of one at its last commit, on this disk. A real edge notes that in a file.
     pub is_noted_alone: bool,
     /// How often its disk has been replaced.
     pub losses: u32,
-    /// When it last lost a disk, and what it showed until then.
-    pub last_loss: Option<(Millis, Reading)>,
     /// What it has called safe, on any of its disks.
     pub safe_edits: Vec<SafeEdit>,
     /// What the core that met a full disk hands on to the next.
     pub outage: Outage,
+    /// When it last got room on a disk that was full.
+    pub thawed_at: Millis,
 }
 
 pub(super) struct Process {
     pub edge: Edge,
+    /// In memory, so a restart loses them.
+    pub packs: Packs,
     inbox: Vec<Event>,
     /// When each open request was taken.
     open: BTreeMap<RequestId, Millis>,
@@ -129,6 +134,8 @@ impl World {
         self.kill(edge);
         let node = self.node(edge);
         (node.is_damaged, node.was_whole) = (true, false);
+        // That file is not on the data's disk. Odd seats lose the whole machine, and get no new file.
+        node.is_founded |= !edge.0.is_multiple_of(2);
         self.swap_disk(edge, disk);
         let is_unfounded = |&ledger: &_| {
             // A keeper of a new ledger may have been whole only in its older ones.
@@ -150,14 +157,14 @@ impl World {
     pub fn swap_disk(&mut self, edge: EdgeId, disk: Disk) {
         let contents = disk.contents().clone();
         let lost = std::mem::replace(&mut self.node(edge).disk, disk);
-        let shown = std::mem::take(&mut self.node(edge).reading);
-        self.node(edge).last_loss = Some((self.now, shown));
+        self.node(edge).reading = Reading::default();
         self.node(edge).is_noted_alone = false;
         self.node(edge).version = None;
         let highest = self.edges.iter().filter_map(|node| node.version).max();
         let Record { versions, lost_versions, .. } = &mut self.record;
         lost_versions.extend(versions.iter().filter(|&&version| Some(version) > highest));
         self.node(edge).losses += 1;
+        self.node(edge).has_new_disk = true;
         self.note_stored(edge, &contents);
         self.note_destroyed(edge, lost.contents());
     }
@@ -181,14 +188,14 @@ impl World {
         if is_starting {
             self.start(id, clock)?;
         }
-        let EdgeNode { process, disk, doom, has_served, is_noted_alone, .. } =
+        let EdgeNode { process, disk, doom, is_founded, is_noted_alone, thawed_at, .. } =
             &mut self.edges[usize::from(id.0)];
         // A lone edge that has only rebooted founds itself, as a real one does, though a later
-        // layout may have been chosen. An operator founds the others, and is never wrong about it.
+        // layout may have been chosen. An operator founds other lone edges, and is never wrong about it.
         if let Some(Process { edge, .. }) = process {
             let is_alone =
                 edge.is_unfounded() && (*is_noted_alone || edge.charter().layout == self.layout);
-            if is_alone || !*has_served && !edge.is_unfounded() {
+            if is_alone || !*is_founded && !edge.is_unfounded() {
                 edge.found(clock, disk);
             }
         }
@@ -210,7 +217,7 @@ impl World {
                 self.wake(id, PROBE_MS);
                 return self.check_knows_it_is_behind(id);
             }
-            process.is_frozen = false;
+            (process.is_frozen, *thawed_at) = (false, now);
             process.edge.end_outage(clock);
         }
         match disk.commit() {
@@ -297,6 +304,7 @@ impl World {
                 let (inbox, open, wrote, was_alone, wrote_since_alone) = Default::default();
                 let process = Process {
                     edge,
+                    packs: Packs::new(),
                     inbox,
                     open,
                     wrote,
@@ -326,6 +334,7 @@ impl World {
                 self.observe_reply(from, id, &response)?;
                 self.travel(|| Event::Reply(id, response.clone()));
             }
+            Output::Pack { id, bytes } => self.keep_pack(from, id, bytes)?,
             Output::Changed(_) => {}
         }
         Ok(())
@@ -352,8 +361,8 @@ impl World {
             node.was_whole |= !is_waiting && status.ledgers.iter().all(|l| !l.destroyed);
         }
         let caught_up = node.process.as_mut().filter(|process| !process.edge.is_catching_up());
-        let is_first = !node.has_served && node.losses == 0;
-        node.has_served |= caught_up.is_some();
+        let is_first = !node.is_founded;
+        node.is_founded |= caught_up.is_some();
         let Some(debt) = caught_up.and_then(|process| process.debt.take()) else { return Ok(()) };
         self.check_caught_up(id, &debt, is_first)
             .with_context(|| format!("edge {id} says it has caught up"))

@@ -79,7 +79,8 @@ impl World {
         let claims = self.record.claims.iter().enumerate();
         let lost = claims.filter(|&(at, claim)| match folder.wrote.contains(&at) {
             true if claim.is_in_doubt || self.record.shares_stamp(claim) => true,
-            _ => self.record.is_safe_and_lost(claim),
+            // `retire --gone` says not to wait for that edge, though it may yet bring the write back.
+            _ => claim.copies.was_out_of_reach || self.record.is_safe_and_lost(claim),
         });
         let lost = Vec::from_iter(lost.map(|(_, claim)| claim));
         ensure!(!lost.is_empty(), "it resets, though nothing safe has left the edges' disks");

@@ -1,7 +1,7 @@
 //! What kind of history a seed plays. Each has its own few faults, turned up high: a history with
 //! a little of everything seldom gets deep into any one path.
 
-use driftwood_protocol::Tuning;
+use driftwood_protocol::{Tuning, download::PackSizes};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use strum::VariantArray;
@@ -23,6 +23,8 @@ pub(super) struct Mix {
     /// The share of syncs that go to a random edge.
     pub roaming: f64,
     pub download_piece_bytes: u32,
+    /// The share of requests for a part at which the cache misbehaves.
+    pub cache_faults: f64,
     pub tuning: Tuning,
     /// Nothing fails and the sizes are the shipped ones, so the promises about time hold.
     pub is_calm: bool,
@@ -49,10 +51,13 @@ pub(super) struct Weather {
     pub delay_ms: u64,
     /// The share that is held for up to ten seconds.
     pub stragglers: f64,
+    /// The share of replies to phones, and of parts of packs, at which the link drops.
+    pub cuts: f64,
 }
 
 impl Weather {
-    pub const CALM: Self = Self { loss: 0.0, duplication: 0.0, delay_ms: 20, stragglers: 0.0 };
+    pub const CALM: Self =
+        Self { loss: 0.0, duplication: 0.0, delay_ms: 20, stragglers: 0.0, cuts: 0.0 };
 }
 
 impl Mix {
@@ -69,6 +74,7 @@ impl Mix {
             weather: Weather::CALM,
             roaming: 0.0,
             download_piece_bytes: 1 << 20,
+            cache_faults: 0.0,
             tuning: Tuning::default(),
             is_calm: false,
             has_upgrades: false,
@@ -141,10 +147,20 @@ impl Mix {
         }
     }
 
+    /// The same, with packs so small that these views fill them, a faulty cache, and links that drop.
+    pub fn with_packs(mut self, seed: u64) -> Self {
+        let rng = &mut StdRng::seed_from_u64(seed.rotate_left(32));
+        self.tuning.packs = PackSizes {
+            part_bytes: pick(rng, &[1, 20, 100, 1000]),
+            least_bytes: pick(rng, &[0, 0, 60, 300]),
+            checkpoint_edits: pick(rng, &[1, 3, 10]),
+        };
+        self.cache_faults = pick(rng, &[0.0, 0.3, 1.0]);
+        self.weather.cuts = if self.is_calm { 0.0 } else { pick(rng, &[0.0, 0.05, 0.3]) };
+        self
+    }
+
     pub fn draw(seed: u64) -> Self {
-        fn pick<T: Copy>(rng: &mut StdRng, choices: &[T]) -> T {
-            *choices.choose(rng).expect("there are choices")
-        }
         let rng = &mut StdRng::seed_from_u64(!seed);
         let edges = match rng.random_range(0..200) {
             0 => rng.random_range(25..=60),
@@ -171,6 +187,7 @@ impl Mix {
                 duplication: pick(rng, &[0.0, 0.02, 0.2]),
                 delay_ms: pick(rng, &[2, 20, 100, 400]),
                 stragglers: pick(rng, &[0.0, 0.01, 0.1]),
+                cuts: 0.0,
             },
             roaming: pick(rng, &[0.0, 0.2, 1.0]),
             download_piece_bytes: pick(rng, &[100, 1 << 20]),
@@ -184,4 +201,8 @@ impl Mix {
             ..Self::quiet(edges)
         }
     }
+}
+
+fn pick<T: Copy>(rng: &mut StdRng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there are choices")
 }

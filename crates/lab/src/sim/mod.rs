@@ -16,6 +16,7 @@ mod holdings;
 mod mix;
 mod network;
 mod operators;
+mod packs;
 mod phones;
 mod record;
 mod restores;
@@ -72,6 +73,9 @@ pub struct Options {
     /// End each history with the loss of two disks, which alone had some safe writes.
     #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "changes", "restores"])]
     double_losses: bool,
+    /// Keep the shipped sizes of packs, which no simulated view reaches, and cut no download.
+    #[arg(long)]
+    no_packs: bool,
     /// Print all of a failed history, and not only its end.
     #[arg(long)]
     trace: bool,
@@ -106,7 +110,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let summary = (options.first_seed..options.first_seed + options.seeds)
         .into_par_iter()
         .progress_with(ProgressBar::new(options.seeds).with_style(style))
-        .map(|seed| play(seed, Mix { has_upgrades: options.upgrades, ..options.mix(seed) }))
+        .map(|seed| play(seed, options.mix(seed)))
         .reduce(Summary::default, Summary::plus);
     for (failure, _) in summary.stories.iter().skip(FAILURES_SHOWN) {
         println!("{}", failure.lines().next().unwrap_or_default());
@@ -145,7 +149,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
 
 impl Options {
     fn mix(&self, seed: u64) -> Mix {
-        match () {
+        let mix = match () {
             () if self.calm => Mix::calm(seed),
             () if self.absences => Mix::with_absences(seed),
             () if self.seals => Mix::with_a_seal(seed),
@@ -153,7 +157,9 @@ impl Options {
             () if self.restores => Mix::with_a_restore(seed),
             () if self.double_losses => Mix::with_double_losses(seed),
             () => Mix::draw(seed),
-        }
+        };
+        let mix = Mix { has_upgrades: self.upgrades, ..mix };
+        if self.no_packs { mix } else { mix.with_packs(seed) }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Simulated phones: the shipped device core, each on a disk of its own.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeBounds, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -28,12 +28,20 @@ pub(super) struct Phone {
     pub folder: Folder,
     pub backups: Vec<Folder>,
     /// Counts starts, so that a reply to an earlier one is dropped.
-    launch: u32,
-    is_syncing: bool,
+    pub launch: u32,
+    pub is_syncing: bool,
     /// When the last sync that ended safe and current began.
     pub synced_from: Option<u64>,
     /// The same for one that ended current, safe or not.
     pub current_from: Option<u64>,
+}
+
+impl Phone {
+    /// The claims that it has not let go of, and whose stage is among `stages`.
+    pub fn claims_at(&self, stages: impl RangeBounds<Stage>) -> BTreeSet<usize> {
+        let claims = self.folder.claims.iter();
+        claims.filter(|it| stages.contains(&self.device.stage(it.0))).map(|it| it.1).collect()
+    }
 }
 
 /// A phone's disk, and what the simulation knows to be on it.
@@ -46,6 +54,8 @@ pub(super) struct Folder {
     pub claims: Vec<(WriteId, usize)>,
     /// The claims of all its writes.
     pub wrote: BTreeSet<usize>,
+    /// Those that it has called in doubt.
+    pub doubted: BTreeSet<usize>,
     pub reading: Reading,
     /// How many resets it had announced when it was last read.
     pub resets: u64,
@@ -59,12 +69,18 @@ pub(super) struct Folder {
     pub offered: DotSet,
 }
 
-pub(super) struct OpenSync {
+/// One phone's sync at one edge.
+pub(super) struct Attempt {
     pub phone: usize,
-    launch: u32,
-    edge: EdgeId,
+    pub launch: u32,
+    pub edge: EdgeId,
     began: u64,
-    session: Session,
+    pub session: Session,
+}
+
+/// An attempt that waits for a reply.
+pub(super) struct OpenSync {
+    pub attempt: Attempt,
     pub exchange: Exchange,
 }
 
@@ -144,9 +160,10 @@ impl World {
     }
 
     fn check_phone(&mut self, number: usize) -> Result<()> {
+        self.check_new_doubts(number)?;
         let Phone { device, folder, .. } = &mut self.phones[number];
         let holder = device.holder();
-        let dead = DotSet::join_all(device.subscribed().map(|id| holder.dead(id)));
+        let dead = DotSet::join_all(&Vec::from_iter(device.subscribed().map(|id| holder.dead(id))));
         // A game cannot ask for a tally that it was built without.
         let level = |tally, key: &_| {
             holder.app().get(tally).map_or(Level::default(), |_| holder.level(tally, key))
@@ -159,8 +176,7 @@ impl World {
             self.record.claims[claim].copies.is_destroyed = false;
             self.record.claims[claim].outlives_seal |= folder.knows_seal && stage >= Stage::Safe;
             match stage {
-                Stage::Saved => {}
-                Stage::InDoubt => self.record.claims[claim].is_in_doubt = true,
+                Stage::Saved | Stage::InDoubt => {}
                 Stage::Safe => self.record.tell(claim, Told::Safe, self.now),
                 Stage::Folded => self.record.tell(claim, Told::Folded, self.now),
             }
@@ -224,25 +240,20 @@ impl World {
         if std::mem::replace(&mut phone.is_syncing, true) {
             return Ok(());
         }
-        let session = phone.device.begin_sync();
+        let (session, launch) = (phone.device.begin_sync().with_packs(), phone.launch);
+        let session =
+            session.with_small_pieces(self.befalls("small_pieces", self.mix.weather.cuts));
         self.tell_story(format!("phone {number} syncs at edge {edge}"));
-        self.send_exchange(number, edge, self.now, session)
+        self.send_exchange(Attempt { phone: number, launch, edge, began: self.now, session })
     }
 
-    fn send_exchange(
-        &mut self,
-        number: usize,
-        edge: EdgeId,
-        began: u64,
-        session: Session,
-    ) -> Result<()> {
-        let Phone { device, folder, identity, launch, .. } = &mut self.phones[number];
-        let exchange = device.request(&mut folder.disk, &session)?;
+    fn send_exchange(&mut self, attempt: Attempt) -> Result<()> {
+        let Phone { device, folder, identity, .. } = &mut self.phones[attempt.phone];
+        let exchange = device.request(&mut folder.disk, &attempt.session)?;
         folder.versions.insert(exchange.request.version);
         let caller = Caller { subject: identity.subject.clone(), role: identity.role.clone() };
         let request = Request::Sync(caller, SyncRequest::decode(&exchange.request.encode())?);
-        let sync = OpenSync { phone: number, launch: *launch, edge, began, session, exchange };
-        self.call(edge, request, Call::Phone(Box::new(sync)));
+        self.call(attempt.edge, request, Call::Phone(Box::new(OpenSync { attempt, exchange })));
         Ok(())
     }
 
@@ -250,7 +261,7 @@ impl World {
     pub fn note_offer(&mut self, edge: EdgeId, id: RequestId) {
         if let Some(Call::Phone(sync)) = self.calls.get(&id) {
             let edits = &self.edges[usize::from(edge.0)].reading.dots;
-            self.phones[sync.phone].folder.offered.merge(edits);
+            self.phones[sync.attempt.phone].folder.offered.merge(edits);
         }
     }
 
@@ -259,10 +270,11 @@ impl World {
         sync: OpenSync,
         response: Option<Result<Response, Refusal>>,
     ) -> Result<()> {
-        let OpenSync { phone: number, launch, edge, began, mut session, exchange } = sync;
+        let OpenSync { mut attempt, exchange } = sync;
+        let number = attempt.phone;
         let phone = &mut self.phones[number];
         let chunks = match response {
-            _ if phone.launch != launch => return Ok(()),
+            _ if phone.launch != attempt.launch => return Ok(()),
             None | Some(Err(Refusal::Departed)) => {
                 phone.is_syncing = false;
                 return Ok(());
@@ -270,22 +282,44 @@ impl World {
             Some(Ok(Response::Synced(chunks))) => chunks,
             // As the library does: the writes must wait, but the views need not.
             Some(Err(Refusal::BehindVersion)) => {
-                let session = phone.device.begin_download();
+                attempt.session = phone.device.begin_download().with_packs();
                 *self.paths.entry("games_ahead_of_their_edge").or_default() += 1;
-                return self.send_exchange(number, edge, began, session);
+                return self.send_exchange(attempt);
             }
             Some(other) => bail!("a sync was answered with {other:?}"),
         };
-        let reply = SyncReply::decode(&Bytes::from(chunks.concat()))?;
+        let body = Bytes::from(chunks.concat());
+        let reply = SyncReply::decode(&body)?;
+        let is_cut = !reply.pieces.is_empty() && self.befalls("reply_cut", self.mix.weather.cuts);
+        let phone = &mut self.phones[number];
         // A phone's clock is whatever its owner likes.
         let clock = self.rng.random_range(0..3_600_000);
-        phone.device.receive(clock, &mut phone.folder.disk, &mut session, &exchange, &reply)?;
+        let unsafe_before = phone.claims_at(..Stage::Safe);
+        let (device, disk) = (&mut phone.device, &mut phone.folder.disk);
+        if is_cut {
+            let head = SyncReply::decode_head(&body)?;
+            device.receive_head(clock, disk, attempt.session.clone(), &exchange, &head)?;
+        } else {
+            device.receive(clock, disk, &mut attempt.session, &exchange, &reply)?;
+        }
+        let now_safe = &phone.claims_at(Stage::Safe..) & &unsafe_before;
+        self.check_not_known_to_be_dropped(&now_safe, &exchange.request, &reply)?;
         if !self.commit_phone(number)? {
             return Ok(());
         }
         self.phones[number].folder.knows_seal |= !reply.sealed.is_empty();
-        let Some(outcome) = session.outcome() else {
-            return self.send_exchange(number, edge, began, session);
+        if is_cut { self.lose_link(number) } else { self.go_on(attempt) }
+    }
+
+    /// Takes the next step of an attempt whose last step is committed, or ends it.
+    pub fn go_on(&mut self, attempt: Attempt) -> Result<()> {
+        let Attempt { phone: number, began, .. } = attempt;
+        let Some(outcome) = attempt.session.outcome() else {
+            if attempt.session.fetch().is_none() {
+                return self.send_exchange(attempt);
+            }
+            self.ask_for_part(attempt);
+            return Ok(());
         };
         let phone = &mut self.phones[number];
         phone.is_syncing = false;

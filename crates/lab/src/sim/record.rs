@@ -55,6 +55,8 @@ pub(super) struct Claim {
     pub writer: String,
     /// Whether a phone has said that it cannot know if the write was counted.
     pub is_in_doubt: bool,
+    /// Whether a phone has had a reason for that besides a seal, so that no keeper need report it.
+    pub has_other_doubt: bool,
     /// Whether a phone that knew of its ledger's seal has called it safe.
     pub outlives_seal: bool,
     /// Once it has been on some disk.
@@ -141,6 +143,7 @@ impl Record {
             safe_at: None,
             writer: writer.into(),
             is_in_doubt: false,
+            has_other_doubt: false,
             outlives_seal: false,
             name: None,
             copies: Copies::default(),

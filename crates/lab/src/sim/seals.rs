@@ -165,6 +165,7 @@ impl World {
         }
         // A copy of its phone may have been told that a write was folded, and so counted.
         told.retain(|&claim, _| self.record.claims[claim].told != Told::Folded);
+        told.retain(|&claim, _| !self.record.claims[claim].has_other_doubt);
         for probe in told.values().copied().filter_map(Probe::of_effect) {
             let is_reported = sums.iter().any(|sum| probe.is_in(sum));
             ensure!(is_reported, "edge {keeper} does not report {probe:?}");

@@ -250,7 +250,9 @@ impl World {
             "its syncs do not finish"
         );
         let status = phone.device.status();
-        ensure!(status.folded == status.saved, "its updates do not fold: {status:?}");
+        // Each doubt was checked when the phone first had it.
+        let is_done = status.folded + status.in_doubt == status.saved;
+        ensure!(is_done, "its updates do not fold: {status:?}");
         Ok(())
     }
 }

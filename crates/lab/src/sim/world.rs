@@ -16,7 +16,8 @@ use super::{
     mix::Mix,
     network::{Network, Route},
     operators::{Job, Reader},
-    phones::{OpenSync, Phone},
+    packs::Packs,
+    phones::{Attempt, OpenSync, Phone},
     record::Record,
     upgrades::Upgrades,
 };
@@ -37,6 +38,10 @@ pub(super) struct World {
     pub phones: Vec<Phone>,
     pub reader: Reader,
     pub network: Network,
+    /// What the cache in front of the edges has kept.
+    pub cache: Packs,
+    /// Every pack that any edge has made.
+    pub packs_made: Packs,
     pub record: Record,
     pub upgrades: Upgrades,
     pub calls: BTreeMap<RequestId, Call>,
@@ -57,6 +62,8 @@ pub(super) enum Event {
     Wake(EdgeId),
     Reply(RequestId, Result<Response, Refusal>),
     GiveUp(RequestId),
+    /// A phone is due the next part of its pack.
+    Part(Box<Attempt>),
     /// Some client does something.
     Act,
     Strike,
@@ -91,6 +98,8 @@ impl World {
             phones: Vec::new(),
             reader: Reader::default(),
             network: Network::default(),
+            cache: Packs::new(),
+            packs_made: Packs::new(),
             record: Record::default(),
             upgrades: Upgrades::default(),
             calls: BTreeMap::new(),
@@ -160,6 +169,7 @@ impl World {
             Event::Wake(edge) => self.run_edge(edge)?,
             Event::Reply(id, response) => self.conclude(id, Some(response))?,
             Event::GiveUp(id) => self.conclude(id, None)?,
+            Event::Part(attempt) => self.on_part(*attempt)?,
             Event::Undo(undo) => self.undo(undo),
             Event::Round(administrator) => self.turn_round(administrator)?,
             Event::Act | Event::Upgrade | Event::Strike | Event::Change

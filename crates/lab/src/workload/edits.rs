@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Workload,
     draws::{Draws, draws, gap, other_than, skewed},
-    file::{EditKind, EditStream},
+    file::{Cohort, EditKind, EditStream},
     traffic::Ranks,
 };
 
@@ -50,6 +50,27 @@ pub enum Change {
     Move(CampaignId, ContractId),
     /// Turns a contract on or off.
     SetActive(ContractId, bool),
+}
+
+/// The row that an edit is to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Row {
+    /// One of `campaigns`.
+    Campaign(CampaignId),
+    /// One of `contracts`.
+    Contract(ContractId),
+}
+
+impl Change {
+    /// The row that it changes.
+    pub fn row(self) -> Row {
+        match self {
+            Self::SetActive(id, _) => Row::Contract(id),
+            Self::Insert(id, _) | Self::Remove(id) | Self::SetCap(id, _) | Self::Move(id, _) => {
+                Row::Campaign(id)
+            }
+        }
+    }
 }
 
 /// An edit, with its time and place.
@@ -112,13 +133,15 @@ struct Stream {
     edges: Vec<usize>,
 }
 
-/// The history, which is played at edge 0, and the file's own streams.
+/// The history, which is played at the first edges, and the file's own streams.
 fn streams(workload: &Workload) -> Vec<Stream> {
-    let history_s = workload.cohorts.iter().map(|c| 3600.0 * c.offline_h[1]).fold(0.0, f64::max);
+    let longest_s = |cohort: &Cohort| 3600.0 * cohort.offline_h[1] * f64::from(cohort.past_syncs);
+    let history_s = workload.cohorts.iter().map(longest_s).fold(0.0, f64::max);
     let history = EditStream {
         per_s: workload.catalog.history_edits_per_h / 3600.0,
         start_s: -history_s,
         window_s: Some(history_s),
+        at_edges: workload.catalog.history_edges,
         ..EditStream::default()
     };
     let draw = |(index, settings): (usize, &EditStream)| {
@@ -133,8 +156,8 @@ fn streams(workload: &Workload) -> Vec<Stream> {
         };
         let all = workload.edges;
         let edges = match (index, settings.at_edges) {
-            (0, _) => vec![0],
             (_, 0) => (0..all).collect(),
+            (0, some) => (0..some.min(all)).collect(),
             (_, some) => index::sample(draws, all, some.min(all)).into_vec(),
         };
         Stream { settings: settings.clone(), times_s, edges }

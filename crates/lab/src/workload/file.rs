@@ -51,6 +51,8 @@ pub(super) struct Catalog {
     pub payload_bytes: usize,
     pub reach_cap: f64,
     pub history_edits_per_h: f64,
+    pub history_edges: usize,
+    pub history_restart: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -80,6 +82,10 @@ pub(super) struct Cohort {
     pub lose_reply: f64,
     pub restored: f64,
     pub fresh: f64,
+    pub past_syncs: u8,
+    pub down_kbit_s: Option<[f64; 2]>,
+    pub rtt_ms: [f64; 2],
+    pub cut_every_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -205,16 +211,14 @@ impl Traffic {
 
 impl Cohort {
     fn check(&self, table: &Table) -> Result<(), WorkloadError> {
-        let [low_h, high_h] = self.offline_h;
         table.amounts([
             ("start_s", self.start_s),
             ("window_s", self.window_s.unwrap_or(0.0)),
-            ("offline_h", low_h),
-            ("offline_h", high_h),
             ("impressions", self.impressions),
             ("every_s", self.every_s),
             ("repeat_impressions", self.repeat_impressions),
             ("sigma", self.sigma),
+            ("cut_every_s", self.cut_every_s),
         ])?;
         table.shares([
             ("roam", self.roam),
@@ -222,7 +226,14 @@ impl Cohort {
             ("restored", self.restored),
             ("fresh", self.fresh),
         ])?;
-        table.require("offline_h", low_h <= high_h, "[low, high], in that order")?;
+        table.require("past_syncs", self.past_syncs > 0, "at least 1; use `fresh` for none")?;
+        table.range("offline_h", self.offline_h)?;
+        table.range("rtt_ms", self.rtt_ms)?;
+        table.require("rtt_ms", self.rtt_ms[1] <= 60_000.0, "at most 60000")?;
+        if let Some(rates) = self.down_kbit_s {
+            table.range("down_kbit_s", rates)?;
+            table.require("down_kbit_s", rates[0] >= 1.0, "at least 1")?;
+        }
         let has_rate = self.arrival != Arrival::Steady || self.every_s > 0.0;
         table.require("every_s", has_rate, "above 0 when arrival is \"steady\"")
     }
@@ -297,6 +308,11 @@ impl Table {
         })
     }
 
+    fn range(&self, key: &str, [low, high]: [f64; 2]) -> Result<(), WorkloadError> {
+        self.amounts([(key, low), (key, high)])?;
+        self.require(key, low <= high, "[low, high], in that order")
+    }
+
     fn shares<const N: usize>(&self, keys: [(&str, f64); N]) -> Result<(), WorkloadError> {
         keys.into_iter().try_for_each(|(key, value)| {
             self.require(key, (0.0..=1.0).contains(&value), "a share, from 0 to 1")
@@ -329,6 +345,8 @@ impl Default for Catalog {
             payload_bytes: 200,
             reach_cap: 0.05,
             history_edits_per_h: 500.0,
+            history_edges: 1,
+            history_restart: false,
         }
     }
 }
@@ -357,6 +375,10 @@ impl Default for Cohort {
             lose_reply: 0.0,
             restored: 0.0,
             fresh: 0.0,
+            past_syncs: 1,
+            down_kbit_s: None,
+            rtt_ms: [0.0, 0.0],
+            cut_every_s: 0.0,
         }
     }
 }

@@ -6,13 +6,15 @@ pub(crate) mod draws;
 mod edits;
 mod faults;
 mod file;
+mod links;
 mod phones;
 mod plan;
 mod shorten;
 mod traffic;
 
-pub use edits::{Campaign, CampaignId, Change, ContractId, PayloadId, PlannedEdit};
+pub use edits::{Campaign, CampaignId, Change, ContractId, PayloadId, PlannedEdit, Row};
 pub use faults::{FaultKind, PlannedFault};
 pub use file::{Workload, WorkloadError};
+pub use links::{Cuts, PlannedLink};
 pub use phones::{PhoneId, PlannedPhone, PlannedSync};
 pub use plan::{Overrides, Plan};

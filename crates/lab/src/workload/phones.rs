@@ -24,7 +24,9 @@ pub struct PlannedPhone {
     pub cohort: usize,
     /// The edge that it normally uses.
     pub home: usize,
-    /// Its one sync before the load, unless it is a new install.
+    /// Its syncs in the history before the last, in order.
+    pub earlier: Vec<PlannedSync>,
+    /// Its last sync before the load, unless it is a new install.
     pub history: Option<PlannedSync>,
     /// Its syncs during the load, in order.
     pub syncs: Vec<PlannedSync>,
@@ -37,6 +39,8 @@ pub struct PlannedSync {
     pub phone: PhoneId,
     /// 0 in the history, and from 1 during the load.
     pub number: u32,
+    /// In the history, how many more syncs follow it there.
+    pub before_last: u8,
     /// When it is due, in seconds from the start of the load; negative in the history.
     pub due_s: f64,
     /// The edge that it tries first.
@@ -52,7 +56,21 @@ pub struct PlannedSync {
 impl PlannedSync {
     /// A sync beyond the plan, with no impressions and no mishap.
     pub fn empty(phone: PhoneId, number: u32, edge: usize) -> Self {
-        Self { phone, number, due_s: 0.0, edge, impressions: 0, lose_reply: false, restored: false }
+        Self {
+            phone,
+            number,
+            before_last: 0,
+            due_s: 0.0,
+            edge,
+            impressions: 0,
+            lose_reply: false,
+            restored: false,
+        }
+    }
+
+    /// Tells its draws from those of every other sync.
+    pub(super) fn name(&self) -> u64 {
+        u64::from(self.phone) << 32 | u64::from(self.before_last) << 24 | u64::from(self.number)
     }
 }
 
@@ -81,6 +99,7 @@ impl PlannedPhone {
             syncs.push(PlannedSync {
                 phone: id,
                 number: syncs.len() as u32 + 1,
+                before_last: 0,
                 due_s,
                 edge: if roams { other_than(draws, workload.edges, home) } else { home },
                 impressions: batch_size(draws, mean, cohort.sigma),
@@ -89,13 +108,31 @@ impl PlannedPhone {
             });
             due_s += if cohort.every_s > 0.0 { gap(draws, cohort.every_s) } else { f64::INFINITY };
         }
-        Self { id, cohort: cohort_index, home, history, syncs }
+        let earlier = history.map(|last| earlier_syncs(workload, cohort, last)).unwrap_or_default();
+        Self { id, cohort: cohort_index, home, earlier, history, syncs }
     }
 
-    /// The sync in the history, and then those of the load.
-    pub fn all_syncs(&self) -> impl Iterator<Item = &PlannedSync> {
-        self.history.iter().chain(&self.syncs)
+    /// Its syncs in the history, in order.
+    pub fn past_syncs(&self) -> impl Iterator<Item = &PlannedSync> {
+        self.earlier.iter().chain(&self.history)
     }
+
+    /// The syncs of the history, and then those of the load.
+    pub fn all_syncs(&self) -> impl Iterator<Item = &PlannedSync> {
+        self.past_syncs().chain(&self.syncs)
+    }
+}
+
+/// They have a generator of their own, so that `past_syncs` changes no other draw of the phone.
+fn earlier_syncs(workload: &Workload, cohort: &Cohort, last: PlannedSync) -> Vec<PlannedSync> {
+    let draws = &mut draws(workload.seed, "earlier syncs", last.phone.into());
+    let sync = |before_last| PlannedSync {
+        before_last,
+        due_s: last.due_s * f64::from(before_last + 1),
+        impressions: batch_size(draws, cohort.repeat_impressions, cohort.sigma),
+        ..last
+    };
+    (1..cohort.past_syncs).rev().map(sync).collect()
 }
 
 fn first_due_s(draws: &mut Draws, cohort: &Cohort, duration_s: f64) -> f64 {

@@ -8,8 +8,8 @@ use std::ops::Range;
 use rand::Rng;
 
 use super::{
-    Campaign, CampaignId, PayloadId, PhoneId, PlannedEdit, PlannedFault, PlannedPhone, PlannedSync,
-    Workload, WorkloadError,
+    Campaign, CampaignId, PayloadId, PhoneId, PlannedEdit, PlannedFault, PlannedLink, PlannedPhone,
+    PlannedSync, Workload, WorkloadError,
     draws::{draws, share_rounded_up},
     edits::Timeline,
     faults,
@@ -73,7 +73,7 @@ impl Plan {
     }
 
     fn first_caps(&self) -> Vec<u64> {
-        let syncs = self.phones().flat_map(|phone| phone.history.into_iter().chain(phone.syncs));
+        let syncs = self.phones().flat_map(|phone| Vec::from_iter(phone.all_syncs().copied()));
         let batches = syncs.map(|sync| (sync.due_s, sync.impressions));
         let expected = self.traffic.expected_counts(self.campaign_count(), batches);
         let draws = &mut draws(self.seed(), "caps", 0);
@@ -94,6 +94,11 @@ impl Plan {
     /// The length of the load.
     pub fn duration_s(&self) -> f64 {
         self.workload.duration_s
+    }
+
+    /// When in the history every edge is restarted: half-way through its last day.
+    pub fn history_restart_s(&self) -> Option<f64> {
+        self.workload.catalog.history_restart.then_some(-12.0 * 3600.0)
     }
 
     /// Whether each contract is active at the start of the history.
@@ -158,10 +163,20 @@ impl Plan {
         if sync.impressions == 0 {
             return Vec::new();
         }
-        let name = u64::from(sync.phone) << 32 | u64::from(sync.number);
-        let draws = &mut draws(self.seed(), "batch", name);
+        let draws = &mut draws(self.seed(), "batch", sync.name());
         let distinct = self.workload.cohorts[self.cohort_of(sync.phone)].distinct;
         self.traffic.draw(draws, sync.due_s, sync.impressions as usize, distinct)
+    }
+
+    /// The link of a sync of the load, if its cohort has one.
+    pub fn link(&self, sync: &PlannedSync) -> Option<PlannedLink> {
+        let cohort = &self.workload.cohorts[self.cohort_of(sync.phone)];
+        PlannedLink::draw(cohort, &mut draws(self.seed(), "link", sync.name()))
+    }
+
+    /// Whether a phone's syncs have links.
+    pub fn has_link(&self, phone: PhoneId) -> bool {
+        self.link(&PlannedSync::empty(phone, 1, 0)).is_some()
     }
 
     /// The place in the file of a phone's cohort.

@@ -79,6 +79,37 @@ fn a_small_run_passes_and_measures_everything() {
 }
 
 #[test]
+fn a_run_over_slow_links_that_drop_passes_and_no_phone_outruns_its_link() {
+    let report = play("slow-links.toml", &[]);
+    assert_eq!(report["passed"], true, "{report}");
+    assert!(report["edge_memory_max_mb"].as_f64() > Some(1.0) && report["refusals"].is_number());
+    assert!(report["retries"]["connection"].as_u64() > Some(0), "light phones were cut");
+    assert!(report["retries"]["real phone"].as_u64() > Some(0), "real phones were cut");
+    // Of the four round trips in the link's own time, no sync can save more than one.
+    assert!(report["cohorts"]["steady"]["wait_over_link_p50"].as_f64() > Some(0.75), "{report}");
+}
+
+#[test]
+fn behind_nginx_most_bytes_are_hits_and_cut_downloads_resume_by_range() {
+    let report = play("packs.toml", &["--cache"]);
+    assert_eq!(report["passed"], true, "{report}");
+    // A fifth of the phones are real, and their hits are not counted.
+    assert!(report["cache_share"].as_f64() > Some(0.4), "{report}");
+    assert!(report["cache_cpu_s"].as_f64() > Some(0.0), "{report}");
+    assert!(report["retries"]["source without the pack"].is_null(), "{report}");
+    // The history has seven stops.
+    assert!(report["frontiers"].as_u64() > Some(7), "{report}");
+}
+
+#[test]
+fn one_flipped_bit_in_a_part_that_was_checked_before_fails_the_run() {
+    let report = play("packs.toml", &["--sabotage", "flip-wire-bit"]);
+    // Every part is damaged, so phones must stop at their first, and not at one that is new to the tool.
+    let count = |text| report["findings"].to_string().matches(text).count();
+    assert!(2 * count("at 0 in pack") > count("fail their hash"), "{report}");
+}
+
+#[test]
 fn a_run_under_every_kind_of_fault_gives_no_wrong_answer() {
     let report = play("every-fault.toml", &[]);
     assert_eq!(report["passed"], true, "{report}");

@@ -1,6 +1,6 @@
 //! The plan is deterministic, and follows `workloads/README.md`.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use driftwood_lab::workload::{Change, FaultKind, Overrides, Plan, PlannedSync, Workload};
 
@@ -79,6 +79,27 @@ fn scaling_rounds_phones_up_and_keeps_five_edges() {
     assert_eq!((pinecrest.phone_count(), pinecrest.edges()), (133_334 + 600, 10));
     assert_eq!(shipped("steady.toml", Overrides { edges: Some(2), ..scale(1.5) }).edges(), 2);
     assert!(Plan::new(&Workload::default(), scale(2.0)).is_err());
+}
+
+#[test]
+fn mobile_has_the_history_and_the_links_that_its_file_gives() {
+    let plan = shipped("mobile.toml", Overrides { scale: Some(0.2), ..Overrides::default() });
+    let history = plan.edits().0;
+    assert_near(history.len() as f64, 4.0 * 42_000.0, 1600.0);
+    (0..3).for_each(|edge| assert_near(share(history, |edit| edit.edge == edge), 1.0 / 3.0, 0.01));
+    let first_of = |cohort| plan.phone(plan.cohorts().nth(cohort).unwrap().1.start);
+    let (fourth, on_a_train) = (first_of(1), first_of(2));
+    let offline_s = fourth.history.unwrap().due_s;
+    let times_s = Vec::from_iter(fourth.past_syncs().map(|sync| sync.due_s));
+    assert_eq!(times_s, [4.0, 3.0, 2.0, 1.0].map(|gaps| gaps * offline_s));
+    assert_ne!(plan.batch(&fourth.earlier[0]), plan.batch(&fourth.earlier[1]));
+
+    let links = Vec::from_iter(syncs(&plan).iter().map(|sync| plan.link(sync).unwrap()));
+    assert_near(share(&links, |link| link.down_bytes_per_s < 3_162_000.0 / 8.0), 0.5, 0.03);
+    assert_near(share(&links, |link| link.round_trip_s < 0.08), 0.25, 0.03);
+    let mut cuts = plan.link(&on_a_train.syncs[0]).unwrap().cuts();
+    let is_down = |tenths: u64| cuts.up_around(Duration::from_millis(100 * tenths)).is_none();
+    assert_near(share(&Vec::from_iter((0..200_000).map(is_down)), |&down| down), 0.5 / 3.5, 0.01);
 }
 
 #[test]

@@ -174,6 +174,21 @@ fn status_names_the_mate_that_a_wiped_keeper_waits_for_and_a_new_disk_there_ends
 }
 
 #[test]
+fn two_wiped_keepers_wait_for_an_edge_outside_their_quorums_that_holds_a_safe_delete() {
+    let (mut scene, outsider) = (Scene::new(10), 9);
+    scene.sever("ABJ|CDEFGHI");
+    scene.write_safely(A, [delete_campaign(1)]);
+    scene.await_ads(&[outsider], &[2, 3, 4]);
+    let wiped = scene.inject(FaultKind::WipeDisk, &[A, B]);
+    scene.split("ABCDEFGHI|J");
+    scene.end(wiped);
+    assert_never_wrong(&scene, &[A], &[2, 3, 4]);
+    until(|| scene.status(A).waits_for, |it| *it == [outsider as u16]);
+    scene.heal();
+    scene.agree_on(&[2, 3, 4]);
+}
+
+#[test]
 fn a_keeper_that_is_wiped_after_a_pact_with_its_surviving_mate_recovers_by_itself() {
     let scene = Scene::new(3);
     let _gone = scene.inject(FaultKind::Destroy, &[C]);

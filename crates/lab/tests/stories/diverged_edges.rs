@@ -223,3 +223,125 @@ fn a_cap_that_wins_reaches_a_phone_from_a_side_whose_contract_is_old() {
     roam(&mut phone, &[A, C, B], &[1, 2]);
     heal_and_check(&mut scene, &mut phone, &[1, 2]);
 }
+
+#[test]
+fn a_cap_that_one_side_has_reached_holds_though_it_deleted_the_contract_and_the_other_inserted_it()
+{
+    let mut scene = Scene::new(4);
+    let [mut counter, mut phone] = [scene.phone(), scene.phone()];
+    scene.split("AB|CD");
+    scene.write_safely(A, [insert_contract(2), insert_contract(3)]);
+    counter.add(3, 10);
+    roam(&mut counter, &[C], &[1, 2, 4]);
+    scene.write_safely(C, [delete_contract(2), delete_contract(3)]);
+    // The split may hide the count from A, or the phone's ledger may be on that side.
+    phone.sync(A);
+    // An insert beats a delete, so only the count takes a row away.
+    roam(&mut phone, &[C, D, A], &[1, 2, 4]);
+    heal_and_check(&mut scene, &mut phone, &[1, 2, 4]);
+}
+
+#[test]
+fn a_count_that_passes_a_raised_cap_reaches_the_phone_from_an_edge_that_has_the_old_cap() {
+    let mut scene = Scene::new(4);
+    let [mut counter, mut phone] = [scene.phone(), scene.phone()];
+    scene.split("AB|CD");
+    scene.write_safely(A, [raise_cap(), update_campaign(2, json!({ "cap": 20 }))]);
+    roam(&mut phone, &[A], &ALL_ADS);
+    counter.add(2, 15);
+    counter.add(3, 25);
+    roam(&mut counter, &[C], &[1, 4]);
+    roam(&mut phone, &[C], &[1, 2, 4]);
+    phone.restart();
+    roam(&mut phone, &[A, D], &[1, 2, 4]);
+    heal_and_check(&mut scene, &mut phone, &[1, 2, 4]);
+}
+
+#[test]
+fn a_row_that_one_side_has_removed_comes_back_when_that_side_lists_it_again() {
+    let mut scene = Scene::new(4);
+    let mut phone = scene.phone();
+    diverge(&mut scene, insert_contract(4));
+    roam(&mut phone, &[A], &ALL_ADS);
+    roam(&mut phone, &[C], &[1, 2, 3]);
+    scene.write_safely(C, [insert_campaign(4)]);
+    roam(&mut phone, &[C, A, D], &ALL_ADS);
+}
+
+#[test]
+fn a_contract_that_both_sides_insert_again_is_as_the_winning_insert_says() {
+    let mut scene = Scene::new(4);
+    let inactive = |id| insert_contract_as(id, false);
+    scene.split("AB|CD");
+    // One side wins both conflicts.
+    scene.write_safely(A, [insert_contract(1), inactive(2)]);
+    scene.write_safely(C, [inactive(1), insert_contract(2)]);
+    let mut phones = [scene.phone(), scene.phone()];
+    for (phone, edges) in phones.iter_mut().zip([[A, C], [C, A]]) {
+        edges.into_iter().for_each(|edge| _ = phone.sync(edge));
+    }
+    let apart = phones.each_ref().map(Phone::ads);
+    scene.heal();
+    scene.agree();
+    for (phone, apart) in phones.iter_mut().zip(apart) {
+        phone.sync_fully(A);
+        assert_eq!(phone.ads().len(), 3);
+        assert!(apart.iter().all(|ad| phone.ads().contains(ad)), "{apart:?}");
+    }
+}
+
+#[test]
+fn a_campaign_that_moves_back_to_a_contract_that_the_other_side_has_ended_leaves_again() {
+    let mut scene = Scene::new(4);
+    let (mut phone, to) = (scene.phone(), |id| update_campaign(3, json!({ "contract": id })));
+    scene.split("AB|CD");
+    scene.write_safely(A, [delete_contract(3)]);
+    scene.write_safely(C, [to(1)]);
+    roam(&mut phone, &[A], &[1, 2, 4]);
+    roam(&mut phone, &[C], &ALL_ADS);
+    scene.write_safely(C, [to(3)]);
+    roam(&mut phone, &[C, A, D], &[1, 2, 4]);
+    heal_and_check(&mut scene, &mut phone, &[1, 2, 4]);
+}
+
+#[test]
+fn a_row_that_each_side_lists_leaves_if_the_insert_that_wins_is_of_an_inactive_contract() {
+    let mut scene = Scene::new(4);
+    let mut phone = scene.phone();
+    scene.split("AB|CD");
+    scene.write_safely(A, [insert_campaign(3)]);
+    scene
+        .write_safely(C, [update_campaign(3, json!({ "contract": 2 })), switch_contract(3, false)]);
+    roam(&mut phone, &[A], &ALL_ADS);
+    roam(&mut phone, &[C, A, D], &[1, 2, 4]);
+    heal_and_check(&mut scene, &mut phone, &[1, 2, 4]);
+}
+
+#[test]
+fn a_row_stays_whose_contract_one_side_has_deleted_and_another_has_made_anew() {
+    let mut scene = Scene::new(6);
+    let mut phone = scene.phone();
+    scene.split("AB|CD|EF");
+    scene.write_safely(A, [delete_contract(3)]);
+    scene.write_safely(C, [delete_contract(3)]);
+    scene.write_safely(C, [insert_contract(3)]);
+    scene.write_safely(E, [insert_campaign(3)]);
+    roam(&mut phone, &[A], &[1, 2, 4]);
+    roam(&mut phone, &[C, E, D], &ALL_ADS);
+    heal_and_check(&mut scene, &mut phone, &ALL_ADS);
+}
+
+#[test]
+fn a_new_contract_that_a_campaign_was_moved_to_is_not_taken_for_the_deleted_one() {
+    let mut scene = Scene::new(6);
+    let mut phone = scene.phone();
+    scene.split("AB|CD|EF");
+    scene.write_safely(C, [delete_contract(3)]);
+    let moved = update_campaign(3, json!({ "contract": 5 }));
+    scene.write_safely(A, [insert_contract(5), moved, delete_contract(3)]);
+    scene.write_safely(E, [insert_campaign(3)]);
+    roam(&mut phone, &[C], &[1, 2, 4]);
+    roam(&mut phone, &[A], &ALL_ADS);
+    roam(&mut phone, &[E, B, D], &[1, 2, 4]);
+    heal_and_check(&mut scene, &mut phone, &[1, 2, 4]);
+}

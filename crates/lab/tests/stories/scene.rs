@@ -344,9 +344,16 @@ fn operation(json: Json) -> Operation {
 }
 
 pub fn insert_contract(id: i64) -> Operation {
-    operation(
-        json!({ "op": "insert", "variable": "contracts", "row": { "id": id, "active": true } }),
-    )
+    insert_contract_as(id, true)
+}
+
+pub fn insert_contract_as(id: i64, active: bool) -> Operation {
+    let row = json!({ "id": id, "active": active });
+    operation(json!({ "op": "insert", "variable": "contracts", "row": row }))
+}
+
+pub fn delete_contract(id: i64) -> Operation {
+    operation(json!({ "op": "delete", "variable": "contracts", "key": [id] }))
 }
 
 /// With the contract of the same number, and an empty payload.

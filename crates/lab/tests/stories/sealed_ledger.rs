@@ -58,8 +58,8 @@ fn what_a_phone_records_for_a_sealed_ledger_that_had_published_nothing_is_counte
     let mut phone = scene.phone();
     phone.sync_fully(A);
     scene.wipe(&[A, B, C]);
-    // Such a ledger cannot be told from a new one, so it is not called destroyed.
-    scene.driftwood("ledger seal 0 --anyway --timeout 90").unwrap();
+    // Such a ledger cannot be told from a new one. But no keeper has anything to give up.
+    scene.driftwood("ledger seal 0 --timeout 90").unwrap();
     phone.add(1, 7);
     phone.sync_fully(A);
     assert_count_stays(&scene, 7);
@@ -147,4 +147,63 @@ fn new_updates_that_pass_a_lost_ledgers_totals_do_not_hide_the_loss() {
         phone.sync_fully(D);
         scene.await_count(&scene.edges(), 1, 11);
     }
+}
+
+/// Syncs until the phone has let go of all its updates.
+fn drain(phone: &mut Phone, edge: Edge) {
+    let sync = || (phone.sync(edge), phone.device.status().unwrap());
+    until(sync, |(_, status)| status.folded == status.saved);
+}
+
+/// Has the first ledger fold what `phone` holds, where no other edge can hear of it.
+fn fold_unheard(scene: &mut Scene, phone: &mut Phone) {
+    scene.await_whole_ledgers();
+    scene.sever("ABC|DEF");
+    drain(phone, A);
+}
+
+#[test]
+fn a_ledger_that_is_lost_before_it_has_published_counts_on_with_or_without_a_seal() {
+    for is_sealed in [false, true] {
+        let mut scene = Scene::new(6);
+        let mut phone = scene.phone_with(1, 3);
+        let mut backup = phone.copy("backup");
+        fold_unheard(&mut scene, &mut phone);
+        scene.wipe(&[A, B, C]);
+        scene.heal();
+        if is_sealed {
+            scene.driftwood("ledger seal 0 --timeout 90").unwrap();
+        }
+        phone.add(1, 7);
+        drain(&mut phone, D);
+        scene.await_count(&scene.edges(), 1, 7);
+        // The ledger has skipped what the backup holds.
+        assert!(!settle(&mut backup, B));
+        backup.add(1, 1);
+        backup.sync_fully(B);
+        assert_count_stays(&scene, 8);
+    }
+}
+
+/// Each side has folded an update that the other lacks, so neither can take the other's state.
+#[test]
+fn a_ledger_can_be_sealed_when_an_old_disk_turns_up_after_it_has_counted_on() {
+    let mut scene = Scene::new(6);
+    let (mut early, mut late) = (scene.phone_with(1, 3), scene.phone_with(2, 7));
+    fold_unheard(&mut scene, &mut early);
+    // A keeper stores what it has folded a few seconds later.
+    for_a_while(|| scene.await_count(&[A], 1, 3));
+    let old_disk = scene.back_up(&[A]);
+    scene.wipe(&[A, B, C]);
+    scene.heal();
+    drain(&mut late, A);
+    scene.restore(&[A], &old_disk);
+    scene.await_count(&scene.edges(), 1, 3);
+    scene.driftwood("ledger seal 0 --anyway --timeout 60").unwrap();
+    scene.await_whole_ledgers();
+    late.sync_fully(A);
+    late.add(2, 1);
+    late.sync_fully(A);
+    scene.await_count(&scene.edges(), 2, 8);
+    assert_count_stays(&scene, 3);
 }

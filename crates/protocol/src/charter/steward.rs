@@ -94,6 +94,8 @@ pub enum Progress {
     Rival,
     /// These new edges, to run and catch up.
     Newcomers(Vec<EdgeId>),
+    /// These keepers, to answer. A seat moves only when every keeper of its ledger has that whole.
+    Keepers(Vec<EdgeId>),
     /// These keepers, to have these ledgers whole.
     Copies(Vec<(LedgerId, EdgeId)>),
     /// The edge that is to retire, to answer.
@@ -222,8 +224,11 @@ impl Steward {
         let stage = layout.stage(edge).ok_or(LayoutError::NoSuchEdge(edge))?;
         let testimony = heard.get(&edge);
         let is_gone = may_be_gone && testimony.is_none();
-        if stage == Stage::Retired {
+        if layout.is_retired(edge) {
             let is_done = is_gone || testimony.is_some_and(|it| it.has_handed_over);
+            if is_done && stage == Stage::HandingOver {
+                return Ok(layout.releasing(edge).into());
+            }
             let progress = if is_done { Progress::Done } else { Progress::Handover(edge) };
             return Ok(self.settle(heard).unwrap_or(Step::Wait(progress)));
         }
@@ -261,9 +266,13 @@ impl Steward {
         };
         let unsettled = layout.unsettled().into_iter();
         let lacking = Vec::from_iter(unsettled.filter(|&(ledger, edge)| !is_whole(ledger, edge)));
+        // The others wait for a silent keeper too, so only that one is worth naming.
+        let mut silent = BTreeSet::from_iter(lacking.iter().map(|&(_, edge)| edge));
+        silent.retain(|edge| !heard.contains_key(edge));
         Some(match lacking.is_empty() {
             true => layout.settled().into(),
-            false => Step::Wait(Progress::Copies(lacking)),
+            false if silent.is_empty() => Step::Wait(Progress::Copies(lacking)),
+            false => Step::Wait(Progress::Keepers(Vec::from_iter(silent))),
         })
     }
 
@@ -284,5 +293,28 @@ enum Step {
 impl From<Layout> for Step {
     fn from(layout: Layout) -> Self {
         Self::Propose(Motion { layout, newcomers: Roster::default() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn giving_up_an_edge_names_the_other_dead_keeper_that_it_waits_for() {
+        let layout = Layout::for_edges(6).without(EdgeId(5)).unwrap();
+        let answering = layout.edges().filter(|&edge| edge != EdgeId(4));
+        let testimonies = Vec::from_iter(answering.map(|edge| Testimony {
+            edge,
+            lineage: 0,
+            charter: layout.clone().into(),
+            is_caught_up: true,
+            may_vote: true,
+            ledgers: layout.ledgers_of(edge).map(|it| (it, LedgerCopy::Unconfirmed)).collect(),
+            has_handed_over: false,
+        }));
+        let goal = Goal::Retire { edge: EdgeId(5), may_be_gone: true };
+        let progress = Steward::new(goal, layout.into(), 0).hear(&testimonies);
+        assert_eq!(progress, Ok(Progress::Keepers(vec![EdgeId(4)])));
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use driftwood_flow::{App, Combine, Key, RelationId};
 use driftwood_lattice::{Lane, Lattice, Level};
 
-use super::{Device, own_levels::OwnLevel};
+use super::{Device, WriteId, own_levels::OwnLevel};
 use crate::{Cell, Check, Claims, OpenError, Storage, Update, Updates, wire};
 
 /// About the most bytes of totals in one check.
@@ -17,7 +17,7 @@ const CHECK_BYTES: usize = 256 << 10;
 pub(super) type Levels = BTreeMap<(RelationId, Key), Level>;
 
 impl Device {
-    /// All that the device has been shown, and has made safe, in as many checks as that takes.
+    /// All that the device has been shown, has made safe or has in doubt, in as many checks as that takes.
     pub(super) fn checks(&self, disk: &mut dyn Storage) -> Result<Vec<Check>, OpenError> {
         let (mut levels, unsafe_totals) =
             (self.subscriptions.shown_levels(disk), self.unsafe_totals(disk)?);
@@ -56,14 +56,21 @@ impl Device {
     }
 
     /// What the updates that are still on their way come to.
+    ///
+    /// One that is in doubt is not on its way, even if it is not safe: a ledger that calls nothing safe
+    /// may have skipped it. So a check claims it, and a reset drops it.
     pub(super) fn unsafe_totals(&self, disk: &mut dyn Storage) -> Result<Levels, OpenError> {
         let mut totals = Levels::new();
-        for stream in self.record.outbox.streams() {
+        let outbox = &self.record.outbox;
+        for stream in outbox.streams() {
             let mut next = stream.safe;
             while next < stream.head.seq {
                 let (_, updates) = stream.read(disk, next, stream.head.seq)?;
-                next += updates.len() as u64;
                 for Update { cell: Cell { tally, lane, key }, amount } in updates {
+                    next += 1;
+                    if outbox.is_in_doubt(WriteId(stream.offset + next)) {
+                        continue;
+                    }
                     let total = totals.entry((tally, key)).or_default();
                     *total = on_top(&self.app, tally, *total, Level::in_lane(lane, amount));
                 }

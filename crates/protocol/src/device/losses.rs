@@ -2,7 +2,7 @@
 //!
 //! In a new epoch it [checks](crate::Check) what it has been shown. If some of that is lost, it
 //! *resets*: it fetches each relation whole, shows the old rows until the new ones are all there, and
-//! then keeps nothing of its own but the updates that are not safe yet. It also checks when its own
+//! then keeps nothing of its own but the updates that are still on their way. It also checks when its own
 //! updates may not count. After a restore from a backup it resets with no check.
 //!
 //! After a seal or a restore it also sends again all that it still holds, and says where that begins,

@@ -32,7 +32,7 @@ impl Outbox {
         entropy: u128,
         updates: &[Update],
     ) -> Result<(), OpenError> {
-        if self.open_stream().is_none() {
+        if self.open_stream(home).is_none() {
             let nonce = xxh3_64_with_seed(&entropy.to_le_bytes(), self.writers);
             self.streams.push(Stream::new(home, nonce, self.saved));
             self.writers += 1;
@@ -47,15 +47,17 @@ impl Outbox {
         self.streams.iter_mut().for_each(|stream| stream.open = false);
     }
 
-    /// Closes the streams of `sealed` ledgers: all that they hold is handed over afresh, to be
+    /// Ends the streams of `sealed` ledgers: all that they hold is handed over afresh, to be
     /// counted or found in doubt. Says whether any of that is news.
+    ///
+    /// They stay `open`, since a mark beyond the end still shows a clone.
     pub fn seal(&mut self, disk: &mut dyn Storage, sealed: &[LedgerId]) -> Result<bool, OpenError> {
         let mut is_news = false;
         for stream in
             self.streams.iter_mut().filter(|it| !it.is_sealed && sealed.contains(&it.ledger))
         {
             stream.note_loss(disk)?;
-            (stream.is_sealed, stream.open, is_news) = (true, false, true);
+            (stream.is_sealed, is_news) = (true, true);
         }
         Ok(is_news)
     }
@@ -68,6 +70,7 @@ impl Outbox {
             for (after, last) in self.doubts.iter_mut().filter(|it| folded < it.1 && it.1 <= end) {
                 *last = folded.max(*after);
             }
+            stream.open &= !stream.is_sealed;
             stream.is_sealed = false;
         }
         self.doubts.retain(|(after, last)| after < last);
@@ -87,13 +90,9 @@ impl Outbox {
         let Some(stream) = self.streams.iter_mut().find(|stream| stream.nonce == nonce) else {
             return Ok(());
         };
-        let safe_before = stream.safe;
+        let (safe_before, folded_before) = (stream.safe, stream.folded);
+        self.forks += u64::from(stream.find_fork(disk, receipt, end)?);
         if let Some(standing) = receipt.standing {
-            let may_fork = !stream.forked && !stream.is_sealed;
-            if may_fork && (standing.forked || stream.disowns(disk, standing.applied)?) {
-                (stream.forked, stream.open) = (true, false);
-                self.forks += 1;
-            }
             // Which updates are in doubt, a reply says only of those that were sent.
             let judged = if base <= stream.safe { end.max(stream.safe) } else { stream.safe };
             stream
@@ -109,9 +108,23 @@ impl Outbox {
             stream.safe = end.clamp(stream.safe, stream.head.seq);
         }
         let (offset, safe) = (stream.offset, stream.safe);
-        let place = |seq: u64| offset + seq.clamp(safe_before, safe);
-        let runs = in_doubt.map(|(after, last)| (place(after), place(last)));
-        let runs = Vec::from_iter(runs.filter(|(after, last)| after < last));
+        let place = |seq: u64| seq.clamp(safe_before, safe);
+        let mut runs = Vec::from_iter(in_doubt.map(|(after, last)| (place(after), place(last))));
+        // These two may take back a "safe" from an edge that could not ask a keeper.
+        if let Some(standing) = receipt.standing {
+            // A sealed ledger also skips what its summary has, and judges the rest as it is sent.
+            let summarized = standing.summarized.map_or(0, |mark| mark.seq);
+            let judged = if stream.is_sealed { safe } else { stream.head.seq };
+            runs.push((folded_before.max(summarized), standing.skipped.min(judged)));
+            if !stream.forked {
+                stream.verified = stream.verified.max(standing.applied.seq.min(safe));
+            }
+        }
+        runs.extend(stream.forked.then_some((stream.verified, safe)));
+        let runs = runs.into_iter().filter(|(after, last)| after < last);
+        let runs = runs.map(|(after, last)| (offset + after, offset + last));
+        // Each receipt repeats them, and only news may make a later sync unsafe.
+        let runs = Vec::from_iter(runs.filter(|&(a, b)| self.in_doubt_within(a, b) < b - a));
         if !runs.is_empty() {
             self.add_doubts(offset, runs);
         }
@@ -134,9 +147,10 @@ impl Outbox {
         self.doubts.push((self.saved, self.saved));
     }
 
-    /// Forgets the streams that are closed and folded.
+    /// Forgets the streams that are folded, and will take no more writes.
     pub fn sweep(&mut self, disk: &mut dyn Storage) {
-        let spent = self.streams.extract_if(.., |stream| !stream.open && stream.is_folded());
+        let kept = self.streams.last().filter(|it| it.open).map(|it| it.nonce);
+        let spent = self.streams.extract_if(.., |it| Some(it.nonce) != kept && it.is_folded());
         spent.for_each(|stream| stream.erase(disk));
     }
 
@@ -148,8 +162,12 @@ impl Outbox {
         self.streams.iter().find(|stream| stream.nonce == nonce)
     }
 
-    pub fn open_stream(&self) -> Option<&Stream> {
-        self.streams.last().filter(|stream| stream.open)
+    /// The stream that takes the next write for `home`, unless that needs a fresh writer.
+    pub fn open_stream(&self, home: LedgerId) -> Option<&Stream> {
+        // A stream is last again once a later one is swept. Its writes must stay consecutive.
+        let has_last_write = |stream: &Stream| stream.offset + stream.head.seq == self.saved;
+        let last = self.streams.last().filter(|it| it.open && !it.is_sealed);
+        last.filter(|it| it.ledger == home && has_last_write(it))
     }
 
     /// How many updates have come as far as `reached` says of each stream, up to the first that has
@@ -164,6 +182,10 @@ impl Outbox {
 
     pub fn in_doubt(&self) -> u64 {
         self.in_doubt_within(0, u64::MAX)
+    }
+
+    pub fn is_in_doubt(&self, WriteId(count): WriteId) -> bool {
+        self.doubts.iter().any(|&(after, last)| after < count && count <= last)
     }
 
     fn in_doubt_within(&self, after: u64, last: u64) -> u64 {
@@ -185,20 +207,19 @@ impl Outbox {
     pub fn stage(&self, write @ WriteId(count): WriteId) -> Stage {
         match self.stream_of(write) {
             _ if count > self.saved => Stage::Saved,
-            _ if self.doubts.iter().any(|&(after, last)| after < count && count <= last) => {
-                Stage::InDoubt
-            }
+            _ if self.is_in_doubt(write) => Stage::InDoubt,
             Some(stream) if count - stream.offset > stream.safe => Stage::Saved,
             Some(stream) if count - stream.offset > stream.folded => Stage::Safe,
             _ => Stage::Folded,
         }
     }
 
-    /// Whether `write` and every write before it is safe, whichever its writer, or is in doubt and
-    /// has been recorded as such by all the keepers.
+    /// Whether `write` and every write before it is safe, whichever its writer, or is in doubt. A
+    /// sealed ledger lists what is in doubt, so there all the keepers must have recorded it.
     pub fn is_settled_through(&self, WriteId(count): WriteId) -> bool {
         self.streams.iter().all(|it| {
-            let is_recorded = self.in_doubt_within(it.offset + it.folded, it.offset + it.safe) == 0;
+            let is_recorded = !it.is_sealed
+                || self.in_doubt_within(it.offset + it.folded, it.offset + it.safe) == 0;
             let safe = if is_recorded { it.safe } else { it.folded };
             safe == it.head.seq || it.offset + safe >= count
         })
@@ -211,5 +232,32 @@ impl Outbox {
             stream.offset.checked_add(stream.head.seq).filter(|_| ordered && end <= stream.offset)
         });
         end.is_some_and(|end| end <= self.saved)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_flow::RelationId;
+    use driftwood_lattice::Lane;
+
+    use super::*;
+    use crate::{Cell, MemoryStorage};
+
+    #[test]
+    fn a_device_that_returns_to_its_first_home_takes_a_new_writer_there() {
+        let (mut outbox, disk) = (Outbox::default(), &mut MemoryStorage::default());
+        let cell = Cell { tally: RelationId(1), lane: Lane::Up, key: 1.into() };
+        let updates = [Update { cell, amount: 1 }];
+        for home in [0, 1] {
+            outbox.append(disk, LedgerId(home), 7, &updates).unwrap();
+        }
+        outbox.streams[1].open = false;
+        outbox.streams[1].fold(disk, 1);
+        outbox.sweep(disk);
+        outbox.append(disk, LedgerId(0), 7, &updates).unwrap();
+        assert_eq!(
+            [1, 2, 3].map(|it| outbox.stage(WriteId(it))),
+            [Stage::Saved, Stage::Folded, Stage::Saved]
+        );
     }
 }

@@ -4,7 +4,7 @@ use driftwood_flow::{App, RelationId};
 use serde::{Deserialize, Serialize};
 
 use super::{Identity, allowance::Allowance, homing::Homing, outbox::Outbox};
-use crate::{OpenError, Storage, storage::Space, stored};
+use crate::{LedgerId, Mark, OpenError, Storage, storage::Space, stored};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -64,14 +64,19 @@ impl Record {
     }
 }
 
-/// Storage version 2 had two timers after the homing, each of a time, a count and a flag.
+/// Storage version 2 had two timers after the homing, each of a time, a count and a flag. Its streams
+/// lacked their last field, `verified`.
 pub(crate) fn migrate_record(disk: &mut dyn Storage) -> Result<(), OpenError> {
-    type Before = (Vec<RelationId>, String, Outbox, Allowance, Homing);
+    type Before = (Vec<RelationId>, String);
+    type Start = (LedgerId, u64, u64, Mark);
+    type Stream = (Start, u64, (u64, [bool; 3], Option<Mark>));
+    type Middle = ([u64; 3], Vec<(u64, u64)>, Allowance, Homing);
     type Timers = [(u64, u8, bool); 2];
     type After = (Option<u64>, Option<u64>);
     let Some(bytes) = disk.get(&Space::Device.key(&[])) else { return Ok(()) };
-    let (before, _, after): (Before, Timers, After) =
+    let (before, streams, middle, _, after): (Before, Vec<Stream>, Middle, Timers, After) =
         stored::decode(&bytes).map_err(|_| OpenError::Damaged("record of the device"))?;
-    disk.put(&Space::Device.key(&[]), &stored::encode(&(before, after)));
+    let streams = Vec::from_iter(streams.into_iter().map(|stream @ (_, safe, _)| (stream, safe)));
+    disk.put(&Space::Device.key(&[]), &stored::encode(&(before, streams, middle, after)));
     Ok(())
 }

@@ -5,7 +5,9 @@
 //! holds nothing that matters: drop it at any point, and the next one resumes from the safe marks and
 //! the staged pieces.
 
-use driftwood_flow::RelationId;
+use std::collections::{BTreeSet, VecDeque};
+
+use driftwood_flow::{Definition, RelationId};
 
 use super::{
     Denial, Device, DeviceError, WriteId, allowance, homing::Folding, losses, stream::Stream,
@@ -13,10 +15,14 @@ use super::{
 use crate::{
     Check, Epoch, Receipt, Storage, SyncReply, SyncRequest, Update, Updates, Upload, Verdict,
     Version, VersionId,
-    download::{DownloadError, Progress},
+    download::{self, DownloadError, Fetch, Progress},
 };
 
-/// What is left of one sync. Alternate [`Device::request`] and [`Device::receive`].
+/// A sync does without packs once it has had to give up this many.
+const PACKS_GIVEN_UP_MAX: u8 = 2;
+
+/// What is left of one sync. Alternate [`Device::request`] and [`Device::receive`], but whenever
+/// there is a [`Session::fetch`], get that first for [`Device::receive_part`].
 #[derive(Clone, Debug)]
 pub struct Session {
     /// The last write before the sync began. Later ones wait for the next.
@@ -32,6 +38,13 @@ pub struct Session {
     checking: Checking,
     /// It has begun a reset. It checks the result, but leaves a second reset to the next sync.
     has_reset: bool,
+    /// How many more packs it may give up. It asks for none if that is 0.
+    pack_chances: u8,
+    has_small_pieces: bool,
+    /// The packs that the last reply named, each with the request that its next part answers.
+    fetches: VecDeque<(Fetch, download::Request)>,
+    /// That reply, but for its pieces.
+    last_reply: Option<Box<SyncReply>>,
     outcome: Option<Outcome>,
 }
 
@@ -62,6 +75,8 @@ pub struct Exchange {
     pub request: SyncRequest,
     /// Where each upload ends.
     ends: Vec<u64>,
+    /// The downloads as their subscriptions asked for them, before any was made smaller.
+    downloads: Vec<download::Request>,
 }
 
 /// How a sync ended.
@@ -83,6 +98,29 @@ pub struct Outcome {
 }
 
 impl Session {
+    /// Lets edges answer with the names of packs.
+    pub fn with_packs(self) -> Self {
+        Self { pack_chances: PACKS_GIVEN_UP_MAX, ..self }
+    }
+
+    /// Asks for what comes without a pack in smaller pieces, for a link that has cut a reply short.
+    /// A download that is under way goes on from where it is.
+    pub fn with_small_pieces(self, has_small_pieces: bool) -> Self {
+        Self { has_small_pieces, ..self }
+    }
+
+    /// The pack to fetch before the next request, if there is one.
+    pub fn fetch(&self) -> Option<&Fetch> {
+        self.fetches.front().map(|(fetch, _)| fetch)
+    }
+
+    /// Leaves the pack that no source has. The next request asks for what is left of it.
+    pub fn give_up_pack(&mut self) {
+        if self.fetches.pop_front().is_some() {
+            self.pack_chances = self.pack_chances.saturating_sub(1);
+        }
+    }
+
     /// How the sync ended, once it has.
     pub fn outcome(&self) -> Option<Outcome> {
         self.outcome
@@ -91,6 +129,22 @@ impl Session {
     /// How many updates are still to be sent.
     pub fn unsent(&self) -> u64 {
         self.deliveries.iter().map(|delivery| delivery.goal.saturating_sub(delivery.next)).sum()
+    }
+
+    fn note_progress(
+        &mut self,
+        relation: RelationId,
+        progress: Result<Progress, DownloadError>,
+    ) -> Result<(), DeviceError> {
+        match progress {
+            Ok(Progress::Behind) => self.is_edge_behind = true,
+            // With a resend ahead, the view does not yet reflect the device's own updates.
+            Ok(Progress::Done) if self.deliveries.is_empty() => {}
+            Ok(_) | Err(DownloadError::Stale) => return Ok(()),
+            Err(error) => return Err(error.into()),
+        }
+        self.downloads.retain(|&other| other != relation);
+        Ok(())
     }
 }
 
@@ -107,7 +161,7 @@ impl Device {
         };
         Session {
             deliveries: unfolded.map(delivery).collect(),
-            before: outbox.open_stream().cloned(),
+            before: outbox.open_stream(self.record.homing.home).cloned(),
             period: Some(self.record.allowance.start_period()),
             ..self.begin_download()
         }
@@ -124,6 +178,10 @@ impl Device {
             before: None,
             checking: Checking::NotBegun,
             has_reset: false,
+            pack_chances: 0,
+            has_small_pieces: false,
+            fetches: VecDeque::new(),
+            last_reply: None,
             outcome: None,
         }
     }
@@ -186,13 +244,19 @@ impl Device {
         }
         let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
-        let downloads = due.map(|&relation| self.subscriptions.request(relation)).collect();
+        let downloads = Vec::from_iter(due.map(|&relation| self.subscriptions.request(relation)));
+        let mut sent = downloads.clone();
+        if session.has_small_pieces {
+            sent.iter_mut().for_each(download::Request::shrink);
+        }
         let version = self.followed_id();
         let check = match &session.checking {
             Checking::Asking(checks, _) => checks.last().cloned().map(Box::new),
             _ => None,
         };
-        Ok(Exchange { request: SyncRequest { version, uploads, downloads, check }, ends })
+        let takes_packs = session.pack_chances > 0;
+        let request = SyncRequest { version, uploads, downloads: sent, check, takes_packs };
+        Ok(Exchange { request, ends, downloads })
     }
 
     /// Takes in the edge's reply to `exchange`. After an error, begin again at another edge.
@@ -213,8 +277,64 @@ impl Device {
         if self.record.restoration > Some(reply.restoration) {
             return Err(DeviceError::WrongReply);
         }
+        session.fetches.clear();
+        let received = self.take_in(now_ms, disk, session, reply, |device, disk, session| {
+            device.receive_reply(disk, session, exchange, reply)
+        });
+        let has_fetches = !session.fetches.is_empty();
+        session.last_reply =
+            has_fetches.then(|| Box::new(SyncReply { pieces: Vec::new(), ..reply.clone() }));
+        received
+    }
+
+    /// Takes in the next part of [`Session::fetch`]. [`DownloadError::WrongPart`] changes nothing, so
+    /// fetch that part from elsewhere. After any other error, begin again at another edge.
+    pub fn receive_part(
+        &mut self,
+        now_ms: u64,
+        disk: &mut dyn Storage,
+        session: &mut Session,
+        part: &[u8],
+    ) -> Result<(), DeviceError> {
+        let (Some((fetch, _)), Some(reply)) =
+            (session.fetches.front_mut(), session.last_reply.clone())
+        else {
+            return Err(DeviceError::WrongReply);
+        };
+        let piece = fetch.open(part)?;
+        let (fetch, request) = session.fetches.pop_front().expect("it was just used");
+        match self.subscriptions.receive(disk, &request, piece) {
+            // The subscription has changed since the pack was named.
+            Err(DownloadError::Stale) => return Ok(()),
+            received => _ = received?,
+        }
+        let request = self.subscriptions.request(request.relation);
+        if fetch.part_bytes().is_some() {
+            session.fetches.push_front((fetch, request));
+            return Ok(());
+        }
+        let Some(tail) = fetch.tail(&request) else { return Ok(()) };
+        self.take_in(now_ms, disk, session, &reply, |device, disk, session| {
+            let progress = device.subscriptions.receive(disk, &request, tail);
+            let fetched =
+                Vec::from_iter((progress == Ok(Progress::Done)).then_some(request.relation));
+            session.note_progress(request.relation, progress)?;
+            device.advance_reset(disk, &fetched)?;
+            device.is_over(disk, session, &reply)
+        })
+    }
+
+    /// Runs `receive`, which says whether the sync is over, and saves what it has changed.
+    fn take_in(
+        &mut self,
+        now_ms: u64,
+        disk: &mut dyn Storage,
+        session: &mut Session,
+        reply: &SyncReply,
+        receive: impl FnOnce(&mut Self, &mut dyn Storage, &mut Session) -> Result<bool, DeviceError>,
+    ) -> Result<(), DeviceError> {
         let losses = self.losses.clone();
-        let received = self.receive_reply(disk, session, exchange, reply);
+        let received = receive(self, disk, session);
         if self.losses != losses {
             self.losses.save(disk);
         }
@@ -223,6 +343,22 @@ impl Device {
         }
         self.conclude(disk);
         received.map(drop)
+    }
+
+    /// Takes in what [`SyncReply::decode_head`] has read of a reply that was cut short, so that
+    /// updates whose receipts have arrived are not sent again. That ends the session.
+    pub fn receive_head(
+        &mut self,
+        now_ms: u64,
+        disk: &mut dyn Storage,
+        mut session: Session,
+        exchange: &Exchange,
+        head: &SyncReply,
+    ) -> Result<(), DeviceError> {
+        // It is then like the reply to one of a long upload's earlier requests.
+        let mut exchange = exchange.clone();
+        exchange.request.downloads.clear();
+        self.receive(now_ms, disk, &mut session, &exchange, head)
     }
 
     /// Says whether the sync is over.
@@ -247,7 +383,16 @@ impl Device {
         // What has gone back must be announced, even if a later piece was bad.
         self.advance_reset(disk, &fetched)?;
         received?;
+        self.is_over(disk, session, reply)
+    }
 
+    /// Whether nothing is left to do after `reply`, and the packs that it named.
+    fn is_over(
+        &mut self,
+        disk: &mut dyn Storage,
+        session: &mut Session,
+        reply: &SyncReply,
+    ) -> Result<bool, DeviceError> {
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
         let has_no_lists = reply.catching_up && !reply.diverged;
         if session.deliveries.is_empty() && session.downloads.is_empty() && !has_no_lists {
@@ -313,6 +458,7 @@ impl Device {
         reply: &SyncReply,
     ) -> Result<(), DeviceError> {
         let outbox = &mut self.record.outbox;
+        let in_doubt_before = outbox.in_doubt();
         for (place, ((upload, &end), &receipt)) in
             exchange.request.uploads.iter().zip(&exchange.ends).zip(&reply.receipts).enumerate()
         {
@@ -345,6 +491,9 @@ impl Device {
                 delivery.next < delivery.goal
             });
         }
+        if outbox.in_doubt() > in_doubt_before {
+            self.losses.epoch = None;
+        }
         session.deliveries.retain(|delivery| outbox.stream(delivery.nonce).is_some());
         if let Some(period) = session.period.filter(|_| session.deliveries.is_empty()) {
             self.record.allowance.settle(period);
@@ -368,10 +517,28 @@ impl Device {
             // Any relation may read otherwise under it, even one that has been replaced already.
             self.begin_reset(disk);
         }
+        let checked = self.tallies_read();
         self.subscriptions.follow(disk, version.clone());
+        // An edge judges claims only of the tallies that the role reads, so a check has passed over these.
+        if checked
+            .is_some_and(|checked| !self.tallies_read().is_some_and(|it| it.is_subset(&checked)))
+        {
+            self.losses.epoch = None;
+        }
         self.refetch_outdated(disk);
         (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
         Ok(())
+    }
+
+    /// The tallies under all that the device may read. `None` until an edge has told its version.
+    fn tallies_read(&self) -> Option<BTreeSet<RelationId>> {
+        let app = &self.subscriptions.version()?.app;
+        let under = |relation| match &app[relation].definition {
+            Definition::View(plan) => plan.variables(),
+            _ => BTreeSet::from([relation]),
+        };
+        let variables = self.readable().into_iter().flat_map(under);
+        Some(variables.filter(|&it| app[it].tally_kind().is_some()).collect())
     }
 
     fn receive_pieces(
@@ -386,25 +553,19 @@ impl Device {
         for request in exchange.request.downloads.iter().filter(|_| reply.diverged) {
             self.subscriptions.refetch(disk, request.relation);
         }
-        for (request, piece) in exchange.request.downloads.iter().zip(&reply.pieces) {
+        for (request, piece) in exchange.downloads.iter().zip(&reply.pieces) {
+            if let Some(fetch) = Fetch::parse(piece)? {
+                let is_asked_for = exchange.request.takes_packs.then_some((fetch, request.clone()));
+                session.fetches.push_back(is_asked_for.ok_or(DeviceError::WrongReply)?);
+                continue;
+            }
             let progress = match piece.is_empty() {
                 true if self.followed_id() != exchange.request.version => Ok(Progress::More),
                 true => Ok(Progress::Behind),
                 false => self.subscriptions.receive(disk, request, piece.clone()),
             };
             fetched.extend((progress == Ok(Progress::Done)).then_some(request.relation));
-            match progress {
-                Ok(Progress::Behind) => {
-                    session.downloads.retain(|&relation| relation != request.relation);
-                    session.is_edge_behind = true;
-                }
-                // With a resend ahead, the view does not yet reflect the device's own updates.
-                Ok(Progress::Done) if session.deliveries.is_empty() => {
-                    session.downloads.retain(|&relation| relation != request.relation);
-                }
-                Ok(_) | Err(DownloadError::Stale) => {}
-                Err(error) => return Err(error.into()),
-            }
+            session.note_progress(request.relation, progress)?;
         }
         Ok(())
     }
@@ -412,7 +573,7 @@ impl Device {
     fn end_sync(&mut self, now_ms: u64, session: &Session, reply: &SyncReply) -> Outcome {
         let is_denied = self.denial().is_some();
         let record = &mut self.record;
-        let folding = match (record.outbox.open_stream(), &session.before) {
+        let folding = match (record.outbox.open_stream(record.homing.home), &session.before) {
             (None, _) => Folding::NoWriter,
             (Some(now), Some(before))
                 if now.folded == before.folded && now.folded < before.safe =>
@@ -421,9 +582,7 @@ impl Device {
             }
             _ => Folding::Moving,
         };
-        if record.homing.observe(now_ms, &reply.homes, folding) {
-            record.outbox.close();
-        }
+        record.homing.observe(now_ms, &reply.homes, folding);
         let settled = record.outbox.is_settled_through(session.goal);
         let safe = settled && !record.outbox.precedes_doubt(session.goal);
         let is_in_doubt =

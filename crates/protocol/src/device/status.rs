@@ -11,8 +11,8 @@ pub struct WriteId(pub u64);
 pub enum Stage {
     /// On the device's disk.
     Saved,
-    /// Its ledger lost all its disks and was sealed, and whether the counts have the write cannot
-    /// be known, so it is reported to the operator, and comes no further.
+    /// Whether the counts have the write cannot be known, and it comes no further. Its ledger lost
+    /// all its disks or went back to a backup, or a clone of the device has used its stamp.
     InDoubt,
     /// On two edges' disks, with all that its writer wrote before it.
     Safe,
@@ -39,7 +39,7 @@ pub struct Status {
     /// How many writers the device has taken. Each costs its ledger a mark, for good.
     pub writers: u64,
     /// How many of them turned out to be in use by a clone as well. Updates that the two wrote
-    /// under the same stamps were counted once between them, so some were lost.
+    /// under the same stamps were counted once between them, so those may be lost, and are in doubt.
     pub forks: u64,
     /// How often it has taken the cluster's state in place of its own, because something that it had
     /// shown was lost. Its reads go back at no other time. One loss may take a reset for each relation.

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LedgerId, Mark, OpenError, Storage, Update, Updates,
+    LedgerId, Mark, OpenError, Receipt, Storage, Update, Updates,
     storage::{Space, require},
     stored, wire,
 };
@@ -25,12 +25,15 @@ pub(super) struct Stream {
     pub head: Mark,
     pub safe: u64,
     pub folded: u64,
-    /// Whether new writes go here. Only the newest stream can be open.
+    /// Whether this folder may write more under it, and so no other may.
     pub open: bool,
     pub forked: bool,
     pub is_sealed: bool,
     /// Where `folded` stood when the device learned that its ledger was sealed or restored.
     pub lost_up_to: Option<Mark>,
+    /// How many of the safe updates a keeper's hash has shown to be this folder's, and not a clone's.
+    /// Once the stream has forked, all that are above it are in doubt.
+    pub verified: u64,
 }
 
 /// The updates from `base` on, whose `seq` is a multiple of [`PAGE_UPDATES`].
@@ -54,6 +57,7 @@ impl Stream {
             forked: false,
             is_sealed: false,
             lost_up_to: None,
+            verified: 0,
         }
     }
 
@@ -92,20 +96,46 @@ impl Stream {
         Ok((base, updates))
     }
 
+    /// Holds the marks in a receipt for the updates up to `end` against the stream's own, and closes it
+    /// if they show a clone. Says whether that is news.
+    pub fn find_fork(
+        &mut self,
+        disk: &mut dyn Storage,
+        receipt: Receipt,
+        end: u64,
+    ) -> Result<bool, OpenError> {
+        let Some(standing) = receipt.standing.filter(|_| !self.forked) else {
+            return Ok(false);
+        };
+        let mut differs_at = standing.forked.then_some(end);
+        for mark in [standing.applied].into_iter().chain(receipt.further).chain(standing.summarized)
+        {
+            if differs_at.is_none() && self.disowns(disk, mark)? {
+                differs_at = Some(mark.seq);
+            }
+        }
+        let Some(differs_at) = differs_at else { return Ok(false) };
+        // If it disputes what another keeper had verified, the keepers differ, and neither is believed.
+        let verified = if differs_at <= self.verified { 0 } else { self.verified };
+        (self.forked, self.open, self.verified) = (true, false, verified.max(self.folded));
+        Ok(true)
+    }
+
     /// Whether a keeper that has counted up to `applied` has counted updates of someone else's.
     ///
     /// A closed stream may be a restored copy's, whose original rightly wrote on.
-    pub fn disowns(&self, disk: &mut dyn Storage, applied: Mark) -> Result<bool, OpenError> {
+    fn disowns(&self, disk: &mut dyn Storage, applied: Mark) -> Result<bool, OpenError> {
         if applied.seq > self.head.seq {
             return Ok(self.open);
         }
-        Ok(applied.seq >= self.folded && self.read(disk, applied.seq, applied.seq)?.0 != applied)
+        Ok(applied.seq >= self.folded
+            && self.read(disk, applied.seq, applied.seq)?.0.contradicts(applied))
     }
 
     /// The ledger has lost its disks. All that is left here must be sent again.
     pub fn note_loss(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
         self.lost_up_to = Some(self.read(disk, self.folded, self.folded)?.0);
-        self.safe = self.folded;
+        (self.safe, self.verified) = (self.folded, self.verified.min(self.folded));
         Ok(())
     }
 

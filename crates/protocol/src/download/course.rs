@@ -4,9 +4,10 @@
 //! it is a whole state. Any other round is *torn*, and may hold half of an edit. Another round
 //! follows, from the intersection of the pieces' frontiers, and mends it if it is steady and its
 //! frontier covers them all. Each torn round doubles the size of a piece, so that a download ends
-//! however often the relation changes: a round of one piece is always steady.
+//! however often the relation changes: a round of one piece is always steady. Another round also follows one
+//! during which a bound changed.
 
-use driftwood_flow::Edition;
+use driftwood_flow::{Edition, Key, RelationId};
 use driftwood_lattice::{Dot, DotSet, Lattice};
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +105,17 @@ impl Course {
     /// At the end of a round it calls `lacking` for the names of the values that the device does
     /// not have, and that this download's derivations need, unless one of their dots has died.
     pub fn advance(&mut self, piece: &Piece<'_>, lacking: impl FnOnce() -> Vec<Dot>) -> Next {
+        self.advance_with_levels(piece, lacking, |_| Vec::new())
+    }
+
+    /// The same, and it calls `uncounted` with the edge's frontier, for the tallies' keys whose exact
+    /// levels the device still has to ask for.
+    pub(super) fn advance_with_levels(
+        &mut self,
+        piece: &Piece<'_>,
+        lacking: impl FnOnce() -> Vec<Dot>,
+        uncounted: impl FnOnce(&DotSet) -> Vec<(RelationId, Key)>,
+    ) -> Next {
         let Some(reached) = piece.reached(&self.from) else {
             self.request.cursor.frontier = Told::Whole(self.from.clone());
             return Next::Continue;
@@ -115,13 +127,21 @@ impl Course {
         if let Some(resume) = piece.resume() {
             self.request.resume = resume;
             self.request.wanted = Wanted::default();
+            self.request.levels.clear();
             self.round = Some(round);
             return Next::Continue;
+        }
+        if piece.is_from_pack() {
+            // What is lacking can be told only after the tail, which may bring it or kill its row.
+            return self.end_round(round, &[], Vec::new(), false);
         }
         let mut lacking = lacking();
         lacking.sort_unstable();
         lacking.dedup();
-        self.end_round(round, &lacking)
+        let uncounted = uncounted(&round.least.frontier);
+        // If the pieces' bounds differ, some are old. The download may have been resumed days later.
+        let has_current_bounds = round.least.bounds.is_some();
+        self.end_round(round, &lacking, uncounted, has_current_bounds)
     }
 
     /// Goes back to the first request of this download.
@@ -131,10 +151,19 @@ impl Course {
         self.begin_round(self.cursor.clone());
     }
 
-    fn end_round(&mut self, round: Round, lacking: &[Dot]) -> Next {
+    fn end_round(
+        &mut self,
+        round: Round,
+        lacking: &[Dot],
+        uncounted: Vec<(RelationId, Key)>,
+        is_current: bool,
+    ) -> Next {
         let Round { least: mut cursor, most, refused } = round;
         let steady = cursor.frontier == most;
         let stuck = || refused.iter().any(|name| lacking.binary_search(name).is_ok());
+        if steady && cursor.bounds.is_none() {
+            self.double_pieces();
+        }
         if !steady {
             self.torn.merge(&most);
             self.double_pieces();
@@ -146,13 +175,14 @@ impl Course {
         if self.from != cursor.frontier && self.from.covers(&cursor.frontier) {
             (cursor.frontier, cursor.position) = (self.from.clone(), None);
         }
-        if steady && lacking.is_empty() {
+        if steady && is_current && lacking.is_empty() && uncounted.is_empty() {
             (self.cursor, self.has_values) = (cursor, false);
             self.start_over();
             return Next::Apply;
         }
         self.begin_round(cursor);
         self.request.wanted = Wanted::new(lacking);
+        self.request.want_levels(uncounted);
         Next::Continue
     }
 
@@ -177,9 +207,12 @@ impl Round {
     fn and(mut self, piece: Cursor) -> Self {
         self.most.merge(&piece.frontier);
         let Cursor { frontier, position, bounds } = self.least;
+        // A later piece may be the older, if it is from a pack.
+        let in_one_run = position.zip(piece.position).filter(|(one, other)| one.run == other.run);
         self.least = Cursor {
             frontier: frontier.intersection(&piece.frontier),
-            position: position.filter(|first| piece.position.is_some_and(|p| p.run == first.run)),
+            position: in_one_run
+                .map(|(one, other)| if other.tick < one.tick { other } else { one }),
             bounds: bounds.filter(|_| bounds == piece.bounds),
         };
         self

@@ -10,17 +10,20 @@
 //! can tell that the device lacks it, or the device asks for it by name.
 //!
 //! A download is one or more *rounds*, each of one or more bounded [`Piece`]s. [`Course`] decides
-//! what to ask next, and when the pieces add up to a state that an edge really had.
+//! what to ask next, and when the pieces add up to a state that an edge really had. The pieces of a
+//! large download come as the parts of a pack, which many devices share: see [`Fetch`].
 
 mod course;
 mod format;
+mod pack;
 mod publisher;
 mod request;
 mod subscriptions;
 
 pub use course::{Course, Next};
 pub use format::{Bundle, Field, Item, Part, Piece};
-pub use publisher::Publisher;
+pub use pack::{Fetch, PACKS_KEPT_BYTES, PackId, PackSizes};
+pub use publisher::{MissedCheckpoints, Publisher};
 pub use request::{Cursor, Request};
 pub(crate) use subscriptions::migrate_views;
 pub use subscriptions::{Progress, Subscriptions};
@@ -34,4 +37,7 @@ pub enum DownloadError {
     /// It answers a request that is not the current one.
     #[error("this piece answers an earlier request; ask again")]
     Stale,
+    /// A part of a pack is not what the edge has named.
+    #[error("a part of a pack is damaged; fetch it from elsewhere")]
+    WrongPart,
 }

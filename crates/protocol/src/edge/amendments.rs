@@ -11,6 +11,7 @@ use driftwood_lattice::Lattice;
 
 use super::{
     Edge, Io, Millis, Parts,
+    handover::Heirs,
     links::Neighbours,
     message::{Envelope, Message, Topic},
     tree::{Reports, Shape},
@@ -191,6 +192,7 @@ impl Edge {
         parts.ledgers.show_all(&mut parts.tree);
         if layout != before {
             parts.tree.reshape(Shape::new(layout, self.tuning.fan_out), me, io.disk);
+            parts.quorum.stop_vouching(io.disk);
         }
         parts.ledgers.rearrange(layout, is_in_doubt, is_alone, &mut parts.tree, io);
         parts.ledgers.honour(&charter.seals, &mut parts.tree, io);
@@ -199,6 +201,8 @@ impl Edge {
         parts.roll_call.set_seating(charter.seating(), io.disk);
         parts.quorum.set_members(&self.neighbours);
         self.reports = Reports::default();
+        // So a retired edge stops only once two keepers have the layout that lets it.
+        self.heirs = Heirs::default();
         self.catch_up.begin_again();
     }
 

@@ -8,6 +8,7 @@
 //! those that are left out. No timer ends that wait. Members that are in doubt themselves answer
 //! too, or nobody would recover from a total power cut. But they do not vouch for each other: the
 //! answers must go back to an edge that is not in doubt, or else to every keeper in the cluster.
+//! And if a member has lost its disk too, the edge needs the edits of every edge that is not left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Edge, Io, Parts,
+    gather::Gathered,
     identity::Identity,
     ledger::{Ledgers, Summary},
     links::Neighbours,
@@ -22,7 +24,7 @@ use super::{
     quorum::Absences,
     tuning::{RETRY_MS, SILENCE_MS},
 };
-use crate::{EdgeId, Millis, Refusal, Response, Storage, WireError};
+use crate::{EdgeId, LedgerId, Millis, Refusal, Response, Storage, WireError, batch::BatchId};
 
 /// Rounds of hellos, counted from the first live link, for which it also waits for edges that are
 /// left out, in case they are back. Rounds and not time, since this process may be paused.
@@ -49,6 +51,7 @@ pub(super) struct CatchUp {
     rounds: u32,
     /// The shell says that no edge has had this seat before.
     is_first: bool,
+    pub gathered: Gathered,
 }
 
 #[derive(Default)]
@@ -56,6 +59,8 @@ struct Peer {
     open: Option<Question>,
     rests_until: Millis,
     answered: Option<Answered>,
+    /// Where its next page of carried batches begins. It has not answered until it has sent the last.
+    next_carried: Option<BatchId>,
 }
 
 /// What is kept of a peer's last answer.
@@ -63,6 +68,7 @@ struct Answered {
     question: u64,
     lineage: u64,
     credit: Credit,
+    vouches: bool,
     absences: Option<Absences>,
 }
 
@@ -121,7 +127,8 @@ impl CatchUp {
         let is_unheard = |&edge: &EdgeId| self.answered(edge).is_none();
         let siblings = neighbours.siblings.iter().filter(|it| it.edges.iter().all(is_unheard));
         // Mates first: they bring the ledgers too.
-        let members = neighbours.mates.iter().chain(&neighbours.members).copied();
+        let members = neighbours.mates.iter().chain(&neighbours.members);
+        let members = members.chain(&neighbours.handing_over).copied();
         let members = members.filter(|&edge| io.links.is_alive(edge, io.now));
         members.filter(is_unheard).chain(siblings.filter_map(|sibling| sibling.contact)).collect()
     }
@@ -137,20 +144,40 @@ impl CatchUp {
         self.is_first && self.absences(neighbours).next().is_none()
     }
 
-    /// The members that neither a pact nor the latest absences leave out.
-    fn required(&self, neighbours: &Neighbours, ledgers: &Ledgers) -> Vec<EdgeId> {
+    /// Whether a pact or the latest absences leave an edge out.
+    pub fn is_left_out(&self, edge: EdgeId, neighbours: &Neighbours, ledgers: &Ledgers) -> bool {
         let latest = self.absences(neighbours).max();
-        let is_left_out = |member: &EdgeId| {
-            ledgers.has_left_out(*member) || latest.is_some_and(|it| it.left_out.contains(member))
-        };
+        ledgers.has_left_out(edge) || latest.is_some_and(|it| it.left_out.contains(&edge))
+    }
+
+    /// The members that are not left out.
+    fn required(&self, neighbours: &Neighbours, ledgers: &Ledgers) -> Vec<EdgeId> {
+        let is_left_out = |member: &EdgeId| self.is_left_out(*member, neighbours, ledgers);
         neighbours.members.iter().copied().filter(|member| !is_left_out(member)).collect()
     }
 
-    /// The members that may hold more than this edge, and have not answered.
+    /// The outsiders whose edits it needs, and lacks. It needs none unless a member may have lost
+    /// the second copy of a safe edit.
+    fn awaited_outsiders(&self, neighbours: &Neighbours, ledgers: &Ledgers) -> Vec<EdgeId> {
+        let may_have_lost = |member| self.answered(member).is_some_and(|it| !it.vouches);
+        let needs_everyone = self.required(neighbours, ledgers).into_iter().any(may_have_lost);
+        if !needs_everyone || self.is_founding(neighbours) {
+            return Vec::new();
+        }
+        let is_heard = |edge| self.gathered.has(edge) || self.answered(edge).is_some();
+        let unheard = neighbours.outsiders.iter().copied().filter(|&it| !is_heard(it));
+        unheard.filter(|&it| !self.is_left_out(it, neighbours, ledgers)).collect()
+    }
+
+    /// The edges that may hold more than this one, and that it has not heard from.
     pub fn waits_for(&self, neighbours: &Neighbours, ledgers: &Ledgers) -> Vec<EdgeId> {
-        let mut required = self.required(neighbours, ledgers);
-        required.retain(|&it| self.answered(it).is_none() && !self.is_founding(neighbours));
-        required
+        let mut awaited = self.required(neighbours, ledgers);
+        // One of those may have been a member when this edge called an edit safe.
+        awaited.extend(&neighbours.handing_over);
+        awaited.retain(|&it| self.answered(it).is_none() && !self.is_founding(neighbours));
+        awaited.extend(self.awaited_outsiders(neighbours, ledgers));
+        awaited.sort();
+        awaited
     }
 
     /// What this edge's own answers are worth.
@@ -181,14 +208,15 @@ impl CatchUp {
         io: &Io,
     ) -> bool {
         let has_all = neighbours.members.iter().all(|&member| self.answered(member).is_some());
-        let has_enough = self.waits_for(neighbours, ledgers).is_empty()
-            && self.rounds >= PATIENCE_ROUNDS
-            && self.unheard(neighbours, io).is_empty();
+        let has_enough = self.rounds >= PATIENCE_ROUNDS && self.unheard(neighbours, io).is_empty();
         // A new edge that hears only wiped ones may have been started late, in a cluster with data.
         let Credit { hops, is_founding } = self.credit(identity, neighbours, ledgers);
         let is_grounded =
             hops >= neighbours.hops || is_founding && self.credits().any(|it| it.is_founding);
-        !neighbours.members.is_empty() && (has_all || has_enough) && is_grounded
+        !neighbours.members.is_empty()
+            && (has_all || has_enough)
+            && is_grounded
+            && self.waits_for(neighbours, ledgers).is_empty()
     }
 
     pub fn has_deadlines(&self) -> bool {
@@ -211,8 +239,11 @@ impl CatchUp {
                 (peer.open, peer.rests_until) = (None, io.now + RETRY_MS);
             } else if question.repeat_at <= io.now {
                 question.repeat_at = io.now + RETRY_MS;
-                ask(edge, question.nonce, catching_up, parts, io);
+                peer.ask(edge, catching_up, parts, io);
             }
+        }
+        if catching_up && !self.awaited_outsiders(neighbours, &parts.ledgers).is_empty() {
+            self.gathered.add([identity.seat], parts.edits.seen());
         }
         let mut needed = if catching_up { self.unheard(neighbours, io) } else { Vec::new() };
         let Credit { hops, is_founding } = self.credit(identity, neighbours, &parts.ledgers);
@@ -242,7 +273,7 @@ impl CatchUp {
                 let (number, nonce) = (self.questions, io.links.nonce());
                 let (repeat_at, expires) = (io.now + RETRY_MS, io.now + SILENCE_MS);
                 peer.open = Some(Question { number, nonce, repeat_at, expires });
-                ask(edge, nonce, catching_up, parts, io);
+                peer.ask(edge, catching_up, parts, io);
             }
         }
     }
@@ -254,11 +285,14 @@ impl CatchUp {
         parts: &mut Parts,
         io: &mut Io,
     ) -> Result<(), WireError> {
+        // The nonce shows that the answer was made after this run began. So however late it comes,
+        // what it vouches for covers all that this edge's lost disk had called safe.
         let Some(peer) = self.peers.get_mut(&from) else { return Ok(()) };
         let Some(question) = peer.open.take_if(|open| open.nonce == answer.nonce) else {
             return Ok(());
         };
         parts.edits.on_missing(from, &answer.edits, io)?;
+        parts.edits.safe.adopt_checkpoints(&answer.checkpoints);
         parts.tree.hear(&answer.totals, io.disk);
         answer.summaries.iter().for_each(|(ledger, summary)| summary.keep(*ledger, io.disk));
         answer.ledgers.iter().for_each(|a| parts.ledgers.adopt(from, a, &mut parts.tree, io));
@@ -266,49 +300,72 @@ impl CatchUp {
         for batch in &answer.carried {
             parts.ledgers.take(batch, &batch.updates()?, Some(from), &mut parts.tree, io);
         }
-        let &Answer { lineage, credit, .. } = answer;
+        peer.next_carried = answer.next_carried;
+        if peer.next_carried.is_some() {
+            io.note("carried_pages_asked");
+            self.requested.insert(from);
+            return Ok(());
+        }
+        if answer.is_caught_up {
+            parts.quorum.vouch_for(from, io.disk);
+        }
+        let &Answer { lineage, credit, vouches, .. } = answer;
         let is_stuck =
             credit.hops < WHOLE && peer.answered.as_ref().is_some_and(|it| it.credit == credit);
         let absences = answer.absences.clone();
-        peer.answered = Some(Answered { question: question.number, lineage, credit, absences });
+        peer.answered =
+            Some(Answered { question: question.number, lineage, credit, vouches, absences });
         let must_ask_again = is_stuck || parts.ledgers.awaited().any(|mate| mate == from);
         peer.rests_until = io.now + if must_ask_again { RETRY_MS } else { RETRY_MS / 20 };
         Ok(())
     }
 }
 
-fn ask(peer: EdgeId, nonce: u64, is_catching_up: bool, parts: &mut Parts, io: &mut Io) {
-    let (seen, totals) = (parts.edits.describe(), parts.tree.describe(peer));
-    let (charter_digest, ledgers) = (parts.amendments.digest, parts.ledgers.ask(peer));
-    let summaries = parts.ledgers.summaries_wanted(is_catching_up);
-    let ask = Ask { nonce, is_catching_up, charter_digest, seen, totals, ledgers, summaries };
-    io.send(peer, Message::Ask(ask));
+impl Peer {
+    /// Sends the question that is open.
+    fn ask(&self, edge: EdgeId, is_catching_up: bool, parts: &mut Parts, io: &mut Io) {
+        let Some(Question { nonce, .. }) = self.open else { return };
+        let (seen, totals) = (parts.edits.describe(), parts.tree.describe(edge));
+        let (charter_digest, ledgers) = (parts.amendments.digest, parts.ledgers.ask(edge));
+        let summaries = parts.ledgers.summaries_wanted(is_catching_up);
+        // Once is enough: what the peer takes on later was never on the disk that is lost.
+        let carried_from = (is_catching_up && self.answered.is_none())
+            .then(|| self.next_carried.unwrap_or(BatchId::first_of(LedgerId(0))));
+        let ask = Ask { nonce, charter_digest, seen, totals, ledgers, summaries, carried_from };
+        io.send(edge, Message::Ask(ask));
+    }
 }
 
 pub(super) fn answer(
     from: EdgeId,
     ask: &Ask,
-    lineage: u64,
+    identity: &Identity,
     credit: Credit,
     parts: &mut Parts,
     io: &mut Io,
 ) {
     if !io.links.is_sending(from, Topic::Answer) {
         parts.ledgers.show_all(&mut parts.tree);
+        let page = ask.carried_from.map(|first| parts.ledgers.carried_for(from, first, io));
+        let (carried, next_carried) = page.unwrap_or_default();
+        // A retired edge takes nothing in, so its state says nothing of what the others have.
+        let is_retired = parts.amendments.charter.layout.is_retired(identity.seat);
+        let credit = if is_retired { Credit { hops: 0, is_founding: false } } else { credit };
         let answer = Answer {
             nonce: ask.nonce,
-            lineage,
+            lineage: identity.lineage(),
             charter: parts.amendments.unless(ask.charter_digest),
             edits: parts.edits.missing(&ask.seen, io),
+            checkpoints: parts.edits.safe.checkpoints_beyond(&ask.seen),
             totals: parts.tree.differences(&ask.totals),
             roll_call: parts.roll_call.stage(),
             ledgers: parts.ledgers.answer(from, &ask.ledgers, &mut parts.tree, io),
             credit,
+            is_caught_up: !identity.catching_up,
+            vouches: parts.quorum.vouches_for(from),
             absences: parts.quorum.absences_of(from),
-            carried: match ask.is_catching_up {
-                true => parts.ledgers.carried_for(from, io),
-                false => Vec::new(),
-            },
+            carried,
+            next_carried,
             summaries: (ask.summaries.iter())
                 .filter_map(|&ledger| Some((ledger, Summary::load(ledger, io.disk)?)))
                 .collect(),

@@ -2,8 +2,8 @@
 //!
 //! A retired edge takes nothing more, from clients or from edges, so what it holds is a fixed set.
 //! Its batches go to their keepers as any carrier's do, and its edits are fetched as any edge's are.
-//! It may stop once all of them are on two other disks. A replaced edge only falls silent: its word
-//! would be taken for that of the machine that now has its seat.
+//! It may stop once all of them, and all that its books had folded, are on two other disks. A replaced
+//! edge only falls silent: its word would be taken for that of the machine that now has its seat.
 
 use std::collections::BTreeSet;
 
@@ -12,9 +12,16 @@ use driftwood_lattice::Lattice;
 use super::{Edge, message::Message};
 use crate::{EdgeId, Testimony};
 
-/// The peers that have been seen to hold every edit of a retired edge.
+/// The keepers that have been seen to hold every edit of a retired edge.
 #[derive(Default)]
 pub(super) struct Heirs(BTreeSet<EdgeId>);
+
+impl Heirs {
+    /// A peer has started again, perhaps without its disk.
+    pub fn on_new_session(&mut self, peer: EdgeId) {
+        self.0.remove(&peer);
+    }
+}
 
 impl Edge {
     /// Whether the layout has retired this edge.
@@ -41,7 +48,8 @@ impl Edge {
             Message::Offer(..) | Message::Edits(_) | Message::Answer(_) => return false,
             _ => false,
         };
-        if has_all_edits && !self.charter().layout.is_retired(from) {
+        if has_all_edits && !self.links.may_be_dead(from) && self.neighbours.members.contains(&from)
+        {
             self.heirs.0.insert(from);
         }
         true

@@ -49,6 +49,11 @@ impl Lineages {
         self.0.entry(seat).and_modify(|entry| entry.rank = entry.rank.saturating_add(1));
     }
 
+    /// As [`Self::epoch`], but it changes only with a disk or the seating, and not with a promotion.
+    pub fn disks(&self, seating: u64) -> Epoch {
+        Epoch(self.0.values().fold(seating, |all, it| mix(all, it.lineage)))
+    }
+
     /// `seating` is the [charter's](crate::Charter::seating), since a retired edge takes its disk along.
     pub fn epoch(&self, seating: u64) -> Epoch {
         let entries = self.0.values();

@@ -6,15 +6,20 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     catch_up::Credit,
-    ledger::{FoldedAnswer, FoldedAsk, GapWord, Holding, Offered, Summary, Word},
+    gather::Gathered,
+    ledger::{FoldedAnswer, FoldedAsk, GapWord, Holding, MarksWord, Offered, Summary, Word},
     lineages::Lineages,
-    links::Session,
+    links::{Session, Silent},
     outage::Progress,
     quorum::Absences,
     roll_call::CallStage,
     tree::{Buckets, Entries, Node, Report, Watch},
 };
-use crate::{Charter, LedgerId, batch::Batch};
+use crate::{
+    Charter, LedgerId,
+    batch::{Batch, BatchId},
+    download::MissedCheckpoints,
+};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Envelope {
@@ -104,6 +109,17 @@ pub(super) enum Message {
 
     /// About updates that a device has let go of, and that a keeper lacks.
     Gap(GapWord),
+
+    /// About a book that its edge has given up, and may erase once the keepers have all of it.
+    Marks(LedgerId, MarksWord),
+
+    /// "I have the edits of these edges."
+    Gathered(Gathered),
+
+    /// "I have heard two runs in your seat. Show that you are the one that still runs."
+    Challenge(Session),
+    /// The answer to a challenge, with its session.
+    Echo(Session),
 }
 
 /// The heartbeat of a link.
@@ -115,23 +131,29 @@ pub(super) struct Hello {
     #[serde(with = "postcard::fixint::le")]
     pub charter_digest: u64,
     /// Of the edits that the sender has.
+    #[serde(with = "postcard::fixint::le")]
     pub edits_digest: u64,
-    /// Of the totals that both hold, if the sender's have stopped changing.
-    pub totals_digest: Option<u64>,
+    /// Of the totals that both hold, if the sender's have stopped changing. As a varint it would
+    /// take up to ten bytes.
+    pub totals_digest: Option<[u8; 8]>,
     pub watches: Vec<Watch>,
     pub roll_call: CallStage,
     pub progress: Progress,
+    pub is_caught_up: bool,
+    pub gathered_digest: Option<u64>,
+    pub silent: Silent,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Ask {
     pub nonce: u64,
-    pub is_catching_up: bool,
     pub charter_digest: u64,
     pub seen: DotSet,
     pub totals: Vec<(Node, Buckets)>,
     pub ledgers: Vec<FoldedAsk>,
     pub summaries: Vec<LedgerId>,
+    /// From an edge that is catching up: "Send what you carry for my ledgers, from this batch on."
+    pub carried_from: Option<BatchId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -141,14 +163,20 @@ pub(super) struct Answer {
     /// If it is not the asker's.
     pub charter: Option<Box<Charter>>,
     pub edits: Missing,
+    pub checkpoints: MissedCheckpoints,
     pub totals: Vec<(Node, Entries)>,
     pub ledgers: Vec<FoldedAnswer>,
     pub roll_call: CallStage,
     pub credit: Credit,
+    pub is_caught_up: bool,
+    /// The sender [has](super::quorum::Quorum::vouches_for) all that its seat ever confirmed to the asker's.
+    pub vouches: bool,
     /// What the asker's predecessor last told the sender.
     pub absences: Option<Absences>,
-    /// If the asker is catching up, the batches that the sender carries for its ledgers.
+    /// A page of the batches that the sender carries for the asker's ledgers, if it asked for one.
     pub carried: Vec<Batch>,
+    /// Where the next page begins, if there is one.
+    pub next_carried: Option<BatchId>,
     pub summaries: Vec<(LedgerId, Summary)>,
 }
 
@@ -173,19 +201,24 @@ pub(super) struct Piece {
 /// The kinds of message that can be long. One parcel of each may be under way on a link.
 ///
 /// A second is dropped. So two messages that are each repeated once a round must not share a topic:
-/// the one that comes first in the round would shut the other out for good.
+/// the one that comes first in the round would shut the other out for good. That goes for two of one
+/// kind as well, if they are about different nodes or ledgers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Topic {
     Edits,
+    Report(Node),
+    Carried(Node),
     Totals,
     Answer,
     News,
     Charter,
-    Summary,
+    Summary(LedgerId),
     Want,
     Ask,
     Lineages,
     Absences,
+    GivenUp(LedgerId),
+    Gathered,
 }
 
 impl Message {
@@ -193,7 +226,9 @@ impl Message {
     pub fn topic(&self) -> Option<Topic> {
         match self {
             Self::Edits(_) => Some(Topic::Edits),
-            Self::Report(_) | Self::Totals(_) | Self::Carried(..) => Some(Topic::Totals),
+            Self::Report(report) => Some(Topic::Report(report.node)),
+            Self::Carried(node, _) => Some(Topic::Carried(*node)),
+            Self::Totals(_) => Some(Topic::Totals),
             Self::Answer(_) => Some(Topic::Answer),
             Self::Charter(_) => Some(Topic::Charter),
             Self::News(_) => Some(Topic::News),
@@ -201,7 +236,9 @@ impl Message {
             Self::Ask(_) => Some(Topic::Ask),
             Self::Lineages { .. } => Some(Topic::Lineages),
             Self::Absences(..) => Some(Topic::Absences),
-            Self::Summary { .. } => Some(Topic::Summary),
+            Self::Marks(ledger, MarksWord::Folded(_)) => Some(Topic::GivenUp(*ledger)),
+            Self::Summary { ledger, .. } => Some(Topic::Summary(*ledger)),
+            Self::Gathered(_) => Some(Topic::Gathered),
             _ => None,
         }
     }
@@ -209,10 +246,25 @@ impl Message {
     /// Whether it may pass between edges of different eras. A parcel is judged once it is whole.
     pub fn is_timeless(&self) -> bool {
         matches!(self, Self::WantCharter | Self::Charter(_) | Self::Piece(_) | Self::Pull { .. })
+            || matches!(self, Self::Challenge(_) | Self::Echo(_))
+    }
+
+    /// Whether it says what the sender's disk holds, and has no session in it to show since when.
+    pub fn speaks_for_a_disk(&self) -> bool {
+        matches!(
+            self,
+            Self::News(_)
+                | Self::Edits(_)
+                | Self::Answer(_)
+                | Self::Noted(_)
+                | Self::Pact(..)
+                | Self::Gap(_)
+                | Self::Marks(..)
+        )
     }
 
     pub fn is_batches(&self) -> bool {
-        matches!(self, Self::Offer(..) | Self::Have(..))
+        matches!(self, Self::Offer(..) | Self::Have(..) | Self::Marks(..))
     }
 }
 

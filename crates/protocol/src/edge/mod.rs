@@ -8,6 +8,7 @@ mod catch_up;
 mod clients;
 mod early;
 mod edits;
+mod gather;
 mod handover;
 mod identity;
 mod lag;
@@ -42,8 +43,9 @@ use handover::Heirs;
 use identity::Identity;
 use lag::Lag;
 use ledger::Ledgers;
+pub(crate) use ledger::migrate_sealed_books;
 pub use ledger::{CellInDoubt, Doubts, StoredForm, StoredRun, stored_runs};
-use links::{Links, Neighbours};
+use links::{Links, Neighbours, Silences};
 use message::{Answer, Envelope, Hello, Message};
 pub use outage::Outage;
 use parts::Parts;
@@ -76,6 +78,7 @@ pub struct Edge {
     parts: Parts,
     links: Links,
     neighbours: Neighbours,
+    silences: Silences,
     reports: Reports,
     catch_up: CatchUp,
     early: Early,
@@ -173,6 +176,7 @@ impl Edge {
             parts,
             links,
             neighbours,
+            silences: Silences::default(),
             reports: Reports::default(),
             catch_up: CatchUp::default(),
             early: Early::default(),
@@ -277,6 +281,19 @@ impl Edge {
             self.parts.ledgers.on_new_session(from, now);
             self.parts.edits.on_new_session(from);
             self.parts.quorum.on_new_session(from);
+            self.heirs.on_new_session(from);
+        }
+        // A run that has ended may have lost its disk, and its successor may have caught up since.
+        // To believe it would call an edit safe that has one copy.
+        let may_be_dead = self.links.may_be_dead(from);
+        let is_refused = may_be_dead && envelope.message.speaks_for_a_disk();
+        let is_hello = matches!(envelope.message, Message::Hello(_));
+        if is_refused || may_be_dead && (is_new_session || is_hello) {
+            self.links.send(from, Message::Challenge(self.links.session(from)), now);
+        }
+        if is_refused {
+            *self.counts.events.entry("messages_of_unproven_runs").or_default() += 1;
+            return Ok(());
         }
         if let Message::Answer(Answer { charter: Some(charter), .. }) = &envelope.message {
             self.amend(charter, now, disk);
@@ -286,18 +303,32 @@ impl Edge {
             self.on_other_era(from, &message, now, disk);
             return Ok(());
         }
-        if self.is_retired() && !self.screen(from, &message) {
+        let is_retired = self.is_retired();
+        if is_retired && !self.screen(from, &message) {
             return Ok(());
         }
+        self.catch_up.gathered.set_disks(self.parts.roll_call.disks());
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
         let Parts { amendments, edits, ledgers, tree, roll_call, quorum, .. } = &mut self.parts;
         match message {
             Message::Hello(hello) => {
                 let is_first = io.links.hear_hello(from, &hello, now);
                 amendments.on_digest(from, hello.charter_digest, io);
-                edits.on_hello(from, hello.edits_digest, is_first, io);
+                if !may_be_dead {
+                    edits.on_hello(from, hello.edits_digest, is_first, io);
+                }
                 roll_call.on_stage(from, hello.roll_call, io.disk);
                 self.reports.on_hello(from, &hello, tree, io);
+                self.silences.on_hello(from, &hello.silent);
+                // An edge that needs this link may count this edge's copies as safe.
+                let is_needed = hello.needs_you && hello.hears_you && !is_retired;
+                if is_needed && hello.is_caught_up && !quorum.vouches_for(from) {
+                    self.catch_up.request(from);
+                }
+                let gathered = &self.catch_up.gathered;
+                if gathered.digest().is_some_and(|it| Some(it) != hello.gathered_digest) {
+                    io.send(from, Message::Gathered(gathered.clone()));
+                }
                 if is_first {
                     tree.retell_carried();
                 }
@@ -326,6 +357,7 @@ impl Edge {
             Message::Have(session, holdings) => ledgers.on_have(from, session, holdings, tree, io),
             Message::Pact(ledger, word) => ledgers.on_word(from, ledger, word, tree, io),
             Message::Gap(word) => ledgers.on_gap_word(from, word, io),
+            Message::Marks(ledger, word) => ledgers.on_marks_word(from, ledger, word, tree, io),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),
             Message::Compare(theirs) => {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))
@@ -341,13 +373,18 @@ impl Edge {
             }
             Message::Ask(ask) => {
                 let credit = self.catch_up.credit(&self.identity, &self.neighbours, ledgers);
-                catch_up::answer(from, &ask, self.identity.lineage(), credit, &mut self.parts, io)
+                catch_up::answer(from, &ask, &self.identity, credit, &mut self.parts, io)
             }
             Message::Absences(absences, before) => {
                 quorum.on_absences(from, absences, (&before, edits.seen()), io)
             }
             Message::Noted(absences) => quorum.on_noted(from, absences, &self.neighbours, io),
+            Message::Gathered(theirs) => {
+                self.catch_up.gathered.on_gathered(self.identity.seat, theirs, edits.seen())
+            }
             Message::WantHello => {}
+            Message::Challenge(session) => io.send(from, Message::Echo(session)),
+            Message::Echo(session) => io.links.hear_echo(from, session),
             Message::Answer(answer) => {
                 self.catch_up.on_answer(from, &answer, &mut self.parts, io)?
             }
@@ -382,22 +419,28 @@ impl Edge {
             hears_you: self.links.is_heard(to, now),
             charter_digest: self.parts.amendments.digest,
             edits_digest: self.parts.edits.digest(),
-            totals_digest: self.reports.digest(to, tree, now),
+            totals_digest: self.reports.digest(to, tree, now).map(u64::to_le_bytes),
             roll_call: self.parts.roll_call.stage(),
             watches: nodes
                 .into_iter()
                 .map(|node| self.reports.watch(node, session, tree))
                 .collect(),
             progress,
+            is_caught_up: !self.identity.catching_up,
+            gathered_digest: self.catch_up.gathered.digest(),
+            silent: self.silences.report(),
         };
         self.links.send(to, Message::Hello(hello), now);
     }
 
     fn say_hellos(&mut self, now: Millis) {
         self.hello_at = now + ROUND_MS;
+        let has_just_started = now < self.opened_at + SILENCE_MS;
+        self.silences.on_round(has_just_started, &self.neighbours, &self.links, now);
         self.neighbours.choose(&self.links, now);
         let mut needed = self.neighbours.needed();
         needed.extend(self.neighbours.probes());
+        needed.extend(self.neighbours.handing_over.iter().filter(|_| self.identity.catching_up));
         for peer in &needed | &self.links.needing_us(now).collect() {
             self.say_hello(peer, needed.contains(&peer), now);
         }
@@ -430,6 +473,7 @@ impl Edge {
             }
             parts.on_round(io.disk);
         }
+        catch_up.gathered.set_disks(parts.roll_call.disks());
         if identity.catching_up && catch_up.is_complete(identity, neighbours, &parts.ledgers, io) {
             identity.catching_up = false;
             parts.refresh();
@@ -439,7 +483,7 @@ impl Edge {
             parts.quorum.resume(catch_up.absences(neighbours), io);
         }
         if is_new_round && !is_retired {
-            parts.quorum.on_round(neighbours, parts.edits.seen(), io);
+            parts.quorum.on_round(neighbours, &self.silences, parts.edits.seen(), io);
         }
         clients.poll(parts, io);
         parts.ledgers.pursue_gaps(&mut parts.roll_call, &mut parts.tree, io);
@@ -468,6 +512,8 @@ impl Edge {
             catch_up.poll(identity, neighbours, parts, io);
         }
         parts.save_shown(io.disk);
+        let packs = parts.edits.safe.take_packs().into_iter();
+        let packs = packs.map(|(id, bytes)| Output::Pack { id, bytes });
         let (taken, safe) = parts.ledgers.progress();
         self.links.release(taken, safe, now);
 
@@ -476,7 +522,7 @@ impl Edge {
         let soon = soon.min(self.parts.next_timer().unwrap_or(soon));
         self.next_timer = soon.min(self.hello_at);
         let messages = self.links.flush(now).into_iter().filter(|_| !self.is_replaced());
-        messages.chain(changed).chain(replies).collect()
+        messages.chain(changed).chain(packs).chain(replies).collect()
     }
 
     fn has_deadlines(&self) -> bool {
@@ -496,6 +542,11 @@ impl Edge {
     /// Whether reads may be older than some that this edge gave before it lost its disk.
     pub fn is_catching_up(&self) -> bool {
         self.identity.catching_up
+    }
+
+    /// Whether it may catch up without `edge`, which a pact or its predecessor has left out.
+    pub fn may_catch_up_without(&self, edge: EdgeId) -> bool {
+        self.catch_up.is_left_out(edge, &self.neighbours, &self.parts.ledgers)
     }
 
     /// The cluster's settings, as far as this edge knows them. It is another `Arc` after each change.

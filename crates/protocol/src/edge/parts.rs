@@ -21,9 +21,6 @@ use super::{
 };
 use crate::Storage;
 
-/// For how many rounds a part of a download is kept ready, at least, after a device last needed it.
-const SHED_ROUNDS: u64 = 12;
-
 pub(super) struct Parts {
     pub amendments: Amendments,
     pub edits: Edits,
@@ -38,7 +35,6 @@ pub(super) struct Parts {
     withheld: SlotSet,
     prompt_cells: usize,
     show_at: Millis,
-    rounds: u64,
     is_new_round: bool,
     has_reader: bool,
     /// The safe replica's ticks, when the disk last said which batches are safe.
@@ -68,7 +64,6 @@ impl Parts {
             withheld: SlotSet::default(),
             prompt_cells,
             show_at: now,
-            rounds: 0,
             is_new_round: false,
             has_reader: false,
             saved_ticks: 0,
@@ -100,17 +95,15 @@ impl Parts {
         self.tree.save_some(disk);
         self.ledgers.save_copies(disk);
         self.edits.news.on_round();
+        self.edits.safe.on_round();
         self.refresh();
-        self.rounds += 1;
         self.is_new_round = true;
-        if self.rounds.is_multiple_of(SHED_ROUNDS) {
-            self.edits.safe.shed();
-        }
     }
 
     /// Must end each transaction. Whatever it has shown to readers or devices outlives a restart.
     pub fn save_shown(&mut self, disk: &mut dyn Storage) {
         self.tree.save_root_if_due(disk);
+        self.edits.safe.save(disk);
         // Most batches change nothing that devices are sent, and need no commit of their own.
         let ticks = self.edits.safe.ticks();
         if std::mem::replace(&mut self.saved_ticks, ticks) != ticks {

@@ -8,20 +8,29 @@
 //! out. And a mate notes that a member is left out only once it has every edit from before.
 //! So whoever has the second copy of a safe edit is among those that the successor waits for.
 //!
-//! Cost: a message to each mate, and a commit there, when a member falls silent or returns.
+//! That member may have lost its disk too, and a third copy may be anywhere. So a member *vouches*
+//! for an edge only once its present disk has had all that edge's edits. Otherwise the successor
+//! [hears everyone](super::gather), and for that case an edge leaves out silent outsiders as well.
+//!
+//! Cost: a message to each mate, and a commit there, when an edge falls silent or returns. One
+//! question on each link after a lost disk or a new layout.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_lattice::{DotSet, Lattice};
 use serde::{Deserialize, Serialize};
 
-use super::{Io, links::Neighbours, message::Message};
+use super::{
+    Io,
+    links::{Neighbours, Silences},
+    message::Message,
+};
 use crate::{EdgeId, OpenError, Storage, storage::Space, stored};
 
 /// A successor's versions start this far above the last it hears of, which may not be the last.
 const VERSION_GAP: u64 = 1 << 16;
 
-/// The members that one edge has left out.
+/// The edges that one edge has left out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Absences {
     version: u64,
@@ -32,6 +41,8 @@ pub(super) struct Absences {
 pub(super) struct Quorum {
     record: Record,
     members: BTreeSet<EdgeId>,
+    /// The edges whose edits this disk has fetched, under this layout, while they were not in doubt.
+    vouched_for: BTreeSet<EdgeId>,
     /// The mates that have noted the present absences.
     noted_by: BTreeSet<EdgeId>,
     /// What a mate must have before it notes them.
@@ -51,15 +62,23 @@ fn key() -> Vec<u8> {
     Space::Edge.key(&[b"quorum"])
 }
 
+fn vouched_for_key() -> Vec<u8> {
+    Space::Edge.key(&[b"vouched for"])
+}
+
 impl Quorum {
     pub fn open(vouched: bool, disk: &mut dyn Storage) -> Result<Self, OpenError> {
         if !vouched {
             // An old disk may have absences that ended long ago.
             disk.delete(&key());
+            disk.delete(&vouched_for_key());
         }
         let record = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
         let record = record.map_err(|_| OpenError::Damaged("quorum"))?.unwrap_or_default();
-        Ok(Self { record, ..Self::default() })
+        let vouched_for = disk.get(&vouched_for_key()).map(|it| stored::decode(&it)).transpose();
+        let vouched_for =
+            vouched_for.map_err(|_| OpenError::Damaged("quorum"))?.unwrap_or_default();
+        Ok(Self { record, vouched_for, ..Self::default() })
     }
 
     /// Takes up a layout.
@@ -72,6 +91,25 @@ impl Quorum {
         self.record.own.is_some()
             && self.members.contains(&member)
             && !self.record.barred.contains(&member)
+    }
+
+    /// Whether this disk has every edit that `edge` has called safe on this seat's word, or under an
+    /// earlier layout on anyone's.
+    pub fn vouches_for(&self, edge: EdgeId) -> bool {
+        self.vouched_for.contains(&edge)
+    }
+
+    /// This edge has just merged all the edits of `edge`, which is not in doubt.
+    pub fn vouch_for(&mut self, edge: EdgeId, disk: &mut dyn Storage) {
+        if self.vouched_for.insert(edge) {
+            disk.put(&vouched_for_key(), &stored::encode(&self.vouched_for));
+        }
+    }
+
+    /// Under a new layout, an edge's earlier edits may be on none of its members.
+    pub fn stop_vouching(&mut self, disk: &mut dyn Storage) {
+        self.vouched_for.clear();
+        disk.delete(&vouched_for_key());
     }
 
     /// What `mate` has last said, for the edge that now has its seat.
@@ -90,14 +128,22 @@ impl Quorum {
         }
     }
 
-    /// Leaves out the members that stay silent, takes back those that answer, and tells the mates.
-    pub fn on_round(&mut self, neighbours: &Neighbours, seen: &DotSet, io: &mut Io) {
+    /// Leaves out the edges that stay silent, takes back those that answer, and tells the mates.
+    pub fn on_round(
+        &mut self,
+        neighbours: &Neighbours,
+        silences: &Silences,
+        seen: &DotSet,
+        io: &mut Io,
+    ) {
         let Some(own) = &self.record.own else { return };
         // Only beside a mate whose word counts, so that there always is one. And only if that mate
         // has just spoken: one cut ends an edge's links at slightly different times.
         let is_witness = |&mate: &EdgeId| io.links.is_fresh(mate, io.now) && self.counts_on(mate);
         let has_mate = neighbours.mates.iter().any(is_witness);
         let silent = self.members.iter().copied().filter(|&it| !io.links.is_alive(it, io.now));
+        let silent =
+            silent.chain(neighbours.outsiders.iter().copied().filter(|&it| silences.has(it)));
         let left_out =
             BTreeSet::from_iter(silent.filter(|it| has_mate || own.left_out.contains(it)));
         if left_out != own.left_out {

@@ -86,6 +86,7 @@ pub struct Stamp {
     pub(crate) app: u64,
     /// An encoded catalog delta.
     pub(crate) edit: Option<Bytes>,
+    #[serde(with = "crate::batch::in_stamp")]
     pub(crate) batch: Option<Batch>,
     /// The edits that the stamping edge had. A read that reflects the write has them too.
     pub(crate) seen: DotSet,
@@ -149,6 +150,13 @@ pub enum Output {
         id: RequestId,
         /// The answer.
         response: Result<Response, Refusal>,
+    },
+    /// Keep a pack for devices to fetch. It comes before any reply that names it.
+    Pack {
+        /// Its name.
+        id: crate::download::PackId,
+        /// The core keeps no copy.
+        bytes: Bytes,
     },
     /// Watched relations have changed, all in one step.
     Changed(Vec<(RelationId, Changes)>),

@@ -40,6 +40,7 @@ pub(super) struct RollCall {
     lineage: u64,
     seating: u64,
     lineages: Lineages,
+    disks: Epoch,
     stage: CallStage,
     /// The last call that some device waits for.
     wanted: u64,
@@ -103,6 +104,7 @@ impl RollCall {
             lineage: identity.lineage(),
             seating,
             lineages,
+            disks: Epoch::default(),
             stage,
             wanted: 0,
             announced: stage,
@@ -114,6 +116,11 @@ impl RollCall {
         };
         roll_call.set_seating(seating, disk);
         Ok(roll_call)
+    }
+
+    /// Which disk each seat has, as a digest.
+    pub fn disks(&self) -> Epoch {
+        self.disks
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -145,6 +152,7 @@ impl RollCall {
     pub fn set_seating(&mut self, seating: u64, disk: &mut dyn Storage) {
         self.seating = seating;
         self.lineages.insist_on(self.seat, self.lineage);
+        self.disks = self.lineages.disks(seating);
         let epoch = self.lineages.epoch(seating);
         if epoch != self.stage.epoch {
             (self.stage, self.wanted) = (CallStage { epoch, ..CallStage::default() }, 0);
@@ -206,7 +214,8 @@ impl RollCall {
         if completed == called && called < self.wanted && is_affordable {
             self.join(called + 1, io.disk);
         }
-        if self.is_open() && !catching_up {
+        // A retired edge answers no call. What it holds is gathered once others have taken it over.
+        if self.is_open() && !catching_up && neighbours.handing_over.is_empty() {
             let call = Some((self.epoch(), self.stage.called));
             if std::mem::replace(&mut self.drained_for, call) != call {
                 io.note("roll_calls");
@@ -278,10 +287,14 @@ impl RollCall {
         self.stage.completed < self.stage.called
     }
 
-    /// The silent edges that hold up a call here.
+    /// The silent or retired edges that hold up a call here.
     pub fn awaited(&self, neighbours: &Neighbours, links: &Links, now: Millis) -> Vec<EdgeId> {
-        let unheard = if self.is_open() { self.unheard(neighbours) } else { Vec::new() };
-        unheard.into_iter().filter(|&peer| !links.is_alive(peer, now)).collect()
+        if !self.is_open() {
+            return Vec::new();
+        }
+        let silent =
+            self.unheard(neighbours).into_iter().filter(|&peer| !links.is_alive(peer, now));
+        silent.chain(neighbours.handing_over.iter().copied()).collect()
     }
 
     pub fn has_deadlines(&self) -> bool {

@@ -16,6 +16,10 @@ pub struct Tuning {
     pub unfolded_bytes: usize,
     /// A device then keeps this many of its updates, as their third copy.
     pub reserve_updates: u64,
+    /// A ledger's summary names every writer, up to this many. Beyond that it names one in each bucket.
+    pub summary_writers: usize,
+    /// When it makes packs for devices, and how it cuts them.
+    pub packs: crate::download::PackSizes,
 }
 
 impl Default for Tuning {
@@ -27,6 +31,8 @@ impl Default for Tuning {
             prompt_cells: 512,
             unfolded_bytes: 4 << 20,
             reserve_updates: 1 << 16,
+            summary_writers: 1 << 14,
+            packs: Default::default(),
         }
     }
 }

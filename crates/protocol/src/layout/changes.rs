@@ -45,6 +45,13 @@ impl Layout {
         Ok(next)
     }
 
+    /// With no more waiting for `edge`, which was handing over.
+    pub fn releasing(&self, edge: EdgeId) -> Self {
+        let mut next = self.successor();
+        next.advance(edge, Stage::Retired);
+        next
+    }
+
     /// With a new ledger for the keepers of a `sealed` one.
     pub fn succeeding(&self, sealed: LedgerId) -> Result<Self, LayoutError> {
         let (mut next, ledger) = (self.successor(), LedgerId(self.keepers.len() as u16));
@@ -59,7 +66,7 @@ impl Layout {
         next.keepers = self.ledgers().map(|ledger| self.staying(ledger).collect()).collect();
         (next.arriving, next.leaving) = Default::default();
         let retiring = next.members.iter_mut().filter(|member| member.stage == Stage::Retiring);
-        retiring.for_each(|member| member.stage = Stage::Retired);
+        retiring.for_each(|member| member.stage = Stage::HandingOver);
         next
     }
 

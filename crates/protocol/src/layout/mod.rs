@@ -42,18 +42,22 @@ struct Member {
     domain: String,
 }
 
-/// Where an edge is in its life. It passes through these in order.
+/// Where an edge is in its life. It passes through these in the order of their numbers.
+///
+/// They are stored by their places in this list, so a new one goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
     /// It has a seat, but is given no ledger until it is known to run.
-    Joining,
+    Joining = 0,
     /// It may keep ledgers.
-    Serving,
+    Serving = 1,
     /// It keeps its ledgers until other edges have them.
-    Retiring,
-    /// It keeps nothing and serves nobody. If it runs, it hands over what it still holds.
-    Retired,
+    Retiring = 2,
+    /// It has handed over, or has been given up. If it runs, it hands over what it still holds.
+    Retired = 4,
+    /// It keeps nothing and serves nobody, but may still have the last copy of something.
+    HandingOver = 3,
 }
 
 /// A layout, or a change of one, that cannot be.
@@ -119,9 +123,15 @@ impl Layout {
         self.members.get(usize::from(edge.0)).map(|member| member.stage)
     }
 
-    /// Whether `edge` has retired.
+    /// Whether `edge` has retired, though it may still be handing over.
     pub fn is_retired(&self, edge: EdgeId) -> bool {
-        self.stage(edge) == Some(Stage::Retired)
+        self.stage(edge) >= Some(Stage::HandingOver)
+    }
+
+    /// The retired edges that have neither handed over nor been given up.
+    pub fn handing_over(&self) -> impl Iterator<Item = EdgeId> {
+        let seats = (0..self.edge_count()).map(EdgeId);
+        seats.filter(|&edge| self.stage(edge) == Some(Stage::HandingOver))
     }
 
     /// The failure domain of `edge`, if it names one.

@@ -48,7 +48,13 @@ fn sync(uploads: impl IntoIterator<Item = Upload>) -> Request {
     let uploads = uploads.into_iter().collect();
     Request::Sync(
         mallory(),
-        SyncRequest { version: VersionId::first(&APP), uploads, downloads: vec![], check: None },
+        SyncRequest {
+            version: VersionId::first(&APP),
+            uploads,
+            downloads: vec![],
+            check: None,
+            takes_packs: false,
+        },
     )
 }
 
@@ -174,6 +180,7 @@ fn a_small_request_cannot_ask_for_one_view_many_times() {
         uploads: vec![],
         downloads: vec![download; 2],
         check: None,
+        takes_packs: false,
     };
     assert_eq!(SyncRequest::decode(&request.encode()).unwrap_err(), WireError::Malformed);
 }
@@ -189,6 +196,7 @@ fn a_cursor_that_would_decode_to_millions_of_runs_is_refused() {
             uploads: vec![],
             downloads: vec![course.request().clone()],
             check: None,
+            takes_packs: false,
         }
         .encode()
     };

@@ -50,7 +50,8 @@ impl Cluster {
         let check =
             Some(Check { claims: Claims { totals, ..Claims::default() }, ticket: None }.into());
         let version = VersionId::first(&APP);
-        let request = SyncRequest { version, uploads: vec![], downloads: vec![], check };
+        let request =
+            SyncRequest { version, uploads: vec![], downloads: vec![], check, takes_packs: false };
         let caller = Caller { subject: "mallory".into(), role: "phone".into() };
         self.sync(0, caller, &request).verdict.unwrap()
     }

@@ -3,6 +3,7 @@
 mod cluster;
 mod currency;
 mod delivery;
+mod forks;
 mod histories;
 mod hostile;
 mod identity;

@@ -104,11 +104,13 @@ impl Phone {
         }
     }
 
-    /// Syncs until the ledger has folded everything.
+    /// Syncs until the ledger has folded everything, but for what a fork has put in doubt.
     pub fn drain(&mut self, cluster: &mut Cluster, seat: u16) {
         for _ in 0..10 {
             self.sync(cluster, seat);
-            if self.device.status().folded == self.device.status().saved {
+            let status = self.device.status();
+            let excused = if status.forks > 0 { status.in_doubt } else { 0 };
+            if status.folded + excused == status.saved && status.folded == status.safe {
                 return;
             }
             cluster.run(5_000);

@@ -141,17 +141,13 @@ fn a_sync_stays_small_however_many_edges_have_edited() {
 }
 
 #[test]
-fn replies_share_their_bytes_and_a_removed_payload_is_not_sent_again() {
+fn a_removed_payload_is_not_sent_again() {
     let mut scene = Scene::new();
     scene.edit(&(50..500).map(|id| campaign(id, 0)).collect::<Vec<_>>());
     let request = Phone::new(&scene.app, *ADS).request();
-    let [one, other] = [(); 2].map(|()| scene.edge.publisher.answer(&request));
-    let own = one.iter().filter(|chunk| other.iter().all(|its| its.as_ptr() != chunk.as_ptr()));
-    assert!(own.map(Bytes::len).sum::<usize>() < one.concat().len() / 10);
-
     let has_payload =
         |piece: &[u8]| piece.windows(PAYLOAD_BYTES).any(|w| w == [250; PAYLOAD_BYTES]);
-    assert!(has_payload(&one.concat()));
+    assert!(has_payload(&scene.edge.answer(&request)));
     scene.edit(&[delete(*CAMPAIGNS, 250)]);
     assert!(!has_payload(&scene.edge.answer(&request)));
 }
@@ -256,6 +252,19 @@ fn a_value_outside_the_view_is_not_given_to_whoever_names_it() {
         assert_eq!(course.advance(&piece, || std::mem::take(&mut guesses)), expected);
     }
     assert_eq!(values, 0);
+}
+
+#[test]
+fn an_exact_count_is_told_only_for_a_row_that_is_or_was_in_the_view() {
+    let mut scene = Scene::new();
+    scene.edge.replica.publish(*ADS);
+    let level = Level { up: 3, down: 0 };
+    (0..2_i64).for_each(|id| scene.edge.raise(*IMPRESSIONS, id.into(), level));
+    for is_active in [true, false] {
+        scene.switch(0, is_active);
+        let told = |id: i64| scene.edge.replica.published_level(*ADS, *IMPRESSIONS, &id.into());
+        assert_eq!([0, 1].map(told), [Some(level), None]);
+    }
 }
 
 #[test]

@@ -4,5 +4,6 @@ mod behaviours;
 mod crossing;
 mod histories;
 mod network;
+mod packs;
 mod pinecrest;
 mod world;

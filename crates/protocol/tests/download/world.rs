@@ -1,13 +1,13 @@
 //! An edge and a phone, as far as downloads go.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use driftwood_flow::{App, Author, Catalog, Edit, Key, RelationId, Replica, Row, Value};
 use driftwood_lattice::Level;
 use driftwood_protocol::{
     MemoryStorage,
-    download::{Progress, Publisher, Request, Subscriptions},
+    download::{PackId, PackSizes, Progress, Publisher, Request, Subscriptions},
 };
 
 pub fn pinecrest() -> Arc<App> {
@@ -31,6 +31,12 @@ pub struct Edge {
     pub replica: Replica,
     pub publisher: Publisher,
     pub raised: Vec<(RelationId, Key, Level)>,
+    pub packs: BTreeMap<PackId, Bytes>,
+    /// Requests for packs all come within one round.
+    pub is_crowded: bool,
+    /// Only an edge that has these keeps its checkpoints.
+    pack_sizes: Option<PackSizes>,
+    disk: MemoryStorage,
 }
 
 impl Edge {
@@ -38,7 +44,13 @@ impl Edge {
         let (replica, mut publisher) =
             (Replica::new(app.clone()), Publisher::new(app.clone(), run));
         publisher.publish_for_devices();
-        Self { replica, publisher, raised: Vec::new() }
+        let (raised, packs, is_crowded, pack_sizes, disk) = Default::default();
+        Self { replica, publisher, raised, packs, is_crowded, pack_sizes, disk }
+    }
+
+    pub fn set_pack_sizes(&mut self, sizes: PackSizes) {
+        self.pack_sizes = Some(sizes);
+        self.publisher.open_packs(sizes, &mut self.disk);
     }
 
     pub fn edit(&mut self, author: &mut Author, edits: &[Edit]) -> Catalog {
@@ -63,12 +75,17 @@ impl Edge {
     fn step(&mut self) {
         self.replica.step();
         self.publisher.step();
+        self.publisher.save(&mut self.disk);
     }
 
     /// Replaces the publisher by one that has the same updates, and no memory of their order.
     pub fn restart(&mut self, run: u64) {
         self.publisher = Publisher::new(self.replica.app().clone(), run);
         self.publisher.merge(self.replica.catalog());
+        if let Some(sizes) = self.pack_sizes {
+            self.publisher.open_packs(sizes, &mut self.disk);
+            self.publisher.publish_for_devices();
+        }
         self.raised
             .iter()
             .for_each(|(tally, key, level)| self.publisher.raise(*tally, key, *level));
@@ -79,6 +96,15 @@ impl Edge {
     pub fn answer(&mut self, request: &Request) -> Bytes {
         let request = postcard::from_bytes(&postcard::to_stdvec(request).unwrap()).unwrap();
         self.publisher.answer(&request).concat().into()
+    }
+
+    pub fn answer_with_pack(&mut self, request: &Request) -> Bytes {
+        if !self.is_crowded {
+            self.publisher.on_round();
+        }
+        let answer = self.publisher.answer_with_pack(request).concat().into();
+        self.packs.extend(self.publisher.take_packs());
+        answer
     }
 
     pub fn rows(&self, relation: RelationId) -> Vec<Row> {

@@ -105,7 +105,7 @@ fn delayed_resets(survey: &ClusterStatus) -> Option<String> {
             "Some device holds data that its edge lacks, and that may have been lost with a disk. Its \
              later writes may wait, and it is not current, and is not reset, until these edges answer: \
              {}. Bring each one back, or give its disk up with `driftwood cluster replace` or \
-             `driftwood cluster retire --gone`.",
+             `driftwood cluster retire --gone`. If one has retired, run `driftwood cluster retire` again.",
             seats(awaited)
         )
     })

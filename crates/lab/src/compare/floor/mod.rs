@@ -25,7 +25,7 @@ use super::{
     stage::Stage,
 };
 use crate::{
-    load::{cluster::APP_SQL, https::Meter, score::Score},
+    load::{cluster::APP_SQL, link::Meter, score::Score},
     workload::{Plan, PlannedPhone, PlannedSync},
 };
 

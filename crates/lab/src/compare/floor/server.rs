@@ -3,7 +3,7 @@
 use std::{io, path::PathBuf, sync::Arc};
 
 use anyhow::Context;
-use driftwood_edge::{WRITE_BYTES, client_acceptor, cluster::ClusterFolder};
+use driftwood_edge::{client_acceptor, cluster::ClusterFolder};
 use driftwood_protocol::EdgeId;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -13,6 +13,9 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use super::log::{Log, RECORD_BYTES_MAX};
+
+/// How much of a reply is encrypted for one write: few calls, but still within the core's cache.
+const WRITE_BYTES: usize = 256 << 10;
 
 /// The options of the hidden command that runs one process of the floor.
 #[derive(Debug, clap::Args)]

@@ -29,7 +29,7 @@ use super::{
     stage::Stage,
 };
 use crate::{
-    load::{https::Meter, model::Model},
+    load::{link::Meter, model::Model},
     workload::{CampaignId, Change, PhoneId, Plan},
 };
 

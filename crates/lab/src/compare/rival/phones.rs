@@ -12,7 +12,7 @@ use crate::{
     compare::{dial::Dialer, play::Fleet},
     load::{
         history::stop_s,
-        https::Meter,
+        link::Meter,
         model::{Floor, Impressions, List, Model, Via, Wrong},
         score::Score,
     },

@@ -187,8 +187,7 @@ impl Player {
             self.journal.note_sent(index, phone.outbox());
             self.journal.sync().await?;
         }
-        let Synced { list, tries, meter } =
-            phone.finish(run, &sync).await?.context("it gave up")?;
+        let Synced { list, tries, link } = phone.finish(run, &sync).await?.context("it gave up")?;
         let ago = |(edge, at, answered): (_, Instant, _)| Try {
             edge,
             ago_ms: at.elapsed().as_millis() as u32,
@@ -196,7 +195,7 @@ impl Player {
         };
         let tries = tries.into_iter().map(ago).collect();
         self.journal.note_list(&list, |list| Event::Finished { sync: index, tries, list });
-        let bytes = [meter.down.load(Relaxed), meter.up.load(Relaxed)];
+        let bytes = [link.meter.down.load(Relaxed), link.meter.up.load(Relaxed)];
         self.journal.append(&Entry::Spent { cohort: run.plan.cohort_of(sync.phone), bytes });
         Ok(())
     }

@@ -7,10 +7,12 @@ mod cores;
 mod faults;
 mod process;
 mod scratch;
+mod sockets;
 mod usage;
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
+use anyhow::Context;
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
 use parking_lot::Mutex;
 
@@ -23,6 +25,7 @@ pub use self::{
     scratch::Scratch,
     usage::{Footprint, Usage},
 };
+use super::timeline::Sizes;
 use crate::{
     fault::{Machine, State},
     workload::FaultKind,
@@ -39,6 +42,7 @@ const FIRST_WAVE: usize = 60;
 const WAVE_PER_CORE: usize = 3;
 const WAVE_GAP: Duration = Duration::from_millis(250);
 const WAVE_GAPS_MAX: usize = 8;
+const STOP_MAX: Duration = Duration::from_secs(60);
 
 /// A cluster on loopback, into which faults can be [injected](Self::inject).
 pub struct Cluster {
@@ -62,6 +66,8 @@ pub struct Setup {
     pub app_sql: String,
     /// The kinds of fault that may be injected. Being ready for one can cost the edges CPU time.
     pub faults: BTreeSet<FaultKind>,
+    /// The address of a cache of packs, if the edges are to send phones there.
+    pub cache: Option<String>,
     /// The `driftwood-lab` program.
     pub program: PathBuf,
 }
@@ -79,7 +85,7 @@ impl Setup {
         // This path stays good if the program is rebuilt during the run.
         let program = "/proc/self/exe".into();
         let (domains, faults) = (Vec::new(), FaultKind::ALL.into());
-        Self { edges, domains, app_sql: app_sql.into(), faults, program }
+        Self { edges, domains, app_sql: app_sql.into(), faults, cache: None, program }
     }
 }
 
@@ -123,6 +129,14 @@ impl Cluster {
         let edge = self.seats.len();
         self.add_seat()?;
         self.launch(edge, &mut self.seats[edge].lock())
+    }
+
+    /// Stops an edge as an operator would, and starts it again. It may not be listening yet.
+    pub fn restart(&self, edge: usize) -> anyhow::Result<()> {
+        let mut seat = self.seats[edge].lock();
+        seat.retire();
+        seat.machine.stop(STOP_MAX).with_context(|| format!("edge {edge} does not stop"))?;
+        self.launch(edge, &mut seat)
     }
 
     fn add_seat(&mut self) -> std::io::Result<()> {
@@ -188,6 +202,25 @@ impl Cluster {
     pub fn footprint(&self, edge: usize) -> Footprint {
         let process_id = self.seats[edge].lock().machine.process().map(|process| process.id());
         Footprint::of(process_id, &self.data_path(edge))
+    }
+
+    /// The most that any edge takes now.
+    pub(super) fn sizes(&self) -> std::io::Result<Sizes> {
+        let sockets = sockets::Sockets::list()?;
+        let of_edge = |(edge, listed): (usize, &Addresses)| {
+            let process_id = self.seats.get(edge)?.lock().machine.process()?.id();
+            let port = listed.client.rsplit_once(':')?.1.parse().ok()?;
+            let (rss_bytes, mb) = (Usage::resident_bytes(process_id), |bytes| bytes as f64 / 1e6);
+            Some(Sizes {
+                edge_rss_mb: mb(rss_bytes),
+                edge_memory_mb: mb(rss_bytes + sockets.bytes_of(process_id, port)),
+                edge_disk_mb: mb(usage::disk_bytes(&self.data_path(edge))),
+                edge_packs_mb: mb(usage::nameless_bytes(process_id)),
+                ..Sizes::default()
+            })
+        };
+        let edges = self.folder.file().edges.iter().enumerate();
+        Ok(edges.filter_map(of_edge).fold(Sizes::default(), Sizes::max))
     }
 
     /// Looks at every edge's folder, and gives the most that any has been seen to take.

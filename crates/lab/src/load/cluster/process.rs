@@ -12,7 +12,7 @@ use driftwood_edge::ServeOptions;
 use driftwood_protocol::EdgeId;
 
 use super::{Cluster, MACHINES, Seat, cores};
-use crate::fault::Wires;
+use crate::{fault::Wires, load::cache};
 
 /// In a larger cluster, every start and every fault would bring pages of warnings.
 const WARNING_EDGES_MAX: usize = 10;
@@ -52,6 +52,9 @@ impl Cluster {
         command.arg("--cluster").arg(self.folder.path()).arg("--exit-with-parent");
         if self.setup.faults.iter().any(|kind| kind.is_of_the_network()) {
             command.arg("--machines").arg(self.scratch.witness(MACHINES));
+        }
+        if let Some(address) = &self.setup.cache {
+            command.args(["--packs-at", &cache::url(address, edge)]);
         }
         let level = if self.seats.len() <= WARNING_EDGES_MAX { "warn" } else { "error" };
         command.env("DRIFTWOOD_LOG", std::env::var_os("DRIFTWOOD_LOG").unwrap_or(level.into()));

@@ -1,6 +1,6 @@
 //! What a process and its folder use, as the kernel tells it.
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path};
+use std::{fs, ops::RangeInclusive, os::unix::fs::MetadataExt, path::Path};
 
 /// What an edge has cost.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,14 +31,22 @@ impl Usage {
 
     /// Nothing, if the process is gone.
     pub(crate) fn of(process_id: u32) -> Self {
-        let stat = read(process_id, "stat");
-        // Fields 14 and 15. The second, the name, may hold spaces.
-        let after_name = stat.rsplit_once(')').map_or("", |(_, rest)| rest).split_whitespace();
-        let ticks: u64 = after_name.skip(11).take(2).flat_map(str::parse::<u64>).sum();
         Self {
-            cpu_s: ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
+            cpu_s: cpu_s(process_id, 14..=15),
             rss_peak_bytes: bytes(&read(process_id, "status"), "VmHWM:"),
         }
+    }
+
+    /// What a process has resident now.
+    pub(crate) fn resident_bytes(process_id: u32) -> u64 {
+        bytes(&read(process_id, "status"), "VmRSS:")
+    }
+
+    /// The CPU time of a process with one thread, and of its descendants, running or ended.
+    pub(crate) fn family_cpu_s(process_id: u32) -> f64 {
+        let children = read(process_id, &format!("task/{process_id}/children"));
+        let children = children.split_whitespace().flat_map(str::parse);
+        cpu_s(process_id, 14..=17) + children.map(Self::family_cpu_s).sum::<f64>()
     }
 }
 
@@ -51,6 +59,13 @@ impl Footprint {
     }
 }
 
+/// The blocks of the files without a name that a process has open.
+pub(super) fn nameless_bytes(process_id: u32) -> u64 {
+    let files = fs::read_dir(format!("/proc/{process_id}/fd")).into_iter().flatten().flatten();
+    let files = files.flat_map(|link| fs::metadata(link.path()));
+    files.filter(|file| file.is_file() && file.nlink() == 0).map(|file| 512 * file.blocks()).sum()
+}
+
 /// The blocks of a folder's files. One that goes meanwhile counts as empty.
 pub(super) fn disk_bytes(folder: &Path) -> u64 {
     let size = |entry: fs::DirEntry| match entry.metadata() {
@@ -58,6 +73,16 @@ pub(super) fn disk_bytes(folder: &Path) -> u64 {
         file => file.map_or(0, |file| 512 * file.blocks()),
     };
     fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
+
+/// The sum of these fields of `stat`: 14 and 15 are its own times, 16 and 17 its ended children's.
+fn cpu_s(process_id: u32, fields: RangeInclusive<usize>) -> f64 {
+    let stat = read(process_id, "stat");
+    // The second field, the name, may hold spaces.
+    let after_name = stat.rsplit_once(')').map_or("", |(_, rest)| rest).split_whitespace();
+    let wanted = (3..).zip(after_name).filter(|(number, _)| fields.contains(number));
+    let ticks: u64 = wanted.flat_map(|(_, field)| field.parse::<u64>()).sum();
+    ticks as f64 / rustix::param::clock_ticks_per_second() as f64
 }
 
 fn read(process_id: u32, file: &str) -> String {

@@ -3,12 +3,13 @@
 //! The log knows nothing of how replicas merge. It knows only what clients can see, which is when
 //! each edit was sent and answered, and these rules: columns merge separately; an edit made after
 //! seeing another wins; of concurrent edits either may win; a column edit is not an add.
-//! Cost: a question about one row costs the edits of that row.
+//! Cost: a question about one row costs the edits of that row. For the rows that the edits leave in
+//! no doubt, the answer as of now is kept. Time alone cannot change it, but only settle other doubts.
 
 use std::time::Instant;
 
 use super::clock;
-use crate::workload::{Campaign, CampaignId, Change, ContractId, PayloadId};
+use crate::workload::{Campaign, CampaignId, Change, ContractId, PayloadId, Row};
 
 /// Every edit of every row, each row's in the order sent.
 #[derive(Debug)]
@@ -16,6 +17,10 @@ pub(super) struct EditLog {
     campaigns: Vec<Vec<Edit>>,
     contracts: Vec<Vec<Edit>>,
     sent: u64,
+    /// Each campaign's row or absence. `None` if it may be in doubt.
+    sure_rows: Vec<Option<Option<Campaign>>>,
+    /// Likewise, whether each contract is active.
+    sure_active: Vec<Option<bool>>,
 }
 
 /// The edits that an answer must reflect, and those that it may.
@@ -118,7 +123,14 @@ impl Window {
 impl EditLog {
     pub fn new(campaigns: usize, contracts: usize) -> Self {
         let empty = |count| std::iter::repeat_with(Vec::new).take(count).collect();
-        Self { campaigns: empty(campaigns), contracts: empty(contracts), sent: 0 }
+        let (sure_rows, sure_active) = (vec![Some(None); campaigns], vec![None; contracts]);
+        Self {
+            campaigns: empty(campaigns),
+            contracts: empty(contracts),
+            sent: 0,
+            sure_rows,
+            sure_active,
+        }
     }
 
     /// Records one request, whose edits each see those before them.
@@ -159,10 +171,24 @@ impl EditLog {
             edit.accepted_at = Some(at);
             edit.counts_from = (!edit.may_be_lost).then_some(counts_from);
         }
+        let window = Window { settled_at: at, answered_at: at, seen: None };
+        match sent.change.row() {
+            Row::Campaign(id) => {
+                let rows = Vec::from_iter(self.rows(id, window).take(2));
+                let is_sure = rows.is_empty() || rows.len() == 1 && !self.may_be_absent(id, window);
+                self.sure_rows[id as usize] = is_sure.then(|| rows.first().copied());
+            }
+            Row::Contract(id) => {
+                let [on, off] = [true, false].map(|value| self.may_be(id, value, window));
+                self.sure_active[id as usize] = (on != off).then_some(on);
+            }
+        }
     }
 
     /// The edits at these edges that were not yet due elsewhere by `horizon` may be gone.
     pub fn lose_disks(&mut self, edges: &[usize], horizon: Instant) {
+        self.sure_rows.fill(None);
+        self.sure_active.fill(None);
         for edit in self.all_mut().filter(|edit| edges.contains(&edit.edge)) {
             if edit.counts_from.is_none_or(|at| at > horizon) {
                 (edit.counts_from, edit.may_be_lost) = (None, true);
@@ -184,14 +210,24 @@ impl EditLog {
         self.log_mut(sent.change).retain(|edit| edit.number != sent.number);
     }
 
+    /// The edits of the row that `change` is to, which is in doubt from then on.
     fn log_mut(&mut self, change: Change) -> &mut Vec<Edit> {
-        match change {
-            Change::SetActive(id, _) => &mut self.contracts[id as usize],
-            Change::Insert(id, _)
-            | Change::Remove(id)
-            | Change::SetCap(id, _)
-            | Change::Move(id, _) => &mut self.campaigns[id as usize],
+        match change.row() {
+            Row::Campaign(id) => {
+                self.sure_rows[id as usize] = None;
+                &mut self.campaigns[id as usize]
+            }
+            Row::Contract(id) => {
+                self.sure_active[id as usize] = None;
+                &mut self.contracts[id as usize]
+            }
         }
+    }
+
+    /// The campaign's row if it has one whose contract is active, as of now. `None` if in doubt.
+    pub fn sure_row(&self, id: CampaignId) -> Option<Option<Campaign>> {
+        let Some(row) = self.sure_rows[id as usize]? else { return Some(None) };
+        Some(self.sure_active[row.contract as usize]?.then_some(row))
     }
 
     /// Every row that the campaign may have.

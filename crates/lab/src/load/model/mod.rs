@@ -155,9 +155,18 @@ impl Model {
 
     /// Call before sending these edits to `edge` as one request.
     pub fn send_edits(&self, edge: usize, changes: &[Change]) -> Vec<SentEdit> {
+        let horizon = self.past.lock().horizon.at(Via::Edges(&[edge]), clock::now());
+        self.send_edits_after(horizon, edge, changes)
+    }
+
+    /// The same, for an edge that has been seen to hold every earlier edit of these rows.
+    pub fn send_informed_edits(&self, edge: usize, changes: &[Change]) -> Vec<SentEdit> {
+        self.send_edits_after(clock::now(), edge, changes)
+    }
+
+    fn send_edits_after(&self, horizon: Instant, edge: usize, changes: &[Change]) -> Vec<SentEdit> {
         self.time_removals(changes);
         let now = clock::now();
-        let horizon = self.past.lock().horizon.at(Via::Edges(&[edge]), now);
         let named = |&change: &Change| match change {
             Change::Insert(id, row) => {
                 let payload = self.payloads[self.plan.payload(row.payload)];
@@ -301,10 +310,13 @@ impl Snapshot {
         let window = Window { settled_at: at, answered_at: at, seen: None };
         let (mut caps, mut unsure) = (Vec::with_capacity(counts.len()), Vec::new());
         let shown = |(id, &count): (CampaignId, &u64)| {
-            unsure.extend(edits.is_contested(id, window).then_some(id));
-            let is_shown =
-                |row: &Campaign| count < row.cap && edits.may_be(row.contract, true, window);
-            let listed = edits.rows(id, window).find(is_shown);
+            let listed = edits.sure_row(id).unwrap_or_else(|| {
+                unsure.extend(edits.is_contested(id, window).then_some(id));
+                let is_shown =
+                    |row: &Campaign| count < row.cap && edits.may_be(row.contract, true, window);
+                edits.rows(id, window).find(is_shown)
+            });
+            let listed = listed.filter(|row| count < row.cap);
             caps.push(listed.map_or(0, |row| row.cap));
             listed.map(|row| row.payload)
         };

@@ -21,6 +21,15 @@ impl Bits {
         self.add_word(number / 64, 1 << (number % 64));
     }
 
+    pub fn set(&mut self, number: u32, is_in: bool) {
+        if is_in {
+            self.insert(number);
+        } else if let Some(word) = self.0.get_mut(number as usize / 64) {
+            *word &= !(1 << (number % 64));
+            self.trim();
+        }
+    }
+
     pub fn insert_all(&mut self, Range { mut start, end }: Range<u32>) {
         while start < end {
             let count = (end - start).min(64 - start % 64);
@@ -35,10 +44,15 @@ impl Bits {
 
     /// The numbers that `other` lacks.
     pub fn without(&self, other: &Self) -> Self {
-        let mut words = self.0.clone();
-        words.iter_mut().zip(&other.0).for_each(|(word, other)| *word &= !other);
-        words.truncate(words.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1));
-        Self(words)
+        let mut rest = self.clone();
+        rest.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word &= !other);
+        rest.trim();
+        rest
+    }
+
+    /// The numbers that only one of the two has.
+    pub fn differences(&self, other: &Self) -> Vec<u32> {
+        [self.without(other), other.without(self)].iter().flat_map(Self::iter).collect()
     }
 
     /// In ascending order.
@@ -57,6 +71,10 @@ impl Bits {
 
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.0)
+    }
+
+    fn trim(&mut self) {
+        self.0.truncate(self.0.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1));
     }
 
     fn add_word(&mut self, place: u32, word: u64) {

@@ -37,8 +37,11 @@ pub(super) struct Known {
     /// By a hash of the content.
     numbers: HashMap<u64, u32>,
     pub derivations: Vec<Derivation>,
-    /// The dots that any of them rests on.
-    pub supports: Bits,
+    /// By dot, the derivations that rest on it.
+    resting: Index,
+    /// By dot, those whose payload it names.
+    naming: Index,
+    by_campaign: Index,
     pub exclusions: Vec<Exclusion>,
     exclusion_numbers: HashMap<Exclusion, u32>,
     /// The payload that each dot names, if one has arrived.
@@ -48,6 +51,10 @@ pub(super) struct Known {
     /// By campaign, its bounds' levels and numbers.
     levels: Vec<SmallVec<[(u64, u32); 3]>>,
 }
+
+/// Derivations' numbers, in ascending order, under a small key.
+#[derive(Debug, Default)]
+struct Index(Vec<SmallVec<[u32; 4]>>);
 
 /// One way in which a campaign joins an active contract.
 #[derive(Debug)]
@@ -83,7 +90,33 @@ impl Facts {
     }
 }
 
+impl Index {
+    fn get(&self, key: u32) -> &[u32] {
+        self.0.get(key as usize).map_or(&[], |numbers| numbers)
+    }
+
+    fn add(&mut self, key: u32, number: u32) {
+        self.0.resize(self.0.len().max(key as usize + 1), SmallVec::new());
+        self.0[key as usize].push(number);
+    }
+}
+
 impl Known {
+    /// The derivations that rest on a dot.
+    pub fn resting_on(&self, dot: DotNumber) -> &[u32] {
+        self.resting.get(dot)
+    }
+
+    /// The derivations whose payload has this name.
+    pub fn naming(&self, name: DotNumber) -> &[u32] {
+        self.naming.get(name)
+    }
+
+    /// A campaign's derivations, in ascending order.
+    pub fn of_campaign(&self, campaign: CampaignId) -> &[u32] {
+        self.by_campaign.get(campaign)
+    }
+
     pub fn dot(&self, number: DotNumber) -> Dot {
         let first = self.first_dots[number as usize / PAGE_DOTS as usize];
         Dot { seq: first.seq + u64::from(number) % PAGE_DOTS, ..first }
@@ -93,6 +126,18 @@ impl Known {
     pub fn highest(&self, bounds: &Bits, campaign: CampaignId) -> u64 {
         let held = self.levels(campaign).iter().filter(|&&(_, number)| bounds.contains(number));
         held.map(|&(level, _)| level).max().unwrap_or(0)
+    }
+
+    /// The highest of these bounds on each campaign's count. It looks at no other bound, since a
+    /// campaign that is past its cap has had very many.
+    pub fn only_highest(&self, bounds: &Bits) -> Bits {
+        let mut highest = vec![0; self.levels.len()];
+        let held = || bounds.iter().map(|number| (number, self.bounds[number as usize]));
+        for (_, (campaign, level)) in held() {
+            highest[campaign as usize] = level.max(highest[campaign as usize]);
+        }
+        let kept = held().filter(|&(_, (campaign, level))| level == highest[campaign as usize]);
+        kept.map(|(number, _)| number).collect()
     }
 
     fn levels(&self, campaign: CampaignId) -> &[(u64, u32)] {
@@ -174,9 +219,14 @@ impl Numberer<'_> {
         let new = Derivation { campaign: model.campaign(id)?, cap: cap as u64, payload, support };
         Ok(self.learn(|known| {
             *known.numbers.entry(hash).or_insert_with(|| {
-                new.support.iter().for_each(|&dot| known.supports.insert(dot));
+                let number = known.derivations.len() as u32;
+                new.support.iter().for_each(|&dot| known.resting.add(dot, number));
+                if let Payload::Named(name) = new.payload {
+                    known.naming.add(name, number);
+                }
+                known.by_campaign.add(new.campaign, number);
                 known.derivations.push(new);
-                known.derivations.len() as u32 - 1
+                number
             })
         }))
     }

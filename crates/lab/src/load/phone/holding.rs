@@ -6,21 +6,23 @@
 //!
 //! Cost: two pointers. Phones that have the same rows share them, and likewise their bounds, and
 //! what follows from the rows is worked out once. Each phone's bits are its own until then, so one
-//! that was sent anything else shares nothing.
+//! that was sent anything else shares nothing. New rows differ little from the last that any phone
+//! had, so what follows from them is worked out from the difference.
 
 use std::sync::{Arc, OnceLock};
 
 use driftwood_lattice::{Dot, DotSet};
+use parking_lot::Mutex;
 
 use super::{
     bits::{Bits, digest},
     facts::{DotNumber, Exclusion, Known, Payload},
     memo::{Memo, Weigh},
-    merging::{Bundles, Received},
+    merging::{Bundles, OpenedPart, Received},
 };
 use crate::{
     load::model::{List, Wrong},
-    workload::Plan,
+    workload::{CampaignId, Plan},
 };
 
 /// The view as one phone has it between syncs.
@@ -35,17 +37,26 @@ pub(super) struct Holding {
 #[derive(Debug, Default)]
 pub struct Shelf {
     pub(super) bundles: Bundles,
-    /// For a set of dead dots, the derivations that rest on one.
-    doomed: Memo<Bits>,
-    /// The same for exclusions.
-    doomed_exclusions: Memo<Bits>,
+    pub(super) parts: Memo<OpenedPart>,
     rows: Memo<Rows>,
     bounds: Memo<Bits>,
     listings: Memo<Listing>,
+    /// The last of each that was worked out. Any other would give the same answers, more slowly.
+    last_doomed: Mutex<Arc<Doomed>>,
+    last_rows: Mutex<Arc<Rows>>,
+    last_listing: Mutex<Option<Arc<Listing>>>,
+}
+
+/// Of the first `among` derivations, those that rest on a dot in `dead`.
+#[derive(Debug, Default)]
+struct Doomed {
+    dead: Bits,
+    among: u32,
+    derivations: Bits,
 }
 
 /// The part of a view that only edits change.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Rows {
     digest: u128,
     /// Those that are alive.
@@ -62,12 +73,13 @@ pub(super) struct Rows {
 }
 
 /// What some rows show while no count has reached a cap.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Listing {
+    rows: Arc<Rows>,
     list: List,
     /// The cap of the row that each campaign shows.
     caps: Vec<u64>,
-    /// The derivations that a later one of their campaign stands in front of, in order.
+    /// The derivations that a later one of their campaign stands in front of, each campaign's in order.
     reserves: Vec<u32>,
 }
 
@@ -76,49 +88,45 @@ impl Shelf {
     pub(super) fn rows(&self, received: &Received, known: &Known) -> Arc<Rows> {
         let Received { dead, .. } = received;
         let any_dead = |dots: &[DotNumber]| dots.iter().any(|&dot| dead.contains(dot));
-        let deaths = digest(dead);
-        let doomed = self.doomed.get_or(digest((deaths, known.derivations.len())), || {
-            let all = (0..).zip(&known.derivations);
-            all.filter(|(_, row)| any_dead(&row.support)).map(|(number, _)| number).collect()
-        });
-        let derivations = received.derivations.without(&doomed);
-        let doomed =
-            self.doomed_exclusions.get_or(digest((deaths, known.exclusions.len())), || {
-                let all = (0..).zip(&known.exclusions);
-                all.filter(|(_, it)| any_dead(&[it.presence, it.update])).map(|it| it.0).collect()
-            });
-        let exclusions = received.exclusions.without(&doomed);
+        let last = self.last_doomed.lock().clone();
+        let doomed = Arc::new(last.moved_to(dead, known));
+        let derivations = received.derivations.without(&doomed.derivations);
+        *self.last_doomed.lock() = doomed;
+        let is_alive = |&number: &u32| {
+            let Exclusion { presence, update } = known.exclusions[number as usize];
+            !any_dead(&[presence, update])
+        };
+        let exclusions = Bits::from_iter(received.exclusions.iter().filter(is_alive));
         let mut shadows = received.shadows.clone();
         shadows.retain(|&(loser, winner)| !any_dead(&[loser, winner]));
         shadows.sort_unstable();
         shadows.dedup();
 
-        let digest = digest((&derivations, &exclusions, deaths, &shadows));
-        self.rows.get_or(digest, || {
-            let name = |number| match known.derivations[number as usize].payload {
-                Payload::Named(name) => Some(name),
-                Payload::Inline(_) => None,
-            };
-            let values = derivations.iter().filter_map(name).collect();
+        let digest = digest((&derivations, &exclusions, dead, &shadows));
+        let rows = self.rows.get_or(digest, || {
+            let last = self.last_rows.lock().clone();
+            let values = last.values_of(&derivations, known);
             let (are_exclusions_sound, dead) = (OnceLock::new(), dead.clone());
             Rows { digest, derivations, exclusions, are_exclusions_sound, dead, values, shadows }
-        })
+        });
+        *self.last_rows.lock() = rows.clone();
+        rows
     }
 
     /// What a phone keeps of these rows and bounds.
     pub(super) fn hold(&self, rows: Arc<Rows>, bounds: &Bits, known: &Known) -> Holding {
-        let is_highest = |&number: &u32| {
-            let (campaign, level) = known.bounds[number as usize];
-            level == known.highest(bounds, campaign)
-        };
-        let highest = Bits::from_iter(bounds.iter().filter(is_highest));
+        let highest = known.only_highest(bounds);
         Holding { rows, bounds: self.bounds.get_or(digest(&highest), || highest) }
     }
 
     /// The campaigns that the phone would show.
     pub(super) fn list(&self, holding: &Holding, known: &Known, plan: &Plan) -> List {
         let Holding { rows, bounds } = holding;
-        let listing = self.listings.get_or(rows.digest, || Listing::of(rows, known, plan));
+        let listing = self.listings.get_or(rows.digest, || {
+            let last = self.last_listing.lock().clone();
+            last.map_or_else(|| Listing::empty(plan), Arc::unwrap_or_clone).moved_to(rows, known)
+        });
+        *self.last_listing.lock() = Some(listing.clone());
         let mut list = listing.list.clone();
         for (campaign, level) in bounds.iter().map(|number| known.bounds[number as usize]) {
             if level >= listing.caps[campaign as usize] {
@@ -157,16 +165,14 @@ impl Rows {
         if self.are_exclusions_sound.get().is_some() {
             return Ok(());
         }
-        let live = self.derivations.iter().map(|number| &known.derivations[number as usize]);
-        let live_supports = Bits::from_iter(live.flat_map(|row| row.support.iter().copied()));
         for number in self.exclusions.iter() {
             let Exclusion { presence, update } = known.exclusions[number as usize];
             let dots @ [excluded, by] = [presence, update].map(|number| known.dot(number));
             let flaw = match () {
                 () if !dots.iter().all(|&dot| seen.contains(dot)) => "one was never minted",
-                () if live_supports.contains(presence) => "a live row rests on it",
+                () if self.has_any(known.resting_on(presence)) => "a live row rests on it",
                 // No row can ever rest on such an update. So this tells if the two are swapped.
-                () if known.supports.contains(update) => "a row has rested on that update",
+                () if !known.resting_on(update).is_empty() => "a row has rested on that update",
                 () => continue,
             };
             return Err(Wrong(format!("{excluded:?} is excluded by {by:?}, but {flaw}")));
@@ -179,22 +185,72 @@ impl Rows {
     pub fn lacking(&self, received: &Received, known: &Known) -> Vec<Dot> {
         self.values.without(&received.values).iter().map(|name| known.dot(name)).collect()
     }
+
+    /// The names of the payloads that other `derivations` use.
+    fn values_of(&self, derivations: &Bits, known: &Known) -> Bits {
+        let mut values = self.values.clone();
+        for number in derivations.differences(&self.derivations) {
+            if let Payload::Named(name) = known.derivations[number as usize].payload {
+                values.set(name, known.naming(name).iter().any(|&it| derivations.contains(it)));
+            }
+        }
+        values
+    }
+
+    fn has_any(&self, derivations: &[u32]) -> bool {
+        derivations.iter().any(|&number| self.derivations.contains(number))
+    }
+
+    fn losers(&self) -> Bits {
+        self.shadows.iter().map(|&(loser, _)| loser).collect()
+    }
+}
+
+impl Doomed {
+    /// The same for other dead dots, and all the derivations that are known now.
+    fn moved_to(&self, dead: &Bits, known: &Known) -> Self {
+        let (mut derivations, among) = (self.derivations.clone(), known.derivations.len() as u32);
+        let changed = dead.differences(&self.dead);
+        let touched = changed.iter().flat_map(|&dot| known.resting_on(dot)).copied();
+        for number in touched.chain(self.among..among) {
+            let support = &known.derivations[number as usize].support;
+            derivations.set(number, support.iter().any(|&dot| dead.contains(dot)));
+        }
+        Self { dead: dead.clone(), among, derivations }
+    }
 }
 
 impl Listing {
-    fn of(rows: &Rows, known: &Known, plan: &Plan) -> Self {
-        let losers = Bits::from_iter(rows.shadows.iter().map(|&(loser, _)| loser));
-        let (mut list, mut caps) = (List::empty(plan), vec![0; plan.campaign_count()]);
-        let (mut shown, mut reserves) = (vec![None; caps.len()], Vec::new());
-        for number in rows.derivations.iter() {
-            let row = &known.derivations[number as usize];
-            if row.cap > 0 && !row.support.iter().any(|&dot| losers.contains(dot)) {
-                list.set(row.campaign, known.payload(row.payload));
-                caps[row.campaign as usize] = row.cap;
-                reserves.extend(shown[row.campaign as usize].replace(number));
-            }
+    fn empty(plan: &Plan) -> Self {
+        let (list, caps) = (List::empty(plan), vec![0; plan.campaign_count()]);
+        Self { rows: Arc::default(), list, caps, reserves: Vec::new() }
+    }
+
+    /// What other rows show. It looks again at each campaign that the difference touches.
+    fn moved_to(mut self, rows: &Arc<Rows>, known: &Known) -> Self {
+        let campaign_of =
+            |number: u32| -> CampaignId { known.derivations[number as usize].campaign };
+        let losers = rows.losers();
+        let mut changed = rows.derivations.differences(&self.rows.derivations);
+        for dot in losers.differences(&self.rows.losers()) {
+            changed.extend(known.resting_on(dot));
         }
-        Self { list, caps, reserves }
+        let touched = Bits::from_iter(changed.into_iter().map(campaign_of));
+        self.reserves.retain(|&number| !touched.contains(campaign_of(number)));
+        for campaign in touched.iter() {
+            let (mut shown, mut payload, mut cap) = (None, None, 0);
+            for &number in known.of_campaign(campaign) {
+                let row = &known.derivations[number as usize];
+                let is_shadowed = || row.support.iter().any(|&dot| losers.contains(dot));
+                if rows.derivations.contains(number) && row.cap > 0 && !is_shadowed() {
+                    self.reserves.extend(shown.replace(number));
+                    (payload, cap) = (known.payload(row.payload), row.cap);
+                }
+            }
+            self.list.set(campaign, payload);
+            self.caps[campaign as usize] = cap;
+        }
+        Self { rows: rows.clone(), ..self }
     }
 }
 
@@ -215,9 +271,9 @@ impl Weigh for Rows {
 }
 
 impl Weigh for Listing {
-    const BUDGET_BYTES: usize = 256 << 20;
+    const BUDGET_BYTES: usize = 64 << 20;
 
     fn bytes(&self) -> usize {
-        size_of_val(&*self.caps) * 3 / 2
+        size_of_val(&*self.caps) * 3 / 2 + self.rows.bytes()
     }
 }

@@ -18,7 +18,8 @@ use super::{
 };
 use crate::{
     load::{
-        https::{Call, Meter},
+        https::Call,
+        link::{Link, Relay},
         model::List,
         run::Run,
     },
@@ -34,7 +35,7 @@ pub struct Synced {
     pub list: List,
     /// Each edge that was tried, when, and whether part of the list may have come from it.
     pub tries: Vec<(usize, Instant, bool)>,
-    pub meter: Arc<Meter>,
+    pub link: Arc<Link>,
 }
 
 impl Phone {
@@ -47,7 +48,8 @@ impl Phone {
         saved: u64,
     ) -> anyhow::Result<Self> {
         let profile = run.cluster.folder().profile(token(run, id, home_ledger(run, id, home)))?;
-        let kind = Kind::Process(Process::launch(folder, profile, saved)?);
+        let relay = run.plan.has_link(id).then(Relay::start).transpose()?;
+        let kind = Kind::Process(Box::new(Process::launch(folder, profile, saved, relay)?));
         Ok(Self { id, kind, last_list: None })
     }
 
@@ -72,19 +74,21 @@ impl Phone {
         run: &Arc<Run>,
         sync: &PlannedSync,
     ) -> anyhow::Result<Option<Synced>> {
-        let (meter, mut began) = (Arc::<Meter>::default(), Vec::new());
-        let note = |edge| began.push((edge, Instant::now(), meter.down.load(Relaxed)));
+        // A sync numbered 0 is of the history, which ignores links.
+        let link = run.plan.link(sync).filter(|_| sync.number > 0);
+        let (link, mut began) = (Link::new(link), Vec::new());
+        let note = |edge| began.push((edge, Instant::now(), link.meter.down.load(Relaxed)));
         // A real phone's reply is cut by a relay, for which only a certificate of loopback is good.
         let sync = PlannedSync { lose_reply: sync.lose_reply && !self.is_real(), ..*sync };
         let pass = self.pass(run, &sync, Instant::now()).await;
-        let Some((list, _)) = self.retry(run, &sync, pass, &meter, note).await?.flatten() else {
+        let Some((list, _)) = self.retry(run, &sync, pass, &link, note).await?.flatten() else {
             return Ok(None);
         };
         // The library does not say what a failed attempt received.
         let after = began.iter().skip(1).map(|&(.., bytes)| bytes).chain([u64::MAX]);
         let judge = |(&(edge, at, before), after)| (edge, at, self.is_real() || after > before);
         let tries = began.iter().zip(after).map(judge).collect();
-        Ok(Some(Synced { list, tries, meter }))
+        Ok(Some(Synced { list, tries, link }))
     }
 }
 
@@ -98,7 +102,13 @@ impl Installed {
             (Self::default(), Download::new(run, Cursor::default()));
         loop {
             let (version, downloads) = (run.app.version, vec![download.course.request().clone()]);
-            let request = SyncRequest { version, uploads: vec![], downloads, check: None };
+            let request = SyncRequest {
+                version,
+                uploads: vec![],
+                downloads,
+                check: None,
+                takes_packs: false,
+            };
             let body = Some(("application/octet-stream", request.encode()));
             let call = Call { path: "/v1/device/sync", token: &token, body };
             let reply = SyncReply::decode(&connection.call(call).await?)?;

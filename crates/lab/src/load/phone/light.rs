@@ -7,24 +7,30 @@ use std::{cell::LazyCell, sync::Arc};
 
 use driftwood_protocol::{
     LedgerId, SyncReply, SyncRequest,
-    download::{Course, Cursor, DownloadError, Next, Piece},
+    download::{Course, Cursor, DownloadError, Fetch, Next, Piece, Request},
 };
+use hyper::Uri;
 
 use super::{
     Attempt, Errand, Fetched, SILENCE, Setback,
+    bits::digest,
     holding::Holding,
-    merging::{Reader, Received},
+    merging::{Reader, Received, open_part},
     outbox::{Delivery, Outbox},
     token,
+    transfer::Transfer,
 };
 use crate::{
     load::{
-        https::Call,
+        https::{Call, CutBody},
         model::{Floor, List, Wrong},
         run::Run,
     },
     workload::{CampaignId, PhoneId, PlannedSync},
 };
+
+/// As in the library, an attempt does without packs once it has had to give up this many.
+const PACKS_GIVEN_UP_MAX: i32 = 2;
 
 pub(super) struct Light {
     home: LedgerId,
@@ -50,12 +56,15 @@ struct OpenSync {
     batch: Vec<CampaignId>,
     /// `None` if the sync asks for no list.
     download: Option<Download>,
+    /// A reply has been cut short, so it asks for smaller pieces.
+    was_cut: bool,
 }
 
 pub(super) struct Download {
     pub course: Course,
     /// The pieces so far, and the floor from before the first of them.
     staged: Option<(Received, Floor)>,
+    has_advanced: bool,
 }
 
 impl Light {
@@ -73,6 +82,12 @@ impl Light {
 
     pub fn outbox_mut(&mut self) -> &mut Outbox {
         &mut self.disk.outbox
+    }
+
+    /// Whether the open sync has got further in its download since this was last asked.
+    pub fn take_has_advanced(&mut self) -> bool {
+        let download = self.open.as_mut().and_then(|sync| sync.download.as_mut());
+        download.is_some_and(|download| std::mem::take(&mut download.has_advanced))
     }
 
     pub fn list(&self, run: &Run) -> List {
@@ -95,7 +110,7 @@ impl Light {
         self.disk.outbox.record(sync, batch.len());
         self.backup = errand.back_up.then(|| Box::new(self.disk.clone()));
         let download = errand.fetch.then(|| Download::new(run, self.disk.view.cursor()));
-        self.open = Some(Box::new(OpenSync { sync: *sync, batch, download }));
+        self.open = Some(Box::new(OpenSync { sync: *sync, batch, download, was_cut: false }));
     }
 
     /// One connection to one edge.
@@ -111,26 +126,58 @@ impl Light {
         let only_uploads = sync.download.is_none();
         let mut connection = match only_uploads.then(|| run.spares.take(attempt.edge)).flatten() {
             Some(spare) => spare,
-            None => run.https.connect(attempt.edge, SILENCE, attempt.meter).await?,
+            None => run.https.connect(attempt.edge, SILENCE, attempt.link).await?,
         };
         let mut deliveries = disk.outbox.deliveries();
+        let mut pack_chances = PACKS_GIVEN_UP_MAX;
         let fetched = loop {
-            let request = sync.request(run, *home, &disk.outbox, &mut deliveries);
+            attempt.reconnect(run, &mut connection).await?;
+            let mut request = sync.request(run, *home, &disk.outbox, &mut deliveries);
+            request.takes_packs = pack_chances > 0;
+            if sync.was_cut {
+                request.downloads.iter_mut().for_each(Request::shrink);
+            }
             let (floor, body) = (run.model.floor_at(attempt.edge), request.encode());
             let body = Some(("application/octet-stream", body));
-            let reply =
-                connection.call(Call { path: "/v1/device/sync", token: &token, body }).await?;
+            let call = Call { path: "/v1/device/sync", token: &token, body };
+            let (head, reply) = connection.respond(call).await?.into_parts();
+            let reply = connection.collect_some(reply).await;
             if attempt.lose_reply {
                 return Err(Setback::ReplyLost);
             }
+            let reply = match reply {
+                Ok(reply) => reply,
+                Err(CutBody { start, error }) => {
+                    sync.was_cut = true;
+                    // The receipts come first, and count even if the rest does not arrive.
+                    if let Ok(reply) = SyncReply::decode_head(&start) {
+                        note_receipts(&mut disk.outbox, deliveries, &reply)?;
+                    }
+                    return Err(error.into());
+                }
+            };
             let reply = read_reply(&request, &reply)?;
             deliveries = note_receipts(&mut disk.outbox, deliveries, &reply)?;
-            let fetched = match (&mut sync.download, reply.pieces.first()) {
-                (Some(download), Some(piece)) => {
-                    download.receive(run, &sync.sync, &mut disk.view, piece, floor)?
+            let mut fetched = None;
+            if let (Some(download), Some(answer)) = (&mut sync.download, reply.pieces.first()) {
+                let (sync, view) = (&sync.sync, &mut disk.view);
+                let mut piece = Some(answer.clone());
+                if let Some(mut fetch) = Fetch::parse(answer).map_err(Wrong::from)? {
+                    let cache = head.headers.get("packs-at");
+                    let cache = cache.and_then(|url| Uri::try_from(url.as_bytes()).ok());
+                    let take = |fetch: &mut Fetch, part: &[u8]| {
+                        download.receive_part(run, sync, view, fetch, part, floor.clone())
+                    };
+                    let transfer = Transfer::new(run, attempt, &mut connection, &mut fetch, take);
+                    if !transfer.finish(cache.as_ref()).await? {
+                        pack_chances -= 1;
+                    }
+                    piece = fetch.tail(download.course.request());
                 }
-                _ => None,
-            };
+                if let Some(piece) = piece {
+                    fetched = download.receive(run, sync, view, &piece, floor)?;
+                }
+            }
             // With a resend ahead, the list does not yet reflect the phone's own impressions.
             if deliveries.is_empty() && (fetched.is_some() || only_uploads) {
                 break fetched;
@@ -159,7 +206,7 @@ impl OpenSync {
         deliveries: &mut [Delivery],
     ) -> SyncRequest {
         let batch_of = |sync: &PlannedSync| {
-            if sync.number == self.sync.number {
+            if *sync == self.sync {
                 return self.batch.clone();
             }
             let mut batch = run.plan.batch(sync);
@@ -177,13 +224,18 @@ impl OpenSync {
             uploads,
             downloads: downloads.into_iter().collect(),
             check: None,
+            takes_packs: false,
         }
     }
 }
 
 impl Download {
     pub fn new(run: &Run, cursor: Cursor) -> Self {
-        Self { course: Course::new(run.app.app.edition(run.app.ads), cursor), staged: None }
+        Self {
+            course: Course::new(run.app.app.edition(run.app.ads), cursor),
+            staged: None,
+            has_advanced: false,
+        }
     }
 
     /// Merges a piece. If that ends the download, saves the view and gives its list.
@@ -195,22 +247,59 @@ impl Download {
         bytes: &[u8],
         floor: Floor,
     ) -> Result<Fetched, Wrong> {
-        let fresh = || (view.open(), floor.clone());
-        let (mut received, first_floor) = self.staged.take().unwrap_or_else(fresh);
-        let floor = first_floor.or_older(floor);
         let sabotage = run.sabotage.filter(|_| sync.number > 0);
         let damaged = sabotage.and_then(|sabotage| sabotage.piece(sync.phone, bytes));
         let piece = Piece::decode(self.course.request(), damaged.as_deref().unwrap_or(bytes))?;
-        let mut reader = Reader { run, facts: run.facts.numberer(), sabotage };
-        reader.merge(&piece, &mut received)?;
-        drop(reader);
+        Reader::new(run, sabotage).merge(&piece, self.stage(view, floor))?;
+        Ok(self.advance(run, sync, view, &piece))
+    }
 
+    /// Merges the next part of a pack. `false`, and nothing has changed, if its hash is wrong.
+    fn receive_part(
+        &mut self,
+        run: &Run,
+        sync: &PlannedSync,
+        view: &mut SavedView,
+        fetch: &mut Fetch,
+        part: &[u8],
+        floor: Floor,
+    ) -> Result<bool, Wrong> {
+        let sabotage = run.sabotage.filter(|_| sync.number > 0);
+        let damaged = sabotage.and_then(|sabotage| sabotage.piece(sync.phone, part));
+        let (request, part) = (self.course.request(), damaged.as_deref().unwrap_or(part));
+        let Some((piece, opened)) = open_part(run, sabotage, request, fetch, part)? else {
+            return Ok(false);
+        };
+        let piece = Piece::decode(request, &piece)?;
+        self.stage(view, floor).add(&opened.said);
+        match self.advance(run, sync, view, &piece) {
+            Some(_) => Err(Wrong("a pack ended a download, without its tail".into())),
+            None => Ok(true),
+        }
+    }
+
+    /// What the next piece is to be merged into. That piece must reflect `floor`.
+    fn stage(&mut self, view: &SavedView, floor: Floor) -> &mut Received {
+        let fresh = || (view.open(), floor.clone());
+        let (received, first_floor) = self.staged.take().unwrap_or_else(fresh);
+        &mut self.staged.insert((received, first_floor.or_older(floor))).0
+    }
+
+    /// Moves past a piece that has been merged.
+    fn advance(
+        &mut self,
+        run: &Run,
+        sync: &PlannedSync,
+        view: &mut SavedView,
+        piece: &Piece<'_>,
+    ) -> Fetched {
+        let (received, floor) = self.staged.take().expect("the piece has been merged");
         let known = || run.facts.numberer().known;
         let rows = LazyCell::new(|| run.shelf.rows(&received, &known()));
-        match self.course.advance(&piece, || Arc::clone(&rows).lacking(&received, &known())) {
+        match self.course.advance(piece, || Arc::clone(&rows).lacking(&received, &known())) {
             Next::Continue => {
                 drop(rows);
-                self.staged = Some((received, floor));
+                (self.staged, self.has_advanced) = (Some((received, floor)), true);
             }
             Next::Restart => {}
             Next::Apply => {
@@ -224,14 +313,25 @@ impl Download {
                 let list = run.shelf.list(&holding, &known(), &run.plan);
                 let cursor = postcard::to_stdvec(self.course.cursor()).expect("a cursor encodes");
                 view.0 = Some(Arc::new((cursor.as_slice().into(), holding)));
-                return Ok(Some((list, floor)));
+                return Some((list, floor));
             }
         }
-        Ok(None)
+        None
     }
 }
 
 impl SavedView {
+    /// Its cursor, unless the phone has never synced.
+    pub fn encoded_cursor(&self) -> Option<&[u8]> {
+        self.0.as_ref().map(|view| &*view.0)
+    }
+
+    /// A name for the edits that an [encoded cursor](Self::encoded_cursor) has seen.
+    pub fn frontier_digest(cursor: &[u8]) -> u128 {
+        let cursor: Cursor = postcard::from_bytes(cursor).expect("it was encoded here");
+        digest(postcard::to_stdvec(cursor.frontier()).expect("a frontier encodes"))
+    }
+
     fn cursor(&self) -> Cursor {
         let decode = |bytes| postcard::from_bytes(bytes).expect("it was encoded here");
         self.0.as_ref().map(|view| decode(&view.0)).unwrap_or_default()

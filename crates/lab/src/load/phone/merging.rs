@@ -1,14 +1,18 @@
 //! Merging a download's pieces into a light phone's copy of the view.
 //!
 //! Invariant: every byte of a piece is read and checked, or else hashed and found to be part of a
-//! bundle that was. A bundle that fails its checks is not remembered, so it fails each time.
+//! bundle that was. Every byte of a pack is decrypted and read as a piece, or else compared with a
+//! part that was. What fails its checks is not remembered, so it fails each time.
 
 use std::sync::Arc;
 
-use driftwood_protocol::download::{Bundle, Field, Item, Part, Piece};
+use bytes::Bytes;
+use driftwood_protocol::download::{
+    Bundle, DownloadError, Fetch, Field, Item, Part, Piece, Request,
+};
 
 use super::{
-    bits::{Bits, SparseBits},
+    bits::{Bits, SparseBits, digest},
     facts::{DotNumber, Numberer},
     memo::{Memo, Weigh},
 };
@@ -30,14 +34,52 @@ pub(super) struct Received<Set = Bits> {
 /// What each bundle said.
 pub(super) type Bundles = Memo<Received<SparseBits>>;
 
-/// Reads and checks items.
-pub(super) struct Reader<'a> {
-    pub run: &'a Run,
-    pub facts: Numberer<'a>,
-    pub sabotage: Option<Sabotage>,
+/// A part of a pack that has passed its checks.
+#[derive(Debug)]
+pub(super) struct OpenedPart {
+    encrypted: Box<[u8]>,
+    pub said: Received<SparseBits>,
 }
 
-impl Reader<'_> {
+/// Reads and checks items.
+pub(super) struct Reader<'a> {
+    run: &'a Run,
+    facts: Numberer<'a>,
+    sabotage: Option<Sabotage>,
+}
+
+/// Moves `fetch` past its next part, and gives a piece by which to advance, and what the part said.
+/// `None` if `part` is not that part.
+pub(super) fn open_part(
+    run: &Run,
+    sabotage: Option<Sabotage>,
+    request: &Request,
+    fetch: &mut Fetch,
+    part: &[u8],
+) -> Result<Option<(Bytes, Arc<OpenedPart>)>, Wrong> {
+    let (memo, range) = (&run.shelf.parts, fetch.range());
+    let name = digest((fetch.id().0, range.start, fetch.part_hash(), sabotage.is_some()));
+    // Each phone decrypts the last part for itself, or a reply with the wrong key would pass.
+    let is_last = range.end - range.start == part.len() as u64;
+    if let Some(opened) = memo.get(name).filter(|opened| !is_last && *opened.encrypted == *part) {
+        return Ok(Some((fetch.skip(), opened)));
+    }
+    let piece = match fetch.open(part) {
+        Err(DownloadError::WrongPart) => return Ok(None),
+        piece => piece?,
+    };
+    let mut said = Received::default();
+    Reader::new(run, sabotage).merge(&Piece::decode(request, &piece)?, &mut said)?;
+    let encrypted = if is_last { Box::default() } else { part.into() };
+    let opened = Arc::new(OpenedPart { encrypted, said: said.sparse() });
+    Ok(Some((piece, if is_last { opened } else { memo.keep(name, opened) })))
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(run: &'a Run, sabotage: Option<Sabotage>) -> Self {
+        Self { run, facts: run.facts.numberer(), sabotage }
+    }
+
     pub fn merge(&mut self, piece: &Piece<'_>, into: &mut Received) -> Result<(), Wrong> {
         piece.walk(|part| {
             self.facts.give_way();
@@ -84,15 +126,20 @@ impl Reader<'_> {
             }
             Item::Derivation {
                 carrier: 1,
-                row: &[Field::Bool(is_presence_first)],
+                row: &[Field::Bool(is_presence_first), Field::Bool(true), _, _],
                 support: &[first, second],
             } => {
                 let (presence, update) =
                     if is_presence_first { (first, second) } else { (second, first) };
                 into.exclusions.insert(facts.exclusion(presence, update));
             }
-            // Only a phone that crosses a partition reads the labels of caps.
-            Item::Derivation { carrier: 2, row: [_, _, _], support: [_, _] } => {}
+            // Only a phone that crosses a partition reads the other labels.
+            Item::Derivation {
+                carrier: 1,
+                row: [_, Field::Bool(false), _, _],
+                support: [_, _],
+            }
+            | Item::Derivation { carrier: 2, row: [_, _, _], support: [_] } => {}
             Item::Shadow { loser, winner } => {
                 into.shadows.push((facts.dot(loser), facts.dot(winner)));
             }
@@ -106,7 +153,7 @@ impl Reader<'_> {
 }
 
 impl Received {
-    fn add(&mut self, more: &Received<SparseBits>) {
+    pub fn add(&mut self, more: &Received<SparseBits>) {
         self.derivations.add(&more.derivations);
         self.exclusions.add(&more.exclusions);
         self.dead.add(&more.dead);
@@ -120,6 +167,14 @@ impl Received {
             [self.derivations, self.exclusions, self.dead, self.values, self.bounds]
                 .map(|set| set.sparse());
         Received { derivations, exclusions, dead, values, bounds, shadows: self.shadows }
+    }
+}
+
+impl Weigh for OpenedPart {
+    const BUDGET_BYTES: usize = 512 << 20;
+
+    fn bytes(&self) -> usize {
+        self.encrypted.len() + self.said.bytes()
     }
 }
 

@@ -13,10 +13,11 @@ mod merging;
 mod outbox;
 mod process;
 mod real;
+mod transfer;
 
 use std::{
     fmt,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -32,16 +33,18 @@ pub use self::{
 };
 use self::{light::Light, process::Process, real::Real};
 use super::{
-    https::{CallError, Meter},
+    https::{CallError, Connection},
+    link::Link,
     model::{Floor, Impressions, List, Via, Wrong},
     run::{Run, TOKEN_LIFETIME},
 };
-use crate::workload::{CampaignId, PhoneId, PlannedSync};
+use crate::workload::{CampaignId, PhoneId, PlannedLink, PlannedSync};
 
 /// A phone gives up on an edge that says nothing for this long.
 const SILENCE: Duration = Duration::from_secs(2);
 const BACK_OFF_FIRST: Duration = Duration::from_millis(100);
 const BACK_OFF_MAX: Duration = Duration::from_secs(5);
+const CATCHING_UP: &str = "catching up";
 
 /// One phone.
 pub struct Phone {
@@ -54,7 +57,7 @@ enum Kind {
     Light(Light),
     Real(Box<Real>),
     /// A real phone in a process of its own.
-    Process(Process),
+    Process(Box<Process>),
 }
 
 /// When a phone got its list, and the time before which that list had every update.
@@ -68,7 +71,17 @@ struct LastList {
 struct Attempt<'a> {
     edge: usize,
     lose_reply: bool,
-    meter: &'a Arc<Meter>,
+    link: &'a Arc<Link>,
+}
+
+impl Attempt<'_> {
+    /// Replaces the attempt's connection if it has closed, as it may while a pack comes over another.
+    async fn reconnect(&self, run: &Run, connection: &mut Connection) -> Result<(), CallError> {
+        if connection.is_closed() {
+            *connection = run.https.connect(self.edge, SILENCE, self.link).await?;
+        }
+        Ok(())
+    }
 }
 
 /// Why an attempt did not finish the sync.
@@ -86,7 +99,7 @@ enum Setback {
 /// How a sync ended.
 pub enum Outcome {
     /// The phone has its list, and was told that its impressions are safe: when, and at what cost.
-    Finished(Instant, Arc<Meter>),
+    Finished(Instant, Arc<Link>),
     /// It was given up, or an answer made no sense. The phone cannot go on.
     Abandoned,
 }
@@ -150,8 +163,11 @@ impl Phone {
         let pass = self.pass(run, sync, errand.due_at).await;
         run.model.send_impressions(&own);
 
-        let (meter, mut edges) = (Arc::default(), Vec::new());
-        let got = self.retry(run, sync, pass, &meter, |edge| edges.push(edge)).await?;
+        let (link, mut edges) = (Link::new(errand.link), Vec::new());
+        let got = self.retry(run, sync, pass, &link, |edge| edges.push(edge)).await?;
+        if sync.number > 0 && link.was_refused.load(Relaxed) {
+            run.score.totals().refusals += 1;
+        }
         let Some(got) = got else { return Ok(Outcome::Abandoned) };
         let finished_at = Instant::now();
         let last_edge = edges[edges.len() - 1];
@@ -170,7 +186,7 @@ impl Phone {
             self.last_list = Some(LastList { at: finished_at, settled_at: floor.settled_at() });
         }
         run.model.confirm_impressions(&own, via);
-        Ok(Outcome::Finished(finished_at, meter))
+        Ok(Outcome::Finished(finished_at, link))
     }
 
     /// Records the batch, and waits until the sync is due.
@@ -220,11 +236,11 @@ impl Phone {
         run: &'a Arc<Run>,
         sync: &PlannedSync,
         mut pass: Pass<'a>,
-        meter: &Arc<Meter>,
+        link: &Arc<Link>,
         mut note: impl FnMut(usize),
     ) -> anyhow::Result<Option<Fetched>> {
-        let mut attempt = Attempt { edge: sync.edge, lose_reply: sync.lose_reply, meter };
-        let mut back_off = BACK_OFF_FIRST;
+        let mut attempt = Attempt { edge: sync.edge, lose_reply: sync.lose_reply, link };
+        let (mut back_off, mut uploads_again) = (BACK_OFF_FIRST, false);
         loop {
             note(attempt.edge);
             let result = match &mut self.kind {
@@ -233,6 +249,7 @@ impl Phone {
                 Kind::Process(process) => process.attempt(run, &attempt).await,
             };
             drop(pass);
+            let was_answered = link.was_answered.swap(false, Relaxed);
             match result {
                 Ok(fetched) => return Ok(Some(fetched)),
                 Err(Setback::Tool(error)) => return Err(error),
@@ -242,7 +259,23 @@ impl Phone {
                 }
                 Err(Setback::ReplyLost) => attempt.lose_reply = false,
                 Err(Setback::Retry(cause, named)) => {
-                    *run.score.totals().retries.entry(cause).or_default() += 1;
+                    run.score.retry(cause);
+                    // A real phone's replies cannot be seen from here.
+                    link.was_refused.fetch_or(named.is_some() || cause == CATCHING_UP, Relaxed);
+                    if let Kind::Light(light) = &mut self.kind
+                        && sync.number > 0
+                        && was_answered
+                        && !light.outbox_mut().is_safe()
+                        && !std::mem::replace(&mut uploads_again, true)
+                    {
+                        run.score.totals().uploads_after_receipt += 1;
+                    }
+                    // As in the library, only failures that get no further make the wait longer.
+                    if let Kind::Light(light) = &mut self.kind
+                        && light.take_has_advanced()
+                    {
+                        back_off = BACK_OFF_FIRST;
+                    }
                     let pause = tokio::time::sleep(named.unwrap_or(back_off));
                     if run.give_up.run_until_cancelled(pause).await.is_none() {
                         return Ok(None);
@@ -273,6 +306,8 @@ pub struct Errand {
     pub fetch: bool,
     /// Whether to copy the disk first, because the phone will be restored from it.
     pub back_up: bool,
+    /// Only the syncs of the load have slow links.
+    pub link: Option<PlannedLink>,
 }
 
 impl Errand {
@@ -282,6 +317,7 @@ impl Errand {
             due_at: Instant::now(),
             fetch: true,
             back_up: next.is_some_and(|next| next.restored),
+            link: None,
         }
     }
 }
@@ -294,7 +330,7 @@ impl fmt::Display for Phone {
 
 impl Setback {
     const NOT_SAFE: Self = Self::Retry("not safe", None);
-    const CATCHING_UP: Self = Self::Retry("catching up", None);
+    const CATCHING_UP: Self = Self::Retry(CATCHING_UP, None);
 
     fn tool(error: impl Into<anyhow::Error>) -> Self {
         Self::Tool(error.into())

@@ -8,7 +8,7 @@ use std::{
     io::{self, BufReader, Read},
     path::PathBuf,
     process::{Child, Command, Stdio},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::Duration,
 };
 
@@ -23,6 +23,7 @@ use super::{Attempt, Fetched, SILENCE, Setback, real::list_of};
 use crate::{
     load::{
         cluster::APP_SQL,
+        link::Relay,
         model::{List, Wrong},
         run::Run,
     },
@@ -34,6 +35,8 @@ pub(super) struct Process {
     child: Arc<Mutex<Child>>,
     /// The impressions that the phone has said are saved.
     saved: u64,
+    /// Only if its syncs have links.
+    relay: Option<Relay>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,12 +59,18 @@ enum Tried {
 
 impl Process {
     /// Starts the phone on whatever `home` holds, which must be `saved` impressions.
-    pub fn launch(home: PathBuf, profile: Profile, saved: u64) -> anyhow::Result<Self> {
+    pub fn launch(
+        home: PathBuf,
+        profile: Profile,
+        saved: u64,
+        relay: Option<Relay>,
+    ) -> anyhow::Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["attach", "phone"]).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child = command.spawn().context("cannot start a phone")?;
-        send(child.stdin.as_mut().expect("it is piped"), &(home, profile))?;
-        Ok(Self { child: Arc::new(Mutex::new(child)), saved })
+        let proxy = relay.as_ref().map(Relay::url);
+        send(child.stdin.as_mut().expect("it is piped"), &(home, profile, proxy))?;
+        Ok(Self { child: Arc::new(Mutex::new(child)), saved, relay })
     }
 
     pub async fn record(&mut self, batch: Vec<CampaignId>) -> anyhow::Result<()> {
@@ -79,12 +88,14 @@ impl Process {
     pub async fn attempt(&self, run: &Run, attempt: &Attempt<'_>) -> Result<Fetched, Setback> {
         let url = run.cluster.folder().file().edges[attempt.edge].url();
         let floor = run.model.floor_at(attempt.edge);
+        self.relay.iter().for_each(|relay| relay.switch_to(attempt.link));
         match self.order(Order::SyncAt(url)).await.map_err(Setback::Tool)? {
             Tried::Unavailable(retry_after) => Err(Setback::Retry("real phone", retry_after)),
             Tried::Refused(why) => Err(Wrong(why).into()),
             Tried::Served { safe, current, bytes_down, bytes_up } => {
-                attempt.meter.down.fetch_add(bytes_down, Relaxed);
-                attempt.meter.up.fetch_add(bytes_up, Relaxed);
+                if self.relay.is_none() {
+                    attempt.link.count(bytes_down, bytes_up);
+                }
                 match (current, safe) {
                     (false, _) => Err(Setback::CATCHING_UP),
                     (true, false) => Err(Setback::NOT_SAFE),
@@ -125,10 +136,11 @@ impl Drop for Process {
 /// The phone's end: carries out orders until standard input ends.
 pub fn serve() -> anyhow::Result<()> {
     let (input, output) = (&mut BufReader::new(io::stdin()), &mut io::stdout());
-    let (home, Profile { edges, ca, token }): (PathBuf, _) = receive(input)?;
+    let (home, Profile { edges, ca, token }, proxy): (PathBuf, _, _) = receive(input)?;
     let mut config = Config::new(App::from_sql(APP_SQL)?, edges, ca, token);
     config.store.witness_folder = home.join("no-backup");
     config.retry.silence = SILENCE;
+    config.proxy = proxy;
     let device = Device::open(home.join("device"), config)?;
     device.subscribe("ads")?;
     while let Ok(order) = receive(input) {

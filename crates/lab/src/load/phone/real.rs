@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Attempt, Errand, Fetched, SILENCE, Setback};
 use crate::{
     load::{
+        link::Relay,
         model::{Floor, List, Wrong},
         run::Run,
     },
@@ -29,6 +30,8 @@ use crate::{
 pub(super) struct Real {
     home: Home,
     device: Option<Device>,
+    /// Only if its syncs have links.
+    relay: Option<Relay>,
     /// From before the first attempt that could have brought a piece of the list.
     floor: Option<Floor>,
 }
@@ -46,8 +49,10 @@ impl Real {
         let mut config = Config::new(run.app.app.clone(), profile.edges, profile.ca, profile.token);
         config.store.witness_folder = run.scratch.witness("phones");
         config.retry.silence = SILENCE;
+        let relay = run.plan.has_link(id).then(Relay::start).transpose()?;
+        config.proxy = relay.as_ref().map(Relay::url);
         let home = Home { folder: run.scratch.disk(&format!("phone-{id}")), config };
-        Ok(Self { home, device: None, floor: None })
+        Ok(Self { home, device: None, relay, floor: None })
     }
 
     pub async fn list(&self, run: &Arc<Run>) -> anyhow::Result<Result<List, Wrong>> {
@@ -90,19 +95,25 @@ impl Real {
     ) -> Result<Fetched, Setback> {
         let device = self.device.clone().expect("a sync has begun");
         let edge = &run.cluster.folder().file().edges[attempt.edge];
+        self.relay.iter().for_each(|relay| relay.switch_to(attempt.link));
         if attempt.lose_reply {
             let (url, _relay) = deaf_relay(edge.client.clone()).await.map_err(Setback::tool)?;
             _ = spawn_blocking(move || device.sync_at(&url)).await.map_err(Setback::tool)?;
             return Err(Setback::ReplyLost);
         }
         let floor =
-            self.floor.take().into_iter().fold(run.model.floor_at(attempt.edge), Floor::or_older);
-        self.floor = Some(floor.clone());
-        let url = edge.url();
-        let report =
-            spawn_blocking(move || device.sync_at(&url)).await.map_err(Setback::tool)??;
-        attempt.meter.down.fetch_add(report.bytes_down, Relaxed);
-        attempt.meter.up.fetch_add(report.bytes_up, Relaxed);
+            self.floor.clone().into_iter().fold(run.model.floor_at(attempt.edge), Floor::or_older);
+        let (url, received) = (edge.url(), || attempt.link.meter.down.load(Relaxed));
+        let received_before = received();
+        let report = spawn_blocking(move || device.sync_at(&url)).await.map_err(Setback::tool)?;
+        // Without a relay, what a failed attempt received is not known.
+        if self.relay.is_none() || received() > received_before {
+            self.floor = Some(floor.clone());
+        }
+        let report = report?;
+        if self.relay.is_none() {
+            attempt.link.count(report.bytes_down, report.bytes_up);
+        }
         if !(report.current && report.safe) {
             return Err(if report.current { Setback::NOT_SAFE } else { Setback::CATCHING_UP });
         }

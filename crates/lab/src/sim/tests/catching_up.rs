@@ -1,17 +1,38 @@
 //! Whom an edge waits for after it has lost its disk. [`World::check_caught_up`] judges each step.
 
-use driftwood_protocol::Goal;
+use driftwood_protocol::{Charter, Goal};
 
 use super::{changes::more, *};
 use crate::sim::disk::Disk;
 
 const D: EdgeId = EdgeId(3);
+/// An envelope has a version, a run and an era, and then the kind of its message.
+const KIND: usize = 17;
+const WANT: u8 = 2;
+const REPORT: u8 = 8;
+const TOTALS: u8 = 10;
+const ASK: u8 = 11;
+const ANSWER: u8 = 12;
 
 impl World {
     /// Ends any split, and cuts `side` off from all the other edges.
     fn split_off(&mut self, side: &[EdgeId], routes: &mut Vec<Route>) {
         self.network.mend(routes);
         *routes = self.cut_off(side);
+    }
+
+    /// Runs for ten seconds, in which these `kinds` of message are lost on these `routes`.
+    fn run_losing(&mut self, kinds: &[u8], routes: &[Route]) -> Result<()> {
+        for _ in 0..1000 {
+            routes.iter().for_each(|&route| self.hold(route));
+            self.run_for(10)?;
+            for &route in routes {
+                let said = self.stop_holding(route).into_iter();
+                let passed = said.filter(|message| !kinds.contains(&message[KIND]));
+                passed.for_each(|message| self.transmit(route, &message));
+            }
+        }
+        Ok(())
     }
 
     /// Inserts a tracer at `edge`, waits as long as the edge will for "safe", and says what it said.
@@ -37,6 +58,91 @@ fn a_wiped_edge_waits_for_whichever_edge_has_the_second_copy() -> Result<()> {
         world.network.mend(&routes);
         world.heal_and_judge()?;
         assert!(world.paths.contains_key("safe_edits_recovered"));
+    }
+    Ok(())
+}
+
+/// Three edges, and D, which runs but is still joining. So it keeps no ledger, and is in no quorum.
+fn with_d_joining() -> Result<World> {
+    let mut world = settled(3)?;
+    let charter = Charter::from(world.layout.enlisting(vec![String::new()])?);
+    world.note_charter(&charter)?;
+    world.run_for(10_000)?;
+    assert!(!world.status(D).catching_up && world.status(D).ledgers.is_empty());
+    Ok(world)
+}
+
+/// Has A call an edit safe on B's word, and `third` get it too. Then cuts `third` off and wipes B,
+/// and `pause_ms` later A. Until then A hears no edge but these two.
+fn lose_both_confirming_disks(
+    world: &mut World,
+    third: EdgeId,
+    pause_ms: u64,
+) -> Result<Vec<Route>> {
+    let mut routes = world.cut_off(&[A, B, third]);
+    world.run_for(8000)?;
+    assert_eq!(world.insert_safely(A)?, Told::Safe);
+    world.run_for(20_000)?;
+    assert!(world.read_edge(third)?.has_tracer(1), "the script has gone astray");
+    let around_a = world.isolate(A);
+    world.split_off(&[third], &mut routes);
+    world.wipe(B);
+    world.run_for(pause_ms)?;
+    world.wipe(A);
+    world.network.mend(&around_a);
+    world.run_for(20_000)?;
+    Ok(routes)
+}
+
+/// The first is seed 2012888 of `--changes`, in which the third copy was on a joining edge.
+#[test]
+fn a_wiped_edge_waits_for_a_third_copy_if_the_disk_that_confirmed_its_edit_is_lost_too()
+-> Result<()> {
+    for pause_ms in [0, 10_000] {
+        for (mut world, third) in [(with_d_joining()?, D), (settled(30)?, EdgeId(29))] {
+            let routes = lose_both_confirming_disks(&mut world, third, pause_ms)?;
+            assert!(world.status(A).waits_for.contains(&third));
+            world.network.mend(&routes);
+            world.heal_and_judge()?;
+            assert!(world.paths.contains_key("safe_edits_recovered"));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn to_hear_of_the_edge_with_the_third_copy_is_not_enough_without_its_edits() -> Result<()> {
+    let mut world = with_d_joining()?;
+    let routes = lose_both_confirming_disks(&mut world, D, 0)?;
+    world.network.mend(&routes);
+    world.run_losing(&[WANT, ASK], &[(A, D), (B, D), (C, D)])?;
+    assert_eq!(world.status(A).waits_for, [D]);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn an_edge_that_died_earlier_holds_up_no_two_wiped_edges_however_far_away_it_is() -> Result<()> {
+    for (mut world, dead) in [(with_d_joining()?, 3), (settled(30)?, 29), (settled(100)?, 98)] {
+        world.insert_safely(A)?;
+        world.inject(Fault::Kill, EdgeId(dead), 0, 600_000)?;
+        world.run_for(8000)?;
+        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+        world.run_for(15_000)?;
+        assert!(!world.status(A).catching_up && !world.status(B).catching_up, "edge {dead}");
+    }
+    Ok(())
+}
+
+#[test]
+fn one_lost_disk_at_a_time_waits_for_no_edge_outside_the_quorum() -> Result<()> {
+    let mut world = with_d_joining()?;
+    for wiped in [A, B, C, A] {
+        let routes = world.isolate(D);
+        world.wipe(wiped);
+        world.run_for(2500)?;
+        assert!(!world.status(wiped).catching_up);
+        world.network.mend(&routes);
+        world.run_for(5000)?;
     }
     Ok(())
 }
@@ -94,13 +200,7 @@ fn a_mate_takes_no_edge_to_be_left_out_until_it_has_what_that_edge_confirmed() -
     world.split_off(&[D], &mut routes);
     let deaf = [C, EdgeId(4), EdgeId(5)].map(|edge| (A, edge));
     world.network.cut(&deaf);
-    for _ in 0..1000 {
-        world.hold((B, A));
-        world.run_for(10)?;
-        // An envelope has a version, a run and an era, and then the kind: 2 is `Want`.
-        let said = world.stop_holding((B, A)).into_iter().filter(|message| message[17] != 2);
-        said.for_each(|message| world.transmit((B, A), &message));
-    }
+    world.run_losing(&[WANT], &[(B, A)])?;
     assert!(!world.read_edge(B)?.has_tracer(1), "the script has gone astray");
     world.wipe(A);
     world.network.mend(&deaf);
@@ -123,6 +223,19 @@ fn wiped_edges_do_not_vouch_for_each_other_however_many_they_are() -> Result<()>
         world.network.mend(&routes);
         world.heal_and_judge()?;
     }
+    Ok(())
+}
+
+#[test]
+fn wiped_edges_that_have_every_edit_still_wait_for_the_counts() -> Result<()> {
+    let (mut world, survivor) = (settled(30)?, EdgeId(29));
+    world.hand_over_a_probe(0, A)?;
+    world.run_for(5000)?;
+    let routes = Vec::from_iter((0..29).map(|edge| (survivor, EdgeId(edge))));
+    routes.iter().for_each(|&(_, edge)| world.wipe(edge));
+    world.run_losing(&[REPORT, TOTALS, ANSWER], &routes)?;
+    let status = world.status(A);
+    assert!(status.catching_up && status.waits_for.is_empty(), "{status:?}");
     Ok(())
 }
 
@@ -259,7 +372,7 @@ fn an_edge_that_is_founded_again_by_mistake_is_corrected_by_a_mate() -> Result<(
     world.insert_safely(A)?;
     world.split_off(&[B], &mut routes);
     world.wipe(A);
-    world.node(A).has_served = false;
+    world.node(A).is_founded = false;
     world.run_for(20_000)?;
     assert_eq!(world.status(A).waits_for, [B]);
     Ok(())

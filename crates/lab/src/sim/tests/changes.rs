@@ -1,6 +1,6 @@
 //! A cluster that changes: fixed seeds, and the histories that random search seldom finds.
 
-use driftwood_protocol::{Charter, Goal, Newcomer, Residence};
+use driftwood_protocol::{Charter, Goal, Layout, Newcomer, Residence};
 
 use super::*;
 
@@ -200,11 +200,272 @@ fn a_write_does_not_become_safe_because_its_edge_retires() -> Result<()> {
     world.run_for(400)?;
     assert_eq!(world.record.claims[claim].told, Told::Nothing, "the script has gone astray");
 
-    // B retires, and erases its book, before A hears of it.
+    // B retires before A hears of it.
     world.isolate(A);
     let charter = Charter::from(world.layout.retiring(B)?.settled());
     world.note_charter(&charter)?;
     world.ask(B, Request::Amend(charter.into()))??;
     assert_eq!(world.record.claims[claim].told, Told::Saved);
     Ok(())
+}
+
+impl World {
+    /// Chooses a layout without a vote, and tells only `edges` of it.
+    fn impose(&mut self, layout: Layout, edges: &[EdgeId]) -> Result<()> {
+        let charter = Charter::from(layout);
+        self.note_charter(&charter)?;
+        for &edge in edges {
+            self.ask(edge, Request::Amend(charter.clone().into()))??;
+        }
+        Ok(())
+    }
+
+    /// Sends an add over HTTP, so that no phone has a copy. Returns its claim.
+    fn add_at(&mut self, edge: EdgeId) -> Result<usize> {
+        let probe = self.record.next_probe();
+        let write = self.tally_write(probe);
+        self.write_safely_at(edge, write)
+    }
+
+    fn has_on_disk(&self, edge: EdgeId, claim: usize) -> bool {
+        self.edges[usize::from(edge.0)].disk.contents().holds(&self.record.claims[claim])
+    }
+}
+
+/// A and B have a pact, and fold at once. Returns the routes that cut C off.
+fn with_a_pact() -> Result<(World, Vec<Route>)> {
+    let mut world = settled_with(3, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+    let routes = world.isolate(C);
+    world.run_for(6000)?;
+    assert!(world.status(A).ledgers[0].is_bound && world.status(B).ledgers[0].is_bound);
+    Ok((world, routes))
+}
+
+/// Seeds 3003427 and 3017463.
+#[test]
+fn a_retired_edge_keeps_its_totals_until_the_keepers_say_that_they_have_them() -> Result<()> {
+    let mut world = unhealed(2)?;
+    let claim = world.add_at(A)?;
+    world.run_for(7000)?;
+    world.network.drops_batches = true;
+    world.appoint_beside(A, Goal::Retire { edge: B, may_be_gone: false });
+    world.run_for(10_000)?;
+    assert!(world.layout.is_retired(B));
+    assert!(world.has_on_disk(B, claim));
+    world.inject(Fault::Kill, B, 0, 100)?;
+    world.run_for(10_000)?;
+    assert!(world.has_on_disk(B, claim));
+
+    world.network.drops_batches = false;
+    world.run_for(3000)?;
+    assert!(world.node(B).is_released);
+    finish(world).map(drop)
+}
+
+#[test]
+fn an_edge_whose_seat_has_moved_erases_its_copy_only_when_two_keepers_have_all_of_it() -> Result<()>
+{
+    let (mut world, routes) = with_a_pact()?;
+    let claim = world.add_at(A)?;
+    world.run_for(1000)?;
+    // A gets the add back as totals, so it has no batch to hand over.
+    world.wipe(A);
+    world.run_for(10_000)?;
+    assert!(world.has_on_disk(A, claim));
+    // C hears from A, but cannot reach B. Having been wiped, it takes nothing from A alone.
+    world.wipe(C);
+    world.run_for(1000)?;
+    let apart = [(B, C), (C, B)];
+    world.network.cut(&apart);
+    world.impose(world.layout.without(A)?, &[A, B, C])?;
+    world.network.mend(&routes);
+    world.run_for(10_000)?;
+    assert!(world.has_on_disk(A, claim) && !world.has_on_disk(C, claim));
+
+    world.network.mend(&apart);
+    world.run_for(10_000)?;
+    assert!(!world.has_on_disk(A, claim) && world.has_on_disk(C, claim));
+    finish(world).map(drop)
+}
+
+/// Seed 3002382.
+#[test]
+fn a_retired_edge_keeps_a_batch_that_one_keeper_has_folded_and_the_other_lacks() -> Result<()> {
+    let (mut world, routes) = with_a_pact()?;
+    let claim = world.add_at(B)?;
+    world.run_for(40)?;
+    let unfolded = [A, B].map(|edge| world.status(edge).ledgers[0].unfolded_batches);
+    assert_eq!(unfolded, [1, 0], "the script has gone astray");
+    let routes_of_a = world.isolate(A);
+    world.impose(world.layout.retiring(A)?.settled(), &[A, B])?;
+    world.network.mend(&routes_of_a);
+    world.run_for(10_000)?;
+    assert_eq!(world.record.claims[claim].told, Told::Safe);
+
+    world.wipe(B);
+    world.network.mend(&routes);
+    finish(world).map(drop)
+}
+
+#[test]
+fn a_keeper_that_was_given_up_alive_brings_back_what_only_it_and_a_lost_disk_had_folded()
+-> Result<()> {
+    let (mut world, routes) = with_a_pact()?;
+    for _ in 0..2 {
+        let claim = world.add_at(A)?;
+        // Long enough for a checkpoint.
+        world.run_for(7000)?;
+        assert_eq!(world.record.claims[claim].told, Told::Safe);
+        world.inject(Fault::Kill, A, 0, 100)?;
+        world.run_for(5000)?;
+    }
+    let routes_of_a = world.isolate(A);
+    world.impose(world.layout.without(A)?, &[B, C])?;
+    world.wipe(B);
+    world.network.mend(&routes);
+    world.run_for(10_000)?;
+    // From here on, their totals and A's each count something that the others do not.
+    world.add_at(C)?;
+    world.run_for(3000)?;
+    let ledger = world.status(C).ledgers.remove(0);
+    assert_eq!((ledger.writers, ledger.unfolded_batches), (1, 0), "the script has gone astray");
+
+    world.network.mend(&routes_of_a);
+    finish(world).map(drop)
+}
+
+#[test]
+fn keepers_that_have_folded_nothing_else_adopt_the_totals_of_one_that_was_given_up() -> Result<()> {
+    // Two keepers are left, or three that know from other edges what they have lost.
+    for edges in [3, 6] {
+        let mut world = settled(edges)?;
+        world.add_at(A)?;
+        world.run_for(7000)?;
+        let routes = world.isolate(A);
+        let layout = world.layout.without(A)?.settled();
+        let (keepers, others) =
+            (layout.keepers(LedgerId(0)).to_vec(), Vec::from_iter(layout.edges()));
+        world.impose(layout, &others)?;
+        keepers.into_iter().for_each(|edge| world.wipe(edge));
+        world.run_for(10_000)?;
+        assert_eq!(world.status(B).ledgers[0].writers, 0);
+
+        world.network.mend(&routes);
+        assert_eq!(finish(world)?.excuse(0)?, None);
+    }
+    Ok(())
+}
+
+/// Seed 3014679.
+#[test]
+fn a_backup_on_a_retired_edge_is_required_unless_it_came_after_the_edge_had_handed_over()
+-> Result<()> {
+    for (comes_late, excuse) in [(false, None), (true, Some(Excuse::Destroyed))] {
+        let mut world = unhealed(4)?;
+        let routes = cut_off_a(&mut world);
+        world.appoint_beside(B, Goal::Retire { edge: A, may_be_gone: true });
+        world.run_for(15_000)?;
+        let insert = world.insert_tracer();
+        world.write_at(A, insert, false);
+        world.run_for(3000)?;
+        let backup = world.node(A).disk.backup();
+        world.wipe(A);
+        world.network.mend(&routes);
+        while comes_late && world.node(A).has_new_disk {
+            assert!(world.now < 60_000);
+            world.run_for(1)?;
+        }
+        world.replace_disk(A, backup);
+        assert_eq!(finish(world)?.excuse(0)?, excuse);
+    }
+    Ok(())
+}
+
+#[test]
+fn phones_and_wiped_edges_wait_for_what_only_a_retired_edge_has_unless_it_was_given_up()
+-> Result<()> {
+    for is_given_up in [false, true] {
+        let mut world = settled(4)?;
+        let apart = world.cut_off(&[A, B]);
+        assert_eq!(world.insert_safely(B)?, Told::Safe);
+        world.sync(0, B)?;
+        world.run_for(1000)?;
+        assert!(world.phones[0].folder.reading.has_tracer(1), "the script has gone astray");
+
+        let routes_of_a = world.isolate(A);
+        world.wipe(B);
+        world.network.mend(&apart);
+        let layout = if is_given_up { world.layout.without(A) } else { world.layout.retiring(A) };
+        world.impose(layout?.settled(), &[C, EdgeId(3)])?;
+        world.run_for(10_000)?;
+        // B called the insert safe, so it waits for A too.
+        assert_eq!(world.status(B).waits_for, if is_given_up { vec![] } else { vec![A] });
+        // Without B, only A is left to hold up a roll call.
+        world.impose(world.layout.without(B)?, &[C, EdgeId(3)])?;
+        for _ in 0..10 {
+            world.sync(0, C)?;
+            world.run_for(2000)?;
+        }
+        assert_eq!(world.phones[0].folder.reading.has_tracer(1), !is_given_up);
+        assert_eq!(world.status(C).resets_await, if is_given_up { vec![] } else { vec![A] });
+
+        world.network.mend(&routes_of_a);
+        finish(world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_retired_edge_does_not_stop_while_only_it_knows_the_layout_that_lets_it() -> Result<()> {
+    let mut world = settled(3)?;
+    world.impose(world.layout.retiring(A)?.settled(), &[A, B, C])?;
+    let charter = Charter::from(world.layout.releasing(A));
+    let has_handed_over = |world: &mut World, charter: &Charter| {
+        let response = world.ask(A, Request::Amend(charter.clone().into()))??;
+        anyhow::Ok(matches!(response, Response::Amended(it) if it.has_handed_over))
+    };
+    assert!(has_handed_over(&mut world, &Charter::default())?);
+    let routes = world.isolate(A);
+    assert!(!has_handed_over(&mut world, &charter)?);
+    world.network.mend(&routes);
+    world.run_for(5000)?;
+    assert!(has_handed_over(&mut world, &charter)?);
+    Ok(())
+}
+
+#[test]
+fn a_keeper_does_not_adopt_totals_that_lack_what_it_has_folded_since() -> Result<()> {
+    let mut world = settled(3)?;
+    let first = world.add_at(A)?;
+    world.run_for(7000)?;
+    let routes = world.isolate(A);
+    world.impose(world.layout.without(A)?, &[B, C])?;
+    [B, C].into_iter().for_each(|edge| world.wipe(edge));
+    world.run_for(1000)?;
+    world.impose(world.layout.clone(), &[B, C])?;
+    world.run_for(10_000)?;
+    world.add_at(B)?;
+    world.run_for(3000)?;
+
+    // Each side has the only totals that count one of the adds, and keeps them.
+    world.network.mend(&routes);
+    world.run_for(30_000)?;
+    assert!(world.has_on_disk(A, first));
+    assert_eq!(world.status(B).ledgers[0].writers, 1);
+    Ok(())
+}
+
+#[test]
+fn a_new_edge_does_not_catch_up_from_a_retired_one_alone() -> Result<()> {
+    let mut world = settled(2)?;
+    world.impose(world.layout.retiring(B)?.settled(), &[A, B])?;
+    assert_eq!(world.insert_safely(A)?, Told::Safe);
+    let routes = [(A, C), (C, A)];
+    world.network.cut(&routes);
+    world.impose(world.layout.enlisting(vec![String::new()])?, &[A, B])?;
+    world.run_for(15_000)?;
+    assert!(world.status(C).catching_up);
+
+    world.network.mend(&routes);
+    finish(world).map(drop)
 }

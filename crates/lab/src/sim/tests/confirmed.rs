@@ -260,3 +260,58 @@ fn adds_that_cannot_fold_take_a_bounded_number_of_writers() -> Result<()> {
     assert_eq!(world.status(B).ledgers[0].writers, 1024);
     Ok(())
 }
+
+#[test]
+fn an_edit_is_not_safe_while_an_earlier_one_of_its_edge_has_no_second_copy() -> Result<()> {
+    let mut world = settled(3)?;
+    // The news of the first is lost, and the links fail again before a hello repairs that.
+    let routes = world.isolate(A);
+    let first = world.insert_tracer();
+    world.write_at(A, first, false);
+    world.run_for(50)?;
+    world.network.mend(&routes);
+    let second = world.insert_tracer();
+    let claim = world.write_safely_at(A, second)?;
+    world.run_for(150)?;
+    world.isolate(A);
+    let copied = world.read_edge(B)?;
+    assert!(!copied.has_tracer(1) && copied.has_tracer(2), "the script has gone astray");
+    world.run_for(2000)?;
+    assert_eq!(world.record.claims[claim].told, Told::Saved);
+    Ok(())
+}
+
+/// B commits a stamp and is wiped, and what it said is still on its way. A connection from B's
+/// old run can deliver after one from its new run has.
+#[test]
+fn the_word_of_a_disk_that_is_known_to_be_lost_makes_nothing_safe() -> Result<()> {
+    // In the second case, A has never heard the run that speaks late.
+    for restarts_first in [false, true] {
+        let mut world = settled(3)?;
+        let commit = Request::Commit(world.prepare_edit(A, insert(1))?, Durability::Safe);
+        world.network.cut(&[(B, C)]);
+        world.hold((B, A));
+        if restarts_first {
+            world.inject(Fault::Kill, B, 0, 100)?;
+            world.run_for(200)?;
+        }
+        assert_eq!(world.durability(B, commit.clone())?, Durability::Saved);
+        let late = world.stop_holding((B, A));
+        world.wipe(B);
+        world.network.mend(&[(B, C)]);
+        world.run_for(10_000)?;
+        assert!(!world.status(B).catching_up && world.contract_at(B).is_none());
+
+        // B has recovered in full, so the cluster must be able to lose another disk.
+        let routes = world.isolate(A);
+        for (delay_ms, message) in (100..).zip(late) {
+            world.after(delay_ms, Event::Message((B, A), message));
+        }
+        assert_eq!(world.durability(A, commit.clone())?, Durability::Saved);
+        assert!(world.status(A).events.contains_key("messages_of_unproven_runs"));
+        world.network.mend(&routes);
+        world.run_for(3000)?;
+        assert_eq!(world.durability(A, commit)?, Durability::Safe);
+    }
+    Ok(())
+}

@@ -359,3 +359,29 @@ fn nothing_is_summed_while_keepers_answer() -> Result<()> {
     assert!(!world.status(D).events.contains_key("ledgers_found_silent"));
     Ok(())
 }
+
+#[test]
+fn a_wiped_keeper_gets_a_long_backlog_a_page_at_a_time_and_all_before_it_answers() -> Result<()> {
+    const BATCHES: usize = 60;
+    let mut world = with_a_campaign(6, Tuning { piece_bytes: 400, ..Tuning::default() })?;
+    let routes = world.split();
+    for _ in 0..BATCHES / 3 {
+        // After three syncs away from home, a phone moves to another ledger.
+        let phone = world.install_phone("ads")?;
+        (0..3).try_for_each(|_| world.hand_over_impressions(phone, D, 1))?;
+    }
+    // From here on, only the answers to its questions can bring it batches.
+    world.network.drops_batches = true;
+    world.wipe(A);
+    world.run_for(1000)?;
+    world.network.mend(&routes);
+    let (mut held, deadline) = (0, world.now + 20_000);
+    while world.status(A).catching_up {
+        world.run_for(1)?;
+        let before = std::mem::replace(&mut held, world.status(A).ledgers[0].unfolded_batches);
+        assert!(held - before <= BATCHES / 4, "{} batches came at once", held - before);
+        assert!(world.now < deadline, "it does not catch up");
+    }
+    assert_eq!(held, BATCHES);
+    Ok(())
+}

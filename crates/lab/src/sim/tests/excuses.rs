@@ -129,9 +129,13 @@ fn a_stamp_stays_safe_for_a_fork_that_writes_under_it_after_one_of_its_disks_is_
     world.run_for(2000)?;
     routes.extend(world.isolate(B));
     world.wipe(B);
+    let checked = world.paths["safe_writes_checked"];
     world.hand_over_a_probe(2, A)?;
     world.run_for(3000)?;
-    assert_eq!(world.told()[1..], [Told::Safe; 2], "the script has gone astray");
+    assert!(world.paths["safe_writes_checked"] > checked, "the edge has not called the stamp safe");
+    // The receipt also shows the fork, so the phone does not pass that on.
+    assert_eq!(world.told()[1..], [Told::Safe, Told::Nothing]);
+    assert_eq!(world.phones[2].device.status().in_doubt, 1);
     world.network.mend(&routes);
     let shared = Some(Excuse::SharesStamp);
     assert_eq!(world.excuses()?, [None, shared, shared]);
@@ -149,6 +153,30 @@ fn the_lost_disk_of_an_update_that_is_gone_is_no_copy_of_a_forks_update() -> Res
     world.hand_over_a_probe(2, A)?;
     world.run_for(3000)?;
     assert!(world.check_is_safe(2).is_err_and(|why| why.to_string().contains("{EdgeId(0)}")));
+    Ok(())
+}
+
+/// Seed 5005024 of `--changes` once met this.
+#[test]
+fn the_lost_disk_of_an_update_counts_for_a_fork_if_it_was_lost_after_the_update_came_back()
+-> Result<()> {
+    let mut world = with_a_fork_that_is_one_update_behind()?;
+    let routes = world.isolate(B);
+    world.sync(0, B)?;
+    world.run_for(2000)?;
+    world.wipe(B);
+    assert!(world.record.claims[1].copies.has_left_the_edges, "the script has gone astray");
+    world.network.mend(&routes);
+    world.run_for(10_000)?;
+    world.isolate(C);
+    world.sync(0, A)?;
+    world.run_for(2000)?;
+    world.isolate(B);
+    world.wipe(B);
+    let checked = world.paths["safe_writes_checked"];
+    world.hand_over_a_probe(2, A)?;
+    world.run_for(3000)?;
+    assert!(world.paths["safe_writes_checked"] > checked, "the edge has not called the stamp safe");
     Ok(())
 }
 

@@ -7,6 +7,7 @@ mod counts;
 mod excuses;
 mod gaps;
 mod losses;
+mod packs;
 mod pacts;
 mod sealed;
 
@@ -37,7 +38,7 @@ use super::{
 /// See `journal/simulation.md` for what each showed.
 const ONCE_FAILED: &[u64] = &[
     364, 433, 688, 849, 894, 1103, 1262, 1319, 1713, 2498, 1343, 1797, 1899, 2307, 2335, 489,
-    10921, 2024137, 2036928, 2091045,
+    10921, 2024137, 2036928, 2091045, 14_009_128,
 ];
 const ONCE_FAILED_CALM: &[u64] = &[1317];
 

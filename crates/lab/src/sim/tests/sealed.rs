@@ -97,6 +97,44 @@ fn an_update_that_a_clone_had_delivered_is_safe_and_not_counted_again() -> Resul
 }
 
 #[test]
+fn a_clone_is_not_told_safe_of_stamps_under_which_a_sealed_ledger_has_its_originals_updates()
+-> Result<()> {
+    for (clone_writes, edge) in [(1, A), (2, B), (2, D), (3, D)] {
+        // The original's updates are in the summary, or are counted after the seal.
+        for is_summarized in [true, false] {
+            let mut world = settled(6)?;
+            world.add_on_phone(0, 1)?;
+            world.drain_phone(0, A)?;
+            let Phone { identity, folder, .. } = &world.phones[0];
+            let (identity, mut folder) = (identity.clone(), folder.clone());
+            folder.disk.vouched = true;
+            world.record.forked.insert(identity.subject.clone());
+            world.add_phone(identity, A, folder)?;
+            let clone = world.phones.len() - 1;
+            (0..2).try_for_each(|_| world.add_on_phone(0, 10).map(drop))?;
+            (0..clone_writes).try_for_each(|_| world.add_on_phone(clone, 100).map(drop))?;
+            if is_summarized {
+                world.drain_phone(0, A)?;
+            }
+            world.lose_the_keepers();
+            world.seal_and_succeed()?;
+            world.drain_phone(0, A)?;
+            assert_eq!(world.phones[0].device.status().safe, 3);
+            world.drain_phone(clone, edge)?;
+            let status = world.phones[clone].device.status();
+            let case = format!("{clone_writes} at edge {edge}, summarized: {is_summarized}");
+            assert_eq!(
+                (status.safe, status.in_doubt, status.forks),
+                (1, clone_writes, 1),
+                "{case}"
+            );
+            world.assert_count(21 + 100 * clone_writes.saturating_sub(2))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_backup_is_not_told_safe_of_what_the_ledger_has_skipped_for_its_original() -> Result<()> {
     let mut world = settled(6)?;
     world.add_on_phone(1, 100)?;
@@ -158,15 +196,31 @@ fn an_update_is_in_doubt_where_more_was_published_than_the_summary_has() -> Resu
     world.assert_count(117)
 }
 
-#[test]
-fn a_writer_that_shares_a_bucket_is_in_doubt_up_to_the_highest_mark_there() -> Result<()> {
+/// A sealed ledger whose summary has writer 0, and another in its bucket. Gives the other's nonce.
+fn with_two_writers_in_a_bucket(tuning: Tuning) -> Result<(World, u64)> {
     let first_digits = |nonce| WriterId::of_device("stranger", nonce).to_string()[..4].to_owned();
     let neighbour = (1..).find(|&nonce| first_digits(nonce) == first_digits(0)).context("none")?;
-    let mut world = settled(6)?;
+    let mut world = settled_with(6, tuning)?;
     world.upload(A, 0, &[1, 1])?;
     world.upload(A, neighbour, &[10])?;
     world.lose_the_keepers();
     world.seal_and_succeed()?;
+    Ok((world, neighbour))
+}
+
+/// Seed 7002310 of `--seals` once met this.
+#[test]
+fn a_small_ledger_tells_apart_writers_that_share_a_bucket() -> Result<()> {
+    let (mut world, neighbour) = with_two_writers_in_a_bucket(Tuning::default())?;
+    assert_eq!(world.upload(D, neighbour, &[10, 20, 40])?.in_doubt, []);
+    assert_eq!(world.upload(D, 0, &[1, 1, 5])?.in_doubt, []);
+    world.assert_count(77)
+}
+
+#[test]
+fn a_writer_that_shares_a_bucket_is_in_doubt_up_to_the_highest_mark_there() -> Result<()> {
+    let (mut world, neighbour) =
+        with_two_writers_in_a_bucket(Tuning { summary_writers: 1, ..Tuning::default() })?;
     let reply = world.upload(D, neighbour, &[10, 20, 40])?;
     assert_eq!(Vec::from_iter(reply.in_doubt.iter().map(|it| (it.after, it.last))), [(0, 2)]);
     assert_eq!(world.upload(D, 0, &[1, 1, 5])?.in_doubt, []);

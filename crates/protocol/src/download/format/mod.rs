@@ -21,9 +21,10 @@ mod varint;
 mod writer;
 
 pub use bundle::{Bundle, Part};
-pub(super) use codebook::{Codebook, Numbers, Record, string};
+use codebook::Numbers;
+pub(super) use codebook::{Codebook, Record, string};
 pub(super) use deaths::encode as encode_deaths;
 pub use piece::Piece;
 pub(super) use piece::{Header, Seen};
 pub use record::{Field, Item};
-pub(super) use writer::{Section, Writer};
+pub(super) use writer::Writer;

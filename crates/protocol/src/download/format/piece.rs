@@ -1,7 +1,7 @@
 //! Reading a piece. It is untrusted: every length and index is checked, and what is allocated is
 //! in proportion to its size. Nothing is allocated for a record.
 
-use driftwood_flow::RelationId;
+use driftwood_flow::{Key, RelationId};
 use driftwood_lattice::{Actor, Dot, DotSet, DotSetBuilder, Lattice, Level};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,7 @@ pub struct Piece<'a> {
     records: Reader<'a>,
     /// The answers to the first of the wanted names.
     answers: Vec<(Dot, Option<Field<'a>>)>,
+    level_keys: Vec<(RelationId, Key)>,
 }
 
 /// What a piece says of itself. The lengths of its four sections follow.
@@ -43,8 +44,10 @@ pub struct Header {
     pub(in crate::download) resume: Option<Resume>,
     /// How many of the wanted names are answered.
     pub(in crate::download) answers: usize,
-    /// For each update that the edge has without its row, that row's presence dot.
-    pub(in crate::download) awaited: Vec<Dot>,
+    /// One for each wanted level. None if no row that the edge has published looks that key up.
+    pub(in crate::download) levels: Vec<Option<Level>>,
+    /// It is older than the answer that named it, so another round must follow.
+    pub(in crate::download) is_from_pack: bool,
 }
 
 /// The edits that the edge had seen.
@@ -55,6 +58,8 @@ pub enum Seen {
     Only(DotSet),
     /// It does not know the frontier by its digest. The piece says nothing else.
     Unplaced,
+    /// This is no piece. A manifest follows, in place of the rest of the header.
+    Packed,
 }
 
 impl Header {
@@ -67,14 +72,27 @@ impl Header {
             bounds: None,
             resume: None,
             answers: 0,
-            awaited: Vec::new(),
+            levels: Vec::new(),
+            is_from_pack: false,
         }
     }
 }
 
 impl<'a> Piece<'a> {
-    pub(in crate::download) fn awaited(&self) -> &[Dot] {
-        &self.header.awaited
+    /// The levels that were asked for, each with its tally and key.
+    pub(in crate::download) fn levels(
+        &self,
+    ) -> impl Iterator<Item = (&(RelationId, Key), Option<Level>)> {
+        self.level_keys.iter().zip(self.header.levels.iter().copied())
+    }
+
+    pub(in crate::download) fn is_from_pack(&self) -> bool {
+        self.header.is_from_pack
+    }
+
+    /// Whether the edge lacks some of the edits that the request told.
+    pub(in crate::download) fn is_behind(&self) -> bool {
+        matches!(self.header.seen, Seen::Only(_))
     }
 
     /// Reads the header of the answer to `request`. [`Self::visit`] reads and checks the rest.
@@ -91,13 +109,18 @@ impl<'a> Piece<'a> {
         let answers = wanted.map(|name| Ok((name, read_large(&mut values)?)));
         let answers: Vec<_> = answers.collect::<Result<_, _>>()?;
         let is_in_order = match header.seen {
+            Seen::Packed => false,
             Seen::Unplaced => matches!(request.cursor.frontier, Told::Digest(_)),
-            _ => !answers.is_empty() || request.wanted.iter().next().is_none(),
+            _ => {
+                (!answers.is_empty() || request.wanted.iter().next().is_none())
+                    && header.levels.len() == request.levels.len()
+            }
         };
         if !is_in_order || !values.is_empty() {
             return Err(Malformed);
         }
-        Ok(Self { header, deaths: deaths?, shapes: shapes?, records: records?, answers })
+        let (deaths, shapes, records) = (deaths?, shapes?, records?);
+        Ok(Self { header, deaths, shapes, records, answers, level_keys: request.levels.clone() })
     }
 
     /// Visits the deaths, then the values that were asked for, then everything else. After an
@@ -154,7 +177,7 @@ impl<'a> Piece<'a> {
         let frontier = match &self.header.seen {
             Seen::Also(more) => from.clone().joined(more),
             Seen::Only(seen) => seen.clone(),
-            Seen::Unplaced => return None,
+            Seen::Unplaced | Seen::Packed => return None,
         };
         Some(Cursor { frontier, position: self.header.position, bounds: self.header.bounds })
     }

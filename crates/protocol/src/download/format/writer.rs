@@ -1,6 +1,4 @@
-//! Putting a piece together, from records that are copied and buffers that are shared.
-
-use std::ops::Range;
+//! Putting a piece together, from records that are encoded already.
 
 use bytes::Bytes;
 use driftwood_flow::Value;
@@ -25,9 +23,8 @@ pub struct Writer {
 #[derive(Debug, Default)]
 pub struct Section {
     /// At least those that the records use.
-    pub shapes: Numbers,
+    shapes: Numbers,
     copied: Vec<u8>,
-    shared: Vec<Bytes>,
 }
 
 impl Writer {
@@ -56,15 +53,25 @@ impl Writer {
 
     /// The piece, in chunks.
     pub fn finish(self, header: &Header, codebook: &Codebook) -> Vec<Bytes> {
+        let header = postcard::to_stdvec(header).expect("a header serializes");
+        join_small([header.into()].into_iter().chain(self.sections(codebook)).collect())
+    }
+
+    /// All of the piece that follows its header.
+    pub fn finish_without_header(self, codebook: &Codebook) -> Vec<u8> {
+        Vec::from_iter(self.sections(codebook)).concat()
+    }
+
+    /// The lengths of the sections, and then the sections.
+    fn sections(self, codebook: &Codebook) -> impl Iterator<Item = Bytes> + use<> {
         let Self { deaths, answers, mut values, records } = self;
         values.shapes.merge(&records.shapes);
         let shapes = codebook.encode(&values.shapes);
         let lengths =
             [shapes.len(), length(&deaths), answers.len(), values.bytes() + records.bytes()];
-        let header = postcard::to_stdvec(&(header, lengths)).expect("a header serializes");
-        let chunks = [header.into(), shapes.into()].into_iter().chain(deaths);
-        let chunks = chunks.chain([answers.into(), values.copied.into()]).chain(values.shared);
-        join_small(chunks.chain(records.shared).chain([records.copied.into()]).collect())
+        let lengths = postcard::to_stdvec(&lengths).expect("lengths serialize");
+        let chunks = [lengths.into(), shapes.into()].into_iter().chain(deaths);
+        chunks.chain([answers, values.copied, records.copied].map(Bytes::from))
     }
 }
 
@@ -82,18 +89,14 @@ impl Section {
         self.copied.extend_from_slice(tail);
     }
 
-    /// Adds the records in a range of a buffer, but not their shapes.
-    #[inline]
-    pub fn share(&mut self, (buffer, range): (&Bytes, Range<usize>)) {
-        if range.len() < CHUNK_BYTES_MIN {
-            self.copied.extend_from_slice(&buffer[range]);
-        } else {
-            self.shared.push(buffer.slice(range));
-        }
+    /// Adds records, each with its shape, in as few bytes as may be.
+    pub fn pack(&mut self, records: Vec<(u32, &[u8])>, codebook: &Codebook) {
+        records.iter().for_each(|&(shape, _)| self.shapes.insert(shape));
+        self.copied.append(&mut codebook.pack(records));
     }
 
     fn bytes(&self) -> usize {
-        self.copied.len() + length(&self.shared)
+        self.copied.len()
     }
 }
 

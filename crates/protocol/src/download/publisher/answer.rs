@@ -1,33 +1,23 @@
 //! Choosing what one device lacks, and how much of that goes in one piece.
 //!
-//! Cost: the spans since the cursor, and the records of the span that it falls in. A cursor from
-//! before this run costs a look at most rows. So does each piece of a round that has several,
-//! because that goes by buckets, which every edge shares, and not by birth.
-
-use std::ops::Range;
+//! Cost: that of [selecting](super::selection), and a copy of what is sent. Each piece of a round
+//! that has several selects again, because it goes by buckets, which every edge shares, and not by birth.
 
 use bytes::Bytes;
-use driftwood_flow::{Definition, RelationId, Replica};
-use driftwood_lattice::{Dot, DotSet, Lattice};
+use driftwood_flow::Replica;
+use driftwood_lattice::{DotSet, Lattice};
 
 use super::{
-    feed::{Feed, Names},
+    feed::Feed,
     frontier::Frontier,
     milestones::Moment,
-    selection::Selection,
-    shelf::{BUCKETS, Cargo},
-    values::Stay,
+    selection::{Record, STEPS},
 };
 use crate::download::{
     Request,
     format::{Header, Seen, Writer, string},
     request::{Position, Resume},
 };
-
-/// A round goes through the buckets twice: for the large values, then for the records that name them.
-const STEPS: u16 = 2 * BUCKETS;
-/// Keeps a header within about 16 KB. As a rule no update waits.
-const AWAITED_MAX: usize = 1024;
 
 /// The piece that answers `request`. The feed shows exactly the edits that `replica` has.
 pub(super) fn answer(feed: &Feed, run: u64, replica: &Replica, request: &Request) -> Vec<Bytes> {
@@ -52,6 +42,7 @@ pub(super) fn answer(feed: &Feed, run: u64, replica: &Replica, request: &Request
         Some(dot) => Some(Resume::Deaths(dot)),
         None => needs.write(&mut writer, first_step, room_bytes).map(Resume::Records),
     };
+    let level = |(tally, key): &_| replica.published_level(request.relation, *tally, key);
     let header = Header {
         relation: request.relation,
         seen: tell(seen, needs.frontier.dots),
@@ -59,16 +50,10 @@ pub(super) fn answer(feed: &Feed, run: u64, replica: &Replica, request: &Request
         bounds: Some(feed.bounds_digest.to_le_bytes()),
         resume,
         answers,
-        awaited: if resume.is_none() { awaited(replica, request.relation) } else { Vec::new() },
+        levels: request.levels.iter().map(level).collect(),
+        is_from_pack: false,
     };
     writer.finish(&header, &feed.codebook)
-}
-
-/// The rows under `view` that updates wait for. A held table keeps such a row without being told.
-fn awaited(replica: &Replica, view: RelationId) -> Vec<Dot> {
-    let Definition::View(plan) = &replica.app()[view].definition else { return Vec::new() };
-    let tables = plan.variables().into_iter().map(|id| replica.catalog().table(id));
-    tables.flat_map(|table| table.waiting_cells()).map(|it| it.0).take(AWAITED_MAX).collect()
 }
 
 /// How to tell `seen` to a device that has `known`.
@@ -117,8 +102,7 @@ struct Needs<'a> {
 impl<'a> Needs<'a> {
     fn new(feed: &'a Feed, run: u64, seen: &'a DotSet, request: &'a Request) -> Option<Self> {
         let cursor = &request.cursor;
-        let tick = cursor.position.filter(|position| position.run == run).map(|p| p.tick);
-        let tick = tick.filter(|tick| (feed.first_tick..=feed.tick).contains(tick));
+        let tick = feed.tick_of(request, run);
         let has_bounds = cursor.bounds == Some(feed.bounds_digest.to_le_bytes());
         let (frontier, moment) = feed.milestones.locate(&cursor.frontier, tick)?;
         Some(Self {
@@ -132,82 +116,48 @@ impl<'a> Needs<'a> {
 
     /// Writes what the device lacks from the step `first` on, and returns the first that was left out.
     fn write(&self, writer: &mut Writer, first: u16, room_bytes: usize) -> Option<u16> {
-        let (values, rows, bounds) = (self.values(), self.rows(), self.bounds());
-        let fits =
-            first == 0 && values.bytes() + rows.bytes() + bounds.bytes() <= stretch(room_bytes);
-        let end = (!fits).then(|| {
-            let mut sizes = vec![0; STEPS.into()];
-            let (value_sizes, record_sizes) = sizes.split_at_mut(BUCKETS.into());
-            values.measure(value_sizes);
-            rows.measure(record_sizes);
-            bounds.measure(record_sizes);
-            end_of_piece(&sizes, first, room_bytes)
-        });
-        let end = end.flatten();
-        let steps = first..end.unwrap_or(STEPS);
-        values.write(&mut writer.values, buckets(&steps, 0), None);
-        rows.write(&mut writer.records, buckets(&steps, BUCKETS), Some(&self.feed.codebook));
-        // Bounds change too often to be worth packing.
-        bounds.write(&mut writer.records, buckets(&steps, BUCKETS), None);
+        let mut records = self.select();
+        records.retain(|record| record.step >= first);
+        let end = end_of_piece(&records, room_bytes);
+        if let Some(end) = end {
+            records.retain(|record| record.step < end);
+        }
+        let (values, rows) = records.split_at(records.partition_point(Record::is_value));
+        writer.values.reserve(length(values));
+        values.iter().for_each(|value| writer.values.copy(value.shape, value.bytes));
+        // Packing rows into bits saves a third, but takes far longer than copying them. So it is only
+        // for the rare large download that has no pack, and not for each small sync after a bulk edit.
+        if rows.len() < self.feed.rows.len() / 2 {
+            writer.records.reserve(length(rows));
+            rows.iter().for_each(|row| writer.records.copy(row.shape, row.bytes));
+        } else {
+            let rows = rows.iter().map(|row| (row.shape, row.bytes[0]));
+            writer.records.pack(rows.collect(), &self.feed.codebook);
+        }
         end
     }
 
-    /// The rows with a dot beyond the frontier.
-    fn rows(&self) -> Selection<'a, Names> {
-        let (shelf, had) = (&self.feed.rows, self.moment.map_or(0, |moment| moment.had));
-        let mut rows = Selection::new(shelf);
-        for span in shelf.spans_after(had) {
-            if span.ticks.start > had && self.frontier.lacks_each(&span.hull) {
-                rows.add_all(span);
-            } else if !self.frontier.has_all(&span.hull) {
-                let has = |&dot: &_| self.frontier.contains(dot);
-                rows.add_singles(span, had, |row| {
-                    !(has(&row.newest) && shelf.dots(row).iter().all(has))
-                });
-            }
+    /// All that the device lacks, with the large values first.
+    fn select(&self) -> Vec<Record<'a>> {
+        let (Self { feed, frontier, .. }, mut records) = (self, Vec::new());
+        // It lacks the values that are newer than its last sync, or were not in the relation then.
+        // When in doubt one stays behind, as the device can ask.
+        match self.moment {
+            _ if self.has_values => {}
+            Some(moment) => feed.select_values(&mut records, moment.had, |value| {
+                !frontier.contains(value.newest)
+                    || value.cargo.absences().iter().any(|absence| moment.is_in(absence))
+            }),
+            None => feed.select_new_values(&mut records, frontier),
         }
-        rows
+        feed.select_rows(&mut records, self.moment.map_or(0, |moment| moment.had), frontier);
+        feed.select_bounds(&mut records, self.bounds_tick);
+        records
     }
+}
 
-    /// The values that are newer than the device's last sync, or were not in the relation then.
-    /// When in doubt one stays behind, as the device can ask.
-    fn values(&self) -> Selection<'a, Stay> {
-        let (shelf, had) = (&self.feed.values.shelf, self.moment.map_or(0, |moment| moment.had));
-        let mut values = Selection::new(shelf);
-        if self.has_values {
-            return values;
-        }
-        for span in shelf.spans_after(had) {
-            if span.ticks.start > had && self.frontier.lacks_each(&span.hull) {
-                values.add_all(span);
-                continue;
-            }
-            match self.moment.filter(|moment| span.ticks.end - 1 > moment.came_after) {
-                Some(moment) if span.ticks.start > moment.came_after => {
-                    values.add_slices(span, |segment| segment.absent_at(moment));
-                }
-                None if self.frontier.has_all(&span.hull) => {}
-                moment => values.add_singles(span, had, |value| {
-                    let was_absent =
-                        |at: Moment| value.cargo.absences().iter().any(|a| at.is_in(a));
-                    !self.frontier.contains(value.newest) || moment.is_some_and(was_absent)
-                }),
-            }
-        }
-        values
-    }
-
-    fn bounds(&self) -> Selection<'a, ()> {
-        let mut bounds = Selection::new(&self.feed.bounds);
-        for span in self.feed.bounds.spans_after(self.bounds_tick) {
-            if span.ticks.start > self.bounds_tick {
-                bounds.add_all(span);
-            } else {
-                bounds.add_singles(span, self.bounds_tick, |_| true);
-            }
-        }
-        bounds
-    }
+fn length(records: &[Record]) -> usize {
+    records.iter().map(Record::len).sum()
 }
 
 /// The most that the last piece of a round may hold: a little over is better than another request.
@@ -215,21 +165,16 @@ fn stretch(room_bytes: usize) -> usize {
     room_bytes + room_bytes / 4
 }
 
-/// The first step from `first` on that does not fit. One that has records always does.
-fn end_of_piece(sizes: &[usize], first: u16, room_bytes: usize) -> Option<u16> {
-    let steps = (first..STEPS).map(|step| (step, sizes[usize::from(step)]));
-    if steps.clone().map(|(_, size)| size).sum::<usize>() <= stretch(room_bytes) {
+/// The first step that does not fit. The first that has records always does.
+fn end_of_piece(records: &[Record], room_bytes: usize) -> Option<u16> {
+    if length(records) <= stretch(room_bytes) {
         return None;
     }
+    let mut sizes = vec![0; STEPS.into()];
+    records.iter().for_each(|record| sizes[usize::from(record.step)] += record.len());
     let mut total = 0;
-    steps.filter(|&(_, size)| size > 0).find_map(|(step, size)| {
+    (0..STEPS).zip(sizes).filter(|&(_, size)| size > 0).find_map(|(step, size)| {
         total += size;
         (total > size && total > room_bytes).then_some(step)
     })
-}
-
-/// The buckets among `steps`, of the pass that begins at the step `pass`.
-fn buckets(steps: &Range<u16>, pass: u16) -> Range<u16> {
-    let bucket = |step: u16| step.saturating_sub(pass).min(BUCKETS);
-    bucket(steps.start)..bucket(steps.end)
 }

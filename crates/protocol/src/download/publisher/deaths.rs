@@ -34,6 +34,10 @@ pub(super) struct Deaths {
 }
 
 impl Deaths {
+    pub fn all(&self) -> &DotSet {
+        &self.all
+    }
+
     /// Adds deaths at `tick`, and returns those that are new.
     pub fn merge(&mut self, dead: &DotSet, tick: u64) -> DotSet {
         let died = dead.difference(&self.all);

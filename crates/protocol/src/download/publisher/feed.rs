@@ -19,7 +19,10 @@ use super::{
     shelf::{Cargo, Shelf},
     values::Values,
 };
-use crate::download::format::{Codebook, Record};
+use crate::download::{
+    Request,
+    format::{Codebook, Record},
+};
 
 /// Shapes and bounds that no row needs any more are tolerated up to twice the rest, plus this.
 const CLUTTER_SLACK: usize = 4096;
@@ -39,6 +42,8 @@ pub(super) struct Feed {
     /// The tick at which the feed was built. It knows nothing of earlier ones.
     pub first_tick: u64,
     pub tick: u64,
+    /// The names of the values that have come (true) or left, since this was last emptied.
+    pub moves: Vec<(Dot, bool)>,
     /// Each [`block`] in which each of `rows` has a dot, with that row's tick.
     resting: PackedMap<(Block, u64), ()>,
     /// The level and the tick of each of `bounds`.
@@ -62,7 +67,7 @@ impl Feed {
         feed.merge(state, catalog);
         feed.clutter_max = feed.clutter_max_for(state);
         feed.mark(Arc::new(catalog.seen().clone()));
-        feed.first_tick = feed.tick;
+        (feed.first_tick, feed.moves) = (feed.tick, Vec::new());
         feed
     }
 
@@ -82,6 +87,16 @@ impl Feed {
     pub fn mark(&mut self, frontier: Arc<DotSet>) {
         self.tick += 1;
         self.milestones.push(self.tick, frontier);
+    }
+
+    /// The tick of a request's position, if that is in this feed of this `run`.
+    pub fn tick_of(&self, request: &Request, run: u64) -> Option<u64> {
+        let position = request.cursor.position.filter(|position| position.run == run)?;
+        (self.first_tick..=self.tick).contains(&position.tick).then_some(position.tick)
+    }
+
+    pub fn dot(&self, NumberedDot { actor, seq }: NumberedDot) -> Dot {
+        Dot { actor: self.codebook.actors()[actor as usize], seq }
     }
 
     /// The large value with this name, if a row uses it.
@@ -157,6 +172,7 @@ impl Feed {
             self.tick += 1;
             let record = self.codebook.value(name, value);
             self.values.add(self.tick, hash(&[name]), &record, number, value);
+            self.moves.push((name, true));
         }
     }
 
@@ -177,7 +193,11 @@ impl Feed {
             }
             blocks(dots).for_each(|block| _ = self.resting.remove(&(block, tick)));
             let names = &dots[..entry.cargo.0.into()];
-            names.iter().for_each(|&name| self.values.release(name, self.tick));
+            for &name in names {
+                if self.values.release(name, self.tick) {
+                    self.moves.push((self.dot(name), false));
+                }
+            }
             self.rows.remove(tick);
         }
         self.values.forget(first, last);

@@ -22,18 +22,9 @@ pub(super) struct Frontier<'a> {
     ends: Vec<OnceCell<(u64, u64)>>,
 }
 
-/// Limits on the dots of some records, in the order of their actors' numbers.
+/// Each actor's last dot among some records, in the order of the actors' numbers.
 #[derive(Default)]
-pub(super) struct Hull(SmallVec<[Limits; 2]>);
-
-#[derive(Clone, Copy)]
-struct Limits {
-    actor: u32,
-    /// No record's newest dot is below this.
-    least_newest: u64,
-    /// No dot is above this.
-    most: u64,
-}
+pub(super) struct Hull(SmallVec<[NumberedDot; 2]>);
 
 impl<'a> Frontier<'a> {
     pub fn new(dots: &'a DotSet, seen: &'a DotSet, actors: &'a [Actor]) -> Self {
@@ -49,12 +40,7 @@ impl<'a> Frontier<'a> {
 
     /// Whether it certainly has every dot of these records.
     pub fn has_all(&self, hull: &Hull) -> bool {
-        hull.0.iter().all(|limits| limits.most <= self.ends(limits.actor).0)
-    }
-
-    /// Whether it certainly lacks a dot of each of these records.
-    pub fn lacks_each(&self, hull: &Hull) -> bool {
-        hull.0.iter().all(|limits| limits.least_newest > self.ends(limits.actor).1)
+        hull.0.iter().all(|&NumberedDot { actor, seq }| seq <= self.ends(actor).0)
     }
 
     /// The end of an actor's unbroken run from 1, and its last dot.
@@ -72,25 +58,10 @@ impl<'a> Frontier<'a> {
 }
 
 impl Hull {
-    pub fn add(&mut self, newest: NumberedDot, dots: &[NumberedDot]) {
-        self.widen(Limits { actor: newest.actor, least_newest: newest.seq, most: newest.seq });
-        for dot in dots {
-            self.widen(Limits { actor: dot.actor, least_newest: u64::MAX, most: dot.seq });
-        }
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|&limits| self.widen(limits));
-    }
-
-    fn widen(&mut self, new: Limits) {
-        match self.0.binary_search_by_key(&new.actor, |limits| limits.actor) {
-            Ok(place) => {
-                let limits = &mut self.0[place];
-                limits.least_newest = limits.least_newest.min(new.least_newest);
-                limits.most = limits.most.max(new.most);
-            }
-            Err(place) => self.0.insert(place, new),
+    pub fn add(&mut self, dot: NumberedDot) {
+        match self.0.binary_search_by_key(&{ dot.actor }, |last| last.actor) {
+            Ok(place) => self.0[place] = self.0[place].max(dot),
+            Err(place) => self.0.insert(place, dot),
         }
     }
 }

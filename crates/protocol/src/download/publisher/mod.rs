@@ -1,14 +1,15 @@
-//! The edge's side: each published relation, encoded once and kept in segments that replies share.
+//! The edge's side: each published relation, encoded once, from which pieces and packs are copied.
 //!
-//! Nothing here is on disk or about one device. What the publisher remembers of its own run only
+//! Nothing here is about one device, and only checkpoints are on disk. What the publisher remembers only
 //! makes answers smaller and faster; a new one gives right answers to every cursor.
 
 mod answer;
+mod checkpoints;
 mod deaths;
 mod feed;
 mod frontier;
 mod milestones;
-mod segment;
+mod packs;
 mod selection;
 mod shelf;
 mod values;
@@ -16,11 +17,17 @@ mod values;
 use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Catalog, Definition, Key, RelationId, Replica};
-use driftwood_lattice::{Lattice, Level};
+use driftwood_flow::{App, Catalog, Definition, Edition, Key, RelationId, Replica};
+use driftwood_lattice::{DotSet, Lattice, Level};
 
-use self::feed::Feed;
-use super::{Request, request::Told};
+pub use self::checkpoints::MissedCheckpoints;
+use self::{
+    checkpoints::Checkpoints,
+    feed::Feed,
+    packs::{Packer, Packs, Source},
+};
+use super::{PackId, PackSizes, Request, request::Told};
+use crate::Storage;
 
 /// Answers devices' requests. Feed it only edits that are safe: a device cannot hand one back.
 pub struct Publisher {
@@ -28,6 +35,11 @@ pub struct Publisher {
     run: u64,
     /// The relations that are published.
     feeds: BTreeMap<RelationId, Feed>,
+    /// For each of those, and for others that were published before a restart.
+    packs: BTreeMap<RelationId, Packs>,
+    packer: Packer,
+    /// Of editions that are no more, and still on disk.
+    outdated: Vec<Checkpoints>,
     /// Whether edits were merged since the last step.
     edited: bool,
     /// The last tick of any feed that was dropped. A device may still have a position in it.
@@ -41,9 +53,63 @@ impl Publisher {
             replica: Replica::inputs_only(app),
             run,
             feeds: BTreeMap::new(),
+            packs: BTreeMap::new(),
+            packer: Packer::new(PackSizes::default()),
+            outdated: Vec::new(),
             edited: false,
             dropped_tick: 0,
         }
+    }
+
+    /// Makes packs of these `sizes`, from the checkpoints on `disk`. Call it before anything is published.
+    pub fn open_packs(&mut self, sizes: PackSizes, disk: &mut dyn Storage) {
+        self.packer = Packer::new(sizes);
+        for checkpoints in Checkpoints::load_all(disk) {
+            let edition = checkpoints.edition();
+            match self.replica.app().has_edition(edition) {
+                true => _ = self.packs.insert(edition.relation, Packs::new(checkpoints)),
+                false => self.outdated.push(checkpoints),
+            }
+        }
+    }
+
+    /// Writes the checkpoints that have changed.
+    pub fn save(&mut self, disk: &mut dyn Storage) {
+        self.outdated.drain(..).for_each(|checkpoints| checkpoints.erase(disk));
+        self.packs.values_mut().for_each(|packs| packs.checkpoints.save(disk));
+    }
+
+    /// The checkpoints that an edge with only the edits `seen` has missed.
+    pub fn checkpoints_beyond(&self, seen: &DotSet) -> MissedCheckpoints {
+        let missed = self.packs.values().map(|Packs { checkpoints, .. }| {
+            let Edition { relation, form } = checkpoints.edition();
+            (relation, form, checkpoints.beyond(seen))
+        });
+        MissedCheckpoints(missed.filter(|(.., all)| !all.is_empty()).collect())
+    }
+
+    /// Takes another edge's checkpoints, once the edits that came with them have been merged.
+    pub fn adopt_checkpoints(&mut self, missed: &MissedCheckpoints) {
+        for &(relation, form, ref all) in &missed.0 {
+            let edition = Edition { relation, form };
+            if self.replica.app().has_edition(edition) {
+                // What those edits moved belongs to the checkpoint before the gap.
+                self.step();
+                let (packs, seen) = (self.packs.entry(relation), self.replica.catalog().seen());
+                let packs = packs.or_insert_with(|| Packs::new(Checkpoints::new(edition)));
+                all.iter().for_each(|theirs| packs.checkpoints.adopt(theirs, seen));
+            }
+        }
+    }
+
+    /// The packs that have been made since the last call. Keep them before any answer is sent.
+    pub fn take_packs(&mut self) -> Vec<(PackId, Bytes)> {
+        std::mem::take(&mut self.packer.made)
+    }
+
+    /// Lets more packs be made. Call it about once a second.
+    pub fn on_round(&mut self) {
+        self.packer.on_round();
     }
 
     /// Merges edits of the tables.
@@ -113,13 +179,25 @@ impl Publisher {
         for (relation, delta) in self.replica.step().deltas {
             let Some(feed) = self.feeds.get_mut(&relation) else { continue };
             feed.merge(&delta, self.replica.catalog());
+            let checkpoints =
+                &mut self.packs.get_mut(&relation).expect("it is published").checkpoints;
+            feed.moves.drain(..).for_each(|(name, has_come)| checkpoints.note_move(name, has_come));
             if feed.may_be_cluttered() {
                 feed.tidy(&self.replica.publish(relation), self.replica.catalog());
             }
         }
         if std::mem::take(&mut self.edited) {
             let frontier = Arc::new(self.replica.catalog().seen().clone());
-            self.feeds.values_mut().for_each(|feed| feed.mark(frontier.clone()));
+            for (relation, feed) in &mut self.feeds {
+                feed.mark(frontier.clone());
+                let (packs, gap) =
+                    (self.packs.get_mut(relation), self.packer.sizes.checkpoint_edits);
+                packs.expect("it is published").checkpoints.advance(
+                    &frontier,
+                    gap,
+                    feed.deaths.all(),
+                );
+            }
         }
     }
 
@@ -149,14 +227,11 @@ impl Publisher {
         let is_outdated = |&id: &RelationId, _: &mut Feed| !app.has_edition(old.edition(id));
         let dropped = self.feeds.extract_if(.., is_outdated);
         self.dropped_tick = dropped.fold(self.dropped_tick, |tick, (_, feed)| tick.max(feed.tick));
+        let outdated =
+            self.packs.extract_if(.., |_, it| !app.has_edition(it.checkpoints.edition()));
+        self.outdated.extend(outdated.map(|(_, packs)| packs.checkpoints));
         self.replica.keep_tallies_of(vocabulary);
         self.replica.upgrade(app);
-    }
-
-    /// Drops the copies of large values that no reply has needed since the last call. Only a new
-    /// device needs them all.
-    pub fn shed(&mut self) {
-        self.feeds.values_mut().for_each(|feed| feed.values.shelf.shed());
     }
 
     /// One piece, in chunks. The caller has checked that the edition exists and may be read.
@@ -170,6 +245,18 @@ impl Publisher {
         answer::answer(&self.feeds[&request.relation], self.run, &self.replica, request)
     }
 
+    /// The same, but a large download is answered with the manifest of a pack, and a tail.
+    pub fn answer_with_pack(&mut self, request: &Request) -> Vec<Bytes> {
+        if self.edited {
+            self.step();
+        }
+        self.publish(request.relation);
+        let (feed, packs) = (&self.feeds[&request.relation], self.packs.get_mut(&request.relation));
+        let source = Source { feed, run: self.run, replica: &self.replica };
+        let packed = packs.expect("it is published").answer(request, source, &mut self.packer);
+        packed.unwrap_or_else(|| self.answer(request))
+    }
+
     fn publish(&mut self, relation: RelationId) {
         if !self.publishes(relation) {
             self.step();
@@ -178,6 +265,11 @@ impl Publisher {
                 self.replica.catalog(),
                 self.dropped_tick,
             );
+            let edition = self.replica.app().edition(relation);
+            let packs =
+                self.packs.entry(relation).or_insert_with(|| Packs::new(Checkpoints::new(edition)));
+            let (seen, gap) = (self.replica.catalog().seen(), self.packer.sizes.checkpoint_edits);
+            packs.checkpoints.advance(seen, gap, feed.deaths.all());
             self.feeds.insert(relation, feed);
         }
     }

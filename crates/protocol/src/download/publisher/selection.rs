@@ -1,111 +1,70 @@
-//! The records of one shelf that a device lacks: slices of segments, and single records.
-
-use std::ops::Range;
+//! Choosing the records that a device lacks, for a piece or for a pack.
+//!
+//! Cost: a look at each record that is newer than the device's moment. With no moment, also at
+//! older ones, but for whole spans that the device's frontier covers.
 
 use super::{
-    segment::Segment,
-    shelf::{BUCKETS, Cargo, Entry, Shelf, Span},
+    feed::Feed,
+    frontier::Frontier,
+    shelf::{BUCKETS, Cargo, Entry, Shelf},
+    values::Stay,
 };
-use crate::download::format::{Codebook, Section};
 
-pub(super) struct Selection<'a, C> {
-    shelf: &'a Shelf<C>,
-    slices: Vec<(&'a Segment, Range<usize>)>,
-    singles: Vec<&'a Entry<C>>,
-    singles_bytes: usize,
+/// A round goes through the buckets twice: for the large values, then for the records that name them.
+pub(super) const STEPS: u16 = 2 * BUCKETS;
+
+/// One record that is to be sent.
+pub(super) struct Record<'a> {
+    /// Its place in a round.
+    pub step: u16,
+    pub shape: u32,
+    pub bytes: [&'a [u8]; 2],
 }
 
-impl<'a, C: Cargo> Selection<'a, C> {
-    pub fn new(shelf: &'a Shelf<C>) -> Self {
-        Self { shelf, slices: Vec::new(), singles: Vec::new(), singles_bytes: 0 }
+impl<'a> Record<'a> {
+    /// `pass` is the first step of the pass that goes through `shelf`.
+    fn of<C: Cargo>(shelf: &'a Shelf<C>, pass: u16, entry: &'a Entry<C>) -> Self {
+        Self { step: pass + entry.bucket, shape: entry.shape, bytes: shelf.bytes(entry) }
     }
 
-    /// Adds every record of `span`.
-    pub fn add_all(&mut self, span: &'a Span) {
-        self.add_slices(span, |segment| std::iter::once(0..segment.places.len()));
+    pub fn len(&self) -> usize {
+        self.bytes[0].len() + self.bytes[1].len()
     }
 
-    /// Adds the records of `span` whose numbers `pick` gives.
-    pub fn add_slices<Numbers: Iterator<Item = Range<usize>>>(
-        &mut self,
-        span: &'a Span,
-        pick: impl FnOnce(&'a Segment) -> Numbers,
+    pub fn is_value(&self) -> bool {
+        self.step < BUCKETS
+    }
+}
+
+impl Feed {
+    /// Adds the values that came after the tick `had`, and that the device `lacks`.
+    pub fn select_values<'a>(
+        &'a self,
+        records: &mut Vec<Record<'a>>,
+        had: u64,
+        lacks: impl Fn(&Entry<Stay>) -> bool,
     ) {
-        let segment = self.shelf.segment(span);
-        self.slices.extend(pick(segment).map(|numbers| (segment, numbers)));
+        let shelf = &self.values.shelf;
+        records.extend(shelf.after(had).filter(|it| lacks(it)).map(|it| Record::of(shelf, 0, it)));
     }
 
-    /// Adds the records of `span` that are after `tick` and pass `test`.
-    pub fn add_singles(&mut self, span: &Span, tick: u64, test: impl Fn(&Entry<C>) -> bool) {
-        let entries = self.shelf.entries(span.ticks.start.max(tick + 1)..span.ticks.end);
-        let before = self.singles.len();
-        self.singles.extend(entries.filter(|entry| test(entry)));
-        // Tails lie all over the heap. A loop that only measures them lets the misses overlap.
-        self.singles_bytes += self.singles[before..].iter().map(|e| self.size(e)).sum::<usize>();
+    /// Adds the values whose names are beyond `frontier`.
+    pub fn select_new_values<'a>(&'a self, records: &mut Vec<Record<'a>>, frontier: &Frontier) {
+        let shelf = &self.values.shelf;
+        let new = shelf.beyond(0, frontier).filter(|value| !frontier.contains(value.newest));
+        records.extend(new.map(|it| Record::of(shelf, 0, it)));
     }
 
-    pub fn bytes(&self) -> usize {
-        let slices = self.slices.iter().map(|(segment, numbers)| segment.bytes(numbers.clone()).1);
-        slices.map(|range| range.len()).sum::<usize>() + self.singles_bytes
+    /// Adds the rows that were born after the tick `had`, and have a dot beyond `frontier`.
+    pub fn select_rows<'a>(&'a self, records: &mut Vec<Record<'a>>, had: u64, frontier: &Frontier) {
+        let (shelf, has) = (&self.rows, |&dot: &_| frontier.contains(dot));
+        let lacks = |row: &&Entry<_>| !(has(&row.newest) && shelf.dots(row).iter().all(has));
+        let rows = shelf.beyond(had, frontier).filter(lacks);
+        records.extend(rows.map(|it| Record::of(shelf, BUCKETS, it)));
     }
 
-    /// Adds to `sizes` the bytes in each bucket.
-    pub fn measure(&self, sizes: &mut [usize]) {
-        for (segment, numbers) in &self.slices {
-            for number in numbers.clone() {
-                let (_, range) = segment.bytes(number..number + 1);
-                sizes[usize::from(segment.places[number].bucket)] += range.len();
-            }
-        }
-        for entry in &self.singles {
-            sizes[usize::from(entry.bucket)] += self.size(entry);
-        }
-    }
-
-    /// Writes the records that are in `buckets`. With a `packer`, whole segments are packed.
-    pub fn write(&self, section: &mut Section, buckets: Range<u16>, packer: Option<&Codebook>) {
-        if buckets.is_empty() {
-            return;
-        }
-        section.reserve(self.singles_bytes * buckets.len() / usize::from(BUCKETS));
-        for entry in self.singles.iter().filter(|entry| buckets.contains(&entry.bucket)) {
-            section.copy(entry.shape, self.shelf.bytes(entry));
-        }
-        for (segment, numbers) in &self.slices {
-            if buckets == (0..BUCKETS) && numbers.len() > segment.places.len() / 2 {
-                section.shapes.merge(&segment.shapes);
-                let packer = packer.filter(|_| numbers.len() == segment.places.len());
-                section.share(match packer.map(|codebook| segment.packed(codebook)) {
-                    Some(packed) => (packed, 0..packed.len()),
-                    None => segment.bytes(numbers.clone()),
-                });
-            } else {
-                write_runs(section, segment, numbers.clone(), &buckets);
-            }
-        }
-    }
-
-    #[inline]
-    fn size(&self, entry: &Entry<C>) -> usize {
-        let [own, tail] = self.shelf.bytes(entry);
-        own.len() + tail.len()
-    }
-}
-
-/// Writes each run of records among `numbers` that are in `buckets`.
-fn write_runs(
-    section: &mut Section,
-    segment: &Segment,
-    numbers: Range<usize>,
-    buckets: &Range<u16>,
-) {
-    let mut start = numbers.start;
-    let places = &segment.places[numbers];
-    for run in places.chunk_by(|a, b| buckets.contains(&a.bucket) == buckets.contains(&b.bucket)) {
-        if buckets.contains(&run[0].bucket) {
-            run.iter().for_each(|place| section.shapes.insert(place.shape));
-            section.share(segment.bytes(start..start + run.len()));
-        }
-        start += run.len();
+    /// Adds the bounds that have risen after the tick `had`.
+    pub fn select_bounds<'a>(&'a self, records: &mut Vec<Record<'a>>, had: u64) {
+        records.extend(self.bounds.after(had).map(|it| Record::of(&self.bounds, BUCKETS, it)));
     }
 }

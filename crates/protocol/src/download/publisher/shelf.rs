@@ -1,32 +1,19 @@
-//! Encoded records in the order of their ticks, cut into *spans* that replies can share.
+//! Encoded records in the order of their ticks, so that what a device lacks is nearly the end.
 //!
-//! What a device lacks is nearly the end of a shelf. It takes the spans that it lacks whole, as
-//! [`Segment`]s, and single records only from the span that its cursor falls in.
-//!
-//! Invariant: a segment has exactly the live records of its span. A change drops it, and the next
-//! reply that wants it builds it again, so nothing that has died is ever sent.
 //! Cost: a removal leaves a hole. Holes are closed when they are an eighth of the shelf, so a
 //! removal costs a binary search and, amortised, the copying of eight records.
 
-use std::{
-    cell::{Cell, OnceCell},
-    ops::Range,
-};
+use std::ops::Range;
 
-use super::{
-    frontier::{Hull, NumberedDot},
-    segment::Segment,
-};
+use super::frontier::{Frontier, Hull, NumberedDot};
 use crate::download::format::Record;
 
 /// A piece is made of whole buckets, so pieces keep to their size until a round has this many. It is
 /// part of the protocol.
 pub(super) const BUCKETS: u16 = 4096;
 
-/// A span holds up to this share of its shelf, within [`SPAN_BYTES`]. Larger spans make fewer
-/// chunks, but more single records where a cursor falls, and more to build again after a change.
-const SPANS: usize = 24;
-const SPAN_BYTES: Range<usize> = 64..96 << 10;
+/// So many neighbouring records are a *span*, which a scan can pass over with one test.
+const SPAN_RECORDS: usize = 256;
 
 /// Records, each with its dots and some cargo. They lie flat, so that a scan reads memory in order.
 pub(super) struct Shelf<C> {
@@ -34,8 +21,8 @@ pub(super) struct Shelf<C> {
     bytes: Vec<u8>,
     dots: Vec<NumberedDot>,
     holes: usize,
-    spans: Vec<Span>,
-    live_bytes: usize,
+    /// One for each span.
+    hulls: Vec<Hull>,
 }
 
 /// One record of a shelf.
@@ -57,24 +44,9 @@ pub(super) trait Cargo: Default {
     fn tail(&self) -> &[u8] {
         &[]
     }
-
-    /// The ticks during which it was not in the relation, oldest first.
-    fn absences(&self) -> &[Range<u64>] {
-        &[]
-    }
 }
 
 impl Cargo for () {}
-
-/// The records of consecutive ticks.
-pub(super) struct Span {
-    pub ticks: Range<u64>,
-    pub hull: Hull,
-    bytes: usize,
-    segment: OnceCell<Segment>,
-    /// Whether a reply has wanted the segment since the last [`Shelf::shed`].
-    is_wanted: Cell<bool>,
-}
 
 impl<C: Cargo> Shelf<C> {
     /// How many records there are.
@@ -92,13 +64,7 @@ impl<C: Cargo> Shelf<C> {
         newest: NumberedDot,
         cargo: C,
     ) {
-        let bytes = record.bytes.len() + cargo.tail().len();
-        let span = self.open_span(tick, bytes);
-        span.ticks.end = tick + 1;
-        span.bytes += bytes;
-        span.hull.add(newest, dots);
-        span.segment.take();
-        self.live_bytes += bytes;
+        widen_last(&mut self.hulls, self.entries.len(), newest, dots);
         make_room(&mut self.entries, 1);
         self.entries.push(Entry {
             tick,
@@ -121,12 +87,7 @@ impl<C: Cargo> Shelf<C> {
         let place = self.place(tick);
         let entry = &mut self.entries[place];
         let cargo = std::mem::take(&mut entry.cargo);
-        let bytes = entry.bytes.len() + cargo.tail().len();
         entry.bucket = BUCKETS;
-        let span = self.spans.partition_point(|span| span.ticks.end <= tick);
-        self.spans[span].bytes -= bytes;
-        self.spans[span].segment.take();
-        self.live_bytes -= bytes;
         self.holes += 1;
         if self.holes > self.entries.len() / 8 {
             self.close_holes();
@@ -134,28 +95,17 @@ impl<C: Cargo> Shelf<C> {
         cargo
     }
 
-    /// The spans that have ticks above `tick`.
-    pub fn spans_after(&self, tick: u64) -> &[Span] {
-        &self.spans[self.spans.partition_point(|span| span.ticks.end - 1 <= tick)..]
+    /// The records with ticks above `tick`.
+    pub fn after(&self, tick: u64) -> impl Iterator<Item = &Entry<C>> {
+        self.entries[self.place(tick + 1)..].iter().filter(|entry| entry.bucket < BUCKETS)
     }
 
-    /// The records with these ticks.
-    pub fn entries(&self, ticks: Range<u64>) -> impl Iterator<Item = &Entry<C>> {
-        let entries = self.entries[self.place(ticks.start)..].iter();
-        entries.take_while(move |entry| entry.tick < ticks.end).filter(|e| e.bucket < BUCKETS)
-    }
-
-    /// The records of `span`, ready to be sent.
-    pub fn segment<'a>(&self, span: &'a Span) -> &'a Segment {
-        span.is_wanted.set(true);
-        span.segment.get_or_init(|| Segment::new(self, self.entries(span.ticks.clone()).collect()))
-    }
-
-    /// Drops the segments that no reply has wanted since the last call.
-    pub fn shed(&mut self) {
-        for span in self.spans.iter_mut().filter(|span| !span.is_wanted.take()) {
-            span.segment.take();
-        }
+    /// The same, less some of those whose dots are all in `frontier`.
+    pub fn beyond(&self, tick: u64, frontier: &Frontier) -> impl Iterator<Item = &Entry<C>> {
+        let first = self.place(tick + 1);
+        let spans = self.entries.chunks(SPAN_RECORDS).zip(&self.hulls).skip(first / SPAN_RECORDS);
+        let entries = spans.filter(|(_, hull)| !frontier.has_all(hull)).flat_map(|(span, _)| span);
+        entries.filter(move |entry| entry.tick > tick && entry.bucket < BUCKETS)
     }
 
     /// A record's own bytes, and its tail.
@@ -173,22 +123,12 @@ impl<C: Cargo> Shelf<C> {
         self.entries.partition_point(|entry| entry.tick < tick)
     }
 
-    /// The last span, or a new one if that has no room for `bytes`.
-    fn open_span(&mut self, tick: u64, bytes: usize) -> &mut Span {
-        let bytes_max = (self.live_bytes / SPANS).clamp(SPAN_BYTES.start, SPAN_BYTES.end);
-        if self.spans.last().is_none_or(|span| span.bytes + bytes > bytes_max) {
-            self.spans.retain(|span| span.bytes > 0);
-            self.spans.dedup_by(|next, span| span.absorb(next, bytes_max));
-            let (hull, segment, is_wanted) = Default::default();
-            self.spans.push(Span { ticks: tick..tick, hull, bytes: 0, segment, is_wanted });
-        }
-        self.spans.last_mut().expect("a span is open")
-    }
-
     fn close_holes(&mut self) {
         self.entries.retain(|entry| entry.bucket < BUCKETS);
         let (mut bytes_end, mut dots_end) = (0, 0);
-        for entry in &mut self.entries {
+        self.hulls.clear();
+        for (place, entry) in self.entries.iter_mut().enumerate() {
+            widen_last(&mut self.hulls, place, entry.newest, &self.dots[widen(&entry.dots)]);
             move_down(&mut self.bytes, &mut entry.bytes, &mut bytes_end);
             move_down(&mut self.dots, &mut entry.dots, &mut dots_end);
         }
@@ -200,23 +140,18 @@ impl<C: Cargo> Shelf<C> {
 
 impl<C> Default for Shelf<C> {
     fn default() -> Self {
-        let (entries, bytes, dots, spans) = Default::default();
-        Self { entries, bytes, dots, holes: 0, spans, live_bytes: 0 }
+        let (entries, bytes, dots, hulls) = Default::default();
+        Self { entries, bytes, dots, holes: 0, hulls }
     }
 }
 
-impl Span {
-    /// Takes in the span that follows, if both fit in `bytes_max`.
-    fn absorb(&mut self, next: &Self, bytes_max: usize) -> bool {
-        let fits = self.bytes + next.bytes <= bytes_max;
-        if fits {
-            self.ticks.end = next.ticks.end;
-            self.bytes += next.bytes;
-            self.hull.merge(&next.hull);
-            self.segment.take();
-        }
-        fits
+/// Takes the dots of the record at `place`, which is the last so far, into the hull of its span.
+fn widen_last(hulls: &mut Vec<Hull>, place: usize, newest: NumberedDot, dots: &[NumberedDot]) {
+    if place.is_multiple_of(SPAN_RECORDS) {
+        hulls.push(Hull::default());
     }
+    let hull = hulls.last_mut().expect("a span is open");
+    dots.iter().chain([&newest]).for_each(|&dot| hull.add(dot));
 }
 
 /// A shelf is megabytes long, so it grows by an eighth and does not double.

@@ -43,9 +43,12 @@ impl Cargo for Stay {
     fn tail(&self) -> &[u8] {
         string(&self.value).unwrap_or_default()
     }
+}
 
+impl Stay {
+    /// The ticks during which it was not in the relation, oldest first.
     #[inline]
-    fn absences(&self) -> &[Range<u64>] {
+    pub fn absences(&self) -> &[Range<u64>] {
         &self.absences
     }
 }
@@ -68,16 +71,18 @@ impl Values {
         self.shelf.push(tick, hash, record, &[], name, Stay { value: value.clone(), absences });
     }
 
-    /// Counts one use less.
-    pub fn release(&mut self, name: NumberedDot, tick: u64) {
+    /// Counts one use less, and says whether that was the last.
+    pub fn release(&mut self, name: NumberedDot, tick: u64) -> bool {
         let (came, uses, _) = self.present.get_mut(&name).expect("a row's value is present");
         *uses -= 1;
-        if *uses == 0 {
+        let is_last = *uses == 0;
+        if is_last {
             let mut absences = self.shelf.remove(*came).absences;
             absences.push(tick..u64::MAX);
             self.present.remove(&name);
             self.gone.insert(name, absences);
         }
+        is_last
     }
 
     /// Forgets the values whose names have died. Their rows must be gone already.

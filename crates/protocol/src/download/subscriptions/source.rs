@@ -20,7 +20,8 @@ const SOURCES: &[u8] = &[2];
 #[derive(Default, Serialize, Deserialize)]
 struct Record {
     sql: String,
-    /// Bounds that the device has shown, and that a state which it fetched anew did not reach.
+    /// Levels that the device has shown, and that its state does not have: the bounds of states
+    /// that it has replaced, and exact levels that it has asked for.
     levels: Vec<((RelationId, Key), Level)>,
 }
 

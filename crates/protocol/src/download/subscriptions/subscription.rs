@@ -12,8 +12,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_flow::{App, Holder, RelationId, ViewShape, ViewState};
-use driftwood_lattice::{DotProbe, DotSet, Lattice};
+use driftwood_flow::{App, Holder, Key, RelationId, ViewShape, ViewState};
+use driftwood_lattice::{DotProbe, DotSet, Lattice, Level};
 
 use super::{
     Progress, ahead,
@@ -195,7 +195,8 @@ impl Subscription {
         let lacking = self.staged.lacking(held).inspect_err(|_| self.start_over(disk))?;
 
         let mut course = self.course.clone();
-        let next = course.advance(&piece, || lacking);
+        let uncounted = |frontier: &_| self.uncounted(holder, frontier);
+        let next = course.advance_with_levels(&piece, || lacking, uncounted);
         // Rows of two editions cannot be compared, so there an overlay cannot keep what was shown.
         if next == Next::Apply
             && !self.may_go_back
@@ -226,6 +227,19 @@ impl Subscription {
         Ok(if next == Next::Apply { Progress::Done } else { Progress::More })
     }
 
+    /// The keys whose exact levels are still to be asked of an edge that has the edits of `frontier`.
+    ///
+    /// If it lacks an edit that the device has shown, such as a higher cap, then the bounds that it
+    /// sends for its own rows do not tell whether the device's rows have reached their limits.
+    fn uncounted(&self, holder: &Holder, frontier: &DotSet) -> Vec<(RelationId, Key)> {
+        let edits = self.shown_frontier().difference(frontier);
+        if edits.is_empty() || !self.held.has_edition(self.course.request().edition()) {
+            return Vec::new();
+        }
+        let keys = holder.tally_keys_under(self.archive.relation(), &edits);
+        keys.into_iter().filter(|key| !self.staged.levels.contains_key(key)).collect()
+    }
+
     /// Shows a whole download, which brings the state to `frontier`. Says whether the head has changed.
     ///
     /// The pieces have been surveyed, so only the disk can fail here, and then so will the commit.
@@ -238,13 +252,15 @@ impl Subscription {
         bytes: &[u8],
     ) -> Result<bool, DownloadError> {
         let (relation, shown_frontier) = (self.archive.relation(), self.shown_frontier());
-        let is_replaced = self.archive.left_at.take().is_some();
-        let is_covered = frontier.covers(&shown_frontier);
+        let left_at = self.archive.left_at.take().map(|cursor| cursor.frontier);
+        let (is_replaced, is_covered) = (left_at.is_some(), frontier.covers(&shown_frontier));
         let is_ahead = !is_covered && self.held.has_edition(self.course.request().edition());
-        let shown = is_ahead.then(|| holder.shown(relation, is_replaced));
+        let mut shown = is_ahead.then(|| holder.shown(relation, left_at));
+        shown.iter_mut().for_each(|shown| shown.note_counted(self.staged.counted.clone()));
+        let mut levels = std::mem::take(&mut self.staged.levels);
         // Deaths are true of any edition. Those that the edge lacks are the overlay's to keep, or,
         // in a reset, may be lost.
-        let known_dead = (is_replaced && is_covered).then(|| holder.dead(relation).clone());
+        let known_dead = (is_replaced && is_covered).then(|| holder.dead(relation));
         if holder.overlay(relation).is_some() {
             holder.set_overlay(relation, None);
             ahead::erase(disk, relation);
@@ -256,8 +272,13 @@ impl Subscription {
             }
             false => self.merge_pieces(disk, holder, last, bytes, false)?,
         };
+        levels.retain(|_, level| *level != Level::default());
+        if !levels.is_empty() {
+            levels.iter().for_each(|((tally, key), level)| holder.raise(*tally, key, *level));
+            source::save(disk, relation, &self.held, levels);
+        }
         if let Some(shown) = shown {
-            let overlay = holder.reconcile(relation, &self.source, shown, last.awaited());
+            let overlay = holder.reconcile(relation, &self.source, shown, frontier.clone());
             self.ahead = shown_frontier.joined(frontier);
             ahead::save(disk, relation, &self.ahead, &overlay);
             holder.set_overlay(relation, Some(overlay));

@@ -19,6 +19,8 @@ pub(super) struct Update<'a> {
     /// How many names there were before. The first value under a name stands.
     old_names: usize,
     carriers: Vec<Vec<Derivation>>,
+    /// One copy of each row that many derivations have. A copy each would cost a phone megabytes.
+    shared_rows: BTreeSet<Row>,
     waiting: Vec<Waiting>,
     shadows: BTreeSet<(Dot, Dot)>,
     bounds: BTreeMap<(RelationId, Key), Level>,
@@ -35,8 +37,9 @@ struct Waiting {
 impl<'a> Update<'a> {
     /// An update that leaves out whatever rests on `dead`.
     pub fn new(dead: DotProbe<'a>, names: &'a mut Names, shape: ViewShape<'a>) -> Self {
-        let (carriers, waiting, shadows, bounds) = Default::default();
-        Self { dead, old_names: names.len(), names, shape, carriers, waiting, shadows, bounds }
+        let (carriers, shared_rows, waiting, shadows, bounds) = Default::default();
+        let old_names = names.len();
+        Self { dead, old_names, names, shape, carriers, shared_rows, waiting, shadows, bounds }
     }
 
     /// Adds what `piece` says.
@@ -97,9 +100,15 @@ impl<'a> Update<'a> {
             return Ok(());
         }
         let Waiting { carrier, row, support } = waiting;
-        let row = Row::new(row.into_iter().map(Result::unwrap_or_default));
+        let mut row = Row::new(row.into_iter().map(Result::unwrap_or_default));
         if !self.shape.fits_row(carrier, &row) {
             return Err(DownloadError::Malformed);
+        }
+        if self.shape.repeats_rows(carrier) {
+            match self.shared_rows.get(&row) {
+                Some(shared) => row = shared.clone(),
+                None => _ = self.shared_rows.insert(row.clone()),
+            }
         }
         self.carriers.resize_with(self.carriers.len().max(carrier + 1), Vec::new);
         self.carriers[carrier].push(Derivation { row, support });

@@ -1,9 +1,13 @@
 //! One client's batch, from its arrival until there is something to tell the client.
 
 use crate::{
-    EdgeId, Millis, Receipt, Standing, Updates,
+    EdgeId, Mark, Millis, Receipt, Standing, Updates,
     batch::{Batch, BatchId},
-    edge::{Io, Parts, ledger::Ledgers, tuning::DETOUR_MS},
+    edge::{
+        Io, Parts,
+        ledger::{Answers, Ledgers},
+        tuning::DETOUR_MS,
+    },
 };
 
 pub(super) struct Delivery {
@@ -16,6 +20,8 @@ pub(super) struct Delivery {
     /// For another ledger's batch: this edge's totals reflect it only once a keeper has answered.
     inquiry: Option<Inquiry>,
     answer: Option<Standing>,
+    /// The last mark that a mate has given, of those above this keeper's.
+    further: Option<Mark>,
 }
 
 struct Inquiry {
@@ -58,13 +64,15 @@ impl Delivery {
         });
         let was_sealed = parts.ledgers.is_sealed(id.ledger);
         let in_doubt = parts.ledgers.runs_in_doubt(id, updates, &mut parts.tree.cells);
-        Self { id, forked, was_sealed, in_doubt, inquiry, answer: None }
+        Self { id, forked, was_sealed, in_doubt, inquiry, answer: None, further: None }
     }
 
     /// Takes its keeper's answer if that is among `answers`, or else tries the next keeper in time.
-    pub fn poll(&mut self, answers: &[(BatchId, Standing)], ledgers: &mut Ledgers, io: &mut Io) {
+    pub fn poll(&mut self, answers: &Answers, ledgers: &mut Ledgers, io: &mut Io) {
+        let further = answers.further.iter().find(|(id, _)| *id == self.id);
+        self.further = further.map(|&(_, mark)| mark).or(self.further);
         let Some(inquiry) = &mut self.inquiry else { return };
-        self.answer = answers.iter().find(|(id, _)| *id == self.id).map(|&(_, standing)| standing);
+        self.answer = answers.standings.iter().find(|(id, _)| *id == self.id).map(|it| it.1);
         if self.answer.is_some() {
             self.inquiry = None;
         } else if inquiry.asked.is_none_or(|(_, until)| until <= io.now) {
@@ -104,7 +112,9 @@ impl Delivery {
 
     /// Whether it is safe even if its client does not keep its writer's earlier batches.
     pub fn is_safe_alone(&self, ledgers: &Ledgers) -> bool {
-        self.receipt(ledgers).safe && ledgers.needs_no_earlier(self.id, self.answer)
+        self.receipt(ledgers).safe
+            && !self.is_early(ledgers)
+            && ledgers.needs_no_earlier(self.id, self.answer)
     }
 
     pub fn receipt(&self, ledgers: &Ledgers) -> Receipt {
@@ -116,6 +126,6 @@ impl Delivery {
         let standing = own.filter(|_| ledgers.speaks_for(self.id.ledger)).or(self.answer);
         // Only a keeper can tell whether a sealed ledger has skipped some of it.
         let safe = ledgers.is_safe(self.id) && (standing.is_some() || !self.was_sealed);
-        Receipt { safe, standing }
+        Receipt { safe, standing, further: self.further }
     }
 }

@@ -153,7 +153,7 @@ impl Clients {
                     if is_behind {
                         io.note("syncs_while_behind");
                     }
-                    sync.mind_gaps(&mut self.pace, &mut parts.ledgers, io);
+                    sync.charge_for_gaps(&mut self.pace, &parts.ledgers, io.now);
                     let chunks = sync.finish(has_lists, parts, io);
                     built_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
                     Some(Ok(Response::Synced(chunks)))

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Caller, InDoubt, Millis, Refusal, SyncReply, SyncRequest, Updates, Upload, VersionId, WriterId,
-    batch::{Batch, BatchId},
+    batch::Batch,
     download,
     edge::{
         Io, Parts,
@@ -25,10 +25,9 @@ pub(super) struct OpenSync {
     pub deliveries: Vec<Delivery>,
     /// One for each delivery.
     prices: Vec<Price>,
-    /// The batches whose writers have let go of all before them.
-    after_folded: Vec<BatchId>,
     debtor: Debtor,
     downloads: Vec<download::Request>,
+    takes_packs: bool,
     pub check: Option<OpenCheck>,
     role: String,
     version: VersionId,
@@ -54,8 +53,7 @@ impl OpenSync {
         }
         let check = request.check.map(|check| OpenCheck::start(*check, caller, pace, parts, io));
         let check = check.transpose()?;
-        let losses =
-            Vec::from_iter(request.uploads.iter().map(|up| (up.lost_up_to, up.follows_folded)));
+        let losses = Vec::from_iter(request.uploads.iter().map(|upload| upload.lost_up_to));
         let stamp = |upload| stamp(upload, caller, &parts.edits.vocabulary, &parts.ledgers);
         let batches = request.uploads.into_iter().map(stamp).collect::<Result<Vec<_>, _>>();
         let batches = batches.map_err(|refusal| match refusal {
@@ -70,13 +68,16 @@ impl OpenSync {
         let admitted = pace.admit(debtor, prices.iter().map(|price| price.now_ms).sum(), io.now);
         admitted.inspect_err(|_| io.note("uploads_delayed"))?;
         // Batches that each stay short of an alarm may reach it together. With no download, more follow.
-        let is_sole = batches.len() == 1 && !request.downloads.is_empty();
+        let wants_levels = request.downloads.iter().any(download::Request::wants_levels);
+        let is_sole = batches.len() == 1 && !request.downloads.is_empty() && !wants_levels;
         let reflection = if is_sole { Reflection::Published } else { Reflection::SafeCounts };
-        if request.downloads.iter().any(|it| !parts.edits.safe.publishes(it.relation)) {
+        if wants_levels
+            || request.downloads.iter().any(|it| !parts.edits.safe.publishes(it.relation))
+        {
             parts.refresh();
         }
-        let (mut behind_gaps, mut after_folded) = (Vec::new(), Vec::new());
-        for ((batch, _), (lost, follows_folded)) in batches.iter().zip(losses) {
+        let mut behind_gaps = Vec::new();
+        for ((batch, _), lost) in batches.iter().zip(losses) {
             let is_believed = parts.ledgers.is_sealed(batch.id.ledger)
                 || parts.amendments.charter.restoration > 0;
             if let Some(lost) =
@@ -85,8 +86,6 @@ impl OpenSync {
                 pace.charge(debtor, WRITER_MS, io.now);
                 parts.ledgers.report_gap(Gap::new(batch.id, lost), &mut parts.tree, io);
                 behind_gaps.push(batch.id);
-            } else if follows_folded {
-                after_folded.push(batch.id);
             }
         }
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, parts, io);
@@ -95,9 +94,9 @@ impl OpenSync {
         Ok(Self {
             deliveries,
             prices,
-            after_folded,
             debtor,
             downloads: request.downloads,
+            takes_packs: request.takes_packs,
             check,
             role: caller.role.clone(),
             version: request.version,
@@ -116,14 +115,11 @@ impl OpenSync {
             && (self.patient_until <= now || self.downloads.iter().all(is_level))
     }
 
-    /// Only a keeper knows of a gap, so a carrier can charge for it, and report it, only now.
-    pub fn mind_gaps(&self, pace: &mut Pace, ledgers: &mut Ledgers, io: &mut Io) {
+    /// Only a keeper knows of a gap, so a carrier can charge for it only now.
+    pub fn charge_for_gaps(&self, pace: &mut Pace, ledgers: &Ledgers, now: Millis) {
         for (delivery, price) in self.deliveries.iter().zip(&self.prices) {
             if delivery.is_early(ledgers) {
-                pace.charge(self.debtor, price.gap_ms, io.now);
-                if self.after_folded.contains(&delivery.id) {
-                    ledgers.claim_gap(delivery.id, io);
-                }
+                pace.charge(self.debtor, price.gap_ms, now);
             }
         }
     }
@@ -164,7 +160,11 @@ impl OpenSync {
         let answer = |download: &download::Request| {
             let is_served =
                 app.has_edition(download.edition()) && app.may_read(&self.role, download.relation);
-            if is_served { parts.edits.safe.answer(download) } else { Vec::new() }
+            match is_served {
+                true if self.takes_packs => parts.edits.safe.answer_with_pack(download),
+                true => parts.edits.safe.answer(download),
+                false => Vec::new(),
+            }
         };
         reply.encode(downloads.map(answer).collect())
     }
@@ -176,7 +176,7 @@ fn stamp(
     app: &App,
     ledgers: &Ledgers,
 ) -> Result<(Batch, Updates), Refusal> {
-    let Upload { ledger, nonce, base, updates: body, .. } = upload;
+    let Upload { ledger, nonce, base, updates: body, follows_folded, .. } = upload;
     if !ledgers.has_room_for(ledger) {
         return Err(Refusal::UnknownLedger(ledger));
     }
@@ -186,5 +186,5 @@ fn stamp(
     }
     updates.check(app, &caller.role)?;
     let writer = WriterId::of_device(&caller.subject, nonce);
-    Ok((Batch::stamp(ledger, writer, base, &updates, body)?, updates))
+    Ok((Batch::stamp(ledger, writer, base, &updates, body, follows_folded)?, updates))
 }

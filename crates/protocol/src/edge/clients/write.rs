@@ -85,7 +85,10 @@ pub(super) fn stamp(
             }
             Commit::PerhapsLater => (identity.lend_writer(), Mark::default()),
         };
-        stamp.batch = Some(Batch::stamp(home, writer, base, &packed, packed.encode())?);
+        // An edge keeps its own batches only as it keeps anyone's, until they are folded.
+        let follows_folded = base.seq > 0;
+        let body = packed.encode();
+        stamp.batch = Some(Batch::stamp(home, writer, base, &packed, body, follows_folded)?);
     }
     identity.author = author;
     identity.save(io.disk);

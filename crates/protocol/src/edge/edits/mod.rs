@@ -79,6 +79,7 @@ impl Edits {
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let (mut latest, mut safe) = (Replica::new(app.clone()), Publisher::new(app.clone(), run));
+        safe.open_packs(tuning.packs, disk);
         let (mut lone, mut removals) = (LoneEdits::default(), Removals::default());
         let log = EditLog::open(vocabulary, tuning.log_bytes, disk, |position, origin, edit| {
             removals.note(origin, &edit, latest.catalog());

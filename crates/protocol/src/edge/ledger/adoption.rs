@@ -68,6 +68,8 @@ pub(in crate::edge) struct FoldedAnswer {
     marks: BTreeMap<WriterId, Mark>,
     totals: Entries,
     doubts: Entries,
+    /// For the writers of `marks`.
+    doubts_by_writer: BTreeMap<WriterId, u64>,
     /// The marks that are above the folded ones.
     applied: BTreeMap<WriterId, Mark>,
     /// The mate awaits others itself.
@@ -112,6 +114,8 @@ impl Book {
         let marks = self.folded_marks.iter().filter(|&(writer, _)| differs[Marks::bucket(writer)]);
         let mut marks = BTreeMap::from_iter(marks);
         let (mut totals, mut doubts) = (self.folded_totals.to_vector(), self.folded_doubts.clone());
+        let mut doubts_by_writer = self.doubts_by_writer.clone();
+        doubts_by_writer.retain(|writer, _| marks.contains_key(writer));
         let seal = self.seal.as_deref();
         for (&writer, wanted) in ask.at_least.iter().filter(|&(&w, _)| differs[Marks::bucket(w)]) {
             let mut mark = self.folded(writer);
@@ -122,7 +126,11 @@ impl Book {
                 {
                     slice.add_to(&mut totals);
                     slice.add_doubts_to(&mut doubts);
-                    mark = self.mark_after(mark, &slice);
+                    if slice.updates_in_doubt > 0 {
+                        *doubts_by_writer.entry(writer).or_default() +=
+                            u64::from(slice.updates_in_doubt);
+                    }
+                    mark = slice.mark_after(mark);
                     marks.insert(writer, mark);
                 }
             }
@@ -139,6 +147,7 @@ impl Book {
             marks,
             totals,
             doubts,
+            doubts_by_writer,
             applied: self.applied_marks.clone(),
             is_in_doubt: !self.awaited.is_empty(),
             past: self.past,
@@ -158,7 +167,7 @@ impl Book {
         if answer.generation != self.generation || is_void || !self.must_cover(mate) {
             return;
         }
-        if answer.marks.iter().any(|(&writer, mark)| mark.seq > self.applied(writer).seq) {
+        if self.lacks_some_of(answer) {
             if self.is_provisional {
                 // The mate has gone on without this book, perhaps from the summary alone.
                 return self.start_afresh(pile, tree, io);
@@ -170,21 +179,10 @@ impl Book {
                 return;
             }
             io.note("ledgers_adopted");
-            answer.marks.iter().for_each(|(&writer, &mark)| self.set_folded(writer, mark));
             self.leave_behind(
                 self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)),
             );
-            // Theirs count all that ours do, so this replaces them.
-            let (totals, doubts) = (self.folded_totals.settle(), &mut self.folded_doubts);
-            for (ours, theirs) in [(totals, &answer.totals), (doubts, &answer.doubts)] {
-                for (slot, theirs) in tree.cells.resolve(theirs) {
-                    *ours.entry(slot) = theirs.max(ours.get(slot));
-                }
-            }
-            self.checkpoint(&mut tree.cells, io.disk);
-            // If a writer was cloned, the mate may have counted less than this keeper has shown.
-            tree.save(io.disk);
-            self.recount(pile, tree, io.disk);
+            self.replace_folded(answer, pile, tree, io);
         }
         if self.is_provisional {
             // The mate is not covered until it has all that this book kept. The next ask tells it so.
@@ -204,6 +202,62 @@ impl Book {
         let marks = answer.applied.iter().map(|(&writer, mark)| (writer, mark.seq)).collect();
         let (pledge, expires) = (answer.pledge, io.now + CLOSING_MS);
         self.closing.insert(mate, Closing { marks, pledge, expires });
+    }
+
+    /// Whether it may take the folded state of an edge that has [given up](super::given_up) the ledger.
+    ///
+    /// Not while its mates could fold without it, in a pact: their state and its own would never merge.
+    pub(super) fn may_adopt_given_up(&self) -> bool {
+        let is_settled = self.awaited.is_empty() && self.talks.pursued.is_empty();
+        is_settled && (self.past == Past::Known && self.mates.len() < 2 || self.is_destroyed())
+    }
+
+    /// Takes in the answer of such an edge, if that has all that this keeper has folded, and more.
+    pub(super) fn adopt_given_up(
+        &mut self,
+        answer: &FoldedAnswer,
+        pile: &mut Pile,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        // The ticket tells this run's generations from an earlier run's.
+        if (answer.ticket, answer.generation) == (self.talks.ticket, self.generation)
+            && self.may_adopt_given_up()
+            && self.lacks_some_of(answer)
+            && self.marks_ahead_of(answer).is_empty()
+        {
+            io.note("given_up_ledgers_adopted");
+            self.leave_behind(self.mates.clone());
+            self.replace_folded(answer, pile, tree, io);
+        }
+    }
+
+    fn lacks_some_of(&self, answer: &FoldedAnswer) -> bool {
+        answer.marks.iter().any(|(&writer, mark)| mark.seq > self.applied(writer).seq)
+    }
+
+    /// Only for an answer whose totals count all that this keeper's do.
+    fn replace_folded(
+        &mut self,
+        answer: &FoldedAnswer,
+        pile: &mut Pile,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        for (&writer, &mark) in &answer.marks {
+            let doubts = answer.doubts_by_writer.get(&writer).copied().unwrap_or(0);
+            self.set_folded(writer, mark, doubts);
+        }
+        let (totals, doubts) = (self.folded_totals.settle(), &mut self.folded_doubts);
+        for (ours, theirs) in [(totals, &answer.totals), (doubts, &answer.doubts)] {
+            for (slot, theirs) in tree.cells.resolve(theirs) {
+                *ours.entry(slot) = theirs.max(ours.get(slot));
+            }
+        }
+        self.checkpoint(&mut tree.cells, io.disk);
+        // If a writer was cloned, the mate may have counted less than this keeper has shown.
+        tree.save(io.disk);
+        self.recount(pile, tree, io.disk);
     }
 
     /// The folded marks that are above those in a mate's answer.

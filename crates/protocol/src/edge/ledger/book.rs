@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     adoption::Closing,
@@ -56,6 +56,8 @@ pub(super) struct Book {
     pub seal: Option<Arc<Seal>>,
     /// What a sealed book has folded without counting it.
     pub folded_doubts: Vector<u64>,
+    /// How many of each writer's folded updates a sealed book has in doubt, unless that is none.
+    pub doubts_by_writer: BTreeMap<WriterId, u64>,
     /// The folded part is from before the seal, and may yet be given up for a mate's.
     pub is_provisional: bool,
     pub sending: Sending,
@@ -95,6 +97,50 @@ fn provisional_key(ledger: LedgerId) -> Vec<u8> {
     Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"?"])
 }
 
+/// `writer` is empty for the prefix of them all.
+fn doubts_key(ledger: LedgerId, writer: &[u8]) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"d", writer])
+}
+
+/// In storage version 2, a sealed book's marks counted their writers' doubts in place of a hash.
+pub(crate) fn migrate_sealed_books(disk: &mut dyn Storage) -> Result<(), OpenError> {
+    let mut sealed = Vec::new();
+    disk.scan(&Space::Ledgers.key(&[]), &mut |key, record| {
+        if let &[_, high, low] = key
+            && stored::decode(record).is_ok_and(|it: Record| it.past == Past::Sealed)
+        {
+            sealed.push(LedgerId(u16::from_be_bytes([high, low])));
+        }
+    });
+    for ledger in sealed {
+        let prefix = Space::Marks.key(&[&ledger.0.to_be_bytes()]);
+        for (writer, Mark { seq, chain: count }) in scan_writers::<Mark, Vec<_>>(&prefix, disk)? {
+            let mark = Mark { seq, chain: 0 };
+            disk.put(&[&prefix[..], &writer.0].concat(), &stored::encode(&mark));
+            if count > 0 {
+                disk.put(&doubts_key(ledger, &writer.0), &stored::encode(&u64::from(count)));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The records whose keys are `prefix` and a writer.
+fn scan_writers<T: DeserializeOwned, All: Default + Extend<(WriterId, T)>>(
+    prefix: &[u8],
+    disk: &mut dyn Storage,
+) -> Result<All, OpenError> {
+    let mut all = Some(All::default());
+    disk.scan(
+        prefix,
+        &mut |key, record| match (&mut all, key.last_chunk(), stored::decode(record)) {
+            (Some(all), Some(&writer), Ok(value)) => all.extend([(WriterId(writer), value)]),
+            _ => all = None,
+        },
+    );
+    all.ok_or(OpenError::Damaged("ledger"))
+}
+
 /// What has been folded since the last checkpoint.
 #[derive(Default)]
 struct Unsaved {
@@ -104,6 +150,10 @@ struct Unsaved {
 }
 
 impl Book {
+    pub fn is_stored(id: LedgerId, disk: &mut dyn Storage) -> bool {
+        disk.get(&Space::Ledgers.key(&[&id.0.to_be_bytes()])).is_some()
+    }
+
     /// Reads the folded part. [`Self::recount`] must follow.
     pub fn open(
         id: LedgerId,
@@ -120,15 +170,7 @@ impl Book {
         [&mut awaited, &mut behind]
             .into_iter()
             .for_each(|it| it.retain(|edge| mates.contains(edge)));
-        let mut marks = Some(Marks::default());
-        io.disk.scan(&Space::Marks.key(&[&id.0.to_be_bytes()]), &mut |key, mark| match (
-            &mut marks,
-            key.last_chunk(),
-            stored::decode::<Mark>(mark),
-        ) {
-            (Some(marks), Some(&writer), Ok(mark)) => marks.set(WriterId(writer), mark),
-            _ => marks = None,
-        });
+        let folded_marks = scan_writers(&Space::Marks.key(&[&id.0.to_be_bytes()]), io.disk)?;
         let (totals, doubts) = if past == Past::Sealed {
             let added = io.disk.get(&added_key(id)).map(|record| stored::decode(&record));
             (added.transpose().map_err(|_| damaged())?.unwrap_or_default(), totals)
@@ -138,7 +180,6 @@ impl Book {
         let (mut folded_totals, mut folded_doubts) = (Totals::default(), Vector::default());
         cells.resolve(&doubts).for_each(|(slot, n)| *folded_doubts.entry(slot) = n);
         cells.resolve(&totals).for_each(|(slot, n)| *folded_totals.settle().entry(slot) = n);
-        let folded_marks = marks.ok_or_else(damaged)?;
         Ok(Self {
             awaited,
             past,
@@ -147,6 +188,7 @@ impl Book {
             folded_marks,
             folded_totals,
             folded_doubts,
+            doubts_by_writer: scan_writers(&doubts_key(id, &[]), io.disk)?,
             is_provisional: io.disk.get(&provisional_key(id)).is_some(),
             ..Self::new(id, mates, io)
         })
@@ -167,6 +209,7 @@ impl Book {
             folded_totals: Totals::default(),
             seal: None,
             folded_doubts: Vector::default(),
+            doubts_by_writer: BTreeMap::new(),
             is_provisional: false,
             sending: Sending::default(),
             generation: 0,
@@ -182,12 +225,6 @@ impl Book {
         }
     }
 
-    /// The folded batches that are still on disk, if some mate may lack them.
-    pub fn folded_at_two(&self, disk: &mut dyn Storage) -> Vec<Batch> {
-        let ids = self.unsaved.batches.iter().filter(|_| !self.behind.is_empty());
-        ids.filter_map(|&id| Pile::load(id, disk)).collect()
-    }
-
     /// Takes the book off the disk, with the batches that have gone into it.
     pub fn erase(self, disk: &mut dyn Storage) {
         disk.delete_prefix(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));
@@ -199,7 +236,8 @@ impl Book {
     pub fn start_afresh(&mut self, pile: &mut Pile, tree: &mut Tree, io: &mut Io) {
         io.note("old_books_given_up");
         io.disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
-        (self.folded_marks, self.folded_totals) = Default::default();
+        io.disk.delete_prefix(&doubts_key(self.id, &[]));
+        (self.folded_marks, self.folded_totals, self.doubts_by_writer) = Default::default();
         (self.folded_doubts, self.ahead, self.is_provisional) = Default::default();
         for id in Vec::from_iter(pile.of_ledger(self.id)) {
             pile.note_uncounted(id, io.disk);
@@ -248,6 +286,10 @@ impl Book {
         self.folded_marks.get(writer)
     }
 
+    pub fn doubts_of(&self, writer: WriterId) -> u64 {
+        self.doubts_by_writer.get(&writer).copied().unwrap_or(0)
+    }
+
     /// How many of the writer's updates nobody need hold any longer.
     pub fn folded_for_good(&self, writer: WriterId) -> u64 {
         if self.is_provisional { 0 } else { self.folded(writer).seq }
@@ -261,8 +303,9 @@ impl Book {
     pub fn standing(&self, writer: WriterId, forked: bool, reserve: u64) -> Standing {
         let kept = if self.behind.is_empty() { 0 } else { reserve };
         let folded = self.folded_for_good(writer).saturating_sub(kept);
-        let skipped = self.seal.as_ref().map_or(0, |_| self.applied(writer.of_gaps()).seq);
-        Standing { applied: self.applied(writer), folded, forked, skipped }
+        let skipped = self.applied(writer.of_gaps()).seq;
+        let summarized = self.seal.as_ref().and_then(|seal| seal.summarized(writer));
+        Standing { applied: self.applied(writer), folded, forked, skipped, summarized }
     }
 
     /// Counts the part of a batch that is above its writer's mark, now or once the gap below it
@@ -292,7 +335,7 @@ impl Book {
         }
         let (seal, cells) = (self.seal.as_deref(), &mut tree.cells);
         let slice = Slice::cut(batch, updates, mark.seq, batch.id.last, seal, cells);
-        let forked = slice.start != mark && self.past != Past::Sealed && !batch.is_filler();
+        let forked = slice.start.contradicts(mark) && !batch.is_filler();
         if mark.seq < batch.id.last {
             let slice = Arc::new(slice);
             if self.withheld.is_full() {
@@ -304,7 +347,7 @@ impl Book {
                 false => self.applied_totals.add(slice.clone()),
             }
             self.unshown.note(batch.id, mark.seq == batch.id.after && !follows_withheld);
-            self.applied_marks.insert(batch.id.writer, self.mark_after(mark, &slice));
+            self.applied_marks.insert(batch.id.writer, slice.mark_after(mark));
             self.recent.keep(batch.id, slice);
             self.sending.changes += 1;
         }
@@ -368,7 +411,8 @@ impl Book {
                 let seal = self.seal.as_deref();
                 let load = || Slice::load(id, mark, id.last, seal, cells, io.disk).map(Arc::new);
                 let Some(slice) = self.recent.take(id, mark).or_else(load) else { break };
-                self.set_folded(writer, self.mark_after(self.folded(writer), &slice));
+                let doubts = self.doubts_of(writer) + u64::from(slice.updates_in_doubt);
+                self.set_folded(writer, slice.mark_after(self.folded(writer)), doubts);
                 slice.add_doubts_to(&mut self.folded_doubts);
                 self.folded_totals.add(slice);
                 if let Some(partner) = partner {
@@ -384,7 +428,12 @@ impl Book {
         spent
     }
 
-    pub fn set_folded(&mut self, writer: WriterId, mark: Mark) {
+    /// `doubts` is how many of the updates up to `mark` are in doubt.
+    pub fn set_folded(&mut self, writer: WriterId, mark: Mark, doubts: u64) {
+        match doubts {
+            0 => self.doubts_by_writer.remove(&writer),
+            _ => self.doubts_by_writer.insert(writer, doubts),
+        };
         self.folded_marks.set(writer, mark);
         self.unsaved.writers.insert(writer);
         self.generation += 1;
@@ -424,7 +473,43 @@ impl Book {
                 &Space::Marks.key(&[&ledger, &writer.0]),
                 &stored::encode(&self.folded(writer)),
             );
+            if self.past == Past::Sealed {
+                let key = doubts_key(self.id, &writer.0);
+                match self.doubts_by_writer.get(&writer) {
+                    Some(count) => disk.put(&key, &stored::encode(count)),
+                    None => disk.delete(&key),
+                }
+            }
         }
+        self.update_reserve(&batches, disk);
         batches.into_iter().for_each(|id| Pile::erase(id, disk));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStorage;
+
+    #[test]
+    fn only_a_sealed_book_of_version_2_has_its_hashes_taken_for_doubts() {
+        let (mut disk, writer) = (MemoryStorage::default(), WriterId([7; 16]));
+        let mark_key = |ledger: u16| Space::Marks.key(&[&ledger.to_be_bytes(), &writer.0]);
+        let old = Mark { seq: 9, chain: 4 };
+        for (ledger, past) in [(0_u16, Past::Known), (1, Past::Sealed)] {
+            let record = stored::encode(&Record { past, ..Record::default() });
+            disk.put(&Space::Ledgers.key(&[&ledger.to_be_bytes()]), &record);
+            disk.put(&mark_key(ledger), &stored::encode(&old));
+        }
+        crate::migrate(2, &mut disk).unwrap();
+        let mut read = |ledger| {
+            let marks: Vec<(_, Mark)> = scan_writers(&mark_key(ledger), &mut disk).unwrap();
+            let doubts = scan_writers(&doubts_key(LedgerId(ledger), &[]), &mut disk);
+            (marks[0].1, doubts.unwrap())
+        };
+        assert_eq!(read(0), (old, Vec::<(_, u64)>::new()));
+        let (mark, doubts) = read(1);
+        assert_eq!((mark.seq, doubts), (9, vec![(writer, 4)]));
+        assert!(!mark.contradicts(old), "its phone would take itself for a clone");
     }
 }

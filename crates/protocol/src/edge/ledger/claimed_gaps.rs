@@ -6,6 +6,9 @@
 //! first has a [roll call](crate::edge::roll_call) bring every carried batch to a keeper, and then
 //! asks each mate whether it lacks exactly the same.
 //!
+//! The claim is a flag in the batch behind the gap, so it is on every disk that the batch is on, and
+//! nobody has to repeat it.
+//!
 //! Invariant: a filler ends where the writer's first batch here begins, so it skips none that is held.
 //! Cost: an entry for each writer that claims a gap and has a batch behind it, which is paced.
 
@@ -13,7 +16,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Gap, Ledgers, pile::Pile};
+use super::{Gap, Ledgers, book::Book, pile::Pile};
 use crate::{
     EdgeId, Millis, Ticket,
     batch::BatchId,
@@ -31,11 +34,9 @@ pub(super) struct GapClaim {
     ask_at: Millis,
 }
 
-/// What edges say about a gap. The device repeats its claim, and the keeper its question.
+/// What edges say about a gap. The keeper repeats its question.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(in crate::edge) enum GapWord {
-    /// From a carrier: "The writer of this batch has nothing before it."
-    Claim(BatchId),
     /// "Is this the first run that you lack?"
     Ask(BatchId, Ticket),
     /// "It is." The ticket shows that the answer is not from before the roll call.
@@ -43,25 +44,22 @@ pub(in crate::edge) enum GapWord {
 }
 
 impl Ledgers {
-    /// Takes a client's word that all before its batch `id` was folded, though a keeper lacks some.
-    pub fn claim_gap(&mut self, id: BatchId, io: &mut Io) {
-        if self.speaks_for(id.ledger) {
-            self.note_claim(id);
-        } else if let Some(&keeper) = self.keepers_to_try(id.ledger, io).first() {
-            io.send(keeper, Message::Gap(GapWord::Claim(id)));
+    /// Takes up the claims of the batches that wait behind gaps. A writer's next claim waits until the
+    /// first is settled, and then gets a roll call of its own.
+    fn find_claims(&mut self, now: Millis) {
+        let is_claim = |&id: &BatchId| self.pile.get(id).is_some_and(|held| held.follows_folded);
+        for id in self.books.values().flat_map(Book::early).filter(is_claim) {
+            let claim = self.gap_claims.entry((id.ledger, id.writer)).or_default();
+            if claim.end <= self.books[&id.ledger].applied(id.writer).seq {
+                // A batch that has only overtaken another is not worth a roll call, so it waits.
+                *claim = GapClaim { end: id.after, ask_at: now + RETRY_MS, ..GapClaim::default() };
+            }
         }
-    }
-
-    fn note_claim(&mut self, id: BatchId) {
-        let claim = self.gap_claims.entry((id.ledger, id.writer)).or_default();
-        if claim.end < id.after {
-            *claim = GapClaim { end: id.after, ..GapClaim::default() };
-        }
+        self.find_claims_at = now + RETRY_MS;
     }
 
     pub fn on_gap_word(&mut self, from: EdgeId, word: GapWord, io: &mut Io) {
         match word {
-            GapWord::Claim(id) => self.note_claim(id),
             GapWord::Ask(run, ticket) => {
                 if self.first_gap(run).is_some_and(|(lacked, _)| lacked == run) {
                     io.send(from, Message::Gap(GapWord::Lacking(run, ticket)));
@@ -85,6 +83,9 @@ impl Ledgers {
 
     /// Takes each claim a step further, and drops those whose gaps have closed.
     pub fn pursue_gaps(&mut self, roll_call: &mut RollCall, tree: &mut Tree, io: &mut Io) {
+        if self.find_claims_at <= io.now {
+            self.find_claims(io.now);
+        }
         let mut claims = std::mem::take(&mut self.gap_claims);
         claims.retain(|&(ledger, writer), claim| {
             if io.now < claim.ask_at {

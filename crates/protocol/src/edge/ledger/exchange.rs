@@ -174,7 +174,7 @@ impl Ledgers {
             };
             self.served_until.insert(id.ledger, io.now + DETOUR_MS);
             if totals.is_some() {
-                self.answers.push((id, standing));
+                self.answers.standings.push((id, standing));
             }
             if let Some(totals) = totals {
                 tree.hear(&[(tree.shape.nearest(self.me, id.ledger), totals.clone())], io.disk);
@@ -190,6 +190,7 @@ impl Ledgers {
                 };
                 self.on_keepers_word(from, &holding, tree, io);
             } else if session == io.links.session(from) {
+                self.compare_marks(id, standing.applied, tree, io);
                 self.on_mates_word(from, &holding, tree, io);
             } else {
                 io.note("answers_outdated");
@@ -210,10 +211,12 @@ impl Ledgers {
             }
             self.release(id.ledger, id.writer, tree, io.disk);
         }
-        if folded < id.last {
-            if on_disk && let Some(next) = self.hand_over(id, keeper) {
-                self.ask_keeper(id, next, Errand::Ask, io.now);
-            } else if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
+        // A retired edge asks every keeper, even about a folded batch: it may have been this keeper's
+        // partner in a pact, and so have the only other copy.
+        if on_disk && let Some(next) = self.hand_over(id, keeper) {
+            self.ask_keeper(id, next, Errand::Ask, io.now);
+        } else if folded < id.last {
+            if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
                 self.ask_keeper(id, keeper, errand, io.now + 2 * pause_ms);
             }
         } else if let Some(held) = self.pile.remove(id) {
@@ -259,6 +262,7 @@ impl Ledgers {
     /// Sends whatever is due, and checkpoints.
     pub fn poll(&mut self, catching_up: bool, tree: &mut Tree, io: &mut Io) {
         self.close_books(catching_up, tree, io);
+        self.check_given_up(io);
         self.retry_overdue(tree, io);
         self.sum_carried(tree, io);
         self.skip_summarized(tree, io);

@@ -3,8 +3,11 @@
 //! A sealed or restored ledger lacks what it once folded, and the writer has let go of that. The writer
 //! says how far it reaches, and a keeper makes a *filler*: a batch with no updates, which moves the mark.
 //!
-//! Invariant: only a keeper that is whole makes one, and only from its own mark on. A filler from any
-//! lower would hide updates from a mate that has yet to get them.
+//! An older copy of the device may yet bring what was skipped, and must not hear that it is counted.
+//! So the ledger *notes* where the gap ends, as a second mark that is copied and recovered like any other.
+//!
+//! Invariant: only a keeper that is whole makes a filler, and only from its own mark on. A filler from
+//! any lower would hide updates from a mate that has yet to get them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,6 +18,9 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{Io, tree::Tree},
 };
+
+/// The hash of every note. It tells the filler that moves a note from one that needs a note.
+const NOTE_CHAIN: u32 = 0x6e6f_7465;
 
 /// A writer's word that it has nothing up to `end`. It repeats that until it is past the gap.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -53,21 +59,49 @@ impl Ledgers {
             self.books.get(&ledger).filter(|book| book.awaited.is_empty() && book.may_fold());
         if whole.is_some_and(|book| book.applied(writer).seq < end.seq) {
             io.note("gaps_filled");
-            // An older copy of the device may yet bring what is skipped, and must not hear that it
-            // is counted. A second mark remembers that, and is copied and recovered like any other.
-            let seal = self.seals.get(&ledger);
-            if seal.is_some_and(|it| it.summarized_up_to(writer) < end.seq) {
-                self.move_mark(Gap { ledger, writer: writer.of_gaps(), end }, tree, io);
-            }
             self.move_mark(Gap { ledger, writer, end }, tree, io);
         }
+    }
+
+    /// Each keeper does this as it takes a batch, so none has a filler without its note.
+    pub(super) fn note_if_filler(&mut self, batch: &Batch, tree: &mut Tree, io: &mut Io) {
+        let BatchId { ledger, writer, last, .. } = batch.id;
+        let summarized = self.seals.get(&ledger).map_or(0, |it| it.summarized_up_to(writer));
+        if batch.is_filler() && batch.chain != NOTE_CHAIN && summarized < last && self.keeps(ledger)
+        {
+            self.note_skipped(batch.id, last, tree, io);
+        }
+    }
+
+    /// Takes a mate's mark for the writer of `id`. Two hashes at one place mean that each keeper has
+    /// counted another clone's updates, and skipped the rest. Either may be lost with a single disk.
+    pub(super) fn compare_marks(
+        &mut self,
+        id: BatchId,
+        theirs: Mark,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let Some(book) = self.books.get(&id.ledger) else { return };
+        let ours = book.applied(id.writer);
+        if ours.contradicts(theirs) {
+            io.note("keepers_forked");
+            self.note_skipped(id, ours.seq, tree, io);
+        } else if ours.seq < theirs.seq {
+            self.answers.further.push((id, theirs));
+        }
+    }
+
+    fn note_skipped(&mut self, id: BatchId, seq: u64, tree: &mut Tree, io: &mut Io) {
+        let end = Mark { seq, chain: NOTE_CHAIN };
+        self.move_mark(Gap { ledger: id.ledger, writer: id.writer.of_gaps(), end }, tree, io);
     }
 
     fn move_mark(&mut self, Gap { ledger, writer, end }: Gap, tree: &mut Tree, io: &mut Io) {
         let after = self.books[&ledger].applied(writer).seq;
         if after < end.seq {
             let id = BatchId { ledger, writer, after, last: end.seq };
-            let filler = Batch { id, chain: end.chain, body: Bytes::new() };
+            let filler = Batch { id, chain: end.chain, body: Bytes::new(), follows_folded: false };
             self.take(&filler, &Updates::default(), None, tree, io);
         }
     }

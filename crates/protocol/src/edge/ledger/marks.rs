@@ -69,6 +69,12 @@ impl Marks {
     }
 }
 
+impl Extend<(WriterId, Mark)> for Marks {
+    fn extend<I: IntoIterator<Item = (WriterId, Mark)>>(&mut self, marks: I) {
+        marks.into_iter().for_each(|(writer, mark)| self.set(writer, mark));
+    }
+}
+
 impl Entry {
     fn mark(&self) -> Mark {
         Mark { seq: u64::from_le_bytes(self.seq), chain: self.chain }

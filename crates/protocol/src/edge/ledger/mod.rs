@@ -16,12 +16,14 @@ mod courier;
 mod draining;
 mod exchange;
 mod gaps;
+mod given_up;
 mod inventory;
 mod marks;
 mod moving;
 mod pact;
 mod past;
 mod pile;
+mod reserve;
 mod sealing;
 mod showing;
 mod slice;
@@ -36,12 +38,15 @@ use std::{
 
 pub(super) use adoption::{FoldedAnswer, FoldedAsk};
 use book::Book;
+pub(crate) use book::migrate_sealed_books;
 use carried::CarriedSum;
 use claimed_gaps::GapClaim;
 pub(super) use claimed_gaps::GapWord;
 use courier::{Courier, Errand};
 pub(super) use exchange::{Holding, Offered};
 pub(super) use gaps::Gap;
+use given_up::GivenUp;
+pub(super) use given_up::MarksWord;
 pub use inventory::{StoredForm, StoredRun, stored_runs};
 use pact::Pact;
 pub(super) use pact::Word;
@@ -59,8 +64,8 @@ use super::{
     tuning::{DETOUR_MS, RETRY_MS},
 };
 use crate::{
-    Charter, EdgeId, Home, Layout, LedgerId, LedgerStatus, Millis, OpenError, Standing, Updates,
-    WriterId,
+    Charter, EdgeId, Home, Layout, LedgerId, LedgerStatus, Mark, Millis, OpenError, Standing,
+    Updates, WriterId,
     batch::{Batch, BatchId},
 };
 
@@ -68,6 +73,8 @@ use crate::{
 const SETTLE_MS: u64 = 150;
 /// Batches held for ledgers that this edge has not heard of. Some may never exist.
 const STRAYS_MAX: usize = 1024;
+/// A page of carried batches is closed once it is as long as this many pieces of a long message.
+const PAGE_PIECES: usize = 2;
 
 pub(super) struct Ledgers {
     me: EdgeId,
@@ -76,6 +83,7 @@ pub(super) struct Ledgers {
     is_alone: bool,
     tuning: Tuning,
     books: BTreeMap<LedgerId, Book>,
+    given_up: BTreeMap<LedgerId, GivenUp>,
     pile: Pile,
     /// What books that are gone had counted and withheld.
     former: Withheld,
@@ -89,11 +97,21 @@ pub(super) struct Ledgers {
     /// Others' ledgers whose keepers last said that all three disks were lost.
     destroyed: BTreeSet<LedgerId>,
     seals: BTreeMap<LedgerId, Arc<Seal>>,
-    /// Keepers' answers to inquiries, for the clients that wait on them.
-    answers: Vec<(BatchId, Standing)>,
+    answers: Answers,
     /// The batches that a roll call may still be waiting for.
     undrained: BTreeSet<BatchId>,
     gap_claims: BTreeMap<(LedgerId, WriterId), GapClaim>,
+    /// When to look through the early batches for more of those.
+    find_claims_at: Millis,
+}
+
+/// What other edges have just said about batches, for the clients that wait on them.
+#[derive(Default)]
+pub(super) struct Answers {
+    /// Keepers' answers to inquiries.
+    pub standings: Vec<(BatchId, Standing)>,
+    /// Mates' marks that are above this keeper's.
+    pub further: Vec<(BatchId, Mark)>,
 }
 
 impl Ledgers {
@@ -122,12 +140,19 @@ impl Ledgers {
             }
             books.insert(ledger, book);
         }
+        let mut given_up = BTreeMap::new();
+        for ledger in layout.ledgers().filter(|ledger| !books.contains_key(ledger)) {
+            if Book::is_stored(ledger, io.disk) {
+                given_up.insert(ledger, Book::open(ledger, vec![], &mut tree.cells, io)?.into());
+            }
+        }
         let mut ledgers = Self {
             me,
             layout,
             is_alone,
             tuning,
             books,
+            given_up,
             pile,
             former: Withheld::default(),
             has_released: false,
@@ -137,9 +162,10 @@ impl Ledgers {
             carried_sums: BTreeMap::new(),
             destroyed: BTreeSet::new(),
             seals,
-            answers: Vec::new(),
+            answers: Answers::default(),
             undrained: BTreeSet::new(),
             gap_claims: BTreeMap::new(),
+            find_claims_at: io.now,
         };
         ledgers.load_former(tree, io.disk);
         for id in Vec::from_iter(ledgers.pile.ids()) {
@@ -183,7 +209,9 @@ impl Ledgers {
     }
 
     pub fn stray_count(&self) -> usize {
-        self.pile.starting_at(LedgerId(self.layout.ledgers().len() as u16)).count()
+        self.pile
+            .starting_at(BatchId::first_of(LedgerId(self.layout.ledgers().len() as u16)))
+            .count()
     }
 
     /// The ledger for this edge's own writes: `present` while it is as good as any.
@@ -210,11 +238,14 @@ impl Ledgers {
         let applied = self.books.get(&id.ledger).map(|book| book.applied(id.writer).seq);
         let counted_from = applied.filter(|&mark| id.after <= mark);
         if is_new {
+            self.note_if_filler(batch, tree, io);
             let is_lone = from.is_none() && !self.is_alone;
             let mates = self.books.get(&id.ledger).map(|book| &book.mates);
             let is_alone = mates.is_some_and(|m| m.iter().all(|&m| !io.links.is_alive(m, io.now)));
             let stand_in_at = io.now + if is_alone { 0 } else { DETOUR_MS };
             self.pile.insert(batch, counted_from, is_lone.then_some(stand_in_at), io.disk);
+        } else if batch.follows_folded {
+            self.pile.note_follows_folded(id, io.disk);
         }
         let Some(book) = self.books.get_mut(&id.ledger) else {
             if is_new {
@@ -286,13 +317,18 @@ impl Ledgers {
         keepers
     }
 
+    /// Whether it is alone only by a layout that may be old. It may then have mates that it has not
+    /// heard of, which have folded other batches.
+    fn is_unfounded(&self) -> bool {
+        self.layout.is_alone(self.me) && !self.is_alone
+    }
+
     fn fold(&mut self, ledger: LedgerId, writer: WriterId, tree: &mut Tree, io: &mut Io) {
-        let Some(book) = self.books.get_mut(&ledger) else { return };
-        let mates = book.mates.clone();
-        // It may have mates that it has not heard of, which have folded other batches.
-        if self.layout.is_alone(self.me) && !self.is_alone {
+        if self.is_unfounded() {
             return;
         }
+        let Some(book) = self.books.get_mut(&ledger) else { return };
+        let mates = book.mates.clone();
         for id in book.fold(writer, &mut self.pile, &mut tree.cells, io) {
             self.cancel(id, mates.iter().copied());
         }
@@ -302,6 +338,15 @@ impl Ledgers {
 
     /// A peer has started again, perhaps without its disk: forgets what it said, and asks afresh.
     pub fn on_new_session(&mut self, peer: EdgeId, now: Millis) {
+        self.given_up.values_mut().for_each(|it| _ = it.checks.remove(&peer));
+        if self.layout.is_retired(self.me) {
+            for id in Vec::from_iter(self.pile.ids()) {
+                self.pile
+                    .get_mut(id)
+                    .into_iter()
+                    .for_each(|it| it.counted_by.retain(|&it| it != peer));
+            }
+        }
         for book in self.books.values_mut().filter(|book| book.mates.contains(&peer)) {
             book.void_pledges();
             let claims = self.gap_claims.iter_mut().filter(|((ledger, _), _)| *ledger == book.id);
@@ -346,7 +391,7 @@ impl Ledgers {
         self.books.get(&id.ledger).map(|book| book.standing(id.writer, forked, reserve))
     }
 
-    pub fn take_answers(&mut self) -> Vec<(BatchId, Standing)> {
+    pub fn take_answers(&mut self) -> Answers {
         std::mem::take(&mut self.answers)
     }
 
@@ -355,11 +400,25 @@ impl Ledgers {
         self.books.values().any(|book| book.has_left_out(edge))
     }
 
-    /// The batches that this edge carries for the ledgers of `keeper`.
-    pub fn carried_for(&self, keeper: EdgeId, io: &mut Io) -> Vec<Batch> {
-        let ledgers = self.layout.ledgers_of(keeper).filter(|&ledger| !self.keeps(ledger));
-        let ids = ledgers.flat_map(|ledger| self.pile.of_ledger(ledger));
-        ids.filter_map(|id| Pile::load(id, io.disk)).collect()
+    /// A page of the batches that this edge carries for the ledgers of `keeper`, from `first` on, and
+    /// where the next page begins. After a long split they may come to more than fits in memory.
+    pub fn carried_for(
+        &self,
+        keeper: EdgeId,
+        first: BatchId,
+        io: &mut Io,
+    ) -> (Vec<Batch>, Option<BatchId>) {
+        let is_for_keeper = |id: &BatchId| {
+            !self.keeps(id.ledger) && self.layout.keepers(id.ledger).contains(&keeper)
+        };
+        let mut ids = self.pile.starting_at(first).filter(is_for_keeper).peekable();
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        while let Some(id) = ids.next_if(|_| bytes < PAGE_PIECES * self.tuning.piece_bytes) {
+            let batch = Pile::load(id, io.disk);
+            bytes += size_of::<Batch>() + batch.as_ref().map_or(0, |it| it.body.len());
+            page.extend(batch);
+        }
+        (page, ids.next())
     }
 
     /// Whether some book may lack what its mates have folded, because its disk is in doubt or is new.
@@ -424,8 +483,13 @@ impl Ledgers {
             let is_freed = book.mind_pact(is_full, &mut tree.cells, io);
             (is_traced || is_closed || is_freed).then_some(book.id)
         });
-        let batches = closed.flat_map(|ledger| self.pile.of_ledger(ledger));
-        for (ledger, writer) in BTreeSet::from_iter(batches.map(|id| (id.ledger, id.writer))) {
+        for ledger in Vec::from_iter(closed) {
+            self.fold_all(ledger, tree, io);
+        }
+    }
+
+    fn fold_all(&mut self, ledger: LedgerId, tree: &mut Tree, io: &mut Io) {
+        for writer in BTreeSet::from_iter(self.pile.of_ledger(ledger).map(|id| id.writer)) {
             self.fold(ledger, writer, tree, io);
         }
     }

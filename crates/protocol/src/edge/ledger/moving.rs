@@ -10,6 +10,7 @@ use super::{
     Ledgers,
     book::Book,
     courier::Errand,
+    given_up::GivenUp,
     pact::{Pact, Talks},
     past::Past,
 };
@@ -33,25 +34,22 @@ impl Ledgers {
         self.layout = layout.clone();
         let kept = BTreeSet::from_iter(layout.ledgers_of(self.me));
         let given_up = self.books.extract_if(.., |ledger, _| !kept.contains(ledger));
-        for (ledger, book) in Vec::from_iter(given_up) {
-            io.note("ledgers_given_up");
-            // A keeper that was given up for dead may have folded under a pact, and its partner may
-            // have lost its disk since. Totals cannot be handed over, but batches can be carried.
-            let batches = book.folded_at_two(io.disk);
-            book.erase(io.disk);
-            for batch in batches {
-                if !self.holds(batch.id) {
-                    self.pile.insert(&batch, None, None, io.disk);
-                }
-            }
-            self.withhold_former(ledger, tree, io.disk);
+        for (_, book) in Vec::from_iter(given_up) {
+            self.give_up(book, tree, io);
         }
+        self.given_up.values_mut().for_each(|it| it.checks.clear());
         for ledger in kept {
             let mates = self.mates_in(ledger);
-            match self.books.get_mut(&ledger) {
-                Some(book) => book.change_mates(mates, is_in_doubt, tree, io),
-                None => self.take_on(Book::new(ledger, mates, io), Past::Inherited, tree, io),
+            if let Some(book) = self.books.get_mut(&ledger) {
+                book.change_mates(mates, is_in_doubt, tree, io);
+                continue;
             }
+            let mut book = Book::new(ledger, mates, io);
+            // A seat that comes back starts from what is still on the disk, as an old disk would.
+            if let Some(GivenUp { book: old, .. }) = self.given_up.remove(&ledger) {
+                (book.folded_marks, book.folded_totals) = (old.folded_marks, old.folded_totals);
+            }
+            self.take_on(book, Past::Inherited, tree, io);
         }
         self.couriers.clear();
         self.offers.clear();
@@ -126,12 +124,13 @@ impl Ledgers {
         self.layout.keepers(id.ledger).iter().copied().find(|it| !held.counted_by.contains(it))
     }
 
-    /// Whether each batch that it holds is with two of its keepers, or with its only one.
+    /// Whether each book and batch that it has held is with two of its keepers, or with its only one.
     pub fn has_handed_over(&self) -> bool {
-        self.pile.ids().all(|id| {
+        let is_handed_over = |id: BatchId| {
             let holders = self.pile.get(id).map_or(0, |held| held.counted_by.len());
             holders >= self.layout.keepers(id.ledger).len().min(2)
-        })
+        };
+        self.given_up.is_empty() && self.pile.ids().all(is_handed_over)
     }
 }
 

@@ -40,7 +40,7 @@ impl Book {
         let is_short =
             tree.published(self.id.into()).any(|(slot, total)| total > counted.get(slot))
                 || Summary::load(self.id, io.disk)
-                    .is_some_and(|it| !self.summarize(&mut tree.cells).covers(&it));
+                    .is_some_and(|it| !self.summarize(0, &mut tree.cells).covers(&it));
         if is_short && !self.is_publishing() {
             // A mate may have found its past, and published, since it last answered.
             self.await_mates();

@@ -60,6 +60,8 @@ pub(super) struct Held {
     pub is_stranded: bool,
     /// For a carried batch: a keeper is known to lack what comes before it.
     pub is_early: bool,
+    /// As in its [`Batch`].
+    pub follows_folded: bool,
     weight_bytes: usize,
 }
 
@@ -67,10 +69,14 @@ pub(super) struct Held {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header {
     chain: u32,
-    /// It came from another edge's disk.
-    is_copy: bool,
+    /// [`IS_COPY`] and [`FOLLOWS_FOLDED`]. Version 2 had only the first, as a `bool` of the same byte.
+    flags: u8,
     counted_from: Option<u64>,
 }
+
+/// The batch came from another edge's disk.
+const IS_COPY: u8 = 1;
+const FOLLOWS_FOLDED: u8 = 2;
 
 impl Pile {
     pub fn open(disk: &mut dyn Storage, now: Millis) -> Result<Self, OpenError> {
@@ -82,9 +88,10 @@ impl Pile {
             // Nothing else decodes the updates of a batch that is only carried.
             let entry = parse_key(key).and_then(|id| decode(id, record));
             match entry.filter(|(_, batch)| batch.updates().is_ok()) {
-                Some((Header { is_copy, counted_from, .. }, batch)) => {
+                Some((Header { flags, counted_from, .. }, batch)) => {
+                    let is_copy = flags & IS_COPY != 0;
                     let is_copy = is_copy || copied.contains(&batch.id);
-                    pile.index(batch.id, record.len(), counted_from, (!is_copy).then_some(now));
+                    pile.index(&batch, record.len(), counted_from, (!is_copy).then_some(now));
                 }
                 None => result = Err(OpenError::Damaged("batch")),
             }
@@ -100,7 +107,7 @@ impl Pile {
         stand_in_at: Option<Millis>,
         disk: &mut dyn Storage,
     ) {
-        self.index(batch.id, batch.body.len(), counted_from, stand_in_at);
+        self.index(batch, batch.body.len(), counted_from, stand_in_at);
         self.store(batch, disk);
     }
 
@@ -119,15 +126,28 @@ impl Pile {
         }
     }
 
+    /// Notes that a batch has come again, and its writer has meanwhile let go of all before it.
+    pub fn note_follows_folded(&mut self, id: BatchId, disk: &mut dyn Storage) {
+        // The stored body stays: a clone's may differ.
+        if let Some(held) = self.held.get_mut(&id).filter(|it| !it.follows_folded)
+            && let Some(batch) = Self::load(id, disk)
+        {
+            held.follows_folded = true;
+            self.store(&Batch { follows_folded: true, ..batch }, disk);
+        }
+    }
+
     fn store(&self, batch: &Batch, disk: &mut dyn Storage) {
         let counted_from = self.get(batch.id).and_then(|held| held.counted_from);
-        let header = Header { chain: batch.chain, is_copy: !self.is_lone(batch.id), counted_from };
+        let flags = if self.is_lone(batch.id) { 0 } else { IS_COPY }
+            | if batch.follows_folded { FOLLOWS_FOLDED } else { 0 };
+        let header = Header { chain: batch.chain, flags, counted_from };
         disk.put(&key(batch.id), &stored::encode(&(header, &batch.body)));
     }
 
     fn index(
         &mut self,
-        id: BatchId,
+        &Batch { id, follows_folded, .. }: &Batch,
         bytes: usize,
         counted_from: Option<u64>,
         stand_in_at: Option<Millis>,
@@ -140,7 +160,8 @@ impl Pile {
         });
         let weight_bytes = bytes + OVERHEAD_BYTES;
         *self.weights_bytes.entry(id.ledger).or_default() += weight_bytes;
-        self.held.insert(id, Held { place, counted_from, weight_bytes, ..Held::default() });
+        let held = Held { place, counted_from, follows_folded, weight_bytes, ..Held::default() };
+        self.held.insert(id, held);
     }
 
     /// Reads a batch that the pile holds. `None` means damage, and that the commit will fail.
@@ -191,12 +212,12 @@ impl Pile {
     }
 
     pub fn of_ledger(&self, ledger: LedgerId) -> impl Iterator<Item = BatchId> {
-        self.starting_at(ledger).take_while(move |id| id.ledger == ledger)
+        self.starting_at(BatchId::first_of(ledger)).take_while(move |id| id.ledger == ledger)
     }
 
-    /// The batches of `first`, and of every ledger with a higher number.
-    pub fn starting_at(&self, first: LedgerId) -> impl Iterator<Item = BatchId> {
-        self.held.range(BatchId::start(first, WriterId([0; 16]))..).map(|(&id, _)| id)
+    /// The batches from `first` on, in order of ledger and writer.
+    pub fn starting_at(&self, first: BatchId) -> impl Iterator<Item = BatchId> {
+        self.held.range(first..).map(|(&id, _)| id)
     }
 
     /// One writer's batches, by where they start.
@@ -279,6 +300,11 @@ impl Pile {
 }
 
 impl BatchId {
+    /// At or below every id of the ledger's.
+    pub(in crate::edge) fn first_of(ledger: LedgerId) -> Self {
+        Self::start(ledger, WriterId([0; 16]))
+    }
+
     /// At or below every id of the writer's.
     pub(super) fn start(ledger: LedgerId, writer: WriterId) -> Self {
         Self { ledger, writer, after: 0, last: 0 }
@@ -292,7 +318,8 @@ impl BatchId {
 
 fn decode(id: BatchId, record: &[u8]) -> Option<(Header, Batch)> {
     let (header, body): (Header, Bytes) = stored::decode(record).ok()?;
-    let batch = Batch { id, chain: header.chain, body };
+    let follows_folded = header.flags & FOLLOWS_FOLDED != 0;
+    let batch = Batch { id, chain: header.chain, body, follows_folded };
     Some((header, batch))
 }
 

@@ -9,7 +9,7 @@
 //! is above the summary's, so that adding it to that need not show. Every edge can tell from the seal.
 //!
 //! A writer's sequence resumes beyond a [gap](super::gaps), so its mark does not say how much it has
-//! handed over. In a sealed book, the mark's hash counts its updates in doubt instead.
+//! handed over. So the book also counts each writer's updates in doubt.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -103,7 +103,12 @@ impl Seal {
 
     /// How many of the writer's updates the summary is known to have.
     pub fn summarized_up_to(&self, writer: WriterId) -> u64 {
-        self.summary.coverage(writer).all_up_to
+        self.summarized(writer).map_or(0, |mark| mark.seq)
+    }
+
+    /// The writer's mark in the summary, if that tells it apart.
+    pub fn summarized(&self, writer: WriterId) -> Option<Mark> {
+        Some(self.summary.coverage(writer).all_up_to).filter(|mark| mark.seq > 0)
     }
 
     /// How far the published total is above the summary's.
@@ -131,7 +136,7 @@ impl Seal {
                 // To count it twice would change nothing.
                 Fate::Added
             } else if seq <= none_above && self.base.get(slot) > 0 {
-                if seq <= all_up_to { Fate::Summarized } else { Fate::Recorded }
+                if seq <= all_up_to.seq { Fate::Summarized } else { Fate::Recorded }
             } else if self.excess(slot) > 0 {
                 Fate::PerhapsHidden
             } else {
@@ -151,7 +156,8 @@ impl Ledgers {
         self.seals.keys().copied().collect()
     }
 
-    /// A seal for one of this edge's ledgers. Unless `anyway`, it must know the ledger to be lost.
+    /// A seal for one of this edge's ledgers. Unless `anyway`, it must know the ledger to be lost,
+    /// or have counted nothing: one that is lost before it has published looks like a new one.
     pub fn draft_seal(
         &mut self,
         ledger: LedgerId,
@@ -163,12 +169,16 @@ impl Ledgers {
         if book.past == Past::Sealed {
             return Ok(Seals::default());
         }
+        let is_empty = book.awaited.is_empty()
+            && book.folded_marks.len() == 0
+            && book.applied_marks.is_empty();
         // A book that is not publishing may not have heard the totals yet.
-        if !(book.is_destroyed() || anyway && book.is_publishing()) {
+        if !(book.is_destroyed() || (anyway || is_empty) && book.is_publishing()) {
             return Err(Refusal::NotDestroyed(ledger));
         }
         book.show_all(tree);
-        let own = book.may_fold().then(|| book.summarize(&mut tree.cells));
+        let own =
+            book.may_fold().then(|| book.summarize(self.tuning.summary_writers, &mut tree.cells));
         let summary =
             Summary::load(ledger, disk).into_iter().chain(own).max_by_key(|it| it.updates);
         // A total that this book accounts for hides nothing: the summary or the pile has its updates.
@@ -252,20 +262,29 @@ impl Ledgers {
 
     /// The run of a batch's updates that a keeper has skipped, unless the summary has them.
     pub fn run_skipped(&self, id: BatchId, standing: Standing) -> Option<(u64, u64)> {
-        let after = id.after.max(self.seals.get(&id.ledger)?.summarized_up_to(id.writer));
-        Some((after, standing.skipped.min(id.last))).filter(|(after, last)| after < last)
+        let seal = self.seals.get(&id.ledger)?;
+        // The summary's marks may themselves have been moved past a gap, and then it has the note.
+        let skipped_before = seal.summarized_up_to(id.writer.of_gaps());
+        let counted = if id.after < skipped_before { 0 } else { seal.summarized_up_to(id.writer) };
+        let last = standing.skipped.max(skipped_before).min(id.last);
+        Some((id.after.max(counted), last)).filter(|(after, last)| after < last)
     }
 
     /// Gets writers past the updates that the summary has. An edge's own writers report no gaps.
     pub(super) fn skip_summarized(&mut self, tree: &mut Tree, io: &mut Io) {
-        let mut gaps = Vec::new();
-        for book in self.books.values() {
+        let mut early = Vec::new();
+        for book in self.books.values().filter(|book| book.awaited.is_empty()) {
             let Some(seal) = &book.seal else { continue };
-            let follows_summary = |id: &BatchId| id.after <= seal.summarized_up_to(id.writer);
-            let gap = |id: BatchId| Gap::new(id, Mark { seq: id.after, chain: 0 });
-            gaps.extend(book.early().filter(follows_summary).map(gap));
+            early.extend(book.early().filter(|id| id.after <= seal.summarized_up_to(id.writer)));
         }
-        gaps.into_iter().for_each(|gap| self.fill(gap, tree, io));
+        for id in early {
+            // An earlier filler may have had it counted and folded.
+            if self.holds(id)
+                && let Some(batch) = Pile::load(id, io.disk)
+            {
+                self.fill(Gap::new(id, batch.base()), tree, io);
+            }
+        }
     }
 
     /// The page of a sealed ledger's record that follows the writer `after`.
@@ -281,20 +300,23 @@ impl Ledgers {
         if !book.awaited.is_empty() {
             return Err(Refusal::CatchingUp);
         }
-        let (mut recorded, mut marks) = (book.folded_doubts.clone(), BTreeMap::new());
+        let (mut recorded, mut reached) = (book.folded_doubts.clone(), BTreeMap::new());
+        let mut unfolded = BTreeMap::new();
         for id in self.pile.of_ledger(ledger) {
-            let mark = marks.get(&id.writer).copied().unwrap_or(book.folded(id.writer));
+            let seq = reached.get(&id.writer).copied().unwrap_or(book.folded(id.writer).seq);
             // A batch behind a gap is wholly in doubt, since the gap may never close.
             let seal = Some(seal).filter(|_| id.last <= book.applied(id.writer).seq);
-            let (from, cells) = (mark.seq.max(id.after), &mut tree.cells);
-            if mark.seq < id.last
+            let (from, cells) = (seq.max(id.after), &mut tree.cells);
+            if seq < id.last
                 && let Some(mut slice) = Slice::load(id, from, id.last, seal, cells, io.disk)
             {
                 if seal.is_none() {
                     slice.put_in_doubt();
                 }
                 slice.add_doubts_to(&mut recorded);
-                marks.insert(id.writer, book.mark_after(mark, &slice));
+                reached.insert(id.writer, id.last);
+                let count = unfolded.entry(id.writer).or_insert(book.doubts_of(id.writer));
+                *count += u64::from(slice.updates_in_doubt);
             }
         }
         let counted = book.counted_totals(&tree.cells);
@@ -314,11 +336,12 @@ impl Ledgers {
         let mut cells = Vec::from_iter(in_doubt);
         cells.sort_by(|a, b| a.cell.cmp(&b.cell));
 
-        let is_listed = |&(writer, mark): &(WriterId, Mark)| after < Some(writer) && mark.chain > 0;
-        let folded = book.folded_marks.iter().filter(is_listed).take(PAGE_WRITERS + 1);
-        let page = BTreeMap::from_iter(folded.chain(marks.into_iter().filter(is_listed)));
+        let is_listed = |&(writer, count): &(WriterId, u64)| after < Some(writer) && count > 0;
+        let folded = book.doubts_by_writer.iter().map(|(&writer, &count)| (writer, count));
+        let folded = folded.filter(is_listed).take(PAGE_WRITERS + 1);
+        let page = BTreeMap::from_iter(folded.chain(unfolded.into_iter().filter(is_listed)));
         let has_more = page.len() > PAGE_WRITERS;
-        let writers = page.into_iter().take(PAGE_WRITERS).map(|(it, mark)| (it, mark.chain.into()));
+        let writers = page.into_iter().take(PAGE_WRITERS);
         Ok(Doubts { cells, writers: writers.collect(), has_more })
     }
 }
@@ -340,12 +363,9 @@ impl Book {
             let is_hiding =
                 |(slot, _)| seal.excess(slot) > 0 && cells.combine(slot) == Combine::Sum;
             let may_hide = seal.published.iter().any(is_hiding);
-            for (writer, Mark { seq, .. }) in self.folded_marks.iter() {
-                let above = seq.saturating_sub(seal.summarized_up_to(writer));
-                book.set_folded(
-                    writer,
-                    Mark { seq, chain: if may_hide { above as u32 } else { 0 } },
-                );
+            for (writer, mark) in self.folded_marks.iter() {
+                let above = mark.seq.saturating_sub(seal.summarized_up_to(writer));
+                book.set_folded(writer, mark, if may_hide { above } else { 0 });
             }
             let mut sums = self.folded_totals.to_vector();
             self.add_summarized(&mut sums, &seal, pile, cells, io.disk);
@@ -383,16 +403,5 @@ impl Book {
                 }
             }
         }
-    }
-
-    /// Where `slice` takes a writer that was at `mark`.
-    pub(super) fn mark_after(&self, mark: Mark, slice: &Slice) -> Mark {
-        if self.past != Past::Sealed {
-            // The hash is of what was really counted, so a fork shows in every later receipt, and not
-            // only in one that may be lost. A filler has no updates, and brings its own hash.
-            let is_filler = slice.slots.is_empty();
-            return if is_filler { slice.end } else { mark.then(slice.end.since(slice.start)) };
-        }
-        Mark { seq: slice.end.seq, chain: mark.chain.saturating_add(slice.updates_in_doubt) }
     }
 }

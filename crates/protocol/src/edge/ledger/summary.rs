@@ -4,8 +4,8 @@
 //! does say: it is a book's totals and marks at one moment. A [seal](super::sealing) builds on it.
 //!
 //! Invariant: every update in a summary's totals lies at or below the mark in its writer's bucket.
-//! So any summary is sound, however old. Cost: the totals, and about 8 bytes for each of at most
-//! 16,384 buckets. It is sent when the book has changed, at an average of 10 KB/s at most.
+//! So any summary is sound, however old. Cost: the totals, and about 12 bytes for each of at most
+//! 16,384 writers. It is sent when the book has changed, at an average of 10 KB/s at most.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledgers, book::Book, past::Past};
 use crate::{
-    EdgeId, LedgerId, Storage, WriterId,
+    EdgeId, LedgerId, Mark, Storage, WriterId,
     edge::{
         Io,
         links::{Neighbours, Session},
@@ -33,6 +33,8 @@ pub(in crate::edge) struct Summary {
     pub(super) totals: Entries,
     /// The highest mark in each bucket of writers.
     marks: BTreeMap<u16, Highest>,
+    /// Every other writer's mark, by its bucket and name, unless the ledger has too many writers.
+    others: Option<BTreeMap<(u16, u32), Mark>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,13 +43,21 @@ struct Highest {
     /// Tells the writer that has this mark from the others in its bucket.
     #[serde(with = "postcard::fixint::le")]
     writer: u32,
+    #[serde(with = "postcard::fixint::le")]
+    chain: u32,
+}
+
+impl Highest {
+    fn mark(self) -> Mark {
+        Mark { seq: self.seq, chain: self.chain }
+    }
 }
 
 /// What a summary says of one writer.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Coverage {
     /// It has all of the writer's updates up to here,
-    pub all_up_to: u64,
+    pub all_up_to: Mark,
     /// and none above this.
     pub none_above: u64,
 }
@@ -75,10 +85,14 @@ fn key(ledger: LedgerId) -> Vec<u8> {
 impl Summary {
     pub(super) fn coverage(&self, writer: WriterId) -> Coverage {
         let (bucket, name) = place(writer);
-        self.marks.get(&bucket).map_or(Coverage::default(), |highest| Coverage {
-            all_up_to: if highest.writer == name { highest.seq } else { 0 },
-            none_above: highest.seq,
-        })
+        let Some(highest) = self.marks.get(&bucket) else { return Coverage::default() };
+        let known = match &self.others {
+            _ if highest.writer == name => Some(highest.mark()),
+            Some(others) => Some(others.get(&(bucket, name)).copied().unwrap_or_default()),
+            None => None,
+        };
+        let none_above = known.map_or(highest.seq, |mark| mark.seq);
+        Coverage { all_up_to: known.unwrap_or_default(), none_above }
     }
 
     /// Whether it may have every update that `other` has.
@@ -106,19 +120,27 @@ impl Summary {
 }
 
 impl Book {
-    pub(super) fn summarize(&self, cells: &mut Cells) -> Summary {
+    pub(super) fn summarize(&self, writers_max: usize, cells: &mut Cells) -> Summary {
         let folded =
             self.folded_marks.iter().filter(|(it, _)| !self.applied_marks.contains_key(it));
-        let (mut updates, mut marks) = (0_u64, BTreeMap::new());
+        let (mut updates, mut marks) = (0_u64, BTreeMap::<_, Highest>::new());
+        let mut others = Some(BTreeMap::new());
         for (writer, mark) in folded.chain(self.applied_marks.iter().map(|(&it, &mark)| (it, mark)))
         {
             let (bucket, writer) = place(writer);
-            let mine = Highest { seq: mark.seq, writer };
-            marks.entry(bucket).and_modify(|it| *it = mine.max(*it)).or_insert(mine);
+            let mine = Highest { seq: mark.seq, writer, chain: mark.chain };
+            let highest = marks.entry(bucket).or_insert(mine);
+            if *highest != mine {
+                let lower = std::mem::replace(highest, mine.max(*highest)).min(mine);
+                others
+                    .iter_mut()
+                    .for_each(|it| _ = it.insert((bucket, lower.writer), lower.mark()));
+            }
+            others.take_if(|others| marks.len() + others.len() > writers_max);
             updates = updates.saturating_add(mark.seq);
         }
         let totals = self.counted_totals(cells);
-        Summary { updates, totals: cells.entries(|slot| totals.get(slot)), marks }
+        Summary { updates, totals: cells.entries(|slot| totals.get(slot)), marks, others }
     }
 }
 
@@ -140,11 +162,11 @@ impl Ledgers {
             let (session, changes) = (io.links.session(holder), sending.changes);
             if sending.acknowledged == Some((session, changes))
                 || sending.owed_bytes > 0
-                || io.links.is_sending(holder, Topic::Summary)
+                || io.links.is_sending(holder, Topic::Summary(book.id))
             {
                 continue;
             }
-            let summary = book.summarize(&mut tree.cells);
+            let summary = book.summarize(self.tuning.summary_writers, &mut tree.cells);
             book.sending.owed_bytes = wire::size(&summary);
             io.links.send_totals(holder, Message::Summary { ledger: book.id, changes, summary });
         }

@@ -5,6 +5,7 @@
 
 mod neighbours;
 mod parcels;
+mod silences;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,6 +13,7 @@ use bytes::Bytes;
 pub(super) use neighbours::Neighbours;
 use parcels::Parcels;
 use serde::{Deserialize, Serialize};
+pub(super) use silences::{Silences, Silent};
 
 use super::{
     message::{Envelope, Hello, Message, Piece, Topic},
@@ -42,6 +44,8 @@ pub(super) struct Links {
 struct Peer {
     run: Option<u64>,
     session: Session,
+    /// The run has followed another, and has not yet echoed the session.
+    may_be_dead: bool,
     heard_until: Millis,
     /// Until when it is known to hear us too.
     alive_until: Millis,
@@ -96,13 +100,31 @@ impl Links {
         let peer = self.peers.entry(from).or_default();
         peer.heard_until = now + SILENCE_MS;
         peer.suspect_until = 0;
-        let is_new = peer.run.replace(run) != Some(run);
+        let previous = peer.run.replace(run);
+        let is_new = previous != Some(run);
         if is_new {
             peer.session = fresh;
+            // The first run to be heard needs no proof: a connection does not outlive this process,
+            // so that run was alive after this one began.
+            peer.may_be_dead = previous.is_some();
             peer.alive_until = 0;
             self.parcels.forget(from);
         }
         is_new
+    }
+
+    /// Whether the run last heard from `edge` may be older than one that was heard before it.
+    ///
+    /// Runs are random, so they show no order, and a connection from a run that has ended can
+    /// deliver after one from its successor has. Only a run that still lives can echo the session.
+    pub fn may_be_dead(&self, edge: EdgeId) -> bool {
+        self.peers.get(&edge).is_some_and(|peer| peer.may_be_dead)
+    }
+
+    pub fn hear_echo(&mut self, from: EdgeId, session: Session) {
+        if let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.session == session) {
+            peer.may_be_dead = false;
+        }
     }
 
     /// Notes a hello, and says whether the link has just come alive.
@@ -227,6 +249,7 @@ mod tests {
     use driftwood_lattice::{Actor, Dot, DotSet};
 
     use super::*;
+    use crate::{LedgerId, edge::tree::Report};
 
     #[test]
     fn a_long_list_of_one_kind_does_not_shut_out_those_of_other_kinds() {
@@ -238,5 +261,21 @@ mod tests {
         links.send(EdgeId(1), Message::Want(dots), 0);
         assert!(links.is_sending(EdgeId(1), Topic::News), "the lists are too short for parcels");
         assert_eq!(links.flush(0).len(), 3);
+    }
+
+    /// An edge sends all of these to one peer in every round, and in this order.
+    #[test]
+    fn long_totals_of_one_kind_or_node_do_not_shut_out_the_others() {
+        let mut messages = vec![Message::Totals(Vec::new())];
+        for ledger in [LedgerId(0), LedgerId(1)] {
+            messages.extend([
+                Message::Carried(ledger.into(), Default::default()),
+                Message::Summary { ledger, changes: 0, summary: Default::default() },
+                Message::Report(Report::empty(ledger.into())),
+            ]);
+        }
+        let (mut links, count) = (Links::new(1, 0, 1), messages.len());
+        messages.into_iter().for_each(|message| links.send(EdgeId(1), message, 0));
+        assert_eq!(links.flush(0).len(), count);
     }
 }

@@ -25,10 +25,14 @@ pub(in crate::edge) struct Neighbours {
     pub keeps_a_ledger: bool,
     /// The edges that keep none, and take this one for a mate.
     pub guests: Vec<EdgeId>,
+    /// The other retired edges that may still have the last copy of something.
+    pub handing_over: Vec<EdgeId>,
     pub siblings: Vec<Sibling>,
     /// Of its [quorum](crate::edge::quorum): its mates, each sibling's preferred edge, and in a
     /// small cluster the keepers in the seats after its own.
     pub members: BTreeSet<EdgeId>,
+    /// All the other edges.
+    pub outsiders: Vec<EdgeId>,
     /// Every keeper is within this many hops from one edge to a member of its own.
     pub hops: u8,
     /// Rounds in which some subtree had no contact, less those since in which all had one.
@@ -77,7 +81,19 @@ impl Neighbours {
         // One hop to a keeper, one for each level of the tree, and one within the last ledger.
         let has_all = others.all(|edge| members.contains(edge));
         let hops = if has_all { 1 } else { shape.root().level() + 2 };
-        Self { mates, keeps_a_ledger, guests, siblings, members, hops, silent_rounds: 0, turn: 0 }
+        let outsiders = layout.edges().filter(|it| *it != me && !members.contains(it)).collect();
+        Self {
+            mates,
+            keeps_a_ledger,
+            guests,
+            handing_over: layout.handing_over().filter(|&edge| edge != me).collect(),
+            siblings,
+            members,
+            outsiders,
+            hops,
+            silent_rounds: 0,
+            turn: 0,
+        }
     }
 
     /// Gives each subtree a live contact if it has one: the preferred, or else the present one.

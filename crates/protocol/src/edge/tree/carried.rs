@@ -9,7 +9,10 @@
 use super::{Entries, Node, SlotSet, Tree, pass_up, vector::Counts};
 use crate::{
     Storage,
-    edge::{Io, message::Message},
+    edge::{
+        Io,
+        message::{Message, Topic},
+    },
 };
 
 /// What the batches for one sibling are known to come to, wherever that was more than its totals.
@@ -52,6 +55,10 @@ impl Tree {
     /// of a partition. If a message is lost, the next rise or a comparison of roots makes up for it.
     pub fn tell_carried(&mut self, io: &mut Io) {
         for (&node, &place) in &self.places {
+            // What has risen since the last message waits for it, or it would be dropped.
+            if io.links.alive(io.now).any(|edge| io.links.is_sending(edge, Topic::Carried(node))) {
+                continue;
+            }
             let totals = &mut self.nodes[place];
             let untold = totals.carried.untold.take();
             if totals.carried.values.iter().all(|(slot, sum)| sum <= totals.values.get(slot)) {

@@ -46,7 +46,7 @@ enum Has {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::edge) struct Report {
-    node: Node,
+    pub node: Node,
     session: Session,
     /// The entries are those that changed after this tick; 0 if they answer digests.
     after: u32,
@@ -100,7 +100,7 @@ impl Reports {
         let is_watched = |node| hello.watches.iter().any(|watch| watch.node == node);
         self.watchers.retain(|&(edge, node), _| edge != from || is_watched(node));
         hello.watches.iter().for_each(|watch| self.on_watch(from, watch, tree, io));
-        if let Some(theirs) = hello.totals_digest
+        if let Some(theirs) = hello.totals_digest.map(u64::from_le_bytes)
             && self.comparisons < COMPARISONS_PER_ROUND
             && self.digest(from, tree, io.now).is_some_and(|mine| mine != theirs)
         {
@@ -118,7 +118,7 @@ impl Reports {
         let stalled = known.as_ref().filter(|known| known.acknowledged >= acknowledged);
         let owed_rounds = stalled.map_or(0, |known| known.owed_rounds);
         let (sent, awaited) = match (has, known) {
-            (Has::Totals(_), _) if io.links.is_sending(from, Topic::Totals) => return,
+            (Has::Totals(_), _) if io.links.is_sending(from, Topic::Report(node)) => return,
             // The whole answer is probably on its way still.
             (Has::Totals(_), Some(Watcher { sent, awaited, .. })) if io.now < awaited.1 => {
                 (sent, Some(awaited))
@@ -173,7 +173,7 @@ impl Reports {
         for (&(edge, node), watcher) in &mut self.watchers {
             watcher.owed_rounds += u32::from(watcher.owed_rounds > 0);
             let rests = watcher.owed_rounds > WINDOW && !watcher.owed_rounds.is_multiple_of(WINDOW);
-            if rests || io.links.is_sending(edge, Topic::Totals) {
+            if rests || io.links.is_sending(edge, Topic::Report(node)) {
                 continue;
             }
             let changed = changes.entry((node, watcher.sent)).or_insert_with(|| {
@@ -189,5 +189,12 @@ impl Reports {
             }
         }
         tree.tick += 1;
+    }
+}
+
+#[cfg(test)]
+impl Report {
+    pub fn empty(node: Node) -> Self {
+        Self { node, session: Session::default(), after: 0, up_to: 0, entries: Entries::default() }
     }
 }

@@ -26,7 +26,7 @@ use crate::{
         process::{Servers, port, run_to_end},
         stage::Stage,
     },
-    load::https::Meter,
+    load::link::Meter,
 };
 
 const PGBOUNCER: &str = "/usr/sbin/pgbouncer";

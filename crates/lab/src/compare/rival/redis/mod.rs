@@ -16,7 +16,7 @@ use crate::{
         process::{Servers, port},
         stage::Stage,
     },
-    load::https::Meter,
+    load::link::Meter,
 };
 
 const PROGRAM: &str = "/usr/bin/redis-server";

@@ -1,0 +1,182 @@
+//! What a request for a pack is answered with, and the route that sends it over TLS.
+//!
+//! It needs no token: a pack is encrypted, and only a sync's reply tells its name and its key.
+
+use std::{io, ops::Range, os::unix::fs::FileExt, sync::Arc};
+
+use axum::{
+    body::Body,
+    extract::{Path, State, rejection::PathRejection},
+    http::{HeaderMap, StatusCode, header::RANGE},
+    response::Response,
+};
+use bytes::Bytes;
+use futures_util::{Stream, stream};
+use prometheus_client::metrics::counter::Counter;
+
+use super::{Service, body::Charged};
+use crate::{
+    api::{ErrorBody, ErrorCode},
+    budget::Budget,
+    failure::Failure,
+    packs::Pack,
+    tls::WRITE_BYTES,
+};
+
+pub(super) const ROUTE: &str = "/v1/packs/{id}";
+
+/// A reply about packs, in a form that both kinds of connection can send.
+pub(super) struct Answer {
+    pub status: StatusCode,
+    pub content: Content,
+}
+
+pub(super) enum Content {
+    Pack(Pack, Range<u64>),
+    /// The range begins after the end of a pack of this length.
+    BeyondEnd(u64),
+    Error(Vec<u8>),
+}
+
+/// A pack that a sync's reply has named
+///
+/// Any HTTP cache may keep it. This route alone is also served as plain HTTP, on the same port.
+#[utoipa::path(
+    get, path = "/v1/packs/{id}", tag = "devices", security(()),
+    params(
+        ("id" = String, Path, description = "32 hexadecimal digits"),
+        ("Range" = Option<String>, Header, nullable = false, description = "One range, such as `bytes=65536-`"),
+    ),
+    responses(
+        (status = OK, description = "The pack", content(("application/octet-stream"))),
+        (status = PARTIAL_CONTENT, description = "That range of it", content(("application/octet-stream"))),
+        (status = RANGE_NOT_SATISFIABLE, description = "The range begins after its end"),
+    ),
+)]
+pub(super) async fn pack(
+    State(service): State<Arc<Service>>,
+    id: Result<Path<String>, PathRejection>,
+    headers: HeaderMap,
+) -> Response {
+    let range = headers.get(RANGE).map(|range| range.as_bytes());
+    let answer = Answer::find(&service, id.as_deref().map_or("", String::as_str), range);
+    let mut response = Response::builder().status(answer.status);
+    for (name, value) in answer.headers() {
+        response = response.header(name, value);
+    }
+    let body = match answer.content {
+        Content::Pack(pack, range) => {
+            Body::from_stream(chunks(pack, range, service.metrics.pack_sent_bytes.clone()))
+        }
+        Content::BeyondEnd(_) => Body::empty(),
+        Content::Error(json) => json.into(),
+    };
+    response.body(body).expect("these headers are valid")
+}
+
+/// Reads each chunk only when the last has been encrypted. The connection would queue many.
+fn chunks(pack: Pack, range: Range<u64>, sent: Counter) -> impl Stream<Item = io::Result<Bytes>> {
+    let one_chunk = Budget::new(1);
+    stream::try_unfold(range.start, move |start| {
+        let (file, one_chunk, sent) = (pack.file.clone(), one_chunk.clone(), sent.clone());
+        async move {
+            let bytes = (range.end - start).min(WRITE_BYTES as u64);
+            if bytes == 0 {
+                return Ok(None);
+            }
+            let share = one_chunk.take(1).await;
+            let mut chunk = vec![0; bytes as usize];
+            file.read_exact_at(&mut chunk, start)?;
+            sent.inc_by(bytes);
+            Ok(Some((Bytes::from_owner(Charged(chunk, share)), start + bytes)))
+        }
+    })
+}
+
+impl Answer {
+    /// `range` is the request's `Range` header.
+    pub fn find(service: &Service, id: &str, range: Option<&[u8]>) -> Self {
+        let Some(pack) = id.parse().ok().and_then(|id| service.packs.find(id)) else {
+            let message = "this edge does not have that pack; sync again";
+            return Self::refuse(StatusCode::NOT_FOUND, ErrorCode::NotFound, message);
+        };
+        let bytes = pack.bytes;
+        let (status, content) = match range.and_then(|range| parse_range(range, bytes)) {
+            None => (StatusCode::OK, Content::Pack(pack, 0..bytes)),
+            Some(range) if range.is_empty() => {
+                (StatusCode::RANGE_NOT_SATISFIABLE, Content::BeyondEnd(bytes))
+            }
+            Some(range) => (StatusCode::PARTIAL_CONTENT, Content::Pack(pack, range)),
+        };
+        Self { status, content }
+    }
+
+    pub fn refuse(status: StatusCode, code: ErrorCode, message: &str) -> Self {
+        let json = serde_json::to_vec(&ErrorBody { error: Failure::new(code, message).detail });
+        Self { status, content: Content::Error(json.expect("an error is plain data")) }
+    }
+
+    pub fn headers(&self) -> Vec<(&'static str, String)> {
+        let not_kept = ("cache-control", "no-store".into());
+        match &self.content {
+            Content::Pack(pack, range) => {
+                let mut headers = vec![
+                    ("content-length", (range.end - range.start).to_string()),
+                    ("content-type", "application/octet-stream".into()),
+                    ("cache-control", "public, max-age=86400, immutable".into()),
+                    ("accept-ranges", "bytes".into()),
+                    ("etag", format!("\"{}\"", pack.id)),
+                ];
+                if self.status == StatusCode::PARTIAL_CONTENT {
+                    let (first, last) = (range.start, range.end - 1);
+                    headers.push(("content-range", format!("bytes {first}-{last}/{}", pack.bytes)));
+                }
+                headers
+            }
+            Content::BeyondEnd(bytes) => {
+                let range = ("content-range", format!("bytes */{bytes}"));
+                vec![("content-length", "0".into()), range, not_kept]
+            }
+            Content::Error(json) => {
+                let kind = ("content-type", "application/json".into());
+                vec![("content-length", json.len().to_string()), kind, not_kept]
+            }
+        }
+    }
+}
+
+/// The part of `0..bytes` that a header asks for. HTTP lets a server ignore a header that it does
+/// not understand, such as one with several ranges, and that gives `None`.
+fn parse_range(header: &[u8], bytes: u64) -> Option<Range<u64>> {
+    let range = str::from_utf8(header).ok()?.trim().strip_prefix("bytes=")?;
+    match range.split_once('-')? {
+        ("", count) => Some(bytes.saturating_sub(count.parse().ok()?)..bytes),
+        (first, "") => Some(first.parse().ok()?..bytes),
+        (first, last) => {
+            let (first, last): (u64, u64) = (first.parse().ok()?, last.parse().ok()?);
+            (first <= last).then(|| first..last.saturating_add(1).min(bytes))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use driftwood_protocol::download::PackId;
+    use futures_util::{FutureExt, StreamExt};
+
+    use super::*;
+
+    #[test]
+    fn a_chunk_is_read_only_once_the_last_has_been_dropped() {
+        let (file, bytes) = (tempfile::tempfile().unwrap(), 2 * WRITE_BYTES as u64);
+        file.set_len(bytes).unwrap();
+        let pack = Pack { id: PackId([0; 16]), file: file.into(), bytes };
+        let mut chunks = pin!(chunks(pack, 0..bytes, Counter::default()));
+        let first = chunks.next().now_or_never().unwrap();
+        assert!(chunks.next().now_or_never().is_none());
+        drop(first);
+        assert!(chunks.next().now_or_never().is_some());
+    }
+}

@@ -1,0 +1,138 @@
+//! Packs as plain HTTP, which lets the kernel send them with no copy and no cipher.
+//!
+//! hyper cannot hand a file to the kernel, so this is a small server of its own: `GET` and `HEAD`
+//! of one route, with keep-alive. It reads no bodies. Whatever else comes ends the connection.
+
+use std::{
+    io::{self, Write},
+    time::Instant,
+};
+
+use axum::http::StatusCode;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::{
+    Service,
+    listener::HEADERS_LIMIT,
+    pack::{self, Answer, Content},
+};
+use crate::{
+    api::ErrorCode,
+    socket::{Socket, within},
+};
+
+/// Room for what a CDN adds. A device's request has about 100 bytes.
+const HEAD_BYTES_MAX: usize = 16 << 10;
+const HEADERS_MAX: usize = 64;
+const READ_BYTES: usize = 512;
+
+/// One request, answered.
+struct Exchange {
+    answer: Answer,
+    wants_body: bool,
+    is_last: bool,
+}
+
+/// Answers requests until the client has no more, or the edge stops.
+pub(super) async fn answer_requests(mut socket: Socket, service: &Service) -> io::Result<()> {
+    let mut unread = Vec::new();
+    loop {
+        let next = within(HEADERS_LIMIT, next_exchange(&mut socket, &mut unread, service));
+        let next = service.stopping.run_until_cancelled(next).await;
+        let Some(exchange) = next.transpose()?.flatten() else { return Ok(()) };
+        exchange.send(&mut socket, service).await?;
+        if exchange.is_last {
+            return Ok(());
+        }
+    }
+}
+
+/// `None` if the client has closed. What follows the request stays in `unread`.
+async fn next_exchange(
+    socket: &mut Socket,
+    unread: &mut Vec<u8>,
+    service: &Service,
+) -> io::Result<Option<Exchange>> {
+    loop {
+        if !unread.is_empty()
+            && let Some(exchange) = Exchange::take(unread, service)
+        {
+            return Ok(Some(exchange));
+        }
+        unread.reserve(READ_BYTES);
+        if socket.read_buf(unread).await? == 0 {
+            return Ok(None);
+        }
+    }
+}
+
+impl Exchange {
+    /// Takes the first request from `unread`, if all of it is there.
+    fn take(unread: &mut Vec<u8>, service: &Service) -> Option<Self> {
+        let began = Instant::now();
+        let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
+        let mut request = httparse::Request::new(&mut headers);
+        let (exchange, bytes) = match request.parse(unread) {
+            Ok(httparse::Status::Complete(bytes)) => (Self::answer(&request, service), bytes),
+            Ok(httparse::Status::Partial) if unread.len() < HEAD_BYTES_MAX => return None,
+            _ => (Self::refusal(), unread.len()),
+        };
+        unread.drain(..bytes);
+        let status = exchange.answer.status.as_u16();
+        service.metrics.count_request(pack::ROUTE, status, began.elapsed());
+        Some(exchange)
+    }
+
+    fn answer(request: &httparse::Request, service: &Service) -> Self {
+        let values = |name| {
+            let named = request.headers.iter().filter(move |it| it.name.eq_ignore_ascii_case(name));
+            named.map(|header| header.value)
+        };
+        let has_body = values("transfer-encoding").next().is_some()
+            || values("content-length").any(|length| length != b"0");
+        let path = request.path.and_then(|path| path.split('?').next());
+        let id = path.and_then(|path| path.strip_prefix("/v1/packs/"));
+        let (Some(method @ ("GET" | "HEAD")), Some(id), false) = (request.method, id, has_body)
+        else {
+            return Self::refusal();
+        };
+        let asks_to_close = values("connection").any(|it| it.eq_ignore_ascii_case(b"close"));
+        Self {
+            answer: Answer::find(service, id, values("range").next()),
+            wants_body: method == "GET",
+            is_last: asks_to_close || request.version != Some(1),
+        }
+    }
+
+    fn refusal() -> Self {
+        let message = "plain HTTP serves only GET /v1/packs/{id}; use https";
+        let answer = Answer::refuse(StatusCode::BAD_REQUEST, ErrorCode::Invalid, message);
+        Self { answer, wants_body: true, is_last: true }
+    }
+
+    async fn send(&self, socket: &mut Socket, service: &Service) -> io::Result<()> {
+        let mut head = Vec::with_capacity(READ_BYTES);
+        write!(head, "HTTP/1.1 {}\r\n", self.answer.status)?;
+        for (name, value) in self.answer.headers() {
+            write!(head, "{name}: {value}\r\n")?;
+        }
+        head.extend(if self.is_last { &b"connection: close\r\n\r\n"[..] } else { b"\r\n" });
+        match &self.answer.content {
+            Content::Pack(pack, range) if self.wants_body => {
+                socket.write_prefix(&head).await?;
+                let mut rest = range.clone();
+                while !rest.is_empty() {
+                    let bytes = socket.write_from_file(&pack.file, rest.clone()).await? as u64;
+                    service.metrics.pack_sent_bytes.inc_by(bytes);
+                    rest.start += bytes;
+                }
+                Ok(())
+            }
+            Content::Error(json) if self.wants_body => {
+                head.extend(json);
+                socket.write_all(&head).await
+            }
+            _ => socket.write_all(&head).await,
+        }
+    }
+}

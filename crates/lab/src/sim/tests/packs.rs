@@ -1,0 +1,41 @@
+//! Every kind of history, with downloads in packs.
+
+use rayon::prelude::*;
+use strum::VariantArray;
+
+use crate::sim::{Summary, mix::Mix, packs::CacheFault, play};
+
+#[test]
+fn histories_of_upgrades_that_once_failed_keep_every_promise() {
+    for seed in [15_005_811, 15_010_168] {
+        assert_eq!(
+            play(seed, Mix { has_upgrades: true, ..Mix::draw(seed) }.with_packs(seed)).failed_seeds,
+            [0; 0]
+        );
+    }
+}
+
+#[test]
+fn packs_from_a_faulty_cache_over_links_that_drop_break_no_promise() {
+    let kinds: [fn(u64) -> Mix; 8] = [
+        Mix::draw,
+        Mix::calm,
+        Mix::with_absences,
+        Mix::with_a_seal,
+        Mix::with_a_restore,
+        Mix::with_double_losses,
+        Mix::with_changes,
+        |seed| Mix { has_upgrades: true, ..Mix::draw(seed) },
+    ];
+    let mix = |seed| kinds[seed as usize % kinds.len()](seed).with_packs(seed);
+    let histories = (0..200).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    for fault in CacheFault::VARIANTS.iter().map(<&str>::from).chain(["download_cut", "reply_cut"])
+    {
+        assert!(summary.faults.contains_key(fault), "{fault} never struck");
+    }
+    for path in ["packs_begun", "later_parts_taken", "wrong_parts_refused", "packs_given_up"] {
+        assert!(summary.paths.get(path) >= Some(&10), "few histories reached {path}");
+    }
+}

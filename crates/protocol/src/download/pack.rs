@@ -1,0 +1,205 @@
+//! Packs: the bulk of a large download, encrypted once, for any HTTP cache to keep.
+//!
+//! An edge may answer a request with a [`Manifest`] and a *tail*, in place of a piece. The manifest
+//! names the *parts* of a pack, which are the pieces of a round as they were a little earlier. The tail
+//! is the round after that. So a [`Course`](super::Course) treats both like any other pieces, and a
+//! download that is cut goes on from the same step with another pack, or with none.
+//!
+//! Invariant: no byte of a part is used unless its hash is the one that an edge has told.
+
+use std::{collections::VecDeque, fmt, ops::Range, str::FromStr};
+
+use bytes::Bytes;
+use chacha20::{
+    ChaCha20,
+    cipher::{KeyIvInit, StreamCipher},
+};
+use driftwood_flow::RelationId;
+use driftwood_lattice::DotSet;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    DownloadError, Request,
+    format::{Codebook, Header, Seen, Writer},
+    request::{Position, Resume},
+};
+
+/// A shell keeps at least the newest this many bytes of packs. The core names only those in the newer
+/// half, so a device that has been told of one has time to fetch it.
+pub const PACKS_KEPT_BYTES: u64 = 192 << 20;
+
+/// The name of a pack. It follows from the content, and cannot be guessed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PackId(pub [u8; 16]);
+
+/// When an edge makes packs, and how it cuts them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PackSizes {
+    /// About how large a part is. A device that is killed fetches a part or two again.
+    pub part_bytes: usize,
+    /// A smaller download goes in the reply, which saves it a request.
+    pub least_bytes: usize,
+    /// The fewest dots between two checkpoints. An edit has a few dots.
+    pub checkpoint_edits: u64,
+}
+
+impl Default for PackSizes {
+    fn default() -> Self {
+        Self { part_bytes: 64 << 10, least_bytes: 128 << 10, checkpoint_edits: 128 }
+    }
+}
+
+/// What a device needs in order to fetch and read a pack.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub id: PackId,
+    pub key: [u8; 32],
+    /// The edits that the pack has beyond the request's frontier.
+    pub also: DotSet,
+    /// When the pack was made, and the digest of the bounds then.
+    pub position: Position,
+    pub bounds: [u8; 8],
+    /// Where the first of `parts` begins.
+    pub offset: u64,
+    /// From the first that the device needs to the last of the pack.
+    pub parts: VecDeque<PartName>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct PartName {
+    pub hash: [u8; 16],
+    pub bytes: u32,
+    /// The step at which the next part begins. The last has none.
+    pub next_step: Option<u16>,
+}
+
+/// A pack that is still to be fetched, and its tail.
+#[derive(Clone, Debug)]
+pub struct Fetch {
+    relation: RelationId,
+    manifest: Manifest,
+    tail: Bytes,
+}
+
+impl Fetch {
+    /// Reads an edge's answer to a request. `None` if it is an ordinary piece.
+    pub fn parse(answer: &Bytes) -> Result<Option<Self>, DownloadError> {
+        let Ok(((relation, Seen::Packed), rest)) = postcard::take_from_bytes(answer) else {
+            return Ok(None);
+        };
+        let (manifest, tail): (Manifest, _) =
+            postcard::take_from_bytes(rest).or(Err(DownloadError::Malformed))?;
+        let Manifest { parts, offset, .. } = &manifest;
+        let is_sized = |part: &PartName| (1..=Request::PIECE_BYTES_MAX).contains(&part.bytes);
+        let ends_last = parts.iter().position(|part| part.next_step.is_none()).map(|at| at + 1);
+        if ends_last != Some(parts.len())
+            || !parts.iter().all(is_sized)
+            || *offset > u32::MAX.into()
+        {
+            return Err(DownloadError::Malformed);
+        }
+        Ok(Some(Self { relation, manifest, tail: answer.slice_ref(tail) }))
+    }
+
+    /// The pack.
+    pub fn id(&self) -> PackId {
+        self.manifest.id
+    }
+
+    /// The bytes of the pack that are still needed. They run to its end.
+    pub fn range(&self) -> Range<u64> {
+        let Manifest { offset, parts, .. } = &self.manifest;
+        *offset..offset + parts.iter().map(|part| u64::from(part.bytes)).sum::<u64>()
+    }
+
+    /// The length of the next part. `None` once all have been opened.
+    pub fn part_bytes(&self) -> Option<usize> {
+        self.manifest.parts.front().map(|part| part.bytes as usize)
+    }
+
+    /// The hash of the next part.
+    pub fn part_hash(&self) -> Option<[u8; 16]> {
+        self.manifest.parts.front().map(|part| part.hash)
+    }
+
+    /// Checks and decrypts the next part. Gives a piece that answers the course's request.
+    pub fn open(&mut self, part: &[u8]) -> Result<Bytes, DownloadError> {
+        if self.part_hash() != Some(hash(part)) {
+            return Err(DownloadError::WrongPart);
+        }
+        let offset = self.manifest.offset;
+        let mut piece = self.next_header();
+        let start = piece.len();
+        piece.extend_from_slice(part);
+        apply_keystream(&self.manifest.key, offset, &mut piece[start..]);
+        Ok(piece.into())
+    }
+
+    /// The next part's piece without its records, for a caller that has those already.
+    ///
+    /// # Panics
+    /// If all parts have been opened.
+    pub fn skip(&mut self) -> Bytes {
+        let body = Writer::default().finish_without_header(&Codebook::default());
+        [self.next_header(), body].concat().into()
+    }
+
+    /// After the last part: a piece that answers `request`, which is the course's. `None` if some
+    /// parts came from another pack, so that only an edge can tell what the device lacks.
+    pub fn tail(self, request: &Request) -> Option<Bytes> {
+        let fits = request.cursor.position == Some(self.manifest.position)
+            && request.resume == Resume::Start;
+        (fits && self.manifest.parts.is_empty()).then_some(self.tail)
+    }
+
+    /// Moves past the next part, and gives the header that an edge would have put before it.
+    fn next_header(&mut self) -> Vec<u8> {
+        let Manifest { also, position, bounds, offset, parts, .. } = &mut self.manifest;
+        let part = parts.pop_front().expect("a part is left");
+        *offset += u64::from(part.bytes);
+        let header = Header {
+            position: Some(*position),
+            bounds: Some(*bounds),
+            resume: part.next_step.map(Resume::Records),
+            is_from_pack: true,
+            ..Header::bare(self.relation, Seen::Also(also.clone()))
+        };
+        postcard::to_stdvec(&header).expect("a header serializes")
+    }
+}
+
+impl Manifest {
+    /// The start of an answer. The tail follows.
+    pub fn encode(&self, relation: RelationId) -> Bytes {
+        postcard::to_stdvec(&(relation, Seen::Packed, self)).expect("it serializes").into()
+    }
+}
+
+pub(super) fn hash(bytes: &[u8]) -> [u8; 16] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// Encrypts or decrypts the part at `offset`. No two packs share a key unless they are equal, so the
+/// offset will do as the nonce.
+pub(super) fn apply_keystream(key: &[u8; 32], offset: u64, part: &mut [u8]) {
+    let mut nonce = [0; 12];
+    nonce[..8].copy_from_slice(&offset.to_le_bytes());
+    ChaCha20::new(&(*key).into(), &nonce.into()).apply_keystream(part);
+}
+
+impl fmt::Display for PackId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl FromStr for PackId {
+    type Err = DownloadError;
+
+    fn from_str(text: &str) -> Result<Self, DownloadError> {
+        let is_hex =
+            text.len() == 32 && text.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
+        let number = u128::from_str_radix(text, 16).ok().filter(|_| is_hex);
+        number.map(|number| Self(number.to_be_bytes())).ok_or(DownloadError::Malformed)
+    }
+}

@@ -1,0 +1,293 @@
+//! Making [packs](crate::download::pack), and choosing one for a device.
+//!
+//! There is a pack for each [checkpoint](super::checkpoints) that devices are returning from. It has
+//! all that such a device lacks, as of when it was made. It is made again once its tail has grown.
+//!
+//! Every sync waits while a pack is made, and a storm or a bulk edit calls for dozens at once. So one
+//! is made at once only if no other will do. Until it is its turn, its devices get a pack from a little
+//! earlier, or one with a long tail. That costs them bytes, and they may have to ask for values by name.
+//!
+//! Cost: an answer copies a manifest. Making a pack takes a pass over the relation, and the core
+//! spends only so many bytes a second on that, whatever devices ask.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use driftwood_flow::{Edition, Replica};
+use driftwood_lattice::{Dot, DotSet, Lattice};
+use foldhash::HashSet;
+
+use super::{
+    answer,
+    checkpoints::Checkpoints,
+    feed::Feed,
+    frontier::Frontier,
+    selection::{Record, STEPS},
+};
+use crate::download::{
+    Cursor, PACKS_KEPT_BYTES, PackId, PackSizes, Request,
+    format::Writer,
+    pack::{self, Manifest, PartName},
+    request::{Position, Resume},
+};
+
+/// A pack is made again when its tail is larger than its own size divided by this.
+const PACK_PER_TAIL: usize = 24;
+/// A device gets no pack that starts earlier than its own age divided by this before it.
+const AGE_PER_WASTE: u64 = 8;
+/// The same, for a pack that it gets while its own waits to be made.
+const AGE_PER_STOPGAP: u64 = 2;
+/// A pack that can wait is made once so many answers have been given since the last, or a round has begun.
+const ANSWERS_PER_PACK: u32 = 16;
+/// How many bytes of packs may be made in a round of 0.8 s, which is about 2% of a core.
+const ROUND_BYTES: u64 = 2 << 20;
+/// How many may be made at once, and so the size of the largest pack.
+const BURST_BYTES: u64 = PACKS_KEPT_BYTES / 3;
+
+/// What the packs of all relations share.
+pub(super) struct Packer {
+    pub sizes: PackSizes,
+    /// The packs that the shell has not been given yet.
+    pub made: Vec<(PackId, Bytes)>,
+    /// The size of all that have ever been made.
+    total_bytes: u64,
+    allowance_bytes: u64,
+    /// How many more answers come before a pack that can wait.
+    answers_first: u32,
+}
+
+/// The packs of one relation.
+pub(super) struct Packs {
+    pub checkpoints: Checkpoints,
+    /// By the time of their checkpoints.
+    packs: BTreeMap<u64, Pack>,
+    /// For checkpoints whose pack would have the wrong size: the time at which to look again.
+    unsuitable: BTreeMap<u64, u64>,
+}
+
+struct Pack {
+    /// The frontier of its checkpoint, which may since have been thinned away.
+    base: DotSet,
+    /// For a device that has nothing.
+    manifest: Manifest,
+    bytes: usize,
+    /// [`Packer::total_bytes`], just before it was made.
+    made_after_bytes: u64,
+    /// The tail, and the feed's tick when it was built.
+    tail: Option<(u64, Vec<Bytes>)>,
+}
+
+/// What an answer is made from.
+#[derive(Clone, Copy)]
+pub(super) struct Source<'a> {
+    pub feed: &'a Feed,
+    pub run: u64,
+    pub replica: &'a Replica,
+}
+
+impl Packer {
+    pub fn new(sizes: PackSizes) -> Self {
+        Self {
+            sizes,
+            made: Vec::new(),
+            total_bytes: 0,
+            allowance_bytes: BURST_BYTES,
+            answers_first: 0,
+        }
+    }
+
+    pub fn on_round(&mut self) {
+        self.allowance_bytes = BURST_BYTES.min(self.allowance_bytes + ROUND_BYTES);
+        self.answers_first = 0;
+    }
+
+    fn has_kept(&self, pack: &Pack) -> bool {
+        self.total_bytes - pack.made_after_bytes <= PACKS_KEPT_BYTES / 2
+    }
+}
+
+impl Packs {
+    pub fn new(checkpoints: Checkpoints) -> Self {
+        Self { checkpoints, packs: BTreeMap::new(), unsuitable: BTreeMap::new() }
+    }
+
+    /// A manifest and a tail that answer `request`, unless an ordinary piece would do better.
+    pub fn answer(
+        &mut self,
+        request: &Request,
+        source: Source,
+        packer: &mut Packer,
+    ) -> Option<Vec<Bytes>> {
+        let Source { feed, run, replica } = source;
+        let (seen, tick) = (replica.catalog().seen(), feed.tick_of(request, run));
+        let (known, _) = feed.milestones.locate(&request.cursor.frontier, tick)?;
+        if !request.is_plain() || !seen.covers(known) {
+            return None;
+        }
+        let (now, time, gap) = (seen.len(), known.len(), packer.sizes.checkpoint_edits);
+        if now - time < gap {
+            return None;
+        }
+        let base = self.checkpoints.base_of(known).time;
+        let earliest = |share: u64| time.saturating_sub(gap.max((now - time) / share));
+        let is_unsuitable = self.unsuitable.get(&base).is_some_and(|&until| now < until);
+        if base < earliest(AGE_PER_WASTE) || is_unsuitable {
+            return None;
+        }
+
+        // The device's state must never pass through a frontier that lacks one of its edits.
+        let is_usable = |pack: &Pack| {
+            let Manifest { position, also, .. } = &pack.manifest;
+            packer.has_kept(pack)
+                && position.tick >= feed.first_tick.max(tick.unwrap_or(0))
+                && also.covers(known)
+                && known.covers(&pack.base)
+        };
+        let mut near = self.packs.range_mut(earliest(AGE_PER_STOPGAP)..=base).rev();
+        let (mut chosen, mut is_best) = (None, false);
+        if let Some((&time, pack)) = near.find(|(_, pack)| is_usable(pack)) {
+            let tail_bytes = length(pack.tail(request.edition(), source));
+            let fresh_bytes = (pack.bytes / PACK_PER_TAIL).max(packer.sizes.part_bytes / 4);
+            is_best = time == base && tail_bytes <= fresh_bytes;
+            chosen = (tail_bytes <= fresh_bytes.max(pack.bytes / 2)).then_some(time);
+        }
+        packer.answers_first = packer.answers_first.saturating_sub(1);
+        let can_wait = chosen.is_some() && packer.answers_first > 0;
+        if !is_best
+            && !can_wait
+            && let Some(pack) = self.make(known, source, packer)
+        {
+            self.packs.insert(base, pack);
+            chosen = Some(base);
+        }
+        let pack = self.packs.get_mut(&chosen?)?;
+
+        let mut manifest = pack.manifest.clone();
+        manifest.also = manifest.also.difference(known);
+        if let Resume::Records(step) = request.resume {
+            let is_had = |part: &mut PartName| part.next_step.is_some_and(|next| next <= step);
+            while let Some(part) = manifest.parts.pop_front_if(is_had) {
+                manifest.offset += u64::from(part.bytes);
+            }
+        }
+        let tail = pack.tail(request.edition(), source).iter().cloned();
+        Some([manifest.encode(request.relation)].into_iter().chain(tail).collect())
+    }
+
+    /// Makes the pack for a device that has `known`, if it would have a useful size and can be afforded.
+    fn make(&mut self, known: &DotSet, source: Source, packer: &mut Packer) -> Option<Pack> {
+        let Source { feed, run, replica } = source;
+        // Even a pack that turns out too small or too large takes a pass over the relation.
+        let pass_bytes = 8 * feed.rows.len() as u64;
+        packer.allowance_bytes = packer.allowance_bytes.checked_sub(pass_bytes)?;
+        let (seen, base) = (replica.catalog().seen(), self.checkpoints.base_of(known));
+        let records = select(feed, &base.frontier, &self.checkpoints.absent_after(base), seen);
+        let size: usize = records.iter().map(Record::len).sum();
+        if size < packer.sizes.least_bytes || size as u64 > BURST_BYTES / 2 {
+            let now = seen.len();
+            self.unsuitable.retain(|_, &mut until| now < until);
+            self.unsuitable.insert(base.time, now + 1 + (now - base.time) / AGE_PER_WASTE);
+            return None;
+        }
+        packer.allowance_bytes = packer.allowance_bytes.checked_sub(size as u64)?;
+
+        let (mut bytes, mut parts) = write(feed, &records, packer.sizes.part_bytes)?;
+        // The run is random, and the content has random actors, so only who has both knows the key.
+        let mut hasher = blake3::Hasher::new_derive_key("Driftwood 2027-01-01 key of a pack");
+        let key = *hasher.update(&run.to_le_bytes()).update(&bytes).finalize().as_bytes();
+        let mut offset = 0;
+        for name in &mut parts {
+            let part = &mut bytes[offset..][..name.bytes as usize];
+            pack::apply_keystream(&key, offset as u64, part);
+            name.hash = pack::hash(part);
+            offset += part.len();
+        }
+        let id = PackId(pack::hash(&Vec::from_iter(parts.iter().flat_map(|part| part.hash))));
+        let (position, bounds) =
+            (Position { run, tick: feed.tick }, feed.bounds_digest.to_le_bytes());
+        let manifest = Manifest { id, key, also: seen.clone(), position, bounds, offset: 0, parts };
+        let (base, made_after_bytes) = (base.frontier.clone(), packer.total_bytes);
+        let pack = Pack { base, manifest, bytes: offset, made_after_bytes, tail: None };
+        packer.answers_first = ANSWERS_PER_PACK;
+        packer.total_bytes += offset as u64;
+        packer.made.push((id, bytes.into()));
+        self.packs.retain(|_, pack| packer.has_kept(pack));
+        Some(pack)
+    }
+}
+
+impl Pack {
+    /// The answer to a device that has just this pack.
+    fn tail(&mut self, edition: Edition, Source { feed, run, replica }: Source) -> &[Bytes] {
+        self.tail.take_if(|(tick, _)| *tick != feed.tick);
+        let Manifest { also, position, bounds, .. } = &self.manifest;
+        let build = || {
+            let cursor = Cursor { frontier: also.clone(), position: None, bounds: Some(*bounds) };
+            // With its position from the start, a long frontier would be told by its digest.
+            let mut request = Request::first(edition, cursor, Request::PIECE_BYTES);
+            request.cursor.position = Some(*position);
+            (feed.tick, answer::answer(feed, run, replica, &request))
+        };
+        &self.tail.get_or_insert_with(build).1
+    }
+}
+
+/// The records that a device with `base` may lack, in the order of their steps.
+fn select<'a>(
+    feed: &'a Feed,
+    base: &DotSet,
+    absent: &HashSet<Dot>,
+    seen: &DotSet,
+) -> Vec<Record<'a>> {
+    let (frontier, mut records) = (Frontier::new(base, seen, feed.codebook.actors()), Vec::new());
+    feed.select_values(&mut records, 0, |value| {
+        !frontier.contains(value.newest) || absent.contains(&feed.dot(value.newest))
+    });
+    feed.select_rows(&mut records, 0, &frontier);
+    feed.select_bounds(&mut records, 0);
+    records.sort_by_key(|record| record.step);
+    records
+}
+
+/// The parts, one after another and not yet encrypted, and their names but for the hashes.
+/// `None` if some part would be larger than any piece may be.
+fn write(
+    feed: &Feed,
+    records: &[Record],
+    part_bytes: usize,
+) -> Option<(Vec<u8>, VecDeque<PartName>)> {
+    let (mut pack, mut parts) = (Vec::new(), VecDeque::new());
+    let mut writer = Writer::new(feed.deaths.encode(None, None, usize::MAX).0);
+    let mut steps = records.chunk_by(|a, b| a.step == b.step).peekable();
+    loop {
+        // A part has whole steps, so that another edge can go on from its end.
+        let (mut rows, mut row_bytes) = (Vec::new(), 0);
+        for step in steps.by_ref() {
+            for record in step {
+                if record.is_value() {
+                    writer.values.copy(record.shape, record.bytes);
+                } else {
+                    rows.push((record.shape, record.bytes[0]));
+                    row_bytes += record.len();
+                }
+            }
+            // Rows shrink when they are packed, and the more of them together, the better.
+            if writer.bytes() + row_bytes / 2 >= part_bytes {
+                break;
+            }
+        }
+        writer.records.pack(rows, &feed.codebook);
+        let part = std::mem::take(&mut writer).finish_without_header(&feed.codebook);
+        let bytes = u32::try_from(part.len()).ok().filter(|&it| it <= Request::PIECE_BYTES_MAX)?;
+        let next_step = steps.peek().map(|step| step[0].step).filter(|&step| step < STEPS);
+        pack.extend_from_slice(&part);
+        parts.push_back(PartName { hash: [0; 16], bytes, next_step });
+        if next_step.is_none() {
+            return Some((pack, parts));
+        }
+    }
+}
+
+fn length(chunks: &[Bytes]) -> usize {
+    chunks.iter().map(Bytes::len).sum()
+}

@@ -1,0 +1,68 @@
+//! Hearing from every edge without a link to each, when no member can vouch for an edge in doubt.
+//!
+//! The edge starts a set that names only itself. Each edge that is sent such a set adds itself, and
+//! merges it once it has the sender's edits. Edges in doubt take part, and a silent edge holds up
+//! only those that need it. Neither is so of a [roll call](super::roll_call), which moves batches too.
+//!
+//! Invariant: this edge has every edit that each edge in its set had at some time when that edge
+//! knew of the same disks. Its own disk is among those, so that time was after it lost the one before.
+//!
+//! Cost: a byte in each hello. Once begun, a message a round on each link until the sets are equal.
+
+use std::collections::BTreeSet;
+
+use driftwood_lattice::{DotSet, Lattice};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{EdgeId, Epoch, stored};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Gathered {
+    disks: Epoch,
+    edges: BTreeSet<EdgeId>,
+    /// The holder's edits when `edges` last grew. Not the latest, or under load a peer might never
+    /// have them all.
+    edits: DotSet,
+    #[serde(skip)]
+    digest: Option<u64>,
+}
+
+impl Gathered {
+    /// Forgets what was gathered among other disks. A new epoch is no reason to: edges that have just
+    /// caught up may begin one, and would keep the rest from finishing.
+    pub fn set_disks(&mut self, disks: Epoch) {
+        if self.disks != disks {
+            *self = Self { disks, ..Self::default() };
+        }
+    }
+
+    pub fn has(&self, edge: EdgeId) -> bool {
+        self.edges.contains(&edge)
+    }
+
+    /// `None` until this edge takes part.
+    pub fn digest(&self) -> Option<u64> {
+        self.digest
+    }
+
+    /// Adds `edges`, all of whose edits are among those that this edge has `seen`.
+    pub fn add(&mut self, edges: impl IntoIterator<Item = EdgeId>, seen: &DotSet) {
+        let before = self.edges.len();
+        self.edges.extend(edges);
+        if self.edges.len() > before {
+            self.edits = seen.clone();
+            self.digest = Some(xxh3_64(&stored::encode(&(self.disks, &self.edges))));
+        }
+    }
+
+    /// Takes a peer's set. If edits are missing, they come as any do, and the peer sends it again.
+    pub fn on_gathered(&mut self, me: EdgeId, theirs: Self, seen: &DotSet) {
+        if theirs.disks == self.disks {
+            self.add([me], seen);
+            if seen.covers(&theirs.edits) {
+                self.add(theirs.edges, seen);
+            }
+        }
+    }
+}

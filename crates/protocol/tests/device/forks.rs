@@ -1,0 +1,142 @@
+//! What a phone is told when a clone that has its witness writes under the same stamps.
+
+use driftwood_protocol::{LedgerId, device::Stage};
+
+use crate::{cluster::Cluster, phone::Phone};
+
+/// A phone whose one update is folded, and its clone.
+fn twins(cluster: &mut Cluster) -> (Phone, Phone) {
+    let mut phone = Phone::new("a");
+    phone.show(1, 1);
+    phone.drain(cluster, 0);
+    let clone = phone.copy(true);
+    (phone, clone)
+}
+
+#[test]
+fn a_clone_is_never_told_safe_of_updates_under_its_originals_stamps() {
+    for (clone_writes, seat) in [(2, 0), (5, 1), (9, 2), (2, 4), (5, 4), (9, 4)] {
+        let mut cluster = Cluster::new(6);
+        let (mut phone, mut clone) = twins(&mut cluster);
+        phone.show(2, 5);
+        phone.drain(&mut cluster, 0);
+        let write = clone.show(3, clone_writes);
+        for _ in 0..3 {
+            let outcome = clone.sync(&mut cluster, seat);
+            assert!(!outcome.safe && outcome.settled, "{outcome:?}");
+            clone.restart();
+        }
+        let status = clone.device.status();
+        assert_eq!((status.safe, status.in_doubt), (1, clone_writes as u64));
+        assert_eq!(clone.device.stage(write), Stage::InDoubt);
+
+        clone.show(4, 7);
+        assert!(clone.sync(&mut cluster, seat).safe);
+        assert_eq!([1, 2, 4].map(|campaign| cluster.settled_count(campaign)), [1, 5, 7]);
+    }
+}
+
+#[test]
+fn what_a_keeper_had_counted_before_the_fork_stays_safe() {
+    let mut cluster = Cluster::new(3);
+    let (mut phone, mut clone) = twins(&mut cluster);
+    cluster.cut_off.insert(2);
+    phone.show(2, 5);
+    assert!(phone.sync(&mut cluster, 0).safe);
+    clone.show(3, 9);
+    clone.sync(&mut cluster, 0);
+    assert!(phone.sync(&mut cluster, 0).safe);
+    let status = phone.device.status();
+    assert_eq!((status.forks, status.safe, status.in_doubt), (1, 6, 0));
+}
+
+#[test]
+fn a_mate_that_has_counted_a_clones_updates_does_not_make_others_safe() {
+    for clone_writes in [2, 5, 9] {
+        let mut cluster = Cluster::new(3);
+        let (mut phone, mut clone) = twins(&mut cluster);
+        cluster.cut_off.insert(2);
+        phone.show(2, 5);
+        assert!(phone.sync(&mut cluster, 0).safe);
+        // The clone comes first at the third keeper, whose mates hold only the original's.
+        cluster.cut_off.clear();
+        clone.show(3, clone_writes);
+        assert!(!clone.sync(&mut cluster, 2).safe);
+        assert_eq!(clone.device.status().in_doubt, clone_writes as u64);
+    }
+}
+
+#[test]
+fn keepers_that_have_counted_different_clones_tell_whichever_comes_back() {
+    let mut cluster = Cluster::new(3);
+    let (mut phone, mut clone) = twins(&mut cluster);
+    cluster.cut_off.insert(2);
+    phone.show(2, 5);
+    clone.show(3, 5);
+    assert!(phone.sync(&mut cluster, 0).safe && !clone.sync(&mut cluster, 2).safe);
+    cluster.cut_off.clear();
+    cluster.run(30_000);
+    // This keeper's hash is the clone's own, but no other disk has its updates.
+    let outcome = clone.sync(&mut cluster, 2);
+    assert_eq!((outcome.safe, outcome.in_doubt), (false, 5));
+}
+
+#[test]
+fn a_clone_that_only_carriers_had_called_safe_finds_out_from_the_first_keeper() {
+    let mut cluster = Cluster::new(6);
+    let (mut phone, mut clone) = twins(&mut cluster);
+    phone.show(2, 5);
+    phone.drain(&mut cluster, 0);
+    cluster.cut_off.extend([0, 1, 2]);
+    cluster.run(5000);
+    let write = clone.show(3, 2);
+    assert!(clone.sync(&mut cluster, 3).safe, "no edge that it reaches can know better");
+    assert!(!clone.sync(&mut cluster, 0).safe);
+    assert_eq!(clone.device.stage(write), Stage::InDoubt);
+}
+
+#[test]
+fn a_clone_that_has_moved_home_is_not_taken_for_a_backup_whose_original_wrote_on() {
+    let mut cluster = Cluster::new(6);
+    let (mut phone, mut clone) = twins(&mut cluster);
+    phone.show(2, 5);
+    phone.drain(&mut cluster, 0);
+    (0..2).for_each(|_| _ = clone.sync(&mut cluster, 3));
+    let session = clone.device.begin_sync();
+    let write = clone.show(3, 2);
+    clone.finish(&mut cluster, 3, session);
+    assert_eq!(clone.device.status().home, LedgerId(1));
+    assert!(!clone.sync(&mut cluster, 3).safe);
+    assert_eq!(clone.device.stage(write), Stage::InDoubt);
+}
+
+#[test]
+fn a_clone_stops_showing_updates_that_are_in_doubt_though_they_never_became_safe() {
+    let mut cluster = Cluster::new(6);
+    let mut other = Phone::new("b");
+    other.show(9, 1);
+    other.drain(&mut cluster, 0);
+    cluster.run(30_000);
+    // A destroyed ledger counts, but calls nothing safe until it is sealed.
+    (0..3).for_each(|seat| cluster.wipe(seat));
+    cluster.run(30_000);
+    assert!(cluster.edge(0).status(cluster.now_ms).ledgers[0].destroyed);
+
+    let mut phone = Phone::new("a");
+    phone.show(1, 1);
+    let (mut twin, mut clone) = (phone.copy(true), phone.copy(true));
+    cluster.cut_off.insert(2);
+    phone.show(2, 5);
+    phone.sync(&mut cluster, 0);
+    twin.show(3, 5);
+    twin.sync(&mut cluster, 2);
+    cluster.cut_off.clear();
+    cluster.run(30_000);
+
+    // These are under stamps that the keepers have used up.
+    let write = clone.show(4, 5);
+    (0..3).for_each(|_| assert!(!clone.sync(&mut cluster, 0).safe));
+    assert_eq!(clone.device.stage(write), Stage::InDoubt);
+    assert_eq!(cluster.settled_count(4), 0);
+    assert_eq!((clone.count(4), clone.device.status().resets), (0, 1));
+}
