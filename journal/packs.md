@@ -54,7 +54,7 @@ The shell keeps the newest 192 MB, and the core names only packs in the newer ha
 
 ## What is weak
 
-- A new or wiped edge has no old checkpoints, and sends ordinary replies to phones from before its start. It could fetch them from a mate, as they mean the same everywhere.
+- A new or wiped edge has no old checkpoints, and sends ordinary replies to phones from before its start. Fetching them from a mate [held up catching up](bugs/checkpoints-delay-catching-up.md).
 - A pack is made on the core's thread. That took 39 ms, half of it in set differences that a hash map has since replaced. The first returns after a start make about 16 packs, and others wait meanwhile.
 - A pack keeps a removed row until it is made again. The tail removes it before anything shows, but the phone has had its bytes.
 - A phone does not keep the payloads of rows that have left, so its fourth return is as large as its first.

@@ -237,7 +237,7 @@ fn a_plain_download_goes_through_the_network_that_the_edge_was_given() {
 }
 
 #[test]
-fn a_wiped_edge_has_a_pack_for_a_phone_that_last_synced_before_the_wipe() {
+fn a_wiped_edge_sends_only_what_is_new_to_a_phone_that_last_synced_before_the_wipe() {
     let mut cluster = Cluster::start(PINECREST, 2);
     load_ads(&cluster, 600);
     cluster.await_agreement();
@@ -261,8 +261,10 @@ fn a_wiped_edge_has_a_pack_for_a_phone_that_last_synced_before_the_wipe() {
     cluster.start_edge(1);
     cluster.await_ready(1);
     cluster.await_agreement();
-    let fetch = Fetch::parse(&ask(&cluster, &course, true)).unwrap().expect("it names a pack");
-    assert!(fetch.range().end < whole.len() as u64 / 2);
+    let news = ask(&cluster, &course, true);
+    assert!(news.len() < whole.len() / 2);
+    let piece = Piece::decode(course.request(), &news).unwrap();
+    assert_eq!(course.advance(&piece, Vec::new), Next::Apply);
 }
 
 #[test]

@@ -23,7 +23,7 @@ mod subscriptions;
 pub use course::{Course, Next};
 pub use format::{Bundle, Field, Item, Part, Piece};
 pub use pack::{Fetch, PACKS_KEPT_BYTES, PackId, PackSizes};
-pub use publisher::{MissedCheckpoints, Publisher};
+pub use publisher::Publisher;
 pub use request::{Cursor, Request};
 pub(crate) use subscriptions::migrate_views;
 pub use subscriptions::{Progress, Subscriptions};

@@ -292,7 +292,6 @@ impl CatchUp {
             return Ok(());
         };
         parts.edits.on_missing(from, &answer.edits, io)?;
-        parts.edits.safe.adopt_checkpoints(&answer.checkpoints);
         parts.tree.hear(&answer.totals, io.disk);
         answer.summaries.iter().for_each(|(ledger, summary)| summary.keep(*ledger, io.disk));
         answer.ledgers.iter().for_each(|a| parts.ledgers.adopt(from, a, &mut parts.tree, io));
@@ -356,7 +355,6 @@ pub(super) fn answer(
             lineage: identity.lineage(),
             charter: parts.amendments.unless(ask.charter_digest),
             edits: parts.edits.missing(&ask.seen, io),
-            checkpoints: parts.edits.safe.checkpoints_beyond(&ask.seen),
             totals: parts.tree.differences(&ask.totals),
             roll_call: parts.roll_call.stage(),
             ledgers: parts.ledgers.answer(from, &ask.ledgers, &mut parts.tree, io),

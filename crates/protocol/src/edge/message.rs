@@ -18,7 +18,6 @@ use super::{
 use crate::{
     Charter, LedgerId,
     batch::{Batch, BatchId},
-    download::MissedCheckpoints,
 };
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -163,7 +162,6 @@ pub(super) struct Answer {
     /// If it is not the asker's.
     pub charter: Option<Box<Charter>>,
     pub edits: Missing,
-    pub checkpoints: MissedCheckpoints,
     pub totals: Vec<(Node, Entries)>,
     pub ledgers: Vec<FoldedAnswer>,
     pub roll_call: CallStage,

@@ -2,8 +2,8 @@
 //!
 //! Each has a frontier, and the large values that came into the relation or left it before the next.
 //! From those an edge can tell which values a device of that time lacks. They are on disk, so a
-//! restart costs the returning devices nothing. They mean the same at every edge, so one that
-//! catches up takes them from its peer. Older ones are thinned in proportion to their age.
+//! restart costs the returning devices nothing. A wiped edge starts without any, since catching
+//! up must not wait for them. Older ones are thinned in proportion to their age.
 //!
 //! Invariant: they only make downloads smaller. With wrong ones a device would be sent too many
 //! values, or would have to ask for some by name. Cost: a few hundred frontiers, and the names of
@@ -11,7 +11,7 @@
 
 use std::collections::BTreeSet;
 
-use driftwood_flow::{Edition, RelationId};
+use driftwood_flow::Edition;
 use driftwood_lattice::{Dot, DotSet, Lattice};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
@@ -25,10 +25,6 @@ use crate::{
 /// A checkpoint may go if that leaves a gap of at most its age divided by this. A download is larger
 /// than it need be by about half of the gap, and there is a pack for each gap that devices are in.
 const AGE_PER_GAP: u64 = 32;
-
-/// What one edge tells another of its checkpoints, after edits that the other has missed.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct MissedCheckpoints(pub(super) Vec<(RelationId, u32, Vec<Checkpoint>)>);
 
 /// The checkpoints of one edition, oldest first. Time is counted in the dots of their frontiers.
 pub(super) struct Checkpoints {
@@ -103,25 +99,6 @@ impl Checkpoints {
             } else {
                 place += 1;
             }
-        }
-    }
-
-    /// Those that an edge which has only `seen` cannot have made.
-    pub fn beyond(&self, seen: &DotSet) -> Vec<Checkpoint> {
-        Vec::from_iter(self.all.iter().rev().take_while(|it| !seen.covers(&it.frontier)).cloned())
-    }
-
-    /// Fills a gap with another edge's checkpoint, if that lies between two neighbours here, or
-    /// between the last and `seen`. Its moves are that edge's, and just as true.
-    pub fn adopt(&mut self, theirs: &Checkpoint, seen: &DotSet) {
-        let Err(place) = self.all.binary_search_by_key(&theirs.time, |it| it.time) else { return };
-        let after = self.all.get(place).map_or(seen, |it| &it.frontier);
-        if theirs.time == theirs.frontier.len()
-            && theirs.frontier.covers(&self.all[place - 1].frontier)
-            && after.covers(&theirs.frontier)
-        {
-            self.all.insert(place, theirs.clone());
-            self.unsaved.insert(theirs.time);
         }
     }
 

@@ -17,10 +17,9 @@ mod values;
 use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Catalog, Definition, Edition, Key, RelationId, Replica};
-use driftwood_lattice::{DotSet, Lattice, Level};
+use driftwood_flow::{App, Catalog, Definition, Key, RelationId, Replica};
+use driftwood_lattice::{Lattice, Level};
 
-pub use self::checkpoints::MissedCheckpoints;
 use self::{
     checkpoints::Checkpoints,
     feed::Feed,
@@ -77,29 +76,6 @@ impl Publisher {
     pub fn save(&mut self, disk: &mut dyn Storage) {
         self.outdated.drain(..).for_each(|checkpoints| checkpoints.erase(disk));
         self.packs.values_mut().for_each(|packs| packs.checkpoints.save(disk));
-    }
-
-    /// The checkpoints that an edge with only the edits `seen` has missed.
-    pub fn checkpoints_beyond(&self, seen: &DotSet) -> MissedCheckpoints {
-        let missed = self.packs.values().map(|Packs { checkpoints, .. }| {
-            let Edition { relation, form } = checkpoints.edition();
-            (relation, form, checkpoints.beyond(seen))
-        });
-        MissedCheckpoints(missed.filter(|(.., all)| !all.is_empty()).collect())
-    }
-
-    /// Takes another edge's checkpoints, once the edits that came with them have been merged.
-    pub fn adopt_checkpoints(&mut self, missed: &MissedCheckpoints) {
-        for &(relation, form, ref all) in &missed.0 {
-            let edition = Edition { relation, form };
-            if self.replica.app().has_edition(edition) {
-                // What those edits moved belongs to the checkpoint before the gap.
-                self.step();
-                let (packs, seen) = (self.packs.entry(relation), self.replica.catalog().seen());
-                let packs = packs.or_insert_with(|| Packs::new(Checkpoints::new(edition)));
-                all.iter().for_each(|theirs| packs.checkpoints.adopt(theirs, seen));
-            }
-        }
     }
 
     /// The packs that have been made since the last call. Keep them before any answer is sent.
