@@ -291,14 +291,18 @@ mod tests {
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, link) = (socket.local_addr().unwrap().to_string(), link(1e6, 0.05, 0.0));
         let listener = socket.listen(1).unwrap();
-        let _phone = link.open(&address).await.unwrap();
+        let (socket, cut_at) = link.slow.as_ref().unwrap().connect(&address).await.unwrap();
+        let phones_socket = rustix::io::dup(&socket).unwrap();
+        let _phone = Paced::new(socket, link, cut_at);
         let (mut server, mut sent) = (listener.accept().await.unwrap().0, 0);
         let patience = Duration::from_millis(500);
         while let Ok(written) = tokio::time::timeout(patience, server.write(&[0; 1000])).await {
             sent += written.unwrap();
         }
-        // The server's own socket holds twice what it was set to, and may overshoot by a packet.
-        assert!(sent <= 50_000 + 64_000 + 16_000, "{sent}");
+        // The rest is in the server's own socket, which may overshoot its size by a packet of 64 KB.
+        let held = rustix::io::ioctl_fionread(phones_socket).unwrap() as usize;
+        assert!(held <= 50_000 + 64_000, "the phone holds {held} of {sent} bytes");
+        assert!(sent - held <= 2 * 4096 + (64 << 10), "{sent} were sent, and {held} are held");
     }
 
     #[tokio::test]
