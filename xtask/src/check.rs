@@ -1,10 +1,11 @@
 //! `cargo xtask test`: everything that a change must pass. It stops at the first step that fails.
 
-use std::time::Instant;
+use std::{env, time::Instant};
 
 use anyhow::{Context, Result};
 
 use crate::{
+    faults,
     shell::{self, cargo},
     tools,
 };
@@ -22,12 +23,24 @@ const STEPS: [(&str, &str); 5] = [
 pub fn run() -> Result<()> {
     let started = Instant::now();
     tools::install_missing()?;
+    let count = STEPS.len() + 1;
     for (index, (name, arguments)) in STEPS.into_iter().enumerate() {
-        let (number, count, elapsed_s) = (index + 1, STEPS.len(), started.elapsed().as_secs());
+        let (number, elapsed_s) = (index + 1, started.elapsed().as_secs());
         eprintln!("\n[{number}/{count}, {elapsed_s} s in] {name}: cargo {arguments}");
         shell::run(cargo(arguments).env("RUSTDOCFLAGS", "-D warnings"))
             .with_context(|| format!("the {name} step failed: fix what it reports above"))?;
     }
-    eprintln!("\nAll {} steps passed in {} s.", STEPS.len(), started.elapsed().as_secs());
+    // Last and alone, since they judge real processes by the clock.
+    eprintln!("\n[{count}/{count}, {} s in] fault cases", started.elapsed().as_secs());
+    let outcome = match faults::check_machine() {
+        Err(lack) if !env::var("CI").is_ok_and(|it| it == "true") => {
+            format!("The fault cases were NOT run: {lack}. The other steps passed")
+        }
+        _ => {
+            faults::run(&["--ci".into()]).context("the fault cases failed")?;
+            format!("All {count} steps passed")
+        }
+    };
+    eprintln!("\n{outcome} in {} s.", started.elapsed().as_secs());
     Ok(())
 }

@@ -3,6 +3,7 @@
 mod api;
 mod check;
 mod demo;
+mod faults;
 mod fuzz;
 mod mutants;
 mod sdk;
@@ -24,6 +25,13 @@ enum Chore {
         #[arg(allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Play the fault cases in faults/ on real processes: all, or those named. Needs root.
+    #[command(disable_help_flag = true)]
+    Faults {
+        /// For faults/run: try --help.
+        #[arg(allow_hyphen_values = true)]
+        words: Vec<String>,
+    },
     /// Fuzz every decoder, or those that are named. Needs a C++ compiler.
     Fuzz(fuzz::Options),
     /// Test a real edge against docs/openapi.json, with Schemathesis. Needs Python 3.
@@ -37,13 +45,14 @@ enum Chore {
     },
     /// Build the SDKs for C, Unity, Kotlin, Python and Swift, in target/sdk.
     Sdk,
-    /// Check format, lints, tests, doc examples and documentation.
+    /// Check format, lints, tests, doc examples and documentation, and then play the fault cases.
     Test,
 }
 
 fn main() -> ExitCode {
     let outcome = match Chore::parse() {
         Chore::Demo { arguments } => demo::run(&arguments),
+        Chore::Faults { words } => faults::run(&words),
         Chore::Fuzz(options) => fuzz::run(&options),
         Chore::FuzzApi(options) => api::run(&options),
         Chore::Golden => fuzz::rewrite_seeds(),

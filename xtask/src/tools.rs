@@ -1,4 +1,4 @@
-//! The programs that the tests run. What a machine lacks is installed, since no test is ever skipped.
+//! The programs that the tests run. What a machine lacks is installed, so that no test is skipped.
 
 use std::{env, process::Command};
 
@@ -32,7 +32,12 @@ pub fn install_missing() -> Result<()> {
             || format!("install {component} the way you installed Rust, then try again"),
         )?;
     }
-    for (program, package) in PROGRAMS.iter().filter(|(it, _)| !is_on_path(it)) {
+    install_programs(PROGRAMS)
+}
+
+/// Installs the package of each program that is not on the PATH.
+pub fn install_programs(programs: &[(&str, &str)]) -> Result<()> {
+    for (program, package) in programs.iter().filter(|(it, _)| !is_on_path(it)) {
         driftwood_packages::install(package).with_context(|| format!("the tests run {program}"))?;
         ensure!(is_on_path(program), "{package} is installed, but {program} is not on the PATH");
     }

@@ -1,0 +1,37 @@
+//! `cargo xtask faults`: the cases in `faults/`, on a release build.
+
+use std::{path::Path, process::Command};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{
+    shell::{self, cargo},
+    tools,
+};
+
+/// Each program that the cases run, and the Debian package that has it.
+const PROGRAMS: &[(&str, &str)] = &[
+    ("python3", "python3"),
+    ("faketime", "faketime"),
+    ("mkfs.ext4", "e2fsprogs"),
+    ("mkfs.btrfs", "btrfs-progs"),
+    ("ip", "iproute2"),
+    ("openssl", "openssl"),
+];
+
+pub fn run(words: &[String]) -> Result<()> {
+    check_machine().context("the fault cases were not run")?;
+    tools::install_programs(PROGRAMS)?;
+    shell::run(&mut cargo("build --release --workspace"))?;
+    let mut cases = Command::new("python3");
+    cases.arg(shell::root().join("faults/run")).arg("--bin").arg(shell::target()?.join("release"));
+    shell::run(cases.args(words))
+}
+
+/// Says what this machine lacks, of what cannot be installed.
+pub fn check_machine() -> Result<()> {
+    let unshared = Command::new("unshare").args(["--mount", "--net", "true"]).output();
+    ensure!(unshared.is_ok_and(|it| it.status.success()), "they need root, to make namespaces");
+    ensure!(Path::new("/dev/loop-control").exists(), "they need loop devices");
+    Ok(())
+}
