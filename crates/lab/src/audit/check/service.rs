@@ -7,7 +7,10 @@ use super::{
     writes::Write,
 };
 use crate::{
-    audit::history::{Action, Entry, Event, Failure, Op, Replica},
+    audit::{
+        app::Relation,
+        history::{Action, Entry, Event, Failure, Op, Replica},
+    },
     workload::FaultKind,
 };
 
@@ -89,8 +92,12 @@ fn edge_may_fail(case: &Case, entry: usize, failure: &Failure) -> bool {
         }
         ("behind" | "conflict", Event::StreamRefused { resumes, .. }) => *resumes,
         ("catching_up", _) => {
-            any_op(|op| matches!(op.action, Action::Delete | Action::Update(..)))
-                && may_be_in_doubt(timeline, entry)
+            let needs_past = |op: &Op| match op.action {
+                Action::Insert(_) => !matches!(op.variable, Relation::Banned | Relation::Badges),
+                Action::Update(..) | Action::Delete => true,
+                Action::Add(_) | Action::Offer(_) => false,
+            };
+            any_op(needs_past) && may_be_in_doubt(timeline, entry)
         }
         ("not_reached", Event::Read { query, .. }) => query.until.is_some(),
         ("behind" | "conflict", Event::Read { query, .. }) => !query.tokens.is_empty(),

@@ -309,7 +309,11 @@ fn an_edge_in_doubt_believes_no_layout_in_which_it_is_alone() -> Result<()> {
 
         world.hand_over_a_probe(1, B)?;
         world.hand_over_a_probe(0, C)?;
-        assert_eq!(world.insert_safely(B)?, Told::Saved);
+        let caller = Caller { subject: "me".into(), role: "operator".into() };
+        let prepare = Request::Prepare(caller, vec![world.insert_tracer().0]);
+        let Response::Prepared(stamp) = world.ask(C, prepare)?? else { bail!("no stamp") };
+        let written = world.ask(B, Request::Commit(stamp, Durability::Safe))??;
+        assert!(matches!(written, Response::Written(Durability::Saved, _)));
         world.run_for(15_000)?;
         assert!(world.status(B).catching_up);
         world.network.mend(&routes);
