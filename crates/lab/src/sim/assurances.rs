@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use driftwood_flow::Replica;
 use driftwood_lattice::{DotSet, Lattice};
 use driftwood_protocol::{
-    Durability, EdgeId, Mark, Millis, RequestId, Response, SyncReply, SyncRequest, Updates,
+    Durability, EdgeId, Mark, Millis, RequestId, Response, SyncReply, SyncRequest, Updates, Write,
     WriterId, device::Stage,
 };
 
@@ -33,6 +34,20 @@ pub(super) struct Debt {
     losses: Vec<u32>,
     /// The charter's, if every edge had come that far.
     revision: Option<u64>,
+}
+
+impl Debt {
+    /// Whether `write` could come out differently at `replica` than at an edge that had more.
+    pub fn is_needed_by(&self, write: &Write, replica: &Replica) -> bool {
+        let mut readings = self.readings.iter();
+        let Write::Tally(tally, key, op) = write else {
+            return readings.any(|it| !replica.catalog().seen().covers(&it.dots));
+        };
+        let amount = |level| Some(replica.app().get(*tally)?.tally_kind()?.amount(*op, level).ok());
+        let own = replica.level(*tally, key);
+        let mut levels = readings.filter_map(|it| it.levels.get(&(*tally, key[0].as_int()?)));
+        levels.any(|level| amount(own.joined(level)) != amount(own))
+    }
 }
 
 /// An edit that an edge has called safe.

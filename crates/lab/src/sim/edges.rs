@@ -392,6 +392,8 @@ impl Process {
         let was_catching_up = self.edge.is_catching_up();
         // A keeper cannot list a ledger's doubts while it is still getting that ledger from a mate.
         let mut too_early = Vec::new();
+        // Writes that depend on something which the edge has yet to get back.
+        let mut blind = Vec::new();
         for event in self.inbox.drain(..) {
             match event {
                 Event::Message((from, _), bytes) => {
@@ -406,6 +408,12 @@ impl Process {
                             books.iter().any(|it| it.id == ledger && !it.awaited.is_empty());
                         too_early.extend(awaits.then_some(id));
                     }
+                    if let (Request::Write(_, writes, _) | Request::Prepare(_, writes), Some(debt)) =
+                        (&request, self.debt.as_ref().filter(|_| self.edge.is_catching_up()))
+                        && writes.iter().any(|write| debt.is_needed_by(write, self.edge.replica()))
+                    {
+                        blind.push(id);
+                    }
                     let position = disk.position();
                     let has_grown = self.was_alone && !is_alone(&self.edge, seat);
                     self.edge.handle_request(clock, disk, id, request);
@@ -419,6 +427,7 @@ impl Process {
         for output in &outputs {
             let Output::Reply { id, response } = output else { continue };
             self.open.remove(id);
+            blind.retain(|it| it != id || response.is_ok());
             let is_allowed = match response {
                 Ok(_) | Err(Refusal::Invalid(_)) => true,
                 Err(Refusal::CatchingUp) if too_early.contains(id) => true,
@@ -435,6 +444,7 @@ impl Process {
             };
             ensure!(is_allowed, "an edge refused a request: {response:?}");
         }
+        ensure!(blind.is_empty(), "edge {seat} takes a write without the past that it depends on");
         ensure!(
             self.open.values().all(|&taken| now <= taken + ANSWER_MS),
             "a request got no answer"

@@ -41,7 +41,7 @@ pub(super) struct Reader {
 
 impl World {
     pub fn operate(&mut self) {
-        let edge = self.any_edge();
+        let edge = self.any_edge_likely_in_doubt();
         let (write, effect) = match self.rng.random_range(0..12) {
             0 | 1 => {
                 // A token that can never be honoured is dropped, and the promise starts anew.
@@ -68,6 +68,16 @@ impl World {
         };
         let is_retried = self.rng.random_bool(0.5);
         self.write_at(edge, (write, effect), is_retried);
+    }
+
+    /// An edge catches up within a second or two, so few requests would meet one by chance.
+    fn any_edge_likely_in_doubt(&mut self) -> EdgeId {
+        let is_in_doubt = |edge: &EdgeId| {
+            let node = &self.edges[usize::from(edge.0)];
+            node.losses > 0 && node.process.as_ref().is_some_and(|it| it.edge.is_catching_up())
+        };
+        let in_doubt = self.present_edges().filter(is_in_doubt).choose(&mut self.rng);
+        in_doubt.filter(|_| self.rng.random_bool(0.3)).unwrap_or_else(|| self.any_edge())
     }
 
     /// Plays on until `request` has been answered, or given up.

@@ -62,6 +62,37 @@ fn a_wiped_edge_waits_for_whichever_edge_has_the_second_copy() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn an_edge_that_is_catching_up_stamps_only_writes_that_need_no_past() -> Result<()> {
+    let mut world = settled(3)?;
+    let caller = Caller { subject: "me".into(), role: "operator".into() };
+    let routes = world.isolate(A);
+    world.wipe(A);
+    world.run_for(1000)?;
+    let table = relation("contracts");
+    let edits = [
+        Edit::Insert { table, row: Row::new([1.into(), true.into()]) },
+        Edit::Update { table, key: 1.into(), columns: vec![(1, false.into())] },
+        Edit::Delete { table, key: 1.into() },
+    ];
+    let updates = [
+        ("liked", TallyOp::Insert, true),
+        ("liked", TallyOp::Remove, true),
+        ("shown", TallyOp::Insert, false),
+        ("impressions", TallyOp::Add(1), false),
+        ("budget", TallyOp::Add(-1), false),
+        ("best", TallyOp::Offer(1), false),
+    ];
+    let updates = updates
+        .map(|(name, op, needs_past)| (Write::Tally(relation(name), 1.into(), op), needs_past));
+    for (write, needs_past) in edits.map(|it| (Write::Table(it), true)).into_iter().chain(updates) {
+        let refusal = world.ask(A, Request::Prepare(caller.clone(), vec![write.clone()]))?.err();
+        assert_eq!(refusal, needs_past.then_some(Refusal::CatchingUp), "{write:?}");
+    }
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
+}
+
 /// Three edges, and D, which runs but is still joining. So it keeps no ledger, and is in no quorum.
 fn with_d_joining() -> Result<World> {
     let mut world = settled(3)?;

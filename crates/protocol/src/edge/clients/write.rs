@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use driftwood_flow::{Catalog, Edit, Key, RelationId, TallyOp};
+use driftwood_flow::{Catalog, Edit, Key, RelationId, TallyKind, TallyOp};
 use driftwood_lattice::{DotSet, Lane, Lattice, Level};
 
 use super::{
@@ -106,16 +106,15 @@ fn sort(
     let app = parts.edits.latest.app();
     let (mut edits, mut updates) = (Vec::new(), Vec::new());
     for write in writes {
-        let (variable, needs_past) = match write {
-            Write::Table(Edit::Insert { table, .. }) => (table, false),
-            Write::Table(Edit::Update { table, .. } | Edit::Delete { table, .. }) => (table, true),
-            Write::Tally(tally, _, op) => (tally, op == TallyOp::Remove),
+        let variable = match &write {
+            Write::Table(edit) => edit.table(),
+            Write::Tally(tally, ..) => *tally,
         };
-        let name = &app.get(variable).ok_or(Refusal::UnknownRelation)?.name;
+        let relation = app.get(variable).ok_or(Refusal::UnknownRelation)?;
         if app.may_write(&caller.role, variable).is_none() {
-            return Err(Refusal::MayNotWrite(name.clone()));
+            return Err(Refusal::MayNotWrite(relation.name.clone()));
         }
-        if needs_past && catching_up {
+        if catching_up && needs_past(relation.tally_kind()) {
             return Err(Refusal::CatchingUp);
         }
         match write {
@@ -124,6 +123,18 @@ fn sort(
         }
     }
     Ok((edits, updates))
+}
+
+/// Whether a write to this kind of tally, or to a table, depends on what its edge has seen.
+///
+/// An edit replaces only the rows that its edge has, and that goes for an insert too. A write to a
+/// set counts on from the key's history. Made without that past, either would lose to older writes.
+fn needs_past(kind: Option<TallyKind>) -> bool {
+    use TallyKind::{Counter, Flag, GrowSet, Max, Min, PnCounter, Set};
+    match kind {
+        None | Some(Set) => true,
+        Some(Counter | PnCounter | GrowSet | Flag | Max | Min) => false,
+    }
 }
 
 /// Also raises `levels`, which has what earlier operations of the same request reached.
