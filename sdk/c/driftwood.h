@@ -17,7 +17,7 @@ typedef enum DriftwoodResult {
   DRIFTWOOD_RESULT_INVALID,
   // The SQL file does not grant this to the token's role.
   DRIFTWOOD_RESULT_FORBIDDEN,
-  // The write would pass the SQL file's limits. Sync first.
+  // One write is by itself beyond the SQL file's limits. Make it in smaller parts.
   DRIFTWOOD_RESULT_OVER_LIMIT,
   // The disk is full, and the write was not saved.
   DRIFTWOOD_RESULT_DISK_FULL,

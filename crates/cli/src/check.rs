@@ -150,7 +150,7 @@ fn verb(grant: &Grant) -> &'static str {
 
 fn grant_cells(app: &App, grant: &Grant) -> [String; 4] {
     let limits = limits(app, grant).map(|Limits { amount, keys }| {
-        format!("{} over {} between syncs", HumanCount(amount), counted(keys, "key"))
+        format!("{} over {} in a batch", HumanCount(amount), counted(keys, "key"))
     });
     [
         grant.role.clone(),

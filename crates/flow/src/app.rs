@@ -109,7 +109,7 @@ pub enum Right {
     Write(Limits),
 }
 
-/// What one writer may put in one tally between two syncs.
+/// What one writer may put in one tally in one batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     /// For a counter, the sum of the amounts; for other kinds, the number of writes.

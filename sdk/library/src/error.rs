@@ -14,7 +14,7 @@ pub enum DriftwoodError {
     /// The SQL file does not grant this to the token's role.
     #[error("{0}")]
     Forbidden(String),
-    /// The write would pass the SQL file's limits. Sync first.
+    /// One write is by itself beyond the SQL file's limits. Make it in smaller parts.
     #[error("{0}")]
     OverLimit(String),
     /// The disk is full, and the write was not saved.

@@ -22,10 +22,8 @@ pub enum DeviceError {
     /// The operation does not suit the tally.
     #[error("`{0}`: {1}")]
     WrongOperation(String, TallyOpError),
-    /// The write would go beyond the SQL file's limits.
-    #[error(
-        "this is more than the SQL file lets one device add to `{0}` between syncs; sync first"
-    )]
+    /// One write is by itself beyond the SQL file's limits.
+    #[error("this is more than the SQL file lets one write add to `{0}`; add it in smaller parts")]
     OverLimit(String),
     /// The cluster's SQL file shares no variable with the device's.
     #[error("the cluster runs another application; check the edges' addresses, and the SQL file")]

@@ -9,24 +9,19 @@ use driftwood_lattice::Level;
 use serde::{Deserialize, Serialize};
 
 use super::claims::Levels;
-use crate::{
-    OpenError, Storage,
-    storage::{Space, require},
-    stored,
-};
+use crate::{OpenError, Storage, storage::Space, stored};
 
 /// A key's number as of the last write to it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct OwnLevel {
     pub level: Level,
-    /// The [`Allowance`](super::allowance::Allowance)'s period at that write.
-    pub period: u64,
+    /// It keeps the stored form of earlier releases.
+    unused: u64,
 }
 
 impl OwnLevel {
-    pub fn load(disk: &mut dyn Storage, tally: RelationId, key: &Key) -> Option<Self> {
-        let record = disk.get(&disk_key(tally, key))?;
-        require(stored::decode(&record).ok(), "level of a key", disk)
+    pub fn new(level: Level) -> Self {
+        Self { level, unused: 0 }
     }
 
     pub fn save(self, disk: &mut dyn Storage, tally: RelationId, key: &Key) {
@@ -42,8 +37,8 @@ impl OwnLevel {
         unsafe_totals: &Levels,
     ) -> Result<(), OpenError> {
         let mut kept = Vec::new();
-        Self::scan(disk, app, |place, own| {
-            kept.extend(unsafe_totals.get(&place).map(|&level| (place, Self { level, ..own })));
+        Self::scan(disk, app, |place, _| {
+            kept.extend(unsafe_totals.get(&place).map(|&level| (place, Self::new(level))));
         })?;
         disk.delete_prefix(&Space::Levels.key(&[]));
         kept.into_iter().for_each(|((tally, key), own)| own.save(disk, tally, &key));

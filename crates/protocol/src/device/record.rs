@@ -1,9 +1,11 @@
 //! All that a device remembers besides its updates, levels and views: about a hundred bytes.
 
+use std::collections::BTreeMap;
+
 use driftwood_flow::{App, RelationId};
 use serde::{Deserialize, Serialize};
 
-use super::{Identity, allowance::Allowance, homing::Homing, outbox::Outbox};
+use super::{Identity, homing::Homing, outbox::Outbox};
 use crate::{LedgerId, Mark, OpenError, Storage, storage::Space, stored};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,12 +15,15 @@ pub(super) struct Record {
     /// Edges derive writers from the subject, so a resend under another would count twice.
     pub subject: String,
     pub outbox: Outbox,
-    pub allowance: Allowance,
+    unused: Unused,
     pub homing: Homing,
     pub last_sync_ms: Option<u64>,
     /// The cluster's, once an edge has answered.
     pub restoration: Option<u64>,
 }
+
+/// Where earlier releases counted what was written between two syncs. It keeps the stored form.
+type Unused = ([u64; 2], [BTreeMap<RelationId, [u64; 2]>; 2]);
 
 impl Record {
     pub fn new(app: &App, identity: &Identity) -> Self {
@@ -27,7 +32,7 @@ impl Record {
                 .collect(),
             subject: identity.subject.clone(),
             outbox: Outbox::default(),
-            allowance: Allowance::default(),
+            unused: Unused::default(),
             homing: Homing::new(identity.home),
             last_sync_ms: None,
             restoration: None,
@@ -70,7 +75,7 @@ pub(crate) fn migrate_record(disk: &mut dyn Storage) -> Result<(), OpenError> {
     type Before = (Vec<RelationId>, String);
     type Start = (LedgerId, u64, u64, Mark);
     type Stream = (Start, u64, (u64, [bool; 3], Option<Mark>));
-    type Middle = ([u64; 3], Vec<(u64, u64)>, Allowance, Homing);
+    type Middle = ([u64; 3], Vec<(u64, u64)>, Unused, Homing);
     type Timers = [(u64, u8, bool); 2];
     type After = (Option<u64>, Option<u64>);
     let Some(bytes) = disk.get(&Space::Device.key(&[])) else { return Ok(()) };

@@ -6,7 +6,8 @@ use driftwood_flow::{App, Changes, Holder, Key, Limits, RelationId, TallyKind, T
 use driftwood_lattice::{Lattice, Level};
 
 use super::{
-    DeviceError, Stage, Status, WriteId, losses::Losses, own_levels::OwnLevel, record::Record,
+    DeviceError, Stage, Status, WriteId, allowance, losses::Losses, own_levels::OwnLevel,
+    record::Record,
 };
 use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, download::Subscriptions};
 
@@ -84,20 +85,13 @@ impl Device {
         disk: &mut dyn Storage,
         writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
     ) -> Result<WriteId, DeviceError> {
-        let mut allowance = self.record.allowance.clone();
-        let period = allowance.period();
         let mut levels = BTreeMap::new();
         let mut updates = Vec::new();
         for (tally, key, op) in writes {
             let name = || self.app[tally].name.clone();
             let (kind, limits) = self.writable(tally, &key)?;
-            let (level, written) = match levels.get(&(tally, key.clone())) {
-                Some(&level) => (level, Some(period)),
-                None => {
-                    let own = OwnLevel::load(disk, tally, &key);
-                    (self.holder().level(tally, &key), own.map(|own| own.period))
-                }
-            };
+            let level = levels.get(&(tally, key.clone())).copied();
+            let level = level.unwrap_or_else(|| self.holder().level(tally, &key));
             let (lane, amount) =
                 kind.amount(op, level).map_err(|why| DeviceError::WrongOperation(name(), why))?;
             if amount == 0 {
@@ -106,16 +100,15 @@ impl Device {
             let raised = Level::in_lane(lane, kind.combine().apply(level.lane(lane), amount));
             levels.insert((tally, key.clone()), level.joined(&raised));
             let update = Update { cell: Cell { tally, lane, key }, amount };
-            if !allowance.spend(&self.app, &update, written, limits) {
+            if !allowance::fits_alone(&self.app, &update, limits) {
                 return Err(DeviceError::OverLimit(name()));
             }
             updates.push(update);
         }
         if !updates.is_empty() {
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &updates)?;
-            self.record.allowance = allowance;
             for ((tally, key), level) in levels {
-                OwnLevel { level, period }.save(disk, tally, &key);
+                OwnLevel::new(level).save(disk, tally, &key);
                 self.subscriptions.holder_mut().raise(tally, &key, level);
             }
             self.conclude(disk);

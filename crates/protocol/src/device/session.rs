@@ -27,8 +27,6 @@ const PACKS_GIVEN_UP_MAX: u8 = 2;
 pub struct Session {
     /// The last write before the sync began. Later ones wait for the next.
     goal: WriteId,
-    /// The period of the allowance that it began, unless it only downloads.
-    period: Option<u64>,
     deliveries: Vec<Delivery>,
     downloads: Vec<RelationId>,
     /// The open stream, as it was when the sync began.
@@ -162,7 +160,6 @@ impl Device {
         Session {
             deliveries: unfolded.map(delivery).collect(),
             before: outbox.open_stream(self.record.homing.home).cloned(),
-            period: Some(self.record.allowance.start_period()),
             ..self.begin_download()
         }
     }
@@ -171,7 +168,6 @@ impl Device {
     pub fn begin_download(&self) -> Session {
         Session {
             goal: WriteId(self.record.outbox.saved),
-            period: None,
             deliveries: Vec::new(),
             downloads: self.readable(),
             is_edge_behind: false,
@@ -495,9 +491,6 @@ impl Device {
             self.losses.epoch = None;
         }
         session.deliveries.retain(|delivery| outbox.stream(delivery.nonce).is_some());
-        if let Some(period) = session.period.filter(|_| session.deliveries.is_empty()) {
-            self.record.allowance.settle(period);
-        }
         Ok(())
     }
 

@@ -23,7 +23,7 @@ pub enum DriftwoodResult {
     Invalid,
     /// The SQL file does not grant this to the token's role.
     Forbidden,
-    /// The write would pass the SQL file's limits. Sync first.
+    /// One write is by itself beyond the SQL file's limits. Make it in smaller parts.
     OverLimit,
     /// The disk is full, and the write was not saved.
     DiskFull,

@@ -19,7 +19,7 @@ use crate::{
 
 /// What a subject may owe: ten whole allowances at once.
 const CREDIT_MS: Millis = 10 * ALLOWANCE_MS;
-/// The price of all that the SQL file allows between two syncs.
+/// The price of all that the SQL file allows in one batch.
 const ALLOWANCE_MS: Millis = 60_000;
 /// The price of any batch.
 const BATCH_MS: Millis = 20;
