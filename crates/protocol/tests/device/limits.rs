@@ -16,40 +16,23 @@ fn is_over_limit(phone: &mut Phone, song: &str, op: TallyOp) -> bool {
 }
 
 #[test]
-fn the_amount_is_bounded_across_restarts_until_a_sync() {
-    let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("a"));
-    assert!(!is_over_limit(&mut phone, "x", Add(60)));
-    phone.restart();
-    assert!(is_over_limit(&mut phone, "x", Add(-41)));
-    assert!(!is_over_limit(&mut phone, "x", Add(-40)));
-    phone.lose_reply(&mut cluster, 0);
-    assert!(is_over_limit(&mut phone, "x", Add(1)));
-    phone.sync(&mut cluster, 0);
-    assert!(!is_over_limit(&mut phone, "x", Add(100)));
-}
-
-#[test]
-fn only_distinct_keys_count_against_the_key_limit() {
-    let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("a"));
-    for round in [["a", "b", "c", "d"], ["d", "a", "e", "b"]] {
-        for song in [round[0], round[1], round[0], round[2], round[1]] {
-            phone.restart();
-            assert!(!is_over_limit(&mut phone, song, Add(1)));
-        }
-        assert!(is_over_limit(&mut phone, round[3], Add(1)));
-        phone.sync(&mut cluster, 0);
+fn only_a_write_that_is_too_large_by_itself_is_refused() {
+    let mut phone = Phone::new("a");
+    for (amount, is_refused) in [(100, false), (101, true), (-101, true), (-100, false)] {
+        assert_eq!(is_over_limit(&mut phone, "x", Add(amount)), is_refused);
     }
 }
 
 #[test]
-fn a_write_made_during_a_sync_counts_towards_the_next() {
+fn a_backlog_of_many_allowances_is_saved_offline_and_delivered_in_batches_that_fit() {
     let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("a"));
-    assert!(!is_over_limit(&mut phone, "x", Add(70)));
-    let session = phone.device.begin_sync();
-    assert!(!is_over_limit(&mut phone, "x", Add(20)));
-    assert!(phone.finish(&mut cluster, 0, session).safe);
-    assert!(is_over_limit(&mut phone, "x", Add(81)));
-    assert!(!is_over_limit(&mut phone, "x", Add(80)));
+    for song in ["a", "b", "c", "d", "e", "a", "f", "g", "a"] {
+        assert!(!is_over_limit(&mut phone, song, Add(if song == "a" { 60 } else { 1 })));
+        phone.restart();
+    }
+    assert!(phone.sync(&mut cluster, 0).safe);
+    cluster.run(5_000);
+    assert_eq!(cluster.edge(0).replica().level(id("votes"), &"a".into()).up, 180);
 }
 
 #[test]
@@ -72,7 +55,7 @@ fn one_bad_write_undoes_the_whole_call() {
         ("campaigns", 1.into(), Add(1), "not a counter"),
         ("impressions", "one".into(), Add(1), "no key of"),
         ("impressions", 1.into(), Add(-1), "only grows"),
-        ("impressions", 1.into(), Add(10_000_000), "sync first"),
+        ("impressions", 1.into(), Add(10_000_001), "smaller parts"),
     ] {
         let error = phone.device.write(&mut phone.disk, [good.clone(), (id(tally), key, op)]);
         assert!(error.unwrap_err().to_string().contains(advice));
