@@ -1,6 +1,6 @@
 # The baseline
 
-The first complete version is commit `8e51242f2344`, tagged `baseline`. Later versions are measured against it.
+The first complete version is commit `8e51242f2344`. Later versions are measured against it.
 
 It passed the three runs that make it complete. Each finished every sync, with nothing wrong, lost, doubled or backward.
 [checking-replies.md](checking-replies.md) has their other figures. They were taken on a busy 32-core Intel machine.

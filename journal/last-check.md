@@ -59,7 +59,7 @@ We stopped two other runs, in which the tool could not keep up: `--scale 0.5` on
 2. **Fuzz `catalog`.** A real bug, now fixed: see [hostile-input.md](hostile-input.md).
 3. **Audit 5216: a replaced row came back.** One edge took three inserts of one key in a `KEEP ALL` table, all only saved, and was wiped. Clients then committed
    the first and a later one again, but not the one that had removed the first. An edit removes only what is alive when it is stamped, so both showed.
-   That is stop 1, which now says so. The audit excuses just that, as `removed_on_a_lost_disk`. Someone else read the change.
+   That is stop 1, which now says so. The audit excused just that, [until the system no longer needed it](bugs/lax-checks.md). Someone else read the change.
 4. **Audit 5202: a safe write was lost with one disk.** A real bug, now fixed.
    A `MERGE MAX` column was 1. A cut-off edge raised it to 7, and then stamped `set level = 5`.
    `Draft::update` stamped a write that lost as a death with no value. The stamp was committed at another edge, and called safe. The first edge's disk was lost,

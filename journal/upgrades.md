@@ -87,7 +87,7 @@ column, because the graph is fed rows in the new form. Deriving in slices, besid
   histories. It now waits for any edge that answers.
 - **A second's wait** for the longest sync, in the measurement above, when the pause was 170 ms. An edge speaks in the new version a round trip before its
   mates have it, and they dropped its batch. They now keep such messages for a second, and the figure fell to about 300 ms.
-- **One lost write, not explained by upgrades, and open.** In 1 of those 5,000, an edge's own add was called safe when a mate stored it, though that mate lacked the
+- **One lost write, not explained by upgrades.** [ledgers.md](ledgers.md) has the rule that now guards against it. In 1 of those 5,000, an edge's own add was called safe when a mate stored it, though that mate lacked the
   adds before it, whose other copy had just been wiped. Then the edge's disk went too. That is our reading of the trace: no file was applied in the last 8 s of it.
 
 After the first three were fixed, 5,000 histories passed, with 42,236 files applied and 20,794 games updated. The slowest agreed 25 s after healing, which includes applying

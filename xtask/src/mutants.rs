@@ -123,14 +123,20 @@ fn cargo_in(copy: &Path) -> Command {
 }
 
 fn failing_tests(copy: &Path, mutant: &str, checks: &[String]) -> Result<Vec<String>> {
-    let output = cargo_in(copy).env(SWITCH, mutant).arg("--").args(checks).output()?;
+    let mut tests = cargo_in(copy);
+    // Each test program runs under `timeout`, so that a hang is reported and ends nothing else.
+    tests.args(["--config", "target.'cfg(all())'.runner = ['timeout', '900']"]);
+    let output = tests.env(SWITCH, mutant).arg("--").args(checks).output()?;
     let log = copy.join(format!("logs/{mutant}.log"));
     fs::write(&log, [&output.stdout[..], &output.stderr].concat())?;
     let lines = String::from_utf8_lossy(&output.stdout);
     let failed =
         lines.lines().filter_map(|it| it.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
     let failed = Vec::from_iter(BTreeSet::from_iter(failed.map(String::from)));
-    ensure!(output.status.success() || !failed.is_empty(), "tests crashed: see {}", log.display());
+    if !output.status.success() && failed.is_empty() {
+        println!("{mutant}: a test crashed or hung, which does not count: see {}", log.display());
+        ensure!(mutant != "none", "the tests do not run");
+    }
     Ok(failed)
 }
 

@@ -21,6 +21,8 @@ pub(super) struct Report {
     faults_skipped: Vec<FaultKind>,
     /// For each round, with the time that reading and checking took.
     agree_s: Vec<f64>,
+    /// The same for the rounds that ended only after an operator had given up a destroyed edge.
+    agree_with_operator_s: Vec<f64>,
     #[serde(flatten)]
     verdict: Verdict,
 }
@@ -30,6 +32,7 @@ impl Report {
         let verdict = check(history);
         let mut report =
             Self { passed: verdict.passed(), verdict, faults_skipped, ..Self::default() };
+        let mut needed_an_operator = false;
         for Entry { at, event, during_us } in history {
             let is_phone = matches!(at, Replica::Phone(_));
             match event {
@@ -48,8 +51,13 @@ impl Report {
                 Event::Fault { kind, .. } => report.count_fault(kind.to_string()),
                 Event::Retiring => report.count_fault("retired".into()),
                 Event::Copied { is_clone: true, .. } => report.count_fault("phone_cloned".into()),
+                Event::StoppedWaiting { .. } => needed_an_operator = true,
                 Event::Settled { .. } => {
-                    report.agree_s.push((during_us.end - during_us.start) as f64 / 1e6)
+                    let rounds = match std::mem::take(&mut needed_an_operator) {
+                        true => &mut report.agree_with_operator_s,
+                        false => &mut report.agree_s,
+                    };
+                    rounds.push((during_us.end - during_us.start) as f64 / 1e6)
                 }
                 _ => {}
             }
@@ -81,6 +89,9 @@ impl fmt::Display for Report {
             writeln!(out, "{:<20}{:?}", "not injected", self.faults_skipped)?;
         }
         writeln!(out, "{:<20}{:.1?} s", "agreed after", self.agree_s)?;
+        if !self.agree_with_operator_s.is_empty() {
+            writeln!(out, "{:<20}{:.1?} s", "needed an operator", self.agree_with_operator_s)?;
+        }
         writeln!(out, "{:<20}{}", "excused", counts(&self.verdict.excused))?;
         writeln!(out, "\n{:<20}{:>10}{:>10}", "promise", "checked", "broken")?;
         for (promise, checked) in &self.verdict.checked {

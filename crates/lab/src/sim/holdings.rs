@@ -72,8 +72,9 @@ impl World {
         self.tell_story(format!("phone {number} resets"));
         self.note_path("phones_reset");
         let folder = &self.phones[number].folder;
-        // A restore starts every phone afresh, and any row may rest on a version of the application.
-        if self.record.is_restored || !folder.versions.is_disjoint(&self.record.lost_versions) {
+        // A restore starts every phone afresh, once. Any row may rest on a version of the application.
+        let is_for_restore = self.record.is_restored && !folder.is_past_restore;
+        if is_for_restore || !folder.versions.is_disjoint(&self.record.lost_versions) {
             return Ok(());
         }
         let claims = self.record.claims.iter().enumerate();

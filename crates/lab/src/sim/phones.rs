@@ -61,6 +61,8 @@ pub(super) struct Folder {
     pub resets: u64,
     /// An earlier step of the reset that is under way has found it with something lost.
     pub had_a_loss: bool,
+    /// A sync has ended current since the cluster was restored.
+    pub is_past_restore: bool,
     /// The versions of the application that it has followed since a sync last ended current.
     pub versions: BTreeSet<VersionId>,
     /// Whether a reply has told it of a seal.
@@ -325,6 +327,7 @@ impl World {
         phone.is_syncing = false;
         phone.synced_from = (outcome.settled && outcome.current).then_some(began);
         phone.folder.had_a_loss &= !outcome.current;
+        phone.folder.is_past_restore |= self.record.is_restored && outcome.current;
         phone.folder.versions.retain(|_| !outcome.current);
         phone.current_from = outcome.current.then_some(began);
         let status = phone.device.status();

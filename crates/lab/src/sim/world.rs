@@ -151,6 +151,8 @@ impl World {
 
     pub fn run_for(&mut self, duration_ms: u64) -> Result<()> {
         let end = self.now + duration_ms;
+        // So that a script which waits for something fails, and does not hang.
+        anyhow::ensure!(end < 3_600_000, "the history has gone on for an hour");
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
             let ((at, _), event) = next.remove_entry();
             self.now = at;

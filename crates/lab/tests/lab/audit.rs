@@ -25,7 +25,8 @@ fn real_edges_and_phones_keep_their_promises_through_every_fault() {
     let report = audit("--edges 3 --phones 3 --servers 8 --fault-ms 400", "--save", &history);
 
     assert_eq!(report["passed"], true, "see the output");
-    assert_eq!(report["agree_s"].as_array().unwrap().len(), 3);
+    let rounds = |key: &str| report[key].as_array().unwrap().len();
+    assert_eq!(rounds("agree_s") + rounds("agree_with_operator_s"), 3);
     // One of these skips an edge that another has already stopped.
     let may_be_skipped =
         [FaultKind::Kill, FaultKind::PowerLoss, FaultKind::Reboot, FaultKind::Pause];
@@ -42,12 +43,7 @@ fn real_edges_and_phones_keep_their_promises_through_every_fault() {
 
 #[test]
 fn a_cluster_keeps_its_promises_while_the_real_commands_change_it() {
-    let program = Path::new(env!("CARGO_BIN_EXE_driftwood-lab")).with_file_name("driftwood");
-    // The workspace's tests build it. This crate's alone do not.
-    if !program.exists() {
-        let built = Command::new(env!("CARGO")).args(["build", "-p", "driftwood-cli"]).status();
-        assert!(built.unwrap().success());
-    }
+    let program = &*crate::command::DRIFTWOOD;
     let history = Path::new(env!("CARGO_TARGET_TMPDIR")).join("audit-changes.jsonl");
     let size = "--edges 5 --phones 3 --servers 6 --fault-ms 400 --rest-ms 60";
     let report = audit(&format!("{size} --changes {}", program.display()), "--save", &history);

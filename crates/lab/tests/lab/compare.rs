@@ -36,15 +36,10 @@ fn the_floor_plays_the_same_syncs_as_driftwood_with_replies_of_the_same_size() {
     assert!(fs::read_to_string(plot.path()).unwrap().contains("Driftwood"));
 }
 
-/// A test must not install packages, so each rival is played only where `compare` has run before.
+/// `compare` installs a rival that is missing.
 #[test]
-fn the_rivals_that_are_installed_count_each_impression_once_and_give_right_lists() {
-    for (name, program) in [("redis", "/usr/bin/redis-server"), ("postgres", "/usr/sbin/pgbouncer")]
-    {
-        if !Path::new(program).exists() {
-            eprintln!("{name} is not tested: there is no {program}");
-            continue;
-        }
+fn the_rivals_count_each_impression_once_and_give_right_lists() {
+    for name in ["redis", "postgres"] {
         let point = &compare(&["--only", name])[name]["points"][0];
         assert!(point["syncs_finished"].as_u64() > Some(0), "{point}");
         for zero in ["wrong_answers", "lost", "doubled"] {

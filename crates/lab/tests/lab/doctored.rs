@@ -173,6 +173,7 @@ fn a_write_that_was_only_stamped_or_was_refused_must_not_show() {
     for (step, answer) in [(Step::Prepare, Ok(Told::Stamped)), (Step::Write, refusal("overloaded"))]
     {
         assert_caught(Promise::NothingInvented, |story, lies| {
+            story.fault(Edge(0), FaultKind::Pause, |_| ());
             story.send(Edge(0), step, &[insert_player()], answer.clone());
             story.read(Edge(1), roster(lies));
         });
@@ -228,28 +229,46 @@ fn a_row_that_leaves_a_phone_on_an_update_is_caught() {
 }
 
 #[test]
-fn a_replaced_row_may_come_back_only_if_what_removed_it_was_on_a_lost_disk() {
+fn a_replaced_row_that_comes_back_is_caught_though_what_first_removed_it_was_on_a_lost_disk() {
     let note = |body| op(Notes, 1, json!({ "insert": [body] }));
-    // The write in between is absent, or is at an edge that keeps its disk.
-    for remover_at in [None, Some(Edge(2))] {
+    let removers = [
+        None,
+        Some((Edge(2), Err(Failure::Silent(String::new())))),
+        Some((Edge(0), Err(Failure::Silent(String::new())))),
+        Some((Edge(0), Ok(Told::Saved))),
+    ];
+    for remover in removers {
         assert_caught(Promise::NothingComesBack, |story, lies| {
             story.write(Edge(0), note("first"), Told::Safe);
-            if let Some(at) = if lies { remover_at } else { Some(Edge(0)) } {
-                let delete = [op(Notes, 1, json!("delete"))];
-                story.send(at, Step::Write, &delete, Err(Failure::Silent(String::new())));
+            if let Some((at, answer)) = remover.clone() {
+                story.send(at, Step::Write, &[op(Notes, 1, json!("delete"))], answer);
             }
             story.write(Edge(0), note("last"), Told::Safe);
             story.fault(Edge(0), FaultKind::WipeDisk, |_| ());
-            story.settle([(Edge(1), json!({ "notes": [[1, "first"], [1, "last"]] }))]);
+            let notes =
+                if lies { json!([[1, "first"], [1, "last"]]) } else { json!([[1, "last"]]) };
+            story.settle([(Edge(1), json!({ "notes": notes }))]);
         });
     }
-    assert_caught(Promise::NothingComesBack, |story, lies| {
-        story.write(Edge(0), note("first"), Told::Safe);
-        story.write(Edge(0), op(Notes, 1, json!("delete")), Told::Saved);
-        story.write(Edge(0), note("last"), Told::Safe);
-        story.fault(Edge(if lies { 2 } else { 0 }), FaultKind::WipeDisk, |_| ());
-        story.settle([(Edge(1), json!({ "notes": [[1, "first"], [1, "last"]] }))]);
-    });
+}
+
+#[test]
+fn a_busy_answer_with_no_fault_to_explain_it_is_caught() {
+    for is_sync in [false, true] {
+        assert_caught(Promise::NeverRefused, |story, lies| {
+            story.read(Edge(0), roster(false));
+            story.fault(Edge(0), FaultKind::Pause, |_| ());
+            let refused = match is_sync {
+                true => story
+                    .note(Phone(0), Event::Sync { edge: Some(0), answer: refusal("unavailable") }),
+                false => story.note(
+                    Edge(0),
+                    Event::Read { query: Query::default(), answer: refusal("overloaded") },
+                ),
+            };
+            story.delay(refused, if lies { 16 } else { 1 });
+        });
+    }
 }
 
 #[test]

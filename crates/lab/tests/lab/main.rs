@@ -3,6 +3,8 @@
 mod attached;
 mod audit;
 mod cluster_faults;
+#[path = "../stories/command.rs"]
+mod command;
 mod compare;
 mod doctored;
 mod flow;

@@ -121,6 +121,7 @@ fn a_phone_that_was_sent_a_carried_count_is_not_reset_when_one_carrier_is_wiped(
     let mut scene = Scene::new(6);
     scene.split("ABC|DEF");
     scene.phone_with(1, CAP).hand_over(D);
+    scene.await_ads(&[D], &[2, 3, 4]);
     let mut phone = scene.phone();
     phone.await_ads(D, &[2, 3, 4]);
     scene.wipe(&[D]);

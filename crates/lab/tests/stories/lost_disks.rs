@@ -92,6 +92,7 @@ fn a_phone_that_holds_edits_from_two_lost_disks_is_reset_and_keeps_its_own_impre
 
     // From then on it is a phone like any other.
     scene.write_safely(C, [delete_campaign(3)]);
+    scene.await_ads(&[B], &[1, 4]);
     phone.await_ads(B, &[1, 4]);
     phone.restart();
     assert_shows_everywhere(&scene, &mut phone, &[1, 4]);
@@ -130,6 +131,7 @@ fn a_phone_that_holds_a_count_from_two_lost_disks_is_reset() {
     scene.sever("AB|C");
     scene.write_safely(A, [add(1, 10)]);
     phone.await_ads(A, &[2, 3, 4]);
+    scene.await_ads(&[B], &[2, 3, 4]);
     analyst.await_ads(B, &[2, 3, 4]);
     scene.wipe(&[A, B]);
     scene.heal();
@@ -141,6 +143,7 @@ fn a_phone_that_holds_a_count_from_two_lost_disks_is_reset() {
     }
     assert_eq!(analyst.count(1), 3);
     scene.write_safely(C, [add(1, 7)]);
+    scene.await_ads(&[A], &[2, 3, 4]);
     phone.await_ads(A, &[2, 3, 4]);
 }
 

@@ -5,6 +5,7 @@
 
 mod carried_counts;
 mod catching_up;
+mod command;
 mod diverged_edges;
 mod full_disk;
 mod lost_disks;

@@ -97,10 +97,11 @@ impl Phone {
         until(|| self.sync(edge), |report| report.safe);
     }
 
-    /// Syncs at this edge until it shows `ads`.
+    /// Syncs until this edge says "current". The list must then be `ads`.
     #[track_caller]
     pub fn await_ads(&mut self, edge: Edge, ads: &[i64]) {
-        until(|| (self.try_sync(edge).ok(), self.ads()), |(_, shown)| shown == ads);
+        let report = self.sync_until_current(edge);
+        assert_eq!(self.ads(), ads, "after {report:?} at edge {edge}");
     }
 
     /// What it knows of a campaign's impressions. Unless it holds the counter, that may be coarse.

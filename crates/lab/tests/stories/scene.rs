@@ -5,9 +5,9 @@
 
 use std::{
     cell::Cell,
-    path::{Path, PathBuf},
+    path::Path,
     process::{Command, Stdio},
-    sync::{Arc, LazyLock},
+    sync::Arc,
     thread,
     time::Duration,
 };
@@ -24,6 +24,7 @@ use driftwood_lab::{
 use serde_json::{Value as Json, json};
 
 use crate::{
+    command::DRIFTWOOD,
     phone::Phone,
     relay::Relay,
     waiting::{until, until_ok},
@@ -39,16 +40,6 @@ pub const E: Edge = 4;
 
 pub const CAP: i64 = 10;
 pub const ALL_ADS: [i64; 4] = [1, 2, 3, 4];
-
-/// The `driftwood` command. The workspace's tests build it, but this crate's alone do not.
-static DRIFTWOOD: LazyLock<PathBuf> = LazyLock::new(|| {
-    let program = Path::new(env!("CARGO_BIN_EXE_driftwood-lab")).with_file_name("driftwood");
-    if !program.exists() {
-        let built = Command::new(env!("CARGO")).args(["build", "-p", "driftwood-cli"]).status();
-        assert!(built.unwrap().success());
-    }
-    program
-});
 
 pub struct Scene {
     cluster: Cluster,

@@ -6,8 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// For a loaded machine. It must stay well under ten minutes, so that no timer of that length helps.
-const PATIENCE: Duration = Duration::from_secs(90);
+/// The time in which replicas are promised to agree.
+const PATIENCE: Duration = Duration::from_secs(60);
 /// Longer than an edge takes to give up on a silent one, or a total to reach every edge.
 const A_WHILE: Duration = Duration::from_secs(12);
 const GAP: Duration = Duration::from_millis(50);

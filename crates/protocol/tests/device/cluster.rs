@@ -85,6 +85,7 @@ impl Cluster {
 
     fn tick(&mut self) {
         self.now_ms += 50;
+        assert!(self.now_ms < 86_400_000, "the test has gone on for a day");
         let mut due: VecDeque<_> = (0..self.edges.len() as u16).collect();
         due.retain(|seat| !self.paused.contains(seat));
         while let Some(seat) = due.pop_front() {

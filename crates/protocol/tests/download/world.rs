@@ -131,6 +131,7 @@ pub struct Cost {
 impl Cost {
     pub fn add(&mut self, request: &Request, piece: &[u8]) {
         self.requests += 1;
+        assert!(self.requests < 100_000, "the download does not end");
         self.down_bytes += piece.len();
         self.up_bytes += postcard::to_stdvec(request).unwrap().len();
     }

@@ -86,15 +86,8 @@ pub(super) fn reflects<'a>(
                     (format!("{fact} is missing"), story(effect.write))
                 });
             }
-            for removed @ (fact, known) in &effect.removes {
-                let is_back = reading.shows(fact);
-                if is_back
-                    && writes.may_have_lost_remover(removed, effect.write, reading.entry, timeline)
-                {
-                    verdict.excuse("removed_on_a_lost_disk");
-                    continue;
-                }
-                verdict.require(Promise::NothingComesBack, !is_back, key, || {
+            for (fact, known) in &effect.removes {
+                verdict.require(Promise::NothingComesBack, !reading.shows(fact), key, || {
                     let what = format!("{fact} shows after a write that knew it and removed it");
                     (what, [story(effect.write), vec![*known]].concat())
                 });

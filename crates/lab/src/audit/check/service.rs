@@ -61,7 +61,17 @@ fn phone_may_fail(timeline: &Timeline, entry: usize, failure: &Failure) -> bool 
             faults.contains(&FaultKind::Kill) || faults.contains(&FaultKind::PowerLoss)
         }
         Failure::Refused { code, .. } => match (&**code, event) {
-            ("unavailable", Event::Sync { .. }) => true,
+            ("unavailable", &Event::Sync { edge, .. }) => {
+                // A phone is given the addresses of edges that a `grow` has yet to start.
+                let has_served = |edge| {
+                    timeline.entries[..entry].iter().any(|it| {
+                        it.at == Replica::Edge(edge)
+                            && it.during_us.end <= during_us.start
+                            && matches!(&it.event, Event::Read { query, answer: Ok(_) } if !query.stale)
+                    })
+                };
+                may_be_disturbed(timeline, entry) || edge.is_some_and(|it| !has_served(it))
+            }
             ("disk_full", Event::Write { .. } | Event::Sync { .. }) => {
                 faults.contains(&FaultKind::FullDisk)
             }
@@ -81,7 +91,7 @@ fn edge_may_fail(case: &Case, entry: usize, failure: &Failure) -> bool {
     let any_op =
         |test: fn(&Op) -> bool| matches!(event, Event::Write { ops, .. } if ops.iter().any(test));
     match (&**code, event) {
-        ("overloaded" | "slow_down" | "slow_request", _) => true,
+        ("overloaded" | "slow_down" | "slow_request", _) => may_be_disturbed(timeline, entry),
         ("unavailable", _) if timeline.is_retiring(*at, during_us.end) => true,
         ("disk_full" | "unavailable", Event::Write { .. }) => may_be_full(timeline, entry),
         ("catching_up", Event::Read { query, .. }) => {
@@ -106,6 +116,17 @@ fn edge_may_fail(case: &Case, entry: usize, failure: &Failure) -> bool {
         }
         _ => false,
     }
+}
+
+/// Whether a fault or a change of the cluster is under way, or has only just ended.
+fn may_be_disturbed(timeline: &Timeline, entry: usize) -> bool {
+    let during_us = &timeline[entry].during_us;
+    let lately = during_us.start.saturating_sub(BEHIND_MAX_US)..during_us.end;
+    let is_waiting_for_good =
+        |fault| matches!(timeline[fault].event, Event::Fault { kind: FaultKind::Destroy, .. });
+    timeline.faults_during(lately).next().is_some()
+        || timeline.faults_during(0..during_us.end).any(is_waiting_for_good)
+        || timeline.has_retirements_by(during_us.end)
 }
 
 /// An update is of a row that its edge has just shown, but that may since have gone.

@@ -77,6 +77,11 @@ impl<'a> Timeline<'a> {
         self.retirements.iter().any(|it| it.at == edge && it.during_us.start <= at_us)
     }
 
+    /// Whether any edge had been told to retire by then. Phones may go on trying its address.
+    pub fn has_retirements_by(&self, at_us: u64) -> bool {
+        self.retirements.iter().any(|it| it.during_us.start <= at_us)
+    }
+
     pub fn faults_during(&self, during_us: Range<u64>) -> impl Iterator<Item = usize> {
         self.faults.iter().copied().filter(move |&it| overlap(&self[it].during_us, &during_us))
     }

@@ -113,33 +113,6 @@ impl<'a> Writes<'a> {
         })
     }
 
-    /// Whether another write may have removed `fact` between `known` and the stamping of `write`,
-    /// and then been lost with that edge's disk before `entry`. `write` would not remove it again.
-    pub fn may_have_lost_remover(
-        &self,
-        (fact, known): &(Fact<'a>, usize),
-        write: usize,
-        entry: usize,
-        timeline: &Timeline,
-    ) -> bool {
-        let Some(stamped) = self.all[write].stamped.map(|it| &timeline[it]) else { return false };
-        let is_lost = |&attempt: &usize| {
-            let (applied, at_risk_us) = (&timeline[attempt], timeline.until_settled(attempt));
-            let until_us = at_risk_us.end.min(timeline[entry].during_us.end);
-            applied.at == stamped.at
-                && applied.during_us.end >= timeline[*known].during_us.start
-                && applied.during_us.start <= stamped.during_us.end
-                && timeline.loses_disk(Some(applied.at), stamped.during_us.start..until_us)
-                && stamped.during_us.start < until_us
-        };
-        let others = self.to(fact.variable, fact.key).iter().filter(|it| it.write != write);
-        let removers = others.filter(|it| it.op.targets(fact) && !it.op.facts().contains(fact));
-        removers.map(|it| &self.all[it.write]).any(|remover| {
-            remover.confirmed.iter().all(|&(_, told)| told != Told::Safe)
-                && remover.applying.iter().any(is_lost)
-        })
-    }
-
     /// The entries of the last few writes to a key before `entry`, to tell its story.
     pub fn story(&self, variable: Relation, key: &'a [Cell], entry: usize) -> Vec<usize> {
         let writes = self.to(variable, key).iter().map(|effect| &self.all[effect.write].attempts);

@@ -1,0 +1,19 @@
+# Checks that let a wrong answer pass, or that hung
+
+An independent review read these in the source. No bug of the runtime was behind any of them.
+
+| Check | What it let through | Now |
+|---|---|---|
+| The audit | A replaced row that came back, as `removed_on_a_lost_disk` | No such excuse. `a_replaced_row_that_comes_back_is_caught_though_what_first_removed_it_was_on_a_lost_disk` |
+| The audit | Any sync as `unavailable`, and any request as `overloaded` | Only within 15 s of a fault, after an edge was destroyed or retired, or at an edge that has yet to serve. `a_busy_answer_with_no_fault_to_explain_it_is_caught` |
+| The audit | A round that needed `stop-waiting` was reported as agreement | It is reported apart, as `agree_with_operator_s` |
+| The simulator | After a restore, every reset of every phone | Only until that phone's first current sync |
+| The stories | 90 s for what is promised in 60 | 60 s |
+| The stories | A list that was current and wrong, if a later one was right | The first current list must be right |
+| The stories | An old build of the `driftwood` command | It is built again if its source is newer |
+| Scripted histories | A loop that waits for ever hung the suite | The virtual clocks and the count of requests have limits, and `cargo xtask mutants` ends a test program after 15 minutes |
+| `compare` | Redis and PostgreSQL were skipped if missing | They are installed and played |
+
+**Wrong guess.** The first form of the rule for `unavailable` forgot that `--changes` gives phones the addresses of edges that have not started.
+
+**Still so.** The tests of `load`, `attach` and `compare` judge freshness by the wall clock, so a starved machine can fail them. They also need a real disk, as the README says.
