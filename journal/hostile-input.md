@@ -18,6 +18,8 @@ left a mark on three keepers for ever, and each batch behind a gap was kept whol
 We chose the last, in `clients/pace.rs`, and built none of the others. The prices are judgement, not measurement. In the tests a phone is stopped
 after at most 11 full allowances, 640 writers or 64 gapped batches, and an honest phone syncs meanwhile.
 
+That bounded each edge alone. [One account for the whole cluster](bugs/keys-at-every-edge.md) came later.
+
 Three details matter. Only the updates above the writer's mark are charged, or a phone that must keep resending to a cut-off edge would be delayed.
 Only keys that are new to the edge are charged, or a small `max_keys` would punish a phone for using the same three. And a carrier cannot see a gap,
 so it charges when the keeper answers. When the table of debts is full, the half that owes least is forgiven. A fixed array by hash would have let one phone slow another.

@@ -9,7 +9,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, LedgerId, Updates, WireError, cell::mix};
+use crate::{Cell, LedgerId, Updates, WireError, cell::mix, stored};
 
 /// One sequence of updates. An edge derives it from the caller's token, so none can be forged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -166,6 +166,12 @@ impl Batch {
     /// its `chain` is that of its end.
     pub fn is_filler(&self) -> bool {
         self.body.is_empty() && self.id.after < self.id.last
+    }
+
+    /// How many bytes more its body would take in a stamp, if each amount were as long as can be.
+    pub fn padding(&self) -> usize {
+        let amounts = self.updates().map_or(0, |updates| updates.padding());
+        amounts + stored::padding_for([self.body.len() as u64])
     }
 
     /// The place before the first update.

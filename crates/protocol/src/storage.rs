@@ -82,6 +82,8 @@ pub(crate) enum Space {
     Views = 19,
     /// Where an edge's packs start from.
     Checkpoints = 20,
+    /// The large debts of subjects that write fast.
+    Debts = 40,
 }
 
 impl Space {

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::WireError;
+use crate::{WireError, wire};
 
 /// The first byte of every value. A folder has one version for all its records, so there this says
 /// nothing. No migration reaches what clients keep: a new form of that would take another tag.
@@ -61,6 +61,18 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> 
         (value, []) => Ok(value),
         _ => Err(WireError::Malformed),
     }
+}
+
+/// As [`decode`], but zeros may follow the value.
+pub(crate) fn decode_padded<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
+    let (value, padding) = decode_front(bytes)?;
+    if padding.iter().all(|&byte| byte == 0) { Ok(value) } else { Err(WireError::Malformed) }
+}
+
+/// How many bytes these numbers take less than the largest would. Sealing does not hide a length, so
+/// that many zeros follow numbers that a client may not read.
+pub(crate) fn padding_for(numbers: impl IntoIterator<Item = u64>) -> usize {
+    numbers.into_iter().map(|number| wire::size(&u64::MAX) - wire::size(&number)).sum()
 }
 
 /// Decodes one value, and returns the bytes after it too.

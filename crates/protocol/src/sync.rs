@@ -49,7 +49,8 @@ pub struct Upload {
 /// An edge's answer to a [`SyncRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncReply {
-    /// One for each upload, in order.
+    /// One for each upload that was taken, in order. That is at least the first. The edge leaves those
+    /// that would cost too much at once, and the device sends them again.
     pub receipts: Vec<Receipt>,
     /// The updates for sealed ledgers that may not show in the counts. The others will, once safe.
     pub in_doubt: Vec<InDoubt>,

@@ -192,6 +192,12 @@ impl Updates {
         bytes.into()
     }
 
+    /// How many bytes its amounts take less than a bound that depends only on their number.
+    pub(crate) fn padding(&self) -> usize {
+        wire::size(&u16::MAX) + self.len() * wire::size(&(u16::MAX, u64::MAX))
+            - wire::size(&self.head.amounts)
+    }
+
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         if bytes.len() > Self::BYTES_MAX {

@@ -47,11 +47,21 @@ impl Committed<'_> {
         if self.edge.is_behind() { Err(Refusal::Behind.into()) } else { Ok(()) }
     }
 
-    /// Fails unless `relation` still reads as in `app`, under which a request was understood.
-    pub fn check_current(&self, app: &App, relation: RelationId) -> Result<(), Failure> {
+    /// Fails unless `relation` still reads as in `app`, under which a request was understood, and
+    /// `role` may still read it.
+    pub fn check_current(
+        &self,
+        app: &App,
+        relation: RelationId,
+        role: &str,
+    ) -> Result<(), Failure> {
         let now = self.replica().app();
         let is_current = now.digest() == app.digest() || now.reads_alike(app, relation);
-        if is_current { Ok(()) } else { Err(Refusal::Outdated.into()) }
+        match is_current {
+            true if now.may_read(role, relation) => Ok(()),
+            true => Err(Refusal::MayNotRead(app[relation].name.clone()).into()),
+            false => Err(Refusal::Outdated.into()),
+        }
     }
 
     /// A token for a read of `relation` under `key`, that also stands for the token `reached`.

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     api::ErrorCode,
-    budget::{Budget, Share},
+    budget::{Budget, Charges, Share},
     failure::Failure,
     links::Label,
 };
@@ -64,7 +64,7 @@ pub(crate) struct Events {
 pub(crate) enum Event {
     /// This and the next have the time when they arrived.
     Message(EdgeId, Bytes, Label, Instant),
-    Request(Request, Replier, Instant),
+    Request(Box<Request>, Replier, Instant),
     Read(Read),
     /// Someone is about to read, and should see all that the core has counted.
     Refresh,
@@ -75,6 +75,7 @@ pub(crate) enum Event {
 pub(crate) struct Replier {
     sender: oneshot::Sender<Result<Response, Failure>>,
     replies: Replies,
+    charges: Charges,
 }
 
 impl Replier {
@@ -86,6 +87,8 @@ impl Replier {
     }
 
     pub(super) fn send(self, answer: Result<Response, Failure>) {
+        // First, or they would count against the client's next request.
+        drop(self.charges);
         drop(self.sender.send(answer));
     }
 }
@@ -130,8 +133,9 @@ impl Inbox {
         let share = self.requests.try_take(1).ok_or_else(Failure::overloaded)?;
         let _open = matches!(request, Request::Sync(..)).then(|| self.open_syncs.try_take(1));
         let (sender, reply) = oneshot::channel();
-        let replier = Replier { sender, replies: self.replies.clone() };
-        self.send(Event::Request(request, replier, Instant::now()), Some(share));
+        let replier =
+            Replier { sender, replies: self.replies.clone(), charges: Charges::current() };
+        self.send(Event::Request(request.into(), replier, Instant::now()), Some(share));
         reply.await.map_err(|_| unavailable())?
     }
 
@@ -204,7 +208,7 @@ impl Inbox {
                 let lane = if label.is_batches { Lane::Bulk } else { Lane::Other };
                 (lane, now_if(label.haste > Haste::NONE))
             }
-            Event::Request(Request::Sync(..), ..) => {
+            Event::Request(request, ..) if matches!(**request, Request::Sync(..)) => {
                 (Lane::Bulk, now_if(self.queued_requests() >= FULL_GROUP_REQUESTS))
             }
             Event::Request(..) | Event::Read(_) | Event::Refresh => (Lane::Other, Urgency::Now),

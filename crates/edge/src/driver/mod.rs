@@ -201,7 +201,7 @@ impl Driver {
                 self.edge.handle_message(shell.now(), &mut shell.disk, from, message);
             }
             Event::Request(request, replier, arrived) => {
-                shell.backlog.push(Queued { request, replier, arrived, _share })
+                shell.backlog.push(Queued { request: *request, replier, arrived, _share })
             }
             Event::Read(read) => shell.reads.push(read),
             Event::Refresh => self.edge.refresh(),

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use super::{Service, Shared, visitor::Visitor};
 use crate::{
     api::ErrorCode,
+    budget::Charges,
     cluster::{ADMINISTRATOR_ROLE, OPERATOR_ROLE, Pass, TokenError},
     failure::Failure,
 };
@@ -35,11 +36,12 @@ pub(super) async fn require_token(
     let pass = visitor.verify(token, &charter).map_err(|error| unauthorized(&error.to_string()))?;
     let claims = &pass.claims;
     let is_trusted = is_operator(&claims.role) || service.app.may_write_tables(&claims.role);
-    visitor.admit((!is_trusted).then_some(&claims.sub))?;
+    let charges = Charges::default();
+    charges.add(visitor.admit((!is_trusted).then_some(&claims.sub))?);
     let caller = Caller { subject: claims.sub.clone(), role: claims.role.clone() };
     request.extensions_mut().insert(caller);
     request.extensions_mut().insert(pass);
-    Ok(next.run(request).await)
+    Ok(charges.apply_to(next.run(request)).await)
 }
 
 /// Ends once `pass` is no longer good, for a request that would otherwise go on.

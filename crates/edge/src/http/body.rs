@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{BUFFERS_BYTES, Service};
 use crate::{
     api::ErrorCode,
-    budget::{Budget, Share},
+    budget::{Budget, Charges, Share},
     failure::Failure,
     readers::SMALL_REPLY_BYTES,
 };
@@ -61,7 +61,9 @@ impl Service {
             let earned = Duration::from_secs_f64(data.len() as f64 / SLOWEST_BYTES_PER_S);
             deadline = (deadline + earned).min(Instant::now() + 3 * GRACE);
         }
-        Ok(Bytes::from_owner(received))
+        let bytes = Bytes::from_owner(received);
+        Charges::current().add(bytes.clone());
+        Ok(bytes)
     }
 
     /// Reads a JSON body. Keep the bytes while the value lives: they carry its charge.

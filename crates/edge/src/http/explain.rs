@@ -30,7 +30,7 @@ pub(super) async fn why(
     service.reach(token).await?;
     let pinned = service.app.clone();
     let why = service.inbox.read(move |committed| {
-        committed.check_current(&pinned, view)?;
+        committed.check_current(&pinned, view, &caller.role)?;
         committed.check_stale(false)?;
         let (replica, app) = (committed.replica(), committed.replica().app());
         let mut inputs = app.variables_of(view).into_iter();

@@ -143,7 +143,7 @@ pub(super) async fn read_token(
             token = committed.join_read_tokens(token, also);
         }
         for (relation, key) in &scopes {
-            committed.check_current(&app, *relation)?;
+            committed.check_current(&app, *relation, &caller.role)?;
             token = committed.read_token(Some(&token), *relation, key);
         }
         Ok(token)
@@ -202,9 +202,9 @@ impl Pinned {
         let search = search.map_err(Failure::invalid)?;
         let selection =
             Selection { relation, prefix, search, after, limit: limit as usize, reached };
-        let app = self.app.clone();
+        let (app, role) = (self.app.clone(), caller.role.clone());
         let picked = self.inbox.read(move |committed| {
-            committed.check_current(&app, relation)?;
+            committed.check_current(&app, relation, &role)?;
             committed.check_stale(request.stale)?;
             Ok(selection.pick(committed))
         });

@@ -55,7 +55,7 @@ pub(super) async fn threshold(
     let app = service.app.clone();
     let reached = service.inbox.wait(move |committed| {
         if let Err(failure) =
-            committed.check_current(&app, relation).and(committed.check_not_behind())
+            committed.check_current(&app, relation, &caller.role).and(committed.check_not_behind())
         {
             return Some(Err(failure));
         }

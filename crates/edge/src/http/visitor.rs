@@ -1,7 +1,8 @@
 //! Who is on each connection, so that one subject cannot take them all.
 //!
-//! A connection carries one request at a time. So the bound on a subject's connections is also one
-//! on its share of the core's inbox, of the buffers, and of the waiting reads.
+//! A connection carries one request at a time, but the core still holds a request whose client has
+//! hung up. So a subject's requests are counted too. That bounds its share of the core's inbox, of the
+//! buffers, and of the waiting reads.
 
 use std::{
     collections::HashMap,
@@ -16,12 +17,24 @@ use crate::{
     failure::Failure,
 };
 
-/// For each subject that is not trusted. A device needs one.
-const CONNECTIONS_MAX: usize = 8;
+/// Connections, and also requests, for each subject that is not trusted. A device needs one.
+const PLACES_MAX: usize = 8;
 
-/// How many connections each subject holds.
+/// What each subject holds.
 #[derive(Clone, Default)]
-pub(super) struct Subjects(Arc<Mutex<HashMap<String, usize>>>);
+pub(super) struct Subjects {
+    connections: Counts,
+    requests: Counts,
+}
+
+#[derive(Clone, Default)]
+struct Counts(Arc<Mutex<HashMap<String, usize>>>);
+
+/// One connection or request, which counts against its subject until this is dropped.
+pub(super) struct Place {
+    counts: Counts,
+    subject: String,
+}
 
 /// One connection.
 #[derive(Clone)]
@@ -31,14 +44,14 @@ struct Visit {
     subjects: Subjects,
     /// The last good token, so that a connection pays for one signature check.
     token: Option<(String, Pass)>,
-    /// The subject that this connection counts against.
-    seated: Option<String>,
+    /// With the subject that this connection counts against.
+    place: Option<Place>,
     requests: u64,
 }
 
 impl Visitor {
     pub fn new(subjects: Subjects) -> Self {
-        Self(Arc::new(Mutex::new(Visit { subjects, token: None, seated: None, requests: 0 })))
+        Self(Arc::new(Mutex::new(Visit { subjects, token: None, place: None, requests: 0 })))
     }
 
     /// How many requests have been let through.
@@ -55,46 +68,43 @@ impl Visitor {
         pass.check(charter).map(|()| pass.clone())
     }
 
-    /// Lets a request through. The connection counts against `subject`, if there is one.
-    pub fn admit(&self, subject: Option<&str>) -> Result<(), Failure> {
+    /// Lets a request through. The connection counts against `subject`, if there is one, and so does
+    /// the request until its place is dropped.
+    pub fn admit(&self, subject: Option<&str>) -> Result<Option<Place>, Failure> {
         let mut visit = lock(&self.0);
-        if visit.seated.as_deref() != subject {
-            subject.map(|subject| visit.subjects.enter(subject)).transpose()?;
-            visit.leave();
-            visit.seated = subject.map(str::to_owned);
+        let Subjects { connections, requests } = visit.subjects.clone();
+        if visit.place.as_ref().map(|place| place.subject.as_str()) != subject {
+            let refusal = "connections; close one";
+            visit.place = subject.map(|it| connections.enter(it, refusal)).transpose()?;
         }
+        let refusal = "unanswered requests; wait for one";
+        let place = subject.map(|it| requests.enter(it, refusal)).transpose()?;
         visit.requests += 1;
-        Ok(())
+        Ok(place)
     }
 }
 
-impl Subjects {
-    fn enter(&self, subject: &str) -> Result<(), Failure> {
+impl Counts {
+    fn enter(self, subject: &str, refusal: &str) -> Result<Place, Failure> {
         let mut counts = lock(&self.0);
         let count = counts.entry(subject.to_owned()).or_default();
-        if *count == CONNECTIONS_MAX {
-            let message = format!("one subject may hold {CONNECTIONS_MAX} connections; close one");
+        if *count == PLACES_MAX {
+            let message = format!("one subject may hold {PLACES_MAX} {refusal}");
             return Err(Failure::new(ErrorCode::SlowDown, message));
         }
         *count += 1;
-        Ok(())
+        drop(counts);
+        Ok(Place { counts: self, subject: subject.to_owned() })
     }
 }
 
-impl Visit {
-    fn leave(&mut self) {
-        let Some(subject) = self.seated.take() else { return };
-        let mut counts = lock(&self.subjects.0);
-        match counts.get_mut(&subject) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(counts.remove(&subject)),
-        }
-    }
-}
-
-impl Drop for Visit {
+impl Drop for Place {
     fn drop(&mut self) {
-        self.leave();
+        let mut counts = lock(&self.counts.0);
+        match counts.get_mut(&self.subject) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(counts.remove(&self.subject)),
+        }
     }
 }
 

@@ -266,7 +266,8 @@ impl Device {
     ) -> Result<(), DeviceError> {
         let SyncRequest { uploads, downloads, .. } = &exchange.request;
         let pieces = if reply.catching_up { 0 } else { downloads.len() };
-        if reply.receipts.len() != uploads.len() || reply.pieces.len() != pieces {
+        let receipts = uploads.len().min(1)..=uploads.len();
+        if !receipts.contains(&reply.receipts.len()) || reply.pieces.len() != pieces {
             return Err(DeviceError::WrongReply);
         }
         // An edge from before a restore speaks of counts and ledgers that are no more.

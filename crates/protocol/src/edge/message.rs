@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     catch_up::Credit,
+    clients::GrowthWord,
     gather::Gathered,
     ledger::{FoldedAnswer, FoldedAsk, GapWord, Holding, MarksWord, Offered, Summary, Word},
     lineages::Lineages,
@@ -119,6 +120,9 @@ pub(super) enum Message {
     Challenge(Session),
     /// The answer to a challenge, with its session.
     Echo(Session),
+
+    /// About how much lasting state a subject may add.
+    Growth(GrowthWord),
 }
 
 /// The heartbeat of a link.

@@ -182,7 +182,7 @@ impl Edge {
             early: Early::default(),
             lag: Lag::new(now),
             outage: Outage::default(),
-            clients: Clients::default(),
+            clients: Clients::open(disk, now)?,
             heirs: Heirs::default(),
             tuning,
             counts,
@@ -382,6 +382,7 @@ impl Edge {
             Message::Gathered(theirs) => {
                 self.catch_up.gathered.on_gathered(self.identity.seat, theirs, edits.seen())
             }
+            Message::Growth(word) => self.clients.on_growth_word(from, word, io),
             Message::WantHello => {}
             Message::Challenge(session) => io.send(from, Message::Echo(session)),
             Message::Echo(session) => io.links.hear_echo(from, session),
@@ -464,6 +465,7 @@ impl Edge {
         self.mind_outage(now);
         let has_missed_writes = self.is_behind();
         let is_retired = self.is_retired();
+        let has_departed = is_retired || self.is_replaced();
         let Self { identity, parts, neighbours, catch_up, clients, .. } = self;
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
         if is_new_round {
@@ -485,6 +487,7 @@ impl Edge {
         if is_new_round && !is_retired {
             parts.quorum.on_round(neighbours, &self.silences, parts.edits.seen(), io);
         }
+        clients.resume(has_departed, identity, catch_up, parts, io);
         clients.poll(parts, io);
         parts.ledgers.pursue_gaps(&mut parts.roll_call, &mut parts.tree, io);
         parts.ledgers.poll(identity.catching_up, &mut parts.tree, io);

@@ -35,14 +35,15 @@ impl ReadToken {
     /// The most numbers that a token lists.
     pub(crate) const LEVELS_MAX: usize = 64;
 
-    /// The token as bytes.
+    /// The token as bytes, whose length does not depend on its totals.
     pub fn encode(&self) -> Bytes {
-        stored::encode(self)
+        let padding = vec![0; stored::padding_for(self.levels.values().copied())];
+        [stored::encode(self), padding.into()].concat().into()
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
-        let token: Self = stored::decode(bytes)?;
+        let token: Self = stored::decode_padded(bytes)?;
         if token.levels.len() <= Self::LEVELS_MAX { Ok(token) } else { Err(WireError::Malformed) }
     }
 }

@@ -61,6 +61,17 @@ pub enum Request {
     Amend(Box<Charter>),
 }
 
+impl Request {
+    /// Who asks, if it is a request to write that the edge stamps.
+    pub(super) fn caller(&self) -> Option<&Caller> {
+        match self {
+            Self::Sync(caller, request) if !request.uploads.is_empty() => Some(caller),
+            Self::Write(caller, ..) | Self::Prepare(caller, _) => Some(caller),
+            _ => None,
+        }
+    }
+}
+
 /// One write. The edits of a request take effect together, and so do its tally operations.
 #[derive(Clone, Debug)]
 pub enum Write {
@@ -101,16 +112,20 @@ impl Stamp {
     /// The most bytes that the edits of one request may encode to.
     pub const EDIT_BYTES_MAX: usize = 8 << 20;
 
-    /// The stamp as bytes.
+    /// The stamp as bytes, whose length depends neither on totals nor on the lengths in a set.
     pub fn encode(&self) -> Bytes {
-        [stored::encode(self), stored::encode(&self.rests_on)].concat().into()
+        let padding = stored::padding_for(self.levels.values().copied())
+            + self.batch.as_ref().map_or(0, Batch::padding);
+        let padding = vec![0; padding].into();
+        [stored::encode(self), stored::encode(&self.rests_on), padding].concat().into()
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         let (stamp, rest): (Self, _) = stored::decode_front(bytes)?;
         // The first release's stamps do not say what they rest on, so it may be anything.
-        let rests_on = if rest.is_empty() { stamp.seen.clone() } else { stored::decode(rest)? };
+        let rests_on =
+            if rest.is_empty() { stamp.seen.clone() } else { stored::decode_padded(rest)? };
         Ok(Self { rests_on, ..stamp })
     }
 }

@@ -39,7 +39,7 @@ pub struct Cluster {
     pub choked: Option<(u16, usize)>,
     edges: Vec<(Edge, MemoryStorage)>,
     starts: u128,
-    reply: Option<Result<Response, Refusal>>,
+    replies: Vec<Result<Response, Refusal>>,
 }
 
 impl Cluster {
@@ -59,14 +59,24 @@ impl Cluster {
         self.edges[usize::from(seat)] = self.empty_edge(self.edges.len() as u16, seat, app);
     }
 
+    /// Starts the edge again on its own disk.
+    pub fn restart(&mut self, seat: u16) {
+        let (start, layout) = (self.start(true), Layout::for_edges(self.edges.len() as u16));
+        let (edge, disk) = &mut self.edges[usize::from(seat)];
+        *edge = Edge::open(APP.clone(), layout, EdgeId(seat), start, disk, self.now_ms).unwrap();
+    }
+
+    fn start(&mut self, vouched: bool) -> Start {
+        self.starts += 1;
+        Start { vouched, entropy: self.starts * 0x9e37_79b9_7f4a_7c15_f39c_c061 }
+    }
+
     pub fn edge(&self, seat: u16) -> &Edge {
         &self.edges[usize::from(seat)].0
     }
 
     fn empty_edge(&mut self, size: u16, seat: u16, app: Arc<App>) -> (Edge, MemoryStorage) {
-        self.starts += 1;
-        let start =
-            Start { vouched: false, entropy: self.starts * 0x9e37_79b9_7f4a_7c15_f39c_c061 };
+        let start = self.start(false);
         let (layout, mut disk) = (Layout::for_edges(size), MemoryStorage::default());
         let mut edge =
             Edge::open(app, layout, EdgeId(seat), start, &mut disk, self.now_ms).unwrap();
@@ -92,7 +102,7 @@ impl Cluster {
             let (edge, disk) = &mut self.edges[usize::from(seat)];
             for output in edge.flush(self.now_ms, disk) {
                 match output {
-                    Output::Reply { response, .. } => self.reply = Some(response),
+                    Output::Reply { response, .. } => self.replies.push(response),
                     Output::Send { to, .. } if self.paused.contains(&to.0) => {}
                     Output::Send { to, message, .. }
                         if self.choked.is_some_and(|it| it.0 == to.0 && it.1 < message.len()) => {}
@@ -114,14 +124,24 @@ impl Cluster {
     }
 
     pub fn try_ask(&mut self, seat: u16, request: Request) -> Result<Response, Refusal> {
-        let (edge, disk) = &mut self.edges[usize::from(seat)];
-        edge.handle_request(self.now_ms, disk, RequestId(self.now_ms), request);
-        loop {
-            self.tick();
-            if let Some(reply) = self.reply.take() {
-                return reply;
-            }
+        self.ask_at_once([(seat, request)]).remove(0)
+    }
+
+    /// Hands each request to its edge in the same moment. The replies are in the order of arrival.
+    pub fn ask_at_once(
+        &mut self,
+        requests: impl IntoIterator<Item = (u16, Request)>,
+    ) -> Vec<Result<Response, Refusal>> {
+        let mut count = 0;
+        for (seat, request) in requests {
+            let (edge, disk) = &mut self.edges[usize::from(seat)];
+            edge.handle_request(self.now_ms, disk, RequestId(self.now_ms), request);
+            count += 1;
         }
+        while self.replies.len() < count {
+            self.tick();
+        }
+        std::mem::take(&mut self.replies)
     }
 
     /// Sends `request` as bytes, as a real connection would.

@@ -105,6 +105,127 @@ fn a_flood_of_new_keys_is_delayed() {
     assert!((10..=11).contains(&flood(0, |n| sync([upload(1, 10_000 * n, "likes", keys(n))]))));
 }
 
+/// All that a phone may add to `votes` at once: three keys that nobody has written.
+fn new_votes(n: u64) -> Vec<Write> {
+    let song = |key| Key::new([format!("{n}.{key}").as_str().into()]);
+    (0..3).map(|key| Write::Tally(id("votes"), song(key), TallyOp::Add(1))).collect()
+}
+
+/// Offers each of 30 edges a whole allowance of new keys in the same moment, for a ledger of its own
+/// choice or through the HTTP API. Gives the number that were taken.
+fn attack_all(cluster: &mut Cluster) -> usize {
+    let first = 30 * cluster.now_ms;
+    let request = |seat: u16| {
+        let (n, writes) = (first + u64::from(seat), new_votes(first + u64::from(seat)));
+        if seat.is_multiple_of(2) {
+            return (seat, Request::Write(mallory(), writes, Durability::Saved));
+        }
+        let update = |write| {
+            let Write::Tally(tally, key, _) = write else { unreachable!() };
+            Update { cell: Cell { tally, lane: Lane::Up, key }, amount: 1 }
+        };
+        let updates = Updates::pack(&Vec::from_iter(writes.into_iter().map(update))).encode();
+        let ledger = LedgerId(seat % 10);
+        (seat, sync([Upload { ledger, updates, ..upload(n, 0, "votes", []) }]))
+    };
+    let replies = cluster.ask_at_once((0..30).map(request));
+    assert!(replies.iter().all(|it| matches!(it, Ok(_) | Err(Refusal::TooFast { .. }))));
+    replies.iter().flatten().count()
+}
+
+#[test]
+fn thirty_edges_together_take_keys_no_faster_than_a_few_would_even_if_all_restart() {
+    let mut cluster = Cluster::new(30);
+    let at_once: usize = (0..12).map(|_| attack_all(&mut cluster)).sum();
+    assert!((10..=43).contains(&at_once), "{at_once} allowances at once");
+
+    (0..30).for_each(|seat| cluster.restart(seat));
+    cluster.run(5000);
+    let in_two_minutes = (0..12).map(|_| {
+        cluster.run(10_000);
+        attack_all(&mut cluster)
+    });
+    let later: usize = in_two_minutes.sum();
+    assert!((1..=9).contains(&later), "{later} allowances in two minutes");
+    cluster.run(10_000);
+    for seat in 0..30 {
+        let keys = cluster.edge(seat).replica().read(id("votes")).len();
+        assert_eq!(keys as usize, 3 * (at_once + later));
+    }
+}
+
+#[test]
+fn an_edge_that_reaches_no_keeper_takes_keys_at_its_own_pace() {
+    let mut cluster = Cluster::new(30);
+    (0..2).for_each(|_| _ = attack_all(&mut cluster));
+    cluster.cut_off.insert(17);
+    let write = |n| Request::Write(mallory(), new_votes(n), Durability::Saved);
+    let taken = (0..20).take_while(|&n| cluster.try_ask(17, write(n)).is_ok()).count();
+    assert!((8..=11).contains(&taken), "{taken} allowances");
+}
+
+#[test]
+fn a_backlog_of_many_allowances_is_delayed_and_then_counted_whole() {
+    let (mut cluster, mut phone) = (Cluster::new(30), Phone::new("honest"));
+    let sync_patiently = |phone: &mut Phone, cluster: &mut Cluster, seat| {
+        let (mut session, mut delays) = (phone.device.begin_sync(), 0);
+        while session.outcome().is_none() {
+            if let Err(Refusal::TooFast { wait_s }) =
+                phone.try_exchange(cluster, seat, &mut session)
+            {
+                cluster.run(wait_s * 1000);
+                (session, delays) = (phone.device.begin_sync(), delays + 1);
+            }
+        }
+        (session.outcome().unwrap().safe, delays)
+    };
+    // A cut-off edge renews the phone's allowance, but makes nothing safe. Each restore begins
+    // another writer, so in the end one request offers all fourteen.
+    cluster.cut_off.insert(29);
+    for _ in 0..14 {
+        phone.write("impressions", 7, TallyOp::Add(AMOUNT_MAX as i64)).unwrap();
+        sync_patiently(&mut phone, &mut cluster, 29);
+        phone.restore(&phone.disk.clone());
+    }
+    cluster.wipe(29);
+    cluster.cut_off.clear();
+    let (is_safe, delays) = sync_patiently(&mut phone, &mut cluster, 4);
+    assert!(is_safe && delays >= 3, "{delays} delays");
+    assert_eq!(cluster.settled_count(7), 14 * AMOUNT_MAX);
+}
+
+#[test]
+fn a_restart_forgives_no_debt() {
+    let mut cluster = Cluster::new(1);
+    let most = |n| sync([upload(1, n, "impressions", [(7, AMOUNT_MAX)])]);
+    let taken = (0..20).take_while(|&n| cluster.try_ask(0, most(n)).is_ok()).count() as u64;
+    cluster.restart(0);
+    assert!(matches!(cluster.try_ask(0, most(taken)), Err(Refusal::TooFast { .. })));
+}
+
+#[test]
+fn another_body_under_a_stamp_that_an_edge_holds_is_not_free() {
+    let mut cluster = Cluster::new(4);
+    cluster.cut_off.insert(3);
+    cluster.try_ask(3, sync([upload(1, 0, "likes", [(7, 1)])])).unwrap();
+    let refusal = cluster.try_ask(3, sync([upload(1, 0, "likes", [(7, u64::MAX)])])).unwrap_err();
+    assert_eq!(refusal, Refusal::AheadOfEdge("likes".into()));
+}
+
+#[test]
+fn a_stamp_is_as_long_whatever_the_length_of_its_key_in_a_set() {
+    let mut cluster = Cluster::new(1);
+    cluster.try_ask(0, sync([upload(1, 0, "likes", [(2, 1), (3, 2), (4, 1 << 20)])])).unwrap();
+    let lengths = [1, 2, 3, 4].map(|song| {
+        let insert = vec![Write::Tally(id("likes"), song.into(), TallyOp::Insert)];
+        match cluster.try_ask(0, Request::Prepare(mallory(), insert)) {
+            Ok(Response::Prepared(stamp)) => stamp.encode().len(),
+            other => panic!("{other:?}"),
+        }
+    });
+    assert_eq!(lengths, [lengths[0]; 4]);
+}
+
 #[test]
 fn a_flood_of_new_writers_is_delayed() {
     let writers =

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use driftwood_flow::{App, Key, TallyOp};
 use driftwood_protocol::{
-    Caller, LedgerId, MemoryStorage, Start, SyncReply,
+    Caller, LedgerId, MemoryStorage, Refusal, Request, Response, Start, SyncReply,
     device::{Device, DeviceError, Exchange, Identity, Outcome, Session, WriteId},
 };
 
@@ -121,6 +121,22 @@ impl Phone {
     pub fn exchange(&mut self, cluster: &mut Cluster, seat: u16, session: &mut Session) {
         let (exchange, reply) = self.send(cluster, seat, session);
         self.device.receive(cluster.now_ms, &mut self.disk, session, &exchange, &reply).unwrap();
+    }
+
+    /// As [`Self::exchange`], for a request that may be refused.
+    pub fn try_exchange(
+        &mut self,
+        cluster: &mut Cluster,
+        seat: u16,
+        session: &mut Session,
+    ) -> Result<(), Refusal> {
+        let exchange = self.device.request(&mut self.disk, session).unwrap();
+        let Identity { subject, role, .. } = self.identity.clone();
+        let request = Request::Sync(Caller { subject, role }, exchange.request.clone());
+        let Response::Synced(chunks) = cluster.try_ask(seat, request)? else { unreachable!() };
+        let reply = SyncReply::decode(&chunks.concat().into()).unwrap();
+        self.device.receive(cluster.now_ms, &mut self.disk, session, &exchange, &reply).unwrap();
+        Ok(())
     }
 
     /// Delivers the next request, and leaves the reply to the caller.

@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 
 use driftwood_lattice::Lattice;
 
-use super::pace::{Debtor, Pace};
+use super::debts::{Account, Debtor, Debts};
 use crate::{
-    Caller, Check, Claims, Millis, Refusal, Ticket, Update, Updates, Verdict,
+    Caller, Check, Claims, Millis, Ticket, Update, Updates, Verdict,
     edge::{Io, Parts},
 };
 
@@ -27,35 +27,37 @@ pub(super) struct OpenCheck {
 }
 
 impl OpenCheck {
+    /// `claimed` is the check's totals, decoded.
     pub fn start(
         Check { claims, ticket }: Check,
+        claimed: &Updates,
         caller: &Caller,
-        pace: &mut Pace,
+        debts: &mut Debts,
         parts: &mut Parts,
         io: &mut Io,
-    ) -> Result<Self, Refusal> {
+    ) -> Self {
         io.note("devices_checked");
         let app = parts.edits.latest.app();
         let readable = app.relations().filter(|&(id, _)| app.may_read(&caller.role, id));
         let visible = BTreeSet::from_iter(readable.flat_map(|(id, _)| app.variables_of(id)));
-        let mut totals = Updates::decode(&claims.totals)?.unpack();
+        let debtor = Debtor::of(caller, Account::Checks);
+        let is_paced = debts.owed_ms(debtor, io.now) > CREDIT_MS;
+        let mut totals = if is_paced { Vec::new() } else { claimed.unpack() };
         totals
             .retain(|claim| visible.contains(&claim.cell.tally) && claim.cell.kind(app).is_some());
 
-        let debtor = Debtor::of_checks(caller);
-        let (verdict, is_paced) = (
-            Verdict::Pending(parts.roll_call.renew(ticket)),
-            pace.owed_ms(debtor, io.now) > CREDIT_MS,
-        );
+        let verdict = Verdict::Pending(parts.roll_call.renew(ticket));
         let mut check = Self { claims, totals, verdict, is_paced };
         if !is_paced {
             parts.ledgers.show_all(&mut parts.tree);
         }
         check.poll(parts);
-        if !is_paced && !check.totals.is_empty() {
-            pace.charge(debtor, LACKING_MS, io.now);
+        // A few kilobytes unpack to megabytes, which only a check that is charged may go on holding.
+        check.totals.shrink_to_fit();
+        if !check.totals.is_empty() {
+            debts.charge(debtor, LACKING_MS, io);
         }
-        Ok(check)
+        check
     }
 
     pub fn poll(&mut self, parts: &mut Parts) {

@@ -4,21 +4,28 @@
 //! time is up, or there is nobody to wait for, the client is told how far its request has come.
 
 mod check;
+mod debts;
 mod delivery;
+mod growth;
 mod pace;
 pub(super) mod reach;
 mod sync;
 mod write;
 
 use bytes::Bytes;
+use debts::Debts;
 use delivery::Delivery;
+pub(super) use growth::GrowthWord;
+use growth::Unapproved;
 use pace::Pace;
 use reach::OpenReach;
 use sync::OpenSync;
 use write::{Commit, OpenWrite};
 
 use super::{Io, Parts, catch_up::CatchUp, identity::Identity, tuning::REQUEST_MS};
-use crate::{Millis, Output, Refusal, Request, RequestId, Response};
+use crate::{
+    Caller, EdgeId, Millis, OpenError, Output, Refusal, Request, RequestId, Response, Storage,
+};
 
 const WAITING_MAX: usize = 4096;
 /// One flush builds about this much for devices. Others that are ready wait for the next.
@@ -31,10 +38,10 @@ pub(super) struct Footing {
     pub is_behind: bool,
 }
 
-#[derive(Default)]
 pub(super) struct Clients {
     waiting: Vec<(RequestId, Millis, Open)>,
-    pace: Pace,
+    unapproved: Vec<Unapproved>,
+    debts: Debts,
     has_ready: bool,
 }
 
@@ -46,6 +53,11 @@ enum Open {
 }
 
 impl Clients {
+    pub fn open(disk: &mut dyn Storage, now: Millis) -> Result<Self, OpenError> {
+        let debts = Debts::open(disk, now)?;
+        Ok(Self { waiting: Vec::new(), unapproved: Vec::new(), debts, has_ready: false })
+    }
+
     pub fn accept(
         &mut self,
         id: RequestId,
@@ -55,41 +67,52 @@ impl Clients {
         parts: &mut Parts,
         io: &mut Io,
     ) {
-        let pace = &mut self.pace;
-        let open = match request {
-            _ if self.waiting.len() >= WAITING_MAX => Err(Refusal::Busy),
-            Request::Sync(caller, request) => {
-                OpenSync::start(&caller, request, pace, parts, io).map(Open::Sync)
-            }
-            Request::Write(caller, writes, wanted) => {
-                write::stamp(&caller, writes, Commit::Now, identity, pace, parts, io)
-                    .and_then(|stamp| OpenWrite::start(stamp, wanted, parts, io))
-                    .map(Open::Write)
-            }
-            Request::Prepare(caller, writes) => {
-                write::stamp(&caller, writes, Commit::PerhapsLater, identity, pace, parts, io)
-                    .map(|stamp| Open::Settled(Ok(Response::Prepared(stamp))))
-            }
-            Request::Commit(stamp, wanted) => {
-                OpenWrite::start(stamp, wanted, parts, io).map(Open::Write)
-            }
-            Request::Doubts(ledger, after) => {
-                let doubts = parts.ledgers.doubts(ledger, after, &mut parts.tree, io);
-                Ok(Open::Settled(doubts.map(Response::Doubts)))
-            }
-            Request::Amend(_)
-            | Request::Seal { .. }
-            | Request::StopWaiting
-            | Request::Under(..) => {
-                unreachable!("the edge takes these itself")
-            }
-            Request::Reach(_) if identity.catching_up => Err(Refusal::CatchingUp),
-            Request::Reach(token) => {
-                OpenReach::start(token, identity, catch_up, parts).map(Open::Reach)
-            }
+        if self.waiting.len() + self.unapproved.len() >= WAITING_MAX {
+            return self.settle(id, Err(Refusal::Busy), io.now);
+        }
+        let is_paced = |caller: &Caller| !parts.edits.latest.app().may_write_tables(&caller.role);
+        let again = request.caller().is_some_and(is_paced).then(|| request.clone());
+        let mut pace = Pace { debts: &mut self.debts, approved_ms: 0, unapproved_ms: None };
+        let open = Open::start(request, &mut pace, identity, catch_up, parts, io);
+        let deadline = io.now + REQUEST_MS;
+        let Some((request, price_ms)) = again.zip(pace.unapproved_ms) else {
+            return self.waiting.push((id, deadline, open));
         };
-        let open = open.unwrap_or_else(|refusal| Open::Settled(Err(refusal)));
-        self.waiting.push((id, io.now + REQUEST_MS, open));
+        let (held, layout) = ((id, deadline, request), &parts.amendments.charter.layout);
+        let asked = Unapproved::ask(held, price_ms, identity.seat, layout, &mut self.debts, io);
+        self.unapproved.push(asked);
+    }
+
+    pub fn on_growth_word(&mut self, from: EdgeId, word: GrowthWord, io: &mut Io) {
+        word.handle(from, &mut self.unapproved, &mut self.debts, io);
+    }
+
+    /// Starts or refuses the requests whose growth a keeper has judged, or none has in time.
+    pub fn resume(
+        &mut self,
+        has_departed: bool,
+        identity: &mut Identity,
+        catch_up: &CatchUp,
+        parts: &mut Parts,
+        io: &mut Io,
+    ) {
+        let now = io.now;
+        for held in self.unapproved.extract_if(.., |it| it.is_decided(now)) {
+            let open = match held.wait_ms {
+                _ if has_departed => Open::Settled(Err(Refusal::Departed)),
+                Some(wait_ms @ 1..) => {
+                    io.note("growth_delayed");
+                    Open::Settled(Err(pace::too_fast(wait_ms)))
+                }
+                answer => {
+                    io.note(if answer.is_some() { "growth_approved" } else { "growth_unanswered" });
+                    let (debts, approved_ms) = (&mut self.debts, held.price_ms);
+                    let pace = &mut Pace { debts, approved_ms, unapproved_ms: None };
+                    Open::start(held.request, pace, identity, catch_up, parts, io)
+                }
+            };
+            self.waiting.push((held.id, held.deadline, open));
+        }
     }
 
     /// Has the next flush give an answer that the edge has made itself.
@@ -98,7 +121,7 @@ impl Clients {
     }
 
     pub fn has_deadlines(&self) -> bool {
-        !self.waiting.is_empty()
+        !self.waiting.is_empty() || !self.unapproved.is_empty()
     }
 
     /// Whether the last flush left some unanswered that it could have answered.
@@ -115,7 +138,7 @@ impl Clients {
             parts.refresh_for_reader();
             parts.tree.settle(io.disk);
         }
-        self.pace.sweep(io.now);
+        self.debts.sweep(io.disk, io.now);
         let answers = parts.ledgers.take_answers();
         for delivery in self.waiting.iter_mut().flat_map(|(_, _, open)| open.deliveries()) {
             delivery.poll(&answers, &mut parts.ledgers, io);
@@ -153,7 +176,7 @@ impl Clients {
                     if is_behind {
                         io.note("syncs_while_behind");
                     }
-                    sync.charge_for_gaps(&mut self.pace, &parts.ledgers, io.now);
+                    sync.charge_for_gaps(&mut self.debts, &parts.ledgers, io);
                     let chunks = sync.finish(has_lists, parts, io);
                     built_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
                     Some(Ok(Response::Synced(chunks)))
@@ -181,6 +204,48 @@ impl Clients {
 }
 
 impl Open {
+    fn start(
+        request: Request,
+        pace: &mut Pace,
+        identity: &mut Identity,
+        catch_up: &CatchUp,
+        parts: &mut Parts,
+        io: &mut Io,
+    ) -> Self {
+        let open = match request {
+            Request::Sync(caller, request) => {
+                OpenSync::start(&caller, request, pace, parts, io).map(Open::Sync)
+            }
+            Request::Write(caller, writes, wanted) => {
+                write::stamp(&caller, writes, Commit::Now, identity, pace, parts, io)
+                    .and_then(|stamp| OpenWrite::start(stamp, wanted, parts, io))
+                    .map(Open::Write)
+            }
+            Request::Prepare(caller, writes) => {
+                write::stamp(&caller, writes, Commit::PerhapsLater, identity, pace, parts, io)
+                    .map(|stamp| Open::Settled(Ok(Response::Prepared(stamp))))
+            }
+            Request::Commit(stamp, wanted) => {
+                OpenWrite::start(stamp, wanted, parts, io).map(Open::Write)
+            }
+            Request::Doubts(ledger, after) => {
+                let doubts = parts.ledgers.doubts(ledger, after, &mut parts.tree, io);
+                Ok(Open::Settled(doubts.map(Response::Doubts)))
+            }
+            Request::Amend(_)
+            | Request::Seal { .. }
+            | Request::StopWaiting
+            | Request::Under(..) => {
+                unreachable!("the edge takes these itself")
+            }
+            Request::Reach(_) if identity.catching_up => Err(Refusal::CatchingUp),
+            Request::Reach(token) => {
+                OpenReach::start(token, identity, catch_up, parts).map(Open::Reach)
+            }
+        };
+        open.unwrap_or_else(|refusal| Open::Settled(Err(refusal)))
+    }
+
     fn deliveries(&mut self) -> &mut [Delivery] {
         match self {
             Self::Sync(sync) => &mut sync.deliveries,

@@ -1,198 +1,232 @@
-//! How fast one subject may make the cluster grow.
+//! How fast one subject may write.
 //!
 //! The SQL file's limits bound one batch, and nothing stops a phone from sending another. So what
 //! lasts (amounts, new keys, new writers, batches behind a gap) has a price in time, and a subject
-//! that owes too much is told when to come back.
+//! that owes too much is told when to come back. What takes room is also charged as
+//! [growth](super::growth), which all edges share.
 //!
 //! Invariant: a subject within its credit is let in whatever the price, so an honest batch is only
-//! ever delayed. Cost: a pass over each new batch, and about 1 MB in all. Nothing is stored.
+//! ever delayed. Cost: a pass over each batch.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter::Sum, ops::Add};
 
 use driftwood_flow::{App, Limits, RelationId, TallyKind};
 
+use super::{
+    debts::{Account, Debtor, Debts},
+    growth,
+};
 use crate::{
-    Caller, Millis, Refusal, Updates, WriterId,
+    Caller, Millis, Refusal, Storage, Updates,
     batch::Batch,
-    edge::{Parts, tree::Tree},
+    cell::Keys,
+    edge::{Io, Parts, tree::Tree},
+    wire,
 };
 
 /// What a subject may owe: ten whole allowances at once.
-const CREDIT_MS: Millis = 10 * ALLOWANCE_MS;
+pub(super) const CREDIT_MS: Millis = 10 * ALLOWANCE_MS;
 /// The price of all that the SQL file allows in one batch.
 const ALLOWANCE_MS: Millis = 60_000;
-/// The price of any batch.
+/// The price of any batch, and as growth that of a mark or of a batch behind a gap.
 const BATCH_MS: Millis = 20;
-/// The price of a writer, whose mark three keepers hold for ever.
-pub(super) const WRITER_MS: Millis = 1000;
 /// The price of a batch behind a gap, which is held whole until the gap closes. Each byte adds 1.
 const GAP_MS: Millis = 10_000;
+/// As growth, such a batch costs 1 ms for this many bytes, which three keepers hold on disk.
+const GAP_BYTES_PER_MS: usize = 64;
+/// As growth, keys that are not integers also cost 1 ms for this many bytes, which all edges hold.
+const KEY_BYTES_PER_MS: usize = 16;
 
-/// How far a key's length in a set may exceed the one that this edge knows. An honest device adds
-/// one for each write to a length that some edge had. A length of `u64::MAX` could never be beaten.
-const LENGTH_JUMP_MAX: u64 = 1 << 24;
+/// A key's length in a set may exceed the one that this edge knows by one or two of these steps. An
+/// honest device adds one for each write to a length that some edge had. A length of `u64::MAX` could
+/// never be beaten. The limit moves in whole steps, or a refusal would tell a writer the length.
+const LENGTH_STEP: u64 = 1 << 24;
 
-const DEBTORS_MAX: usize = 16_384;
-const SWEEP_MS: Millis = 10_000;
-
-#[derive(Default)]
-pub(super) struct Pace {
-    /// When each will have paid for all that it sent.
-    debtors: BTreeMap<Debtor, Millis>,
-    sweep_at: Millis,
+/// One attempt to let a request in.
+pub(super) struct Pace<'a> {
+    pub debts: &'a mut Debts,
+    /// The growth that keepers have approved for it.
+    pub approved_ms: Millis,
+    /// Set if it was refused only because this much growth needs their approval.
+    pub unapproved_ms: Option<Millis>,
 }
 
-/// A subject, in a fixed size.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Debtor(WriterId);
-
-impl Debtor {
-    pub fn of(caller: &Caller) -> Self {
-        Self(WriterId::of_device(&caller.subject, 0))
-    }
-
-    /// The same subject's account for [checks](super::check), which never holds up its uploads.
-    pub fn of_checks(caller: &Caller) -> Self {
-        Self(WriterId::of_device(&caller.subject, 1))
-    }
-}
-
-impl Pace {
-    /// Charges `price_ms`, unless the subject already owes too much. What is free is always let in.
-    pub fn admit(&mut self, debtor: Debtor, price_ms: Millis, now: Millis) -> Result<(), Refusal> {
-        let owed_ms = self.owed_ms(debtor, now);
-        if price_ms > 0 && owed_ms > CREDIT_MS {
-            return Err(Refusal::TooFast { wait_s: (owed_ms - CREDIT_MS).div_ceil(1000) });
+impl Pace<'_> {
+    /// Charges `price`, unless the subject already owes too much. What is free is always let in.
+    pub fn admit(
+        &mut self,
+        caller: &Caller,
+        price: Price,
+        parts: &Parts,
+        io: &mut Io,
+    ) -> Result<(), Refusal> {
+        let debtor = Debtor::of(caller, Account::Writes);
+        let wait_ms = excess_ms(self.debts, debtor, io.now);
+        if price.now_ms > 0 && wait_ms > 0 {
+            return Err(too_fast(wait_ms));
         }
-        self.charge(debtor, price_ms, now);
+        let (growth_ms, layout) =
+            (price.growth_ms.saturating_sub(self.approved_ms), &parts.amendments.charter.layout);
+        if growth_ms > 0 && !growth::take_from_share(caller, growth_ms, layout, self.debts, io) {
+            self.unapproved_ms = Some(price.growth_ms);
+            return Err(too_fast(1));
+        }
+        self.debts.charge(debtor, price.now_ms, io);
         Ok(())
     }
-
-    pub fn owed_ms(&self, debtor: Debtor, now: Millis) -> Millis {
-        self.debtors.get(&debtor).map_or(0, |paid_at| paid_at.saturating_sub(now))
-    }
-
-    /// Forgets those who have paid, so that an edge keeps nothing for a device that has gone.
-    pub fn sweep(&mut self, now: Millis) {
-        if self.sweep_at <= now {
-            self.sweep_at = now + SWEEP_MS;
-            self.debtors.retain(|_, paid_at| now < *paid_at);
-        }
-    }
-
-    pub fn charge(&mut self, debtor: Debtor, price_ms: Millis, now: Millis) {
-        if price_ms == 0 {
-            return;
-        }
-        let paid_at = self.debtors.entry(debtor).or_default();
-        *paid_at = now.max(*paid_at).saturating_add(price_ms);
-        if self.debtors.len() > DEBTORS_MAX {
-            // Forgives the half that owes least, so a crowd cannot wash out a large debt.
-            let mut debts = Vec::from_iter(self.debtors.iter().map(|(&debtor, &at)| (at, debtor)));
-            let (_, _, most) = debts.select_nth_unstable(DEBTORS_MAX / 2);
-            self.debtors = most.iter().map(|&(at, debtor)| (debtor, at)).collect();
-        }
-    }
 }
 
-/// What a device's batch costs now, and what it costs more if a keeper finds it behind a gap.
+/// How long until the debtor is within its credit.
+pub(super) fn excess_ms(debts: &Debts, debtor: Debtor, now: Millis) -> Millis {
+    debts.owed_ms(debtor, now).saturating_sub(CREDIT_MS)
+}
+
+pub(super) fn too_fast(wait_ms: Millis) -> Refusal {
+    Refusal::TooFast { wait_s: wait_ms.div_ceil(1000) }
+}
+
+/// What a write costs.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Price {
+    /// At this edge.
     pub now_ms: Millis,
+    /// At this edge too, if a keeper then finds it behind a gap.
     pub gap_ms: Millis,
+    /// At all edges together, for the most room that it can take for good.
+    pub growth_ms: Millis,
 }
 
 impl Price {
-    /// Sending again what this edge already has is free.
+    /// Of a writer, whose mark three keepers hold for ever.
+    pub const WRITER: Self = Self { now_ms: 1000, gap_ms: 0, growth_ms: BATCH_MS };
+
+    /// Sending again what this edge already has is free. A stamp does not show that, since the body
+    /// under it may be another.
     pub fn of_upload(
         role: &str,
         batch: &Batch,
         updates: &Updates,
         parts: &Parts,
+        disk: &mut dyn Storage,
     ) -> Result<Self, Refusal> {
         let id = batch.id;
-        let standing = parts.ledgers.standing(id, false).unwrap_or_default();
-        if id.last <= id.after.max(standing.folded) || parts.ledgers.holds(id) {
+        if id.last == id.after || parts.ledgers.holds_same(batch, disk) {
             return Ok(Self::default());
         }
+        let standing = parts.ledgers.standing(id, false).unwrap_or_default();
         let counted = standing.applied.seq.clamp(id.after, id.last) - id.after;
-        let Some(price_ms) = price_ms(role, updates, counted as usize, parts)? else {
+        let price = Self::of_updates(role, updates, counted as usize, parts)?;
+        let Some(mut price) = price.filter(|it| standing.folded < id.last || it.growth_ms > 0)
+        else {
             return Ok(Self::default());
         };
-        let writer_ms = if id.after.max(standing.applied.seq) == 0 { WRITER_MS } else { 0 };
-        Ok(Self { now_ms: price_ms + writer_ms, gap_ms: GAP_MS + batch.body.len() as u64 })
+        if id.after.max(standing.applied.seq) == 0 {
+            price = price + Self::WRITER;
+        }
+        // A carrier cannot tell yet whether there is a gap.
+        if id.after > standing.applied.seq || !parts.ledgers.exists(id.ledger) {
+            price.growth_ms += BATCH_MS + (batch.body.len() / GAP_BYTES_PER_MS) as Millis;
+        }
+        Ok(Self { gap_ms: GAP_MS + batch.body.len() as Millis, ..price })
+    }
+
+    /// Of checked `updates`, without the amounts of the first `counted`. `None` if the role is
+    /// trusted: it has no limits on these tallies, or could fill a table instead.
+    pub fn of_updates(
+        role: &str,
+        updates: &Updates,
+        counted: usize,
+        parts: &Parts,
+    ) -> Result<Option<Self>, Refusal> {
+        let (app, vocabulary) = (parts.edits.latest.app(), &parts.edits.vocabulary);
+        let share_ms = |used: u64, limit: u64| {
+            (u128::from(used) * u128::from(ALLOWANCE_MS)).div_ceil(limit.max(1).into()) as Millis
+        };
+        let mut dearest = None;
+        for (tally, used) in usage(vocabulary, updates, counted, &parts.tree)? {
+            // A limit that has been lowered no longer refuses a batch, but it does set its price.
+            let limits = app.may_write(role, tally).or(vocabulary.may_write(role, tally));
+            let Some(limits) = limits.filter(|&limits| limits != Limits::NONE) else { continue };
+            let keys_ms = share_ms(used.keys, limits.keys);
+            let price: &mut Self = dearest.get_or_insert_default();
+            price.now_ms = price.now_ms.max(share_ms(used.amount, limits.amount)).max(keys_ms);
+            let bytes_ms = (used.key_bytes / KEY_BYTES_PER_MS) as Millis;
+            price.growth_ms = price.growth_ms.max(keys_ms).max(bytes_ms);
+        }
+        let batch = Self { now_ms: BATCH_MS, ..Self::default() };
+        Ok(dearest.filter(|_| !app.may_write_tables(role)).map(|price| price + batch))
+    }
+
+    /// How many of a request's uploads are taken: about one allowance, and at least one that has a
+    /// price. Otherwise a subject with any credit left would get sixteen allowances for it.
+    pub fn count_taken(prices: &[Self]) -> usize {
+        let mut sum = Self::default();
+        let fits = |&&price: &&Self| {
+            let is_first = sum.now_ms == 0;
+            sum = sum + price;
+            is_first || price.now_ms == 0 || sum.now_ms.max(sum.growth_ms) <= ALLOWANCE_MS
+        };
+        prices.iter().take_while(fits).count()
     }
 }
 
-/// The price of checked `updates` but for the first `counted`. `None` if the role is trusted: it
-/// has no limits on these tallies, or could fill a table instead.
-pub(super) fn price_ms(
-    role: &str,
-    updates: &Updates,
-    counted: usize,
-    parts: &Parts,
-) -> Result<Option<Millis>, Refusal> {
-    let (app, vocabulary) = (parts.edits.latest.app(), &parts.edits.vocabulary);
-    let share_ms = |used: u64, limit: u64| {
-        (u128::from(used) * u128::from(ALLOWANCE_MS) / u128::from(limit.max(1))) as Millis
-    };
-    let prices = usage(vocabulary, updates, counted, &parts.tree)?.into_iter().filter_map(
-        |(tally, used)| {
-            // A limit that has been lowered no longer refuses a batch, but it does set its price.
-            let limits = app.may_write(role, tally).or(vocabulary.may_write(role, tally));
-            let limits = limits.filter(|&limits| limits != Limits::NONE)?;
-            Some(share_ms(used.amount, limits.amount).max(share_ms(used.keys, limits.keys)))
-        },
-    );
-    Ok(prices.max().filter(|_| !app.may_write_tables(role)).map(|price_ms| BATCH_MS + price_ms))
+impl Add for Price {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            now_ms: self.now_ms.saturating_add(other.now_ms),
+            gap_ms: self.gap_ms.saturating_add(other.gap_ms),
+            growth_ms: self.growth_ms.saturating_add(other.growth_ms),
+        }
+    }
 }
 
-/// For each tally, how much is added, and how many keys are new to this edge.
+impl Sum for Price {
+    fn sum<I: Iterator<Item = Self>>(prices: I) -> Self {
+        prices.fold(Self::default(), Self::add)
+    }
+}
+
+/// What some updates add to one tally.
+#[derive(Default)]
+struct Usage {
+    amount: u64,
+    /// The keys that are new to this edge, and the size of those that are not integers.
+    keys: u64,
+    key_bytes: usize,
+}
+
 fn usage(
     app: &App,
     updates: &Updates,
     counted: usize,
     tree: &Tree,
-) -> Result<BTreeMap<RelationId, Limits>, Refusal> {
+) -> Result<BTreeMap<RelationId, Usage>, Refusal> {
     let (groups, range) = (updates.cells().groups(), counted..updates.len());
     let kinds: Option<Vec<_>> = groups.iter().map(|group| group.kind(app)).collect();
     let kinds = kinds.ok_or(Refusal::UnknownCell)?;
     if kinds.contains(&TallyKind::Set) {
         let cells = Vec::from_iter(updates.cells().iter());
-        for (cell, length) in updates.tally(range.clone()).1.map(|(at, n)| (&cells[at], n)) {
+        // Another keeper may count those that this one skips.
+        for (cell, length) in updates.tally(0..updates.len()).1.map(|(at, n)| (&cells[at], n)) {
             let is_set = app[cell.tally].tally_kind() == Some(TallyKind::Set);
-            if is_set && length.saturating_sub(tree.total(cell)) > LENGTH_JUMP_MAX {
+            if is_set && length / LENGTH_STEP > tree.total(cell) / LENGTH_STEP + 1 {
                 return Err(Refusal::AheadOfEdge(app[cell.tally].name.clone()));
             }
         }
     }
-    let mut usage = BTreeMap::new();
+    let mut usage = BTreeMap::<_, Usage>::new();
     for (group, spent) in
         groups.iter().zip(updates.spent(range, &kinds, |_, _| true).unwrap_or_default())
     {
-        let used = usage.entry(group.tally).or_insert(Limits { amount: 0, keys: 0 });
+        let used = usage.entry(group.tally).or_default();
         used.amount = used.amount.saturating_add(spent);
         used.keys += tree.cells.count_unknown(group) as u64;
+        if let Keys::Any(_) = group.keys {
+            let unknown = group.cells().filter(|cell| tree.cells.find(cell).is_none());
+            used.key_bytes += unknown.map(|cell| wire::size(&cell.key)).sum::<usize>();
+        }
     }
     Ok(usage)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_crowd_neither_grows_the_table_nor_washes_out_a_debt() {
-        let debtor = |subject| Debtor::of(&Caller { subject, role: "phone".into() });
-        let (mut pace, hostile) = (Pace::default(), debtor("hostile".into()));
-        pace.admit(hostile, 2 * CREDIT_MS, 0).unwrap();
-        for phone in 0..3 * DEBTORS_MAX {
-            pace.admit(debtor(phone.to_string()), ALLOWANCE_MS, 0).unwrap();
-            assert!(pace.debtors.len() <= DEBTORS_MAX);
-        }
-        assert_eq!(pace.admit(hostile, 1, 0), Err(Refusal::TooFast { wait_s: CREDIT_MS / 1000 }));
-        assert_eq!(pace.admit(hostile, 1, CREDIT_MS), Ok(()));
-        pace.sweep(CREDIT_MS);
-        assert_eq!(pace.debtors.len(), 1);
-    }
 }

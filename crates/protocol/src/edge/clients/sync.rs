@@ -7,12 +7,14 @@ use driftwood_flow::App;
 
 use super::{
     check::OpenCheck,
+    debts::{Account, Debtor, Debts},
     delivery::{Delivery, Reflection},
-    pace::{Debtor, Pace, Price, WRITER_MS},
+    pace::{Pace, Price},
 };
 use crate::{
-    Caller, InDoubt, Millis, Refusal, SyncReply, SyncRequest, Updates, Upload, VersionId, WriterId,
-    batch::Batch,
+    Caller, InDoubt, Mark, Millis, Refusal, SyncReply, SyncRequest, Updates, Upload, VersionId,
+    WriterId,
+    batch::{Batch, BatchId},
     download,
     edge::{
         Io, Parts,
@@ -51,22 +53,38 @@ impl OpenSync {
                 return Err(Refusal::MayNotRead(relation.name.clone()));
             }
         }
-        let check = request.check.map(|check| OpenCheck::start(*check, caller, pace, parts, io));
-        let check = check.transpose()?;
+        let claimed = request.check.as_ref().map(|it| Updates::decode(&it.claims.totals));
+        let claimed = claimed.transpose()?;
         let losses = Vec::from_iter(request.uploads.iter().map(|upload| upload.lost_up_to));
         let stamp = |upload| stamp(upload, caller, &parts.edits.vocabulary, &parts.ledgers);
         let batches = request.uploads.into_iter().map(stamp).collect::<Result<Vec<_>, _>>();
-        let batches = batches.map_err(|refusal| match refusal {
+        let mut batches = batches.map_err(|refusal| match refusal {
             Refusal::MayNotWrite(_) | Refusal::OverLimit(_) if request.version > version => {
                 Refusal::BehindVersion
             }
             refusal => refusal,
         })?;
-        let price = |(batch, updates): &_| Price::of_upload(&caller.role, batch, updates, parts);
-        let prices: Vec<_> = batches.iter().map(price).collect::<Result<_, _>>()?;
-        let debtor = Debtor::of(caller);
-        let admitted = pace.admit(debtor, prices.iter().map(|price| price.now_ms).sum(), io.now);
-        admitted.inspect_err(|_| io.note("uploads_delayed"))?;
+        let (mut prices, mut gaps) = (Vec::new(), Vec::new());
+        for ((batch, updates), lost) in batches.iter().zip(losses) {
+            let price = Price::of_upload(&caller.role, batch, updates, parts, io.disk)?;
+            let lost = lost.filter(|&lost| is_loss_believed(lost, batch.id, &caller.role, parts));
+            let applied = parts.ledgers.standing(batch.id, false).unwrap_or_default().applied;
+            let moves_mark = lost.is_some_and(|lost| applied.seq < lost.seq)
+                && !app.may_write_tables(&caller.role);
+            prices.push(if moves_mark { price + Price::WRITER } else { price });
+            gaps.push(lost);
+        }
+        prices.truncate(Price::count_taken(&prices));
+        batches.truncate(prices.len());
+        if let Err(refusal) = pace.admit(caller, prices.iter().copied().sum(), parts, io) {
+            if pace.unapproved_ms.is_none() {
+                io.note("uploads_delayed");
+            }
+            return Err(refusal);
+        }
+        let check = request.check.zip(claimed).map(|(check, claimed)| {
+            OpenCheck::start(*check, &claimed, caller, pace.debts, parts, io)
+        });
         // Batches that each stay short of an alarm may reach it together. With no download, more follow.
         let wants_levels = request.downloads.iter().any(download::Request::wants_levels);
         let is_sole = batches.len() == 1 && !request.downloads.is_empty() && !wants_levels;
@@ -77,13 +95,8 @@ impl OpenSync {
             parts.refresh();
         }
         let mut behind_gaps = Vec::new();
-        for ((batch, _), lost) in batches.iter().zip(losses) {
-            let is_believed = parts.ledgers.is_sealed(batch.id.ledger)
-                || parts.amendments.charter.restoration > 0;
-            if let Some(lost) =
-                lost.filter(|it| is_believed && (1..=batch.id.after).contains(&it.seq))
-            {
-                pace.charge(debtor, WRITER_MS, io.now);
+        for ((batch, _), lost) in batches.iter().zip(gaps) {
+            if let Some(lost) = lost {
                 parts.ledgers.report_gap(Gap::new(batch.id, lost), &mut parts.tree, io);
                 behind_gaps.push(batch.id);
             }
@@ -94,7 +107,7 @@ impl OpenSync {
         Ok(Self {
             deliveries,
             prices,
-            debtor,
+            debtor: Debtor::of(caller, Account::Writes),
             downloads: request.downloads,
             takes_packs: request.takes_packs,
             check,
@@ -116,10 +129,10 @@ impl OpenSync {
     }
 
     /// Only a keeper knows of a gap, so a carrier can charge for it only now.
-    pub fn charge_for_gaps(&self, pace: &mut Pace, ledgers: &Ledgers, now: Millis) {
+    pub fn charge_for_gaps(&self, debts: &mut Debts, ledgers: &Ledgers, io: &mut Io) {
         for (delivery, price) in self.deliveries.iter().zip(&self.prices) {
             if delivery.is_early(ledgers) {
-                pace.charge(self.debtor, price.gap_ms, now);
+                debts.charge(self.debtor, price.gap_ms, io);
             }
         }
     }
@@ -168,6 +181,15 @@ impl OpenSync {
         };
         reply.encode(downloads.map(answer).collect())
     }
+}
+
+/// Whether to take a device's word that the ledger has lost its updates up to `lost`. That leaves a
+/// mark for good, so the role must be one that could have written them.
+fn is_loss_believed(lost: Mark, id: BatchId, role: &str, parts: &Parts) -> bool {
+    let app = &parts.edits.vocabulary;
+    (parts.ledgers.is_sealed(id.ledger) || parts.amendments.charter.restoration > 0)
+        && (1..=id.after).contains(&lost.seq)
+        && app.relations().any(|(relation, _)| app.may_write(role, relation).is_some())
 }
 
 fn stamp(

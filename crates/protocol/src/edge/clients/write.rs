@@ -11,7 +11,7 @@ use driftwood_lattice::{DotSet, Lane, Lattice, Level};
 
 use super::{
     delivery::{Delivery, Reflection},
-    pace::{self, Debtor, Pace},
+    pace::{Pace, Price},
     reach,
 };
 use crate::{
@@ -71,9 +71,9 @@ pub(super) fn stamp(
             return Err(Refusal::TooLarge);
         }
         packed.check(parts.edits.latest.app(), &caller.role)?;
-        if let Some(price_ms) = pace::price_ms(&caller.role, &packed, 0, parts)? {
-            let writer_ms = if commit == Commit::Now { 0 } else { pace::WRITER_MS };
-            pace.admit(Debtor::of(caller), price_ms + writer_ms, io.now)?;
+        if let Some(price) = Price::of_updates(&caller.role, &packed, 0, parts)? {
+            let price = if commit == Commit::Now { price } else { price + Price::WRITER };
+            pace.admit(caller, price, parts, io)?;
         }
         let home = parts.ledgers.own_home(identity.stream.home);
         let (writer, base) = match commit {

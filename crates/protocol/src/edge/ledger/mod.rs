@@ -65,7 +65,7 @@ use super::{
 };
 use crate::{
     Charter, EdgeId, Home, Layout, LedgerId, LedgerStatus, Mark, Millis, OpenError, Standing,
-    Updates, WriterId,
+    Storage, Updates, WriterId,
     batch::{Batch, BatchId},
 };
 
@@ -183,6 +183,11 @@ impl Ledgers {
 
     pub fn holds(&self, id: BatchId) -> bool {
         self.pile.get(id).is_some()
+    }
+
+    /// Whether it holds these very updates under the batch's stamp.
+    pub fn holds_same(&self, batch: &Batch, disk: &mut dyn Storage) -> bool {
+        self.holds(batch.id) && Pile::load(batch.id, disk).is_some_and(|it| it.body == batch.body)
     }
 
     /// Whether any batch of `writer` here has yet to be folded.

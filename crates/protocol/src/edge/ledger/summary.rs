@@ -28,8 +28,9 @@ const BUCKET_BITS: u32 = 14;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(in crate::edge) struct Summary {
-    /// How many updates it covers. Of two summaries, the one with more is kept.
-    pub(super) updates: u64,
+    /// How many updates it covers. Of two summaries, the one with more is kept. Writers choose their
+    /// own marks, so 64 bits could fill up. As a varint, it reads what was stored with 64.
+    pub(super) updates: u128,
     pub(super) totals: Entries,
     /// The highest mark in each bucket of writers.
     marks: BTreeMap<u16, Highest>,
@@ -123,7 +124,7 @@ impl Book {
     pub(super) fn summarize(&self, writers_max: usize, cells: &mut Cells) -> Summary {
         let folded =
             self.folded_marks.iter().filter(|(it, _)| !self.applied_marks.contains_key(it));
-        let (mut updates, mut marks) = (0_u64, BTreeMap::<_, Highest>::new());
+        let (mut updates, mut marks) = (0, BTreeMap::<_, Highest>::new());
         let mut others = Some(BTreeMap::new());
         for (writer, mark) in folded.chain(self.applied_marks.iter().map(|(&it, &mark)| (it, mark)))
         {
@@ -137,7 +138,7 @@ impl Book {
                     .for_each(|it| _ = it.insert((bucket, lower.writer), lower.mark()));
             }
             others.take_if(|others| marks.len() + others.len() > writers_max);
-            updates = updates.saturating_add(mark.seq);
+            updates += u128::from(mark.seq);
         }
         let totals = self.counted_totals(cells);
         Summary { updates, totals: cells.entries(|slot| totals.get(slot)), marks, others }
