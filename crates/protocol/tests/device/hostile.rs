@@ -95,7 +95,7 @@ fn a_phone_that_repeats_its_maximum_is_delayed() {
         assert!((10..=11).contains(&flood(seat, one_a_request)));
         let sixteen =
             |n| sync((0..16).map(|writer| upload(writer, n, "impressions", [(7, AMOUNT_MAX)])));
-        assert_eq!(flood(seat, sixteen), 1);
+        assert!((10..=11).contains(&flood(seat, sixteen)), "a request gets one allowance");
     }
 }
 
