@@ -36,6 +36,11 @@ impl WriterId {
         Self::derive("driftwood gaps of a writer", &self.0, 0)
     }
 
+    /// The writer under which carriers add what a ledger's keepers have skipped of their sums.
+    pub(crate) fn of_shortfalls() -> Self {
+        Self::derive("driftwood shortfalls", &[], 0)
+    }
+
     fn derive(context: &str, name: &[u8], number: u64) -> Self {
         let mut id = [0; 16];
         let mut hasher = blake3::Hasher::new_derive_key(context);

@@ -8,7 +8,9 @@ use super::{
     catch_up::Credit,
     clients::GrowthWord,
     gather::Gathered,
-    ledger::{FoldedAnswer, FoldedAsk, GapWord, Holding, MarksWord, Offered, Summary, Word},
+    ledger::{
+        FoldedAnswer, FoldedAsk, GapWord, Holding, MarksWord, Offered, SumWord, Summary, Word,
+    },
     lineages::Lineages,
     links::{Session, Silent},
     outage::Progress,
@@ -123,6 +125,9 @@ pub(super) enum Message {
 
     /// About how much lasting state a subject may add.
     Growth(GrowthWord),
+
+    /// About whether a ledger has counted what a carrier once summed for it.
+    Sum(LedgerId, SumWord),
 }
 
 /// The heartbeat of a link.

@@ -358,6 +358,7 @@ impl Edge {
             Message::Pact(ledger, word) => ledgers.on_word(from, ledger, word, tree, io),
             Message::Gap(word) => ledgers.on_gap_word(from, word, io),
             Message::Marks(ledger, word) => ledgers.on_marks_word(from, ledger, word, tree, io),
+            Message::Sum(ledger, word) => ledgers.on_sum_word(from, ledger, word, tree, io),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),
             Message::Compare(theirs) => {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))

@@ -33,6 +33,8 @@ pub struct Cluster {
     pub now_ms: u64,
     /// These edges neither reach nor hear any other. Devices still reach them.
     pub cut_off: BTreeSet<u16>,
+    /// These edges reach and hear only each other.
+    pub apart: BTreeSet<u16>,
     /// These edges do not run, and what is sent to them is lost.
     pub paused: BTreeSet<u16>,
     /// This edge gets no message that is longer than this.
@@ -104,6 +106,8 @@ impl Cluster {
                 match output {
                     Output::Reply { response, .. } => self.replies.push(response),
                     Output::Send { to, .. } if self.paused.contains(&to.0) => {}
+                    Output::Send { to, .. }
+                        if self.apart.contains(&seat) != self.apart.contains(&to.0) => {}
                     Output::Send { to, message, .. }
                         if self.choked.is_some_and(|it| it.0 == to.0 && it.1 < message.len()) => {}
                     Output::Send { to, message, .. }
@@ -170,6 +174,7 @@ impl Cluster {
     /// The count that every edge shows once they have all been connected for a while.
     pub fn settled_count(&mut self, campaign: i64) -> u64 {
         self.cut_off.clear();
+        self.apart.clear();
         self.run(30_000);
         let level =
             |(edge, _): &(Edge, _)| edge.replica().level(id("impressions"), &campaign.into());

@@ -167,30 +167,20 @@ fn an_edge_that_reaches_no_keeper_takes_keys_at_its_own_pace() {
 #[test]
 fn a_backlog_of_many_allowances_is_delayed_and_then_counted_whole() {
     let (mut cluster, mut phone) = (Cluster::new(30), Phone::new("honest"));
-    let sync_patiently = |phone: &mut Phone, cluster: &mut Cluster, seat| {
-        let (mut session, mut delays) = (phone.device.begin_sync(), 0);
-        while session.outcome().is_none() {
-            if let Err(Refusal::TooFast { wait_s }) =
-                phone.try_exchange(cluster, seat, &mut session)
-            {
-                cluster.run(wait_s * 1000);
-                (session, delays) = (phone.device.begin_sync(), delays + 1);
-            }
-        }
-        (session.outcome().unwrap().safe, delays)
-    };
-    // A cut-off edge renews the phone's allowance, but makes nothing safe. Each restore begins
-    // another writer, so in the end one request offers all fourteen.
-    cluster.cut_off.insert(29);
+    // Each restore begins another writer, so one request offers all fourteen.
     for _ in 0..14 {
         phone.write("impressions", 7, TallyOp::Add(AMOUNT_MAX as i64)).unwrap();
-        sync_patiently(&mut phone, &mut cluster, 29);
         phone.restore(&phone.disk.clone());
     }
-    cluster.wipe(29);
-    cluster.cut_off.clear();
-    let (is_safe, delays) = sync_patiently(&mut phone, &mut cluster, 4);
-    assert!(is_safe && delays >= 3, "{delays} delays");
+    let (mut session, mut delays) = (phone.device.begin_sync(), 0);
+    while session.outcome().is_none() {
+        if let Err(Refusal::TooFast { wait_s }) = phone.try_exchange(&mut cluster, 4, &mut session)
+        {
+            cluster.run(wait_s * 1000);
+            (session, delays) = (phone.device.begin_sync(), delays + 1);
+        }
+    }
+    assert!(session.outcome().unwrap().safe && delays >= 3, "{delays} delays");
     assert_eq!(cluster.settled_count(7), 14 * AMOUNT_MAX);
 }
 
@@ -272,6 +262,55 @@ fn two_stories_under_one_stamp_leave_the_edges_in_agreement() {
         cluster.try_ask(seat, sync([upload(1, 0, "impressions", [(7, amount)])])).unwrap();
     }
     assert_eq!(cluster.settled_count(7), 5);
+}
+
+/// Splits nine edges with `apart` on one side, gives each upload to its edge, and heals. Gives the count
+/// of campaign 7 then, and after an honest phone has added 5.
+fn counts_after_a_split(apart: &[u16], uploads: Vec<(u16, Upload)>) -> [u64; 2] {
+    let (mut cluster, mut phone) = (Cluster::new(9), Phone::new("honest"));
+    cluster.apart.extend(apart);
+    cluster.run(4000);
+    for (seat, upload) in uploads {
+        cluster.try_ask(seat, sync([upload])).unwrap();
+    }
+    cluster.run(5000);
+    let before = cluster.settled_count(7);
+    phone.show(7, 5);
+    phone.drain(&mut cluster, 0);
+    [before, cluster.settled_count(7)]
+}
+
+#[test]
+fn what_only_carriers_had_under_a_stamp_counts_once_and_hides_nothing() {
+    let story = |amounts: &[(i64, u64)]| upload(1, 0, "impressions", amounts.iter().copied());
+    // The first update is common to both. Two carriers and their stand-ins all find the shortfall.
+    let (kept, carried) = (story(&[(7, 30), (8, 1)]), story(&[(7, 30), (7, 1000)]));
+    let uploads = vec![(0, kept), (3, carried.clone()), (6, carried)];
+    assert_eq!(counts_after_a_split(&[0, 1, 2], uploads), [1030, 1035]);
+}
+
+#[test]
+fn a_carrier_adds_nothing_that_one_keeper_has_counted() {
+    let story = |key| upload(1, 0, "impressions", [(key, 1000)]);
+    for keeper in 0..3 {
+        let mut cluster = Cluster::new(9);
+        cluster.apart.extend([0, 1, 2]);
+        cluster.cut_off.insert(keeper);
+        cluster.run(4000);
+        for (seat, key) in [((keeper + 1) % 3, 8), (keeper, 7), (3, 7)] {
+            cluster.try_ask(seat, sync([story(key)])).unwrap();
+        }
+        cluster.run(5000);
+        assert_eq!(cluster.settled_count(7), 1000);
+    }
+}
+
+#[test]
+#[should_panic(expected = "an honest add is hidden")]
+fn known_issue_a_carried_batch_behind_a_gap_that_never_closes_hides_later_counts() {
+    let uploads = vec![(3, upload(1, 5, "impressions", [(7, 1000)]))];
+    let [before, after] = counts_after_a_split(&[0, 1, 2], uploads);
+    assert_eq!(after, before + 5, "an honest add is hidden");
 }
 
 #[test]

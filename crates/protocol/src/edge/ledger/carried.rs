@@ -5,7 +5,7 @@
 //! which may count some of the same updates. So the [tree](Tree::hear_carried) takes the greater.
 //!
 //! Cost: nothing while keepers answer. Otherwise one pass over each batch, a vector for each subtree
-//! that is silent, and some ranges for each writer.
+//! and each ledger that is silent, and some ranges for each writer.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -30,6 +30,8 @@ const TURN_BATCHES: usize = 64;
 pub(super) struct CarriedSum {
     ledgers: BTreeSet<LedgerId>,
     totals: Vector<u64>,
+    /// Each ledger's part of `totals`, to be [compared](super::shortfall) with its keepers' afterwards.
+    parts: BTreeMap<LedgerId, Vector<u64>>,
     /// Which of each writer's updates are in `totals`. A phone that loses a reply sends a longer
     /// batch over the same updates, and perhaps by way of another edge.
     summed: BTreeMap<(LedgerId, WriterId), Ranges>,
@@ -57,8 +59,19 @@ impl Ledgers {
 
     /// A keeper answers again, and its totals will overtake the sum. Should another ledger under the
     /// same node still be silent, its next retry begins a sum of its own.
-    pub(super) fn note_answering(&mut self, ledger: LedgerId) {
-        self.carried_sums.retain(|_, sum| !sum.ledgers.contains(&ledger));
+    pub(super) fn note_answering(&mut self, ledger: LedgerId, tree: &Tree) {
+        self.end_sums(|sum| sum.ledgers.contains(&ledger), tree);
+    }
+
+    pub(super) fn end_sums(&mut self, has_ended: impl Fn(&CarriedSum) -> bool, tree: &Tree) {
+        for (_, sum) in self.carried_sums.extract_if(.., |_, sum| has_ended(sum)) {
+            for (&ledger, part) in &sum.parts {
+                let summed = sum.summed.iter().filter(|((it, _), _)| *it == ledger);
+                let reach =
+                    summed.filter_map(|(&(_, writer), it)| Some((writer, it.0.last()?.end)));
+                self.shown.entry(ledger).or_default().merge(part, reach, &tree.cells);
+            }
+        }
     }
 
     /// Notes that a batch has come, or has become safe.
@@ -80,6 +93,7 @@ impl Ledgers {
                         let Some(slice) = slice else { continue };
                         io.note("carried_batches_summed");
                         slice.add_to(&mut sum.totals);
+                        slice.add_to(sum.parts.entry(ledger).or_default());
                         slice.slots.iter().for_each(|&slot| changed.insert(slot));
                         batches += 1;
                     }
@@ -101,6 +115,10 @@ impl Ledgers {
     fn countable(&self, ledger: LedgerId, writer: WriterId) -> Vec<BatchId> {
         let (mut countable, mut safe_up_to, mut has_unsafe) = (Vec::new(), 0, false);
         if self.is_sealed(ledger) || self.is_behind_gap(ledger, writer) {
+            return countable;
+        }
+        // It stands for updates that a device may bring here again.
+        if writer == WriterId::of_shortfalls() {
             return countable;
         }
         for (id, _) in self.pile.of_writer(ledger, writer) {

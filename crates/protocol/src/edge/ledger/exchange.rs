@@ -180,7 +180,7 @@ impl Ledgers {
                 tree.hear(&[(tree.shape.nearest(self.me, id.ledger), totals.clone())], io.disk);
             }
             if !self.keeps(id.ledger) {
-                self.note_answering(id.ledger);
+                self.note_answering(id.ledger, tree);
                 if let Some(held) = self.pile.get_mut(id) {
                     held.is_early = standing.applied.seq < id.after;
                 }
@@ -265,6 +265,7 @@ impl Ledgers {
         self.check_given_up(io);
         self.retry_overdue(tree, io);
         self.sum_carried(tree, io);
+        self.compare_shown(tree, io);
         self.skip_summarized(tree, io);
         self.run_errands(io);
         self.find_stand_ins(io);

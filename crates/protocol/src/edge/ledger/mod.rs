@@ -25,6 +25,7 @@ mod past;
 mod pile;
 mod reserve;
 mod sealing;
+mod shortfall;
 mod showing;
 mod slice;
 mod summary;
@@ -54,6 +55,8 @@ use past::Past;
 use pile::Pile;
 use sealing::Seal;
 pub use sealing::{CellInDoubt, Doubts};
+use shortfall::Shown;
+pub(super) use shortfall::SumWord;
 pub(super) use summary::Summary;
 use withheld::Withheld;
 
@@ -94,6 +97,7 @@ pub(super) struct Ledgers {
     /// Until when some keeper of each ledger is known to be taking batches.
     served_until: BTreeMap<LedgerId, Millis>,
     carried_sums: BTreeMap<Node, CarriedSum>,
+    shown: BTreeMap<LedgerId, Shown>,
     /// Others' ledgers whose keepers last said that all three disks were lost.
     destroyed: BTreeSet<LedgerId>,
     seals: BTreeMap<LedgerId, Arc<Seal>>,
@@ -160,6 +164,7 @@ impl Ledgers {
             offers: BTreeMap::new(),
             served_until: BTreeMap::new(),
             carried_sums: BTreeMap::new(),
+            shown: BTreeMap::new(),
             destroyed: BTreeSet::new(),
             seals,
             answers: Answers::default(),

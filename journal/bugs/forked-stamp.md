@@ -1,0 +1,18 @@
+# Two bodies under one stamp left a total that hid later counts
+
+**How it showed.** In a partition a phone sent one stamp twice: 1,000 for a key to an edge that only carried it, and something else to a keeper. After the heal every edge showed 1,000.
+An honest phone added 7, and was told that it was safe. The count stayed 1,000. A phone that is cloned with its witness could do the same with no ill will.
+
+**Cause.** A cut-off carrier shows the sum of what it carries, since the keepers will count those updates. They know a batch only by its stamp, so they skipped this one, and the sum stayed above their totals.
+
+**Fix.** Once its summed batches are folded, the carrier compares its sums with a keeper's totals. If all three keepers are past those stamps and still short, it adds the difference, as a batch.
+All carriers use one writer and batches of one length for that, so two that find the same shortfall count once (`ledger/shortfall.rs`).
+
+**Tests.** The case `forked_stamp`; `what_only_carriers_had_under_a_stamp_counts_once_and_hides_nothing` and `a_carrier_adds_nothing_that_one_keeper_has_counted`.
+
+**Cost.** In a partition, 8 bytes a key for each silent ledger that an edge carries for. After it, a round trip for each 256 keys of each such ledger.
+
+**Wrong guesses,** not built. To compare hashes: a writer chooses its own, and a keeper that is further on has none for that place. To count the carrier's body under another writer: clones share their first updates, which would count twice.
+
+**What is left.** The sums are only in memory, so a carrier that restarts between the heal and the comparison makes up nothing. Nor does one that has summed over 65,536 writers of the ledger, or has become its keeper.
+And a batch behind a gap that never closes is shown and never counted. To add it would count it twice if the gap did close, so that is [a known issue](../../docs/known-issues.md).
