@@ -137,7 +137,7 @@ a witness that is present and disagrees overrules it.
 
 - A snapshot of a lone edge's whole machine, restored after the cluster grew and with no witness left, is a reboot as far as anything on that machine can tell.
 - The first files of two seats, copied again to two wiped machines that hear only each other, are a new cluster.
-- The guarantee is for the edits that an edge itself called safe, under a layout that it has heard of again. What it only showed, and counts, are as fresh as its quorum's.
+- The guarantee is for the edits that an edge itself called safe, under a layout that it has heard of again. What it only showed is as fresh as its quorum's. Batches [have since been covered too](bugs/safe-decided-in-two-ways.md).
 - Two lost disks can still end a ledger whose third keeper has never run. Founding does not change that: no other disk has the batches behind its published totals.
 
 **Open:** an edge that answers one that is catching up sends every batch that it carries for that edge's ledgers, in one message (`Ledgers::carried_for`). After a minute of storm with those keepers away, we reckon that at 100 MB or more. It should go in pieces.

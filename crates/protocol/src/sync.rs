@@ -44,6 +44,8 @@ pub struct Upload {
     /// The device was told that all before `base` is folded, and has let go of it. If a keeper lacks
     /// some of that, the device cannot send it again.
     pub follows_folded: bool,
+    /// The device was told that these updates are safe. It sends them again to a keeper that lacks them.
+    pub was_safe: bool,
 }
 
 /// An edge's answer to a [`SyncRequest`].

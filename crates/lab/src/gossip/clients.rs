@@ -169,6 +169,7 @@ impl Clients {
         let uploads = vec![Upload {
             lost_up_to: None,
             follows_folded: false,
+            was_safe: false,
             ledger,
             nonce,
             base: Mark::default(),

@@ -224,6 +224,10 @@ impl Steward {
         let stage = layout.stage(edge).ok_or(LayoutError::NoSuchEdge(edge))?;
         let testimony = heard.get(&edge);
         let is_gone = may_be_gone && testimony.is_none();
+        // A seal was interrupted. Writes since then are for a ledger that has no keepers to hand them to.
+        if !is_gone && layout.ledgers().all(|ledger| self.charter.seals.contains(ledger)) {
+            return self.succeed(LedgerId(0), heard);
+        }
         if layout.is_retired(edge) {
             let is_done = is_gone || testimony.is_some_and(|it| it.has_handed_over);
             if is_done && stage == Stage::HandingOver {

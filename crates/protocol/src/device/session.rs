@@ -227,15 +227,25 @@ impl Device {
                 break;
             }
             let Some(stream) = self.record.outbox.stream(delivery.nonce) else { continue };
-            let (base, updates) =
-                stream.read(disk, delivery.next.max(stream.folded), delivery.goal)?;
+            let from = delivery.next.max(stream.folded);
+            let was_safe = from < stream.safe;
+            let to = if was_safe { stream.safe.min(delivery.goal) } else { delivery.goal };
+            let (base, updates) = stream.read(disk, from, to)?;
             let batch = Updates::pack(&updates[..self.batch_len(&updates)]);
             let (end, updates) = (base.seq + batch.len() as u64, batch.encode());
             is_last &= end >= delivery.goal;
             bytes += updates.len();
             let &Stream { ledger, nonce, lost_up_to, .. } = stream;
             let follows_folded = base.seq == stream.folded;
-            uploads.push(Upload { ledger, nonce, base, updates, lost_up_to, follows_folded });
+            uploads.push(Upload {
+                ledger,
+                nonce,
+                base,
+                updates,
+                lost_up_to,
+                follows_folded,
+                was_safe,
+            });
             ends.push(end);
         }
         let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));

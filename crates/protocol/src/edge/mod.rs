@@ -279,7 +279,7 @@ impl Edge {
         self.lag.note_message(from, is_new_session, now);
         if is_new_session {
             self.parts.ledgers.on_new_session(from, now);
-            self.parts.edits.on_new_session(from);
+            self.parts.ledgers.recopy(self.links.confirmations.forget(from), now);
             self.parts.quorum.on_new_session(from);
             self.heirs.on_new_session(from);
         }
@@ -489,6 +489,11 @@ impl Edge {
             parts.quorum.on_round(neighbours, &self.silences, parts.edits.seen(), io);
         }
         clients.resume(has_departed, identity, catch_up, parts, io);
+        if is_new_round {
+            let awaited = clients.awaited_batches();
+            let is_needed = |id| parts.ledgers.holds(id) || awaited.contains(&id);
+            io.links.confirmations.retain_batches(is_needed);
+        }
         clients.poll(parts, io);
         parts.ledgers.pursue_gaps(&mut parts.roll_call, &mut parts.tree, io);
         parts.ledgers.poll(identity.catching_up, &mut parts.tree, io);

@@ -6,13 +6,14 @@
 //!
 //! The edge's own readers see the tree's root. Devices see only the part of it that is safe.
 
-use driftwood_lattice::{DotSet, Level};
+use driftwood_lattice::Level;
 
 use super::{
     Io, Millis, Output, Tuning,
     amendments::Amendments,
     edits::Edits,
     ledger::Ledgers,
+    links::{Links, Written},
     quorum::Quorum,
     roll_call::RollCall,
     surplus::Surplus,
@@ -72,10 +73,20 @@ impl Parts {
         parts
     }
 
-    /// Whether this edge would get `dots` back before it answered, if it lost its disk now.
-    pub fn would_recover(&self, dots: &DotSet) -> bool {
-        let counts = |peer| self.quorum.counts_on(peer) && !self.ledgers.has_left_out(peer);
-        self.edits.is_copied_to(dots, counts)
+    /// Whether another edge has the write on disk now, and this one would get it back before it
+    /// answered, if it lost its own disk.
+    pub fn would_recover(&self, written: Written, links: &Links) -> bool {
+        // Beyond nine edges, most keepers of other ledgers are in no quorum of this edge's. Their
+        // counts come back through the tree.
+        let is_distant_keeper = |peer| match written {
+            Written::Batch(id) => !self.quorum.has(peer) && self.ledgers.is_keeper(peer, id.ledger),
+            Written::Edits(_) => false,
+        };
+        let counts = |peer| {
+            let is_awaited = self.quorum.counts_on(peer) && !self.ledgers.has_left_out(peer);
+            (is_awaited || is_distant_keeper(peer)) && !links.may_be_dead(peer)
+        };
+        self.ledgers.is_alone() || written.is_empty() || links.confirmations.any(written, counts)
     }
 
     /// Has the next step show everything, safe or not.

@@ -86,7 +86,11 @@ impl Quorum {
         self.members.clone_from(&neighbours.members);
     }
 
-    /// Whether an edit may be called safe on this edge's word.
+    pub fn has(&self, edge: EdgeId) -> bool {
+        self.members.contains(&edge)
+    }
+
+    /// Whether a write may be called safe on this edge's word.
     pub fn counts_on(&self, member: EdgeId) -> bool {
         self.record.own.is_some()
             && self.members.contains(&member)

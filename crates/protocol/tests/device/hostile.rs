@@ -41,6 +41,7 @@ fn upload(
         updates,
         lost_up_to: None,
         follows_folded: false,
+        was_safe: false,
     }
 }
 

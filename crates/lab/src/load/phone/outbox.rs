@@ -113,6 +113,7 @@ impl Outbox {
             updates: updates.encode(),
             lost_up_to: None,
             follows_folded: false,
+            was_safe: false,
         }
     }
 

@@ -25,13 +25,18 @@ fn with_a_campaign(edges: u16, tuning: Tuning) -> Result<World> {
 }
 
 impl World {
-    fn write_over_http(&mut self, edge: EdgeId, tally: &str, op: TallyOp) -> Result<()> {
+    pub(super) fn write_over_http(&mut self, edge: EdgeId, tally: &str, op: TallyOp) -> Result<()> {
         let write = self.tally_write((relation(tally), 0, op));
         self.write_at(edge, write, false);
         self.run_for(2000)
     }
 
-    fn hand_over_impressions(&mut self, phone: usize, edge: EdgeId, count: i64) -> Result<()> {
+    pub(super) fn hand_over_impressions(
+        &mut self,
+        phone: usize,
+        edge: EdgeId,
+        count: i64,
+    ) -> Result<()> {
         self.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(count)))?;
         self.sync(phone, edge)?;
         self.run_for(2000)
@@ -59,7 +64,7 @@ impl World {
     }
 
     /// The level of key 0 that `edge` sends to a new phone.
-    fn sent_level(&mut self, edge: EdgeId, tally: &str) -> Result<u64> {
+    pub(super) fn sent_level(&mut self, edge: EdgeId, tally: &str) -> Result<u64> {
         let phone = self.install_phone(tally)?;
         self.sync(phone, edge)?;
         self.run_for(500)?;
@@ -67,7 +72,7 @@ impl World {
         Ok(self.phones[phone].device.holder().level(relation(tally), &0.into()).up)
     }
 
-    fn read_level(&self, edge: EdgeId, tally: &str) -> Result<u64> {
+    pub(super) fn read_level(&self, edge: EdgeId, tally: &str) -> Result<u64> {
         Ok(self.read_edge(edge)?.levels[&(relation(tally), 0)].up)
     }
 
@@ -313,6 +318,7 @@ fn a_stand_in_does_not_take_a_batch_that_follows_a_lone_one() -> Result<()> {
             updates,
             lost_up_to: None,
             follows_folded: false,
+            was_safe: false,
         }];
         let caller = Caller { subject: "another phone".into(), role: "phone".into() };
         // Only the second gets through to a stand-in, in between the retries of the first.

@@ -9,6 +9,7 @@ mod gaps;
 mod losses;
 mod packs;
 mod pacts;
+mod safe;
 mod sealed;
 
 use anyhow::{Context, Result, bail};

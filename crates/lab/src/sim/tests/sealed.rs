@@ -68,6 +68,7 @@ impl World {
                 updates,
                 lost_up_to: None,
                 follows_folded: false,
+                was_safe: false,
             }],
             ..device.request(&mut folder.disk, &device.begin_download())?.request
         };

@@ -6,6 +6,7 @@ use crate::{
     edge::{
         Io, Parts,
         ledger::{Answers, Ledgers},
+        links::Written,
         tuning::DETOUR_MS,
     },
 };
@@ -22,6 +23,11 @@ pub(super) struct Delivery {
     answer: Option<Standing>,
     /// The last mark that a mate has given, of those above this keeper's.
     further: Option<Mark>,
+    /// As of the last poll: whether this edge [would recover](Parts::would_recover) it.
+    is_confirmed: bool,
+    /// When to seek a confirmation next, and how often it has.
+    seek_at: Millis,
+    seeks: usize,
 }
 
 struct Inquiry {
@@ -64,11 +70,32 @@ impl Delivery {
         });
         let was_sealed = parts.ledgers.is_sealed(id.ledger);
         let in_doubt = parts.ledgers.runs_in_doubt(id, updates, &mut parts.tree.cells);
-        Self { id, forked, was_sealed, in_doubt, inquiry, answer: None, further: None }
+        // A new batch is on its way to the keepers, whose answers confirm it.
+        let is_new = parts.ledgers.is_lone(id);
+        let (seek_at, seeks) = if is_new { (io.now + DETOUR_MS, 1) } else { (io.now, 0) };
+        let (answer, further, is_confirmed) = Default::default();
+        Self {
+            id,
+            forked,
+            was_sealed,
+            in_doubt,
+            inquiry,
+            answer,
+            further,
+            is_confirmed,
+            seek_at,
+            seeks,
+        }
     }
 
     /// Takes its keeper's answer if that is among `answers`, or else tries the next keeper in time.
-    pub fn poll(&mut self, answers: &Answers, ledgers: &mut Ledgers, io: &mut Io) {
+    pub fn poll(&mut self, answers: &Answers, parts: &mut Parts, io: &mut Io) {
+        self.is_confirmed = parts.would_recover(Written::Batch(self.id), io.links);
+        let Parts { ledgers, quorum, .. } = parts;
+        if !self.is_confirmed && self.seek_at <= io.now && !ledgers.is_lone(self.id) {
+            ledgers.seek_confirmation(self.id, self.seeks, |edge| quorum.counts_on(edge), io);
+            (self.seek_at, self.seeks) = (io.now + DETOUR_MS, self.seeks + 1);
+        }
         let further = answers.further.iter().find(|(id, _)| *id == self.id);
         self.further = further.map(|&(_, mark)| mark).or(self.further);
         let Some(inquiry) = &mut self.inquiry else { return };
@@ -125,7 +152,11 @@ impl Delivery {
         let own = ledgers.standing(self.id, self.forked);
         let standing = own.filter(|_| ledgers.speaks_for(self.id.ledger)).or(self.answer);
         // Only a keeper can tell whether a sealed ledger has skipped some of it.
-        let safe = ledgers.is_safe(self.id) && (standing.is_some() || !self.was_sealed);
+        let is_judged = standing.is_some() || !self.was_sealed;
+        let safe = self.is_confirmed && ledgers.can_count(self.id.ledger) && is_judged;
+        // A device takes what is folded for safe.
+        let folded_max = if safe { u64::MAX } else { self.id.after };
+        let standing = standing.map(|it| Standing { folded: it.folded.min(folded_max), ..it });
         Receipt { safe, standing, further: self.further }
     }
 }

@@ -12,6 +12,8 @@ pub(super) mod reach;
 mod sync;
 mod write;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use debts::Debts;
 use delivery::Delivery;
@@ -25,6 +27,7 @@ use write::{Commit, OpenWrite};
 use super::{Io, Parts, catch_up::CatchUp, identity::Identity, tuning::REQUEST_MS};
 use crate::{
     Caller, EdgeId, Millis, OpenError, Output, Refusal, Request, RequestId, Response, Storage,
+    batch::BatchId,
 };
 
 const WAITING_MAX: usize = 4096;
@@ -124,6 +127,11 @@ impl Clients {
         !self.waiting.is_empty() || !self.unapproved.is_empty()
     }
 
+    pub fn awaited_batches(&mut self) -> BTreeSet<BatchId> {
+        let deliveries = self.waiting.iter_mut().flat_map(|(_, _, open)| open.deliveries());
+        deliveries.map(|delivery| delivery.id).collect()
+    }
+
     /// Whether the last flush left some unanswered that it could have answered.
     pub fn has_ready(&self) -> bool {
         self.has_ready
@@ -141,7 +149,7 @@ impl Clients {
         self.debts.sweep(io.disk, io.now);
         let answers = parts.ledgers.take_answers();
         for delivery in self.waiting.iter_mut().flat_map(|(_, _, open)| open.deliveries()) {
-            delivery.poll(&answers, &mut parts.ledgers, io);
+            delivery.poll(&answers, parts, io);
         }
         for (_, _, open) in &mut self.waiting {
             if let Open::Sync(OpenSync { check: Some(check), .. }) = open {
@@ -181,8 +189,8 @@ impl Clients {
                     built_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
                     Some(Ok(Response::Synced(chunks)))
                 }
-                Open::Write(write) if gives_up || write.is_ready(parts) => {
-                    Some(Ok(write.finish(identity, parts)))
+                Open::Write(write) if gives_up || write.is_ready(parts, io.links) => {
+                    Some(Ok(write.finish(identity, parts, io.links)))
                 }
                 Open::Reach(reach) => match reach.poll(catch_up, parts) {
                     Err(Refusal::IssuerSilent(_) | Refusal::BehindToken) if !is_late => {

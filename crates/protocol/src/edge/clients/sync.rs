@@ -56,6 +56,7 @@ impl OpenSync {
         let claimed = request.check.as_ref().map(|it| Updates::decode(&it.claims.totals));
         let claimed = claimed.transpose()?;
         let losses = Vec::from_iter(request.uploads.iter().map(|upload| upload.lost_up_to));
+        let were_safe = Vec::from_iter(request.uploads.iter().map(|upload| upload.was_safe));
         let stamp = |upload| stamp(upload, caller, &parts.edits.vocabulary, &parts.ledgers);
         let batches = request.uploads.into_iter().map(stamp).collect::<Result<Vec<_>, _>>();
         let mut batches = batches.map_err(|refusal| match refusal {
@@ -102,7 +103,10 @@ impl OpenSync {
             }
         }
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, parts, io);
-        let deliveries = batches.into_iter().map(start).collect();
+        let deliveries = Vec::from_iter(batches.into_iter().map(start));
+        for (delivery, _) in deliveries.iter().zip(were_safe).filter(|&(_, was_safe)| was_safe) {
+            parts.ledgers.note_resent(delivery.id, &mut parts.tree, io.disk);
+        }
         behind_gaps.into_iter().for_each(|id| parts.ledgers.note_early(id));
         Ok(Self {
             deliveries,

@@ -17,7 +17,11 @@ use super::{
 use crate::{
     Caller, Cell, Durability, Mark, ReadToken, Refusal, Response, Stamp, Update, Updates, Write,
     batch::Batch,
-    edge::{Io, Parts, identity::Identity},
+    edge::{
+        Io, Parts,
+        identity::Identity,
+        links::{Links, Written},
+    },
     stored,
 };
 
@@ -188,21 +192,23 @@ impl OpenWrite {
         Ok(Self { delivery, wanted, dots, seen, levels, batches_before })
     }
 
-    fn durability(&self, parts: &Parts) -> Durability {
+    fn durability(&self, parts: &Parts, links: &Links) -> Durability {
         let are_batches_safe = self.batches_before <= parts.ledgers.progress().1
             && self.delivery.iter().all(|delivery| delivery.is_safe_alone(&parts.ledgers));
-        let are_edits_safe = parts.edits.is_safe(&self.dots) && parts.would_recover(&self.dots);
+        let are_edits_safe = parts.edits.is_safe(&self.dots)
+            && parts.would_recover(Written::Edits(&self.dots), links);
         match are_edits_safe && are_batches_safe {
             true => Durability::Safe,
             false => Durability::Saved,
         }
     }
 
-    pub fn is_ready(&self, parts: &Parts) -> bool {
-        self.delivery.iter().all(Delivery::is_reflected) && self.durability(parts) >= self.wanted
+    pub fn is_ready(&self, parts: &Parts, links: &Links) -> bool {
+        self.delivery.iter().all(Delivery::is_reflected)
+            && self.durability(parts, links) >= self.wanted
     }
 
-    pub fn finish(&self, identity: &Identity, parts: &mut Parts) -> Response {
+    pub fn finish(&self, identity: &Identity, parts: &mut Parts, links: &Links) -> Response {
         let cells = Vec::from_iter(self.levels.keys().cloned());
         let mut token = reach::extend(ReadToken::default(), Some(&cells), identity, parts);
         token.seen.merge(&self.seen);
@@ -210,6 +216,6 @@ impl OpenWrite {
         token.levels.extend(
             unshown.take(ReadToken::LEVELS_MAX).map(|(cell, &level)| (cell.clone(), level)),
         );
-        Response::Written(self.durability(parts), token)
+        Response::Written(self.durability(parts, links), token)
     }
 }

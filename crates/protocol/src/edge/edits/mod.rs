@@ -28,7 +28,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Io, Tuning,
-    links::Neighbours,
+    links::{Neighbours, Written},
     message::{Message, Missing, Topic},
     tuning::RETRY_MS,
 };
@@ -49,8 +49,6 @@ pub(super) struct Edits {
     pub news: News,
     digest: Option<u64>,
     sources: BTreeMap<EdgeId, Source>,
-    /// What each peer has said, in this session, that it has on disk.
-    copies: BTreeMap<EdgeId, DotSet>,
 }
 
 /// Edits that have their dots, and are merged nowhere yet.
@@ -103,7 +101,6 @@ impl Edits {
             news: News::default(),
             digest: None,
             sources: BTreeMap::new(),
-            copies: BTreeMap::new(),
         };
         edits.upgrade(app, vocabulary.clone());
         Ok(edits)
@@ -132,19 +129,6 @@ impl Edits {
 
     pub fn is_safe(&self, dots: &DotSet) -> bool {
         self.safe.catalog().seen().covers(dots)
-    }
-
-    /// Whether some peer that `counts` has `dots` on disk, or there is none to wait for.
-    pub fn is_copied_to(&self, dots: &DotSet, counts: impl Fn(EdgeId) -> bool) -> bool {
-        let mut copies = self.copies.iter();
-        self.is_alone
-            || dots.is_empty()
-            || copies.any(|(&peer, it)| it.covers(dots) && counts(peer))
-    }
-
-    /// A peer has started again, perhaps without its disk.
-    pub fn on_new_session(&mut self, peer: EdgeId) {
-        self.copies.remove(&peer);
     }
 
     pub fn lone_count(&self) -> usize {
@@ -239,7 +223,7 @@ impl Edits {
         let differed =
             std::mem::replace(&mut self.sources.entry(from).or_default().differed, differs);
         if !differs {
-            self.copies.insert(from, self.seen().clone());
+            io.links.confirmations.note(from, Written::Edits(self.seen()));
         }
         if differs && (differed || is_first) {
             io.send(from, Message::News(self.seen().clone()));
@@ -250,7 +234,7 @@ impl Edits {
 
     pub fn on_news(&mut self, from: EdgeId, dots: &DotSet, io: &mut Io) {
         self.confirm(dots, io.disk);
-        self.copies.entry(from).or_default().merge(dots);
+        io.links.confirmations.note(from, Written::Edits(dots));
         let lacking = dots.difference(self.seen());
         self.sources.entry(from).or_default().has.merge(&lacking);
     }
@@ -298,7 +282,7 @@ impl Edits {
 
     fn on_edit(&mut self, from: EdgeId, origin: Origin, edit: &Catalog, bytes: &[u8], io: &mut Io) {
         self.confirm(edit.seen(), io.disk);
-        self.copies.entry(from).or_default().merge(edit.seen());
+        io.links.confirmations.note(from, Written::Edits(edit.seen()));
         self.note_news(Some(from), edit);
         self.merge_safe(origin, edit, bytes, io.disk);
     }

@@ -114,7 +114,7 @@ impl Ledgers {
     /// safe, and a stand-in takes a batch on [no other terms](Self::may_stand_in).
     fn countable(&self, ledger: LedgerId, writer: WriterId) -> Vec<BatchId> {
         let (mut countable, mut safe_up_to, mut has_unsafe) = (Vec::new(), 0, false);
-        if self.is_sealed(ledger) || self.is_behind_gap(ledger, writer) {
+        if self.is_sealed(ledger) || !self.can_count(ledger) || self.is_behind_gap(ledger, writer) {
             return countable;
         }
         // It stands for updates that a device may bring here again.
@@ -125,7 +125,7 @@ impl Ledgers {
             if has_unsafe && id.after > safe_up_to {
                 break;
             }
-            let is_safe = self.is_safe(id);
+            let is_safe = !self.pile.is_lone(id);
             safe_up_to = safe_up_to.max(if is_safe { id.last } else { id.after });
             has_unsafe |= !is_safe;
             countable.extend(is_safe.then_some(id));
@@ -138,10 +138,10 @@ impl Ledgers {
         self.pile.of_writer(ledger, writer).next().is_some_and(|(_, held)| held.is_early)
     }
 
-    /// How far the updates of a lone batch's writer are safe, as a stand-in must be told.
-    pub(super) fn safe_up_to(&self, BatchId { ledger, writer, .. }: BatchId) -> u64 {
-        let first = self.pile.first_lone(ledger, writer);
-        first.filter(|_| !self.is_behind_gap(ledger, writer)).map_or(0, |id| id.after)
+    /// How far the updates before a batch are safe, as a stand-in must be told.
+    pub(super) fn safe_up_to(&self, id @ BatchId { ledger, writer, .. }: BatchId) -> u64 {
+        let first = self.pile.first_lone(ledger, writer).unwrap_or(id);
+        if self.is_behind_gap(ledger, writer) { 0 } else { first.after }
     }
 
     /// Whether a copy here would make a batch safe. One that follows a lone batch could never be

@@ -7,12 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledgers, SETTLE_MS, book::Book, courier::Errand, gaps::Gap, pile::Pile};
 use crate::{
-    EdgeId, LedgerId, Millis, Standing,
+    EdgeId, LedgerId, Millis, Standing, Storage,
     batch::{Batch, BatchId},
-    cell::mix,
     edge::{
         Io,
-        links::Session,
+        links::{Session, Written},
         message::Message,
         tree::{Entries, Tree},
         tuning::{DETOUR_MS, RETRY_MS},
@@ -21,8 +20,6 @@ use crate::{
 
 /// A message of offers is closed once it is this long.
 const MESSAGE_BYTES: usize = 512 << 10;
-/// How many of the oldest lone batches, and of the newest, go to stand-ins in one round.
-const STAND_IN_BATCHES: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::edge) enum Offered {
@@ -135,9 +132,10 @@ impl Ledgers {
         let book = self.books.get(&id.ledger);
         // A mate may hold it behind a gap, which only its answer will show.
         let may_be_stranded = is_counted && book.is_some_and(|book| book.mates.contains(&from));
-        self.pile.note_copy(id, may_be_stranded);
-        self.release(id.ledger, id.writer, tree, io.disk);
-        self.note_carried(id);
+        if !may_be_stranded {
+            io.links.confirmations.note(from, Written::Batch(id));
+        }
+        self.note_copy(id, tree, io.disk);
         let book = self.books.get(&id.ledger);
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
         let folded = book
@@ -162,8 +160,11 @@ impl Ledgers {
             let is_counted_here = self.pile.get(id).is_some_and(|held| held.counted_from.is_some());
             if on_disk {
                 let is_stranded = standing.is_some_and(|it| it.applied.seq < id.last);
-                self.pile.note_copy(id, is_counted_here && is_stranded);
-                self.release(id.ledger, id.writer, tree, io.disk);
+                if !(is_counted_here && is_stranded) {
+                    io.links.confirmations.note(from, Written::Batch(id));
+                }
+                // Totals go all the same, since the mate may need them to close its gap.
+                self.note_copy(id, tree, io.disk);
             }
             let Some(standing) = standing else {
                 if on_disk && !self.was_served_within(id.ledger, 0, io.now) {
@@ -198,6 +199,21 @@ impl Ledgers {
         }
     }
 
+    fn note_copy(&mut self, id: BatchId, tree: &mut Tree, disk: &mut dyn Storage) {
+        self.pile.note_copy(id);
+        self.release(id.ledger, id.writer, tree, disk);
+        self.note_carried(id);
+    }
+
+    /// Takes a device's word that a batch which it has sent again has been called safe, if that
+    /// holds back a later batch with a second copy. This edge may have called that one safe.
+    pub fn note_resent(&mut self, id: BatchId, tree: &mut Tree, disk: &mut dyn Storage) {
+        let is_held_back = |(it, _): (BatchId, _)| id.after < it.after && !self.pile.is_lone(it);
+        if self.pile.of_writer(id.ledger, id.writer).any(is_held_back) {
+            self.note_copy(id, tree, disk);
+        }
+    }
+
     fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, tree: &mut Tree, io: &mut Io) {
         let &Holding { id, on_disk, folded, .. } = holding;
         if on_disk {
@@ -207,7 +223,7 @@ impl Ledgers {
         if id.last <= folded && self.former.has_writer_of(id) {
             let held = self.pile.of_writer(id.ledger, id.writer).map(|(id, _)| id);
             for safe in Vec::from_iter(held.filter(|id| id.last <= folded)) {
-                self.pile.note_copy(safe, false);
+                self.pile.note_copy(safe);
             }
             self.release(id.ledger, id.writer, tree, io.disk);
         }
@@ -288,7 +304,7 @@ impl Ledgers {
         }
     }
 
-    fn was_served_within(&self, ledger: LedgerId, grace_ms: u64, now: Millis) -> bool {
+    pub(super) fn was_served_within(&self, ledger: LedgerId, grace_ms: u64, now: Millis) -> bool {
         self.served_until.get(&ledger).is_some_and(|&until| now < until + grace_ms)
     }
 
@@ -323,32 +339,6 @@ impl Ledgers {
                 let offer = batch.map_or(Offered::Id(id), Offered::Batch);
                 courier.note_sent(id, offer.bytes(), io.now);
                 self.offers.entry(peer).or_default().push(offer);
-            }
-        }
-    }
-
-    /// Gets a second copy onto any edge at all, when no keeper is taking a ledger's batches.
-    /// One in another failure domain is preferred.
-    fn find_stand_ins(&mut self, io: &mut Io) {
-        for (id, tries) in self.pile.pressing(STAND_IN_BATCHES, io.now) {
-            if self.was_served_within(id.ledger, 0, io.now) {
-                continue;
-            }
-            let mut edges = Vec::from_iter(io.links.alive(io.now));
-            let is_outsider = |edge: &EdgeId| !self.layout.keepers(id.ledger).contains(edge);
-            edges.retain(|edge| is_outsider(edge) && !self.layout.is_retired(*edge));
-            if edges.iter().any(|&edge| !self.layout.share_domain(self.me, edge)) {
-                edges.retain(|&edge| !self.layout.share_domain(self.me, edge));
-            }
-            if !edges.is_empty()
-                && let Some(batch) = Pile::load(id, io.disk)
-            {
-                io.note("batches_sent_to_stand_in");
-                self.pile.note_stand_in_tried(id, io.now + DETOUR_MS);
-                // All edges rank them alike, so a ledger's batches meet at one, which can sum them.
-                edges.sort_by_key(|edge| mix(id.ledger.0.into(), edge.0.into()));
-                let offer = Offered::StandIn(batch, self.safe_up_to(id));
-                self.offers.entry(edges[tries % edges.len()]).or_default().push(offer);
             }
         }
     }

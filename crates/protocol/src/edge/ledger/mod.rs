@@ -12,6 +12,7 @@ mod adoption;
 mod book;
 mod carried;
 mod claimed_gaps;
+mod copying;
 mod courier;
 mod draining;
 mod exchange;
@@ -33,7 +34,7 @@ mod totals;
 mod withheld;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -43,6 +44,7 @@ pub(crate) use book::migrate_sealed_books;
 use carried::CarriedSum;
 use claimed_gaps::GapClaim;
 pub(super) use claimed_gaps::GapWord;
+use copying::Recopy;
 use courier::{Courier, Errand};
 pub(super) use exchange::{Holding, Offered};
 pub(super) use gaps::Gap;
@@ -92,6 +94,7 @@ pub(super) struct Ledgers {
     former: Withheld,
     has_released: bool,
     couriers: BTreeMap<EdgeId, Courier>,
+    recopies: VecDeque<Recopy>,
     /// What the next flush will send.
     offers: BTreeMap<EdgeId, Vec<Offered>>,
     /// Until when some keeper of each ledger is known to be taking batches.
@@ -161,6 +164,7 @@ impl Ledgers {
             former: Withheld::default(),
             has_released: false,
             couriers: BTreeMap::new(),
+            recopies: VecDeque::new(),
             offers: BTreeMap::new(),
             served_until: BTreeMap::new(),
             carried_sums: BTreeMap::new(),
@@ -173,6 +177,7 @@ impl Ledgers {
             find_claims_at: io.now,
         };
         ledgers.load_former(tree, io.disk);
+        ledgers.recopy(ledgers.pile.ids().collect(), io.now);
         for id in Vec::from_iter(ledgers.pile.ids()) {
             match ledgers.keeps(id.ledger) {
                 true => ledgers.fold(id.ledger, id.writer, tree, io),
@@ -184,6 +189,14 @@ impl Ledgers {
 
     pub fn keeps(&self, ledger: LedgerId) -> bool {
         self.books.contains_key(&ledger)
+    }
+
+    pub fn is_keeper(&self, edge: EdgeId, ledger: LedgerId) -> bool {
+        self.layout.keepers(ledger).contains(&edge)
+    }
+
+    pub fn is_alone(&self) -> bool {
+        self.is_alone
     }
 
     pub fn holds(&self, id: BatchId) -> bool {
@@ -374,13 +387,9 @@ impl Ledgers {
         }
     }
 
-    /// Whether a batch that this edge took is on another edge's disk too, and can be counted.
-    pub fn is_safe(&self, id: BatchId) -> bool {
-        let is_stranded = self.pile.get(id).is_some_and(|held| held.is_stranded);
-        !self.pile.is_lone(id)
-            && !is_stranded
-            && self.exists(id.ledger)
-            && !self.is_destroyed(id.ledger)
+    /// Whether the ledger is there to count a batch, as far as this edge knows.
+    pub fn can_count(&self, ledger: LedgerId) -> bool {
+        self.exists(ledger) && !self.is_destroyed(ledger)
     }
 
     fn is_destroyed(&self, ledger: LedgerId) -> bool {

@@ -62,7 +62,7 @@ impl Ledgers {
         self.is_alone = is_alone;
         for id in Vec::from_iter(self.pile.ids()) {
             if is_alone {
-                self.pile.note_copy(id, false);
+                self.pile.note_copy(id);
             }
             self.ask_afresh(id, tree, io);
         }
@@ -126,9 +126,14 @@ impl Ledgers {
 
     /// Whether each book and batch that it has held is with two of its keepers, or with its only one.
     pub fn has_handed_over(&self) -> bool {
+        // Writes go to the next ledger once all are sealed, though it has no keepers yet. A batch for
+        // any other unknown ledger is a device's, which keeps it, and may have made that ledger up.
+        let successor = LedgerId(self.layout.ledgers().len() as u16);
+        let has_only_sealed = self.layout.ledgers().all(|ledger| self.is_sealed(ledger));
         let is_handed_over = |id: BatchId| {
             let holders = self.pile.get(id).map_or(0, |held| held.counted_by.len());
-            holders >= self.layout.keepers(id.ledger).len().min(2)
+            let is_for_successor = id.ledger == successor && has_only_sealed;
+            holders >= self.layout.keepers(id.ledger).len().min(2) && !is_for_successor
         };
         self.given_up.is_empty() && self.pile.ids().all(is_handed_over)
     }

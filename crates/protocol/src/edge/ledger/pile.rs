@@ -56,8 +56,6 @@ pub(super) struct Held {
     pub asking: Option<EdgeId>,
     /// How often the answer has been "not yet".
     pub waits: u8,
-    /// Its only other copies are at mates that lack the batch before it.
-    pub is_stranded: bool,
     /// For a carried batch: a keeper is known to lack what comes before it.
     pub is_early: bool,
     /// As in its [`Batch`].
@@ -229,14 +227,9 @@ impl Pile {
         self.held.range(BatchId::all_of(ledger, writer)).map(|(&id, held)| (id, held))
     }
 
-    /// Notes that another edge has the batch on disk. A copy that `is_stranded` lets totals go, since
-    /// the mate may need them to close its gap, but does not make the batch safe.
-    pub fn note_copy(&mut self, id: BatchId, is_stranded: bool) {
-        if let Some(held) = self.held.get_mut(&id).filter(|it| it.is_stranded || it.place.is_some())
-        {
-            held.is_stranded = is_stranded;
-            self.unsaved_copies.extend((!is_stranded).then_some(id));
-        }
+    /// Notes that another edge has had the batch on disk. That lets its totals go.
+    pub fn note_copy(&mut self, id: BatchId) {
+        self.unsaved_copies.extend(self.is_lone(id).then_some(id));
         self.confirm_copy(id);
     }
 

@@ -3,6 +3,7 @@
 //! There is no membership protocol. An edge knows only whether its own twenty or so links work,
 //! and a link that starts to work again is in use within a second.
 
+mod confirmations;
 mod neighbours;
 mod parcels;
 mod silences;
@@ -10,6 +11,8 @@ mod silences;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use confirmations::Confirmations;
+pub(super) use confirmations::Written;
 pub(super) use neighbours::Neighbours;
 use parcels::Parcels;
 use serde::{Deserialize, Serialize};
@@ -33,6 +36,7 @@ pub(super) struct Links {
     era: u64,
     nonces: u64,
     peers: BTreeMap<EdgeId, Peer>,
+    pub confirmations: Confirmations,
     parcels: Parcels,
     outputs: Vec<Output>,
     /// Messages with totals in them, that have been sent since the last `release`.
@@ -66,6 +70,7 @@ impl Links {
             era,
             nonces: 0,
             peers: BTreeMap::new(),
+            confirmations: Confirmations::default(),
             parcels: Parcels::new(piece_bytes),
             outputs: Vec::new(),
             counted: Vec::new(),

@@ -1,0 +1,111 @@
+//! Getting a second copy of a batch onto another disk, when its keepers do not give it one.
+//!
+//! A *lone* batch has never had a second copy. One that has had one may have lost it, if the edge
+//! that confirmed it has started again since. And a client is told "safe" only of a copy that this
+//! edge [would recover](crate::edge::Parts::would_recover).
+
+use super::{Ledgers, Offered, pile::Pile};
+use crate::{
+    EdgeId, Millis,
+    batch::BatchId,
+    cell::mix,
+    edge::{
+        Io,
+        links::Written,
+        tuning::{DETOUR_MS, RETRY_MS},
+    },
+};
+
+/// How many of the oldest lone batches go to stand-ins in one round, and as many of the newest, and
+/// of those that are copied again.
+const STAND_IN_BATCHES: usize = 64;
+
+/// A batch whose second copy may be gone.
+pub(super) struct Recopy {
+    id: BatchId,
+    try_at: Millis,
+    tries: usize,
+}
+
+impl Ledgers {
+    /// Has these batches copied again, unless some edge soon confirms them.
+    pub fn recopy(&mut self, ids: Vec<BatchId>, now: Millis) {
+        let copied = ids.into_iter().filter(|&id| !self.pile.is_lone(id));
+        self.recopies.extend(copied.map(|id| Recopy { id, try_at: now + RETRY_MS, tries: 0 }));
+    }
+
+    /// For a client that waits: asks the mates about a batch that has had a second copy. If it has
+    /// asked `tries` times before, it also sends the batch to an edge whose copy `counts`.
+    pub fn seek_confirmation(
+        &mut self,
+        id: BatchId,
+        tries: usize,
+        counts: impl Fn(EdgeId) -> bool,
+        io: &mut Io,
+    ) {
+        let mates = self.books.get(&id.ledger).map(|book| book.mates.clone()).unwrap_or_default();
+        for &mate in &mates {
+            self.offers.entry(mate).or_default().push(Offered::Id(id));
+        }
+        if tries > 0 && self.holds(id) {
+            self.offer_stand_in(id, tries - 1, |edge| counts(edge) && !mates.contains(&edge), io);
+        }
+    }
+
+    pub fn is_lone(&self, id: BatchId) -> bool {
+        self.pile.is_lone(id)
+    }
+
+    /// Gets a second copy onto any edge at all, when no keeper is taking a ledger's batches.
+    pub(super) fn find_stand_ins(&mut self, io: &mut Io) {
+        for (id, tries) in self.pile.pressing(STAND_IN_BATCHES, io.now) {
+            if self.offer_outsider(id, tries, io) {
+                self.pile.note_stand_in_tried(id, io.now + DETOUR_MS);
+            }
+        }
+        let mut turns = 0;
+        while let Some(Recopy { id, tries, .. }) =
+            self.recopies.pop_front_if(|it| it.try_at <= io.now && turns < STAND_IN_BATCHES)
+        {
+            if self.holds(id) && !io.links.confirmations.any(Written::Batch(id), |_| true) {
+                turns += 1;
+                let tries = tries + usize::from(self.offer_outsider(id, tries, io));
+                self.recopies.push_back(Recopy { id, try_at: io.now + RETRY_MS, tries });
+            }
+        }
+    }
+
+    fn offer_outsider(&mut self, id: BatchId, tries: usize, io: &mut Io) -> bool {
+        if self.was_served_within(id.ledger, 0, io.now) {
+            return false;
+        }
+        let keepers = self.layout.keepers(id.ledger).to_vec();
+        self.offer_stand_in(id, tries, |edge| !keepers.contains(&edge), io)
+    }
+
+    /// Sends a batch to the next edge that `is_fit`, and says whether there was one. An edge in
+    /// another failure domain is preferred.
+    fn offer_stand_in(
+        &mut self,
+        id: BatchId,
+        tries: usize,
+        is_fit: impl Fn(EdgeId) -> bool,
+        io: &mut Io,
+    ) -> bool {
+        let mut edges = Vec::from_iter(io.links.alive(io.now));
+        edges.retain(|&edge| is_fit(edge) && !self.layout.is_retired(edge));
+        if edges.iter().any(|&edge| !self.layout.share_domain(self.me, edge)) {
+            edges.retain(|&edge| !self.layout.share_domain(self.me, edge));
+        }
+        if edges.is_empty() {
+            return false;
+        }
+        let Some(batch) = Pile::load(id, io.disk) else { return false };
+        io.note("batches_sent_to_stand_in");
+        // All edges rank them alike, so a ledger's batches meet at one, which can sum them.
+        edges.sort_by_key(|edge| mix(id.ledger.0.into(), edge.0.into()));
+        let offer = Offered::StandIn(batch, self.safe_up_to(id));
+        self.offers.entry(edges[tries % edges.len()]).or_default().push(offer);
+        true
+    }
+}

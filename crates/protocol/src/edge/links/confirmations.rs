@@ -1,0 +1,72 @@
+//! Which edge has said that it has which write on disk. This alone decides what is called safe.
+//!
+//! Invariant: it holds only the word of each peer's present run. A peer that starts again may have
+//! lost its disk, so all that it said is forgotten.
+//!
+//! Cost: a set of dots for each peer, and about 80 bytes for each batch that this edge holds.
+
+use std::collections::BTreeMap;
+
+use driftwood_lattice::{DotSet, Lattice};
+
+use crate::{EdgeId, batch::BatchId};
+
+#[derive(Default)]
+pub(in crate::edge) struct Confirmations {
+    edits: BTreeMap<EdgeId, DotSet>,
+    batches: BTreeMap<BatchId, Vec<EdgeId>>,
+}
+
+/// What a client has written.
+#[derive(Clone, Copy)]
+pub(in crate::edge) enum Written<'a> {
+    Edits(&'a DotSet),
+    Batch(BatchId),
+}
+
+impl Written<'_> {
+    pub fn is_empty(self) -> bool {
+        match self {
+            Self::Edits(dots) => dots.is_empty(),
+            Self::Batch(id) => id.after == id.last,
+        }
+    }
+}
+
+impl Confirmations {
+    pub fn note(&mut self, peer: EdgeId, written: Written) {
+        match written {
+            Written::Edits(dots) => _ = self.edits.entry(peer).or_default().merge(dots),
+            Written::Batch(id) => {
+                let peers = self.batches.entry(id).or_default();
+                if !peers.contains(&peer) {
+                    peers.push(peer);
+                }
+            }
+        }
+    }
+
+    /// Whether some peer that `counts` has confirmed all of it.
+    pub fn any(&self, written: Written, counts: impl Fn(EdgeId) -> bool) -> bool {
+        match written {
+            Written::Edits(dots) => {
+                self.edits.iter().any(|(&peer, it)| it.covers(dots) && counts(peer))
+            }
+            Written::Batch(id) => self.batches.get(&id).into_iter().flatten().any(|&it| counts(it)),
+        }
+    }
+
+    /// Forgets what `peer` has said. Returns the batches that no other has confirmed.
+    pub fn forget(&mut self, peer: EdgeId) -> Vec<BatchId> {
+        self.edits.remove(&peer);
+        let unconfirmed = self.batches.extract_if(.., |_, peers| {
+            peers.retain(|&it| it != peer);
+            peers.is_empty()
+        });
+        unconfirmed.map(|(id, _)| id).collect()
+    }
+
+    pub fn retain_batches(&mut self, is_needed: impl Fn(BatchId) -> bool) {
+        self.batches.retain(|&id, _| is_needed(id));
+    }
+}
