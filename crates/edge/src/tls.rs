@@ -1,6 +1,6 @@
 //! TLS for clients, and mutual TLS for links. Only the cluster's own CA is trusted.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use driftwood_protocol::EdgeId;
 use rustls::{
@@ -9,6 +9,7 @@ use rustls::{
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
+    time_provider::TimeProvider,
     version::TLS13,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -26,6 +27,20 @@ pub(crate) struct Tls {
     pub clients: TlsAcceptor,
     pub accept_links: TlsAcceptor,
     pub dial_links: TlsConnector,
+}
+
+/// Edges check certificates at a fixed time, since those of earlier versions are good only from 1975.
+#[derive(Debug)]
+struct AnyTime;
+
+impl AnyTime {
+    const NOW: UnixTime = UnixTime::since_unix_epoch(Duration::from_secs(1 << 30));
+}
+
+impl TimeProvider for AnyTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(Self::NOW)
+    }
 }
 
 impl Tls {
@@ -49,7 +64,7 @@ impl Tls {
         roots.add(ca)?;
         let roots = Arc::new(roots);
 
-        let mut clients = ServerConfig::builder_with_provider(provider.clone())
+        let mut clients = ServerConfig::builder_with_details(provider.clone(), Arc::new(AnyTime))
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain.clone(), key.clone_key())?;
@@ -57,13 +72,13 @@ impl Tls {
 
         let edges = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let edges = edges.build()?;
-        edges.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
-        let accept_links = ServerConfig::builder_with_provider(provider.clone())
+        edges.verify_client_cert(&chain[0], &chain[1..], AnyTime::NOW)?;
+        let accept_links = ServerConfig::builder_with_details(provider.clone(), Arc::new(AnyTime))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(edges)
             .with_single_cert(chain.clone(), key.clone_key())?;
 
-        let mut dial_links = ClientConfig::builder_with_provider(provider)
+        let mut dial_links = ClientConfig::builder_with_details(provider, Arc::new(AnyTime))
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;

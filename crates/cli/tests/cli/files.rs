@@ -1,10 +1,11 @@
 //! `driftwood import` and `driftwood export`.
 
-use std::fs;
+use std::{fs, io::Write, process::Stdio};
 
+use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Desk, EVERY_KIND, assert_says};
+use crate::harness::{Desk, EVERY_KIND, assert_says, signal};
 
 #[test]
 fn every_kind_of_variable_moves_to_another_cluster_unchanged_in_either_format() {
@@ -65,4 +66,30 @@ fn an_import_that_stops_names_the_line_and_can_go_on_without_counting_twice() {
         "must name the columns",
     );
     desk.fails("import painted", "is a view");
+}
+
+#[test]
+fn an_import_numbers_lines_as_an_editor_does_whatever_ends_them() {
+    let desk = Desk::new(EVERY_KIND);
+    let _cluster = desk.up(1);
+    for end in ["\n", "\r\n", "\r"] {
+        let file = ["name", "", "\"two", "lines\"", "", "", "one,too many", ""].join(end);
+        let complaint = desk.feed("import colours --format csv", &file).unwrap_err();
+        assert_says(&complaint, "line 7: found 2 fields");
+    }
+}
+
+#[test]
+fn an_import_that_is_stopped_while_it_waits_for_input_says_where_to_go_on() {
+    let desk = Desk::new(EVERY_KIND);
+    let _cluster = desk.up(1);
+    let mut import =
+        desk.command("import views --format csv").stderr(Stdio::piped()).spawn().unwrap();
+    let mut input = import.stdin.take().unwrap();
+    write!(input, "id,count\n{}", "7,1\n".repeat(2500)).unwrap();
+    desk.run("wait views 7 --at-least 2000 --timeout 60");
+    signal(import.id(), Signal::TERM);
+    let output = import.wait_with_output().unwrap();
+    assert_says(&String::from_utf8_lossy(&output.stderr), "Go on with --skip 2001");
+    assert_eq!(desk.json("read views 7")["rows"][0]["count"], 2000);
 }

@@ -1,7 +1,7 @@
 //! The cluster's certificate authority. An edge's certificate names its seat, its machine's tenure
 //! of that seat, its generation and its hosts.
 //!
-//! Certificates do not expire: a device may be offline for months, with any time on its clock. For
+//! Certificates are good from 1970 on, for ever: a device may be offline for months, with any time on its clock. For
 //! the same reason a new authority is *introduced* by the old one, which signs its key. Edges show
 //! that introduction with their certificates, so that whoever trusts the old one trusts them too.
 
@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, date_time_ymd,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -90,6 +90,7 @@ impl Authority {
         names
             .extend((generation > 0).then(|| format!("generation-{generation}.driftwood.invalid")));
         let mut params = CertificateParams::new(Vec::from_iter(names))?;
+        params.not_before = date_time_ymd(1970, 1, 1);
         params.distinguished_name.push(DnType::CommonName, seat_name(seat, tenure));
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -109,9 +110,41 @@ impl Authority {
         let mut params = CertificateParams::default();
         let name = format!("Driftwood {cluster_id} {:08x}", xxh3_64(key.public_key_raw()) as u32);
         params.distinguished_name.push(DnType::CommonName, name);
+        params.not_before = date_time_ymd(1970, 1, 1);
         // It may have to introduce its successors.
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         params
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::{
+        RootCertStore,
+        client::verify_server_cert_signed_by_trust_anchor,
+        crypto::aws_lc_rs::default_provider,
+        pki_types::{CertificateDer, UnixTime, pem::PemObject},
+    };
+
+    use super::*;
+
+    #[test]
+    fn certificates_are_good_on_a_clock_that_says_1970() {
+        let first = Authority::generate(1).unwrap();
+        let pem = first.successor().unwrap().issue((0, 0), 0, []).unwrap();
+        let chain = Vec::from_iter(CertificateDer::pem_slice_iter(pem.as_bytes()).flatten());
+        let mut roots = RootCertStore::empty();
+        roots.add(first.issuer.der().clone()).unwrap();
+        verify_server_cert_signed_by_trust_anchor(
+            &(&chain[0]).try_into().unwrap(),
+            &roots,
+            &chain[1..],
+            UnixTime::since_unix_epoch(Duration::ZERO),
+            default_provider().signature_verification_algorithms.all,
+        )
+        .unwrap();
     }
 }

@@ -18,6 +18,8 @@ use super::{
 };
 
 const CLUSTER_FILE: &str = "cluster.toml";
+/// What `cluster.toml` is called until the keys are made. Keys beside it have never been used.
+const UNFINISHED_FILE: &str = "cluster.toml.unfinished";
 pub(super) const TOKEN_KEY: &str = "authority/token.key";
 pub(super) const CA_KEY: &str = "authority/ca.key";
 /// Longer than any one command runs.
@@ -43,6 +45,11 @@ pub enum ClusterError {
     /// New keys would lock out the cluster that is there.
     #[error("{0} already holds a cluster; use it, or choose another folder")]
     Exists(PathBuf),
+    /// New keys would overwrite what may be the last copy of a cluster's.
+    #[error(
+        "{0} holds a cluster's keys, though no cluster.toml; put that back, or choose another folder"
+    )]
+    HasKeys(PathBuf),
     /// A certificate cannot be made.
     #[error("cannot make a certificate; check the hosts' names: {0}")]
     Certificate(#[from] rcgen::Error),
@@ -64,7 +71,12 @@ impl ClusterFolder {
         if Self::exists(path) {
             return Err(ClusterError::Exists(path.to_owned()));
         }
-        let (token_key, mut keys) = (token::generate_key()?, Keys::default());
+        let has_files = |name| fs::read_dir(path.join(name)).is_ok_and(|it| it.count() > 0);
+        let unfinished = path.join(UNFINISHED_FILE);
+        if ["authority", "edges"].into_iter().any(has_files) && !unfinished.exists() {
+            return Err(ClusterError::HasKeys(path.to_owned()));
+        }
+        let (token_key, mut keys) = (token::generate_key(), Keys::default());
         keys.add_token_key(&token::public_key(&token_key)?);
         let file = ClusterFile {
             // TOML's integers are signed, and many JSON readers hold only 53 bits.
@@ -77,13 +89,14 @@ impl ClusterFolder {
             edges,
         };
         let folder = Self::new(path, file)?;
+        folder.save_as(UNFINISHED_FILE)?;
         write_secret(&path.join(TOKEN_KEY), &token_key)?;
         folder.write_certificates()?;
         folder.mint_operator()?;
         folder.found()?;
         // Last, so that a folder with this file is complete.
-        folder.save()?;
-        Ok(folder)
+        let renamed = fs::rename(&unfinished, path.join(CLUSTER_FILE));
+        renamed.map(|()| folder).map_err(|error| ClusterError::Io(unfinished, error))
     }
 
     /// Brings `cluster.toml` and the operator's profile up to `charter`. They never go back, whoever
@@ -102,7 +115,7 @@ impl ClusterFolder {
             self.set_standing(seat, Standing::NotAlone)?;
         }
         self.refresh_operator()?;
-        self.save()
+        self.save_as(CLUSTER_FILE)
     }
 
     /// A profile that may change the charter, for one command. Needs `authority/token.key`.
@@ -176,9 +189,9 @@ impl ClusterFolder {
         Ok(folder)
     }
 
-    fn save(&self) -> Result<(), ClusterError> {
+    fn save_as(&self, name: &str) -> Result<(), ClusterError> {
         let text = toml::to_string(&self.file).map_err(|error| self.invalid(&error.to_string()))?;
-        write_public(&self.path.join(CLUSTER_FILE), &text)
+        write_public(&self.path.join(name), &text)
     }
 
     pub(super) fn invalid(&self, problem: &str) -> ClusterError {

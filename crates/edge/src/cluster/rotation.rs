@@ -32,7 +32,7 @@ impl ClusterFolder {
 
     /// The public half of the key that [`Self::switch_token_key`] will mint with.
     pub fn next_token_key(&self) -> Result<String, ClusterError> {
-        token::public_key(&self.next_secret("token", token::generate_key)?)
+        token::public_key(&self.next_secret("token", || Ok(token::generate_key()))?)
     }
 
     /// Mints with the next key from now on, the operator's token first.

@@ -4,7 +4,10 @@
 
 use std::time::Duration;
 
-use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use base64::{
+    Engine,
+    prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD},
+};
 use driftwood_protocol::Charter;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind};
 use serde::{Deserialize, Serialize};
@@ -100,9 +103,13 @@ impl Pass {
     }
 }
 
-/// A new key that signs tokens, in PEM.
-pub(super) fn generate_key() -> Result<String, ClusterError> {
-    Ok(rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519)?.serialize_pem())
+/// A new key that signs tokens, in PEM. It is version 1 of PKCS#8, since OpenSSL 3.0 and the JWT
+/// libraries that use it cannot read version 2.
+pub(super) fn generate_key() -> String {
+    // RFC 8410, section 7: all that comes before the 32 bytes of the key.
+    const HEADER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+    let key = BASE64_STANDARD.encode([HEADER, &rand::random::<[u8; 32]>()].concat());
+    format!("-----BEGIN PRIVATE KEY-----\n{key}\n-----END PRIVATE KEY-----\n")
 }
 
 /// Its public half, in URL-safe base64.

@@ -3,6 +3,14 @@
 //! Invariant: when it stops early, it says which lines were written, and none after them was, save
 //! for one batch that it reports as in doubt. It holds one batch at a time.
 
+use std::{
+    process,
+    sync::{
+        Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
 use anyhow::{Context, Result, anyhow};
 use driftwood_client::{
     Client, Error,
@@ -17,27 +25,41 @@ const BATCH_OPERATIONS: usize = 2000;
 /// Well within what an edge takes from a role that writes only tallies.
 const BATCH_BYTES: usize = 512 << 10;
 
-/// Operations that are written together, each with the number of its line.
+/// The last line that was written, or `None` once the outcome is settled. Locked during a write.
+static LINES_DONE: Mutex<Option<usize>> = Mutex::new(None);
+static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
+
+/// The operations of some whole lines, which are written together.
 #[derive(Default)]
 struct Batch {
     ops: Vec<Operation>,
+    /// For each operation, the number of its line.
     line_numbers: Vec<usize>,
+    line_count: usize,
     size_bytes: usize,
 }
 
-/// How many operations were written, and the last reply, with the least state that any reached.
+/// How many lines were written, and the last reply, with the least state that any reached.
+/// `None` if there were none to write.
 pub(super) fn write(
-    lines: impl Iterator<Item = Line<Operation>>,
+    lines: impl Iterator<Item = Line<Vec<Operation>>>,
     skip: usize,
     client: &mut Client,
     mut wait: Durability,
     progress: &ProgressBar,
-) -> Result<(usize, WriteReply)> {
+) -> Result<Option<(usize, WriteReply)>> {
     let mut lines = lines.filter(|line| line.number > skip);
     let (mut written, mut lines_done, mut last) = (0, skip, None);
+    stop_between_batches(skip, progress.clone())?;
     loop {
         let stopped = |error| stopped(&error, lines_done);
-        let Batch { ops, line_numbers, .. } = next_batch(&mut lines).map_err(stopped)?;
+        let batch = next_batch(&mut lines);
+        let mut noted = LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner);
+        *noted = None;
+        let Batch { ops, line_numbers, line_count, .. } = batch.map_err(stopped)?;
+        if IS_INTERRUPTED.load(Relaxed) {
+            return Err(stopped(anyhow!("interrupted")));
+        }
         let Some(&last_line) = line_numbers.last() else { break };
         let reply = client.write(ops, wait).map_err(|error| match error {
             Error::InDoubt { .. } => {
@@ -49,22 +71,41 @@ pub(super) fn write(
         if reply.state == Durability::Saved {
             wait = Durability::Saved;
         }
-        (written, lines_done) = (written + line_numbers.len(), last_line);
+        (written, lines_done) = (written + line_count, last_line);
+        *noted = Some(lines_done);
         last = Some(WriteReply { state: wait, ..reply });
         progress.set_message(format!("{} written", counted(written, "line")));
     }
-    Ok((written, last.context("there is nothing to write")?))
+    Ok(last.map(|reply| (written, reply)))
+}
+
+/// Has Ctrl-C, SIGTERM and SIGHUP wait for the open batch, and then say where to go on from. The
+/// handler ends the process itself, since the main thread may be waiting for input.
+fn stop_between_batches(skip: usize, progress: ProgressBar) -> Result<()> {
+    *LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner) = Some(skip);
+    Ok(ctrlc::set_handler(move || {
+        IS_INTERRUPTED.store(true, Relaxed);
+        progress.set_message("Settling the open batch");
+        let noted = LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(lines_done) = *noted {
+            progress.finish_and_clear();
+            eprintln!("error: {}", stopped(&anyhow!("interrupted"), lines_done));
+            process::exit(1);
+        }
+    })?)
 }
 
 /// Empty at the end of the input.
-fn next_batch(lines: &mut impl Iterator<Item = Line<Operation>>) -> Result<Batch> {
+fn next_batch(lines: &mut impl Iterator<Item = Line<Vec<Operation>>>) -> Result<Batch> {
     let mut batch = Batch::default();
     while batch.ops.len() < BATCH_OPERATIONS && batch.size_bytes < BATCH_BYTES {
         let Some(Line { number, content }) = lines.next() else { break };
-        let op = content.with_context(|| format!("line {number}"))?;
-        batch.size_bytes += serde_json::to_vec(&op)?.len();
-        batch.ops.push(op);
-        batch.line_numbers.push(number);
+        for op in content.with_context(|| format!("line {number}"))? {
+            batch.size_bytes += serde_json::to_vec(&op)?.len();
+            batch.ops.push(op);
+            batch.line_numbers.push(number);
+        }
+        batch.line_count += 1;
     }
     Ok(batch)
 }

@@ -2,12 +2,16 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_client::api::{Durability, JsonRow, Operation, RelationKind, RelationSchema};
+use serde_json::json;
 
 use super::{
     Format, batches, csv,
     input::{Input, Line, json_lines},
 };
-use crate::operator::{Connection, schema, write::report};
+use crate::{
+    answer::Answer,
+    operator::{Connection, schema, write::report},
+};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -38,17 +42,21 @@ pub fn run(Options { variable, input, format, connection }: &Options) -> Result<
     };
     let lines = rows.map(|Line { number, content }| Line {
         number,
-        content: content.and_then(|row| operation(&variable, row)),
+        content: content.and_then(|row| operations(&variable, row)),
     });
-    let (written, reply) =
-        batches::write(lines, input.skip, &mut client, Durability::Safe, &progress)?;
-    drop(progress);
-    report(&reply, Durability::Safe, client.seat(), Some((written, "row")))
-        .print(connection.access.json)
+    let outcome = batches::write(lines, input.skip, &mut client, Durability::Safe, &progress)?;
+    progress.finish_and_clear();
+    let answer = match outcome {
+        Some((written, reply)) => {
+            report(&reply, Durability::Safe, client.seat(), Some((written, "row")))
+        }
+        None => Answer::new("Wrote 0 rows: there were none to write.", json!({ "written": 0 })),
+    };
+    answer.print(connection.access.json)
 }
 
-/// The write that puts `row` in `schema`'s variable. The edge checks its types.
-fn operation(schema: &RelationSchema, mut row: JsonRow) -> Result<Operation> {
+/// The writes that put `row` in `schema`'s variable. The edge checks its types.
+fn operations(schema: &RelationSchema, mut row: JsonRow) -> Result<Vec<Operation>> {
     use RelationKind::{Counter, Flag, Max, Min, PnCounter};
     let variable = schema.name.clone();
     if schema.kind == Flag {
@@ -59,7 +67,7 @@ fn operation(schema: &RelationSchema, mut row: JsonRow) -> Result<Operation> {
         );
     }
     if !matches!(schema.kind, Counter | PnCounter | Max | Min) {
-        return Ok(Operation::Insert { variable, row });
+        return Ok(vec![Operation::Insert { variable, row }]);
     }
     let mut take = |name| row.remove(name).with_context(|| format!("column {name} needs a value"));
     let mut key = schema.columns.iter().map(|it| take(&it.name)).collect::<Result<Vec<_>>>()?;
@@ -69,8 +77,11 @@ fn operation(schema: &RelationSchema, mut row: JsonRow) -> Result<Operation> {
     let name = &schema.columns[schema.key_len].name;
     let number = key.pop().and_then(|it| it.as_i64());
     let number = number.with_context(|| format!("column {name} is BIGINT: give an integer"))?;
+    let add = |amount| Operation::Add { variable: variable.clone(), key: key.clone(), amount };
     Ok(match schema.kind {
-        Max | Min => Operation::Offer { variable, key, value: number },
-        _ => Operation::Add { variable, key, amount: number },
+        Max | Min => vec![Operation::Offer { variable, key, value: number }],
+        // Adding 0 would make no row.
+        PnCounter if number == 0 => vec![add(1), add(-1)],
+        _ => vec![add(number)],
     })
 }

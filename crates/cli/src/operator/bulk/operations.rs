@@ -1,6 +1,6 @@
 //! `driftwood write bulk`: operations of any kind, one a line.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use driftwood_client::{
     Client,
     api::{Durability, WriteReply},
@@ -8,7 +8,7 @@ use driftwood_client::{
 
 use super::{
     batches,
-    input::{Input, json_lines},
+    input::{Input, Line, json_lines},
 };
 
 #[derive(clap::Args)]
@@ -27,5 +27,6 @@ pub fn run(
 ) -> Result<(usize, WriteReply)> {
     let (file, progress) = input.open()?;
     let lines = json_lines(file, "an operation (`driftwood import` takes plain rows)");
-    batches::write(lines, input.skip, client, wait, &progress)
+    let lines = lines.map(|it| Line { number: it.number, content: it.content.map(|op| vec![op]) });
+    batches::write(lines, input.skip, client, wait, &progress)?.context("there is nothing to write")
 }
