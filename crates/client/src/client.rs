@@ -144,7 +144,13 @@ impl Client {
         self.endpoint.stream("/v1/backup", Vec::new())
     }
 
-    /// Gives the edge that is asked next new keys. Needs the role `administrator`.
+    /// Shows the edge that is asked next what `ClusterFolder::endorse` gave, for a change of keys.
+    pub fn endorsed(&mut self, endorsement: Option<String>) -> &mut Self {
+        self.endpoint.endorsement = endorsement;
+        self
+    }
+
+    /// Gives the edge that is asked next new keys. Needs the role `administrator`, and an endorsement.
     pub fn install(&mut self, credentials: &Credentials) -> Result<(), Error> {
         self.endpoint.post("/v1/credentials", credentials).map(|_: Health| ())
     }

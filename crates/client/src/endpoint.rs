@@ -2,6 +2,7 @@
 
 use std::{io::Read, sync::Arc, time::Duration};
 
+use driftwood_edge::cluster::ENDORSEMENT_HEADER;
 use serde::{Serialize, de::DeserializeOwned};
 use ureq::{
     Agent, Body,
@@ -24,6 +25,8 @@ pub(crate) struct Endpoint {
     pub url: String,
     agent: Agent,
     authorization: String,
+    /// Sent with each POST.
+    pub endorsement: Option<String>,
 }
 
 impl Endpoint {
@@ -58,6 +61,7 @@ impl Endpoint {
             url: url.trim_end_matches('/').into(),
             agent: config.build().into(),
             authorization: format!("Bearer {}", profile.token),
+            endorsement: None,
         })
     }
 
@@ -72,8 +76,11 @@ impl Endpoint {
         body: &impl Serialize,
     ) -> Result<Reply, Error> {
         let request = self.agent.post(format!("{}{path}", self.url));
-        let request =
+        let mut request =
             request.header(AUTHORIZATION, &self.authorization).content_type("application/json");
+        if let Some(endorsement) = &self.endorsement {
+            request = request.header(ENDORSEMENT_HEADER, endorsement);
+        }
         let body = serde_json::to_vec(body).expect("requests are plain data");
         self.parse(self.accept(request.send(body))?)
     }

@@ -8,7 +8,9 @@ use rustls::{
     client::{Resumption, verify_server_name},
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
-    server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
+    server::{
+        NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier, danger::ClientCertVerifier,
+    },
     time_provider::TimeProvider,
     version::TLS13,
 };
@@ -19,14 +21,19 @@ use crate::{
     keyring::Keyring,
 };
 
+/// In the handshake of a link: the dialler wants only the seal keys.
+pub(crate) const SEAL_KEYS_ALPN: &[u8] = b"driftwood-seal-keys";
+
 /// How much of a reply is encrypted for one write. Each slow reader holds this much.
 pub(crate) const WRITE_BYTES: usize = 32 << 10;
 
 /// One edge's three uses of its certificate.
+#[derive(Clone)]
 pub(crate) struct Tls {
     pub clients: TlsAcceptor,
     pub accept_links: TlsAcceptor,
     pub dial_links: TlsConnector,
+    verifier: Arc<dyn ClientCertVerifier>,
 }
 
 /// Edges check certificates at a fixed time, since those of earlier versions are good only from 1975.
@@ -73,10 +80,12 @@ impl Tls {
         let edges = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let edges = edges.build()?;
         edges.verify_client_cert(&chain[0], &chain[1..], AnyTime::NOW)?;
-        let accept_links = ServerConfig::builder_with_details(provider.clone(), Arc::new(AnyTime))
-            .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(edges)
-            .with_single_cert(chain.clone(), key.clone_key())?;
+        let mut accept_links =
+            ServerConfig::builder_with_details(provider.clone(), Arc::new(AnyTime))
+                .with_protocol_versions(&[&TLS13])?
+                .with_client_cert_verifier(edges.clone())
+                .with_single_cert(chain.clone(), key.clone_key())?;
+        accept_links.alpn_protocols = vec![SEAL_KEYS_ALPN.to_vec()];
 
         let mut dial_links = ClientConfig::builder_with_details(provider, Arc::new(AnyTime))
             .with_protocol_versions(&[&TLS13])?
@@ -88,13 +97,26 @@ impl Tls {
             clients: acceptor(clients),
             accept_links: acceptor(accept_links),
             dial_links: Arc::new(dial_links).into(),
+            verifier: edges,
         })
+    }
+
+    /// Whether `header` proves that the CA, or one that it has introduced, asks for `subject`.
+    pub fn is_endorsed(&self, subject: &[u8], header: &str) -> bool {
+        let pem = header.replace('|', "\n");
+        let chain = Vec::from_iter(CertificateDer::pem_slice_iter(pem.as_bytes()).flatten());
+        let Some((first, introductions)) = chain.split_first() else { return false };
+        let name = cluster::endorsement_name(subject);
+        // An edge's certificate is public, and could be made to name this too, but not only this.
+        webpki::EndEntityCert::try_from(first).is_ok_and(|it| it.valid_dns_names().eq([&*name]))
+            && self.verifier.verify_client_cert(first, introductions, AnyTime::NOW).is_ok()
     }
 }
 
 /// TLS exactly as the edge in `seat` offers it to clients, so that another server can match it.
 pub fn client_acceptor(folder: &ClusterFolder, seat: EdgeId) -> Result<TlsAcceptor, ClusterError> {
-    Ok(Keyring::load(folder, seat)?.keys().tls.clients.clone())
+    let (_, charter) = tokio::sync::watch::channel(Arc::default());
+    Ok(Keyring::load(folder, seat, charter)?.keys().tls.clients.clone())
 }
 
 /// The name that the certificate of the edge in `seat` has.
@@ -109,7 +131,22 @@ pub(crate) fn names(pem: &str, seat: EdgeId, tenure: u64) -> bool {
 
 /// The generation of the certificate that the other end of `connection` has shown.
 pub(crate) fn generation(connection: &CommonState) -> u32 {
-    let certificate = connection.peer_certificates().and_then(<[_]>::first);
+    generation_in(connection.peer_certificates().and_then(<[_]>::first))
+}
+
+/// The generation of the first certificate in `pem`.
+pub(crate) fn generation_of(pem: &str) -> u32 {
+    generation_in(CertificateDer::from_pem_slice(pem.as_bytes()).ok().as_ref())
+}
+
+/// What the charter calls the CA whose certificate is `pem`. Empty if that is no certificate.
+pub(crate) fn authority_fingerprint(pem: &str) -> String {
+    let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).ok();
+    let anchor = certificate.as_ref().and_then(|it| webpki::anchor_from_trusted_cert(it).ok());
+    anchor.map(|it| cluster::fingerprint(&it.subject_public_key_info)).unwrap_or_default()
+}
+
+fn generation_in(certificate: Option<&CertificateDer>) -> u32 {
     let parsed = certificate.and_then(|it| webpki::EndEntityCert::try_from(it).ok());
     parsed.and_then(|it| it.valid_dns_names().find_map(cluster::generation_named)).unwrap_or(0)
 }

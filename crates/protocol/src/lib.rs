@@ -25,13 +25,13 @@ pub use batch::{Mark, Update, WriterId};
 pub use cell::Cell;
 pub use charter::{
     Charter, Election, Goal, Keys, LedgerCopy, Newcomer, Progress, Proposal, Residence,
-    Revocations, Roster, Seals, Steward, StewardError, Testimony, Versions,
+    Revocations, Roster, Seals, Secrets, Steward, StewardError, Testimony, Versions,
 };
 pub use check::{Check, Claims, Epoch, Ticket, Verdict};
 pub use edge::{
     Caller, CellInDoubt, Doubts, Durability, Edge, LedgerStatus, Millis, Outage, Output, ReadToken,
-    Request, RequestId, Response, Stamp, Status, StoredForm, StoredRun, Tuning, Write, copy_ledger,
-    prepare_restored, stored_edits, stored_runs,
+    Request, RequestId, Response, Salvage, Stamp, Status, StoredForm, StoredRun, Tuning, Write,
+    copy_ledger, stored_edits, stored_runs,
 };
 pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
 pub use migration::{STORAGE_VERSION, STORAGE_VERSIONS, migrate};

@@ -3,8 +3,10 @@
 //! Each command repeats "look, then do the next thing", so it may be interrupted and run again.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
+    sync::{Mutex, PoisonError},
     thread,
     time::{Duration, Instant},
 };
@@ -14,7 +16,7 @@ use driftwood_client::{
     Client, Error, Profile,
     api::{AmendQuery, ErrorCode},
 };
-use driftwood_edge::cluster::ClusterFolder;
+use driftwood_edge::cluster::{ClusterFolder, Credentials};
 use driftwood_lattice::Lattice;
 use driftwood_protocol::{Charter, EdgeId, Goal, Progress, Steward, Testimony};
 use indicatif::ProgressBar;
@@ -56,6 +58,8 @@ pub struct Change {
     spinner: ProgressBar,
     deadline: Option<Instant>,
     json: bool,
+    /// The edges that run, but whose keys do not match the folder's, each with how they differ.
+    strangers: Mutex<BTreeMap<EdgeId, &'static str>>,
 }
 
 impl Change {
@@ -71,33 +75,63 @@ impl Change {
             spinner: ProgressBar::new_spinner(),
             deadline: options.timeout.and_then(|timeout| Instant::now().checked_add(timeout)),
             json: options.json,
+            strangers: Mutex::default(),
         };
         change.spinner.enable_steady_tick(Duration::from_millis(100));
-        for edges in Vec::from_iter(change.charter.layout.edges()).chunks(THREADS) {
-            if !change.amend(edges.iter().copied())?.is_empty() {
-                break;
+        let edges = Vec::from_iter(change.charter.layout.edges());
+        for some in edges.chunks(THREADS) {
+            if !change.amend(some.iter().copied())?.is_empty() {
+                return Ok(change);
             }
         }
+        if change.charter.restoration > 0 {
+            change.check_restore_was_used(&edges)?;
+        }
+        ensure!(
+            !edges.iter().all(|&edge| change.mismatch(edge).is_some()),
+            "every edge refuses this folder's keys; use the folder from which they were last rotated"
+        );
         Ok(change)
     }
 
-    /// Takes the cluster to `goal`. `on_newcomers` is told which new edges it waits for.
+    /// `restore --all` names itself in `cluster.toml`, and an edge that started from that file
+    /// would stop all those that still run on their own disks.
+    fn check_restore_was_used(&mut self, edges: &[EdgeId]) -> Result<()> {
+        let answers =
+            self.ask(edges.iter().copied(), |client| client.amend(&Charter::default()))?;
+        let is_earlier = |it: &Testimony| it.charter.restoration < self.charter.restoration;
+        let earlier = answers.iter().filter(|(_, it)| it.is_caught_up && is_earlier(it));
+        let earlier = Vec::from_iter(earlier.map(|&(edge, _)| edge));
+        if earlier.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            earlier.len() == edges.len(),
+            "cluster.toml names a restore, but the data of {} is from before it, and the other edges \
+             do not say. If no edge has run on the restored folders, delete the line `restoration` \
+             from it. Otherwise start every edge on its restored folder",
+            listed("edge", &earlier)
+        );
+        self.say(
+            "No edge runs on what was last restored, so cluster.toml no longer names that restore.",
+        );
+        self.folder.forget_restoration()?;
+        self.charter.restoration = 0;
+        self.amend(earlier).map(drop)
+    }
+
+    /// Takes the cluster to `goal`. `on_progress` is told what it waits for.
     pub fn pursue(
         &mut self,
         goal: Goal,
-        mut on_newcomers: impl FnMut(&Self, &[EdgeId]) -> Result<()>,
+        mut on_progress: impl FnMut(&Self, &Progress) -> Result<()>,
     ) -> Result<Vec<EdgeId>> {
         let mut steward = Steward::new(goal, self.charter.clone(), rand::random());
         loop {
             self.learn(steward.charter())?;
-            let audience = steward.audience();
-            let testimonies = self
-                .ask(audience, |client| client.amend_with(steward.charter(), AmendQuery::RELAY))?;
-            let progress = steward.hear(&Vec::from_iter(testimonies.into_iter().map(|it| it.1)))?;
+            let progress = steward.hear(&self.offer(steward.charter(), steward.audience())?)?;
             self.learn(steward.charter())?;
-            if let Progress::Newcomers(edges) = &progress {
-                on_newcomers(self, edges)?;
-            }
+            on_progress(self, &progress)?;
             match describe(&progress) {
                 Some(what) => self.wait_for(&what)?,
                 None if progress == Progress::Done => return Ok(steward.subjects()),
@@ -108,10 +142,41 @@ impl Change {
 
     /// Gives its charter to `edges`, and takes in what those that answer know.
     pub fn amend(&mut self, edges: impl IntoIterator<Item = EdgeId>) -> Result<Vec<Testimony>> {
-        let answers =
-            self.ask(edges, |client| client.amend_with(&self.charter, AmendQuery::RELAY))?;
-        answers.iter().try_for_each(|(_, testimony)| self.learn(&testimony.charter))?;
-        Ok(answers.into_iter().map(|(_, testimony)| testimony).collect())
+        self.offer(&self.charter.clone(), edges)
+    }
+
+    /// As [`Self::amend`], with another charter. The folder gets it only once an edge has taken it.
+    pub fn offer(
+        &mut self,
+        charter: &Charter,
+        edges: impl IntoIterator<Item = EdgeId>,
+    ) -> Result<Vec<Testimony>> {
+        // Only a change of keys needs it, and then the edge says so.
+        let endorsement = self.folder.endorse(&charter.guarded_parts()).ok();
+        let answers = self.ask(edges, |client| {
+            client.endorsed(endorsement.clone()).amend_with(charter, AmendQuery::RELAY)
+        })?;
+        let mut answers = Vec::from_iter(answers.into_iter().map(|(_, testimony)| testimony));
+        // An edge on a disk from before the last restore knows what that was meant to undo.
+        let restorations = answers.iter().map(|it| it.charter.restoration);
+        let restoration = restorations.fold(self.charter.restoration, u64::max);
+        answers.retain(|it| it.charter.restoration == restoration);
+        answers.iter().try_for_each(|testimony| self.learn(&testimony.charter))?;
+        Ok(answers)
+    }
+
+    /// Gives each edge its new keys, and says which of them have taken those.
+    pub fn install(&self, given: &BTreeMap<EdgeId, Credentials>) -> Result<Vec<EdgeId>> {
+        let answers = self.ask(given.keys().copied(), |client| {
+            let credentials = &given[&EdgeId(client.seat() as u16)];
+            client.endorsed(self.folder.endorse(&credentials.encode()).ok()).install(credentials)
+        })?;
+        Ok(answers.into_iter().map(|(edge, ())| edge).collect())
+    }
+
+    /// How the keys of `edge` differed from the folder's when it was last asked, if they did.
+    pub fn mismatch(&self, edge: EdgeId) -> Option<&'static str> {
+        self.strangers.lock().unwrap_or_else(PoisonError::into_inner).get(&edge).copied()
     }
 
     /// Merges `charter` into its own, and into the folder's files.
@@ -139,6 +204,9 @@ impl Change {
         let edges = Vec::from_iter(edges).into_par_iter().with_max_len(1);
         let mut answers = Vec::new();
         for (edge, answer) in self.threads.install(|| edges.map(ask).collect::<Vec<_>>()) {
+            let mut strangers = self.strangers.lock().unwrap_or_else(PoisonError::into_inner);
+            strangers.remove(&edge);
+            strangers.extend(answer.as_ref().err().and_then(mismatch).map(|how| (edge, how)));
             match answer {
                 Ok(answer) => answers.push((edge, answer)),
                 Err(
@@ -156,6 +224,14 @@ impl Change {
 
     /// Says what it is waiting for, and pauses.
     pub fn wait_for(&self, what: &str) -> Result<()> {
+        let mut what = what.to_owned();
+        let strangers = self.strangers.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        if let Some((edge, how)) = strangers.first_key_value() {
+            what += &format!(
+                ". Edge {edge} {how}: restart it with cluster.toml, ca.pem and edges/{edge}/ from \
+                 the folder that has the latest keys"
+            );
+        }
         let message = format!("Waiting for {what}");
         if self.spinner.is_hidden() && !self.json && self.spinner.message() != message {
             eprintln!("{message}");
@@ -193,6 +269,11 @@ impl Change {
         Ok(())
     }
 
+    /// What an interrupted run noted under `name`.
+    pub fn noted<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        serde_json::from_slice(&fs::read(self.note_path(name)).ok()?).ok()
+    }
+
     /// What an interrupted run noted under `name`, or else what `make` gives, noted now.
     pub fn recall<T: Serialize + DeserializeOwned>(
         &self,
@@ -200,7 +281,7 @@ impl Change {
         make: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
         let path = self.note_path(name);
-        if let Some(noted) = fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok()) {
+        if let Some(noted) = self.noted(name) {
             self.say("Carrying on from an earlier run.");
             return Ok(noted);
         }
@@ -229,12 +310,27 @@ impl Change {
     }
 }
 
+/// How an edge's keys differ from the folder's, if that is why it gave `error`.
+fn mismatch(error: &Error) -> Option<&'static str> {
+    match error {
+        Error::Refused { code: ErrorCode::Unauthorized, message }
+            if !message.contains("expired") =>
+        {
+            Some("does not know this folder's token key")
+        }
+        Error::Unreachable { cause, .. } if cause.contains("invalid peer certificate") => {
+            Some("has a certificate that this folder's ca.pem does not vouch for")
+        }
+        _ => None,
+    }
+}
+
 /// `None` if nothing is waited for.
 fn describe(progress: &Progress) -> Option<String> {
     let driftwood = program();
     Some(match progress {
         Progress::Moving | Progress::Done => return None,
-        Progress::Unheard => "any edge to answer".into(),
+        Progress::Unheard => format!("any edge to answer; see `{driftwood} status`"),
         Progress::Electors(edges) => format!(
             "a majority of {} to vote; if they are lost, `{driftwood} cluster replace` them",
             listed("edge", edges)

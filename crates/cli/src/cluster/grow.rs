@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use driftwood_edge::cluster::Addresses;
-use driftwood_protocol::{Goal, Newcomer};
+use driftwood_protocol::{Goal, Newcomer, Progress};
 use serde_json::json;
 
 use super::{
@@ -43,7 +43,8 @@ pub fn run(Options { edges, to, change }: Options) -> Result<()> {
     let mut equipped = BTreeSet::new();
     let seats = change.pursue(
         Goal::Grow(places.into_iter().map(newcomer).collect()),
-        |change, edges| {
+        |change, progress| {
+            let Progress::Newcomers(edges) = progress else { return Ok(()) };
             edges
                 .iter()
                 .filter(|&&edge| equipped.insert(edge))

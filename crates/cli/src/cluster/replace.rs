@@ -2,7 +2,7 @@
 //!
 //! It takes no vote, so it works however many edges are dead.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use driftwood_client::Client;
 use driftwood_edge::cluster::Addresses;
 use driftwood_protocol::{Charter, EdgeId, Election, LedgerCopy, Residence};
@@ -32,12 +32,12 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<()> {
     let (mut change, edge) = (Change::open(&options.change)?, EdgeId(options.edge));
     let note = format!("replace-{edge}");
-    let mut residence = change.recall(&note, || successor(&change, options))?;
-    let is_elsewhere = |it: &Addresses| it.residence(residence.tenure) != residence;
-    if options.addresses.as_ref().is_some_and(is_elsewhere) {
+    if let Some(noted) = change.noted(&note)
+        && !may_carry_on(&mut change, options, &noted, &note)?
+    {
         change.forget(&note);
-        residence = change.recall(&note, || successor(&change, options))?;
     }
+    let residence = change.recall(&note, || successor(&change, options))?;
     let roster = [(edge, residence.clone())].into_iter().collect();
     change.learn(&Charter { roster, ..Charter::default() })?;
     let layout = change.charter.layout.clone();
@@ -56,6 +56,42 @@ pub fn run(options: &Options) -> Result<()> {
     let text = format!("Edge {edge} is at {}, and has caught up.", residence.client);
     change
         .conclude(text, json!({ "edge": edge, "client": residence.client, "peer": residence.peer }))
+}
+
+/// Whether the keys that an interrupted run made, for `noted`, are still the ones to use. They are
+/// not if their machine has run and is lost in turn.
+fn may_carry_on(
+    change: &mut Change,
+    options: &Options,
+    noted: &Residence,
+    note: &str,
+) -> Result<bool> {
+    let edge = EdgeId(options.edge);
+    let answers = change.amend(Vec::from_iter(change.charter.layout.edges()))?;
+    let is_elsewhere = |it: &Addresses| it.residence(noted.tenure) != *noted;
+    if options.addresses.as_ref().is_some_and(is_elsewhere)
+        || change.charter.roster.tenure(edge) > noted.tenure
+    {
+        return Ok(false);
+    }
+    let has_run = change.charter.started.tenure(edge) >= noted.tenure;
+    let status = change.ask([edge], Client::status)?.pop().map(|(_, status)| status);
+    match status {
+        Some(status) if has_run && status.caught_up && options.force => {
+            change.forget(note);
+            bail!(
+                "an earlier `replace {edge}` was interrupted, but its machine has caught up since. \
+                 Nothing was changed now. To replace that machine too, run this again"
+            );
+        }
+        None if has_run || answers.is_empty() => {
+            change.say(
+                "The machine of an earlier run may have been lost too, so this makes new keys.",
+            );
+            Ok(false)
+        }
+        _ => Ok(true),
+    }
 }
 
 fn successor(change: &Change, options: &Options) -> Result<Residence> {

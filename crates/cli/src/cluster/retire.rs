@@ -1,8 +1,9 @@
 //! `driftwood cluster retire`: one edge fewer, with its seats moved and all that it holds handed over.
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use driftwood_client::Client;
-use driftwood_protocol::{EdgeId, Election, Goal};
+use driftwood_edge::cluster::{Credentials, Rotation};
+use driftwood_protocol::{EdgeId, Election, Goal, Progress};
 use serde_json::json;
 
 use super::change::{self, Change};
@@ -23,7 +24,18 @@ pub fn run(options: &Options) -> Result<()> {
     let (mut change, edge) = (Change::open(&options.change)?, EdgeId(options.edge));
     // It is shut out only once it has handed over, so then there is nothing left to wait for.
     let may_be_gone = options.gone || change.charter.keys.expelled.contains(&edge);
-    change.pursue(Goal::Retire { edge, may_be_gone }, |_, _| Ok(()))?;
+    let mut generation_given = 0;
+    change.pursue(Goal::Retire { edge, may_be_gone }, |change, progress| {
+        let keys = &change.charter.keys;
+        if let Progress::Handover(_) = progress
+            && !keys.expelled.contains(&edge)
+            && (generation_given < keys.generation_floor || change.mismatch(edge).is_some())
+            && let_it_link(change, edge)?
+        {
+            generation_given = keys.generation;
+        }
+        Ok(())
+    })?;
 
     let has_handed_over = change.amend([edge])?.iter().any(|it| it.has_handed_over);
     change.folder.withdraw(edge.0)?;
@@ -43,4 +55,32 @@ pub fn run(options: &Options) -> Result<()> {
          refused from now on, and its disk may be erased."
     );
     change.conclude(text, json!({ "edge": edge, "handed_over": true }))
+}
+
+/// Rotations pass over a retired edge, which then cannot link to hand over. Gives it a present
+/// certificate, though no seal key, and says whether it has taken that.
+fn let_it_link(change: &Change, edge: EdgeId) -> Result<bool> {
+    let (folder, answers) = (&change.folder, !change.ask([edge], Client::status)?.is_empty());
+    let mismatch = change.mismatch(edge);
+    if !answers && mismatch.is_none() {
+        return Ok(false);
+    }
+    if !folder.may_link(edge.0) {
+        ensure!(
+            folder.has_present_key(Rotation::Authority, &change.charter),
+            "edge {edge} may need a new certificate to hand over; run this from the folder from \
+             which the authority was last rotated"
+        );
+        folder.renew(edge.0)?;
+    }
+    if let Some(how) = mismatch {
+        bail!(
+            "edge {edge} has missed a rotation, and {how}. Give it cluster.toml, ca.pem and \
+             edges/{edge}/key.pem from {}, restart it, and run this again",
+            folder.path().display()
+        );
+    }
+    let credentials =
+        Credentials { key: folder.credentials(edge.0)?.key, ..Credentials::default() };
+    Ok(!change.install(&[(edge, credentials)].into())?.is_empty())
 }

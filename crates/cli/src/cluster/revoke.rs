@@ -6,8 +6,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use driftwood_client::api::AmendQuery;
-use driftwood_protocol::EdgeId;
+use driftwood_client::Client;
+use driftwood_edge::cluster::Rotation;
+use driftwood_protocol::{Charter, EdgeId};
 use serde_json::json;
 
 use super::change::{self, Change};
@@ -58,25 +59,30 @@ impl RevokeOptions {
             self.subjects.iter().for_each(|subject| charter.revoked.readmit(subject));
             format!("Let {} back in", listed("subject", &self.subjects))
         } else {
-            let until_s = now_s + u64::from(self.days) * DAY_S;
+            let from_s = now_s.max(charter.revoked.floor_s());
+            let until_s = from_s.saturating_add(u64::from(self.days) * DAY_S);
             self.subjects.iter().for_each(|subject| charter.revoked.revoke(subject, until_s));
             format!("Revoked {}", listed("subject", &self.subjects))
         };
-        charter.revoked.forget_expired(now_s);
+        forget_expired(&change, &mut charter, now_s)?;
         ensure!(
             charter.revoked.iter().count() <= SUBJECTS_MAX,
             "at most {SUBJECTS_MAX} subjects can be revoked; use `driftwood rotate token-key`"
         );
-        change.learn(&charter)?;
         let mut unheard = BTreeSet::from_iter(charter.layout.edges());
-        let answers = change.ask(unheard.clone(), |client| {
-            client.amend_with(&change.charter, AmendQuery::RELAY).map(drop)
-        })?;
-        ensure!(
-            !answers.is_empty(),
-            "no edge answers, so nothing has changed; see `driftwood status`"
-        );
-        answers.iter().for_each(|(edge, ())| _ = unheard.remove(edge));
+        let answers = change.offer(&charter, unheard.clone())?;
+        ensure!(!answers.is_empty(), "no edge has taken it; see `driftwood status`, and try again");
+        for answer in &answers {
+            let is_unchanged = |it: &&String| answer.charter.revoked.contains(it) == self.undo;
+            let unchanged = Vec::from_iter(self.subjects.iter().filter(is_unchanged));
+            ensure!(
+                unchanged.is_empty(),
+                "edge {} has a later word on {}; run this again, or `driftwood rotate token-key`",
+                answer.edge,
+                listed("subject", &unchanged)
+            );
+            unheard.remove(&answer.edge);
+        }
 
         let unheard = Vec::from_iter(unheard);
         let mut text = format!("{done} at {}.", counted(answers.len(), "edge"));
@@ -85,6 +91,16 @@ impl RevokeOptions {
         }
         change.conclude(text, json!({ "edges": answers.len(), "unheard": unheard }))
     }
+}
+
+/// Forgetting cannot be undone, so it takes the word of this clock and of every edge's that answers.
+fn forget_expired(change: &Change, charter: &mut Charter, now_s: u64) -> Result<()> {
+    if change.folder.has_present_key(Rotation::Authority, charter) {
+        let statuses = change.ask(charter.layout.edges(), Client::status)?;
+        let earliest_s = statuses.iter().map(|(_, status)| status.clock_s).min();
+        charter.revoked.forget_expired(earliest_s.unwrap_or(0).min(now_s));
+    }
+    Ok(())
 }
 
 fn list(change: Change, now_s: u64) -> Result<()> {

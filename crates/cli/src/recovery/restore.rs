@@ -6,8 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use driftwood_edge::cluster::{ClusterFolder, Rotation};
 use driftwood_lattice::Lattice;
-use driftwood_protocol::{Charter, EdgeId, copy_ledger, prepare_restored};
+use driftwood_protocol::{Charter, EdgeId, Salvage, copy_ledger};
 use driftwood_store::{Options as StoreOptions, Store};
 use indicatif::{ProgressBar, ProgressIterator};
 use serde_json::json;
@@ -34,11 +35,14 @@ pub struct Options {
     /// With --edge, its data folder. With --all, the folder of theirs [default: as `serve` has it].
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// With --all, make new keys in place of those that the cluster's folder is too old to have.
+    #[arg(long, conflicts_with = "edge")]
+    new_keys: bool,
     #[command(flatten)]
     site: Site,
 }
 
-pub fn run(Options { backup, edge, all, data, site }: &Options) -> Result<()> {
+pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Result<()> {
     let (mut folder, manifest) = (site.folder()?, Manifest::load(backup)?);
     ensure!(manifest.cluster == folder.file().id, "this is a backup of another cluster");
     let mut since = folder.file().charter().joined(&manifest.layout.clone().into());
@@ -65,9 +69,26 @@ pub fn run(Options { backup, edge, all, data, site }: &Options) -> Result<()> {
         let is_free = fs::read_dir(target).map_or(true, |mut files| files.next().is_none());
         ensure!(is_free, "{} is not empty; move it away first", target.display());
     }
+    let scratch = Scratch::beside(&targets[0], backup)?;
+    let mut salvage = Salvage::default();
+    for snapshot in &manifest.snapshots {
+        let (mut store, _copy) = scratch.open(snapshot)?;
+        let added = salvage.add(&mut store);
+        // That is how a store reports a read that failed.
+        store.commit()?;
+        added?;
+    }
+    salvage.charter.merge(&since);
+    let mut renewed = String::new();
+    if *all && renew_keys(&mut folder, &mut salvage.charter, *new_keys)? {
+        renewed = format!(
+            "\nSome keys are new. Give each machine cluster.toml, ca.pem and edges/N/ from {}.",
+            folder.path().display()
+        );
+    }
     let progress = ProgressBar::new(seats.len() as u64);
     for (&seat, target) in seats.iter().zip(&targets).progress_with(progress) {
-        restore(backup, &manifest, EdgeId(seat), &since, target)?;
+        restore(&scratch, &manifest, EdgeId(seat), &salvage, target)?;
     }
     if *all {
         folder.record(&since)?;
@@ -82,44 +103,109 @@ pub fn run(Options { backup, edge, all, data, site }: &Options) -> Result<()> {
         }
     };
     let (count, first) = (counted(targets.len(), "data folder"), targets[0].display());
-    let text = format!("Wrote {count}, from {first} on. Start each edge on its own.\n{next}");
+    let text =
+        format!("Wrote {count}, from {first} on. Start each edge on its own.\n{next}{renewed}");
     Answer::new(text, json!({ "folders": targets, "backup_ms": manifest.began_ms }))
         .print(site.json)
 }
 
+/// Has the folder's keys fit `charter`, or no edge could link or be commanded. Says whether it made
+/// any. The folder's own may have been dropped because they leaked, so they never come back.
+fn renew_keys(
+    folder: &mut ClusterFolder,
+    charter: &mut Charter,
+    may_replace: bool,
+) -> Result<bool> {
+    let mut lacking = vec![
+        (Rotation::TokenKey, "token key"),
+        (Rotation::SealKey, "seal key"),
+        (Rotation::Authority, "CA"),
+    ];
+    lacking.retain(|&(rotation, _)| !folder.has_present_key(rotation, charter));
+    ensure!(
+        lacking.is_empty() || may_replace,
+        "the cluster's folder is from before a rotation, and lacks the backup's {}. Use a later copy \
+         of it. If there is none, add --new-keys: then give every machine its new files, whatever \
+         mints tokens a new token.key, and clients a new ca.pem",
+        Vec::from_iter(lacking.iter().map(|&(_, name)| name)).join(" and ")
+    );
+    // Neither the restore nor a new key goes into cluster.toml here: the old cluster may yet live on.
+    folder.record(&Charter { restoration: 0, ..charter.clone() })?;
+    let mut has_new_authority = false;
+    for &(rotation, _) in &lacking {
+        let key = folder.begin_rotation(rotation)?;
+        match rotation {
+            Rotation::TokenKey => {
+                charter.keys.add_token_key(&key.name);
+                folder.switch_token_key(&key)?;
+            }
+            Rotation::SealKey => {
+                charter.secrets.add_seal_key(&key.name);
+                charter.secrets.seal_with(&key.name);
+                folder.keep_seal_keys(&key.secret, &charter.secrets)?;
+            }
+            Rotation::Authority => {
+                charter.secrets.set_authority(&key.name);
+                folder.switch_authority(&key)?;
+                has_new_authority = true;
+            }
+        }
+        folder.end_rotation(rotation)?;
+    }
+    let seats = charter.layout.edges().map(|edge| edge.0);
+    let seats = Vec::from_iter(seats.filter(|&seat| has_new_authority || !folder.may_link(seat)));
+    seats.iter().try_for_each(|&seat| folder.renew(seat).map(drop))?;
+    if has_new_authority {
+        folder.trust_authority()?;
+    }
+    Ok(!lacking.is_empty() || !seats.is_empty())
+}
+
+/// Where copies of a backup's snapshots are opened: beside the data folders, so that one can be renamed.
+struct Scratch<'a> {
+    backup: &'a Path,
+    parent: PathBuf,
+    witnesses: TempDir,
+}
+
+impl<'a> Scratch<'a> {
+    fn beside(target: &Path, backup: &'a Path) -> Result<Self> {
+        let target = std::path::absolute(target)?;
+        let parent = target.parent().context("the data folder cannot be the root")?.to_owned();
+        fs::create_dir_all(&parent)?;
+        Ok(Self { backup, parent, witnesses: tempfile::tempdir()? })
+    }
+
+    fn open(&self, snapshot: &Snapshot) -> Result<(Store, TempDir)> {
+        let copy = tempfile::tempdir_in(&self.parent)?;
+        snapshot.copy(self.backup, copy.path())?;
+        let options = StoreOptions { witness_folder: self.witnesses.path().into() };
+        Ok((Store::open(copy.path(), options)?, copy))
+    }
+}
+
 /// The folder appears whole, or not at all. A ledger that is newer than the backup starts empty.
 fn restore(
-    backup: &Path,
+    scratch: &Scratch,
     manifest: &Manifest,
     seat: EdgeId,
-    since: &Charter,
+    salvage: &Salvage,
     target: &Path,
 ) -> Result<()> {
-    let target = std::path::absolute(target)?;
-    let parent = target.parent().context("the data folder cannot be the root")?;
-    fs::create_dir_all(parent)?;
-    let witnesses = tempfile::tempdir()?;
-    let open = |snapshot: &Snapshot| -> Result<(Store, TempDir)> {
-        let copy = tempfile::tempdir_in(parent)?;
-        snapshot.copy(backup, copy.path())?;
-        let options = StoreOptions { witness_folder: witnesses.path().into() };
-        Ok((Store::open(copy.path(), options)?, copy))
-    };
     let source = |ledger: u16| manifest.snapshots.iter().find(|it| it.ledgers.contains(&ledger));
-    let sources =
-        Vec::from_iter(since.layout.ledgers_of(seat).filter_map(|it| Some((it, source(it.0)?))));
+    let ledgers = salvage.charter.layout.ledgers_of(seat);
+    let sources = Vec::from_iter(ledgers.filter_map(|it| Some((it, source(it.0)?))));
     let first = sources.first().map(|&(_, snapshot)| snapshot).or(manifest.snapshots.first());
-    let (mut store, draft) = open(first.context("the backup is empty")?)?;
-    prepare_restored(&mut store, since)?;
+    let (mut store, draft) = scratch.open(first.context("the backup is empty")?)?;
+    salvage.prepare(&mut store);
     for (ledger, snapshot) in sources {
-        let (mut source, _copy) = open(snapshot)?;
+        let (mut source, _copy) = scratch.open(snapshot)?;
         copy_ledger(ledger, &mut source, &mut store);
-        // That is how a store reports a read that failed.
         source.commit()?;
     }
     store.commit()?;
     drop(store);
-    fs::rename(draft.path(), &target)
+    fs::rename(draft.path(), target)
         .with_context(|| format!("cannot make {}", target.display()))?;
-    Ok(File::open(parent)?.sync_all()?)
+    Ok(File::open(&scratch.parent)?.sync_all()?)
 }

@@ -5,7 +5,10 @@ use std::fs;
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
 use driftwood_protocol::LedgerId;
 
-use crate::harness::{Desk, PINECREST, Running, assert_says, eventually};
+use crate::{
+    harness::{Desk, PINECREST, Running, assert_says, eventually},
+    trust::machines,
+};
 
 impl Desk {
     #[track_caller]
@@ -117,4 +120,69 @@ fn machines_that_others_run_are_added_replaced_and_kept_out_once_replaced() {
     desk.run("write add impressions 7 --amount 2");
     assert_says(&desk.run("status --wait 60"), "All 3 edges agree");
     desk.counts(7);
+}
+
+#[test]
+fn what_only_a_replaced_machine_had_saved_is_handed_over_as_its_last_words_say() {
+    let desk = Desk::new(PINECREST);
+    drop(machines(&desk));
+    let mut alone = desk.serve("m2", 2);
+    desk.run("write add impressions 7 --amount 5 --at 2");
+    desk.run("write insert contracts id=1 active=true --at 2");
+    alone.child.kill().unwrap();
+    drop(alone);
+    let _mates = [0, 1].map(|seat| desk.serve(&format!("m{seat}"), seat));
+    desk.fails("cluster replace 2 --timeout 0", "--edge 2");
+    let new = desk.machine("new", 2);
+    desk.run("cluster replace 2");
+    desk.run("write add impressions 7 --amount 2 --at 2");
+    desk.counts(2);
+
+    drop(new);
+    desk.fails("serve app.sql --cluster m2 --edge 2", "start that on a copy of this data folder");
+    desk.shell("rm -r new/data && cp -r m2/data new");
+    let _new = desk.serve("new", 2);
+    desk.counts(7);
+    assert_says(&desk.run("status --wait 60"), "All 3 edges agree");
+    assert_eq!(desk.json("read contracts --at 0")["rows"][0]["id"], 1);
+}
+
+#[test]
+fn a_folder_forgets_a_restore_that_no_edge_runs_on_so_that_a_new_edge_stops_none() {
+    let desk = Desk::new(PINECREST);
+    let running = machines(&desk);
+    desk.run("write add impressions 7 --amount 5");
+    desk.run("backup saved");
+    drop(running);
+    desk.run("restore saved --all --data unused");
+    let _two = [0, 1].map(|seat| desk.serve(&format!("m{seat}"), seat));
+    desk.counts(5);
+    desk.fails("revoke", "delete the line `restoration`");
+
+    let third = desk.serve("m2", 2);
+    desk.run("status --wait 60");
+    desk.run("revoke");
+    drop(third);
+    desk.fails("cluster replace 2 --timeout 0", "--edge 2");
+    let _new = desk.machine("new", 2);
+    assert_says(&desk.run("status --wait 60"), "All 3 edges agree");
+    desk.counts(5);
+}
+
+#[test]
+fn an_edge_on_a_folder_from_before_a_restore_passes_on_nothing_of_its_charter() {
+    let desk = Desk::new(PINECREST);
+    let running = machines(&desk);
+    desk.run("write add impressions 7 --amount 5");
+    desk.run("backup saved");
+    desk.run("revoke by-mistake");
+    drop(running);
+    desk.run("restore saved --all");
+    let _restored = [0, 1].map(|seat| desk.serve("driftwood-cluster", seat));
+    desk.run("cluster stop-waiting 0 1");
+    // Which of two edges fetches the other's charter first is a race.
+    for _ in 0..5 {
+        desk.fails("serve app.sql --cluster m2 --edge 2", "from before the cluster was restored");
+    }
+    assert_eq!(desk.json("revoke")["revoked"], serde_json::json!([]));
 }

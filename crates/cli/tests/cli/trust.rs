@@ -12,13 +12,15 @@ use driftwood_client::{
     Client, Error, Profile,
     api::{Durability, ErrorCode, Operation, ReadRequest},
 };
+use driftwood_edge::cluster::ClusterFolder;
+use serde_json::json;
 
 use crate::{
     changes::addresses,
     harness::{Desk, PINECREST, Running, assert_says, eventually},
 };
 
-fn machines(desk: &Desk) -> Vec<Running> {
+pub fn machines(desk: &Desk) -> Vec<Running> {
     desk.run(&format!("cluster init {}", addresses(3).join(" ")));
     let machines = Vec::from_iter((0..3).map(|seat| desk.machine(&format!("m{seat}"), seat)));
     desk.run("status --wait 60");
@@ -148,4 +150,136 @@ fn a_certificate_from_before_a_rotation_cannot_link() {
     let mut thief = Client::only_at(&desk.profile(), 2).unwrap();
     assert_eq!(thief.write(impression(), Durability::Safe).unwrap().state, Durability::Saved);
     assert_eq!(thief.status().unwrap().linked, [0; 0]);
+}
+
+#[test]
+fn a_stolen_administrators_token_changes_no_key_and_cannot_make_the_leak_last() {
+    let desk = Desk::new(PINECREST);
+    let _machines = machines(&desk);
+    let (stolen, phone) = (mint(&desk, "thief", "administrator"), mint(&desk, "phone-1", "phone"));
+    let attacks = [
+        json!({ "keys": { "tokens": [[1, "key"]], "token_floor": [1, "key"] } }),
+        json!({ "keys": { "generation_floor": u32::MAX } }),
+        json!({ "keys": { "expelled": [1] } }),
+        json!({ "secrets": { "sealing": [1, "key"] } }),
+        json!({ "revoked": { "floor_s": u64::MAX } }),
+    ];
+    let is_forbidden = |error| matches!(error, Error::Refused { code: ErrorCode::Forbidden, .. });
+    let folder = ClusterFolder::open(&desk.path("m0")).unwrap();
+    let credentials = folder.credentials(0).unwrap();
+    let proofs = [None, desk.folder().endorse(b"something else").ok()];
+    for proof in proofs {
+        let mut thief = client(&stolen, 0);
+        thief.endorsed(proof);
+        for attack in &attacks {
+            let charter = serde_json::from_value(attack.clone()).unwrap();
+            assert!(thief.amend(&charter).is_err_and(is_forbidden), "{attack}");
+        }
+        assert!(thief.install(&credentials).is_err_and(is_forbidden));
+    }
+    let stop_all = serde_json::from_value(json!({ "restoration": 1 })).unwrap();
+    assert_eq!(client(&stolen, 0).amend(&stop_all).unwrap().charter.restoration, 0);
+
+    desk.run("revoke phone-1");
+    assert!(is_refused(client(&phone, 1).schema()));
+    desk.run("rotate token-key");
+    desk.run("rotate token-key --finish");
+    assert!((0..3).all(|seat| is_refused(client(&stolen, seat).charter())));
+}
+
+#[test]
+fn a_second_folder_rotates_edges_that_it_did_not_make_and_never_brings_back_an_old_ca() {
+    let desk = Desk::new(PINECREST);
+    let mut machines = machines(&desk);
+    desk.shell("cp -r driftwood-cluster second");
+    drop(machines.pop());
+    desk.fails("cluster replace 2 --timeout 0", "--edge 2");
+    machines.push(desk.machine("new", 2));
+    desk.run("cluster replace 2");
+    for what in ["seal-key", "certificates"] {
+        desk.run(&format!("rotate {what} --cluster second --timeout 60"));
+    }
+    desk.run("rotate seal-key --finish");
+
+    desk.run("rotate authority");
+    for what in ["seal-key", "token-key", "certificates", "authority"] {
+        desk.fails(&format!("rotate {what} --cluster second --timeout 60"), "authority/ca.key");
+    }
+    let ca = |folder| fs::read(desk.path(folder).join("ca.pem")).unwrap();
+    assert!(["m0", "m1", "new"].iter().all(|it| ca(it) == ca("driftwood-cluster")));
+    desk.run("write add impressions 7");
+    assert_says(&desk.run("status --wait 60"), "All 3 edges agree");
+}
+
+#[test]
+fn a_rotation_that_is_run_again_does_not_use_the_key_that_a_stolen_edge_may_have() {
+    let desk = Desk::new(PINECREST);
+    let mut machines = machines(&desk);
+    drop(machines.pop());
+    desk.fails("rotate seal-key --timeout 1", "edge 2");
+    let stolen = fs::read_to_string(desk.path("m1/edges/1/seal.key")).unwrap();
+    machines.push(desk.serve("m2", 2));
+    desk.run("rotate seal-key");
+    desk.run("rotate seal-key --finish");
+    assert!(!stolen.contains(&desk.folder().credentials(0).unwrap().seal));
+}
+
+#[test]
+fn an_edge_that_has_missed_a_rotation_of_certificates_is_mended_by_the_next() {
+    let desk = Desk::new(PINECREST);
+    let mut machines = machines(&desk);
+    desk.shell("cp -r m2 old && rm -r old/data");
+    desk.run("rotate certificates");
+    drop(machines.pop());
+    let _old = desk.serve("old", 2);
+    desk.run("rotate certificates --timeout 60");
+    assert_says(&desk.run("status --wait 60"), "All 3 edges agree");
+}
+
+#[test]
+fn a_gone_edge_that_has_missed_every_rotation_hands_over_once_it_has_the_files_that_retire_names() {
+    let desk = Desk::new(PINECREST);
+    let mut machines = machines(&desk);
+    machines.clear();
+    let alone = desk.serve("m2", 2);
+    desk.run("write add impressions 7 --amount 5 --at 2");
+    drop(alone);
+    machines.extend([0, 1].map(|seat| desk.serve(&format!("m{seat}"), seat)));
+    desk.run("cluster retire 2 --gone");
+    for what in ["token-key", "authority"] {
+        desk.run(&format!("rotate {what}"));
+    }
+
+    let returned = desk.serve("m2", 2);
+    desk.fails("cluster retire 2 --timeout 60", "has missed a rotation");
+    drop(returned);
+    desk.shell("cd driftwood-cluster && cp --parents cluster.toml ca.pem edges/2/key.pem ../m2");
+    let _returned = desk.serve("m2", 2);
+    assert_eq!(desk.json("cluster retire 2 --timeout 60")["handed_over"], true);
+    desk.counts(5);
+}
+
+#[test]
+fn a_folder_from_before_every_rotation_restores_the_cluster_only_with_new_keys() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(3);
+    desk.shell("mkdir kept && cd driftwood-cluster && cp -r authority edges *.toml ca.pem ../kept");
+    let dropped = mint(&desk, "old", "operator").token;
+    desk.run("write add impressions 7 --amount 5");
+    for what in ["token-key", "seal-key", "authority"] {
+        desk.run(&format!("rotate {what}"));
+        desk.run(&format!("rotate {what} --finish"));
+    }
+    desk.run("status --wait 60");
+    desk.run("backup saved");
+    drop(cluster);
+
+    desk.shell("rm -r driftwood-cluster && cp -r kept driftwood-cluster");
+    desk.fails("restore saved --all", "lacks the backup's token key and seal key and CA");
+    desk.shell("diff -r -x data kept driftwood-cluster");
+    desk.run("restore saved --all --new-keys");
+    let _restored = desk.up(3);
+    desk.counts(5);
+    assert!(is_refused(client(&Profile { token: dropped, ..desk.profile() }, 0).schema()));
+    desk.run("rotate seal-key");
 }

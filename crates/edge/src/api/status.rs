@@ -42,6 +42,9 @@ pub struct EdgeStatus {
     pub run: u64,
     /// The version of the layout that it has.
     pub layout_version: u32,
+    /// What its clock says, in seconds since 1970.
+    #[serde(default)]
+    pub clock_s: u64,
     /// How long the process has run.
     pub uptime_s: u64,
     /// What the process has cost, where the system tells.

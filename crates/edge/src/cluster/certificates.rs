@@ -11,9 +11,22 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose, date_time_ymd,
 };
+use ring::digest::{SHA256, digest};
 use xxhash_rust::xxh3::xxh3_64;
 
 const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE-----";
+/// The most introductions that clients' verifiers follow.
+const INTRODUCTIONS_MAX: usize = 6;
+
+/// Stands for a key or a request, and gives away neither. It fits in a label of a DNS name.
+pub(crate) fn fingerprint(bytes: &[u8]) -> String {
+    digest(&SHA256, bytes).as_ref()[..24].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// The only name of a certificate by which the authority endorses `subject`.
+pub(crate) fn endorsement_name(subject: &[u8]) -> String {
+    format!("endorses-{}.driftwood.invalid", fingerprint(subject))
+}
 
 /// The name under which a certificate vouches for a machine's tenure of a seat. Every certificate
 /// has the name of the first tenure too. `.invalid` is never a real host.
@@ -68,6 +81,11 @@ impl Authority {
         self.issuer.pem()
     }
 
+    /// Whether clients that trust the first authority could follow one more introduction.
+    pub fn may_have_successor(&self) -> bool {
+        self.introductions.matches(CERTIFICATE_START).count() < INTRODUCTIONS_MAX
+    }
+
     /// A new authority, which this one introduces.
     pub fn successor(&self) -> Result<Self, rcgen::Error> {
         let key = generate_key()?;
@@ -89,9 +107,20 @@ impl Authority {
         names.extend(hosts.into_iter().map(str::to_owned));
         names
             .extend((generation > 0).then(|| format!("generation-{generation}.driftwood.invalid")));
+        self.sign(names, seat_name(seat, tenure))
+    }
+
+    /// Certificates in PEM which prove that the holder of this key asks for `subject`. Being a
+    /// chain, they convince an edge that still trusts the authority before this one.
+    pub fn endorse(&self, subject: &[u8]) -> Result<String, rcgen::Error> {
+        let pem = self.sign([endorsement_name(subject)].into(), "endorsement".into())?;
+        Ok(split_key(&pem).1.to_owned())
+    }
+
+    fn sign(&self, names: BTreeSet<String>, common_name: String) -> Result<String, rcgen::Error> {
         let mut params = CertificateParams::new(Vec::from_iter(names))?;
         params.not_before = date_time_ymd(1970, 1, 1);
-        params.distinguished_name.push(DnType::CommonName, seat_name(seat, tenure));
+        params.distinguished_name.push(DnType::CommonName, common_name);
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =

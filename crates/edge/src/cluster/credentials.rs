@@ -6,30 +6,53 @@
 use std::{fs, io, path::PathBuf};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use driftwood_protocol::EdgeId;
+use driftwood_protocol::{EdgeId, Secrets, Stage};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
     ClusterError, ClusterFolder, Standing,
-    certificates::{Authority, split_key},
+    certificates::{Authority, fingerprint, split_key},
     folder::{CA_KEY, read, write_public, write_secret},
 };
 
-/// All that one edge needs to link, to serve and to seal. It is secret.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+/// The header of a request that carries what [`ClusterFolder::endorse`] gave.
+pub const ENDORSEMENT_HEADER: &str = "driftwood-endorsement";
+
+/// All that one edge needs to link, to serve and to seal, or the parts of that which are new. It is secret.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
 pub struct Credentials {
     /// `edges/N/key.pem`: its private key, its certificate, and any that introduce the authority.
     pub key: String,
     /// `ca.pem`: the authority whose certificates may link.
     pub ca: String,
-    /// `edges/N/seal.key`: a secret on each line. The first seals, and all open.
+    /// `edges/N/seal.key`: a secret on each line. The charter says which seals, and which still open.
     pub seal: String,
 }
 
-pub(super) fn new_seal_key() -> String {
+impl Credentials {
+    /// What an endorsement of them is made over.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("text serializes")
+    }
+}
+
+pub(crate) fn new_seal_key() -> String {
     BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>())
+}
+
+/// Those of the seal keys in `texts` that have not been dropped, once each. The first is the one to seal with.
+pub(crate) fn good_seal_keys<'a>(texts: &[&'a str], secrets: &Secrets) -> Vec<&'a str> {
+    let rank = |key: &str| secrets.seal_rank(&fingerprint(key.as_bytes()));
+    let mut keys = Vec::new();
+    for key in texts.iter().flat_map(|text| text.split_whitespace()) {
+        if rank(key).is_some() && !keys.contains(&key) {
+            keys.push(key);
+        }
+    }
+    keys.sort_by_cached_key(|key| rank(key));
+    keys
 }
 
 impl ClusterFolder {
@@ -39,17 +62,46 @@ impl ClusterFolder {
         Ok(Credentials { key, ca, seal: read(&self.seal_key_path(seat))? })
     }
 
-    /// Writes those of an edge's files that differ.
+    /// Writes those of an edge's files that are given, and differ.
     pub(crate) fn store(&self, seat: u16, credentials: &Credentials) -> Result<(), ClusterError> {
         let Credentials { key, ca, seal } = credentials;
-        let differs = |path: PathBuf, text: &str| read(&path).ok().is_none_or(|it| it != text);
-        if differs(self.seal_key_path(seat), seal) {
+        let present = |path: PathBuf| read(&path).unwrap_or_default();
+        let seal_keys = present(self.seal_key_path(seat));
+        if seal.split_whitespace().any(|key| !seal_keys.contains(key)) {
             write_secret(&self.seal_key_path(seat), seal)?;
         }
-        if differs(self.key_path(seat), key) {
+        if !key.is_empty() && *key != present(self.key_path(seat)) {
             self.write_key(seat, key)?;
         }
-        if differs(self.ca_path(), ca) { write_public(&self.ca_path(), ca) } else { Ok(()) }
+        if !ca.is_empty() && *ca != present(self.ca_path()) {
+            write_public(&self.ca_path(), ca)?;
+        }
+        Ok(())
+    }
+
+    /// Proof that the holder of `authority/ca.key` asks for `subject`, fit for a header. Edges want
+    /// that for a change of keys, since a token may have been stolen.
+    pub fn endorse(&self, subject: &[u8]) -> Result<String, ClusterError> {
+        Ok(self.authority()?.endorse(subject)?.replace('\n', "|"))
+    }
+
+    /// Gives `seat` a new key and certificate, whoever made its last ones, and returns them.
+    pub fn renew(&self, seat: u16) -> Result<Credentials, ClusterError> {
+        if self.is_issued(seat) {
+            self.certify(seat, &self.authority()?)?;
+        } else {
+            self.issue(seat)?;
+            if self.file().ledgers.stage(EdgeId(seat)) != Some(Stage::Joining) {
+                self.set_standing(seat, Standing::NotAlone)?;
+            }
+        }
+        Ok(Credentials { key: read(&self.key_path(seat))?, ..Credentials::default() })
+    }
+
+    /// Whether the folder has a certificate for `seat` that may still link.
+    pub fn may_link(&self, seat: u16) -> bool {
+        let generation = read(&self.key_path(seat)).map(|pem| crate::tls::generation_of(&pem));
+        self.is_issued(seat) && generation.is_ok_and(|it| it >= self.file().keys.generation_floor)
     }
 
     /// Makes the keys of the machine that now holds `seat`, unless the folder has them.

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, io};
 
-use driftwood_protocol::{Charter, EdgeId, Keys, Layout, LedgerId, Residence};
+use driftwood_protocol::{Charter, EdgeId, Keys, Layout, LedgerId, Residence, Secrets};
 use serde::{Deserialize, Serialize};
 
 use super::ports;
@@ -28,6 +28,9 @@ pub struct ClusterFile {
     pub restoration: Option<u64>,
     /// The keys and certificates that are good. Those for tokens are Ed25519, in URL-safe base64.
     pub keys: Keys,
+    /// The fingerprints of the seal keys and the CA that are good, once either has been rotated.
+    #[serde(default, skip_serializing_if = "Secrets::is_empty")]
+    pub secrets: Secrets,
     /// The keepers of each ledger, by seat.
     #[serde(rename = "layout")]
     pub ledgers: Layout,
@@ -39,7 +42,16 @@ impl ClusterFile {
         let residence = |(seat, at): (_, &Addresses)| (seat, at.residence(self.tenure(seat)));
         let roster = (0..).map(EdgeId).zip(&self.edges).map(residence).collect();
         let restoration = self.restoration.unwrap_or(0);
-        Charter { roster, restoration, keys: self.keys.clone(), ..self.ledgers.clone().into() }
+        let (keys, secrets) = (self.keys.clone(), self.secrets.clone());
+        Charter { roster, restoration, keys, secrets, ..self.ledgers.clone().into() }
+    }
+
+    /// What the machine in `seat` starts from. If it replaces another, it lets the cluster know
+    /// that it has run, so that `cluster replace` never hands out its keys again.
+    pub(crate) fn charter_of(&self, seat: EdgeId) -> Charter {
+        let charter = self.charter();
+        let own = charter.roster.get(seat).filter(|it| it.tenure > 0);
+        Charter { started: own.map(|it| (seat, it.clone())).into_iter().collect(), ..charter }
     }
 
     /// The tenure of the machine that holds `seat`.
@@ -49,7 +61,7 @@ impl ClusterFile {
 
     /// The file with what `charter` says in place of what it said.
     pub(super) fn under(&self, charter: Charter) -> Self {
-        let Charter { layout, roster, seals, keys, restoration, .. } = charter;
+        let Charter { layout, roster, seals, keys, secrets, restoration, .. } = charter;
         let addresses =
             |it: &Residence| Addresses { client: it.client.clone(), peer: it.peer.clone() };
         let tenures = roster.iter().map(|(seat, residence)| (seat, residence.tenure));
@@ -59,6 +71,7 @@ impl ClusterFile {
             sealed: seals.ledgers().chain(self.sealed.iter().copied()).collect(),
             restoration: (restoration > 0).then_some(restoration),
             keys,
+            secrets,
             ledgers: layout,
             ..self.clone()
         }

@@ -50,6 +50,9 @@ pub enum ClusterError {
         "{0} holds a cluster's keys, though no cluster.toml; put that back, or choose another folder"
     )]
     HasKeys(PathBuf),
+    /// What is asked for would not do what the operator expects.
+    #[error("{0}")]
+    Refused(String),
     /// A certificate cannot be made.
     #[error("cannot make a certificate; check the hosts' names: {0}")]
     Certificate(#[from] rcgen::Error),
@@ -82,6 +85,7 @@ impl ClusterFolder {
             // TOML's integers are signed, and many JSON readers hold only 53 bits.
             id: rand::random_range(1..1 << 53),
             keys,
+            secrets: Default::default(),
             ledgers: layout,
             sealed: Default::default(),
             restoration: None,
@@ -102,8 +106,7 @@ impl ClusterFolder {
     /// Brings `cluster.toml` and the operator's profile up to `charter`. They never go back, whoever
     /// else writes them meanwhile.
     pub fn record(&mut self, charter: &Charter) -> Result<(), ClusterError> {
-        let lock = fs::File::open(&self.path).and_then(|folder| folder.lock().map(|()| folder));
-        let _lock = lock.map_err(|error| ClusterError::Io(self.path.clone(), error))?;
+        let _lock = self.lock()?;
         let stored = Self::open(&self.path)?.file;
         let was_alone = Self::new(&self.path, stored.clone())?.only_keeper();
         *self = Self::new(&self.path, stored.under(stored.charter().joined(charter)))?;
@@ -116,6 +119,18 @@ impl ClusterFolder {
         }
         self.refresh_operator()?;
         self.save_as(CLUSTER_FILE)
+    }
+
+    /// Takes a restore whose data folders were never used out of `cluster.toml`.
+    pub fn forget_restoration(&mut self) -> Result<(), ClusterError> {
+        let _lock = self.lock()?;
+        self.file = ClusterFile { restoration: None, ..Self::open(&self.path)?.file };
+        self.save_as(CLUSTER_FILE)
+    }
+
+    fn lock(&self) -> Result<fs::File, ClusterError> {
+        let lock = fs::File::open(&self.path).and_then(|folder| folder.lock().map(|()| folder));
+        lock.map_err(|error| ClusterError::Io(self.path.clone(), error))
     }
 
     /// A profile that may change the charter, for one command. Needs `authority/token.key`.

@@ -20,13 +20,14 @@ mod rotation;
 mod standing;
 mod token;
 
-pub(crate) use certificates::{generation_named, seat_name};
-pub use credentials::Credentials;
+pub(crate) use certificates::{endorsement_name, fingerprint, generation_named, seat_name};
+pub use credentials::{Credentials, ENDORSEMENT_HEADER};
+pub(crate) use credentials::{good_seal_keys, new_seal_key};
 pub use file::{Addresses, ClusterFile};
 pub(crate) use folder::read;
 pub use folder::{ClusterError, ClusterFolder};
 pub use profile::Profile;
-pub use rotation::SealStep;
+pub use rotation::{NewKey, Rotation};
 pub(crate) use standing::Standing;
 pub(crate) use token::Pass;
 pub use token::{

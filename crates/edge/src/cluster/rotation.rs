@@ -1,114 +1,147 @@
 //! The steps by which an administrator's folder takes new keys. `driftwood rotate` orders them, and
 //! tells the edges between one and the next.
 //!
-//! A new secret waits in `authority/` until its rotation ends, so one that is run again takes it up.
+//! A new secret lies in `authority/` until its rotation ends, which shows that one was interrupted.
 
-use std::{fs, path::PathBuf};
+use std::{fs, io, path::PathBuf};
+
+use driftwood_protocol::{Charter, Secrets};
 
 use super::{
     ClusterError, ClusterFolder,
-    certificates::Authority,
-    credentials::new_seal_key,
+    certificates::{Authority, fingerprint},
+    credentials::{good_seal_keys, new_seal_key},
     folder::{CA_KEY, TOKEN_KEY, read, write_public, write_secret},
     token,
 };
+use crate::tls::authority_fingerprint;
 
-/// How far the seal key's rotation has come.
+/// A rotation that makes a secret for the whole cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SealStep {
-    /// The new key opens, but does not seal yet.
-    Open,
-    /// The new key seals, and the old ones still open.
-    Seal,
-    /// Only the key that seals opens.
-    DropOld,
+pub enum Rotation {
+    /// Of the key that signs tokens.
+    TokenKey,
+    /// Of the key that seals stamps and read tokens.
+    SealKey,
+    /// Of the CA.
+    Authority,
+}
+
+/// A secret that no edge has had yet.
+pub struct NewKey {
+    /// As its file has it.
+    pub secret: String,
+    /// What the charter calls it: its public half, or its fingerprint.
+    pub name: String,
 }
 
 impl ClusterFolder {
+    /// Makes the secret of a rotation, and notes that the rotation has begun.
+    ///
+    /// The key of an interrupted run may have been stolen with an edge since, so it is not taken up.
+    /// But its CA is: edges may have its certificates already, and no edge has its key.
+    pub fn begin_rotation(&self, rotation: Rotation) -> Result<NewKey, ClusterError> {
+        let (path, id) = (self.next_path(rotation), self.file().id);
+        let secret = match rotation {
+            Rotation::TokenKey => token::generate_key(),
+            Rotation::SealKey => new_seal_key(),
+            Rotation::Authority if path.exists() => read(&path)?,
+            Rotation::Authority if self.authority()?.may_have_successor() => {
+                self.authority()?.successor()?.to_pem()
+            }
+            Rotation::Authority => {
+                return Err(ClusterError::Refused(
+                    "one more CA would lock out the clients that trust the oldest. Once they have \
+                     the present ca.pem, run `rotate authority --finish`, and then this again"
+                        .into(),
+                ));
+            }
+        };
+        let name = match rotation {
+            Rotation::TokenKey => token::public_key(&secret)?,
+            Rotation::SealKey => fingerprint(secret.as_bytes()),
+            Rotation::Authority => authority_fingerprint(&Authority::from_pem(id, &secret)?.root()),
+        };
+        write_secret(&path, &secret).map(|()| NewKey { secret, name })
+    }
+
+    /// Whether such a rotation has begun here, and has not ended.
+    pub fn is_rotating(&self, rotation: Rotation) -> bool {
+        self.next_path(rotation).exists()
+    }
+
+    /// Notes that every edge has taken the new key.
+    pub fn end_rotation(&self, rotation: Rotation) -> Result<(), ClusterError> {
+        let path = self.next_path(rotation);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(ClusterError::Io(path, error))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the folder has the key that `charter` wants for this purpose.
+    pub fn has_present_key(&self, rotation: Rotation, charter: &Charter) -> bool {
+        let Charter { keys, secrets, .. } = charter;
+        let outcome = match rotation {
+            Rotation::TokenKey => self.token_key().map(|own| keys.token_keys().any(|it| it == own)),
+            Rotation::SealKey => self.seal_keys().map(|own| {
+                let has = |key| own.split_whitespace().any(|it| fingerprint(it.as_bytes()) == key);
+                secrets.sealing_key().is_none_or(has)
+            }),
+            Rotation::Authority => self.authority().map(|own| {
+                secrets.authority().is_none_or(|it| it == authority_fingerprint(&own.root()))
+            }),
+        };
+        outcome.unwrap_or(false)
+    }
+
     /// The public half of the key that mints tokens here.
     pub fn token_key(&self) -> Result<String, ClusterError> {
         token::public_key(&read(&self.path().join(TOKEN_KEY))?)
     }
 
-    /// The public half of the key that [`Self::switch_token_key`] will mint with.
-    pub fn next_token_key(&self) -> Result<String, ClusterError> {
-        token::public_key(&self.next_secret("token", || Ok(token::generate_key()))?)
+    /// Mints with `key` from now on, the operator's token first.
+    pub fn switch_token_key(&self, key: &NewKey) -> Result<(), ClusterError> {
+        write_secret(&self.path().join(TOKEN_KEY), &key.secret)?;
+        self.mint_operator()
     }
 
-    /// Mints with the next key from now on, the operator's token first.
-    pub fn switch_token_key(&self) -> Result<(), ClusterError> {
-        write_secret(&self.path().join(TOKEN_KEY), &read(&self.next_path("token"))?)?;
-        self.mint_operator()?;
-        self.forget_next("token")
+    /// Adds `new` to each edge's seal keys here, and takes out those that `secrets` has dropped.
+    pub fn keep_seal_keys(&self, new: &str, secrets: &Secrets) -> Result<(), ClusterError> {
+        let text = good_seal_keys(&[&self.seal_keys()?, new], secrets).join("\n");
+        // An edge that starts with only dropped keys gets the present ones from the others.
+        let seats = self.file().ledgers.edges().map(|edge| edge.0);
+        let mut seats = seats.filter(|&seat| !text.is_empty() && self.is_issued(seat));
+        seats.try_for_each(|seat| write_secret(&self.seal_key_path(seat), &text))
     }
 
-    /// Takes every edge's seal keys one step on.
-    pub fn rotate_seal_keys(&self, step: SealStep) -> Result<(), ClusterError> {
-        let present = self.seal_keys()?;
-        let mut keys = Vec::from_iter(present.lines().map(str::to_owned));
-        if step == SealStep::DropOld {
-            keys.truncate(1);
-        } else {
-            let next = self.next_secret("seal", || Ok(new_seal_key()))?;
-            keys.retain(|key| *key != next);
-            keys.insert(if step == SealStep::Seal { 0 } else { keys.len() }, next);
-        }
-        let text = keys.join("\n");
-        self.issued_seats().try_for_each(|seat| write_secret(&self.seal_key_path(seat), &text))?;
-        if step == SealStep::Seal { self.forget_next("seal") } else { Ok(()) }
+    /// Signs with `key` from now on, which the present authority introduces.
+    pub fn switch_authority(&self, key: &NewKey) -> Result<(), ClusterError> {
+        write_secret(&self.path().join(CA_KEY), &key.secret)
     }
 
-    /// Gives every edge a new key and certificate, of the file's generation.
-    pub fn renew_certificates(&self) -> Result<(), ClusterError> {
-        let authority = self.authority()?;
-        self.issued_seats().try_for_each(|seat| self.certify(seat, &authority))
+    /// Has links, and new profiles, trust only the new authority, and returns its certificate.
+    /// Every edge must have a certificate from it.
+    pub fn trust_authority(&self) -> Result<String, ClusterError> {
+        let root = self.authority()?.root();
+        write_public(&self.ca_path(), &root)?;
+        self.refresh_operator().map(|()| root)
     }
 
-    /// Signs with a new authority from now on, which the present one introduces.
-    pub fn begin_authority(&self) -> Result<(), ClusterError> {
-        let next = self.next_secret("ca", || Ok(self.authority()?.successor()?.to_pem()))?;
-        write_secret(&self.path().join(CA_KEY), &next)
+    /// Leaves the introductions out of later certificates.
+    pub fn drop_introductions(&self) -> Result<(), ClusterError> {
+        let mut authority = self.authority()?;
+        authority.introductions.clear();
+        write_secret(&self.path().join(CA_KEY), &authority.to_pem())
     }
 
-    /// Has links, and new profiles, trust only the new authority. Every edge must have its certificate.
-    pub fn trust_authority(&self) -> Result<(), ClusterError> {
-        write_public(&self.ca_path(), &self.authority()?.root())?;
-        self.refresh_operator()?;
-        self.forget_next("ca")
-    }
-
-    /// Leaves the introductions out of later certificates. Says whether there were any.
-    pub fn drop_introductions(&self) -> Result<bool, ClusterError> {
-        if self.next_path("ca").exists() {
-            return Err(self.invalid("the authority's last rotation was interrupted; run it again"));
-        }
-        let mut authority: Authority = self.authority()?;
-        let had_any = !std::mem::take(&mut authority.introductions).is_empty();
-        write_secret(&self.path().join(CA_KEY), &authority.to_pem()).map(|()| had_any)
-    }
-
-    fn issued_seats(&self) -> impl Iterator<Item = u16> {
-        self.file().ledgers.edges().map(|edge| edge.0).filter(|&seat| self.is_issued(seat))
-    }
-
-    fn next_secret(
-        &self,
-        name: &str,
-        make: impl FnOnce() -> Result<String, ClusterError>,
-    ) -> Result<String, ClusterError> {
-        let path = self.next_path(name);
-        if !path.exists() {
-            write_secret(&path, &make()?)?;
-        }
-        read(&path)
-    }
-
-    fn forget_next(&self, name: &str) -> Result<(), ClusterError> {
-        let path = self.next_path(name);
-        fs::remove_file(&path).map_err(|error| ClusterError::Io(path, error))
-    }
-
-    fn next_path(&self, name: &str) -> PathBuf {
-        self.path().join(format!("authority/next-{name}.key"))
+    fn next_path(&self, rotation: Rotation) -> PathBuf {
+        self.path().join(match rotation {
+            Rotation::TokenKey => "authority/next-token.key",
+            Rotation::SealKey => "authority/next-seal.key",
+            Rotation::Authority => "authority/next-ca.key",
+        })
     }
 }

@@ -6,6 +6,7 @@ use axum::{
     Extension, Json,
     body::Body,
     extract::{RawQuery, State},
+    http::HeaderMap,
 };
 use driftwood_flow::{App, JoinName, LargeJoin};
 use driftwood_lattice::Lattice;
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::{
     api::{AmendQuery, ErrorCode, Health},
-    cluster::Credentials,
+    cluster::{ClusterError, Credentials, ENDORSEMENT_HEADER},
     failure::Failure,
 };
 
@@ -44,7 +45,8 @@ pub(super) async fn charter(
 ///
 /// Needs the role `administrator`. It may be repeated, and may leave parts out. Change the layout
 /// only with the `driftwood cluster` commands, which take the vote that it needs. A new SQL file
-/// is refused with `conflict` if one of its joins is too large for the present data.
+/// is refused with `conflict` if one of its joins is too large for the present data. A change of
+/// keys needs proof of the CA's key too, which the commands send. `restoration` is ignored.
 #[utoipa::path(
     post, path = "/v1/charter", tag = "operate", request_body = Object, params(AmendQuery),
     responses((status = OK, description = "The merged charter, saved, and how the edge stands", body = Object)),
@@ -53,14 +55,22 @@ pub(super) async fn amend(
     State(service): Shared,
     Extension(caller): Extension<Caller>,
     RawQuery(query): RawQuery,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Box<Testimony>>, Failure> {
     require_administrator(&caller)?;
     let AmendQuery { force, dry_run } = body::query(query)?;
-    let (charter, _charge) = service.receive_json::<Box<Charter>>(body, CHARTER_BYTES_MAX).await?;
+    let (mut charter, _charge) =
+        service.receive_json::<Box<Charter>>(body, CHARTER_BYTES_MAX).await?;
+    // It would stop every edge. Only a restored disk shows that a restore was really used.
+    charter.restoration = 0;
     let mut known = Charter::clone(&service.charter.borrow());
+    let guarded = known.guarded_parts();
     if known.merge(&charter) {
         service.check_keys_are_current().await?;
+    }
+    if known.guarded_parts() != guarded {
+        service.check_endorsement(&charter.guarded_parts(), &headers)?;
     }
     let is_new = |version: &Version| version.id() != service.version().id();
     if let Some(version) = known.versions.current().filter(|it| is_new(it) && !force) {
@@ -75,7 +85,8 @@ pub(super) async fn amend(
 
 /// Give this edge new keys, which it saves and uses for each connection from now on
 ///
-/// Needs the role `administrator`. `driftwood rotate` does this in an order that is safe.
+/// Needs the role `administrator`, and proof of the CA's key. A part that is left out stays as it
+/// is, and an older one is refused. `driftwood rotate` does this in an order that is safe.
 #[utoipa::path(
     post, path = "/v1/credentials", tag = "operate", request_body = Credentials,
     responses((status = OK, description = "They are in use", body = Health)),
@@ -83,15 +94,26 @@ pub(super) async fn amend(
 pub(super) async fn credentials(
     State(service): Shared,
     Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Health>, Failure> {
     require_administrator(&caller)?;
-    service.check_keys_are_current().await?;
     let (credentials, _charge) = service.receive_json::<Credentials>(body, SMALL_BYTES).await?;
+    // An edge may need a new certificate in order to catch up.
+    if credentials.key.is_empty() {
+        service.check_keys_are_current().await?;
+    }
+    if credentials == Credentials::default() {
+        return Err(Failure::invalid("give at least one of key, ca and seal"));
+    }
+    service.check_endorsement(&credentials.encode(), &headers)?;
     let installed = spawn_blocking(move || service.keyring.install(&credentials)).await;
-    let advice = "if the edge cannot write its files, put them there yourself, and try again";
-    let installed = installed.map_err(|_| Failure::overloaded())?;
-    installed.map_err(|error| Failure::invalid(format!("{error}; {advice}")))?;
+    installed.map_err(|_| Failure::overloaded())?.map_err(|error| match error {
+        ClusterError::Io(..) => {
+            Failure::invalid(format!("{error}; let the edge write its folder, and try again"))
+        }
+        _ => Failure::invalid(error.to_string()),
+    })?;
     tracing::info!(by = caller.subject, "took new keys");
     Ok(Json(Health { ok: true }))
 }
@@ -136,6 +158,27 @@ impl Service {
     /// Until it has caught up, an edge may still trust a key that was dropped because it leaked.
     pub(super) async fn check_keys_are_current(&self) -> Result<(), Failure> {
         self.inbox.read(|committed| committed.check_stale(false).map(drop)).await
+    }
+
+    /// A token alone changes no key, or its thief could add one that outlasts every rotation.
+    fn check_endorsement(&self, subject: &[u8], headers: &HeaderMap) -> Result<(), Failure> {
+        let header = headers.get(ENDORSEMENT_HEADER).and_then(|it| it.to_str().ok());
+        if header.is_some_and(|it| self.keyring.keys().tls.is_endorsed(subject, it)) {
+            return Ok(());
+        }
+        let message = "changing keys needs the present authority/ca.key; use the folder from which \
+                       the authority was last rotated";
+        Err(Failure::new(ErrorCode::Forbidden, message))
+    }
+
+    /// Fails while the edge would refuse good stamps and read tokens.
+    pub(super) fn check_seal_key(&self) -> Result<(), Failure> {
+        let message = "this edge is fetching the present seal key from the others. If none of them \
+                       has it, run `driftwood rotate seal-key`";
+        match self.keyring.keys().lacks_seal_key {
+            true => Err(Failure::new(ErrorCode::CatchingUp, message)),
+            false => Ok(()),
+        }
     }
 
     /// Refuses `app` if deriving its views from the present data would stop every edge for long.

@@ -20,6 +20,17 @@ use crate::{
     failure::Failure,
 };
 
+/// The routes by which an operator sees that an edge lacks the seal key, and gives it one.
+const ROUTES_WITHOUT_SEAL: [&str; 7] = [
+    "/v1/status",
+    "/v1/cluster",
+    "/v1/digests",
+    "/metrics",
+    "/v1/charter",
+    "/v1/credentials",
+    "/v1/stop",
+];
+
 /// Lets a request through only with a good token, and adds its [`Caller`] and its [`Pass`] to it.
 pub(super) async fn require_token(
     State(service): Shared,
@@ -38,6 +49,9 @@ pub(super) async fn require_token(
     let is_trusted = is_operator(&claims.role) || service.app.may_write_tables(&claims.role);
     let charges = Charges::default();
     charges.add(visitor.admit((!is_trusted).then_some(&claims.sub))?);
+    if !ROUTES_WITHOUT_SEAL.contains(&request.uri().path()) {
+        service.check_seal_key()?;
+    }
     let caller = Caller { subject: claims.sub.clone(), role: claims.role.clone() };
     request.extensions_mut().insert(caller);
     request.extensions_mut().insert(pass);

@@ -36,7 +36,8 @@ pub(super) async fn ready(State(service): Shared) -> Result<Json<Health>, Failur
         Some(failure) => Err(failure.clone()),
         None => committed.check_stale(false),
     });
-    check.await.map(|_| Json(Health { ok: true }))
+    check.await?;
+    service.check_seal_key().map(|()| Json(Health { ok: true }))
 }
 
 /// The variables and views that the caller may use
@@ -151,6 +152,7 @@ impl Service {
         });
         let is_alone = self.charter.borrow().layout.is_alone(self.seat);
         let (wire, batches) = (&self.metrics.link_wire, &self.metrics.link_batches);
+        let seal_trouble = self.check_seal_key().err().map(|failure| failure.detail.message);
         Ok(EdgeStatus {
             cluster: self.cluster,
             edge: self.seat.0,
@@ -160,11 +162,12 @@ impl Service {
             file_unapplied: !self.charter.borrow().versions.has(self.file_digest),
             run: self.run,
             layout_version: self.charter.borrow().layout.version(),
+            clock_s: jsonwebtoken::get_current_timestamp(),
             uptime_s: self.started.elapsed().as_secs(),
             process: crate::process::cost(),
-            caught_up: !core.catching_up && !core.is_behind,
+            caught_up: !core.catching_up && !core.is_behind && seal_trouble.is_none(),
             waits_for: seats(&core.waits_for),
-            advice: advise(&core, is_alone),
+            advice: advise(&core, is_alone).or(seal_trouble),
             disk_error: disk_failure.map(|failure| failure.detail.message),
             linked: links(true),
             silent: links(false),

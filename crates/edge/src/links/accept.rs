@@ -59,6 +59,9 @@ async fn serve(
         }
     };
     drop(place);
+    if stream.get_ref().1.alpn_protocol() == Some(tls::SEAL_KEYS_ALPN) {
+        return super::seal_keys::give(stream, peer, links).await;
+    }
     let (reader, writer) = tokio::io::split(&mut stream);
     let outcome = tokio::select! {
         // Not one message is taken from a peer that is shut out.

@@ -61,6 +61,10 @@ impl Directory {
             || self.charter.borrow().keys.expelled.contains(&peer.seat)
     }
 
+    pub(super) fn is_retired(&self, seat: EdgeId) -> bool {
+        self.charter.borrow().layout.is_retired(seat)
+    }
+
     /// Fails if a link with `peer` must not go on.
     pub(super) fn check(&self, peer: Peer) -> io::Result<()> {
         require(!self.is_replaced(peer), "it has been replaced, or has left the cluster")?;

@@ -11,6 +11,7 @@ mod dial;
 mod directory;
 mod frame;
 mod hello;
+mod seal_keys;
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,6 +20,7 @@ pub(crate) use dial::{Letter, Outbox};
 pub(crate) use directory::Directory;
 pub(crate) use frame::Label;
 pub(crate) use hello::Hello;
+pub(crate) use seal_keys::fetch_seal_keys;
 
 use crate::{
     keyring::Keyring,

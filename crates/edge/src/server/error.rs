@@ -43,12 +43,16 @@ pub enum ServeError {
     PacksAt(String),
     /// The seat has been given to another machine, or closed.
     #[error(
-        "edge {0} has been replaced, or has retired; keep this one stopped, or add it as a new edge"
+        "edge {0} has been replaced, or has retired; keep this one stopped. If it was replaced, its \
+         data folder may hold saved writes that no other edge has. To hand them over, stop the new \
+         edge {0} gracefully, and start that on a copy of this data folder"
     )]
     Replaced(u16),
     /// The cluster has been restored from a backup, and this edge was not.
     #[error(
-        "this edge's data is from before the cluster was restored; start it on an empty folder"
+        "this edge's data is from before the cluster was restored; move it away, and start on an \
+         empty folder. But if no edge has run on the restored folders, and this data is the one to \
+         keep, delete the line `restoration` from every cluster.toml instead"
     )]
     Outlived,
     /// Nothing is wrong: an administrator has had it stop, for its supervisor to start it again.

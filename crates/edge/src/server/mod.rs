@@ -78,9 +78,9 @@ impl Server {
         let entered = runtime.enter();
         let Seat { folder, data, url, clients, peers } = Seat::take(options)?;
         let (file, seat) = (folder.file(), EdgeId(options.edge));
-        let keyring = Arc::new(Keyring::load(&folder, seat)?);
         let (inbox, events) = Inbox::new();
-        let (publisher, charter) = watch::channel(Arc::new(file.charter()));
+        let (publisher, charter) = watch::channel(Arc::new(file.charter_of(seat)));
+        let keyring = Arc::new(Keyring::load(&folder, seat, charter.clone())?);
         let metrics = Metrics::new();
         let packs = Arc::new(Packs::new(data.clone(), metrics.clone()));
         let service = Arc::new(Service {
@@ -153,6 +153,7 @@ impl Server {
         };
         if let Some(listener) = peers {
             runtime.spawn(links::accept_links(listener, links.clone(), service.inbox.clone()));
+            runtime.spawn(links::fetch_seal_keys(links.clone(), charter.clone()));
             runtime.spawn(keep_file_current(folder.clone(), charter));
         }
         let clients = runtime.spawn(http::accept_clients(clients, service.clone()));
@@ -217,8 +218,14 @@ async fn keep_file_current(folder: ClusterFolder, mut charters: watch::Receiver<
     while charters.changed().await.is_ok() {
         let (charter, mut folder) = (charters.borrow_and_update().clone(), folder.clone());
         let before = std::mem::replace(&mut known, charter.clone());
-        if (&before.layout, &before.roster, &before.keys)
-            != (&charter.layout, &charter.roster, &charter.keys)
+        if (&before.layout, &before.roster, &before.keys, &before.secrets, before.restoration)
+            != (
+                &charter.layout,
+                &charter.roster,
+                &charter.keys,
+                &charter.secrets,
+                charter.restoration,
+            )
         {
             tracing::info!(
                 layout = charter.layout.version(),

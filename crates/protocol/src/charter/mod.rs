@@ -4,8 +4,8 @@
 //! an administrator changes it by giving any edge a greater one. Only the layout needs more than
 //! that: its versions are chosen by an [`election`], which a [`Steward`] conducts.
 //!
-//! To add a part, add a field that is a [`Lattice`], and a line to `merge`. It travels as postcard
-//! between edges and as JSON over HTTP.
+//! To add a part, add a field that is a [`Lattice`], a line to `merge`, and a record to `load`
+//! and `save`. It travels as postcard between edges and as JSON over HTTP.
 
 mod election;
 mod roster;
@@ -20,11 +20,14 @@ pub use roster::{Residence, Roster};
 pub use seals::Seals;
 use serde::{Deserialize, Serialize};
 pub use steward::{Goal, LedgerCopy, Newcomer, Progress, Steward, StewardError, Testimony};
-pub use trust::{Keys, Revocations};
+pub use trust::{Keys, Revocations, Secrets};
 pub use versions::{Proposal, Versions};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Layout, stored};
+use crate::{Layout, OpenError, Storage, storage::Space, stored};
+
+/// The record of the parts that came after the first release. It is absent while they are empty.
+const LATER_PARTS: &[u8] = b"secrets";
 
 /// The cluster's settings. The default is empty, so a change may leave out the other parts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,9 +49,63 @@ pub struct Charter {
     pub revoked: Revocations,
     /// Rises whenever the whole cluster is restored from a backup.
     pub restoration: u64,
+    /// The seal keys and the CA that are good.
+    pub secrets: Secrets,
+    /// For each seat that was replaced, the latest machine that is known to have run in it.
+    pub started: Roster,
 }
 
 impl Charter {
+    /// The one on an edge's disk, if it has one.
+    pub fn load(disk: &mut dyn Storage) -> Result<Option<Self>, OpenError> {
+        let damaged = |_| OpenError::Damaged("charter");
+        let Some(record) = disk.get(&Space::Charter.key(&[])) else { return Ok(None) };
+        let (layout, roster, election, versions, seals, keys, revoked, restoration) =
+            stored::decode(&record).map_err(damaged)?;
+        let later = disk.get(&Space::Charter.key(&[LATER_PARTS])).map(|it| stored::decode(&it));
+        let (secrets, started) = later.transpose().map_err(damaged)?.unwrap_or_default();
+        Ok(Some(Self {
+            layout,
+            roster,
+            election,
+            versions,
+            seals,
+            keys,
+            revoked,
+            restoration,
+            secrets,
+            started,
+        }))
+    }
+
+    pub(crate) fn save(&self, disk: &mut dyn Storage) {
+        let Self {
+            layout,
+            roster,
+            election,
+            versions,
+            seals,
+            keys,
+            revoked,
+            restoration,
+            secrets,
+            started,
+        } = self;
+        let first = (layout, roster, election, versions, seals, keys, revoked, restoration);
+        disk.put(&Space::Charter.key(&[]), &stored::encode(&first));
+        if !secrets.is_empty() || *started != Roster::default() {
+            disk.put(&Space::Charter.key(&[LATER_PARTS]), &stored::encode(&(secrets, started)));
+        }
+    }
+
+    /// The parts by which a stolen token could outlast its key, or make a leak impossible to end,
+    /// encoded. Only the holder of the CA's key may change them.
+    pub fn guarded_parts(&self) -> bytes::Bytes {
+        let mut keys = self.keys.clone();
+        keys.expelled.retain(|&edge| !self.layout.is_retired(edge));
+        stored::encode(&(keys, &self.secrets, self.revoked.floor_s()))
+    }
+
     /// Equal for equal charters.
     pub fn digest(&self) -> u64 {
         xxh3_64(&stored::encode(self))
@@ -85,6 +142,8 @@ impl Lattice for Charter {
             | self.roster.merge(&other.roster)
             | self.versions.merge(&other.versions)
             | self.keys.merge(&other.keys)
+            | self.secrets.merge(&other.secrets)
+            | self.started.merge(&other.started)
             | self.revoked.merge(&other.revoked)
             | self.seals.merge(&other.seals)
             | self.election.merge_after(&self.layout, &other.election)

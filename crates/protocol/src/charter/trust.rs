@@ -26,13 +26,30 @@ pub struct Keys {
     pub expelled: BTreeSet<EdgeId>,
 }
 
+/// Which seal keys and which CA are the present ones. Edges hold the keys, and this their fingerprints.
+///
+/// Each fingerprint comes after the number of those before it. A key that no rotation has named
+/// counts as older than all that are named.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Secrets {
+    /// The seal keys that open.
+    seal_keys: BTreeSet<(u32, String)>,
+    /// The least of them that is still good.
+    seal_floor: (u32, String),
+    /// The one that seals. Later ones are still on their way to the edges.
+    sealing: (u32, String),
+    /// The CA.
+    authority: (u32, String),
+}
+
 /// The subjects whose tokens are refused.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Revocations {
     /// For each, until when it must be remembered, and how often it has been revoked or let back in.
     subjects: BTreeMap<String, (u64, u32)>,
-    /// The time of the latest change, in seconds since 1970.
+    /// Subjects whose time was up by then are forgotten. In seconds since 1970.
     floor_s: u64,
 }
 
@@ -73,7 +90,82 @@ impl Lattice for Keys {
     }
 }
 
+impl Secrets {
+    /// Whether no seal key or CA has been rotated.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// The seal keys that a rotation has named and none has dropped, the newest first.
+    pub fn seal_keys(&self) -> impl Iterator<Item = &str> {
+        self.seal_keys.iter().rev().map(|(_, key)| key.as_str())
+    }
+
+    /// The key that seals, if a rotation has named one.
+    pub fn sealing_key(&self) -> Option<&str> {
+        Some(self.sealing.1.as_str()).filter(|key| !key.is_empty())
+    }
+
+    /// `None` if `key` must not open. Otherwise, of the keys that an edge holds, the least seals.
+    pub fn seal_rank(&self, key: &str) -> Option<usize> {
+        match self.seal_keys.iter().rev().enumerate().find(|(_, it)| it.1 == key) {
+            Some((place, named)) => Some(if *named <= self.sealing { place } else { usize::MAX }),
+            None => self.seal_floor.1.is_empty().then_some(self.seal_keys.len()),
+        }
+    }
+
+    /// Lets `key` open.
+    pub fn add_seal_key(&mut self, key: &str) {
+        if !self.seal_keys().any(|known| known == key) {
+            let number = self.seal_keys.last().map_or(0, |(number, _)| *number).saturating_add(1);
+            self.seal_keys.insert((number, key.to_owned()));
+        }
+    }
+
+    /// Has `key` seal, unless a later one does.
+    pub fn seal_with(&mut self, key: &str) {
+        let sealing = self.seal_keys.iter().find(|it| it.1 == key).cloned().unwrap_or_default();
+        self.merge(&Self { sealing, ..Self::default() });
+    }
+
+    /// Drops the keys that came before the one that seals.
+    pub fn drop_old_seal_keys(&mut self) {
+        self.merge(&Self { seal_floor: self.sealing.clone(), ..Self::default() });
+    }
+
+    /// The CA, if a rotation has named one.
+    pub fn authority(&self) -> Option<&str> {
+        Some(self.authority.1.as_str()).filter(|key| !key.is_empty())
+    }
+
+    /// Makes `key` the CA.
+    pub fn set_authority(&mut self, key: &str) {
+        if self.authority() != Some(key) {
+            self.authority = (self.authority.0.saturating_add(1), key.to_owned());
+        }
+    }
+}
+
+impl Lattice for Secrets {
+    fn merge(&mut self, other: &Self) -> bool {
+        let seal_floor = (&self.seal_floor).max(&other.seal_floor).clone();
+        let seal_keys = self.seal_keys.union(&other.seal_keys).filter(|&key| *key >= seal_floor);
+        let merged = Self {
+            seal_keys: seal_keys.cloned().collect(),
+            seal_floor,
+            sealing: (&self.sealing).max(&other.sealing).clone(),
+            authority: (&self.authority).max(&other.authority).clone(),
+        };
+        std::mem::replace(self, merged) != *self
+    }
+}
+
 impl Revocations {
+    /// No subject can be revoked until this time or an earlier one.
+    pub fn floor_s(&self) -> u64 {
+        self.floor_s
+    }
+
     /// Whether the tokens of `subject` are refused.
     pub fn contains(&self, subject: &str) -> bool {
         self.subjects.get(subject).is_some_and(|(_, turns)| turns % 2 == 1)
@@ -100,7 +192,9 @@ impl Revocations {
 
     /// Forgets the subjects whose time was up by `now_s`.
     pub fn forget_expired(&mut self, now_s: u64) {
-        self.merge(&Self { floor_s: now_s, ..Self::default() });
+        let ends = self.subjects.values().map(|&(until_s, _)| until_s);
+        let floor_s = ends.filter(|&until_s| until_s <= now_s).max().unwrap_or(0);
+        self.merge(&Self { floor_s, ..Self::default() });
     }
 }
 
@@ -142,6 +236,20 @@ mod tests {
         assert!(redone.joined(&undone).contains("phone"));
         assert!(forgotten.joined(&revoked).subjects.is_empty());
         laws::check(&[revoked, undone, redone, forgotten, apart]).unwrap();
+    }
+
+    #[test]
+    fn a_seal_key_opens_then_seals_and_once_dropped_never_comes_back() {
+        let added = after(&Secrets::default(), |it| it.add_seal_key("new"));
+        let sealing = after(&added, |it| it.seal_with("new"));
+        let finished = after(&sealing, Secrets::drop_old_seal_keys);
+        let rival = after(&Secrets::default(), |it| it.add_seal_key("another"));
+        assert!(added.seal_rank("first") < added.seal_rank("new"));
+        assert!(sealing.seal_rank("new") < sealing.seal_rank("first"));
+        let all = [added, sealing, finished, after(&rival, |it| it.set_authority("ca"))];
+        let ranks = ["first", "another", "new"].map(|key| Secrets::join_all(&all).seal_rank(key));
+        assert_eq!(ranks, [None, None, Some(0)]);
+        laws::check(&all).unwrap();
     }
 
     #[test]

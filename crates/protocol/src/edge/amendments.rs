@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Charter, EdgeId, Election, Layout, LedgerId, OpenError, Refusal, Response, Storage, Version,
-    Versions, storage::Space, stored,
+    Versions,
 };
 
 /// How many digests of lesser charters are remembered. Forgetting one costs a needless fetch.
@@ -45,14 +45,14 @@ impl Amendments {
         given: &Charter,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
-        let charter: Charter = match disk.get(&Space::Charter.key(&[])) {
-            Some(record) => stored::decode(&record).map_err(|_| OpenError::Damaged("charter"))?,
+        let charter: Charter = match Charter::load(disk)? {
+            Some(charter) => charter,
             None => {
                 let mut charter = given.clone();
                 if charter.versions.current().is_none() {
                     charter.versions = Versions::founded(app.clone());
                 }
-                disk.put(&Space::Charter.key(&[]), &stored::encode(&charter));
+                charter.save(disk);
                 charter
             }
         };
@@ -96,7 +96,7 @@ impl Amendments {
         merged.merge(other).then(|| {
             self.note_covered(self.digest);
             self.digest = merged.digest();
-            disk.put(&Space::Charter.key(&[]), &stored::encode(&merged));
+            merged.save(disk);
             std::mem::replace(&mut self.charter, merged.into())
         })
     }
@@ -116,7 +116,8 @@ impl Edge {
             self.parts.amendments.foreign = Some(other.digest());
             return;
         }
-        if other.restoration > self.charter().restoration && !self.parts.tree.is_empty() {
+        let has_data = !self.parts.tree.is_empty() || !self.parts.edits.seen().is_empty();
+        if other.restoration > self.charter().restoration && has_data {
             self.is_outlived = true;
             return;
         }
@@ -129,6 +130,16 @@ impl Edge {
         if before.seating() != self.charter().seating() {
             self.parts.amendments.subsumed_eras.clear();
             self.begin_era(&before.layout, now, disk);
+        }
+    }
+
+    /// Takes another edge's charter, unless it is from before the last restore. That one may have the
+    /// very SQL file or seal which the restore was meant to undo.
+    pub(super) fn hear_charter(&mut self, other: &Charter, now: Millis, disk: &mut dyn Storage) {
+        if other.restoration < self.charter().restoration {
+            self.parts.amendments.note_covered(other.digest());
+        } else {
+            self.amend(other, now, disk);
         }
     }
 

@@ -52,7 +52,7 @@ use parts::Parts;
 use quorum::Quorum;
 pub use read_token::ReadToken;
 pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stamp, Write};
-pub use restoring::{copy_ledger, prepare_restored};
+pub use restoring::{Salvage, copy_ledger};
 use roll_call::RollCall;
 pub use status::{LedgerStatus, Status};
 pub(crate) use tree::Entries;
@@ -296,7 +296,7 @@ impl Edge {
             return Ok(());
         }
         if let Message::Answer(Answer { charter: Some(charter), .. }) = &envelope.message {
-            self.amend(charter, now, disk);
+            self.hear_charter(charter, now, disk);
         }
         let (is_understood, message) = (self.understands(&envelope), envelope.message);
         if !is_understood {
@@ -340,7 +340,7 @@ impl Edge {
             Message::WantCharter => {
                 io.send(from, Message::Charter(Charter::clone(&amendments.charter).into()))
             }
-            Message::Charter(charter) => self.amend(&charter, now, disk),
+            Message::Charter(charter) => self.hear_charter(&charter, now, disk),
             Message::News(dots) => {
                 self.lag.note_news(from, &dots, now);
                 edits.on_news(from, &dots, io);

@@ -1,30 +1,49 @@
 //! Making a disk for any seat of a cluster, out of snapshots of other edges' disks.
 //!
 //! The result is an old disk like any other: the edge takes new names, and catches up. Snapshots are
-//! of different moments, so it keeps nothing that one of them had only heard or carried. Each ledger
-//! comes whole from one snapshot, and so is the same at all its keepers.
+//! of different moments, so it keeps no total that one of them had only heard. Each ledger comes
+//! whole from one snapshot, and so is the same at all its keepers. Tables and charters merge.
 
+use driftwood_flow::Catalog;
 use driftwood_lattice::Lattice;
 
-use super::tree::Tree;
-use crate::{Charter, LedgerId, OpenError, Storage, storage::Space, stored};
+use super::{
+    edits::{store_tables, stored_tables},
+    tree::Tree,
+};
+use crate::{Charter, LedgerId, OpenError, Storage, storage::Space};
 
 const LEDGER_SPACES: [Space; 4] = [Space::Ledgers, Space::Marks, Space::Batches, Space::Copied];
 
-/// Leaves the tables and the charter on `disk`, and merges `since` into that. Then
-/// [copy](copy_ledger) each ledger that the seat keeps, and commit. No witness may vouch for it.
-///
-/// If every edge is restored, give `since` a `restoration` above any before it. Ledgers then stop
-/// waiting for what was folded after the backup, and devices forget their views.
-pub fn prepare_restored(disk: &mut dyn Storage, since: &Charter) -> Result<(), OpenError> {
-    let record = disk.get(&Space::Charter.key(&[])).and_then(|it| stored::decode(&it).ok());
-    let charter: Charter = record.ok_or(OpenError::Damaged("charter"))?;
-    disk.put(&Space::Charter.key(&[]), &stored::encode(&charter.joined(since)));
-    for space in LEDGER_SPACES.into_iter().chain([Space::Edge, Space::Summaries, Space::Withheld]) {
-        disk.delete_prefix(&space.key(&[]));
+/// The merge of what the snapshots of a backup hold, apart from their ledgers.
+#[derive(Default)]
+pub struct Salvage {
+    /// If every edge is restored, give it a `restoration` above any before it. Ledgers then stop
+    /// waiting for what was folded after the backup, and devices forget their views.
+    pub charter: Charter,
+    tables: Catalog,
+}
+
+impl Salvage {
+    /// Takes in one snapshot.
+    pub fn add(&mut self, snapshot: &mut dyn Storage) -> Result<(), OpenError> {
+        let charter = Charter::load(snapshot)?.ok_or(OpenError::Damaged("charter"))?;
+        self.tables.merge(&stored_tables(&charter.versions.vocabulary(), snapshot)?);
+        self.charter.merge(&charter);
+        Ok(())
     }
-    Tree::erase(disk);
-    Ok(())
+
+    /// Leaves only the merged tables and charter on `disk`, which is a copy of one of the snapshots.
+    /// Then [copy](copy_ledger) each ledger that the seat keeps, and commit. No witness may vouch for it.
+    pub fn prepare(&self, disk: &mut dyn Storage) {
+        self.charter.save(disk);
+        store_tables(&self.tables, disk);
+        let others = [Space::Edge, Space::Summaries, Space::Withheld];
+        for space in LEDGER_SPACES.into_iter().chain(others) {
+            disk.delete_prefix(&space.key(&[]));
+        }
+        Tree::erase(disk);
+    }
 }
 
 /// Copies `ledger` from a snapshot of one of its keepers.

@@ -58,6 +58,25 @@ pub fn stored_edits(disk: &mut dyn Storage) -> DotSet {
     dots
 }
 
+/// The tables on an edge's disk, with every edit, read without starting an edge on it.
+pub(in crate::edge) fn stored_tables(
+    app: &App,
+    disk: &mut dyn Storage,
+) -> Result<Catalog, OpenError> {
+    let mut tables = Catalog::default();
+    EditLog::open(app, 0, disk, |_, _, edit| _ = tables.merge(&edit)).map(|_| tables)
+}
+
+/// Replaces the checkpoint, and returns its length.
+pub(in crate::edge) fn store_tables(tables: &Catalog, disk: &mut dyn Storage) -> usize {
+    disk.delete_prefix(&Space::Catalog.key(&[]));
+    let mut numbers = 0_u32..;
+    stored::encode_in_parts(tables, PART_BYTES, |part| {
+        let number = numbers.next().expect("parts can be numbered");
+        disk.put(&Space::Catalog.key(&[&number.to_be_bytes()]), part);
+    })
+}
+
 fn key(position: u64) -> Vec<u8> {
     Space::Edits.key(&[&position.to_be_bytes()])
 }
@@ -177,12 +196,7 @@ impl EditLog {
 
     /// Stores `safe`, which holds every entry but those that are `lone`, and drops the oldest.
     pub fn checkpoint(&mut self, safe: &Catalog, lone: &BTreeSet<u64>, disk: &mut dyn Storage) {
-        disk.delete_prefix(&Space::Catalog.key(&[]));
-        let mut numbers = 0_u32..;
-        let checkpoint_bytes = stored::encode_in_parts(safe, PART_BYTES, |part| {
-            let number = numbers.next().expect("parts can be numbered");
-            disk.put(&Space::Catalog.key(&[&number.to_be_bytes()]), part);
-        });
+        let checkpoint_bytes = store_tables(safe, disk);
         self.entries.retain(|&position, (bytes, runs)| {
             let stays = self.bytes <= self.least_bytes || lone.contains(&position);
             if !stays {

@@ -21,6 +21,7 @@ use driftwood_flow::{App, Author, Catalog, Edit, EditError, Key, RelationId, Rep
 use driftwood_lattice::{DotRun, DotSet, Lattice};
 pub use log::stored_edits;
 use log::{EditLog, Origin, decode_catalog};
+pub(super) use log::{store_tables, stored_tables};
 use lone::LoneEdits;
 use news::News;
 use removals::Removals;

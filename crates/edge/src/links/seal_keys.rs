@@ -1,0 +1,74 @@
+//! How an edge gets a seal key that it missed, because it joined during the rotation, or its
+//! volume was restored from before it. It asks another edge, on a link that carries nothing else.
+
+use std::{io, sync::Arc, time::Duration};
+
+use driftwood_protocol::{Charter, EdgeId};
+use rand::seq::IteratorRandom;
+use tokio::{
+    io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::watch,
+    task::{JoinSet, spawn_blocking},
+    time::sleep,
+};
+
+use super::{Links, PATIENCE, directory::Peer};
+use crate::{socket::within, tls};
+
+/// Between asking one edge and the next. A silent one does not hold up the others.
+const PAUSE: Duration = Duration::from_millis(250);
+const KEYS_BYTES_MAX: u64 = 1 << 20;
+
+/// Asks edges at random, whenever and for as long as this one lacks the key that seals.
+pub(crate) async fn fetch_seal_keys(
+    links: Arc<Links>,
+    mut charters: watch::Receiver<Arc<Charter>>,
+) {
+    loop {
+        let mut attempts = JoinSet::new();
+        while links.keyring.keys().lacks_seal_key {
+            let charter = charters.borrow().clone();
+            let others = charter.layout.edges().filter(|&edge| edge != links.hello.seat);
+            if let Some(edge) = others.choose(&mut rand::rng()) {
+                attempts.spawn(fetch(links.clone(), edge));
+            }
+            sleep(PAUSE).await;
+            while attempts.try_join_next().is_some() {}
+        }
+        drop(attempts);
+        if charters.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// What comes is believed only as far as the charter has its fingerprints.
+async fn fetch(links: Arc<Links>, from: EdgeId) -> io::Result<()> {
+    let residence = links.directory.find(from).ok_or(io::ErrorKind::NotFound)?;
+    let socket = links.socket(within(PATIENCE, links.network.dial(from, &residence.peer)).await?);
+    let connector = links.keyring.keys().tls.dial_links.clone();
+    let name = tls::server_name(from, residence.tenure);
+    let mut stream =
+        connector.with_alpn(vec![tls::SEAL_KEYS_ALPN.into()]).connect(name, socket).await?;
+    links.hello.exchange(&mut stream).await?;
+    links.directory.introduce(&mut stream).await?;
+    stream.flush().await?;
+    let mut keys = String::new();
+    stream.take(KEYS_BYTES_MAX).read_to_string(&mut keys).await?;
+    spawn_blocking(move || links.keyring.take_seal_keys(&keys)).await?.map_err(io::Error::other)
+}
+
+/// Answers [`fetch`]. A retired edge may link, to hand over, but it may also have been stolen.
+pub(super) async fn give(
+    mut stream: impl AsyncWrite + Unpin,
+    peer: Peer,
+    links: &Links,
+) -> io::Result<()> {
+    // First, so that the peer is judged by a charter no older than the one that names the keys.
+    let keys = links.keyring.named_seal_keys();
+    links.directory.check(peer)?;
+    if !links.directory.is_retired(peer.seat) {
+        stream.write_all(keys.as_bytes()).await?;
+    }
+    stream.shutdown().await
+}

@@ -1,0 +1,15 @@
+# A replaced machine's saved writes were shut out, and its advice lost them
+
+**How it showed.** A machine that had been replaced came back with its disk. It stopped, and said "keep this one stopped, or add it as a new edge",
+which means an empty folder. Writes that only it had saved were then gone.
+
+**Cause.** Its certificate must be refused: `replace` is also the remedy for a stolen machine, and no edge can tell the two apart. So only an
+operator can vouch for the disk, and nothing told the operator to.
+
+**Fix.** Only the advice. The edge now says to stop its successor gracefully, and start that on a copy of the old data folder. That was already
+merged as any old disk is, but nothing tested it.
+
+**Test.** `what_only_a_replaced_machine_had_saved_is_handed_over_as_its_last_words_say` shows an add and an edit missing, and then counted once,
+beside the successor's own write.
+
+**Cost.** It takes an operator, and one restart.
