@@ -22,5 +22,5 @@ LEFT JOIN impressions i ON i.campaign = c.id
 WHERE k.active AND i.count < c.cap;
 
 GRANT SELECT ON ads TO phone;
-GRANT INSERT ON impressions TO phone WITH (max_amount = 10000000, max_keys = 100000);
+GRANT INSERT ON impressions TO phone WITH (max_amount = 10000000, max_keys = 20000);
 GRANT ALL ON contracts, campaigns, impressions, ads TO operator;

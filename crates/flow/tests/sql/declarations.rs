@@ -72,7 +72,7 @@ fn a_role_has_what_it_was_granted_and_no_more() {
     assert!(!app.may_read("phone", contracts) && !app.may_read("phone", impressions));
     assert_eq!(
         app.may_write("phone", impressions),
-        Some(Limits { amount: 10_000_000, keys: 100_000 })
+        Some(Limits { amount: 10_000_000, keys: 20_000 })
     );
     assert_eq!(app.may_write("kiosk", impressions), Some(Limits::DEFAULT));
     assert_eq!(app.may_write("tester", impressions), Some(Limits { keys: 5, ..Limits::DEFAULT }));

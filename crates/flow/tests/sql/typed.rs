@@ -26,7 +26,7 @@ fn pinecrest_is_the_same_in_rust_and_in_sql() -> Result<(), AppError> {
     let ads = app.view("ads", ["id", "payload"], ads)?;
 
     app.grant_read("phone", &ads)?;
-    app.grant_write("phone", &impressions, Limits { amount: 10_000_000, keys: 100_000 })?;
+    app.grant_write("phone", &impressions, Limits { amount: 10_000_000, keys: 20_000 })?;
     app.grant_read("operator", &ads)?;
     app.grant_read("operator", &contracts)?;
     app.grant_read("operator", &campaigns)?;
