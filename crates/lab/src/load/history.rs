@@ -367,9 +367,11 @@ async fn spread_out(
         AbortOnDropHandle::new(tokio::spawn(follow(run.clone(), home, scout, begun.subscribe())))
     };
     let followers = Vec::from_iter(homes.into_iter().map(send_out));
-    let began = Instant::now();
+    let (began, played) = (Instant::now(), editor.played);
     for (step, &until_s) in (0..).zip(times.iter().step_by(per_step)).skip(1) {
-        if editor.has_edits_until(until_s) && began.elapsed() < step * STEP_TIME {
+        // However slow the machine is, some phones leave between two stops.
+        let has_time = editor.played == played || began.elapsed() < step * STEP_TIME;
+        if editor.has_edits_until(until_s) && has_time {
             begun.send_replace(until_s);
             editor.play_until(until_s).await?;
         }
