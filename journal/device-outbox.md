@@ -53,4 +53,4 @@ An edge derives the writer from the token's subject. Under another subject, a re
 ## Silence
 
 A sync tries another edge after 2 s of silence. But a large upload sits in the socket's buffer long after it was "sent", and on a slow link every
-attempt would time out. So the wait grows by a second for each 32 KB that is unanswered: 0.4 s for a typical return. We have not tried it on a slow link.
+attempt would time out. So the wait grows by a second for each 32 KB that is unanswered: 0.4 s for a typical return. On a slow link [that was too little](bugs/slow-link-never-syncs.md).

@@ -38,5 +38,5 @@ The log is folded in at 4 MB, and cut back to 8 MB after a large transaction. Fr
 - We thought that freeing pages shrinks the file. It shrinks only at the next checkpoint, which a quiet replica may not reach for a
   long time. The test of a burst caught it. The commit that frees the last excess page now checkpoints.
 - We thought that a limit on the page count was a fair stand-in for a full disk. On a real full tmpfs the store could not even be
-  *opened*: SQLite first makes a 32 KB index of its log. Opening now falls back to a mode that keeps that index in memory. A device
+  *opened*: SQLite first makes a 32 KB index of its log. That index is now [always in memory](bugs/full-btrfs-kills-the-process.md). A device
   on a full disk starts, reads, fails its writes with a clear error, and carries on when there is room.

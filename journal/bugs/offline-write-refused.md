@@ -7,7 +7,7 @@ refused nothing. That broke "nothing is refused for lack of connectivity".
 what it had written since its last sync. It did not need to: it already cut a long resend into batches that fit.
 
 **Fix.** The account is gone. A device refuses only an update that is too large by itself. The edges' pace still bounds how fast a backlog counts.
-Two fields stay in the stored records, unused, so that no folder needs a migration.
+Its fields stay in the stored records, so that no folder needs a migration.
 
 **Tests.** The case `offline_write_is_refused`, and `a_backlog_of_many_allowances_is_saved_offline_and_delivered_in_batches_that_fit`.
 

@@ -37,8 +37,8 @@ pub struct Config {
 /// How a sync deals with edges that fail. Every wait is jittered, so devices do not act in step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Retry {
-    /// How long an edge may say nothing before another is tried. Keep it above the slowest round
-    /// trip plus a second. Large uploads are given more.
+    /// How long an edge may say nothing before another is tried, at first. It grows by half after each
+    /// attempt that timed out, up to 30 s, and shrinks again on a quick link. Uploads are given more.
     pub silence: Duration,
     /// The wait after the first failure of a sync. It doubles with each one that got no further.
     pub backoff_first: Duration,

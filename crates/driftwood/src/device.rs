@@ -10,22 +10,19 @@ use std::time::{Duration, Instant};
 use driftwood_flow::RelationId;
 use driftwood_protocol::Storage;
 use driftwood_protocol::device::{Device as Core, DeviceError};
-use driftwood_store::Store;
+use driftwood_store::Term;
 
-use crate::state::{Commit, State};
+use crate::state::{Commit, Folder, State};
 use crate::sync::Network;
 use crate::token::Token;
 use crate::{App, Config, Error, Stage, Status, WriteId};
-
-/// A device holds its views in memory, so a larger page cache would only hold them twice.
-const CACHE_KIB: u32 = 256;
-/// A snapshot of a view passes through the log, on top of whatever is in it.
-const LOG_KIB: u32 = 1024;
 
 /// A replica in a folder.
 ///
 /// Clones share it, on any thread. The folder is unlocked when the last clone, [`Listener`] and
 /// [`BackgroundSync`] have been dropped, or at [`close`](Self::close). There is nothing to flush.
+///
+/// In a forked child its calls fail with [`Error::Forked`], and dropping it leaves the folder to the parent.
 ///
 /// [`Listener`]: crate::Listener
 /// [`BackgroundSync`]: crate::BackgroundSync
@@ -34,11 +31,33 @@ pub struct Device(Arc<Shared>);
 
 struct Shared {
     app: Arc<App>,
+    /// The process that opened it.
+    process: u32,
     state: Mutex<State>,
+    /// What a forked child has in place of `state`, whose lock may be held by a thread that it lacks.
+    in_a_child: Mutex<State>,
     /// Notified after each transaction.
     changed: Condvar,
     on_change: Option<Arc<dyn Fn() + Send + Sync>>,
     network: Network,
+}
+
+impl Shared {
+    fn is_forked(&self) -> bool {
+        self.process != std::process::id()
+    }
+
+    fn state(&self) -> &Mutex<State> {
+        if self.is_forked() { &self.in_a_child } else { &self.state }
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        if self.is_forked() {
+            self.state.get_mut().unwrap_or_else(PoisonError::into_inner).abandon();
+        }
+    }
 }
 
 impl Device {
@@ -46,24 +65,35 @@ impl Device {
     pub fn open(folder: impl AsRef<Path>, config: Config) -> Result<Self, Error> {
         let token = Token::parse(&config.token)?;
         let network = Network::new(&config)?;
-        let mut store = Store::open(folder.as_ref(), config.store)?;
-        store.limit_cache(CACHE_KIB)?;
-        store.limit_log(LOG_KIB)?;
-        if let Some(bytes) = config.disk_bytes_max {
-            store.limit_size(bytes)?;
-        }
+        let Config { app, on_change, store: mut options, .. } = config;
+        // The folder may be opened again, after the application has changed its directory.
+        let absolute = |path: &Path| std::path::absolute(path).unwrap_or_else(|_| path.into());
+        options.witness_folder = absolute(&options.witness_folder);
+        let bytes_max = config.disk_bytes_max.unwrap_or(u64::MAX);
+        let folder = Folder { path: absolute(folder.as_ref()), options, bytes_max };
+        let mut in_a_child = State::new(app.clone(), folder.clone(), token.clone());
+        in_a_child.close(|| Error::Forked);
+        let mut state = State::new(app.clone(), folder, token);
+        state.core()?;
         if config.learns_edges {
-            network.learn_from(&mut store);
+            state.transact(Commit::WhenThereIsRoom, |_, disk| {
+                network.learn_from(disk);
+                Ok(())
+            })?;
         }
-        let state = Mutex::new(State::open(config.app.clone(), store, token)?);
-        let Config { app, on_change, .. } = config;
-        Ok(Self(Arc::new(Shared { app, state, changed: Condvar::new(), on_change, network })))
+        let (state, in_a_child) = (Mutex::new(state), Mutex::new(in_a_child));
+        let (process, changed) = (std::process::id(), Condvar::new());
+        Ok(Self(Arc::new(Shared { app, process, state, in_a_child, changed, on_change, network })))
+    }
+
+    pub(crate) fn is_forked(&self) -> bool {
+        self.0.is_forked()
     }
 
     /// Unlocks the folder now, whatever clones and syncs are left. From then on their calls and
     /// waits fail with [`Error::Closed`]. It does not wait for the network.
     pub fn close(&self) {
-        self.state().close();
+        self.state().close(|| Error::Closed);
         self.announce_change();
     }
 
@@ -124,11 +154,17 @@ impl Device {
         Ok(self.wait(timeout, reached)?.is_some())
     }
 
-    /// Replaces the token, as when it expires. The new one must name the same subject.
+    /// Replaces the token, as when it expires. The new one must name the same subject, and its role must not
+    /// leave writes stuck behind one that it may not make.
     pub fn set_token(&self, token: &str) -> Result<(), Error> {
         let token = Token::parse(token)?;
         let mut state = self.state();
-        state.core()?.identify(&token.identity)?;
+        let identify =
+            |core: &mut Core, disk: &mut dyn Storage| core.identify(disk, &token.identity);
+        state.transact(Commit::WhenThereIsRoom, identify).map_err(|error| match error {
+            Error::Device(DeviceError::Disk(error)) => Error::Open(error),
+            error => error,
+        })?;
         state.token = token;
         Ok(())
     }
@@ -147,12 +183,12 @@ impl Device {
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
-        lock(&self.0.state)
+        lock(self.0.state())
     }
 
     /// `None` if another thread has it.
     pub(crate) fn try_state(&self) -> Option<MutexGuard<'_, State>> {
-        match self.0.state.try_lock() {
+        match self.0.state().try_lock() {
             Ok(state) => Some(state),
             Err(TryLockError::Poisoned(poisoned)) => Some(poisoned.into_inner()),
             Err(TryLockError::WouldBlock) => None,
@@ -161,14 +197,14 @@ impl Device {
 
     fn announce_change(&self) {
         self.0.changed.notify_all();
-        self.0.on_change.iter().for_each(|on_change| on_change());
+        self.0.on_change.iter().filter(|_| !self.is_forked()).for_each(|on_change| on_change());
     }
 
     pub(crate) fn transact<T>(
         &self,
         call: impl FnOnce(&mut Core, &mut dyn Storage) -> Result<T, DeviceError>,
     ) -> Result<T, Error> {
-        self.transact_with(Store::commit, call)
+        self.transact_with(Commit::Now(Term::Lasting), call)
     }
 
     pub(crate) fn transact_with<T>(

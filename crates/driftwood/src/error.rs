@@ -26,6 +26,18 @@ pub enum Error {
     /// [`close`](crate::Device::close) has been called.
     #[error("this device has been closed; open it again")]
     Closed,
+    /// The device was opened in a process of which this one is a fork.
+    #[error("this device belongs to the process that opened it; a forked child cannot use it")]
+    Forked,
+    /// Damage has cost saved writes. This is told once: the next call, or open, goes on with the rest.
+    #[error(
+        "the folder was damaged, and its latest writes may be lost; all before them are kept, so \
+         keep the folder and try again"
+    )]
+    WritesLost,
+    /// A sync ended in a panic. The next one starts from what is on disk.
+    #[error("Driftwood panicked in a sync; writes are kept, and please report it")]
+    Panicked,
     /// A setting cannot be used.
     #[error("{0}")]
     Config(String),
@@ -55,4 +67,11 @@ pub enum Error {
         /// How long the edge asked to be left alone.
         retry_after: Option<Duration>,
     },
+}
+
+impl Error {
+    /// How long the edge asked to be left alone, if it did.
+    pub(crate) fn retry_after(&self) -> Option<Duration> {
+        if let Self::Unavailable { retry_after, .. } = self { *retry_after } else { None }
+    }
 }

@@ -1,40 +1,65 @@
 //! The device's core and its disk, kept equal.
 //!
-//! Invariant: whenever the core is in place, all that it holds has been committed. A transaction
-//! takes it out, and puts it back only after the commit; otherwise the next call loads it again.
+//! Invariant: whenever the core is in place, all that it holds has been committed, or is *held* for the
+//! next commit. Only what the next start or sync would repeat is held, so that a full disk stops neither.
+//! A transaction takes the core out, and puts it back only if it succeeds; otherwise the next call loads it again.
 
+use std::mem::take;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use driftwood_flow::RelationId;
 use driftwood_protocol::Storage;
 use driftwood_protocol::device::{Device as Core, DeviceError};
-use driftwood_store::Store;
+use driftwood_store::{Held, Store, Term, Wreck};
 
 use crate::listener::Queues;
 use crate::token::Token;
-use crate::{App, Error, StoreError};
+use crate::{App, Error, OpenError, StoreError, StoreOptions};
 
+/// A device holds its views in memory, so a larger page cache would only hold them twice.
+const CACHE_KIB: u32 = 256;
+/// A snapshot of a view passes through the log, on top of whatever is in it.
+const LOG_KIB: u32 = 1024;
 /// Less room than this is not worth an fsync to give back.
 const SPARE_KIB: u32 = 3072;
 
-/// One of the store's ways to commit.
-pub(crate) type Commit = fn(&mut Store) -> Result<(), StoreError>;
+/// How a transaction ends.
+#[derive(Clone, Copy)]
+pub(crate) enum Commit {
+    /// It is on disk, or it fails.
+    Now(Term),
+    /// On a full disk it is held.
+    WhenThereIsRoom,
+}
+
+/// Where the store is, and how to open it.
+#[derive(Clone)]
+pub(crate) struct Folder {
+    pub(crate) path: PathBuf,
+    pub(crate) options: StoreOptions,
+    pub(crate) bytes_max: u64,
+}
 
 pub(crate) struct State {
     app: Arc<App>,
-    /// `None` once the device is closed.
+    folder: Folder,
+    /// Makes the error of every call, once the device is closed.
+    ending: Option<fn() -> Error>,
+    /// A commit has found damage, which the next load must mend.
+    is_damaged: bool,
     store: Option<Store>,
+    held: Held,
     core: Option<Box<Core>>,
     pub(crate) token: Token,
     pub(crate) queues: Queues,
 }
 
 impl State {
-    pub(crate) fn open(app: Arc<App>, store: Store, token: Token) -> Result<Self, Error> {
-        let (store, queues) = (Some(store), Queues::default());
-        let mut state = Self { app, store, core: None, token, queues };
-        state.core()?;
-        Ok(state)
+    /// The first call opens the folder.
+    pub(crate) fn new(app: Arc<App>, folder: Folder, token: Token) -> Self {
+        let (ending, is_damaged, store, held, core, queues) = Default::default();
+        Self { app, folder, ending, is_damaged, store, held, core, token, queues }
     }
 
     /// The core, for a call that does not touch the disk.
@@ -51,8 +76,7 @@ impl State {
     ) -> Result<T, Error> {
         let mut core = self.take_core()?;
         let resets = core.resets();
-        let outcome = call(&mut core, self.store()?);
-        commit(self.store()?)?;
+        let outcome = self.commit(commit, |disk| call(&mut core, disk))?;
         self.queues.publish(core.take_changes());
         if core.resets() != resets {
             self.queues.reset().for_each(|relation| core.watch(relation));
@@ -61,51 +85,139 @@ impl State {
         Ok(outcome?)
     }
 
+    /// Call it before any write leaves the device: a write is saved even if the witness cannot follow.
+    pub(crate) fn update_witness(&mut self) -> Result<(), Error> {
+        self.core()?;
+        Ok(self.store()?.commit()?)
+    }
+
     /// Forgets a subscription, and loads the rest again.
     pub(crate) fn unsubscribe(&mut self, relation: RelationId) -> Result<(), Error> {
         if self.core()?.subscribed().any(|held| held == relation) {
-            self.take_core()?.unsubscribe(self.store()?, relation);
-            self.store()?.commit()?;
+            let core = self.take_core()?;
+            self.commit(Commit::Now(Term::Lasting), |disk| core.unsubscribe(disk, relation))?;
         }
         self.core().map(drop)
     }
 
     /// Gives back the room that a large download took: the next write may be days away.
     pub(crate) fn trim_disk(&mut self) {
-        if let Ok(Err(error)) = self.store().map(|store| store.trim(SPARE_KIB)) {
+        if let Some(Err(error)) = self.store.as_mut().map(|store| store.trim(SPARE_KIB)) {
             tracing::debug!(%error, "cannot trim the database");
         }
     }
 
     pub(crate) fn limit_disk(&mut self, bytes: u64) -> Result<(), Error> {
+        self.folder.bytes_max = bytes;
         Ok(self.store()?.limit_size(bytes)?)
     }
 
-    pub(crate) fn close(&mut self) {
+    /// From now on every call fails with the error that `ending` makes.
+    pub(crate) fn close(&mut self, ending: fn() -> Error) {
+        self.ending.get_or_insert(ending);
         (self.core, self.store) = (None, None);
     }
 
+    /// Lets go of the store without closing it, which would write to the folder and unlock it.
+    pub(crate) fn abandon(&mut self) {
+        std::mem::forget(self.store.take());
+    }
+
+    fn commit<T>(
+        &mut self,
+        commit: Commit,
+        call: impl FnOnce(&mut dyn Storage) -> T,
+    ) -> Result<T, Error> {
+        // It is kept only where the disk is known to be as it was.
+        let mut held = take(&mut self.held);
+        let store = self.store()?;
+        let (outcome, saved) = match commit {
+            Commit::Now(term) => {
+                held.write_to(store);
+                (call(store), store.save(term))
+            }
+            Commit::WhenThereIsRoom => {
+                let outcome = call(&mut held.over(store));
+                // A read that failed has found nothing, so nothing that was built on it may stay.
+                if let Err(error) = store.save(Term::Lasting) {
+                    return Err(self.note(error));
+                }
+                held.write_to(store);
+                (outcome, store.save(Term::Lasting))
+            }
+        };
+        if matches!(saved, Err(StoreError::Full)) {
+            self.held = held;
+        }
+        match (saved, commit) {
+            (Ok(()), _) | (Err(StoreError::Full), Commit::WhenThereIsRoom) => Ok(outcome),
+            (Err(error), _) => Err(self.note(error)),
+        }
+    }
+
+    fn note(&mut self, error: StoreError) -> Error {
+        self.is_damaged |= matches!(error, StoreError::Damaged(_));
+        error.into()
+    }
+
     fn store(&mut self) -> Result<&mut Store, Error> {
-        self.store.as_mut().ok_or(Error::Closed)
+        self.ending.map_or(Ok(()), |ending| Err(ending()))?;
+        let store = self.store.take().map_or_else(|| self.folder.open(), Ok)?;
+        Ok(self.store.insert(store))
     }
 
     fn take_core(&mut self) -> Result<Box<Core>, Error> {
-        self.core.take().map_or_else(|| self.load(), Ok)
+        if let Some(core) = self.core.take() {
+            return Ok(core);
+        }
+        self.ending.map_or(Ok(()), |ending| Err(ending()))?;
+        let loaded = match self.is_damaged {
+            true => self.salvage(),
+            false => match self.load() {
+                Err(Error::Store(StoreError::Damaged(_)) | Error::Open(OpenError::Damaged(_))) => {
+                    self.salvage()
+                }
+                loaded => loaded,
+            },
+        };
+        if let Err(Error::Store(StoreError::DamagedLog)) = loaded {
+            Wreck::open(&self.folder.path)?.cut_log()?;
+            return Err(Error::WritesLost);
+        }
+        loaded
     }
 
     fn load(&mut self) -> Result<Box<Core>, Error> {
-        let store = self.store.as_mut().ok_or(Error::Closed)?;
+        let store = self.store()?;
         // A panic may have left a transaction open.
         store.roll_back();
-        let start = store.start();
-        let core = Core::open(self.app.clone(), &self.token.identity, start, store);
-        match store.commit() {
-            // A full disk must not keep a device from reading, or from delivering what it has.
-            Ok(()) | Err(StoreError::Full) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let mut core = Box::new(core?);
+        let (start, app, identity) = (store.start(), self.app.clone(), self.token.identity.clone());
+        let open = |disk: &mut dyn Storage| Core::open(app, &identity, start, disk);
+        let mut core = Box::new(self.commit(Commit::WhenThereIsRoom, open)??);
         self.queues.reset().for_each(|relation| core.watch(relation));
         Ok(core)
+    }
+
+    /// Replaces the database with what is sound of it and cannot be fetched again, and loads that.
+    fn salvage(&mut self) -> Result<Box<Core>, Error> {
+        (self.store, self.held) = (None, Held::default());
+        let wreck = Wreck::open(&self.folder.path)?;
+        let (version, entries) = wreck.read()?;
+        let salvaged = Core::salvage(self.app.clone(), &self.token.identity, version, entries)?;
+        wreck.replace(&salvaged.disk)?;
+        tracing::warn!("the folder was damaged; its views will be fetched again");
+        self.is_damaged = false;
+        let core = self.load()?;
+        if salvaged.has_lost_writes { Err(Error::WritesLost) } else { Ok(core) }
+    }
+}
+
+impl Folder {
+    fn open(&self) -> Result<Store, StoreError> {
+        let mut store = Store::open(&self.path, self.options.clone())?;
+        store.limit_cache(CACHE_KIB)?;
+        store.limit_log(LOG_KIB)?;
+        store.limit_size(self.bytes_max)?;
+        Ok(store)
     }
 }

@@ -1,8 +1,9 @@
 //! Writing. Cost: one small commit and one fsync for each call, however many writes it holds.
 
-use driftwood_store::Store;
+use driftwood_store::Term;
 
-use crate::{Device, Error, Key, TallyOp, WriteId};
+use crate::state::Commit;
+use crate::{Device, Error, Key, StoreError, TallyOp, WriteId};
 
 /// One write to one key of a tally, for [`Device::write`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +63,19 @@ impl Device {
         let resolve =
             |write: &Write| Ok((self.relation(write.tally)?, write.key.clone(), write.op));
         let writes = writes.iter().map(resolve).collect::<Result<Vec<_>, Error>>()?;
-        self.transact_with(Store::commit_provisionally, |core, disk| core.write(disk, writes))
+        let commit = Commit::Now(Term::Provisional);
+        let save =
+            || self.transact_with(commit, |core, disk| core.write(disk, writes.iter().cloned()));
+        match save() {
+            // A download can be fetched again, so it must not take the room of a write.
+            Err(Error::Store(StoreError::Full)) if self.state().core()?.has_partial_downloads() => {
+                self.transact(|core, disk| {
+                    core.drop_partial_downloads(disk);
+                    Ok(())
+                })?;
+                save()
+            }
+            saved => saved,
+        }
     }
 }

@@ -8,14 +8,15 @@
 //! A search that a damaged key leads astray ends beside that key. So wherever a read finds nothing,
 //! it checks the entries on both sides, and damage never passes for absence.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use driftwood_protocol::{STORAGE_VERSION, STORAGE_VERSIONS};
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, Params, Row};
+use rusqlite::{Connection, OpenFlags, Params, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::StoreError;
+use crate::{StoreError, pages};
 
 pub(crate) const FILE_NAME: &str = "driftwood.db";
 
@@ -28,7 +29,7 @@ const KEY_CHECK_BITS: u32 = 20;
 /// Up to this many free pages (16 MB) are kept for reuse. More are given back.
 const FREE_PAGES_MAX: u32 = 4096;
 const SHRINK_PAGES: u32 = 512;
-const PAGE_BYTES: u64 = 4096;
+const PAGE_BYTES: u64 = pages::PAGE_BYTES as u64;
 const CACHE_KIB: u32 = 8192;
 const CHECK_CACHE_KIB: u32 = 256;
 
@@ -57,19 +58,7 @@ pub(crate) struct Database(Connection);
 impl Database {
     /// Opens or creates the database, and checks all of it.
     pub(crate) fn open(folder: &Path) -> Result<Self, StoreError> {
-        match Self::open_locking(folder, "NORMAL") {
-            // A full disk has no room for the log's index, which lets other processes read.
-            // This mode keeps the index in memory, so that what was saved can still be read.
-            Err(StoreError::Full | StoreError::Database(_)) => {
-                Self::open_locking(folder, "EXCLUSIVE")
-            }
-            opened => opened,
-        }
-    }
-
-    fn open_locking(folder: &Path, mode: &str) -> Result<Self, StoreError> {
-        let database = Self(Connection::open(folder.join(FILE_NAME))?);
-        database.0.pragma_update(None, "locking_mode", mode)?;
+        let database = Self::connect(folder)?;
         let is_new = database.number("SELECT count(*) FROM sqlite_schema")? == 0;
         if is_new {
             let pages =
@@ -93,6 +82,12 @@ impl Database {
         Ok(database)
     }
 
+    /// Checks nothing.
+    pub(crate) fn connect(folder: &Path) -> Result<Self, StoreError> {
+        let (path, flags) = (folder.join(FILE_NAME), OpenFlags::default());
+        Ok(Self(Connection::open_with_flags_and_vfs(path, flags, pages::checked())?))
+    }
+
     pub(crate) fn version(&self) -> Result<u32, StoreError> {
         self.number("PRAGMA user_version")
     }
@@ -113,11 +108,27 @@ impl Database {
 
     /// Finds damage before the replica has said anything, by looking at every entry once.
     fn verify(&self) -> Result<(), StoreError> {
-        let verdict: String = self.0.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
-        if verdict != "ok" {
-            return Err(StoreError::Damaged(verdict.replace('\n', " ")));
-        }
+        check_pages(&self.0)?;
         self.select("SELECT key, value FROM entries", [], &mut |_, _| {})
+    }
+
+    /// Adds every entry that can be found to `entries`, with an empty value if it is damaged.
+    pub(crate) fn rescue(
+        &self,
+        entries: &mut BTreeMap<Vec<u8>, Vec<u8>>,
+    ) -> Result<(), StoreError> {
+        // A damaged page ends a scan, so there is one from each end.
+        for order in ["ASC", "DESC"] {
+            let sql = format!("SELECT key, value FROM entries ORDER BY key {order}");
+            let mut statement = self.0.prepare(&sql)?;
+            let mut rows = statement.query([])?;
+            while let Some(row) = unless_damaged(rows.next().map_err(Into::into))?.flatten() {
+                let Ok(key) = blob(row, 0) else { continue };
+                let found = entries.entry(key.to_vec()).or_default();
+                unless_damaged(self.visit(row, &mut |_, value| *found = value.to_vec()))?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
@@ -249,9 +260,14 @@ impl Database {
             }
         }
         if has_spare_pages || self.log_bytes() > spare_bytes {
-            self.0.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+            self.empty_log()?;
         }
         Ok(())
+    }
+
+    /// Folds the log into the database, and gives back its room.
+    pub(crate) fn empty_log(&self) -> Result<(), StoreError> {
+        Ok(self.0.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
     }
 
     pub(crate) fn log_bytes(&self) -> u64 {
@@ -268,16 +284,20 @@ impl Database {
         let mut statement = self.0.prepare_cached(sql)?;
         let mut rows = statement.query(params)?;
         while let Some(row) = rows.next()? {
-            let key = blob(row, 0)?;
-            if let ValueRef::Integer(id) = row.get_ref(1)? {
-                let mut statement =
-                    self.0.prepare_cached("SELECT value FROM large WHERE id = ?")?;
-                let mut rows = statement.query([id])?;
-                let row = rows.next()?.ok_or_else(|| damaged("a value is missing"))?;
-                visit(key, unseal(key, blob(row, 0)?)?);
-            } else {
-                visit(key, unseal(key, blob(row, 1)?)?);
-            }
+            self.visit(row, visit)?;
+        }
+        Ok(())
+    }
+
+    fn visit(&self, entry: &Row, visit: Visit) -> Result<(), StoreError> {
+        let key = blob(entry, 0)?;
+        if let ValueRef::Integer(id) = entry.get_ref(1)? {
+            let mut statement = self.0.prepare_cached("SELECT value FROM large WHERE id = ?")?;
+            let mut rows = statement.query([id])?;
+            let row = rows.next()?.ok_or_else(|| damaged("a value is missing"))?;
+            visit(key, unseal(key, blob(row, 0)?)?);
+        } else {
+            visit(key, unseal(key, blob(entry, 1)?)?);
         }
         Ok(())
     }
@@ -288,6 +308,19 @@ impl Database {
 
     fn number(&self, sql: &str) -> Result<u32, StoreError> {
         Ok(self.0.prepare_cached(sql)?.query_row([], |row| row.get(0))?)
+    }
+}
+
+/// Checks SQLite's own structures.
+pub(crate) fn check_pages(connection: &Connection) -> Result<(), StoreError> {
+    let verdict: String = connection.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
+    if verdict == "ok" { Ok(()) } else { Err(StoreError::Damaged(verdict.replace('\n', " "))) }
+}
+
+fn unless_damaged<T>(read: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match read {
+        Err(StoreError::Damaged(_)) => Ok(None),
+        read => read.map(Some),
     }
 }
 

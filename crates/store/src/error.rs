@@ -20,6 +20,12 @@ pub enum StoreError {
         "the database is damaged ({0}); restore the folder from a backup, or start with an empty one"
     )]
     Damaged(String),
+    /// Commits that were saved cannot be read from the log.
+    #[error(
+        "the database's log is damaged, and its latest commits are lost; restore the folder from a \
+         backup, or start with an empty one"
+    )]
+    DamagedLog,
     /// A later version of Driftwood has written the folder. Nothing in it has been changed.
     #[error(
         "{folder} was written by a newer version of Driftwood (storage version {found}; this one \
@@ -58,7 +64,7 @@ pub enum StoreError {
 impl StoreError {
     pub(crate) fn at(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
         move |cause| match cause.kind() {
-            io::ErrorKind::StorageFull => Self::Full,
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
             _ => Self::Io { path: path.into(), cause },
         }
     }

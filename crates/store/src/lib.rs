@@ -6,7 +6,11 @@
 mod database;
 mod error;
 mod folder;
+mod held;
 mod lock;
+mod log;
+mod pages;
+mod salvage;
 mod snapshot;
 mod store;
 mod usage;
@@ -14,7 +18,10 @@ mod version;
 mod witness;
 
 pub use error::StoreError;
+pub use held::Held;
+pub use salvage::Wreck;
 pub use snapshot::{SNAPSHOT_FILE, snapshot, verify_snapshot};
 pub use store::{Options, Store};
 pub use usage::{Usage, usage};
+pub use witness::Term;
 pub use witness::WitnessFlaw;

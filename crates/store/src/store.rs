@@ -14,10 +14,10 @@ use std::path::{Path, PathBuf};
 use driftwood_protocol::{OpenError, STORAGE_VERSION, Start, Storage, migrate};
 
 use crate::database::Database;
-use crate::lock::LockedFile;
+use crate::lock::{self, LockedFile};
 use crate::version::refuse_newer;
 use crate::witness::{self, Head, Term, Witness, WitnessFlaw};
-use crate::{StoreError, folder};
+use crate::{StoreError, folder, log};
 
 /// The empty key is in none of the protocol's spaces, so the store keeps its [`Head`] there.
 const HEAD_KEY: &[u8] = &[];
@@ -76,10 +76,9 @@ impl Store {
     /// Opens or creates the store in `folder`, locks it, and checks it for damage.
     pub fn open(folder: &Path, options: Options) -> Result<Self, StoreError> {
         let folder = folder::create(folder, 0o777).map_err(StoreError::at(folder))?;
-        let lock_path = folder.join("lock");
+        let lock_path = folder.join(lock::FILE_NAME);
         let had_lock = lock_path.exists();
-        let _lock = LockedFile::open(&lock_path)?;
-        let _lock = _lock.ok_or_else(|| StoreError::Locked(folder.clone()))?;
+        let _lock = lock::folder(&folder)?;
         if let Err(newer) = refuse_newer(&folder) {
             if !had_lock {
                 _ = fs::remove_file(lock_path);
@@ -87,11 +86,21 @@ impl Store {
             return Err(newer);
         }
         let witness = Witness::open(&options.witness_folder, &folder)?;
+        let tail = log::tail(&folder, &witness.readings())?;
+        if tail.has_synced_commit {
+            return Err(StoreError::DamagedLog);
+        }
         let database = Database::open(&folder)?;
         let (version, transaction) = (database.version()?, Transaction::default());
         let mut store = Self { database, witness, vouched: false, version, transaction, _lock };
         store.examine()?;
-        Ok(store)
+        if tail.has_id && !store.vouched {
+            return Err(StoreError::DamagedLog);
+        }
+        match store.witness.catch_up() {
+            Ok(()) | Err(StoreError::Full) => Ok(store),
+            Err(error) => Err(error),
+        }
     }
 
     /// What a replica that starts now may assume. The entropy is fresh at each call.
@@ -99,7 +108,7 @@ impl Store {
     /// A disk that is not vouched for stays so, across restarts too, until a commit that writes
     /// something. That commit must hold whatever the replica does about it.
     pub fn start(&self) -> Start {
-        Start { vouched: self.vouched, entropy: rand::random() }
+        Start { vouched: self.vouched, entropy: witness::random() }
     }
 
     /// What a server should warn of, if its witness is not on a second volume.
@@ -118,18 +127,21 @@ impl Store {
     /// After an error, drop whatever was built on the transaction and read it again from the
     /// store. The transaction is gone, unless the disk failed after taking it: then it is whole.
     pub fn commit(&mut self) -> Result<(), StoreError> {
-        self.commit_for(Term::Lasting)
+        // A disk that got two commits ahead of its witness would look like another disk.
+        if let Err(error) = self.witness.catch_up() {
+            self.roll_back();
+            return Err(error);
+        }
+        self.save(Term::Lasting)?;
+        self.witness.catch_up()
     }
 
-    /// The same, and as durable, but saves the witness's fsync when such commits follow each other.
+    /// The same, and as durable, but succeeds once the transaction is on disk, even if the witness cannot
+    /// follow. So nothing of it may leave the replica until a later [`Self::commit`] has succeeded.
     ///
-    /// The price: if the system restarts before the store is next closed, opened, or written with
-    /// [`Self::commit`], the disk is not vouched for.
-    pub fn commit_provisionally(&mut self) -> Result<(), StoreError> {
-        self.commit_for(Term::Provisional)
-    }
-
-    fn commit_for(&mut self, term: Term) -> Result<(), StoreError> {
+    /// Provisional ones save the witness's fsync when they follow each other. The price: if the system
+    /// restarts before the store is next closed, opened, or written for good, the disk is not vouched for.
+    pub fn save(&mut self, term: Term) -> Result<(), StoreError> {
         let outcome = self.try_commit(term);
         if outcome.is_err() {
             self.roll_back();
@@ -143,7 +155,6 @@ impl Store {
             self.database.checkpoint();
             self.examine()
         });
-        // While the witness may be behind the disk, nothing on the disk may leave the replica.
         self.transaction = Transaction { wrote: false, poison: recovered.err() };
     }
 
@@ -182,11 +193,16 @@ impl Store {
         let head = self.witness.next_head();
         self.database.put(HEAD_KEY, &head.encode())?;
         let has_shrunk = self.database.shrink()?;
-        self.database.commit()?;
+        self.database.commit().inspect_err(|error| {
+            // If only its fsync failed, the commit is whole in the log, where the next start would find it.
+            if !matches!(error, StoreError::Full) {
+                _ = self.database.roll_back().and_then(|()| self.database.empty_log());
+            }
+        })?;
         if std::mem::replace(&mut self.version, STORAGE_VERSION) != STORAGE_VERSION {
             self.database.allow_spilling(true)?;
         }
-        self.witness.record(head.id, term)?;
+        _ = self.witness.record(head.id, term);
         self.vouched = true;
         if has_shrunk {
             self.database.checkpoint();
@@ -199,7 +215,7 @@ impl Store {
         // A commit that failed may have reached the disk all the same.
         self.version = self.database.version()?;
         let head = self.database.get(HEAD_KEY)?.and_then(|bytes| Head::decode(&bytes));
-        self.vouched = self.witness.examine(head)?;
+        self.vouched = self.witness.examine(head);
         Ok(())
     }
 

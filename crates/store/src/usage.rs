@@ -2,10 +2,9 @@
 
 use std::path::Path;
 
-use rusqlite::{Connection, OpenFlags};
-
 use crate::StoreError;
 use crate::database::FILE_NAME;
+use crate::version::open_without_locks;
 
 /// What one key space holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,10 +29,14 @@ const LARGE: &str = "
 
 /// Measures the keys that start with the byte `space`, as of the last commit in `folder`.
 ///
-/// Changes nothing, and works whether or not a replica has the folder open.
+/// Changes nothing, and works whether or not a replica has the folder open. It takes no lock, so it is
+/// exact only if that replica is idle, and it starts again if pages move under it.
 pub fn usage(folder: &Path, space: u8) -> Result<Usage, StoreError> {
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY;
-    let mut connection = Connection::open_with_flags(folder.join(FILE_NAME), flags)?;
+    (0..4).fold(measure(folder, space), |usage, _| usage.or_else(|_| measure(folder, space)))
+}
+
+fn measure(folder: &Path, space: u8) -> Result<Usage, StoreError> {
+    let mut connection = open_without_locks(&folder.join(FILE_NAME))?;
     let snapshot = connection.transaction()?;
     let mut usage = Usage::default();
     for (table, weigh) in [("entries", ENTRIES), ("large", LARGE)] {

@@ -11,15 +11,15 @@ use driftwood_protocol::STORAGE_VERSION;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 
-use crate::StoreError;
 use crate::database::FILE_NAME;
+use crate::{StoreError, log};
 
 /// A database that cannot be read passes: opening it will say what is wrong.
 ///
 /// This process must not have it open, since closing any descriptor of a file drops SQLite's locks.
 pub(crate) fn refuse_newer(folder: &Path) -> Result<(), StoreError> {
     let path = folder.join(FILE_NAME);
-    let has_log = folder.join(format!("{FILE_NAME}-wal")).exists();
+    let has_log = log::path(folder).exists();
     match if has_log { read_through_log(&path).ok() } else { read_header(&path) } {
         Some(found) if found > STORAGE_VERSION => {
             Err(StoreError::Newer { folder: folder.into(), found })
@@ -37,11 +37,16 @@ fn read_header(path: &Path) -> Option<u32> {
 }
 
 fn read_through_log(path: &Path) -> rusqlite::Result<u32> {
+    open_without_locks(path)?.query_row("PRAGMA user_version", [], |row| row.get(0))
+}
+
+/// A connection that reads the database as it is now, and leaves no trace.
+pub(crate) fn open_without_locks(path: &Path) -> rusqlite::Result<Connection> {
     // Exclusive mode keeps the log's index in memory. Its lock would need the right to write.
     let without_locks = if cfg!(windows) { "win32-none" } else { "unix-none" };
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY;
     let connection = Connection::open_with_flags_and_vfs(path, flags, without_locks)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
-    connection.query_row("PRAGMA user_version", [], |row| row.get(0))
+    Ok(connection)
 }

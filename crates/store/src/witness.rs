@@ -16,6 +16,7 @@ use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Once;
 
+use rand::{TryRng, rngs::SysRng};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::lock::LockedFile;
@@ -28,11 +29,14 @@ const EXTENSION: &str = "witness";
 
 /// One folder's witness. Its file holds the id, then the folder's path.
 pub(crate) struct Witness {
-    file: LockedFile,
+    /// `None` while there is no room to make it. No witness is as good as a lost one.
+    file: Option<LockedFile>,
     path: PathBuf,
     folder: PathBuf,
     /// The id that was last read or recorded.
     id: Option<u128>,
+    /// Recording `id` has failed, so the file may still hold an earlier one.
+    is_behind: bool,
     /// Otherwise it is in memory, where a sync is free.
     outlives_reboot: bool,
     /// Names this boot of the system, where it tells.
@@ -58,7 +62,7 @@ pub enum WitnessFlaw {
 
 /// How long a witness goes on vouching for a commit.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Term {
+pub enum Term {
     /// As long as its file lasts.
     Lasting,
     /// At least until the system restarts.
@@ -75,7 +79,8 @@ pub(crate) struct Head {
 impl Witness {
     /// Opens the witness of `folder`, a canonical path, among those kept in `witnesses`.
     pub(crate) fn open(witnesses: &Path, folder: &Path) -> Result<Self, StoreError> {
-        let witnesses = &folder::create(witnesses, 0o700).map_err(StoreError::at(witnesses))?;
+        let created = folder::create(witnesses, 0o700).map_err(StoreError::at(witnesses));
+        let witnesses = &unless_full(created)?.unwrap_or_else(|| witnesses.into());
         if witnesses.starts_with(folder) {
             return Err(StoreError::WitnessInFolder(folder.into()));
         }
@@ -84,30 +89,36 @@ impl Witness {
 
         let name = xxh3_128(folder.as_os_str().as_encoded_bytes());
         let path = witnesses.join(format!("{name:032x}.{EXTENSION}"));
-        // The folder's own lock is not enough: a copy may take its place while it is open.
-        let file = LockedFile::open(&path)?.ok_or_else(|| StoreError::Locked(folder.into()))?;
+        let file = unless_full(open_file(&path, folder))?;
         let mut id = [0; ID_BYTES];
-        let id = (&*file).read_exact(&mut id).ok().map(|()| u128::from_le_bytes(id));
-        if id.is_none() {
-            // The file is new, and syncing it does not put its name on the disk.
-            folder::sync(witnesses).map_err(StoreError::at(witnesses))?;
-        }
-        let (outlives_reboot, boot, folder) = (!is_in_memory(&file), boot_id(), folder.into());
-        Ok(Self { file, path, folder, id, outlives_reboot, boot, is_provisional: false })
+        let read = file.as_deref().and_then(|mut file| file.read_exact(&mut id).ok());
+        let id = read.map(|()| u128::from_le_bytes(id));
+        let outlives_reboot = !file.as_deref().is_some_and(is_in_memory);
+        let (boot, folder, is_behind, is_provisional) = (boot_id(), folder.into(), false, false);
+        Ok(Self { file, path, folder, id, is_behind, outlives_reboot, boot, is_provisional })
+    }
+
+    /// The ids that the file may stand for: it does not say whether it is provisional.
+    pub(crate) fn readings(&self) -> Vec<u128> {
+        self.id.into_iter().chain(self.id.zip(self.boot).map(|(id, boot)| id ^ boot)).collect()
     }
 
     /// Says whether `head` is the last commit, and from now on vouches for no other.
     ///
     /// A head that names the witness's id is one whose replica stopped between the two writes.
-    pub(crate) fn examine(&mut self, head: Option<Head>) -> Result<bool, StoreError> {
-        let readings = [self.id, self.id.zip(self.boot).map(|(id, boot)| id ^ boot)];
-        let holds = |id| readings.contains(&Some(id));
+    pub(crate) fn examine(&mut self, head: Option<Head>) -> bool {
+        let readings = self.readings();
+        let holds = |id| readings.contains(&id);
         let vouched = head.filter(|head| holds(head.id) || holds(head.predecessor));
         // A doubtful disk's first commit must name an id that no other witness has ever held.
-        let fresh =
-            || rand::random::<u128>() & if self.knows_a_commit() { !0 } else { !BLANK_BITS };
-        self.record(vouched.map_or_else(fresh, |head| head.id), Term::Lasting)?;
-        Ok(vouched.is_some())
+        let fresh = || random() & if self.knows_a_commit() { !0 } else { !BLANK_BITS };
+        _ = self.record(vouched.map_or_else(fresh, |head| head.id), Term::Lasting);
+        vouched.is_some()
+    }
+
+    /// Tries again if the last id could not be recorded. Until this succeeds, nothing may leave the replica.
+    pub(crate) fn catch_up(&mut self) -> Result<(), StoreError> {
+        self.id.filter(|_| self.is_behind).map_or(Ok(()), |id| self.record(id, Term::Lasting))
     }
 
     /// Whether it has recorded any commit. One that has not is no evidence against a disk.
@@ -117,23 +128,30 @@ impl Witness {
 
     /// The head for the next commit.
     pub(crate) fn next_head(&self) -> Head {
-        Head { id: rand::random(), predecessor: self.id.unwrap_or_else(rand::random) }
+        Head { id: random(), predecessor: self.id.unwrap_or_else(random) }
     }
 
     /// Replaces the id. Succeeds if the old one is gone, even if the new one found no room.
     pub(crate) fn record(&mut self, id: u128, term: Term) -> Result<(), StoreError> {
+        (self.id, self.is_behind) = (Some(id), true);
+        if self.file.is_none() {
+            self.file = unless_full(open_file(&self.path, &self.folder))?;
+        }
+        let Some(file) = &self.file else {
+            self.is_behind = false;
+            return Ok(());
+        };
         let mask = self.boot.filter(|_| term == Term::Provisional && self.outlives_reboot);
         let stays_provisional = std::mem::take(&mut self.is_provisional) && mask.is_some();
-        let replaced = self.overwrite(id ^ mask.unwrap_or(0)).or_else(|_| self.file.set_len(0));
+        let replaced = self.overwrite(file, id ^ mask.unwrap_or(0)).or_else(|_| file.set_len(0));
         let synced =
-            replaced.and_then(|()| if stays_provisional { Ok(()) } else { self.file.sync_data() });
+            replaced.and_then(|()| if stays_provisional { Ok(()) } else { file.sync_data() });
         synced.map_err(StoreError::at(&self.path))?;
-        (self.id, self.is_provisional) = (Some(id), mask.is_some());
+        (self.is_behind, self.is_provisional) = (false, mask.is_some());
         Ok(())
     }
 
-    fn overwrite(&self, id: u128) -> io::Result<()> {
-        let mut file = &*self.file;
+    fn overwrite(&self, mut file: &fs::File, id: u128) -> io::Result<()> {
         file.rewind()?;
         file.write_all(&[&id.to_le_bytes(), self.folder.as_os_str().as_encoded_bytes()].concat())
     }
@@ -149,14 +167,14 @@ impl Witness {
     /// Swaps the file for another, and returns it: a read-only one makes every write fail.
     #[cfg(test)]
     pub(crate) fn swap_file(&mut self, open: impl FnOnce(&Path) -> fs::File) -> fs::File {
-        std::mem::replace(&mut self.file.0, open(&self.path))
+        std::mem::replace(&mut self.file.as_mut().unwrap().0, open(&self.path))
     }
 }
 
 impl Drop for Witness {
     /// A store that is closed keeps its standing across a restart. Failing only costs that.
     fn drop(&mut self) {
-        if let Some(id) = self.id.filter(|_| self.is_provisional) {
+        if let Some(id) = self.id.filter(|_| self.is_provisional || self.is_behind) {
             _ = self.record(id, Term::Lasting);
         }
     }
@@ -171,6 +189,33 @@ impl Head {
         let ([id, predecessor], []) = bytes.as_chunks() else { return None };
         Some(Self { id: u128::from_le_bytes(*id), predecessor: u128::from_le_bytes(*predecessor) })
     }
+}
+
+/// Opens or makes the file at `path`, which is the witness of `folder`.
+fn open_file(path: &Path, folder: &Path) -> Result<LockedFile, StoreError> {
+    let witnesses = path.parent().unwrap_or(path);
+    folder::create(witnesses, 0o700).map_err(StoreError::at(witnesses))?;
+    // The folder's own lock is not enough: a copy may take its place while it is open.
+    let file = LockedFile::open(path)?.ok_or_else(|| StoreError::Locked(folder.into()))?;
+    if file.metadata().map_err(StoreError::at(path))?.len() == 0 {
+        // The file is new, and syncing it does not put its name on the disk.
+        folder::sync(witnesses).map_err(StoreError::at(witnesses))?;
+    }
+    Ok(file)
+}
+
+fn unless_full<T>(made: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match made {
+        Err(StoreError::Full) => Ok(None),
+        made => made.map(Some),
+    }
+}
+
+/// From the system. A thread's own generator is gone while the process exits, and a fork copies it.
+pub(crate) fn random() -> u128 {
+    let mut bytes = [0; ID_BYTES];
+    SysRng.try_fill_bytes(&mut bytes).expect("the system has random numbers");
+    u128::from_le_bytes(bytes)
 }
 
 /// Removes the witnesses of folders that are gone, which would otherwise pile up in memory.
@@ -231,7 +276,7 @@ mod tests {
     /// The heads of commits with these terms in boot 1, and what the file held after each.
     fn commit(root: &Path, terms: &[Term]) -> (Witness, Vec<(Head, Vec<u8>)>) {
         let mut witness = boot(root, Some(1), &[]);
-        witness.examine(None).unwrap();
+        witness.examine(None);
         let commit = |&term| {
             let head = witness.next_head();
             witness.record(head.id, term).unwrap();
@@ -242,7 +287,7 @@ mod tests {
     }
 
     fn vouches(root: &Path, boot_id: Option<u128>, contents: &[u8], head: Head) -> bool {
-        boot(root, boot_id, contents).examine(Some(head)).unwrap()
+        boot(root, boot_id, contents).examine(Some(head))
     }
 
     #[test]

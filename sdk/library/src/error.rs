@@ -41,26 +41,33 @@ pub enum DriftwoodError {
     /// A newer version of Driftwood wrote the folder. It is intact, and holds writes: keep it.
     #[error("{0}")]
     NewerFolder(String),
+    /// A bug in Driftwood ended a sync. The next one starts from what is on disk.
+    #[error("{0}")]
+    Internal(String),
 }
 
 impl From<Error> for DriftwoodError {
     fn from(error: Error) -> Self {
         let kind = match &error {
-            Error::Device(DeviceError::MayNotRead(_) | DeviceError::MayNotWrite(_)) => {
-                Self::Forbidden
-            }
+            Error::Device(
+                DeviceError::MayNotRead(_)
+                | DeviceError::MayNotWrite(_)
+                | DeviceError::WouldStrand(_),
+            ) => Self::Forbidden,
             Error::Device(DeviceError::OverLimit(_)) => Self::OverLimit,
             Error::Store(StoreError::Full) => Self::DiskFull,
             Error::Store(StoreError::Locked(_)) => Self::Locked,
             Error::Store(StoreError::Newer { .. }) => Self::NewerFolder,
             Error::Store(StoreError::WitnessInFolder(_)) => Self::Invalid,
             Error::Store(_)
+            | Error::WritesLost
             | Error::Open(OpenError::Damaged(_))
             | Error::Device(DeviceError::Disk(OpenError::Damaged(_))) => Self::Storage,
             Error::Unauthorized { .. } => Self::Unauthorized,
             Error::Refused { .. } => Self::Refused,
             Error::Unavailable { .. } => Self::Unavailable,
-            Error::Closed => Self::Closed,
+            Error::Closed | Error::Forked => Self::Closed,
+            Error::Panicked => Self::Internal,
             _ => Self::Invalid,
         };
         kind(error.to_string())

@@ -38,7 +38,7 @@ impl Listener {
         Ok(event.map(|event| self.change(event)))
     }
 
-    /// The next change.
+    /// The next change. A wait that is cancelled may have taken one, so drop the listener with it.
     pub async fn next(&self) -> Result<Change> {
         let event = self.changed.until(|| Ok(self.listener.lock().next(Duration::ZERO)?)).await?;
         Ok(self.change(event))

@@ -45,8 +45,9 @@ pub(crate) struct Syncer {
     board: Arc<Board>,
 }
 
-#[derive(Default)]
 struct Board {
+    /// The process that has the thread. A fork of it has not, and must not wait for its locks.
+    process: u32,
     latest: Mutex<Latest>,
     posted: Bell,
 }
@@ -73,6 +74,9 @@ impl SyncWatch {
 
 impl SyncWatch {
     fn take(&self) -> Result<Option<SyncReport>> {
+        if self.board.is_forked() {
+            return Err(Error::Forked.into());
+        }
         let (mut wanted, latest) = (self.wanted.lock(), self.board.latest.lock());
         if latest.number < *wanted {
             return if latest.is_closed { Err(Error::Closed.into()) } else { Ok(None) };
@@ -84,13 +88,18 @@ impl SyncWatch {
 
 impl Syncer {
     pub fn new(device: driftwood::Device, interval: Option<Duration>) -> Self {
-        let syncer = Self { device, interval, thread: Mutex::new(None), board: Arc::default() };
+        let (latest, posted) = Default::default();
+        let board = Arc::new(Board { process: std::process::id(), latest, posted });
+        let syncer = Self { device, interval, thread: Mutex::new(None), board };
         syncer.hurry();
         syncer
     }
 
     /// Has a sync begin as soon as it can, and watches from that one on.
     pub fn ask(&self) -> SyncWatch {
+        if self.board.is_forked() {
+            return self.watch_from(0);
+        }
         let mut thread = self.thread.lock();
         let number = match &*thread {
             Some(running) => running.wake(),
@@ -116,6 +125,9 @@ impl Syncer {
 
     /// Ends every watch. It does not wait for the request in flight.
     pub fn stop(&self) {
+        if self.board.is_forked() {
+            return;
+        }
         self.board.latest.lock().is_closed = true;
         if let Some(running) = self.thread.lock().take() {
             running.stop();
@@ -136,6 +148,10 @@ impl Syncer {
 }
 
 impl Board {
+    fn is_forked(&self) -> bool {
+        self.process != std::process::id()
+    }
+
     fn post(&self, outcome: Result<SyncReport>) {
         let mut latest = self.latest.lock();
         (latest.number, latest.outcome) = (latest.number + 1, Some(outcome));

@@ -1,5 +1,6 @@
 """What happens later. Each kind can be polled from a game's loop, waited for, or awaited."""
 
+import asyncio
 import time
 from typing import NamedTuple
 
@@ -7,6 +8,10 @@ from .driftwood_sdk import DriftwoodError
 
 # Python hears Ctrl-C only between calls of the library.
 _SLICE_S = 0.2
+
+# `async for` polls. The library's own futures would lose an event when a wait is cancelled, and would call
+# into Python from the thread that syncs, which kills a process whose interpreter is shutting down.
+_PAUSE_FIRST_S, _PAUSE_MAX_S = 0.001, 0.02
 
 
 class Change(NamedTuple):
@@ -55,8 +60,12 @@ class Stream:
         return self
 
     async def __anext__(self):
+        pause = _PAUSE_FIRST_S
         try:
-            return self._convert(await self._open_source().next())
+            while (found := self._open_source().poll(0)) is None:
+                await asyncio.sleep(pause)
+                pause = min(2 * pause, _PAUSE_MAX_S)
+            return self._convert(found)
         except DriftwoodError.Closed:
             raise StopAsyncIteration from None
         except DriftwoodError as error:

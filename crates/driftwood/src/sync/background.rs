@@ -1,5 +1,6 @@
 //! A thread that keeps a device synced.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
@@ -15,6 +16,8 @@ pub struct BackgroundSync {
     signal: Arc<Signal>,
     syncs_begun: Arc<AtomicU64>,
     thread: Option<JoinHandle<()>>,
+    /// The process that has the thread. A fork of it has not.
+    process: u32,
 }
 
 impl Device {
@@ -49,20 +52,27 @@ impl Device {
             loop {
                 begun.fetch_add(1, Ordering::SeqCst);
                 let outcome = device.sync_until_stopped(&signal, &mut |_| {});
-                if signal.is_stopped() || matches!(outcome, Err(Error::Closed)) {
+                if signal.is_stopped() || matches!(outcome, Err(Error::Closed | Error::Forked)) {
                     return;
                 }
                 // An edge that answers still takes writes and serves views, even if it is cut off.
                 if outcome.is_ok() {
                     backoff = fresh();
                 }
-                on_sync(outcome);
+                if catch_unwind(AssertUnwindSafe(|| on_sync(outcome))).is_err() {
+                    tracing::error!("the application panicked when it was told of a sync");
+                }
                 if !signal.sleep(backoff.next_wait(), Call::Wake) {
                     return;
                 }
             }
         });
-        BackgroundSync { signal: handle, syncs_begun, thread: Some(thread) }
+        BackgroundSync {
+            signal: handle,
+            syncs_begun,
+            thread: Some(thread),
+            process: std::process::id(),
+        }
     }
 }
 
@@ -78,12 +88,15 @@ impl BackgroundSync {
 
     /// The same as dropping it, but does not wait for the request in flight.
     pub fn stop(mut self) {
-        self.thread = None;
+        self.thread.take_if(|_| self.process == std::process::id());
     }
 }
 
 impl Drop for BackgroundSync {
     fn drop(&mut self) {
+        if self.process != std::process::id() {
+            return std::mem::forget(self.thread.take());
+        }
         self.signal.raise(Call::Stop);
         // `on_sync` may drop this, and a thread cannot wait for itself.
         let other = self.thread.take().filter(|it| it.thread().id() != thread::current().id());

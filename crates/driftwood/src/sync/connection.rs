@@ -18,22 +18,21 @@ use ureq::{Agent, Body, Proxy, ProxyProtocol};
 
 use super::meter::Meter;
 use super::neighbourhood::Neighbourhood;
+use super::silence::Silence;
 use super::sources::Source;
 use crate::{Config, Error};
 
-/// Even an edge that keeps trickling bytes must finish a reply in this time.
-const REQUEST_TIME_MAX: Duration = Duration::from_secs(10 * 60);
-
 /// A piece may overshoot its size by a record, so each is allowed twice the most that is asked for.
 const PIECE_BYTES_MAX: u64 = 2 * download::Request::PIECE_BYTES_MAX as u64;
-const OTHER_BYTES_MAX: u64 = 1 << 20;
+/// The rest of a reply may have a whole SQL file, of up to 1 MiB.
+const OTHER_BYTES_MAX: u64 = 4 << 20;
 
 /// What all of a device's connections have in common.
 #[derive(Default)]
 pub(super) struct Settings {
     tls: TlsConfig,
     proxy: Option<Proxy>,
-    silence: Duration,
+    pub(super) silence: Silence,
 }
 
 pub(super) struct Connection<'a> {
@@ -107,11 +106,15 @@ fn tunnel(url: &str) -> Result<Proxy, Error> {
 impl Settings {
     pub(super) fn new(config: &Config) -> Result<Self, Error> {
         let proxy = config.proxy.as_deref().map(tunnel).transpose()?;
-        Ok(Self { tls: trusting(&config.ca_pem)?, proxy, silence: config.retry.silence })
+        Ok(Self {
+            tls: trusting(&config.ca_pem)?,
+            proxy,
+            silence: Silence::new(config.retry.silence),
+        })
     }
 
     fn agent(&self, tls: TlsConfig, meter: &Meter) -> Agent {
-        let silence = Some(self.silence);
+        let silence = Some(self.silence.allowed());
         let config = Agent::config_builder()
             .tls_config(tls)
             .proxy(self.proxy.clone())
@@ -123,8 +126,7 @@ impl Settings {
             // TCP's handshake, then TLS's.
             .timeout_connect(silence)
             .timeout_per_read(silence)
-            .timeout_per_write(silence)
-            .timeout_global(Some(REQUEST_TIME_MAX));
+            .timeout_per_write(silence);
         let connector =
             ().chain(ConnectProxyConnector::default())
                 .chain(TcpConnector::default())
@@ -169,7 +171,7 @@ impl<'a> Connection<'a> {
             .header(header::AUTHORIZATION, format!("Bearer {token}"))
             .content_type("application/octet-stream")
             .send(&request.encode()[..])
-            .map_err(|cause| self.unavailable(cause))?;
+            .map_err(|cause| self.failed(cause))?;
         if response.status() != StatusCode::OK {
             let blames_content = matches!(response.status().as_u16(), 400 | 403 | 409 | 413 | 429);
             self.turned_uploads_down.set(blames_content && !request.uploads.is_empty());
@@ -218,11 +220,11 @@ impl<'a> Connection<'a> {
         if offset > 0 {
             request = request.header(header::RANGE, format!("bytes={offset}-"));
         }
-        // Or a cache could trickle its headers for as long as a whole request may take.
-        let headers_within = (*source != Source::Tls).then_some(self.settings.silence);
+        // Or a cache could trickle its headers for ever.
+        let headers_within = (*source != Source::Tls).then_some(self.silence());
         let config = request.config().timeout_recv_response(headers_within);
         let response =
-            config.build().call().map_err(|cause| Failure::Broken(self.unavailable(cause)))?;
+            config.build().call().map_err(|cause| Failure::Broken(self.failed(cause)))?;
         match response.status() {
             StatusCode::PARTIAL_CONTENT => Ok(response.into_body().into_reader()),
             // A source that ignores the range would send again what the device has.
@@ -242,6 +244,15 @@ impl<'a> Connection<'a> {
             .and_then(|it| it.into_body().with_config().limit(OTHER_BYTES_MAX).read_to_vec());
         let body = body.map_err(|cause| self.unavailable(cause))?;
         serde_json::from_slice(&body).map_err(|cause| self.unavailable(cause))
+    }
+
+    pub(super) fn silence(&self) -> Duration {
+        self.settings.silence.allowed()
+    }
+
+    fn failed(&self, cause: ureq::Error) -> Error {
+        self.meter.note_failure(&cause);
+        self.unavailable(cause)
     }
 
     pub(super) fn unavailable(&self, cause: impl ToString) -> Error {

@@ -25,6 +25,8 @@ struct Edge {
     url: String,
     /// When the wait that it asked for is over.
     ready_at: Instant,
+    /// That wait is only for uploads.
+    serves_downloads: bool,
 }
 
 impl Edges {
@@ -61,7 +63,9 @@ impl Edges {
         let urls = self.configured.iter().chain(serving.iter().filter(is_new));
         let edge = |url: &String| {
             let known = self.edges.iter().find(|edge| edge.url == *url);
-            Edge { url: url.clone(), ready_at: known.map_or_else(Instant::now, |it| it.ready_at) }
+            let ready_at = known.map_or_else(Instant::now, |it| it.ready_at);
+            let serves_downloads = known.is_some_and(|it| it.serves_downloads);
+            Edge { url: url.clone(), ready_at, serves_downloads }
         };
         let edges = Vec::from_iter(urls.filter(|url| !retired.contains(url)).map(edge));
         let in_use = self.edges.get(self.current).map(|edge| &edge.url);
@@ -74,6 +78,20 @@ impl Edges {
         let none = || Error::Config("this device knows no edge; give it an edge's URL".into());
         let edge = self.edges.get(self.current).ok_or_else(none)?;
         Ok((edge.url.clone(), edge.ready_at.saturating_duration_since(Instant::now())))
+    }
+
+    /// Notes whether the edge at `url` has just turned down only the uploads.
+    pub(super) fn note_delay(&mut self, url: &str, is_delay: bool) {
+        self.edges
+            .iter_mut()
+            .filter(|it| it.url == url)
+            .for_each(|it| it.serves_downloads = is_delay);
+    }
+
+    /// An edge that is being left alone only because it has delayed the uploads.
+    pub(super) fn delaying(&self) -> Option<String> {
+        let is_delaying = |edge: &&Edge| edge.serves_downloads && edge.ready_at > Instant::now();
+        self.edges.iter().filter(is_delaying).choose(&mut rand::rng()).map(|edge| edge.url.clone())
     }
 
     /// Leaves the edge at `url` for another that is ready, or else the one that is ready first.

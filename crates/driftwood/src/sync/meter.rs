@@ -1,30 +1,35 @@
 //! A layer between TLS and TCP that counts bytes, and tells a slow upload from a silent edge.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use ureq::Error;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, Either, NextTimeout, Transport,
 };
 
-/// A request sits in the socket's buffer long after it was "sent". Allow it this rate, in bytes.
-const SLOW_LINK_BYTES_PER_S: f64 = 32_000.0;
+/// A request sits in the socket's buffer long after it was "sent". Allow it the least rate that an edge takes.
+pub(super) const SLOW_LINK_BYTES_PER_S: f64 = 2_000.0;
 
 /// The bytes of one sync, on all its connections. Clones share the counts.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Meter {
     up: Arc<AtomicU64>,
     down: Arc<AtomicU64>,
+    longest_wait_ms: Arc<AtomicU64>,
+    has_timed_out: Arc<AtomicBool>,
+    has_ended: Arc<AtomicBool>,
 }
 
 #[derive(Debug)]
 pub(super) struct Metered<T> {
     transport: T,
     meter: Meter,
-    /// Bytes sent since any came back.
-    unanswered: usize,
+    /// When the slowest link will have carried the last request. Bytes that come back prove nothing
+    /// about that: TLS sends some unasked.
+    carried_at: Instant,
+    is_sending: bool,
 }
 
 impl Meter {
@@ -34,6 +39,25 @@ impl Meter {
 
     pub(super) fn bytes_down(&self) -> u64 {
         self.down.load(Relaxed)
+    }
+
+    /// Fails every later read, so that a source which keeps sending cannot keep a thread for ever.
+    pub(super) fn end(&self) {
+        self.has_ended.store(true, Relaxed);
+    }
+
+    pub(super) fn note_failure(&self, error: &Error) {
+        self.has_timed_out.fetch_or(matches!(error, Error::Timeout(_)), Relaxed);
+    }
+
+    /// Whether anything has timed out since this was last called.
+    pub(super) fn take_timed_out(&self) -> bool {
+        self.has_timed_out.swap(false, Relaxed)
+    }
+
+    /// The longest wait that bytes have ended since this was last called.
+    pub(super) fn take_longest_wait(&self) -> Duration {
+        Duration::from_millis(self.longest_wait_ms.swap(0, Relaxed))
     }
 }
 
@@ -48,14 +72,19 @@ impl<T: Transport> Connector<T> for Meter {
         // A tunnel runs inside the connection to the proxy, which has been through here already.
         Ok(inner.map(|transport| match details.config.proxy() {
             Some(_) => Either::A(transport),
-            None => Either::B(Metered { transport, meter: self.clone(), unanswered: 0 }),
+            None => Either::B(Metered {
+                transport,
+                meter: self.clone(),
+                carried_at: Instant::now(),
+                is_sending: false,
+            }),
         }))
     }
 }
 
 impl<T> Metered<T> {
     fn extend(&self, timeout: NextTimeout) -> NextTimeout {
-        let grace = Duration::from_secs_f64(self.unanswered as f64 / SLOW_LINK_BYTES_PER_S);
+        let grace = self.carried_at.saturating_duration_since(Instant::now());
         let per_read = timeout.per_read.map(|silence| silence.saturating_add(grace).into());
         let per_write = timeout.per_write.map(|silence| silence.saturating_add(grace).into());
         NextTimeout { per_read, per_write, ..timeout }
@@ -68,17 +97,27 @@ impl<T: Transport> Transport for Metered<T> {
     }
 
     fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), Error> {
-        self.transport.transmit_output(amount, self.extend(timeout))?;
-        self.unanswered += amount;
+        if !std::mem::replace(&mut self.is_sending, true) {
+            self.carried_at = Instant::now();
+        }
+        let sent = self.transport.transmit_output(amount, self.extend(timeout));
+        sent.inspect_err(|error| self.meter.note_failure(error))?;
+        self.carried_at += Duration::from_secs_f64(amount as f64 / SLOW_LINK_BYTES_PER_S);
         self.meter.up.fetch_add(amount as u64, Relaxed);
         Ok(())
     }
 
     fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, Error> {
+        if self.meter.has_ended.load(Relaxed) {
+            return Err(Error::ConnectionFailed);
+        }
         let before = self.buffers().input().len();
-        let progress = self.transport.await_input(self.extend(timeout))?;
+        let began = Instant::now();
+        let progress = self.transport.await_input(self.extend(timeout));
+        let progress = progress.inspect_err(|error| self.meter.note_failure(error))?;
+        self.meter.longest_wait_ms.fetch_max(began.elapsed().as_millis() as u64, Relaxed);
         let arrived = self.buffers().input().len().saturating_sub(before);
-        self.unanswered = 0;
+        self.is_sending = false;
         self.meter.down.fetch_add(arrived as u64, Relaxed);
         Ok(progress)
     }

@@ -9,6 +9,7 @@ mod neighbourhood;
 mod packs;
 mod run;
 mod signal;
+mod silence;
 mod sources;
 
 pub use background::BackgroundSync;

@@ -13,6 +13,7 @@ use driftwood_protocol::download::{DownloadError, PackId};
 
 use super::backoff::Backoff;
 use super::connection::{Connection, Failure};
+use super::meter::SLOW_LINK_BYTES_PER_S;
 use super::run::{Run, now_ms};
 use super::signal::Call;
 use super::sources::Source;
@@ -24,9 +25,9 @@ const OUTAGE_MAX: Duration = Duration::from_secs(2);
 const RECONNECT_WAIT_FIRST: Duration = Duration::from_millis(50);
 const RECONNECT_WAIT_MAX: Duration = Duration::from_millis(200);
 
-/// An untrusted source that is slower is left, or it could hold a sync for ever by trickling.
-/// Over TLS there is no such floor, so a link that is slower still gets the pack.
-const UNTRUSTED_BYTES_PER_S_MIN: f64 = 16_000.0;
+/// A cache that is slower is left, or it could hold a sync for ever by trickling. The edge's plain HTTP
+/// need only keep up with the slowest link, and over TLS there is no floor.
+const CACHE_BYTES_PER_S_MIN: f64 = 16_000.0;
 
 /// While a commit is under way, up to this many reads of up to this size wait for the next.
 const WAITING_READS_MAX: usize = 16;
@@ -131,7 +132,8 @@ impl<'a, 'r> Transfer<'a, 'r> {
             }
             // A source can keep its connection busy with HTTP's framing, and never send a byte of the pack.
             let is_trusted = self.sources[place] == Source::Tls;
-            let patience = if is_trusted { Duration::MAX } else { self.time_for(part_bytes) };
+            let patience =
+                if is_trusted { Duration::MAX } else { self.time_for(place, part_bytes) };
             let first = reads.recv_timeout(patience).map_err(|error| match error {
                 RecvTimeoutError::Timeout => Failure::Unfit,
                 RecvTimeoutError::Disconnected => {
@@ -161,10 +163,10 @@ impl<'a, 'r> Transfer<'a, 'r> {
     }
 
     /// How long an untrusted source may take over a part.
-    fn time_for(&self, part_bytes: usize) -> Duration {
-        let travel = Duration::from_secs_f64(part_bytes as f64 / UNTRUSTED_BYTES_PER_S_MIN);
-        let silence = self.run.device.network().retry.silence;
-        silence.saturating_add(travel)
+    fn time_for(&self, place: usize, part_bytes: usize) -> Duration {
+        let is_cache = matches!(self.sources[place], Source::Cache(_));
+        let rate = if is_cache { CACHE_BYTES_PER_S_MIN } else { SLOW_LINK_BYTES_PER_S };
+        self.connection.silence().saturating_add(Duration::from_secs_f64(part_bytes as f64 / rate))
     }
 
     /// Gives the core every whole part that is held, in one transaction.

@@ -3,12 +3,14 @@
 //! Each reply is committed before the next request is built, and each part of a pack as it arrives,
 //! so an attempt that fails loses only what was in flight.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use driftwood_protocol::Storage;
 use driftwood_protocol::device::{Outcome, Session};
+use driftwood_store::Term;
 
 use super::backoff::Backoff;
 use super::connection::{Answer, Connection, Settings};
@@ -19,10 +21,14 @@ use super::packs::Transfer;
 use super::signal::{Call, Signal};
 use super::sources::Sources;
 use crate::device::lock;
-use crate::{Config, Device, DeviceError, Error, Retry};
+use crate::state::Commit;
+use crate::{Config, Device, DeviceError, Error, Retry, StoreError};
 
 /// A reply with this many bytes of pieces is a step of a large download.
 const LARGE_REPLY_BYTES: usize = 32 << 10;
+
+/// A request that fails after this many bytes is sent again in smaller batches.
+const LARGE_REQUEST_BYTES: u64 = 32 << 10;
 
 /// How a sync ended, if any edge served it.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -70,7 +76,7 @@ pub(crate) struct Network {
     pub(super) retry: Retry,
     edges: Mutex<Edges>,
     pub(super) sources: Mutex<Sources>,
-    /// A reply has been cut short since a sync last ended, so the link may not last for a large piece.
+    /// A reply or a large request has been cut short since a sync last ended, so the link may not last for a large piece.
     is_dropping: AtomicBool,
     /// Held for an attempt: two at once would only fetch the same pieces twice.
     turn: Mutex<()>,
@@ -84,6 +90,8 @@ pub(super) struct Run<'a> {
     attempts: u32,
     /// This attempt has done some of a long upload or download, which the next need not repeat.
     pub(super) has_advanced: bool,
+    /// Some edge has answered a request for the views.
+    has_asked_for_views: bool,
 }
 
 impl Network {
@@ -124,12 +132,14 @@ impl Device {
         let edge = edges::checked_url(edge)?;
         let (signal, mut on_progress) = (Signal::default(), |_: SyncProgress| {});
         let mut run = Run::new(self, &signal, &mut on_progress);
-        run.attempt(edge).map(|outcome| run.report(edge.into(), outcome))
+        self.guard(|| run.attempt(edge).map(|outcome| run.report(edge.into(), outcome)))
     }
 
     /// Replaces [`Config::edges`](crate::Config::edges). The next sync starts at the first.
     pub fn set_edges(&self, edges: impl IntoIterator<Item: Into<String>>) -> Result<(), Error> {
-        lock(&self.network().edges).configure(edges.into_iter().map(Into::into).collect())
+        self.guard(|| {
+            lock(&self.network().edges).configure(edges.into_iter().map(Into::into).collect())
+        })
     }
 
     pub(super) fn sync_until_stopped(
@@ -137,7 +147,15 @@ impl Device {
         signal: &Signal,
         on_progress: &mut dyn FnMut(SyncProgress),
     ) -> Result<SyncReport, Error> {
-        Run::new(self, signal, on_progress).fail_over()
+        self.guard(|| Run::new(self, signal, on_progress).fail_over())
+    }
+
+    /// Keeps a forked child from the network's locks, and a panic from the caller's thread.
+    fn guard<T>(&self, call: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        if self.is_forked() {
+            return Err(Error::Forked);
+        }
+        catch_unwind(AssertUnwindSafe(call)).unwrap_or(Err(Error::Panicked))
     }
 }
 
@@ -154,11 +172,12 @@ impl<'a> Run<'a> {
             meter: Meter::default(),
             attempts: 0,
             has_advanced: false,
+            has_asked_for_views: false,
         }
     }
 
     fn fail_over(&mut self) -> Result<SyncReport, Error> {
-        let Network { retry, edges, .. } = self.device.network();
+        let Network { retry, edges, settings, turn, .. } = self.device.network();
         let afresh = || (Instant::now(), Backoff::new(retry.backoff_first, retry.backoff_max));
         let (mut started, mut backoff) = afresh();
         let (mut served, mut failure) = (None, None);
@@ -167,6 +186,11 @@ impl<'a> Run<'a> {
             let wait = if self.attempts == 0 { asked } else { asked.max(backoff.next_wait()) };
             let has_time = wait <= retry.patience.saturating_sub(started.elapsed());
             if !has_time || !self.signal.sleep(wait, Call::Stop) {
+                let delaying = lock(edges).delaying().filter(|_| !self.has_asked_for_views);
+                if let Some(edge) = delaying {
+                    let _turn = lock(turn);
+                    self.only_download(&Connection::new(&edge, settings, &self.meter));
+                }
                 let (cause, retry_after) = ("it asked for a pause".into(), Some(asked));
                 let failure = failure.unwrap_or(Error::Unavailable { edge, cause, retry_after });
                 return served.map(|(edge, outcome)| self.report(edge, outcome)).ok_or(failure);
@@ -205,15 +229,25 @@ impl<'a> Run<'a> {
         let _turn = lock(&network.turn);
         (self.attempts, self.has_advanced) = (self.attempts + 1, false);
         let connection = Connection::new(edge, &network.settings, &self.meter);
-        let session = device.state().core()?.begin_sync();
-        let outcome = self.converse(&connection, session);
-        if connection.turned_uploads_down() {
-            // The writes must wait, but the views need not. The caller hears of the first failure.
-            let session = device.state().core()?.begin_download();
-            if let Err(error) = self.converse(&connection, session) {
-                tracing::debug!(%error, "cannot download either");
-            }
+        if SystemTime::UNIX_EPOCH.elapsed().is_err() {
+            return Err(connection.unavailable("this device's clock is before 1970; set it right"));
         }
+        let session = device.state().core()?.begin_sync();
+        let outcome = self.converse(&connection, session, Commit::Now(Term::Lasting));
+        // In each case the caller hears of the first failure.
+        if let Err(Error::Store(StoreError::Full)) = outcome {
+            // The views must wait, but the writes need not.
+            let session = device.state().core()?.begin_sync().without_downloads();
+            if let Err(error) = self.converse(&connection, session, Commit::WhenThereIsRoom) {
+                tracing::debug!(%error, "cannot upload either");
+                // Or the next sync would begin here again.
+                lock(&network.edges).leave(edge, error.retry_after());
+            }
+        } else if connection.turned_uploads_down() {
+            self.only_download(&connection);
+        }
+        lock(&network.edges).note_delay(edge, connection.turned_uploads_down());
+        self.has_asked_for_views |= outcome.is_ok();
         let is_outdated = lock(&network.edges).is_older_than(connection.revision.get());
         if is_outdated
             && outcome.is_ok()
@@ -222,6 +256,16 @@ impl<'a> Run<'a> {
             tracing::debug!(%error, "cannot learn the cluster's edges");
         }
         outcome
+    }
+
+    /// The writes must wait, but the views need not.
+    fn only_download(&mut self, connection: &Connection) {
+        self.has_asked_for_views = true;
+        let session = self.device.state().core().map(|core| core.begin_download());
+        let commit = Commit::Now(Term::Lasting);
+        if let Err(error) = session.and_then(|it| self.converse(connection, it, commit)) {
+            tracing::debug!(%error, "cannot download either");
+        }
     }
 
     fn learn_edges(&self, connection: &Connection) -> Result<(), Error> {
@@ -234,7 +278,29 @@ impl<'a> Run<'a> {
         })
     }
 
-    fn converse(&mut self, connection: &Connection, session: Session) -> Result<Outcome, Error> {
+    /// Plays `session` to its end, and learns from that how long an edge may be silent.
+    fn converse(
+        &mut self,
+        connection: &Connection,
+        session: Session,
+        commit: Commit,
+    ) -> Result<Outcome, Error> {
+        let outcome = self.play(connection, session, commit);
+        let silence = &self.device.network().settings.silence;
+        match (&outcome, self.meter.take_timed_out(), self.meter.take_longest_wait()) {
+            (Ok(_), _, longest_wait) => silence.shrink(longest_wait),
+            (Err(_), true, _) => silence.grow(),
+            (Err(_), false, _) => {}
+        }
+        outcome
+    }
+
+    fn play(
+        &mut self,
+        connection: &Connection,
+        session: Session,
+        commit: Commit,
+    ) -> Result<Outcome, Error> {
         let is_dropping = &self.device.network().is_dropping;
         let mut session = session.with_packs().with_small_pieces(is_dropping.load(Relaxed));
         loop {
@@ -249,20 +315,33 @@ impl<'a> Run<'a> {
             self.tell_progress(connection, &session);
             match Transfer::begin(self, connection, &mut session) {
                 Some(transfer) => transfer.finish()?,
-                None => self.exchange(connection, &mut session)?,
+                None => self.exchange(connection, &mut session, commit)?,
             }
         }
     }
 
     /// One request, and its reply.
-    fn exchange(&mut self, connection: &Connection, session: &mut Session) -> Result<(), Error> {
+    fn exchange(
+        &mut self,
+        connection: &Connection,
+        session: &mut Session,
+        commit: Commit,
+    ) -> Result<(), Error> {
         let device = self.device;
-        let exchange = device.transact(|core, disk| core.request(disk, session))?;
+        let exchange = device
+            .transact_with(Commit::WhenThereIsRoom, |core, disk| core.request(disk, session))?;
+        device.state().update_witness()?;
         let token = device.state().token.text.clone();
-        match connection.send(&token, &exchange.request)? {
+        let bytes_up = self.meter.bytes_up();
+        let answer = connection.send(&token, &exchange.request).inspect_err(|_| {
+            let is_large = self.meter.bytes_up() - bytes_up > LARGE_REQUEST_BYTES;
+            let is_cut = is_large && !connection.turned_uploads_down();
+            device.network().is_dropping.fetch_or(is_cut, Relaxed);
+        });
+        match answer? {
             Answer::Whole(reply) => {
                 let safe_before = device.status()?.safe;
-                let received = device.transact(|core, disk| {
+                let received = device.transact_with(commit, |core, disk| {
                     core.receive(now_ms(), disk, session, &exchange, &reply)
                 });
                 self.blame_edge(connection, received)?;
@@ -276,7 +355,7 @@ impl<'a> Run<'a> {
             }
             Answer::Cut(head, error) => {
                 device.network().is_dropping.store(true, Relaxed);
-                let received = device.transact(|core, disk| {
+                let received = device.transact_with(commit, |core, disk| {
                     core.receive_head(now_ms(), disk, session.clone(), &exchange, &head)
                 });
                 self.blame_edge(connection, received).and(Err(error))
@@ -320,6 +399,12 @@ impl<'a> Run<'a> {
         let (bytes_up, bytes_down) = (self.meter.bytes_up(), self.meter.bytes_down());
         let attempts = self.attempts;
         SyncReport { edge, safe, in_doubt, current, denied, attempts, bytes_up, bytes_down }
+    }
+}
+
+impl Drop for Run<'_> {
+    fn drop(&mut self) {
+        self.meter.end();
     }
 }
 

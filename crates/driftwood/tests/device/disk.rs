@@ -1,5 +1,7 @@
 //! Folders that are restarted, restored, copied and filled.
 
+use std::fs;
+
 use driftwood::{Device, Error, StoreError, Value, Write};
 
 use crate::cluster::{Cluster, play};
@@ -82,4 +84,79 @@ fn a_folder_is_open_in_one_place_at_a_time() {
     let _phone = cluster.phone("a");
     let second = Device::open(cluster.path("a"), cluster.config("a"));
     assert!(matches!(second, Err(Error::Store(StoreError::Locked(_)))));
+}
+
+#[test]
+fn damage_anywhere_in_a_download_costs_no_write_and_no_subscription() {
+    let cluster = Cluster::running(1);
+    let (writer, phone) = (cluster.phone("b"), cluster.phone("a"));
+    writer
+        .write(&Vec::from_iter((2..30_000).map(|song| Write::add("plays", song, song % 9))))
+        .unwrap();
+    writer.sync().unwrap();
+    phone.sync().unwrap();
+    play(&phone, 50);
+    drop(phone);
+    cluster.copy("a", "sound");
+    let sound = fs::read(cluster.path("sound/driftwood.db")).unwrap();
+
+    // The first three pages have the schema, SQLite's map of pages, and all small entries.
+    let mut resets = 0;
+    for at in (3 * 4096..sound.len()).filter(|at| matches!(at % 4096, 0 | 4 | 4000)) {
+        cluster.copy("sound", "a");
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1;
+        fs::write(cluster.path("a/driftwood.db"), damaged).unwrap();
+        let phone = Device::open(cluster.path("a"), cluster.config("a")).unwrap();
+        assert_eq!(phone.subscriptions().unwrap(), ["plays"], "damage at byte {at}");
+        resets += phone.status().unwrap().resets;
+        assert!(phone.sync().is_ok_and(|report| report.safe && report.current));
+        assert_eq!(phone.rows("plays").unwrap().len(), writer.rows("plays").unwrap().len() + 1);
+    }
+    assert!(resets > 5);
+    cluster.assert_count(50);
+}
+
+#[test]
+fn damage_to_writes_is_reported_once_and_those_before_it_are_delivered() {
+    let cluster = Cluster::running(1);
+    let phone = cluster.phone("a");
+    play(&phone, 128);
+    phone.add("plays", 0x0123_4567_89ab, 1).unwrap();
+    drop(phone);
+    let path = cluster.path("a/driftwood.db");
+    let mut file = fs::read(&path).unwrap();
+    // That key's first bytes, as they are stored.
+    let places =
+        file.windows(4).enumerate().filter(|(_, bytes)| *bytes == [0xd6, 0xa6, 0xbc, 0xd6]);
+    Vec::from_iter(places.map(|(at, _)| at)).into_iter().for_each(|at| file[at] ^= 1);
+    fs::write(&path, file).unwrap();
+
+    let error = Device::open(cluster.path("a"), cluster.config("a")).err().unwrap();
+    assert!(error.to_string().contains("keep the folder"), "{error}");
+    let phone = cluster.phone("a");
+    assert_eq!(phone.status().unwrap().in_doubt, 1);
+    play(&phone, 2);
+    assert!(phone.sync().unwrap().safe);
+    cluster.assert_count(130);
+}
+
+#[test]
+fn a_damaged_log_is_reported_once_and_the_writes_before_the_damage_are_delivered() {
+    let cluster = Cluster::running(1);
+    drop(cluster.phone("a"));
+    let phone = cluster.phone("a");
+    (0..50).for_each(|_| _ = play(&phone, 1));
+    cluster.copy("a", "killed");
+    let path = cluster.path("killed/driftwood.db-wal");
+    let mut log = fs::read(&path).unwrap();
+    let middle = log.len() / 2 + 1000;
+    log[middle] ^= 1;
+    fs::write(&path, log).unwrap();
+
+    assert!(Device::open(cluster.path("killed"), cluster.config("a")).is_err());
+    let phone = cluster.open("killed", cluster.config("a"));
+    let saved = phone.status().unwrap().saved;
+    assert!((20..30).contains(&saved) && phone.sync().unwrap().safe);
+    cluster.assert_count(saved as i64);
 }

@@ -176,3 +176,15 @@ fn only_the_clusters_own_ca_is_trusted_and_only_over_tls() {
     assert!(error.to_string().contains("certificate"), "{error}");
     assert!(matches!(phone.sync_at("http://127.0.0.1:1"), Err(Error::Config(_))));
 }
+
+#[test]
+fn a_panic_ends_only_its_own_sync() {
+    let cluster = Cluster::running(1);
+    let (phone, (sender, outcomes)) = (cluster.phone("a"), mpsc::channel());
+    assert!(phone.sync_with_progress(|_| panic!("in a sync")).is_err());
+    let _syncing = phone.sync_in_background(Duration::from_millis(5), move |outcome| {
+        sender.send(outcome).unwrap();
+        panic!("when told of a sync");
+    });
+    (0..2).for_each(|_| assert!(outcomes.recv_timeout(LIMIT).unwrap().is_ok()));
+}

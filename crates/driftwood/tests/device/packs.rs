@@ -295,3 +295,29 @@ fn patience_runs_out_only_while_a_download_gets_no_further() {
     assert!(attempt > 1);
     assert_has_songs(&phone, &report.unwrap());
 }
+
+#[test]
+fn a_download_that_does_not_fit_gives_way_to_writes() {
+    let cluster = with_songs(1);
+    let phone = listener(&cluster, "a", |config| config.disk_bytes_max = Some(ALL_BYTES / 2));
+    let slow = Link::to(&cluster.url(0), |_| {
+        sleep(Duration::from_millis(5));
+        true
+    });
+    assert!(phone.sync_at(&slow.url).is_err());
+    let write = play(&phone, 50_000);
+    assert!(phone.sync().is_err() && phone.stage(write).unwrap() >= Stage::Safe);
+}
+
+#[test]
+fn a_large_upload_ends_on_a_link_that_drops() {
+    let cluster = Cluster::running(1);
+    let link = Link::to(&cluster.url(0), |chunk| chunk.is_down || chunk.offset < 60_000);
+    let phone = listener(&cluster, "a", |config| {
+        (config.edges, config.retry.patience) = (vec![link.url.clone()], Duration::from_secs(10));
+    });
+    let mut rng = StdRng::seed_from_u64(0);
+    let play = |_| Write::add("plays", rng.random::<i64>(), 1);
+    phone.write(&Vec::from_iter((0..20_000).map(play))).unwrap();
+    assert!(phone.sync().unwrap().safe);
+}

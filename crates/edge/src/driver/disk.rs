@@ -4,10 +4,8 @@
 //! always opens on a frozen disk, so it opens on a full one too. Thawing commits the held writes,
 //! after which the same core carries on, with no second rebuild.
 
-use std::collections::BTreeMap;
-
 use driftwood_protocol::{Start, Storage};
-use driftwood_store::{Store, StoreError};
+use driftwood_store::{Held, Store, StoreError};
 
 /// The shell's keys lie beyond the protocol's spaces.
 pub(super) const CLUSTER_KEY: &[u8] = b"\xffcluster";
@@ -15,8 +13,8 @@ const PROBE_KEY: &[u8] = b"\xffprobe";
 
 pub(crate) struct Disk {
     store: Store,
-    /// While frozen, each key's new value; `None` deletes it.
-    held: Option<BTreeMap<Vec<u8>, Option<Vec<u8>>>>,
+    /// Only while frozen.
+    held: Option<Held>,
 }
 
 impl Disk {
@@ -26,7 +24,7 @@ impl Disk {
 
     /// Forgets any held writes, and holds those that follow. Says how a core may start from here.
     pub fn freeze(&mut self) -> Start {
-        self.held = Some(BTreeMap::new());
+        self.held = Some(Held::default());
         self.store.start()
     }
 
@@ -50,12 +48,7 @@ impl Disk {
     /// After an error the disk is still frozen, and still holds them.
     pub fn thaw(&mut self, spare_bytes: usize) -> Result<(), StoreError> {
         // With the held writes, never before them: any commit makes the witness vouch for the disk.
-        for (key, value) in self.held.iter().flatten() {
-            match value {
-                Some(value) => self.store.put(key, value),
-                None => self.store.delete(key),
-            }
-        }
+        self.held.iter().for_each(|held| held.write_to(&mut self.store));
         if spare_bytes > 0 {
             self.store.put(PROBE_KEY, &vec![0xa5; spare_bytes]);
             self.store.commit()?;
@@ -65,55 +58,34 @@ impl Disk {
         self.held = None;
         Ok(())
     }
+
+    fn with<T>(&mut self, call: impl FnOnce(&mut dyn Storage) -> T) -> T {
+        match &mut self.held {
+            Some(held) => call(&mut held.over(&mut self.store)),
+            None => call(&mut self.store),
+        }
+    }
 }
 
 impl Storage for Disk {
     fn get(&mut self, key: &[u8]) -> Option<Vec<u8>> {
-        match self.held.as_ref().and_then(|held| held.get(key)) {
-            Some(value) => value.clone(),
-            None => self.store.get(key),
-        }
+        self.with(|disk| disk.get(key))
     }
 
     fn scan(&mut self, prefix: &[u8], visit: &mut dyn FnMut(&[u8], &[u8])) {
-        let Some(held) = &self.held else { return self.store.scan(prefix, visit) };
-        let from_prefix = held.range(prefix.to_vec()..);
-        let mut written = from_prefix
-            .take_while(|(key, _)| key.starts_with(prefix))
-            .filter_map(|(key, value)| Some((key.as_slice(), value.as_deref()?)))
-            .peekable();
-        self.store.scan(prefix, &mut |key, value| {
-            while let Some((key, value)) = written.next_if(|(earlier, _)| *earlier <= key) {
-                visit(key, value);
-            }
-            if !held.contains_key(key) {
-                visit(key, value);
-            }
-        });
-        written.for_each(|(key, value)| visit(key, value));
+        self.with(|disk| disk.scan(prefix, visit));
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        match &mut self.held {
-            Some(held) => drop(held.insert(key.to_vec(), Some(value.to_vec()))),
-            None => self.store.put(key, value),
-        }
+        self.with(|disk| disk.put(key, value));
     }
 
     fn delete(&mut self, key: &[u8]) {
-        match &mut self.held {
-            Some(held) => drop(held.insert(key.to_vec(), None)),
-            None => self.store.delete(key),
-        }
+        self.with(|disk| disk.delete(key));
     }
 
     fn delete_prefix(&mut self, prefix: &[u8]) {
-        if self.held.is_none() {
-            return self.store.delete_prefix(prefix);
-        }
-        let mut keys = Vec::new();
-        self.scan(prefix, &mut |key, _| keys.push(key.to_vec()));
-        keys.iter().for_each(|key| self.delete(key));
+        self.with(|disk| disk.delete_prefix(prefix));
     }
 
     fn report_damage(&mut self, what: &'static str) {

@@ -43,6 +43,13 @@ impl Losses {
         disk.put(&losses_key(), &stored::encode(self));
     }
 
+    /// All that was downloaded has been dropped, which is a reset.
+    pub fn note_salvage(disk: &mut dyn Storage) {
+        let losses = Self::load(disk).unwrap_or_default();
+        Self { epoch: None, resets: losses.resets + 1, ..losses }.save(disk);
+        set_pending_check(disk, None);
+    }
+
     pub fn is_resetting(&self) -> bool {
         self.outdated.is_some()
     }

@@ -147,6 +147,21 @@ impl Outbox {
         self.doubts.push((self.saved, self.saved));
     }
 
+    /// Ends each stream before its first page that cannot be read. Says whether that has cost any
+    /// update that was not safe. Those are in doubt, since an edge may have them.
+    pub fn cut_at_damage(&mut self, disk: &mut dyn Storage) -> bool {
+        let mut lost = Vec::new();
+        self.streams.retain_mut(|stream| {
+            let (safe, end) = (stream.safe, stream.head.seq);
+            let has_pages = stream.cut_at_damage(disk);
+            let kept = if has_pages { safe.max(stream.head.seq) } else { safe };
+            lost.extend((kept < end).then_some((stream.offset + kept, stream.offset + end)));
+            has_pages
+        });
+        lost.iter().for_each(|&run| self.add_doubts(run.0, vec![run]));
+        !lost.is_empty()
+    }
+
     /// Forgets the streams that are folded, and will take no more writes.
     pub fn sweep(&mut self, disk: &mut dyn Storage) {
         let kept = self.streams.last().filter(|it| it.open).map(|it| it.nonce);

@@ -15,6 +15,8 @@ pub(super) struct Record {
     /// Edges derive writers from the subject, so a resend under another would count twice.
     pub subject: String,
     pub outbox: Outbox,
+    /// Rises with each new subscription, so that a sync that is under way notices.
+    pub subscription_mark: u64,
     unused: Unused,
     pub homing: Homing,
     pub last_sync_ms: Option<u64>,
@@ -23,7 +25,7 @@ pub(super) struct Record {
 }
 
 /// Where earlier releases counted what was written between two syncs. It keeps the stored form.
-type Unused = ([u64; 2], [BTreeMap<RelationId, [u64; 2]>; 2]);
+type Unused = (u64, [BTreeMap<RelationId, [u64; 2]>; 2]);
 
 impl Record {
     pub fn new(app: &App, identity: &Identity) -> Self {
@@ -32,6 +34,7 @@ impl Record {
                 .collect(),
             subject: identity.subject.clone(),
             outbox: Outbox::default(),
+            subscription_mark: 0,
             unused: Unused::default(),
             homing: Homing::new(identity.home),
             last_sync_ms: None,
@@ -75,7 +78,7 @@ pub(crate) fn migrate_record(disk: &mut dyn Storage) -> Result<(), OpenError> {
     type Before = (Vec<RelationId>, String);
     type Start = (LedgerId, u64, u64, Mark);
     type Stream = (Start, u64, (u64, [bool; 3], Option<Mark>));
-    type Middle = ([u64; 3], Vec<(u64, u64)>, Unused, Homing);
+    type Middle = ([u64; 3], Vec<(u64, u64)>, u64, Unused, Homing);
     type Timers = [(u64, u8, bool); 2];
     type After = (Option<u64>, Option<u64>);
     let Some(bytes) = disk.get(&Space::Device.key(&[])) else { return Ok(()) };

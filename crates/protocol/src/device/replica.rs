@@ -41,8 +41,7 @@ impl Device {
     ///
     /// The folder may have been made with another version of `app`.
     ///
-    /// What it writes is repeated by every later call, or by the next start. So if that commit finds
-    /// the disk full, the device may still be used.
+    /// What it writes is repeated by the next start. So on a full disk that may wait for the next commit.
     pub fn open(
         app: Arc<App>,
         identity: &Identity,
@@ -61,7 +60,7 @@ impl Device {
             record.save(disk);
         }
         let (role, entropy) = (identity.role.clone(), start.entropy);
-        Ok(Self {
+        let mut device = Self {
             app,
             role,
             record,
@@ -69,14 +68,9 @@ impl Device {
             losses: Losses::load(disk)?,
             entropy,
             changes: Vec::new(),
-        })
-    }
-
-    /// Takes the role of a new token, which must name the same subject.
-    pub fn identify(&mut self, identity: &Identity) -> Result<(), OpenError> {
-        self.record.check_subject(&identity.subject)?;
-        self.role.clone_from(&identity.role);
-        Ok(())
+        };
+        device.pass_obstacles(disk)?;
+        Ok(device)
     }
 
     /// Makes all of `writes`, or none. Later ones see earlier ones.
@@ -130,6 +124,7 @@ impl Device {
         }
         if !self.subscriptions.holds(relation) {
             self.subscriptions.subscribe(disk, relation);
+            self.record.subscription_mark = self.record.subscription_mark.wrapping_add(1);
             self.conclude(disk);
         }
         Ok(())
@@ -144,6 +139,17 @@ impl Device {
     /// Fetches `relation` in pieces of about `bytes`: smaller ones suit a connection that often breaks.
     pub fn set_piece_bytes(&mut self, disk: &mut dyn Storage, relation: RelationId, bytes: u32) {
         self.subscriptions.set_piece_bytes(disk, relation, bytes);
+        self.conclude(disk);
+    }
+
+    /// Whether part of a download is on the disk, waiting for the rest.
+    pub fn has_partial_downloads(&self) -> bool {
+        self.subscriptions.has_staged()
+    }
+
+    /// Gives up those parts, to make room.
+    pub fn drop_partial_downloads(&mut self, disk: &mut dyn Storage) {
+        self.subscriptions.drop_staged(disk);
         self.conclude(disk);
     }
 

@@ -13,13 +13,17 @@ use super::{
     Denial, Device, DeviceError, WriteId, allowance, homing::Folding, losses, stream::Stream,
 };
 use crate::{
-    Check, Epoch, Receipt, Storage, SyncReply, SyncRequest, Update, Updates, Upload, Verdict,
-    Version, VersionId,
+    Check, Epoch, OpenError, Receipt, Storage, SyncReply, SyncRequest, Update, Updates, Upload,
+    Verdict, Version, VersionId,
     download::{self, DownloadError, Fetch, Progress},
+    wire,
 };
 
 /// A sync does without packs once it has had to give up this many.
 const PACKS_GIVEN_UP_MAX: u8 = 2;
+
+/// About the most that one batch of updates takes on a link that drops.
+const SMALL_BATCH_BYTES: usize = 32 << 10;
 
 /// What is left of one sync. Alternate [`Device::request`] and [`Device::receive`], but whenever
 /// there is a [`Session::fetch`], get that first for [`Device::receive_part`].
@@ -29,6 +33,10 @@ pub struct Session {
     goal: WriteId,
     deliveries: Vec<Delivery>,
     downloads: Vec<RelationId>,
+    /// The device's, when `downloads` last had all its subscriptions.
+    subscription_mark: u64,
+    /// It fetches and checks nothing, so all that it stores is small, and may be lost without harm.
+    only_uploads: bool,
     /// The open stream, as it was when the sync began.
     before: Option<Stream>,
     /// The edge could not serve some download, as it has an earlier version or fewer edits.
@@ -101,10 +109,30 @@ impl Session {
         Self { pack_chances: PACKS_GIVEN_UP_MAX, ..self }
     }
 
-    /// Asks for what comes without a pack in smaller pieces, for a link that has cut a reply short.
+    /// Asks for what comes without a pack in smaller pieces, and sends smaller batches, for a link that drops.
     /// A download that is under way goes on from where it is.
     pub fn with_small_pieces(self, has_small_pieces: bool) -> Self {
         Self { has_small_pieces, ..self }
+    }
+
+    /// Only hands over the writes, for a disk that has no room for downloads. It is never current.
+    pub fn without_downloads(self) -> Self {
+        Self { only_uploads: true, downloads: Vec::new(), ..self }
+    }
+
+    /// How many of the first `updates` the link is trusted with at once.
+    fn carried(&self, updates: &[Update]) -> usize {
+        let mut bytes = 0;
+        let has_room = |update: &&Update| {
+            let before = bytes;
+            bytes += wire::size(update);
+            before < SMALL_BATCH_BYTES
+        };
+        if self.has_small_pieces {
+            updates.iter().take_while(has_room).count()
+        } else {
+            updates.len()
+        }
     }
 
     /// The pack to fetch before the next request, if there is one.
@@ -170,6 +198,8 @@ impl Device {
             goal: WriteId(self.record.outbox.saved),
             deliveries: Vec::new(),
             downloads: self.readable(),
+            subscription_mark: self.record.subscription_mark,
+            only_uploads: false,
             is_edge_behind: false,
             before: None,
             checking: Checking::NotBegun,
@@ -202,12 +232,15 @@ impl Device {
         Some(Denial::MayNotRead { role, relation: self.app[relation].name.clone() })
     }
 
+    fn is_allowed(&self, update: &Update) -> bool {
+        self.subscriptions.followed().may_write(&self.role, update.cell.tally).is_some()
+    }
+
     /// How many of the first `updates` go in one batch. Those that the cluster's version does not
     /// allow yet go apart, so that all before them get through.
     fn batch_len(&self, updates: &[Update]) -> usize {
         let followed = self.subscriptions.followed();
-        let is_allowed = |it: &&Update| followed.may_write(&self.role, it.cell.tally).is_some();
-        match updates.iter().take_while(is_allowed).count() {
+        match updates.iter().take_while(|it| self.is_allowed(it)).count() {
             0 => allowance::fitting(&self.app, &self.role, updates),
             allowed => allowance::fitting(followed, &self.role, &updates[..allowed]),
         }
@@ -221,33 +254,44 @@ impl Device {
     ) -> Result<Exchange, DeviceError> {
         let (mut uploads, mut ends, mut bytes) = (Vec::new(), Vec::new(), 0);
         let mut is_last = true;
+        // One batch that is refused fails the whole request. So those that may be go last, and alone.
+        let mut forbidden = None;
         for delivery in &session.deliveries {
             if uploads.len() == SyncRequest::UPLOADS_MAX || bytes >= Updates::BYTES_MAX {
                 is_last = false;
                 break;
             }
             let Some(stream) = self.record.outbox.stream(delivery.nonce) else { continue };
+            if delivery.goal > stream.head.seq {
+                // The folder has been salvaged since the session began.
+                return Err(OpenError::Damaged("outbox").into());
+            }
             let from = delivery.next.max(stream.folded);
             let was_safe = from < stream.safe;
             let to = if was_safe { stream.safe.min(delivery.goal) } else { delivery.goal };
-            let (base, updates) = stream.read(disk, from, to)?;
+            let (base, mut updates) = stream.read(disk, from, to)?;
+            updates.truncate(session.carried(&updates));
             let batch = Updates::pack(&updates[..self.batch_len(&updates)]);
+            let is_allowed = updates.first().is_none_or(|it| self.is_allowed(it));
             let (end, updates) = (base.seq + batch.len() as u64, batch.encode());
             is_last &= end >= delivery.goal;
-            bytes += updates.len();
             let &Stream { ledger, nonce, lost_up_to, .. } = stream;
             let follows_folded = base.seq == stream.folded;
-            uploads.push(Upload {
-                ledger,
-                nonce,
-                base,
-                updates,
-                lost_up_to,
-                follows_folded,
-                was_safe,
-            });
-            ends.push(end);
+            let upload =
+                Upload { ledger, nonce, base, updates, lost_up_to, follows_folded, was_safe };
+            if is_allowed {
+                bytes += upload.updates.len();
+                uploads.push(upload);
+                ends.push(end);
+            } else {
+                is_last &= session.deliveries.len() == 1;
+                forbidden.get_or_insert((upload, end));
+            }
         }
+        if let Some((upload, end)) = forbidden.filter(|_| uploads.is_empty()) {
+            (uploads, ends) = (vec![upload], vec![end]);
+        }
+        is_last &= !session.only_uploads;
         let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
         let downloads = Vec::from_iter(due.map(|&relation| self.subscriptions.request(relation)));
@@ -383,6 +427,9 @@ impl Device {
             return Ok(false);
         }
         self.receive_receipts(disk, session, exchange, reply)?;
+        if session.only_uploads {
+            return Ok(session.deliveries.is_empty());
+        }
         self.receive_verdict(disk, session, reply);
         let mut fetched = Vec::new();
         let received = (self.receive_version(disk, session, reply))
@@ -400,6 +447,10 @@ impl Device {
         session: &mut Session,
         reply: &SyncReply,
     ) -> Result<bool, DeviceError> {
+        let mark = std::mem::replace(&mut session.subscription_mark, self.record.subscription_mark);
+        if mark != self.record.subscription_mark {
+            session.downloads = self.readable();
+        }
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
         let has_no_lists = reply.catching_up && !reply.diverged;
         if session.deliveries.is_empty() && session.downloads.is_empty() && !has_no_lists {
@@ -592,6 +643,7 @@ impl Device {
         let is_in_doubt =
             matches!(session.checking, Checking::Undecided) || self.losses.is_resetting();
         let is_served = session.downloads.is_empty() && !session.is_edge_behind && !is_in_doubt;
+        let is_served = is_served && !session.only_uploads;
         let (current, denied) = (is_served && !is_denied, is_served && is_denied);
         if settled && current {
             record.last_sync_ms = Some(now_ms);

@@ -150,6 +150,22 @@ impl Stream {
         self.safe = self.safe.max(folded);
     }
 
+    /// Ends the stream before its first page that cannot be read, and says whether any is left.
+    pub fn cut_at_damage(&mut self, disk: &mut dyn Storage) -> bool {
+        let first = self.folded - self.folded % PAGE_UPDATES;
+        let mut places = (first..self.head.seq).step_by(PAGE_UPDATES as usize);
+        let Some(damaged) = places.find(|&seq| self.page_at(disk, seq).is_err()) else {
+            return true;
+        };
+        [damaged].into_iter().chain(places).for_each(|seq| disk.delete(&self.page_key(seq)));
+        let last = (damaged > first).then(|| self.page_at(disk, damaged - 1).ok()).flatten();
+        let Some(Page { base, updates }) = last else { return false };
+        self.head = updates.iter().fold(base, Mark::after);
+        (self.safe, self.verified) = (self.safe.min(damaged), self.verified.min(damaged));
+        self.open = false;
+        true
+    }
+
     /// Whether the ledger has no more need of this device.
     pub fn is_folded(&self) -> bool {
         self.folded == self.head.seq

@@ -125,7 +125,10 @@ fn a_disk_belongs_to_one_subject_and_one_application() {
     let mut phone = Phone::new("a");
     let start = Start { vouched: true, entropy: 1 };
     let other = Identity { subject: "b".into(), ..phone.identity.clone() };
-    assert_eq!(phone.device.identify(&other), Err(OpenError::Foreign("device")));
+    assert_eq!(
+        phone.device.identify(&mut phone.disk, &other),
+        Err(OpenError::Foreign("device").into())
+    );
     let opened = Device::open(APP.clone(), &other, start, &mut phone.disk);
     assert_eq!(opened.err(), Some(OpenError::Foreign("device")));
 

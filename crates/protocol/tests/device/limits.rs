@@ -1,7 +1,7 @@
 //! A device refuses what an edge would, so that no edge has to.
 
 use driftwood_flow::TallyOp::{self, Add};
-use driftwood_protocol::device::DeviceError;
+use driftwood_protocol::device::{DeviceError, Identity, Stage};
 
 use crate::{
     cluster::{Cluster, id},
@@ -80,4 +80,27 @@ fn losing_the_right_to_read_does_not_block_the_writes() {
     phone.identity.role = "visitor".into();
     phone.restart();
     assert!(phone.sync(&mut cluster, 0).safe);
+}
+
+#[test]
+fn a_write_that_the_new_role_may_not_make_holds_up_none_that_is_made_later() {
+    let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("a"));
+    phone.show(1, 1);
+    phone.write("likes", 1, TallyOp::Insert).unwrap();
+    let visitor = Identity { role: "visitor".into(), ..phone.identity.clone() };
+    let refusal = phone.device.identify(&mut phone.disk, &visitor);
+    assert_eq!(refusal, Err(DeviceError::WouldStrand("impressions".into())));
+
+    // Opening cannot refuse the token, since the game may have no other.
+    phone.identity = visitor;
+    phone.restart();
+    let write = phone.write("likes", 2, TallyOp::Insert).unwrap();
+    let mut session = phone.device.begin_sync();
+    phone.exchange(&mut cluster, 0, &mut session);
+    assert!(phone.device.stage(write) >= Stage::Safe && session.unsent() == 2);
+
+    phone.identity.role = "phone".into();
+    phone.restart();
+    assert!(phone.sync(&mut cluster, 0).safe);
+    assert_eq!(cluster.settled_count(1), 1);
 }

@@ -173,3 +173,18 @@ fn false_claims_get_few_roll_calls_and_few_answers() {
 fn a_check_says_nothing_of_a_tally_that_the_role_may_only_write() {
     assert_eq!(Cluster::new(3).verdict_on_made_up("votes", "song"), Verdict::Held);
 }
+
+#[test]
+#[should_panic(expected = "the phone's own number is above the cluster's")]
+fn known_issue_a_phone_keeps_its_lost_adds_to_a_tally_that_it_may_only_write() {
+    let (mut cluster, mut phone) = (Cluster::new(6), Phone::new("a"));
+    cluster.cut_off.extend(3..6);
+    phone.write("votes", "song", TallyOp::Add(5)).unwrap();
+    phone.drain(&mut cluster, 0);
+    cluster.wipe(2);
+    cluster.lose_both();
+    (0..3).for_each(|_| assert!(phone.sync(&mut cluster, 4).current));
+    let own = phone.device.holder().level(id("votes"), &"song".into()).up;
+    let total = cluster.edge(4).replica().level(id("votes"), &"song".into()).up;
+    assert!(own <= total, "the phone's own number is above the cluster's");
+}

@@ -123,3 +123,78 @@ fn a_key_that_is_damaged_while_running_is_an_error_and_never_absent() {
         }
     }
 }
+
+#[test]
+fn a_page_header_that_is_damaged_while_running_hides_no_row() {
+    let machine = Machine::new();
+    let mut store = machine.open("a");
+    (0..5000_u16).for_each(|n| store.put(&n.to_be_bytes(), &[7; 20]));
+    store.commit().unwrap();
+    store.trim(0).unwrap();
+    store.limit_cache(0).unwrap();
+
+    // Each leaf of the tree loses its last row.
+    let path = machine.path("a/driftwood.db");
+    let mut file = fs::read(&path).unwrap();
+    file.chunks_mut(4096).filter(|page| page[0] == 0x0a).for_each(|page| page[4] -= 1);
+    fs::write(&path, file).unwrap();
+    for n in 0..5000_u16 {
+        let found = store.get(&n.to_be_bytes());
+        assert!(store.commit().is_err() || found.is_some(), "{n} passes for absent");
+    }
+    let snapshot = driftwood_store::snapshot(&machine.path("a"), &machine.path("snapshot"));
+    assert!(snapshot.is_err(), "a backup would lack the rows for good");
+}
+
+/// Makes five commits of three frames or more, and returns the log with its length after each.
+/// Folder `killed` and the witnesses in `killed-witnesses` are as a kill would then leave them.
+fn log_of_a_killed_store(machine: &Machine) -> (Vec<u8>, Vec<usize>) {
+    save(&mut machine.open("a"), b"key", b"value");
+    let mut store = machine.open("a");
+    let log = || fs::read(machine.path("a/driftwood.db-wal")).unwrap();
+    let commit = |n: u8| {
+        machine.copy("witnesses", "earlier-witnesses");
+        save(&mut store, &[n], &[n; 6000]);
+        log().len()
+    };
+    let ends = (0..5).map(commit).collect();
+    machine.copy("a", "killed");
+    machine.copy("witnesses", "killed-witnesses");
+    (log(), ends)
+}
+
+fn open_with_log(machine: &Machine, log: &[u8], witnesses: &str) -> Result<usize, StoreError> {
+    machine.copy("killed", "a");
+    machine.copy(witnesses, "witnesses");
+    fs::write(machine.path("a/driftwood.db-wal"), log).unwrap();
+    machine.try_open("a").map(|mut store| contents(&mut store, &[]).len() - 1)
+}
+
+#[test]
+fn a_flipped_bit_in_the_log_is_reported_and_in_its_last_commit_too_if_the_witness_is_there() {
+    let machine = Machine::new();
+    let (log, ends) = log_of_a_killed_store(&machine);
+    fs::create_dir(machine.path("no-witnesses")).unwrap();
+    assert_eq!(open_with_log(&machine, &log, "killed-witnesses").unwrap(), 5);
+    let frame_headers = (0..log.len()).filter(|at| at % 4120 < 56 && at % 7 == 0);
+    for at in (0..32).chain(frame_headers).chain((0..log.len()).step_by(997)) {
+        let mut damaged = log.clone();
+        damaged[at] ^= 1 << (at % 8);
+        let witnesses = if at < ends[2] { "no-witnesses" } else { "killed-witnesses" };
+        let opened = open_with_log(&machine, &damaged, witnesses);
+        assert!(opened.is_err(), "damage at byte {at} of {ends:?} leaves {opened:?} commits");
+    }
+}
+
+#[test]
+fn a_commit_that_a_power_cut_has_torn_is_not_taken_for_damage() {
+    let machine = Machine::new();
+    let (log, ends) = log_of_a_killed_store(&machine);
+    for sector in (ends[3]..ends[4] - 512).step_by(512) {
+        let mut torn = log.clone();
+        torn[sector..sector + 512].fill(0xee);
+        for torn in [&torn, &log[..sector]] {
+            assert_eq!(open_with_log(&machine, torn, "earlier-witnesses").unwrap(), 4);
+        }
+    }
+}

@@ -91,7 +91,10 @@ pub unsafe extern "C" fn driftwood_open(
 /// Its listeners and watches say that it is closed, and must still be freed.
 #[unsafe(no_mangle)]
 pub extern "C" fn driftwood_close(device: Option<Box<Device>>) {
-    drop(device);
+    call(|| {
+        drop(device);
+        Ok(())
+    });
 }
 
 /// Holds the variable or view `name` from now on, across launches too. Syncs fill it.

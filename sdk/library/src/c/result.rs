@@ -48,7 +48,11 @@ pub enum DriftwoodResult {
 /// What this thread's last failure was, and what to do about it. Valid until its next failure.
 #[unsafe(no_mangle)]
 pub extern "C" fn driftwood_error_message() -> *const c_char {
-    MESSAGE.with_borrow(|message| message.as_ptr())
+    // A thread's own variables are gone by the time that `atexit` handlers run.
+    let message = MESSAGE.try_with(|message| message.borrow().as_ptr());
+    message.unwrap_or(
+        c"the call failed as its thread was ending, so only its result can say why".as_ptr(),
+    )
 }
 
 /// Makes a call for C.
@@ -64,7 +68,8 @@ pub(super) fn poll(body: impl FnOnce() -> Result<Option<()>>) -> DriftwoodResult
         Ok(Err(error)) => (DriftwoodResult::from(&error), error.to_string()),
         Err(_) => (DriftwoodResult::Internal, "Driftwood panicked; please report it".into()),
     };
-    MESSAGE.set(CString::new(message.replace('\0', " ")).unwrap_or_default());
+    let message = CString::new(message.replace('\0', " ")).unwrap_or_default();
+    _ = MESSAGE.try_with(|last| last.replace(message));
     result
 }
 
@@ -82,6 +87,7 @@ impl From<&DriftwoodError> for DriftwoodResult {
             DriftwoodError::Unavailable(_) => Self::Unavailable,
             DriftwoodError::Closed(_) => Self::Closed,
             DriftwoodError::NewerFolder(_) => Self::NewerFolder,
+            DriftwoodError::Internal(_) => Self::Internal,
         }
     }
 }

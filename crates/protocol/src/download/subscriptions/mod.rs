@@ -134,6 +134,22 @@ impl Subscriptions {
         levels
     }
 
+    /// The relation whose download is stored under `key`, if any is.
+    pub fn owner_of(key: &[u8]) -> Option<RelationId> {
+        let relation = key.strip_prefix(&Space::Views.key(&[])[..])?.get(1..)?.first_chunk()?;
+        Some(RelationId(u32::from_be_bytes(*relation)))
+    }
+
+    /// Whether some download has pieces that wait for the rest.
+    pub fn has_staged(&self) -> bool {
+        self.each.values().any(Subscription::has_staged)
+    }
+
+    /// Drops those pieces. Their downloads start again.
+    pub fn drop_staged(&mut self, disk: &mut dyn Storage) {
+        self.each.values_mut().filter(|it| it.has_staged()).for_each(|it| it.start_over(disk));
+    }
+
     /// Whether `relation` is held.
     pub fn holds(&self, relation: RelationId) -> bool {
         self.each.contains_key(&relation)

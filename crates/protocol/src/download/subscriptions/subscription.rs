@@ -347,7 +347,11 @@ impl Subscription {
     }
 
     /// Gives up the download that is under way.
-    fn start_over(&mut self, disk: &mut dyn Storage) {
+    pub fn has_staged(&self) -> bool {
+        !self.archive.staged().is_empty()
+    }
+
+    pub fn start_over(&mut self, disk: &mut dyn Storage) {
         self.course.start_over();
         self.unstage(disk);
         self.archive.save(disk, &self.course);

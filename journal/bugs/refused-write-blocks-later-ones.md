@@ -1,0 +1,12 @@
+# One write that a new role might not make held up all later ones
+
+**How it showed.** A tester's phone held one write of feedback, and its token was renewed as `phone`. Every sync was refused, and none of 50 later impressions counted.
+
+**Cause.** A writer's updates count only in order, all writes had one writer, and one refused batch failed a whole request.
+
+**Fix.** When the role may not make a write that is still held, new writes take a new writer, and batches that may be refused go last, alone. The write itself waits for its old role, and syncs say so.
+Writes that were already behind it cannot be moved: a backup may have sent them, so new stamps could count them twice. `set_token` therefore refuses a token that would leave any there.
+
+**Tests.** The case `refused_write_blocks_later_ones`; `a_write_that_the_new_role_may_not_make_holds_up_none_that_is_made_later`.
+
+**Cost.** One more writer. If some tally is closed to the role, opening reads the open stream once.
