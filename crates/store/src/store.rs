@@ -287,7 +287,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn nothing_is_read_while_the_witness_cannot_follow_the_disk() {
+    fn no_commit_succeeds_while_the_witness_cannot_follow_the_disk() {
         let folder = tempfile::tempdir().unwrap();
         let mut store = Store::open(folder.path(), Options::default()).unwrap();
         store.put(b"a", b"1");
@@ -296,14 +296,21 @@ mod tests {
         let writable = store.witness.swap_file(|path| fs::File::open(path).unwrap());
         store.put(b"a", b"2");
         assert!(matches!(store.commit(), Err(StoreError::Io { .. })));
-        assert!(!store.start().vouched);
-        assert_eq!(store.get(b"a"), None);
+        assert_eq!(store.get(b"a").unwrap(), b"2");
+        assert!(store.commit().is_err(), "what was read may not leave");
+        store.put(b"a", b"3");
         assert!(store.commit().is_err());
+        assert_eq!(store.get(b"a").unwrap(), b"2", "the disk is at most one commit ahead");
+
+        store.put(b"a", b"4");
+        store.save(Term::Provisional).unwrap();
+        assert!(store.commit().is_err(), "what was saved may not leave either");
 
         store.witness.swap_file(|_| writable);
-        assert!(store.commit().is_err(), "what was read before the repair is still unsound");
-        assert!(store.start().vouched);
-        assert_eq!(store.get(b"a").unwrap(), b"2");
         store.commit().unwrap();
+        drop(store);
+        let mut store = Store::open(folder.path(), Options::default()).unwrap();
+        assert!(store.start().vouched);
+        assert_eq!(store.get(b"a").unwrap(), b"4");
     }
 }
