@@ -41,7 +41,7 @@ settings had not healed 1,000 nodes after 300 s.)
 
 Links are TCP, so we could have assumed order and treated loss as a new connection. We did not: a shell that
 may drop any message can bound every queue without a protocol for it, and the simulator can then be as cruel
-as it likes. The price is one small layer, which lets the receiver pull a long message piece by piece.
+as it likes. The price is one small layer, which sends a long message piece by piece.
 
 ## Two replicas of the tables
 

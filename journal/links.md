@@ -8,7 +8,7 @@ sockets an edge at 100 edges.
 
 **Heartbeats, not TCP keepalive.** A peer that loses power closes nothing, and a paused process or a relay still acknowledges bytes. So both
 ends speak once a second, and 4 s without a byte, or without progress in writing, ends the link. ([Later](a-thousand-edges.md), 3 s and 9 s.) The limit is on progress, under TLS, so a large
-message on a slow link is not cut off. A dial gives up after 2 s and backs off for at most 0.5 s, since the kernel's own retries
+message on a slow link is not cut off. (The core's own timers [did cut it off](bugs/slow-links-between-edges.md), and no longer do.) A dial gives up after 2 s and backs off for at most 0.5 s, since the kernel's own retries
 slow down, and healing would wait for them.
 
 **The sender drops, the receiver waits.** The core repeats what matters, so a full queue drops. But bytes that have crossed the network are not thrown

@@ -8,7 +8,7 @@ use std::io::{BufRead, BufReader, Read};
 
 use crate::{
     Client, Error,
-    api::{Change, ErrorBody, split_event_id},
+    api::{Change, ErrorBody, ErrorCode, split_event_id},
     client::pause,
     endpoint::REPLY_BYTES_MAX,
 };
@@ -41,6 +41,7 @@ struct Frame {
     name: String,
     data: String,
     id: Option<String>,
+    is_too_long: bool,
 }
 
 impl Client {
@@ -99,6 +100,9 @@ impl Frame {
         loop {
             let mut line = String::new();
             stream.take(REPLY_BYTES_MAX).read_line(&mut line).ok()?;
+            if line.len() as u64 == REPLY_BYTES_MAX {
+                return Some(Self { is_too_long: true, ..frame });
+            }
             let line = line.strip_suffix('\n')?;
             match line.split_once(':').map(|(field, value)| (field, value.trim().to_owned())) {
                 Some(("event", name)) => frame.name = name,
@@ -113,6 +117,13 @@ impl Frame {
     /// `None` if the stream is worth opening again.
     fn event(&self) -> Result<Option<Event>, Error> {
         match &*self.name {
+            // It would come again, and be as long.
+            _ if self.is_too_long => Err(Error::Refused {
+                code: ErrorCode::TooLarge,
+                message: format!(
+                    "a row takes over {REPLY_BYTES_MAX} bytes; watch a view of fewer columns"
+                ),
+            }),
             "reset" => Ok(Some(Event::Reset)),
             "change" => Ok(serde_json::from_str(&self.data).ok().map(Event::Change)),
             "current" => Ok(Some(Event::Current)),

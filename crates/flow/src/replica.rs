@@ -218,6 +218,11 @@ impl Replica {
         self.derived.watches.watch(relation, &mut self.derived.tallies);
     }
 
+    /// Leaves `relation` out of [`Step::changes`] from now on. A view is still maintained.
+    pub fn unwatch(&mut self, relation: RelationId) {
+        self.derived.watches.retain(|id| id != relation);
+    }
+
     /// Whether [`Step::changes`] includes `relation`.
     pub fn is_watched(&self, relation: RelationId) -> bool {
         self.derived.watches.has(relation)

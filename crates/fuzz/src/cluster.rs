@@ -38,7 +38,13 @@ impl Cluster {
     pub fn new(size: u16) -> Self {
         let (edges, traffic, packs) = Default::default();
         // So small that a short story has long messages, checkpoints and a tree with levels.
-        let tuning = Tuning { fan_out: 2, piece_bytes: 600, log_bytes: 400, ..Tuning::default() };
+        let tuning = Tuning {
+            fan_out: 2,
+            piece_bytes: 600,
+            page_bytes: 600,
+            log_bytes: 400,
+            ..Tuning::default()
+        };
         Self { size, tuning, now_ms: 0, starts: 0, edges, traffic, packs, reply: None }
     }
 

@@ -56,7 +56,7 @@ impl Story {
         cluster.start(2, MemoryStorage::default()).unwrap();
         cluster.run(8000);
         // Again, with long messages whole, and with an edge that has gone back unnoticed.
-        cluster.tuning.piece_bytes = 1 << 20;
+        (cluster.tuning.piece_bytes, cluster.tuning.page_bytes) = (1 << 20, 1 << 20);
         let mut restarted = cluster.disks();
         (restarted[2], restarted[3]) = (MemoryStorage::default(), disks[3].clone());
         (0..).zip(restarted).for_each(|(seat, disk)| cluster.start(seat, disk).unwrap());

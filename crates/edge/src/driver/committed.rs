@@ -5,8 +5,11 @@ use std::collections::BTreeMap;
 use driftwood_flow::{App, Key, RelationId, Replica, Value};
 use driftwood_protocol::{Edge, Millis, ReadToken, Refusal, Status};
 
-use super::Feed;
+use super::{Feed, inbox::Read};
 use crate::failure::Failure;
+
+/// A feed outlives its last stream by this long, so that a client that reconnects needs no snapshot.
+const FEED_KEPT_MS: Millis = 5 * 60 * 1000;
 
 /// The core, at a moment when all that it holds is on disk.
 pub(crate) struct Committed<'a> {
@@ -81,10 +84,21 @@ impl Committed<'_> {
 
     /// The relation's recent changes, which are recorded from the first call on.
     pub fn feed(&mut self, relation: RelationId) -> &Feed {
-        self.feeds.entry(relation).or_insert_with(|| {
+        let feed = self.feeds.entry(relation).or_insert_with(|| {
             self.edge.watch(relation);
             Feed::new()
-        })
+        });
+        feed.used_at = self.now;
+        feed
+    }
+
+    /// Runs the reads, keeps those that go on waiting, and drops the feeds that are of no more use.
+    pub(super) fn serve(&mut self, reads: &mut Vec<Read>) {
+        // An upgrade ends the watch of each relation that it changes. Its streams start afresh.
+        self.feeds.retain(|&relation, _| self.edge.replica().is_watched(relation));
+        reads.retain_mut(|read| !read(self));
+        let unused = self.feeds.extract_if(.., |_, feed| feed.used_at + FEED_KEPT_MS <= self.now);
+        unused.for_each(|(relation, _)| self.edge.unwatch(relation));
     }
 }
 
@@ -92,4 +106,32 @@ impl Committed<'_> {
 pub(crate) fn weight_bytes(row: &[Value]) -> usize {
     let length = |v: &Value| v.as_text().map(str::as_bytes).or(v.as_bytes()).map_or(0, <[_]>::len);
     row.iter().map(|value| 32 + length(value)).sum::<usize>() + 16
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::{EdgeId, Layout, MemoryStorage, Start};
+
+    use super::*;
+
+    #[test]
+    fn a_feed_is_kept_while_a_stream_waits_and_dropped_some_time_after() {
+        let app = App::from_sql("CREATE TABLE t (id BIGINT PRIMARY KEY);").unwrap();
+        let (table, start) = (app.find("t").unwrap(), Start { vouched: false, entropy: 1 });
+        let (layout, disk) = (Layout::for_edges(1), &mut MemoryStorage::default());
+        let edge = &mut Edge::open(app.into(), layout, EdgeId(0), start, disk, 0).unwrap();
+        let feeds = &mut BTreeMap::new();
+        let mut committed = Committed { edge, feeds, now: 0, disk_failure: None };
+        let cursor = committed.feed(table).head();
+
+        committed.now += 2 * FEED_KEPT_MS;
+        committed.serve(&mut vec![Box::new(move |it| it.feed(table).head() != cursor)]);
+        committed.now += FEED_KEPT_MS - 1;
+        committed.serve(&mut Vec::new());
+        assert_eq!(committed.feeds[&table].head(), cursor);
+
+        committed.now += 1;
+        committed.serve(&mut Vec::new());
+        assert!(committed.feeds.is_empty() && !committed.replica().is_watched(table));
+    }
 }

@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, fmt, str::FromStr, sync::Arc};
 
 use driftwood_flow::{Changes, Row};
+use driftwood_protocol::Millis;
 
 use super::weight_bytes;
 
@@ -16,6 +17,8 @@ pub(crate) struct Feed {
     head: Cursor,
     steps: VecDeque<Arc<Step>>,
     weight_bytes: usize,
+    /// When a stream last looked. One that is waiting looks after every commit.
+    pub(super) used_at: Millis,
 }
 
 /// A place in one feed of one run of one edge.
@@ -37,7 +40,7 @@ pub(crate) struct Step {
 impl Feed {
     pub fn new() -> Self {
         let head = Cursor { feed: rand::random(), step: 0 };
-        Self { head, steps: VecDeque::new(), weight_bytes: 0 }
+        Self { head, steps: VecDeque::new(), weight_bytes: 0, used_at: 0 }
     }
 
     pub fn head(&self) -> Cursor {

@@ -153,7 +153,7 @@ impl Driver {
                 return Ok(());
             }
             if self.shell.outage.try_to_end(&mut self.shell.disk) {
-                self.edge.end_outage(self.shell.now());
+                self.edge.end_outage();
             }
         }
     }
@@ -239,11 +239,9 @@ impl Driver {
     fn serve_reads(&mut self) {
         let now = self.shell.now();
         let Shell { reads, feeds, outage, .. } = &mut self.shell;
-        // An upgrade ends the watch of each relation that it changes. Its streams start afresh.
-        feeds.retain(|&relation, _| self.edge.replica().is_watched(relation));
         let mut committed =
             Committed { edge: &mut self.edge, feeds, now, disk_failure: outage.failure() };
-        reads.retain_mut(|read| !read(&mut committed));
+        committed.serve(reads);
     }
 }
 

@@ -27,14 +27,16 @@ use crate::{
     api::{Change, ErrorBody, ErrorCode, row_to_json, split_event_id},
     budget::{Budget, Share},
     cluster::Pass,
-    driver::{Committed, Cursor, Step},
+    driver::{Committed, Cursor, Step, weight_bytes},
     failure::Failure,
 };
 
 const SNAPSHOT_ROWS_MAX: u64 = 500_000;
 /// What a snapshot is charged for a row. Most rows are shared with the core, and cost less.
 const SNAPSHOT_ROW_BYTES: usize = 64;
+/// An event of a snapshot ends at so many rows, or with the row that takes it to so many bytes.
 const ROWS_PER_EVENT: usize = 500;
+const EVENT_BYTES: usize = 2 << 20;
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -197,9 +199,18 @@ fn events(
             let nothing = serde_json::Map::new();
             // Its id is no cursor, so a client that resumes in mid-snapshot gets another reset.
             let reset = event("reset", &nothing).id(id(&"none"));
-            let parts = (0..rows.len()).step_by(ROWS_PER_EVENT).map(move |first| {
+            let mut rows = rows.into_iter();
+            let parts = std::iter::from_fn(move || {
                 let _charged = &share;
-                change(&[], &rows[first..rows.len().min(first + ROWS_PER_EVENT)])
+                let (mut part, mut bytes) = (Vec::new(), 0);
+                while part.len() < ROWS_PER_EVENT
+                    && bytes < EVENT_BYTES
+                    && let Some(row) = rows.next()
+                {
+                    bytes += weight_bytes(&row);
+                    part.push(row);
+                }
+                (!part.is_empty()).then(|| change(&[], &part))
             });
             Box::new(once(reset).chain(parts).chain([event("current", &nothing).id(id(&cursor))]))
         }

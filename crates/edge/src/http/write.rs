@@ -17,6 +17,8 @@ use crate::{
 const BULK_BYTES: usize = 16 << 20;
 /// For roles that write no table. Parsed JSON is many times larger, and devices are many.
 const TALLIES_BYTES: usize = 1 << 20;
+/// Room for the rest of a commit's body.
+const AROUND_STAMP_BYTES: usize = 1 << 10;
 
 /// Write, singly or in bulk
 ///
@@ -54,7 +56,11 @@ pub(super) async fn prepare(
     let Response::Prepared(stamp) = service.ask_to_write(&caller, &ops, request).await? else {
         unreachable!("preparing is answered by Prepared");
     };
-    Ok(Json(PrepareReply { stamp: service.keyring.keys().seal.stamp(&caller, &stamp) }))
+    let stamp = service.keyring.keys().seal.stamp(&caller, &stamp);
+    if stamp.len() + AROUND_STAMP_BYTES > service.commit_limit_bytes(&caller) {
+        return Err(Refusal::TooLarge.into());
+    }
+    Ok(Json(PrepareReply { stamp }))
 }
 
 /// Commit a stamped write
@@ -69,7 +75,7 @@ pub(super) async fn commit(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<WriteReply>, Failure> {
-    let limit_bytes = BULK_BYTES.min(2 * service.write_limit_bytes(&caller));
+    let limit_bytes = service.commit_limit_bytes(&caller);
     let (CommitRequest { stamp, wait }, _charge) = service.receive_json(body, limit_bytes).await?;
     let request =
         Request::Commit(service.keyring.keys().seal.open_stamp(&caller, &stamp)?, wait.into());
@@ -103,6 +109,11 @@ impl Pinned {
 
     fn write_limit_bytes(&self, caller: &Caller) -> usize {
         if self.app.may_write_tables(&caller.role) { BULK_BYTES } else { TALLIES_BYTES }
+    }
+
+    /// A stamp holds each key twice, in base64.
+    fn commit_limit_bytes(&self, caller: &Caller) -> usize {
+        BULK_BYTES.min(3 * self.write_limit_bytes(caller))
     }
 
     fn writes(&self, caller: &Caller, ops: &[Operation]) -> Result<Vec<Write>, Failure> {

@@ -66,6 +66,9 @@ pub(super) struct EdgeNode {
     pub outage: Outage,
     /// When it last got room on a disk that was full.
     pub thawed_at: Millis,
+    /// How long a commit that writes takes. Nothing leaves the edge, and it takes nothing, meanwhile.
+    pub commit_ms: u64,
+    pub commits_until: Millis,
 }
 
 pub(super) struct Process {
@@ -110,10 +113,10 @@ impl World {
     }
 
     pub fn wake(&mut self, edge: EdgeId, delay_ms: u64) {
-        let at = self.now + delay_ms;
+        let at = (self.now + delay_ms).max(self.node(edge).commits_until);
         if self.node(edge).wakes_at.is_none_or(|planned| at < planned) {
             self.node(edge).wakes_at = Some(at);
-            self.after(delay_ms, Event::Wake(edge));
+            self.after(at - self.now, Event::Wake(edge));
         }
     }
 
@@ -218,7 +221,7 @@ impl World {
                 return self.check_knows_it_is_behind(id);
             }
             (process.is_frozen, *thawed_at) = (false, now);
-            process.edge.end_outage(clock);
+            process.edge.end_outage();
         }
         match disk.commit() {
             Err(CommitError::Full) => {
@@ -234,6 +237,9 @@ impl World {
                 let dies = doom.take_if(|doom| *doom == Doom::AfterCommit && has_written).is_some();
                 if dies {
                     outputs.truncate(self.rng.random_range(0..=outputs.len()));
+                }
+                if has_written {
+                    self.node(id).commits_until = now + self.node(id).commit_ms;
                 }
                 self.note_commit(id, &before)?;
                 if has_written || is_starting {

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use strum::VariantArray;
 
-use super::faults::Fault;
+use super::{faults::Fault, network::Capacity};
 
 #[derive(Clone, Debug)]
 pub(super) struct Mix {
@@ -20,6 +20,8 @@ pub(super) struct Mix {
     /// How many of a ledger's disks may be old or empty at once.
     pub bad_disks: usize,
     pub weather: Weather,
+    /// Of the links between edges, if it has a limit. Healing does not lift it.
+    pub capacity: Option<Capacity>,
     /// The share of syncs that go to a random edge.
     pub roaming: f64,
     pub download_piece_bytes: u32,
@@ -72,6 +74,7 @@ impl Mix {
             faults: Vec::new(),
             bad_disks: 1,
             weather: Weather::CALM,
+            capacity: None,
             roaming: 0.0,
             download_piece_bytes: 1 << 20,
             cache_faults: 0.0,
@@ -160,6 +163,15 @@ impl Mix {
         self
     }
 
+    /// The same, on links so slow that these small messages queue, and with pieces to match.
+    pub fn with_slow_links(mut self, seed: u64) -> Self {
+        let rng = &mut StdRng::seed_from_u64(seed.rotate_left(16));
+        let (bytes_per_s, latency_ms) = (pick(rng, &[10_000, 30_000]), pick(rng, &[0, 100]));
+        self.capacity = Some(Capacity { bytes_per_s, latency_ms });
+        self.tuning.piece_bytes = 400;
+        self
+    }
+
     pub fn draw(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
         let edges = match rng.random_range(0..200) {
@@ -175,7 +187,7 @@ impl Mix {
             let weight = if rng.random_bool(share) { pick(rng, &[1, 1, 4]) } else { 0 };
             faults.extend(vec![fault; weight]);
         }
-        Self {
+        let mut mix = Self {
             phones: rng.random_range(1..=5),
             duration_ms: rng.random_range(5_000..25_000),
             action_gap_ms: pick(rng, &[50, 150, 400]),
@@ -193,13 +205,15 @@ impl Mix {
             download_piece_bytes: pick(rng, &[100, 1 << 20]),
             tuning: Tuning {
                 fan_out: pick(rng, &[2, 3, 7]),
-                piece_bytes: pick(rng, &[400, 1 << 20]),
+                page_bytes: pick(rng, &[400, 1 << 20]),
                 log_bytes: pick(rng, &[100, 1000, 1 << 20]),
                 prompt_cells: pick(rng, &[0, 512]),
                 ..Tuning::default()
             },
             ..Self::quiet(edges)
-        }
+        };
+        mix.tuning.piece_bytes = mix.tuning.piece_bytes.min(mix.tuning.page_bytes);
+        mix
     }
 }
 

@@ -73,6 +73,9 @@ pub struct Options {
     /// End each history with the loss of two disks, which alone had some safe writes.
     #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "changes", "restores"])]
     double_losses: bool,
+    /// Give the links between edges so little bandwidth that messages queue, also after healing.
+    #[arg(long, conflicts_with = "calm")]
+    slow_links: bool,
     /// Keep the shipped sizes of packs, which no simulated view reaches, and cut no download.
     #[arg(long)]
     no_packs: bool,
@@ -159,6 +162,7 @@ impl Options {
             () => Mix::draw(seed),
         };
         let mix = Mix { has_upgrades: self.upgrades, ..mix };
+        let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };
         if self.no_packs { mix } else { mix.with_packs(seed) }
     }
 }

@@ -10,6 +10,16 @@ use super::world::{Event, World};
 
 /// The longest that a message is held up.
 const STRAGGLE_MS: u64 = 10_000;
+/// What a real edge queues for one link. It drops what does not fit.
+const QUEUE_BYTES: u64 = 6 << 20;
+
+/// What each direction of each link can carry.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Capacity {
+    pub bytes_per_s: u64,
+    /// One way, before the weather adds to it.
+    pub latency_ms: u64,
+}
 
 /// A direction of a link: from, to.
 pub(super) type Route = (EdgeId, EdgeId);
@@ -24,6 +34,10 @@ pub(super) struct Network {
     pub held: BTreeMap<Route, Vec<Bytes>>,
     /// When the last message on each route that was lost or late can no longer turn up.
     pub troubled_until: BTreeMap<Route, Millis>,
+    /// When each route will have carried what it has been given, in microseconds.
+    busy_until_us: BTreeMap<Route, u64>,
+    /// All that each route has been given.
+    pub sent_bytes: BTreeMap<Route, u64>,
 }
 
 impl Network {
@@ -54,16 +68,40 @@ impl World {
             held.push(message.clone());
             false
         } else {
-            !self.network.is_cut(route) && self.travel(|| Event::Message(route, message.clone()))
+            let arrival = || Event::Message(route, message.clone());
+            !self.network.is_cut(route)
+                && self.queue(route, message.len()).is_some_and(|ms| self.travel_after(ms, arrival))
         };
         if !is_on_time {
             self.network.troubled_until.insert(route, self.now + STRAGGLE_MS);
         }
     }
 
+    /// How long a message takes to cross, behind its sender's commit and all that was sent before.
+    /// `None` if its queue is full.
+    fn queue(&mut self, route: Route, bytes: usize) -> Option<u64> {
+        *self.network.sent_bytes.entry(route).or_default() += bytes as u64;
+        let leaves_at = self.now.max(self.edges.get(usize::from(route.0.0))?.commits_until);
+        let Some(Capacity { bytes_per_s, latency_ms }) = self.mix.capacity else {
+            return Some(leaves_at - self.now);
+        };
+        let time_us = |bytes: u64| bytes * 1_000_000 / bytes_per_s;
+        let busy_until_us = self.network.busy_until_us.entry(route).or_default();
+        let ends_us = (*busy_until_us).max(1000 * leaves_at) + time_us(bytes as u64);
+        if ends_us > 1000 * leaves_at + time_us(QUEUE_BYTES) {
+            return None;
+        }
+        *busy_until_us = ends_us;
+        Some(ends_us / 1000 + latency_ms - self.now)
+    }
+
     /// Schedules an arrival once, twice or not at all, as the weather has it. Says whether it is
     /// on time.
     pub fn travel(&mut self, arrival: impl Fn() -> Event) -> bool {
+        self.travel_after(0, arrival)
+    }
+
+    fn travel_after(&mut self, least_ms: u64, arrival: impl Fn() -> Event) -> bool {
         let weather = self.mix.weather;
         let copies = match () {
             () if self.befalls("message_lost", weather.loss) => 0,
@@ -75,7 +113,7 @@ impl World {
             let straggles = self.befalls("message_delayed", weather.stragglers);
             let delay_ms =
                 self.rng.random_range(1..=if straggles { STRAGGLE_MS } else { weather.delay_ms });
-            self.after(delay_ms, arrival());
+            self.after(least_ms + delay_ms, arrival());
             is_on_time &= !straggles;
         }
         is_on_time

@@ -22,13 +22,15 @@ use super::{
     links::Neighbours,
     message::{Answer, Ask, Message, Topic},
     quorum::Absences,
-    tuning::{RETRY_MS, SILENCE_MS},
+    tuning::RETRY_MS,
 };
 use crate::{EdgeId, LedgerId, Millis, Refusal, Response, Storage, WireError, batch::BatchId};
 
 /// Rounds of hellos, counted from the first live link, for which it also waits for edges that are
 /// left out, in case they are back. Rounds and not time, since this process may be paused.
 const PATIENCE_ROUNDS: u32 = 5;
+/// Rounds of silence after which another peer is asked. This edge's own slow commit is only one.
+const LAPSE_ROUNDS: u32 = 4;
 /// The hops of an edge that is not in doubt, or has the state of one that is not.
 const WHOLE: u8 = u8::MAX;
 
@@ -57,6 +59,8 @@ pub(super) struct CatchUp {
 #[derive(Default)]
 struct Peer {
     open: Option<Question>,
+    /// One that has met only silence. It is not repeated, but its answer counts however late it is.
+    lapsed: Option<Question>,
     rests_until: Millis,
     answered: Option<Answered>,
     /// Where its next page of carried batches begins. It has not answered until it has sent the last.
@@ -76,7 +80,7 @@ struct Question {
     number: u64,
     nonce: u64,
     repeat_at: Millis,
-    expires: Millis,
+    silent_rounds: u32,
 }
 
 impl CatchUp {
@@ -111,6 +115,8 @@ impl CatchUp {
     pub fn on_round(&mut self, io: &Io) -> bool {
         let is_connected = io.links.alive(io.now).next().is_some();
         self.rounds = if is_connected { self.rounds.saturating_add(1) } else { 0 };
+        let open = self.peers.values_mut().filter_map(|peer| peer.open.as_mut());
+        open.for_each(|question| question.silent_rounds += 1);
         self.rounds == 1
     }
 
@@ -232,11 +238,19 @@ impl CatchUp {
     ) {
         let catching_up = identity.catching_up;
         for (&edge, peer) in &mut self.peers {
+            let is_arriving = io.links.is_receiving(edge, Topic::Answer);
+            if is_arriving && peer.open.is_none() {
+                peer.open = peer.lapsed.take();
+            }
             let Some(question) = &mut peer.open else { continue };
-            if io.links.is_receiving(edge, Topic::Answer) {
-                (question.repeat_at, question.expires) = (io.now + RETRY_MS, io.now + SILENCE_MS);
-            } else if question.expires <= io.now {
-                (peer.open, peer.rests_until) = (None, io.now + RETRY_MS);
+            if is_arriving {
+                (question.repeat_at, question.silent_rounds) = (io.now + RETRY_MS, 0);
+            } else if question.repeat_at <= io.now
+                && io.links.is_queued(edge, question.repeat_at, io.now)
+            {
+                question.silent_rounds = 0;
+            } else if question.silent_rounds >= LAPSE_ROUNDS {
+                (peer.lapsed, peer.rests_until) = (peer.open.take(), io.now + RETRY_MS);
             } else if question.repeat_at <= io.now {
                 question.repeat_at = io.now + RETRY_MS;
                 peer.ask(edge, catching_up, parts, io);
@@ -270,9 +284,10 @@ impl CatchUp {
             if peer.open.is_none() && peer.rests_until <= io.now {
                 self.requested.remove(&edge);
                 self.questions += 1;
-                let (number, nonce) = (self.questions, io.links.nonce());
-                let (repeat_at, expires) = (io.now + RETRY_MS, io.now + SILENCE_MS);
-                peer.open = Some(Question { number, nonce, repeat_at, expires });
+                let lapsed = peer.lapsed.take().map(|it| (it.number, it.nonce));
+                let (number, nonce) = lapsed.unwrap_or((self.questions, io.links.nonce()));
+                let repeat_at = io.now + RETRY_MS;
+                peer.open = Some(Question { number, nonce, repeat_at, silent_rounds: 0 });
                 peer.ask(edge, catching_up, parts, io);
             }
         }
@@ -288,7 +303,9 @@ impl CatchUp {
         // The nonce shows that the answer was made after this run began. So however late it comes,
         // what it vouches for covers all that this edge's lost disk had called safe.
         let Some(peer) = self.peers.get_mut(&from) else { return Ok(()) };
-        let Some(question) = peer.open.take_if(|open| open.nonce == answer.nonce) else {
+        let mut asked = [&mut peer.open, &mut peer.lapsed].into_iter();
+        let Some(question) = asked.find_map(|it| it.take_if(|open| open.nonce == answer.nonce))
+        else {
             return Ok(());
         };
         parts.edits.on_missing(from, &answer.edits, io)?;

@@ -12,7 +12,7 @@ use super::{
         FoldedAnswer, FoldedAsk, GapWord, Holding, MarksWord, Offered, SumWord, Summary, Word,
     },
     lineages::Lineages,
-    links::{Session, Silent},
+    links::{Places, Session, Silent},
     outage::Progress,
     quorum::Absences,
     roll_call::CallStage,
@@ -32,6 +32,7 @@ pub(super) struct Envelope {
     #[serde(with = "postcard::fixint::le")]
     pub era: u64,
     pub message: Message,
+    pub places: Places,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -67,12 +68,8 @@ pub(super) enum Message {
 
     /// Part of a long message.
     Piece(Piece),
-    /// "Send the piece at this offset."
-    Pull {
-        topic: Topic,
-        parcel: u64,
-        offset: usize,
-    },
+    /// The answer to a piece.
+    Arrived(Arrived),
 
     /// "Your charter is not one that I know."
     WantCharter,
@@ -202,7 +199,19 @@ pub(super) struct Piece {
     pub parcel: u64,
     pub offset: usize,
     pub parcel_bytes: usize,
+    /// Empty to ask whether all before `offset` has come.
     pub bytes: Bytes,
+}
+
+/// How much of a parcel has come.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Arrived {
+    pub topic: Topic,
+    pub parcel: u64,
+    /// The bytes up to the first that is missing.
+    pub received: usize,
+    /// An empty piece has come, and some before it have not.
+    pub has_gap: bool,
 }
 
 /// The kinds of message that can be long. One parcel of each may be under way on a link.
@@ -226,6 +235,8 @@ pub(super) enum Topic {
     Absences,
     GivenUp(LedgerId),
     Gathered,
+    /// Each long offer has a topic of its own.
+    Offer(u64),
 }
 
 impl Message {
@@ -252,7 +263,7 @@ impl Message {
 
     /// Whether it may pass between edges of different eras. A parcel is judged once it is whole.
     pub fn is_timeless(&self) -> bool {
-        matches!(self, Self::WantCharter | Self::Charter(_) | Self::Piece(_) | Self::Pull { .. })
+        matches!(self, Self::WantCharter | Self::Charter(_) | Self::Piece(_) | Self::Arrived(_))
             || matches!(self, Self::Challenge(_) | Self::Echo(_))
     }
 
@@ -272,6 +283,7 @@ impl Message {
 
     pub fn is_batches(&self) -> bool {
         matches!(self, Self::Offer(..) | Self::Have(..) | Self::Marks(..))
+            || matches!(self, Self::Piece(Piece { topic: Topic::Offer(_), .. }))
     }
 }
 

@@ -46,7 +46,7 @@ use ledger::Ledgers;
 pub(crate) use ledger::migrate_sealed_books;
 pub use ledger::{CellInDoubt, Doubts, StoredForm, StoredRun, stored_runs};
 use links::{Links, Neighbours, Silences};
-use message::{Answer, Envelope, Hello, Message};
+use message::{Answer, Envelope, Hello, Message, Topic};
 pub use outage::Outage;
 use parts::Parts;
 use quorum::Quorum;
@@ -239,7 +239,7 @@ impl Edge {
                 false => &mut self.counts.gossip_bytes_in,
             } += message.len() as u64;
             if let Message::Hello(hello) = &envelope.message {
-                self.note_progress(from, hello);
+                self.note_progress(from, hello, now);
             }
             if self.outage.is_on() {
                 return Ok(());
@@ -248,6 +248,7 @@ impl Edge {
                 self.early.keep(self.links.era(), from, message.clone(), now);
             }
             if from != self.identity.seat {
+                self.links.hear_places(from, &envelope, message.len(), now);
                 self.dispatch(now, disk, from, envelope)
             } else {
                 Err(WireError::Malformed)
@@ -360,6 +361,7 @@ impl Edge {
             Message::Marks(ledger, word) => ledgers.on_marks_word(from, ledger, word, tree, io),
             Message::Sum(ledger, word) => ledgers.on_sum_word(from, ledger, word, tree, io),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),
+            Message::Compare(_) if io.links.is_sending(from, Topic::Totals) => {}
             Message::Compare(theirs) => {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))
             }
@@ -394,14 +396,15 @@ impl Edge {
                 roll_call.on_lineages(from, &lineages, is_reply, io)
             }
             Message::RollCall(stage) => roll_call.on_stage(from, stage, io.disk),
-            Message::Pull { topic, parcel, offset } => {
-                io.links.on_pull(from, topic, parcel, offset, now)
-            }
+            Message::Arrived(arrived) => io.links.on_arrived(from, arrived),
             Message::Piece(piece) => {
                 if let Some(whole) = io.links.on_piece(from, piece, now) {
                     io.note("parcels_received");
                     let envelope: Envelope = wire::decode(&whole)?;
-                    envelope.message.topic().ok_or(WireError::Malformed)?;
+                    let is_offer = matches!(envelope.message, Message::Offer(..));
+                    if envelope.message.topic().is_none() && !is_offer {
+                        return Err(WireError::Malformed);
+                    }
                     self.dispatch(now, disk, from, envelope)?;
                 }
             }
@@ -460,6 +463,7 @@ impl Edge {
         let is_new_round = self.hello_at <= now;
         if is_new_round {
             self.lag.note_round();
+            self.links.on_round(now);
             self.say_hellos(now);
         }
         self.regain_vote(now, disk);
@@ -537,7 +541,6 @@ impl Edge {
     fn has_deadlines(&self) -> bool {
         self.clients.has_deadlines()
             || self.catch_up.has_deadlines()
-            || self.links.has_deadlines()
             || self.parts.edits.has_deadlines()
             || self.parts.ledgers.has_deadlines()
             || !self.is_retired() && self.parts.roll_call.has_deadlines()
@@ -576,6 +579,11 @@ impl Edge {
     /// Has [`Output::Changed`] include `relation` from now on.
     pub fn watch(&mut self, relation: RelationId) {
         self.parts.edits.latest.watch(relation);
+    }
+
+    /// Undoes [`Self::watch`].
+    pub fn unwatch(&mut self, relation: RelationId) {
+        self.parts.edits.latest.unwatch(relation);
     }
 
     /// A token for a read of `relation` made now, under `key` or as a whole, that also stands for

@@ -29,9 +29,10 @@ pub(super) struct Progress {
 #[derive(Clone, Default)]
 pub struct Outage {
     is_on: bool,
-    ended_at: Millis,
     /// The peers that are known to have more than this edge, and how much.
     ahead: BTreeMap<EdgeId, Progress>,
+    /// When each peer's last hello came, of those that came while the disk took no writes.
+    heard_at: BTreeMap<EdgeId, Millis>,
     /// What each peer's first hello in this outage said.
     first: BTreeMap<EdgeId, Progress>,
 }
@@ -50,8 +51,8 @@ impl Edge {
     }
 
     /// Tells it that all its writes are on disk, and that the disk takes more.
-    pub fn end_outage(&mut self, now: Millis) {
-        (self.outage.is_on, self.outage.ended_at) = (false, now);
+    pub fn end_outage(&mut self) {
+        self.outage.is_on = false;
         self.outage.first.clear();
     }
 
@@ -86,7 +87,7 @@ impl Edge {
         Progress { edits: self.parts.edits.seen().len(), totals: self.parts.tree.sum() }
     }
 
-    pub(super) fn note_progress(&mut self, peer: EdgeId, hello: &Hello) {
+    pub(super) fn note_progress(&mut self, peer: EdgeId, hello: &Hello, now: Millis) {
         let theirs = hello.progress;
         if !self.outage.is_on {
             // A peer that has since lost its disk can no longer give what it had.
@@ -96,6 +97,7 @@ impl Edge {
             }
             return;
         }
+        self.outage.heard_at.insert(peer, now);
         // What this edge has and the peer lacks would hide as much of what the peer has. So its
         // lone edits are not counted, and a peer that moves on without reaching it is ahead too.
         let first = *self.outage.first.entry(peer).or_insert(theirs);
@@ -116,10 +118,11 @@ impl Edge {
         if !self.is_behind() {
             return;
         }
-        let (mine, has_had_time) = (self.progress(), self.outage.ended_at + SILENCE_MS <= now);
+        let mine = self.progress();
         self.outage.ahead.retain(|&peer, due| {
             let is_short = mine.edits < due.edits || mine.totals < due.totals;
-            is_short && (!has_had_time || self.links.is_alive(peer, now))
+            let was_heard = self.outage.heard_at.get(&peer).is_some_and(|at| now < at + SILENCE_MS);
+            is_short && (was_heard || self.links.is_alive(peer, now))
         });
         if !self.is_behind() {
             self.parts.refresh();

@@ -6,8 +6,11 @@ pub struct Tuning {
     /// Children of a node of the tree: more means fewer hops, but more links and more gossip.
     /// It must be the same on every edge.
     pub fan_out: u16,
-    /// Gossip longer than this is pulled piece by piece, so that it cannot clog a link.
+    /// Gossip longer than this goes piece by piece, so that it cannot clog a link. The slowest link
+    /// should carry four pieces in well under three seconds.
     pub piece_bytes: usize,
+    /// About the most edits, or carried batches, that answer one question.
+    pub page_bytes: usize,
     /// Logs grow at least this large before a checkpoint: more is cheaper, but slower to replay.
     pub log_bytes: usize,
     /// Up to this many changed totals are shown at once. More wait a moment, to be shown together.
@@ -26,7 +29,8 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             fan_out: 7,
-            piece_bytes: 1 << 20,
+            piece_bytes: 32 << 10,
+            page_bytes: 1 << 20,
             log_bytes: 2 << 20,
             prompt_cells: 512,
             unfolded_bytes: 4 << 20,

@@ -369,7 +369,8 @@ fn nothing_is_summed_while_keepers_answer() -> Result<()> {
 #[test]
 fn a_wiped_keeper_gets_a_long_backlog_a_page_at_a_time_and_all_before_it_answers() -> Result<()> {
     const BATCHES: usize = 60;
-    let mut world = with_a_campaign(6, Tuning { piece_bytes: 400, ..Tuning::default() })?;
+    let mut world =
+        with_a_campaign(6, Tuning { piece_bytes: 400, page_bytes: 400, ..Tuning::default() })?;
     let routes = world.split();
     for _ in 0..BATCHES / 3 {
         // After three syncs away from home, a phone moves to another ledger.

@@ -11,6 +11,7 @@ mod packs;
 mod pacts;
 mod safe;
 mod sealed;
+mod slow;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;

@@ -107,7 +107,9 @@ impl Delivery {
             match inquiry.untried.pop() {
                 Some(keeper) => {
                     inquiry.asked = Some((keeper, io.now + DETOUR_MS));
-                    ledgers.inquire(keeper, inquiry.batch.clone());
+                    if !io.links.is_clogged(keeper, io.now) {
+                        ledgers.inquire(keeper, inquiry.batch.clone());
+                    }
                 }
                 None => self.inquiry = None,
             }

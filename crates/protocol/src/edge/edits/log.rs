@@ -128,8 +128,13 @@ impl EditLog {
         disk: &mut dyn Storage,
     ) -> u64 {
         let record = [&stored::encode(&origin), edit].concat();
-        disk.put(&key(self.next), &record);
-        self.index(origin, dots, record.len())
+        let position = self.index(origin, dots, record.len());
+        // A whole state can be longer than the longest record that a database takes. Nobody is sent
+        // it from here, and the checkpoint, which is in parts, stores it in this transaction.
+        if origin != Origin::Difference || !self.is_checkpoint_due() {
+            disk.put(&key(position), &record);
+        }
+        position
     }
 
     /// Stores an entry again, now that a peer has it.

@@ -3,12 +3,14 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use driftwood_flow::Catalog;
-use driftwood_lattice::{DotSet, Lattice};
+use driftwood_lattice::{Dot, DotSet, Lattice};
 
 #[derive(Default)]
 pub(super) struct LoneEdits {
     /// Oldest first.
     edits: VecDeque<Lone>,
+    /// The first dot and the position of each that no peer has, so that a peer's word costs only what it names.
+    uncopied: BTreeSet<(Dot, u64)>,
 }
 
 pub(super) struct Lone {
@@ -20,12 +22,23 @@ pub(super) struct Lone {
 
 impl LoneEdits {
     pub fn push(&mut self, position: u64, edit: Catalog) {
-        self.edits.push_back(Lone { position, edit, is_copied: false });
+        let first = edit.seen().iter().next();
+        self.uncopied.extend(first.map(|dot| (dot, position)));
+        self.edits.push_back(Lone { position, edit, is_copied: first.is_none() });
     }
 
     /// Notes that a peer has `dots` on disk.
     pub fn note_copied(&mut self, dots: &DotSet) {
-        self.edits.iter_mut().for_each(|lone| lone.is_copied |= dots.covers(lone.edit.seen()));
+        for run in dots.runs() {
+            let named = (run.start(), 0)..=(run.end(), u64::MAX);
+            let copied = self.uncopied.extract_if(named, |&(_, position)| {
+                let place = self.edits.partition_point(|lone| lone.position < position);
+                let lone = &mut self.edits[place];
+                lone.is_copied = dots.covers(lone.edit.seen());
+                lone.is_copied
+            });
+            copied.for_each(drop);
+        }
     }
 
     /// The oldest edit, if a peer has it. Edits become safe in the order they were made.

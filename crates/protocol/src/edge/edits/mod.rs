@@ -41,7 +41,7 @@ pub(super) struct Edits {
     /// All that any version of the application lets be written.
     pub vocabulary: Arc<App>,
     log: EditLog,
-    piece_bytes: usize,
+    page_bytes: usize,
     /// In a cluster of one, saved is safe.
     is_alone: bool,
     /// Clients' edits that `safe` still lacks.
@@ -95,7 +95,7 @@ impl Edits {
             safe,
             vocabulary: vocabulary.clone(),
             log,
-            piece_bytes: tuning.piece_bytes,
+            page_bytes: tuning.page_bytes,
             is_alone,
             lone,
             removals,
@@ -241,7 +241,7 @@ impl Edits {
     }
 
     pub fn on_want(&self, from: EdgeId, dots: &DotSet, io: &mut Io) {
-        let edits = self.log.find(&dots.intersection(self.seen()), self.piece_bytes / 2, io.disk);
+        let edits = self.log.find(&dots.intersection(self.seen()), self.page_bytes / 2, io.disk);
         io.send(from, edits.map_or(Message::Unlogged, Message::Edits));
     }
 
@@ -327,7 +327,9 @@ impl Edits {
         let mut coming = DotSet::default();
         for (&peer, source) in &mut self.sources {
             let is_arriving = io.links.is_receiving(peer, Topic::Edits);
-            let is_lost = |(_, lost_at): &mut (DotSet, Millis)| *lost_at <= io.now && !is_arriving;
+            let is_lost = |(_, lost_at): &mut (DotSet, Millis)| {
+                *lost_at <= io.now && !is_arriving && !io.links.is_queued(peer, *lost_at, io.now)
+            };
             if let Some((asked, _)) = source.asked.take_if(is_lost) {
                 // Let another peer have a turn. If none has them, the digests will tell again.
                 // A peer that is only slow is still asked for what it has announced since.
@@ -337,6 +339,10 @@ impl Edits {
         }
         let is_ready = |source: &Source| source.asked.is_none() && !source.has.is_empty();
         for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| is_ready(source)) {
+            // An answer that was given up for lost may be coming after all.
+            if io.links.is_receiving(peer, Topic::Edits) {
+                continue;
+            }
             source.has = source.has.difference(seen);
             let wanted = source.has.difference(&coming);
             if coming.merge(&wanted) {

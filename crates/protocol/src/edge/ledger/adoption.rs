@@ -35,7 +35,8 @@ use crate::{
     },
 };
 
-/// After which a mate is asked again: it may have lost the batches that it spoke of.
+/// Once none of the batches that a mate spoke of has come for so long, it is asked again: it may
+/// have lost them.
 const CLOSING_MS: u64 = 5000;
 
 /// What a mate had counted but not folded when it answered. Its batches are on their way.
@@ -283,7 +284,9 @@ impl Book {
         for mate in Vec::from_iter(self.closing.keys().copied()) {
             let Some(mut closing) = self.closing.remove(&mate) else { continue };
             let is_counted = |&mut (writer, seq): &mut _| self.applied(writer).seq >= seq;
-            while closing.marks.pop_if(is_counted).is_some() {}
+            while closing.marks.pop_if(is_counted).is_some() {
+                closing.expires = io.now + CLOSING_MS;
+            }
             if closing.marks.is_empty() {
                 self.on_covered(mate, closing.pledge, io);
                 has_covered = true;

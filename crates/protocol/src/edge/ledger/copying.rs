@@ -94,6 +94,7 @@ impl Ledgers {
     ) -> bool {
         let mut edges = Vec::from_iter(io.links.alive(io.now));
         edges.retain(|&edge| is_fit(edge) && !self.layout.is_retired(edge));
+        edges.retain(|&edge| !io.links.is_clogged(edge, io.now));
         if edges.iter().any(|&edge| !self.layout.share_domain(self.me, edge)) {
             edges.retain(|&edge| !self.layout.share_domain(self.me, edge));
         }

@@ -6,7 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::SETTLE_MS;
-use crate::{Millis, batch::BatchId, edge::tuning::RETRY_MS};
+use crate::{
+    EdgeId, Millis,
+    batch::BatchId,
+    edge::{links::Links, tuning::RETRY_MS},
+};
 
 /// Keepers fold at most this many batches a round trip, but for those that they took first.
 const WINDOW_BATCHES: usize = 2048;
@@ -70,7 +74,13 @@ impl Courier {
         (at <= now && has_room).then(|| (id, self.planned[&id].1))
     }
 
-    pub fn overdue(&self, now: Millis) -> impl Iterator<Item = BatchId> {
-        self.unanswered.iter().filter(move |(_, (lost_at, _))| *lost_at <= now).map(|(&id, _)| id)
+    pub fn overdue(
+        &self,
+        peer: EdgeId,
+        links: &Links,
+        now: Millis,
+    ) -> impl Iterator<Item = BatchId> {
+        let is_lost = move |at: Millis| at <= now && !links.is_queued(peer, at, now);
+        self.unanswered.iter().filter(move |(_, (at, _))| is_lost(*at)).map(|(&id, _)| id)
     }
 }

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// A message of offers is closed once it is this long.
-const MESSAGE_BYTES: usize = 512 << 10;
+const MESSAGE_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::edge) enum Offered {
@@ -310,8 +310,10 @@ impl Ledgers {
 
     fn retry_overdue(&mut self, tree: &Tree, io: &mut Io) {
         self.couriers.retain(|_, courier| !courier.is_idle());
-        let overdue =
-            self.couriers.iter().flat_map(|(&to, c)| c.overdue(io.now).map(move |id| (to, id)));
+        let overdue = self
+            .couriers
+            .iter()
+            .flat_map(|(&to, c)| c.overdue(to, io.links, io.now).map(move |id| (to, id)));
         for (peer, id) in Vec::from_iter(overdue) {
             io.note("batches_retried");
             io.links.suspect(peer, io.now);
@@ -332,12 +334,24 @@ impl Ledgers {
         for (&peer, courier) in &mut self.couriers {
             // A silent mate is still asked, a window at a time: the same edge may keep another
             // ledger, for which this one carries batches that must move on to the next keeper.
-            while let Some((id, errand)) = courier.next(io.now) {
+            let mut room_bytes = io.links.room_bytes(peer, io.now);
+            if room_bytes == 0 && io.links.is_stalled(peer, io.now) {
+                // What is on its way may be lost. One question finds out, and the rest count as lost.
+                let first = courier.next(io.now).map(|(id, _)| Offered::Id(id));
+                self.offers.entry(peer).or_default().extend(first);
+                while let Some((id, _)) = courier.next(io.now) {
+                    courier.note_sent(id, 0, io.now);
+                }
+            }
+            while room_bytes > 0
+                && let Some((id, errand)) = courier.next(io.now)
+            {
                 // It may have been folded since the errand was planned.
                 let is_delivered = errand == Errand::Deliver && self.pile.get(id).is_some();
                 let batch = is_delivered.then(|| Pile::load(id, io.disk)).flatten();
                 let offer = batch.map_or(Offered::Id(id), Offered::Batch);
                 courier.note_sent(id, offer.bytes(), io.now);
+                room_bytes = room_bytes.saturating_sub(offer.bytes());
                 self.offers.entry(peer).or_default().push(offer);
             }
         }

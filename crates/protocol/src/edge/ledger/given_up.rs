@@ -92,7 +92,10 @@ impl Ledgers {
                 let check = given_up.checks.entry(keeper).or_insert_with(|| Check::new(0, io));
                 if check.reached >= marks.len() {
                     copies += 1;
-                } else if check.ask_at <= io.now {
+                } else if check.ask_at <= io.now
+                    && (io.links.room_bytes(keeper, io.now) > 0
+                        || !io.links.is_heard(keeper, io.now))
+                {
                     check.ask_at = io.now + RETRY_MS;
                     let page = marks.iter().skip(check.reached).take(PAGE_MARKS);
                     let marks = page.map(|(writer, mark)| (writer, mark.seq)).collect();

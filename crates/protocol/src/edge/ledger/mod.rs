@@ -78,8 +78,6 @@ use crate::{
 const SETTLE_MS: u64 = 150;
 /// Batches held for ledgers that this edge has not heard of. Some may never exist.
 const STRAYS_MAX: usize = 1024;
-/// A page of carried batches is closed once it is as long as this many pieces of a long message.
-const PAGE_PIECES: usize = 2;
 
 pub(super) struct Ledgers {
     me: EdgeId,
@@ -296,7 +294,7 @@ impl Ledgers {
             let courier = self.couriers.entry(mate).or_default();
             // Just after a start no link is alive yet, and a mate that is only asked thinks itself behind.
             let may_hear = io.links.is_alive(mate, io.now) || !io.links.is_suspect(mate, io.now);
-            if is_first && may_hear {
+            if is_first && may_hear && !io.links.is_clogged(mate, io.now) {
                 courier.note_sent(batch.id, batch.body.len(), io.now);
                 self.offers.entry(mate).or_default().push(Offered::Batch(batch.clone()));
             } else {
@@ -432,7 +430,7 @@ impl Ledgers {
         };
         let mut ids = self.pile.starting_at(first).filter(is_for_keeper).peekable();
         let (mut page, mut bytes) = (Vec::new(), 0);
-        while let Some(id) = ids.next_if(|_| bytes < PAGE_PIECES * self.tuning.piece_bytes) {
+        while let Some(id) = ids.next_if(|_| bytes < 2 * self.tuning.page_bytes) {
             let batch = Pile::load(id, io.disk);
             bytes += size_of::<Batch>() + batch.as_ref().map_or(0, |it| it.body.len());
             page.extend(batch);

@@ -7,6 +7,7 @@ mod confirmations;
 mod neighbours;
 mod parcels;
 mod silences;
+mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,12 +18,19 @@ pub(super) use neighbours::Neighbours;
 use parcels::Parcels;
 use serde::{Deserialize, Serialize};
 pub(super) use silences::{Silences, Silent};
+pub(super) use window::Places;
+use window::Window;
 
 use super::{
-    message::{Envelope, Hello, Message, Piece, Topic},
-    tuning::{RETRY_MS, ROUND_MS, SILENCE_MS},
+    message::{Arrived, Envelope, Hello, Message, Piece, Topic},
+    tuning::{REQUEST_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
 };
 use crate::{EdgeId, Millis, Output, wire};
+
+/// Offers of up to this many pieces go whole, and so never wait for room.
+const WHOLE_OFFER_PIECES: usize = 8;
+/// Even batches that clients wait for are held back once this many windows are on their way.
+const CLOGGED_WINDOWS: usize = 4;
 
 /// Names the time during which one run of this edge has known one run of a peer.
 ///
@@ -35,6 +43,7 @@ pub(super) struct Links {
     run: u64,
     era: u64,
     nonces: u64,
+    piece_bytes: usize,
     peers: BTreeMap<EdgeId, Peer>,
     pub confirmations: Confirmations,
     parcels: Parcels,
@@ -55,11 +64,13 @@ struct Peer {
     alive_until: Millis,
     needs_us_until: Millis,
     suspect_until: Millis,
+    window: Window,
 }
 
 struct Withheld {
     barrier: u64,
-    expires: Millis,
+    /// When the clients that wait for some of them have been answered without.
+    useless_at: Millis,
     messages: Vec<(EdgeId, Message)>,
 }
 
@@ -69,6 +80,7 @@ impl Links {
             run,
             era,
             nonces: 0,
+            piece_bytes,
             peers: BTreeMap::new(),
             confirmations: Confirmations::default(),
             parcels: Parcels::new(piece_bytes),
@@ -113,9 +125,20 @@ impl Links {
             // so that run was alive after this one began.
             peer.may_be_dead = previous.is_some();
             peer.alive_until = 0;
-            self.parcels.forget(from);
+            if previous.is_some() {
+                self.parcels.forget(from);
+            }
         }
         is_new
+    }
+
+    /// Notes how far a message of `bytes` shows both directions of its link to have come.
+    pub fn hear_places(&mut self, from: EdgeId, envelope: &Envelope, bytes: usize, now: Millis) {
+        let peer = self.peers.entry(from).or_default();
+        if peer.run.is_some_and(|run| run != envelope.run) {
+            peer.window.on_new_session();
+        }
+        peer.window.note_received(envelope.places, bytes, now);
     }
 
     /// Whether the run last heard from `edge` may be older than one that was heard before it.
@@ -181,16 +204,54 @@ impl Links {
     }
 
     pub fn send(&mut self, to: EdgeId, message: Message, now: Millis) {
-        let (topic, is_batches) = (message.topic(), message.is_batches());
-        let bytes = wire::encode(&Envelope { run: self.run, era: self.era, message });
-        match topic {
-            Some(topic) if self.parcels.is_needed(&bytes) => {
-                if let Some(first) = self.parcels.park(to, topic, bytes, now) {
-                    self.send(to, first, now);
-                }
+        let (topic, whole_bytes) = match message {
+            // Offers are never dropped for another. Their senders ask for room first.
+            Message::Offer(..) => {
+                (Some(Topic::Offer(self.nonce())), WHOLE_OFFER_PIECES * self.piece_bytes)
             }
-            _ => self.outputs.push(Output::Send { to, message: bytes, is_batches }),
+            _ => (message.topic(), self.piece_bytes),
+        };
+        let (is_batches, window) =
+            (message.is_batches(), &mut self.peers.entry(to).or_default().window);
+        let places = window.places();
+        let bytes = wire::encode(&Envelope { run: self.run, era: self.era, places, message });
+        match topic {
+            Some(topic) if bytes.len() > whole_bytes => self.parcels.park(to, topic, bytes),
+            _ => {
+                window.note_sent(bytes.len(), self.piece_bytes, now);
+                self.outputs.push(Output::Send { to, message: bytes, is_batches });
+            }
         }
+    }
+
+    /// How many bytes of a backlog may be sent to `edge` now. None may overtake a long offer.
+    pub fn room_bytes(&self, edge: EdgeId, now: Millis) -> usize {
+        let (window, taken) = self.window_and_taken_bytes(edge, now);
+        if self.parcels.unsent_offer_bytes(edge) > 0 { 0 } else { window.saturating_sub(taken) }
+    }
+
+    /// Whether a link that has no room has stopped moving, so that room may never come.
+    pub fn is_stalled(&self, edge: EdgeId, now: Millis) -> bool {
+        self.peers.get(&edge).is_some_and(|peer| peer.window.is_stalled(now))
+    }
+
+    /// Whether a question whose answer is overdue since `lost_at` may only be waiting its turn. It
+    /// must not be repeated then: repeats would lengthen the queue that has made it late.
+    pub fn is_queued(&self, edge: EdgeId, lost_at: Millis, now: Millis) -> bool {
+        let sent_at = lost_at.saturating_sub(RETRY_MS);
+        self.peers.get(&edge).is_some_and(|it| it.window.is_queued(sent_at, self.piece_bytes, now))
+    }
+
+    /// Whether so much is on its way to `edge` that no client could wait for more.
+    pub fn is_clogged(&self, edge: EdgeId, now: Millis) -> bool {
+        let (window, taken) = self.window_and_taken_bytes(edge, now);
+        taken + self.parcels.unsent_offer_bytes(edge) > CLOGGED_WINDOWS * window
+    }
+
+    fn window_and_taken_bytes(&self, edge: EdgeId, now: Millis) -> (usize, usize) {
+        let unused = Window::default();
+        let window = self.peers.get(&edge).map_or(&unused, |peer| &peer.window);
+        (window.bytes(self.piece_bytes, now), window.unacknowledged_bytes())
     }
 
     /// Sends a message with totals in it, once every batch that they may count is safe.
@@ -202,48 +263,70 @@ impl Links {
     }
 
     /// Lets totals go whose batches are safe. Both numbers count batches taken from clients.
+    ///
+    /// They wait for as long as that takes, or behind a slow mate none would ever go. Their senders
+    /// make no second one of a topic meanwhile.
     pub fn release(&mut self, taken: u64, safe: u64, now: Millis) {
         if !self.counted.is_empty() {
             let messages = std::mem::take(&mut self.counted);
-            self.withheld.push_back(Withheld { barrier: taken, expires: now + RETRY_MS, messages });
+            self.withheld.push_back(Withheld {
+                barrier: taken,
+                useless_at: now + REQUEST_MS,
+                messages,
+            });
         }
-        while let Some(held) = self.withheld.pop_front_if(|h| h.barrier <= safe || h.expires <= now)
-        {
-            if held.barrier <= safe {
-                held.messages.into_iter().for_each(|(to, message)| self.send(to, message, now));
+        while let Some(held) = self.withheld.pop_front_if(|held| held.barrier <= safe) {
+            held.messages.into_iter().for_each(|(to, message)| self.send(to, message, now));
+        }
+        self.withheld.retain_mut(|held| {
+            if held.useless_at <= now {
+                held.messages.retain(|(_, message)| message.topic().is_some());
             }
-        }
+            !held.messages.is_empty()
+        });
     }
 
     /// Takes a piece, and returns the whole message if that was its last.
     pub fn on_piece(&mut self, from: EdgeId, piece: Piece, now: Millis) -> Option<Bytes> {
-        let (pull, whole) = self.parcels.on_piece(from, piece, now)?;
-        self.send(from, pull, now);
+        let (answer, whole) = self.parcels.on_piece(from, piece);
+        self.send(from, answer, now);
         whole
     }
 
-    pub fn on_pull(&mut self, from: EdgeId, topic: Topic, parcel: u64, offset: usize, now: Millis) {
-        if let Some(piece) = self.parcels.on_pull(from, topic, parcel, offset, now) {
-            self.send(from, piece, now);
-        }
+    pub fn on_arrived(&mut self, from: EdgeId, arrived: Arrived) {
+        self.parcels.on_arrived(from, arrived);
     }
 
-    /// Whether a long message to `edge` would be dropped, because the last is still under way.
+    /// Whether the last message of `topic` to `edge` is still withheld, or going in pieces.
     pub fn is_sending(&self, edge: EdgeId, topic: Topic) -> bool {
+        let mut waiting = self.withheld.iter().flat_map(|held| &held.messages).chain(&self.counted);
         self.parcels.is_sending(edge, topic)
+            || waiting.any(|(to, message)| *to == edge && message.topic() == Some(topic))
     }
 
     pub fn is_receiving(&self, edge: EdgeId, topic: Topic) -> bool {
         self.parcels.is_receiving(edge, topic)
     }
 
-    pub fn has_deadlines(&self) -> bool {
-        !self.withheld.is_empty() || self.parcels.has_deadlines()
+    pub fn on_round(&mut self, now: Millis) {
+        for (to, question) in self.parcels.on_round() {
+            self.send(to, question, now);
+        }
     }
 
     pub fn flush(&mut self, now: Millis) -> Vec<Output> {
-        for (to, pull) in self.parcels.poll(now) {
-            self.send(to, pull, now);
+        // Parcels take turns at the room that batches have left, and none is left without a piece.
+        let mut has_sent = true;
+        while std::mem::take(&mut has_sent) {
+            for (to, topic, is_idle) in self.parcels.unsent() {
+                let (window, taken) = self.window_and_taken_bytes(to, now);
+                if (is_idle || taken < window)
+                    && let Some(piece) = self.parcels.next_piece(to, topic)
+                {
+                    self.send(to, piece, now);
+                    has_sent = true;
+                }
+            }
         }
         std::mem::take(&mut self.outputs)
     }
@@ -256,6 +339,17 @@ mod tests {
     use super::*;
     use crate::{LedgerId, edge::tree::Report};
 
+    fn topics_of_pieces(outputs: Vec<Output>) -> std::collections::BTreeSet<Topic> {
+        let topic = |output| match output {
+            Output::Send { message, .. } => match wire::decode(&message) {
+                Ok(Envelope { message: Message::Piece(piece), .. }) => Some(piece.topic),
+                _ => None,
+            },
+            _ => None,
+        };
+        outputs.into_iter().filter_map(topic).collect()
+    }
+
     #[test]
     fn a_long_list_of_one_kind_does_not_shut_out_those_of_other_kinds() {
         let mut dots = DotSet::default();
@@ -265,7 +359,7 @@ mod tests {
         links.send(EdgeId(1), Message::News(dots.clone()), 0);
         links.send(EdgeId(1), Message::Want(dots), 0);
         assert!(links.is_sending(EdgeId(1), Topic::News), "the lists are too short for parcels");
-        assert_eq!(links.flush(0).len(), 3);
+        assert_eq!(topics_of_pieces(links.flush(0)).len(), 3);
     }
 
     /// An edge sends all of these to one peer in every round, and in this order.
@@ -281,6 +375,6 @@ mod tests {
         }
         let (mut links, count) = (Links::new(1, 0, 1), messages.len());
         messages.into_iter().for_each(|message| links.send(EdgeId(1), message, 0));
-        assert_eq!(links.flush(0).len(), count);
+        assert_eq!(topics_of_pieces(links.flush(0)).len(), count);
     }
 }

@@ -1,22 +1,23 @@
-//! Long messages, which the receiver pulls a piece at a time.
+//! Long messages, which go in small pieces as the link's [window](super::window) has room.
 //!
-//! A lost piece costs that piece, and a slow receiver is never sent more than it asked for. A
-//! parcel may still be lost as a whole, like any message.
+//! No piece is sent again because it is late. The sender of a parcel that has stopped moving only
+//! asks, with an empty piece, whether all before that has come. So a transfer may take any time, and
+//! goes on where it was after a break. A parcel may still be lost as a whole, like any message.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
 use crate::{
-    EdgeId, Millis,
-    edge::{
-        message::{Message, Piece, Topic},
-        tuning::{RETRY_MS, SILENCE_MS},
-    },
+    EdgeId,
+    edge::message::{Arrived, Message, Piece, Topic},
 };
 
-/// No edge holds a state that comes near this.
-const PARCEL_BYTES_MAX: usize = 2 << 30;
+/// A parcel is given up after this many rounds without a word of it: about a minute. Rounds and not
+/// time, so that a long turn of this edge does not pass for the other's silence.
+const PATIENCE_ROUNDS: u32 = 75;
+/// After this many rounds without a new piece, a parcel is no longer waited for.
+const SILENT_ROUNDS: u32 = 4;
 
 pub(super) struct Parcels {
     piece_bytes: usize,
@@ -25,18 +26,23 @@ pub(super) struct Parcels {
     arriving: BTreeMap<(EdgeId, Topic), Arriving>,
 }
 
+#[derive(Default)]
 struct Parked {
     parcel: u64,
     bytes: Bytes,
-    expires: Millis,
+    sent: usize,
+    received: usize,
+    silent_rounds: u32,
 }
 
 #[derive(Default)]
 struct Arriving {
     parcel: u64,
     bytes: Vec<u8>,
-    pull_at: Millis,
-    expires: Millis,
+    /// Pieces that have overtaken another, by their offsets.
+    early: BTreeMap<usize, Bytes>,
+    is_whole: bool,
+    silent_rounds: u32,
 }
 
 impl Parcels {
@@ -44,64 +50,69 @@ impl Parcels {
         Self { piece_bytes, parked_count: 0, parked: BTreeMap::new(), arriving: BTreeMap::new() }
     }
 
-    pub fn is_needed(&self, message: &[u8]) -> bool {
-        message.len() > self.piece_bytes
-    }
-
-    /// Keeps `bytes` for `to` to pull, and returns the first piece; or drops them, if it is busy.
-    pub fn park(&mut self, to: EdgeId, topic: Topic, bytes: Bytes, now: Millis) -> Option<Message> {
-        if self.is_sending(to, topic) {
-            return None;
-        }
+    /// Keeps `bytes` to be sent in pieces; or drops them, if their topic is busy.
+    pub fn park(&mut self, to: EdgeId, topic: Topic, bytes: Bytes) {
         self.parked_count += 1;
-        self.parked.insert((to, topic), Parked { parcel: self.parked_count, bytes, expires: now });
-        self.on_pull(to, topic, self.parked_count, 0, now)
+        let parked = Parked { parcel: self.parked_count, bytes, ..Parked::default() };
+        self.parked.entry((to, topic)).or_insert(parked);
     }
 
-    pub fn on_pull(
-        &mut self,
-        from: EdgeId,
-        topic: Topic,
-        parcel: u64,
-        offset: usize,
-        now: Millis,
-    ) -> Option<Message> {
-        let parked = self.parked.get_mut(&(from, topic)).filter(|p| p.parcel == parcel)?;
-        let parcel_bytes = parked.bytes.len();
-        if offset >= parcel_bytes {
-            self.parked.remove(&(from, topic));
-            return None;
-        }
-        parked.expires = now + SILENCE_MS;
-        let bytes = parked.bytes.slice(offset..parcel_bytes.min(offset + self.piece_bytes));
-        Some(Message::Piece(Piece { topic, parcel, offset, parcel_bytes, bytes }))
+    /// The parcels with pieces to send, and whether each has none on its way.
+    pub fn unsent(&self) -> Vec<(EdgeId, Topic, bool)> {
+        let unsent = self.parked.iter().filter(|(_, it)| it.sent < it.bytes.len());
+        unsent.map(|(&(to, topic), it)| (to, topic, it.sent <= it.received)).collect()
     }
 
-    /// If the piece is the next one: the pull that follows it, and the message once it is whole.
-    pub fn on_piece(
-        &mut self,
-        from: EdgeId,
-        piece: Piece,
-        now: Millis,
-    ) -> Option<(Message, Option<Bytes>)> {
-        let Piece { topic, parcel, offset, parcel_bytes, bytes } = piece;
+    /// How much of the offers for `to` is yet to be sent.
+    pub fn unsent_offer_bytes(&self, to: EdgeId) -> usize {
+        let offers = self.parked.range((to, Topic::Offer(0))..=(to, Topic::Offer(u64::MAX)));
+        offers.map(|(_, it)| it.bytes.len() - it.sent).sum()
+    }
+
+    pub fn next_piece(&mut self, to: EdgeId, topic: Topic) -> Option<Message> {
+        Some(self.parked.get_mut(&(to, topic))?.piece(topic, self.piece_bytes))
+    }
+
+    pub fn on_arrived(&mut self, from: EdgeId, arrived: Arrived) {
+        let Arrived { topic, parcel, received, has_gap } = arrived;
         let key = (from, topic);
-        let is_newer = self.arriving.get(&key).is_none_or(|arriving| arriving.parcel < parcel);
-        if is_newer && offset == 0 && parcel_bytes <= PARCEL_BYTES_MAX {
-            self.arriving.insert(key, Arriving { parcel, ..Arriving::default() });
+        let Some(parked) = self.parked.get_mut(&key).filter(|it| it.parcel == parcel) else {
+            return;
+        };
+        parked.silent_rounds = 0;
+        if received >= parked.bytes.len() {
+            self.parked.remove(&key);
+        } else if has_gap {
+            (parked.sent, parked.received) = (received, received);
+        } else {
+            parked.received = parked.received.max(received);
+            parked.sent = parked.sent.max(received);
         }
-        let arriving = self.arriving.get_mut(&key)?;
-        if (arriving.parcel, arriving.bytes.len()) != (parcel, offset) {
-            return None;
+    }
+
+    /// Returns the answer to a piece, and the message if that has made it whole.
+    pub fn on_piece(&mut self, from: EdgeId, piece: Piece) -> (Message, Option<Bytes>) {
+        let Piece { topic, parcel, offset, parcel_bytes, bytes } = piece;
+        let answer =
+            |received, has_gap| Message::Arrived(Arrived { topic, parcel, received, has_gap });
+        let arriving = self.arriving.entry((from, topic)).or_default();
+        if arriving.parcel < parcel {
+            *arriving = Arriving { parcel, ..Arriving::default() };
+        } else if arriving.parcel > parcel || arriving.is_whole {
+            return (answer(parcel_bytes, false), None);
         }
-        arriving.bytes.extend_from_slice(&bytes);
-        arriving.pull_at = now + RETRY_MS / 2;
-        arriving.expires = now + SILENCE_MS;
-        // The pull beyond the end tells the sender that it may let go.
-        let offset = arriving.bytes.len();
-        let is_whole = offset >= parcel_bytes.min(PARCEL_BYTES_MAX);
-        let whole = is_whole.then(|| self.arriving.remove(&key)).flatten();
-        Some((Message::Pull { topic, parcel, offset }, whole.map(|whole| whole.bytes.into())))
+        let is_question = bytes.is_empty();
+        if !is_question && offset >= arriving.bytes.len() {
+            arriving.early.insert(offset, bytes);
+            arriving.silent_rounds = 0;
+        }
+        while let Some(next) = arriving.early.remove(&arriving.bytes.len()) {
+            arriving.bytes.extend_from_slice(&next);
+        }
+        let received = arriving.bytes.len();
+        arriving.is_whole = received >= parcel_bytes;
+        let whole = arriving.is_whole.then(|| std::mem::take(&mut arriving.bytes).into());
+        (answer(received, is_question && received < offset), whole)
     }
 
     pub fn is_sending(&self, to: EdgeId, topic: Topic) -> bool {
@@ -109,11 +120,8 @@ impl Parcels {
     }
 
     pub fn is_receiving(&self, from: EdgeId, topic: Topic) -> bool {
-        self.arriving.contains_key(&(from, topic))
-    }
-
-    pub fn has_deadlines(&self) -> bool {
-        !self.arriving.is_empty()
+        let is_moving = |it: &Arriving| !it.bytes.is_empty() && it.silent_rounds <= SILENT_ROUNDS;
+        self.arriving.get(&(from, topic)).is_some_and(is_moving)
     }
 
     /// Drops what was under way to or from an earlier run of `edge`.
@@ -122,17 +130,38 @@ impl Parcels {
         self.arriving.retain(|&(from, _), _| from != edge);
     }
 
-    /// Gives up on stalled parcels, and returns the pulls to repeat.
-    pub fn poll(&mut self, now: Millis) -> Vec<(EdgeId, Message)> {
-        self.parked.retain(|_, parked| now < parked.expires);
-        self.arriving.retain(|_, arriving| now < arriving.expires);
-        let overdue = self.arriving.iter_mut().filter(|(_, arriving)| arriving.pull_at <= now);
-        overdue
-            .map(|(&(from, topic), arriving)| {
-                arriving.pull_at = now + RETRY_MS / 2;
-                let (parcel, offset) = (arriving.parcel, arriving.bytes.len());
-                (from, Message::Pull { topic, parcel, offset })
-            })
-            .collect()
+    /// Gives up on parcels after a long silence, and asks about those that have stood for a round.
+    pub fn on_round(&mut self) -> Vec<(EdgeId, Message)> {
+        self.arriving.retain(|_, it| it.silent_rounds < PATIENCE_ROUNDS);
+        self.arriving.values_mut().for_each(|it| it.silent_rounds += 1);
+        self.parked.retain(|_, it| it.silent_rounds < PATIENCE_ROUNDS);
+        self.parked.values_mut().for_each(|it| it.silent_rounds += 1);
+        let standing = self.parked.iter_mut().filter(|(_, it)| it.silent_rounds > 1);
+        standing.map(|(&(to, topic), it)| (to, it.piece(topic, 0))).collect()
+    }
+}
+
+impl Parked {
+    fn piece(&mut self, topic: Topic, piece_bytes: usize) -> Message {
+        let (offset, parcel_bytes) = (self.sent, self.bytes.len());
+        self.sent = parcel_bytes.min(offset + piece_bytes);
+        let bytes = self.bytes.slice(offset..self.sent);
+        Message::Piece(Piece { topic, parcel: self.parcel, offset, parcel_bytes, bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parcel_of_more_than_two_gibibytes_is_taken() {
+        let (mut parcels, topic) = (Parcels::new(4), Topic::Answer);
+        let bytes = Bytes::from_static(b"1234");
+        parcels.on_piece(
+            EdgeId(1),
+            Piece { topic, parcel: 1, offset: 0, parcel_bytes: 3 << 30, bytes },
+        );
+        assert!(parcels.is_receiving(EdgeId(1), topic));
     }
 }

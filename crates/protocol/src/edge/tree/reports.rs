@@ -102,6 +102,7 @@ impl Reports {
         hello.watches.iter().for_each(|watch| self.on_watch(from, watch, tree, io));
         if let Some(theirs) = hello.totals_digest.map(u64::from_le_bytes)
             && self.comparisons < COMPARISONS_PER_ROUND
+            && !io.links.is_receiving(from, Topic::Totals)
             && self.digest(from, tree, io.now).is_some_and(|mine| mine != theirs)
         {
             io.note("totals_compared");
@@ -173,7 +174,12 @@ impl Reports {
         for (&(edge, node), watcher) in &mut self.watchers {
             watcher.owed_rounds += u32::from(watcher.owed_rounds > 0);
             let rests = watcher.owed_rounds > WINDOW && !watcher.owed_rounds.is_multiple_of(WINDOW);
-            if rests || io.links.is_sending(edge, Topic::Report(node)) {
+            let is_sending = io.links.is_sending(edge, Topic::Report(node));
+            if is_sending {
+                // No acknowledgement is due before the report has arrived.
+                watcher.awaited.1 = io.now + ROUND_MS + OVERDUE_MS;
+            }
+            if rests || is_sending {
                 continue;
             }
             let changed = changes.entry((node, watcher.sent)).or_insert_with(|| {

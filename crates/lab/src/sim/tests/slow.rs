@@ -1,0 +1,211 @@
+//! Slow links and slow disks cost only the time that they must.
+
+use driftwood_lattice::Lattice;
+
+use super::{super::network::Capacity, *};
+
+const D: EdgeId = EdgeId(3);
+/// 2 Mbit/s, between two continents.
+const SLOW: Capacity = Capacity { bytes_per_s: 250_000, latency_ms: 80 };
+const ROW_BYTES: usize = 2000;
+
+fn cluster(edges: u16, capacity: Option<Capacity>) -> Result<World> {
+    let mut world = settled(edges)?;
+    // A connection keeps its messages in order.
+    (world.mix.capacity, world.mix.weather.delay_ms) = (capacity, 1);
+    Ok(world)
+}
+
+fn time_ms(bytes: usize) -> u64 {
+    1000 * bytes as u64 / SLOW.bytes_per_s
+}
+
+fn campaigns(ids: std::ops::Range<i64>) -> Vec<Write> {
+    let insert = |id: i64| {
+        let payload = Value::from(&id.to_le_bytes().repeat(ROW_BYTES / 8)[..]);
+        let row = Row::new([id.into(), 0.into(), 10.into(), 1.into(), payload]);
+        Write::Table(Edit::Insert { table: relation("campaigns"), row })
+    };
+    ids.map(insert).collect()
+}
+
+/// Of scattered keys, which pack badly.
+fn adds(count: i64) -> Vec<Write> {
+    let key = |it: i64| it.wrapping_mul(0x1e37_79b9_7f4a_7c15).into();
+    (1..=count).map(|it| Write::Tally(relation("impressions"), key(it), TallyOp::Add(1))).collect()
+}
+
+impl World {
+    fn request(&mut self, edge: EdgeId, request: Request) -> Result<Response> {
+        Ok(self.call_and_wait(edge, request)?.context("no answer")??)
+    }
+
+    fn save(&mut self, edge: EdgeId, writes: Vec<Write>) -> Result<()> {
+        self.request(edge, Request::Write(operator(), writes, Durability::Saved)).map(drop)
+    }
+
+    fn core(&self, edge: EdgeId) -> &driftwood_protocol::Edge {
+        &self.edges[usize::from(edge.0)].process.as_ref().expect("it runs").edge
+    }
+
+    /// Whether `edge` serves, with all the edits of `other`.
+    fn has_edits_of(&self, edge: EdgeId, other: EdgeId) -> bool {
+        let seen = |edge| self.core(edge).replica().catalog().seen();
+        !self.core(edge).is_catching_up() && seen(edge).covers(seen(other))
+    }
+
+    fn count_at(&self, edge: EdgeId) -> u64 {
+        let Write::Tally(tally, key, _) = &adds(1)[0] else { unreachable!() };
+        self.core(edge).replica().level(*tally, key).up
+    }
+
+    fn within(&mut self, limit_ms: u64, holds: impl Fn(&Self) -> bool) -> Result<()> {
+        let began = self.now;
+        while self.edges.iter().any(|it| it.process.is_none()) || !holds(self) {
+            let sent = &self.network.sent_bytes;
+            anyhow::ensure!(self.now < began + limit_ms, "not in {limit_ms} ms; sent {sent:?}");
+            self.run_for(100)?;
+        }
+        Ok(())
+    }
+}
+
+fn operator() -> Caller {
+    Caller { subject: "me".into(), role: "operator".into() }
+}
+
+/// A cluster with Pinecrest's 9 MB of campaigns.
+fn stocked() -> Result<World> {
+    let mut world = cluster(3, None)?;
+    (0..9).try_for_each(|it| world.save(A, campaigns(500 * it..500 * (it + 1))))?;
+    world.run_for(2000)?;
+    Ok(world)
+}
+
+#[test]
+fn a_wiped_edge_catches_up_at_two_megabits_in_twice_the_time_of_the_bytes() -> Result<()> {
+    let mut world = stocked()?;
+    world.mix.capacity = Some(SLOW);
+    world.wipe(C);
+    world.within(2 * time_ms(4500 * ROW_BYTES), |it| it.has_edits_of(C, A))
+}
+
+#[test]
+fn a_transfer_goes_on_where_it_was_after_each_break() -> Result<()> {
+    let mut world = stocked()?;
+    world.mix.capacity = Some(SLOW);
+    world.network.cut(&[(B, C), (C, B)]);
+    world.wipe(C);
+    // No spell is long enough for a third of it.
+    for _ in 0..5 {
+        world.run_for(11_000)?;
+        world.network.cut(&[(A, C), (C, A)]);
+        world.run_for(10_000)?;
+        world.network.mend(&[(A, C), (C, A)]);
+    }
+    assert_eq!(world.core(C).replica().read(relation("campaigns")).len(), 4500);
+    Ok(())
+}
+
+#[test]
+fn a_bulk_write_spreads_at_two_megabits_and_no_link_seems_dead() -> Result<()> {
+    let mut world = cluster(3, Some(SLOW))?;
+    world.save(A, campaigns(0..3000))?;
+    world.within(2 * time_ms(3000 * ROW_BYTES), |world| {
+        let mut links = [A, B, C].into_iter().flat_map(|it| world.core(it).status(world.now).links);
+        assert!(links.all(|(_, is_alive)| is_alive));
+        world.has_edits_of(B, A) && world.has_edits_of(C, A)
+    })
+}
+
+/// Returns the most bytes that any route was given.
+fn drain(
+    holder: EdgeId,
+    (batches, keys): (u64, i64),
+    capacity: Option<Capacity>,
+    limit_ms: u64,
+) -> Result<u64> {
+    let mut world = cluster(4, None)?;
+    let routes = world.isolate(holder);
+    (0..batches).try_for_each(|_| world.save(holder, adds(keys)))?;
+    world.mix.capacity = capacity;
+    world.network.sent_bytes.clear();
+    world.network.mend(&routes);
+    let is_drained = |world: &World, edge| {
+        let status = world.core(edge).status(world.now);
+        let is_folded = status.ledgers.iter().all(|it| it.unfolded_batches == 0);
+        world.count_at(edge) == batches && is_folded && status.carried_batches == 0
+    };
+    world.within(limit_ms, |world| [A, B, C, D].iter().all(|&edge| is_drained(world, edge)))?;
+    Ok(world.network.sent_bytes.into_values().max().unwrap_or(0))
+}
+
+#[test]
+fn a_backlog_of_batches_drains_at_two_megabits_whatever_their_size() -> Result<()> {
+    for backlog in [(500, 500), (8, 30_000)] {
+        for holder in [A, D] {
+            let bytes = drain(holder, backlog, None, 60_000)?;
+            drain(holder, backlog, Some(SLOW), 2 * time_ms(bytes as usize))
+                .with_context(|| format!("{backlog:?} at edge {holder}"))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_answer_counts_however_long_it_took_to_make() -> Result<()> {
+    let mut world = cluster(2, None)?;
+    world.save(A, campaigns(0..1))?;
+    world.wipe(B);
+    world.within(1000, |_| true)?;
+    // Everything from A takes ten seconds from here on.
+    for _ in 0..5 {
+        world.hold((A, B));
+        world.run_for(10_000)?;
+        let late = world.stop_holding((A, B));
+        late.iter().for_each(|message| world.after(0, Event::Message((A, B), message.clone())));
+    }
+    world.hold((A, B));
+    world.run_for(100)?;
+    assert!(world.has_edits_of(B, A));
+    Ok(())
+}
+
+/// A commit waits for two files, and so takes longer than the silence after which a link is dead.
+#[test]
+fn a_wiped_edge_with_a_slow_disk_catches_up_while_writes_go_on() -> Result<()> {
+    for edges in [2, 3] {
+        let mut world = cluster(edges, None)?;
+        (0..9).try_for_each(|it| world.save(A, campaigns(500 * it..500 * (it + 1))))?;
+        world.run_for(2000)?;
+        world.wipe(B);
+        world.node(B).commit_ms = 3400;
+        let began = world.now;
+        world.run_for(1000)?;
+        while world.core(B).is_catching_up() {
+            assert!(world.now < began + 70_000, "of {edges} edges, it does not catch up");
+            world.save(A, adds(1))?;
+            world.run_for(300)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn totals_spread_while_every_batch_takes_seconds_to_become_safe() -> Result<()> {
+    let mut world = cluster(6, Some(Capacity { latency_ms: 900, ..SLOW }))?;
+    for _ in 0..100 {
+        world.save(A, adds(1))?;
+        world.run_for(200)?;
+    }
+    assert!(world.count_at(D) > 50, "D counts {}", world.count_at(D));
+    Ok(())
+}
+
+#[test]
+fn every_promise_holds_on_links_where_messages_queue() {
+    let mix = |seed| Mix::draw(seed).with_slow_links(seed);
+    let histories = (0..100).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+}
