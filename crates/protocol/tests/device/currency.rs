@@ -79,7 +79,7 @@ fn an_edge_that_wakes_to_find_itself_cut_off_soon_serves_what_it_has() {
 #[test]
 fn an_edge_that_hears_of_edits_and_cannot_get_them_gives_no_list() {
     let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
-    cluster.choked = Some((1, 64));
+    cluster.choked = Some((1, 72));
     cluster.set_campaign(1, 10);
     for _ in 0..10 {
         cluster.run(1_000);
