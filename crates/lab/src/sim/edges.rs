@@ -265,6 +265,10 @@ impl World {
         else {
             return Ok(());
         };
+        if !self.record.forked.is_empty() && !self.record.has_made_up {
+            self.record.has_made_up =
+                process.edge.status(0).events.contains_key("shortfalls_made_up");
+        }
         for (request, wrote) in process.wrote.drain(..) {
             let claim = self.record.requests.get(&request).map(|&it| &mut self.record.claims[it]);
             claim.filter(|it| it.name.is_none()).map_or(Ok(()), |it| it.name_after(&wrote))?;

@@ -41,6 +41,8 @@ pub(super) struct Record {
     pub doubts: Vec<Doubts>,
     /// Phones that were cloned with their witness, and so may write twice under one stamp.
     pub forked: BTreeSet<String>,
+    /// Some carrier has made up what its keepers skipped under such a stamp.
+    pub has_made_up: bool,
     /// Every version of the application that has been applied, and in force at some edge.
     pub versions: BTreeSet<VersionId>,
     /// Those that a lost disk has left above the version of every edge.
@@ -209,6 +211,13 @@ impl Record {
             && (claim.copies.has_left_the_edges || self.shares_stamp(claim))
     }
 
+    /// Whether a carrier may have added a difference of two clones' totals here. That is no sum of
+    /// probes, so its digits prove nothing. The ceiling still binds it.
+    fn may_be_made_up(&self, place: Place) -> bool {
+        let is_here = |claim: &&Claim| matches!(claim.effect, Effect::Adds(at, _) if at == place);
+        self.has_made_up && self.claims.iter().filter(is_here).any(|it| self.shares_stamp(it))
+    }
+
     /// Reads a replica, and checks that it shows nothing that was not written, or twice.
     pub fn read(
         &self,
@@ -225,6 +234,7 @@ impl Record {
                 "{name}[{key}] is {level:?}, above all written: {ceiling:?}"
             );
             let is_doubled = tally == probes && level.up & 0xaaaa_aaaa_aaaa_aaaa != 0;
+            let is_doubled = is_doubled && !self.may_be_made_up((tally, key));
             ensure!(!is_doubled, "{name}[{key}] counts a write twice: {:#b}", level.up);
             reading.levels.insert((tally, key), level);
         }
