@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
-use driftwood_protocol::{Charter, EdgeId, Secrets};
+use driftwood_protocol::{Charter, EdgeId, RelayKeys, Secrets};
 use tokio::sync::watch;
 
 use crate::{
@@ -29,6 +29,7 @@ pub(crate) struct Keyring {
 pub(crate) struct Keys {
     pub tls: Tls,
     pub seal: Seal,
+    pub relay: RelayKeys,
     /// The charter has a key seal that this edge has not got, so it cannot open the others' stamps.
     pub lacks_seal_key: bool,
     credentials: Credentials,
@@ -156,6 +157,7 @@ impl Keys {
         // A request that is under way must still not be answered under a dropped key.
         let seal = Seal::new(&good.join("\n")).or_else(|| Seal::new(&new_seal_key()));
         let seal = seal.expect("a new key is long enough");
-        Self { tls, seal, lacks_seal_key, credentials, secrets }
+        let relay = RelayKeys::new(good.iter().copied());
+        Self { tls, seal, relay, lacks_seal_key, credentials, secrets }
     }
 }

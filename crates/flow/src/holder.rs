@@ -4,15 +4,12 @@
 //! order, repetition or batching. Once it has merged the state of a replica that has seen
 //! everything, it reads as that replica does.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_lattice::{DotSet, Lattice, Level};
+use driftwood_lattice::Level;
 
 use crate::{
-    App, Definition, Key, Overlay, Relation, RelationId, Row, Rows, Shown, Step, ViewState,
+    App, Definition, Key, Relation, RelationId, Row, Rows, Step, ViewState,
     graph::{Batch, PASS_CHANGES_MAX, Sign},
     inputs::tallies::Tallies,
     read::Watches,
@@ -117,59 +114,6 @@ impl Holder {
         self.hold(relation);
         state.bounds().iter().for_each(|((tally, key), level)| self.raise(*tally, key, *level));
         self.change(relation, |held, tallies, listener| held.merge(state, tallies, listener))
-    }
-
-    /// What `relation` shows now, for [`Self::reconcile`]. If its state is replaced next by that of
-    /// another source, give the frontier that it is `left_at`.
-    pub fn shown(&mut self, relation: RelationId, left_at: Option<DotSet>) -> Shown {
-        self.pass_on_rises();
-        let mut shown = self.held[&relation].shown(left_at, self.tallies.clone());
-        shown.held = self.held.keys().copied().collect();
-        shown
-    }
-
-    /// The overlay that keeps what was `shown`, for a state whose source had the edits of `frontier`
-    /// and lacks some others. Both must be of the edition that `source` has.
-    pub fn reconcile(
-        &self,
-        relation: RelationId,
-        source: &App,
-        shown: Shown,
-        frontier: DotSet,
-    ) -> Overlay {
-        self.held[&relation].reconcile(shown, (source, relation), frontier, &self.tallies)
-    }
-
-    /// The tallies' keys that are looked up by the rows of `relation` that rest on any of `edits`.
-    ///
-    /// A source that lacks those edits sends no levels for such rows, or levels that are rounded
-    /// for other limits. So ask it for the exact ones. A tally that is held is exact already.
-    pub fn tally_keys_under(
-        &self,
-        relation: RelationId,
-        edits: &DotSet,
-    ) -> BTreeSet<(RelationId, Key)> {
-        let mut keys = self.held[&relation].tally_keys_under(edits);
-        keys.retain(|(tally, _)| !self.held.contains_key(tally));
-        keys
-    }
-
-    /// Reads `relation` through `overlay` from now on. Take it off again before the next merge.
-    pub fn set_overlay(&mut self, relation: RelationId, overlay: Option<Overlay>) {
-        self.change(relation, |held, tallies, listener| {
-            held.set_overlay(overlay, tallies, listener)
-        });
-    }
-
-    /// The overlay that `relation` is read through, if any.
-    pub fn overlay(&self, relation: RelationId) -> Option<&Overlay> {
-        self.held.get(&relation)?.overlay.as_ref()
-    }
-
-    /// Every dot of the tables under `relation` that is known to be dead, from whichever source.
-    pub fn dead(&self, relation: RelationId) -> DotSet {
-        let elsewhere = self.overlay(relation).map(Overlay::dead).unwrap_or_default();
-        elsewhere.joined(self.state(relation).dead())
     }
 
     /// Changes a held relation, and passes that on to its watchers and to the views computed from it.

@@ -35,7 +35,5 @@ pub use sql::{SqlError, closest};
 pub use tally_kind::{Combine, TallyKind, TallyOp, TallyOpError};
 pub use upgrade::Change;
 pub use value::{Blob, Key, Real, Row, Type, Value};
-pub use view::{
-    Content, Derivation, Edition, Overlay, Shown, Support, ViewShape, ViewState, ViewStateError,
-};
+pub use view::{Content, Derivation, Edition, Support, ViewShape, ViewState, ViewStateError};
 pub use why::{Reason, Trail, Why};

@@ -240,13 +240,6 @@ impl Replica {
         state
     }
 
-    /// The exact level of a key, for a holder of `view`. None unless a row that has been published
-    /// looks it up: a holder may not learn the levels of other rows.
-    pub fn published_level(&self, view: RelationId, tally: RelationId, key: &Key) -> Option<Level> {
-        let publication = self.derived.publications.get(&view)?;
-        publication.has_looked_up(tally, key).then(|| self.derived.tallies.level(tally, key))
-    }
-
     /// Reads as `app` says from now on. No data is rewritten or dropped, and only the views that
     /// change, or whose tables do, are derived again.
     ///

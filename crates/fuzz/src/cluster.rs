@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftwood_protocol::{
-    Caller, Edge, EdgeId, Layout, MemoryStorage, Millis, OpenError, Output, Refusal, Request,
-    RequestId, Response, Start, Tuning, download::PackId,
+    Caller, Edge, EdgeId, Layout, MemoryStorage, Millis, OpenError, Output, Refusal, RelayKeys,
+    Request, RequestId, Response, Start, Tuning, download::PackId,
 };
 
 use crate::library::{self, APP};
@@ -63,6 +63,7 @@ impl Cluster {
         let (app, layout, id) = (APP.clone(), Layout::for_edges(self.size), EdgeId(seat));
         let mut edge =
             Edge::open_tuned(app, layout, id, start, self.tuning, &mut disk, self.now_ms)?;
+        edge.set_relay_keys(&RelayKeys::new(["the cluster's secret"]));
         if self.size == 1 {
             edge.found(self.now_ms, &mut disk);
         }

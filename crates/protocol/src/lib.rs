@@ -14,6 +14,7 @@ mod edge;
 mod layout;
 mod migration;
 mod refusal;
+mod relay;
 mod storage;
 mod stored;
 mod sync;
@@ -36,6 +37,7 @@ pub use edge::{
 pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
 pub use migration::{STORAGE_VERSION, STORAGE_VERSIONS, migrate};
 pub use refusal::Refusal;
+pub use relay::{Coverage, RelayKeys, RelayReply, RelayRequest};
 pub use storage::{MemoryStorage, OpenError, Start, Storage};
 pub use sync::{Home, InDoubt, Receipt, Standing, SyncReply, SyncRequest, Upload};
 pub use updates::Updates;

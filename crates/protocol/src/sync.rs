@@ -8,7 +8,10 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Check, Epoch, LedgerId, Mark, Verdict, Version, VersionId, WireError, download, wire};
+use crate::{
+    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Verdict, Version, VersionId, WireError,
+    download, wire,
+};
 
 /// One request of a sync.
 #[derive(Clone, Debug, Serialize)]
@@ -24,6 +27,9 @@ pub struct SyncRequest {
     pub check: Option<Box<Check>>,
     /// Whether a download may be answered with the name of a [pack](download::Fetch).
     pub takes_packs: bool,
+    /// The edits that the device takes from edge to edge. It is sent only with downloads.
+    #[serde(skip)]
+    pub relay: RelayRequest,
 }
 
 /// Some of one writer's updates. With none, it only asks how the writer stands.
@@ -69,13 +75,13 @@ pub struct SyncReply {
     /// The edge took the uploads, but cannot answer downloads yet, or knows that it is behind the
     /// others: ask another.
     pub catching_up: bool,
-    /// It answers no download only because each of the two has edits that the other lacks. Merged,
-    /// their states could lose a row that both have. Ask again for the whole, or ask another edge.
-    pub diverged: bool,
+    /// Whether the edge has the device's edits, and more for the device to carry.
+    pub relay: RelayReply,
     /// The edge's version, unless that is the one that the device has.
     pub version: Option<Version>,
     /// One for each download, in order; none while catching up. One is empty if the edge's version
-    /// does not have that edition, or does not let the device read it.
+    /// does not have that edition or does not let the device read it, or if the edge must first have
+    /// edits that the device has.
     #[serde(skip)]
     pub pieces: Vec<Bytes>,
 }
@@ -144,36 +150,51 @@ impl SyncRequest {
 
     /// The body of the request.
     pub fn encode(&self) -> Bytes {
-        wire::encode(self)
+        let head = wire::encode(self);
+        if self.downloads.is_empty() {
+            return head;
+        }
+        let relay = postcard::to_stdvec(&self.relay).expect("wire types serialize");
+        [&head[..], &relay, &self.relay.edits].concat().into()
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         let ((version, uploads), rest): ((_, Vec<_>), _) = wire::decode_front(bytes)?;
-        if uploads.len() > Self::UPLOADS_MAX || rest.len() > Self::DOWNLOADS_BYTES_MAX {
+        let bounded = &rest[..rest.len().min(Self::DOWNLOADS_BYTES_MAX)];
+        let ((downloads, check, takes_packs), after): ((Vec<download::Request>, _, _), _) =
+            postcard::take_from_bytes(bounded).or(Err(WireError::Malformed))?;
+        let (mut relay, after, edits_bytes_max) = match postcard::take_from_bytes(after) {
+            _ if downloads.is_empty() => (RelayRequest::default(), after, 0),
+            Ok((relay, after)) => (relay, after, RelayRequest::EDITS_BYTES_MAX),
+            Err(_) => return Err(WireError::Malformed),
+        };
+        let edits = &rest[bounded.len() - after.len()..];
+        if uploads.len() > Self::UPLOADS_MAX || edits.len() > edits_bytes_max {
             return Err(WireError::Malformed);
         }
-        let (downloads, check, takes_packs): (Vec<download::Request>, _, _) =
-            wire::decode_rest(rest)?;
+        relay.edits = Bytes::copy_from_slice(edits);
         // Asking for one relation twice would only multiply the reply.
         let relations = BTreeSet::from_iter(downloads.iter().map(|download| download.relation));
         if downloads.len() > relations.len().min(Self::DOWNLOADS_MAX) {
             return Err(WireError::Malformed);
         }
-        Ok(Self { version, uploads, downloads, check, takes_packs })
+        Ok(Self { version, uploads, downloads, check, takes_packs, relay })
     }
 }
 
 impl wire::Message for SyncRequest {}
-/// With the lengths of the pieces that follow it.
-impl wire::Message for (&SyncReply, Vec<usize>) {}
+/// With the lengths of the pieces and of the relayed edits that follow it.
+impl wire::Message for (&SyncReply, Vec<usize>, usize) {}
 
 impl SyncReply {
-    /// The body of the reply, in chunks: `self`, then `pieces` as they are, without a copy.
+    /// The body of the reply, in chunks: `self`, then `pieces` as they are, without a copy, and
+    /// then the edits to relay.
     pub(crate) fn encode(&self, pieces: Vec<Vec<Bytes>>) -> Vec<Bytes> {
         let lengths: Vec<usize> = pieces.iter().map(|p| p.iter().map(Bytes::len).sum()).collect();
-        let head = wire::encode(&(self, lengths));
-        [head].into_iter().chain(pieces.into_iter().flatten()).collect()
+        let head = wire::encode(&(self, lengths, self.relay.edits.len()));
+        let edits = Some(self.relay.edits.clone()).filter(|edits| !edits.is_empty());
+        [head].into_iter().chain(pieces.into_iter().flatten()).chain(edits).collect()
     }
 
     /// Reads the start of a body that was cut short: all of the reply but its pieces.
@@ -183,12 +204,14 @@ impl SyncReply {
 
     /// Reads the body of a reply. The pieces share its memory.
     pub fn decode(bytes: &Bytes) -> Result<Self, WireError> {
-        let ((mut reply, lengths), mut rest): ((Self, Vec<usize>), _) = wire::decode_front(bytes)?;
+        let ((mut reply, lengths, edits_bytes), mut rest): ((Self, Vec<usize>, usize), _) =
+            wire::decode_front(bytes)?;
         for length in lengths {
             let (piece, after) = rest.split_at_checked(length).ok_or(WireError::Malformed)?;
             reply.pieces.push(bytes.slice_ref(piece));
             rest = after;
         }
-        if rest.is_empty() { Ok(reply) } else { Err(WireError::Malformed) }
+        reply.relay.edits = bytes.slice_ref(rest);
+        if rest.len() == edits_bytes { Ok(reply) } else { Err(WireError::Malformed) }
     }
 }

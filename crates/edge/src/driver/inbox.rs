@@ -61,6 +61,10 @@ pub(crate) struct Events {
     pub is_catching_up: Arc<AtomicBool>,
 }
 
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most events are requests, which a box would only slow"
+)]
 pub(crate) enum Event {
     /// This and the next have the time when they arrived.
     Message(EdgeId, Bytes, Label, Instant),

@@ -212,6 +212,7 @@ impl Driver {
 
     fn take_requests(&mut self) {
         let began = Instant::now();
+        self.edge.set_relay_keys(&self.shell.identity.keyring.keys().relay);
         while let Some(queued) = self.shell.backlog.pop() {
             self.handle_request(queued.request, queued.replier);
             if began.elapsed() >= GROUP_LIMIT {

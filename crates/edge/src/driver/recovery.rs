@@ -20,12 +20,15 @@ use super::{
     disk::{CLUSTER_KEY, Disk},
     inbox::Event,
 };
-use crate::{ServeError, api::ErrorCode, cluster::ClusterFolder, failure::Failure};
+use crate::{
+    ServeError, api::ErrorCode, cluster::ClusterFolder, failure::Failure, keyring::Keyring,
+};
 
 /// Which edge of which cluster this is.
 pub(crate) struct Identity {
     pub app: Arc<App>,
     pub folder: ClusterFolder,
+    pub keyring: Arc<Keyring>,
     /// At first what the cluster file says, and then the core's own.
     pub charter: watch::Sender<Arc<Charter>>,
     pub seat: EdgeId,

@@ -105,6 +105,7 @@ async fn answer(service: &Service, caller: Caller, body: Body) -> Result<Vec<Byt
     // Slow readers hold much already, so a download that has no pack comes in pieces that need no room.
     if service.inbox.replies().is_short() {
         request.downloads.iter_mut().for_each(download::Request::shrink);
+        request.relay.shrink();
     }
     let response = tokio::select! {
         response = service.inbox.request(Request::Sync(caller, request)) => response?,

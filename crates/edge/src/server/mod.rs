@@ -109,13 +109,19 @@ impl Server {
             hello: Hello::new(seat, file),
             directory: Directory::new(seat, charter.clone(), service.stopping.clone()),
             network: service.network.clone(),
-            keyring,
+            keyring: keyring.clone(),
             metrics: service.metrics.clone(),
         });
 
         let tenure = file.tenure(seat);
-        let identity =
-            Identity { app: app.clone(), folder: folder.clone(), charter: publisher, seat, tenure };
+        let identity = Identity {
+            app: app.clone(),
+            folder: folder.clone(),
+            keyring,
+            charter: publisher,
+            seat,
+            tenure,
+        };
         let outbox = Outbox::new(links.clone(), runtime.handle().clone());
         let store = open_store(&data, options)?;
         // A cluster on one machine is for trying things, and its edges reboot together.

@@ -292,5 +292,6 @@ pub fn impressions(campaign: i64, count: u64) -> SyncRequest {
         downloads: Vec::new(),
         check: None,
         takes_packs: false,
+        relay: Default::default(),
     }
 }

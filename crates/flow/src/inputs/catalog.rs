@@ -11,10 +11,7 @@ use driftwood_lattice::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    edit::{EditError, check_key, check_update, table_named},
-    origin,
-};
+use super::edit::{EditError, check_key, check_update, table_named};
 use crate::{App, Key, Relation, RelationId, Row, Value};
 
 /// The state of every table, or a delta of it.
@@ -150,7 +147,6 @@ fn check_table(relation: &Relation, table: &Table<Row>) -> Result<(), EditError>
         incarnation
             .columns()
             .zip(rest)
-            .filter(|&(id, _)| id != origin::COLUMN)
             .try_for_each(|(id, value)| check_value(id, value).map(drop))?;
         incarnation.updates().try_for_each(|cell| check_cell(&cell))?;
     }

@@ -6,11 +6,10 @@ use std::collections::BTreeMap;
 
 use driftwood_lattice::{
     Actor, DotSet,
-    table::{ColumnRule, Draft, Table},
+    table::{ColumnRule, Draft},
 };
 use serde::{Deserialize, Serialize};
 
-use super::origin;
 use crate::{App, Catalog, Column, Definition, Key, Relation, RelationId, Row, Type, Value};
 
 /// One write to a table.
@@ -74,16 +73,11 @@ impl Edit {
         *table
     }
 
-    fn write(
-        &self,
-        relation: &Relation,
-        table: &Table<Row>,
-        draft: &mut Draft<Row>,
-    ) -> Result<(), EditError> {
+    fn write(&self, relation: &Relation, draft: &mut Draft<Row>) -> Result<(), EditError> {
         match self {
             Self::Insert { row, .. } => {
                 check_row(relation, row)?;
-                origin::insert(relation, table, draft, row);
+                draft.insert(&relation.heading, row.clone());
             }
             Self::Update { key, columns, .. } => {
                 check_key(relation, key)?;
@@ -126,7 +120,7 @@ impl Author {
                 let last_seq = self.last_seqs.get(&id).copied().unwrap_or(0);
                 catalog.table(id).draft(relation.key_len, self.actor(id), last_seq)
             });
-            edit.write(relation, catalog.table(id), draft)?;
+            edit.write(relation, draft)?;
         }
         let seen: DotSet = drafts.values().map(Draft::minted).collect();
         self.last_seqs.extend(drafts.iter().map(|(&id, draft)| (id, draft.minted().last)));

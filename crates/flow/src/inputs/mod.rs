@@ -2,7 +2,6 @@
 
 mod catalog;
 mod edit;
-pub(crate) mod origin;
 mod slots;
 pub(crate) mod tallies;
 pub(crate) mod visible;

@@ -6,7 +6,7 @@
 //! Invariant: for each live derivation, a bound has been sent that is at most the true level and
 //! gives the same answer. Cost: a gate's key is heard of about four times for each limit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use driftwood_lattice::{Lattice, Level};
 
@@ -25,8 +25,6 @@ pub(super) type Outbox = BTreeMap<(RelationId, Key), Level>;
 pub(super) struct Bounds {
     lookup: CarrierLookup,
     needs: Index<Key, Need>,
-    /// Keys that were looked up and are not now. The other side of a partition may still have their rows.
-    former: BTreeSet<Key>,
 }
 
 /// What one derivation needs to know of a level.
@@ -38,15 +36,13 @@ enum Need {
 }
 
 const STEPS_TO_THRESHOLD: u64 = 4;
-/// A holder that is not told a level errs towards hiding the row, so these may be forgotten.
-const FORMER_KEYS_MAX: usize = 1 << 16;
 
 impl Bounds {
     pub fn new(lookup: CarrierLookup, tallies: &mut Tallies) -> Self {
         if lookup.limits.is_none() {
             tallies.follow(lookup.tally);
         }
-        Self { lookup, needs: Index::default(), former: BTreeSet::new() }
+        Self { lookup, needs: Index::default() }
     }
 
     pub fn carrier(&self) -> usize {
@@ -72,19 +68,7 @@ impl Bounds {
                     tallies.set_alarm(tally, &key, need.next_change(level));
                 }
             }
-            match self.needs.get(&key).next() {
-                Some(_) => _ = self.former.remove(&key),
-                None => _ = self.former.insert(key),
-            }
-            if self.former.len() > FORMER_KEYS_MAX {
-                self.former.clear();
-            }
         }
-    }
-
-    pub fn has_looked_up(&self, tally: RelationId, key: &Key) -> bool {
-        tally == self.lookup.tally
-            && (self.needs.get(key).next().is_some() || self.former.contains(key))
     }
 
     pub fn level_rose(&self, rise: &Rise, tallies: &mut Tallies, outbox: &mut Outbox) {

@@ -101,9 +101,7 @@ impl Maintained {
 
     /// Has the next pass run a change of a carrier, and says whether it is time for that pass.
     pub fn feed(&mut self, place: usize, row: &Row, sign: Sign) -> bool {
-        // Labels come after the carriers of the cut, and feed nothing.
-        let Some(&carrier) = self.carriers.get(place) else { return false };
-        let changes = self.graph.source(carrier);
+        let changes = self.graph.source(self.carriers[place]);
         changes.push(row.clone(), sign);
         changes.is_full()
     }

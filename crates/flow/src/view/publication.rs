@@ -18,11 +18,9 @@ use driftwood_lattice::{
 use super::{
     bounds::{Bounds, Outbox, send},
     cut::Cut,
-    labels,
-    reads::Reads,
 };
 use crate::{
-    App, Catalog, Derivation, Key, Plan, Relation, RelationId, Row, Value, ViewState,
+    App, Catalog, Derivation, Plan, Relation, RelationId, Row, Value, ViewState,
     graph::{Compiler, Graph, NodeId, Sign},
     inputs::tallies::{Rise, Tallies},
 };
@@ -34,7 +32,6 @@ pub(crate) struct Publication {
     carriers: Vec<NodeId>,
     bounds: Vec<Bounds>,
     whole_tallies: BTreeSet<RelationId>,
-    reads: Reads,
     delta: Delta,
 }
 
@@ -49,7 +46,6 @@ struct Scan {
 #[derive(Default)]
 struct Delta {
     carriers: Vec<Vec<Derivation>>,
-    labels: [Vec<Derivation>; 2],
     dead: DotSet,
     shadows: BTreeSet<(Dot, Dot)>,
     bounds: Outbox,
@@ -68,7 +64,6 @@ impl Publication {
             scans: cut.columns_read(app).into_iter().map(scan).collect(),
             carriers: cut.carriers.iter().map(|carrier| compiler.derivations(carrier)).collect(),
             graph: compiler.finish(),
-            reads: Reads::of(app, &cut),
             bounds: cut.lookups.into_iter().map(|lookup| Bounds::new(lookup, tallies)).collect(),
             whole_tallies: cut.whole_tallies,
             delta: Delta::default(),
@@ -92,7 +87,6 @@ impl Publication {
                 .shadows
                 .extend(rivals.map(|(rival, _)| (rival.min(presence), rival.max(presence))));
         }
-        labels::publish(&self.reads, (table, &scan.relation), transition, &mut self.delta.labels);
         let derive = |incarnation| scan.derive(presence, incarnation);
         let source = self.graph.source(scan.source);
         source.replace(before.map(derive), after.map(derive));
@@ -120,16 +114,9 @@ impl Publication {
         }
     }
 
-    /// Whether a row that it derives, or has derived, looks up this key.
-    pub fn has_looked_up(&self, tally: RelationId, key: &Key) -> bool {
-        self.bounds.iter().any(|bounds| bounds.has_looked_up(tally, key))
-    }
-
     /// What has changed since this was last called.
     pub fn take_delta(&mut self) -> ViewState {
-        let Delta { mut carriers, labels, dead, shadows, bounds } = take(&mut self.delta);
-        carriers.resize_with(self.carriers.len(), Vec::new);
-        carriers.extend(labels);
+        let Delta { carriers, dead, shadows, bounds } = take(&mut self.delta);
         let carriers = carriers.into_iter().map(BTreeSet::from_iter).collect();
         ViewState::from_parts(carriers, dead, shadows, bounds)
     }

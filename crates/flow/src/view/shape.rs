@@ -1,7 +1,7 @@
 //! What a state of one view may hold, so that one can be checked before it is built.
 
-use super::{cut::Cut, labels};
-use crate::{App, Key, RelationId, Type, Value};
+use super::cut::Cut;
+use crate::{App, Key, RelationId, Type, Value, plan::Keys};
 
 /// The carriers and tallies of one view.
 pub struct ViewShape<'a> {
@@ -16,9 +16,7 @@ impl<'a> ViewShape<'a> {
     pub fn of(app: &'a App, view: RelationId) -> Option<Self> {
         let cut = app.get(view).map(|_| Cut::of(app, view))?;
         let domains = cut.carriers.iter().map(|plan| plan.domains(app).expect("it was checked"));
-        let mut carriers: Vec<Vec<_>> =
-            domains.map(|all| all.iter().map(|domain| domain.ty).collect()).collect();
-        carriers.extend(labels::TYPES.map(|types| types.iter().copied().map(Some).collect()));
+        let carriers = domains.map(|all| all.iter().map(|domain| domain.ty).collect()).collect();
         Some(Self { app, cut, carriers })
     }
 
@@ -27,9 +25,24 @@ impl<'a> ViewShape<'a> {
         self.carriers.get(carrier).map(Vec::len)
     }
 
-    /// Whether `carrier` holds the labels of cells, of which there are many, with few different rows.
-    pub fn repeats_rows(&self, carrier: usize) -> bool {
-        carrier == self.cut.carriers.len()
+    /// Whether `carrier` is one of the two in which an earlier release sent labels of writes. A
+    /// device's folder may still have those, and they are of no use.
+    pub fn held_labels(&self, carrier: usize) -> bool {
+        (self.carriers.len()..self.carriers.len() + 2).contains(&carrier)
+    }
+
+    /// For each carrier, the columns that identify its rows. If none are known to, that is all of them.
+    pub fn keys(&self) -> Vec<Vec<usize>> {
+        let key_of = |keys: Keys| {
+            let mut key = Vec::from_iter(0..keys.width());
+            for column in (0..keys.width()).rev() {
+                if keys.is_key(key.iter().copied().filter(|&other| other != column)) {
+                    key.retain(|&other| other != column);
+                }
+            }
+            key
+        };
+        self.cut.carriers.iter().map(|plan| key_of(Keys::of(plan, self.app))).collect()
     }
 
     /// Whether `carrier` exists, and may hold this row.

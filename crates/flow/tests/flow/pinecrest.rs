@@ -91,7 +91,7 @@ fn the_published_list_holds_no_contract_data() {
 }
 
 #[test]
-fn switching_a_contract_off_is_one_death_and_one_exclusion_whatever_its_size() {
+fn switching_a_contract_off_is_one_death_whatever_its_size() {
     let [mut server, mut other] = Server::several(PINECREST);
     other.merge(&server.contract(10, true));
     for id in 0..500 {
@@ -100,6 +100,6 @@ fn switching_a_contract_off_is_one_death_and_one_exclusion_whatever_its_size() {
     server.state("ads");
     server.replica.merge(&other.update("contracts", 10, "active", false));
     let (_, delta) = server.replica.step().deltas.remove(0);
-    assert_eq!((delta.dead().iter().count(), delta.carriers().flatten().count()), (1, 1));
+    assert_eq!((delta.dead().iter().count(), delta.carriers().flatten().count()), (1, 0));
     assert!(server.rows("ads").is_empty());
 }

@@ -74,5 +74,6 @@ fn request(app: &App, writers: Range<u64>, amount: u64) -> Result<SyncRequest> {
         downloads: Vec::new(),
         check: None,
         takes_packs: false,
+        relay: Default::default(),
     })
 }

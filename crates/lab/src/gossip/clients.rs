@@ -182,6 +182,7 @@ impl Clients {
             downloads: Vec::new(),
             check: None,
             takes_packs: false,
+            relay: Default::default(),
         };
         let caller = Caller { subject: nonce.to_string(), role: role.into() };
         cluster.ask(at, Request::Sync(caller, request));

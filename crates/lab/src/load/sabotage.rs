@@ -21,8 +21,6 @@ pub enum Sabotage {
     FlipWireBit,
     /// One bound in ten is dropped from replies, so a campaign at its cap stays listed.
     DropBound,
-    /// Each exclusion names its two dots the wrong way round.
-    SwapExclusion,
     /// An impression is lost on the way up.
     LoseImpression,
     /// An impression is sent twice.
@@ -49,13 +47,6 @@ impl Sabotage {
             }
             (Self::DropRemoval, Item::Deaths(run)) if run.first % 10 == 1 => Ok(()),
             (Self::DropBound, Item::Bound { key: [Field::Int(id)], .. }) if id % 10 == 0 => Ok(()),
-            (
-                Self::SwapExclusion,
-                Item::Derivation { carrier, row: [Field::Bool(flag), rest @ ..], support },
-            ) => {
-                let row = &[&[Field::Bool(!flag)], rest].concat();
-                deliver(Item::Derivation { carrier, row, support })
-            }
             (Self::StaleList, _) => Ok(()),
             _ => deliver(item),
         }

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use driftwood_protocol::{
-    Charter, Edge, EdgeId, Millis, Outage, Output, Refusal, Request, RequestId, Start, Storage,
-    VersionId,
+    Charter, Edge, EdgeId, Millis, Outage, Output, Refusal, RelayKeys, Request, RequestId, Start,
+    Storage, VersionId,
 };
 use rand::RngExt;
 
@@ -306,6 +306,7 @@ impl World {
         let (charter, tuning) = (node.file.clone(), self.mix.tuning);
         match Edge::open_tuned(app, charter, id, start, tuning, &mut node.disk, clock) {
             Ok(mut edge) => {
+                edge.set_relay_keys(&RelayKeys::new(["the cluster's secret"]));
                 let (is_frozen, so_far) = (node.disk.is_full, std::mem::take(&mut node.outage));
                 if is_frozen {
                     edge.begin_outage(so_far);

@@ -4,13 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use driftwood_flow::Row;
+use driftwood_flow::{RelationId, Replica, Row};
 use driftwood_lattice::{DotSet, Lattice, Level};
-use driftwood_protocol::device::Stage;
+use driftwood_protocol::device::{Device, Stage};
 
 use super::{
     copies::Name,
-    phones::Phone,
+    phones::{Phone, Tables},
     record::{Claim, Effect, Place, Probe, Reading},
     schema::WIDEST,
     world::World,
@@ -105,6 +105,30 @@ impl World {
         }
     }
 
+    /// A phone that is current has exactly the rows that its edge's tables give under its own counts,
+    /// whichever sides of a partition it has met. So the edge has every edit that the phone has shown.
+    ///
+    /// `served` are those tables, at each reply. Nothing is judged if they changed during the sync.
+    pub fn check_rows_are_exact(&mut self, number: usize, served: &[Option<Tables>]) -> Result<()> {
+        let Some(Some(Tables { app, catalog })) = served.last() else { return Ok(()) };
+        let is_same =
+            |it: &Tables| it.catalog.seen() == catalog.seen() && it.app.digest() == app.digest();
+        let Phone { device, folder, .. } = &self.phones[number];
+        let follows = device.subscribed().all(|id| app.get(id).is_some());
+        if !follows || !served.iter().all(|it| it.as_ref().is_some_and(is_same)) {
+            return Ok(());
+        }
+        let mut replica = Replica::new(app.clone());
+        replica.merge(catalog);
+        for &(tally, key) in folder.reading.levels.keys().filter(|it| app.get(it.0).is_some()) {
+            replica.raise(tally, &key.into(), device.holder().level(tally, &key.into()));
+        }
+        replica.step();
+        device.subscribed().try_for_each(|id| compare_rows(device, &replica, id))?;
+        self.note_path("current_phones_compared");
+        Ok(())
+    }
+
     /// Notes how many phones are left with a write that no edge has any more.
     pub fn note_phones_ahead(&mut self, claim: usize) {
         let claim = &self.record.claims[claim];
@@ -130,21 +154,28 @@ impl World {
             ensure!(is_explained, "its {name}[{key}] is {level:?}, and the edges' {theirs:?}");
             ahead.extend((!theirs.covers(level)).then_some(tally));
         }
-        let (app, built) = (replica.app(), device.holder().app());
+        let app = replica.app();
         for id in device.subscribed().filter(|&id| app.get(id).is_some()) {
             let is_ahead = app.variables_of(id).iter().any(|variable| ahead.contains(variable));
-            let Some(rows) = device.holder().read(id).filter(|_| !is_ahead) else { continue };
-            // A game reads in the columns that it was built with.
-            let places = built[id].columns.iter().filter_map(|it| app[id].column(&it.name));
-            let shown =
-                |row: Row| Row::new(Vec::from_iter(places.clone().map(|at| row[at].clone())));
-            let theirs = BTreeSet::from_iter(replica.read(id).iter().map(shown));
-            let (mine, theirs) = (Vec::from_iter(rows.iter()), Vec::from_iter(theirs));
-            let name = &built[id].name;
-            ensure!(mine == theirs, "its {name} is {mine:?}, and the edges' {theirs:?}");
+            if !is_ahead {
+                compare_rows(device, replica, id)?;
+            }
         }
         Ok(())
     }
+}
+
+/// A game reads in the columns that it was built with.
+fn compare_rows(device: &Device, replica: &Replica, id: RelationId) -> Result<()> {
+    let (app, built) = (replica.app(), device.holder().app());
+    let Some(rows) = device.holder().read(id) else { return Ok(()) };
+    let places = built[id].columns.iter().filter_map(|it| app[id].column(&it.name));
+    let shown = |row: Row| Row::new(Vec::from_iter(places.clone().map(|at| row[at].clone())));
+    let theirs = BTreeSet::from_iter(replica.read(id).iter().map(shown));
+    let (mine, theirs) = (Vec::from_iter(rows.iter()), Vec::from_iter(theirs));
+    let name = &built[id].name;
+    ensure!(mine == theirs, "its {name} is {mine:?}, and the edges' {theirs:?}");
+    Ok(())
 }
 
 /// What `levels` come to after these writes.

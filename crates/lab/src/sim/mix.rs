@@ -208,6 +208,8 @@ impl Mix {
                 page_bytes: pick(rng, &[400, 1 << 20]),
                 log_bytes: pick(rng, &[100, 1000, 1 << 20]),
                 prompt_cells: pick(rng, &[0, 512]),
+                // Some histories have more edits than a phone is given to carry.
+                relay_bytes: if edges % 3 == 1 { 300 } else { 1 << 20 },
                 ..Tuning::default()
             },
             ..Self::quiet(edges)

@@ -4,10 +4,10 @@ use std::{collections::BTreeSet, ops::RangeBounds, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use driftwood_flow::{App, RelationId, TallyOp};
+use driftwood_flow::{App, Catalog, RelationId, Replica, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
-    Caller, EdgeId, Refusal, Request, RequestId, Response, Start, SyncReply, SyncRequest,
+    Caller, Coverage, EdgeId, Refusal, Request, RequestId, Response, Start, SyncReply, SyncRequest,
     VersionId,
     device::{Device, Exchange, Identity, Session, Stage, WriteId},
 };
@@ -78,12 +78,23 @@ pub(super) struct Attempt {
     pub edge: EdgeId,
     began: u64,
     pub session: Session,
+    /// The tables behind each reply that has answered downloads.
+    pub served: Vec<Option<Tables>>,
+}
+
+/// What an edge derives its views from. Not known while it has edits that devices are not sent yet.
+#[derive(Clone)]
+pub(super) struct Tables {
+    pub app: Arc<App>,
+    pub catalog: Catalog,
 }
 
 /// An attempt that waits for a reply.
 pub(super) struct OpenSync {
     pub attempt: Attempt,
     pub exchange: Exchange,
+    /// The edge's, whenever it has replied. The request may have reached it twice.
+    tables: Vec<Option<Tables>>,
 }
 
 impl World {
@@ -165,7 +176,7 @@ impl World {
         self.check_new_doubts(number)?;
         let Phone { device, folder, .. } = &mut self.phones[number];
         let holder = device.holder();
-        let dead = DotSet::join_all(&Vec::from_iter(device.subscribed().map(|id| holder.dead(id))));
+        let dead = DotSet::join_all(device.subscribed().map(|id| holder.state(id).dead()));
         // A game cannot ask for a tally that it was built without.
         let level = |tally, key: &_| {
             holder.app().get(tally).map_or(Level::default(), |_| holder.level(tally, key))
@@ -246,7 +257,14 @@ impl World {
         let session =
             session.with_small_pieces(self.befalls("small_pieces", self.mix.weather.cuts));
         self.tell_story(format!("phone {number} syncs at edge {edge}"));
-        self.send_exchange(Attempt { phone: number, launch, edge, began: self.now, session })
+        self.send_exchange(Attempt {
+            phone: number,
+            launch,
+            edge,
+            began: self.now,
+            session,
+            served: Vec::new(),
+        })
     }
 
     fn send_exchange(&mut self, attempt: Attempt) -> Result<()> {
@@ -255,13 +273,22 @@ impl World {
         folder.versions.insert(exchange.request.version);
         let caller = Caller { subject: identity.subject.clone(), role: identity.role.clone() };
         let request = Request::Sync(caller, SyncRequest::decode(&exchange.request.encode())?);
-        self.call(attempt.edge, request, Call::Phone(Box::new(OpenSync { attempt, exchange })));
+        self.call(
+            attempt.edge,
+            request,
+            Call::Phone(Box::new(OpenSync { attempt, exchange, tables: Vec::new() })),
+        );
         Ok(())
     }
 
     /// Notes what a phone may learn from the reply that `edge` is about to send.
     pub fn note_offer(&mut self, edge: EdgeId, id: RequestId) {
-        if let Some(Call::Phone(sync)) = self.calls.get(&id) {
+        if let Some(Call::Phone(sync)) = self.calls.get_mut(&id) {
+            let core = self.edges[usize::from(edge.0)].process.as_ref().map(|it| &it.edge);
+            let replica = core.filter(|it| it.status(0).unsafe_edits == 0).map(|it| it.replica());
+            let tables =
+                |it: &Replica| Tables { app: it.app().clone(), catalog: it.catalog().clone() };
+            sync.tables.push(replica.map(tables));
             let edits = &self.edges[usize::from(edge.0)].reading.dots;
             self.phones[sync.attempt.phone].folder.offered.merge(edits);
         }
@@ -272,7 +299,7 @@ impl World {
         sync: OpenSync,
         response: Option<Result<Response, Refusal>>,
     ) -> Result<()> {
-        let OpenSync { mut attempt, exchange } = sync;
+        let OpenSync { mut attempt, exchange, tables } = sync;
         let number = attempt.phone;
         let phone = &mut self.phones[number];
         let chunks = match response {
@@ -292,6 +319,9 @@ impl World {
         };
         let body = Bytes::from(chunks.concat());
         let reply = SyncReply::decode(&body)?;
+        if !reply.pieces.is_empty() && !matches!(reply.relay.coverage, Coverage::Wants(_)) {
+            attempt.served.extend(tables);
+        }
         let is_cut = !reply.pieces.is_empty() && self.befalls("reply_cut", self.mix.weather.cuts);
         let phone = &mut self.phones[number];
         // A phone's clock is whatever its owner likes.
@@ -334,6 +364,11 @@ impl World {
         let is_last_in_doubt = phone.device.stage(WriteId(status.saved)) == Stage::InDoubt;
         ensure!(!(outcome.safe && is_last_in_doubt), "phone {number} is told safe: {status:?}");
         self.tell_story(format!("phone {number} ends its sync: {outcome:?}, {status:?}"));
-        if outcome.current { self.check_rows_are_fresh(number, began) } else { Ok(()) }
+        if outcome.current {
+            self.check_rows_are_fresh(number, began)?;
+            let checked = self.check_rows_are_exact(number, &attempt.served);
+            checked.with_context(|| format!("phone {number} is told that it is current"))?;
+        }
+        Ok(())
     }
 }

@@ -157,11 +157,6 @@ fn a_dropped_removal_fails_the_run() {
 }
 
 #[test]
-fn an_exclusion_that_is_the_wrong_way_round_fails_the_run() {
-    assert_wrong("swap-exclusion", "is excluded by");
-}
-
-#[test]
 fn a_dropped_bound_fails_the_run() {
     assert_wrong("drop-bound", "is listed");
 }

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use driftwood_flow::RelationId;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, own_levels::OwnLevel};
+use super::{Device, carried, own_levels::OwnLevel};
 use crate::{
     Check, Epoch, OpenError, Storage, SyncReply,
     download::Subscriptions,
@@ -106,6 +106,7 @@ impl Device {
         self.losses.outdated = Some(self.subscribed().collect());
         self.losses.epoch = None;
         set_pending_check(disk, None);
+        carried::erase(disk);
         self.refetch_outdated(disk);
     }
 

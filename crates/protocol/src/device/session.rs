@@ -1,20 +1,23 @@
 //! One sync with one edge: a few bounded requests, each built from what is on disk.
 //!
 //! Uploads go first, from each stream's safe mark. Downloads ride with the last of them, so that
-//! the views reflect the device's own batch. In a new epoch, [checks](super::losses) follow. A session
+//! the views reflect the device's own batch. An edge that lacks edits which the device has shown is
+//! first [handed](crate::RelayRequest) those. In a new epoch, [checks](super::losses) follow. A session
 //! holds nothing that matters: drop it at any point, and the next one resumes from the safe marks and
 //! the staged pieces.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use driftwood_flow::{Definition, RelationId};
+use driftwood_lattice::{DotSet, Lattice};
 
 use super::{
-    Denial, Device, DeviceError, WriteId, allowance, homing::Folding, losses, stream::Stream,
+    Denial, Device, DeviceError, WriteId, allowance, carried, homing::Folding, losses,
+    stream::Stream,
 };
 use crate::{
-    Check, Epoch, OpenError, Receipt, Storage, SyncReply, SyncRequest, Update, Updates, Upload,
-    Verdict, Version, VersionId,
+    Check, Coverage, Epoch, OpenError, Receipt, RelayRequest, Storage, SyncReply, SyncRequest,
+    Update, Updates, Upload, Verdict, Version, VersionId,
     download::{self, DownloadError, Fetch, Progress},
     wire,
 };
@@ -41,6 +44,8 @@ pub struct Session {
     before: Option<Stream>,
     /// The edge could not serve some download, as it has an earlier version or fewer edits.
     is_edge_behind: bool,
+    /// What the edge's last answer to a download said of the edits that the device has.
+    coverage: Coverage,
     checking: Checking,
     /// It has begun a reset. It checks the result, but leaves a second reset to the next sync.
     has_reset: bool,
@@ -164,6 +169,8 @@ impl Session {
     ) -> Result<(), DeviceError> {
         match progress {
             Ok(Progress::Behind) => self.is_edge_behind = true,
+            // Its counts are welcome, but it has sent none for the rows that it does not know of.
+            Ok(Progress::Done) if self.coverage == Coverage::Lacking => self.is_edge_behind = true,
             // With a resend ahead, the view does not yet reflect the device's own updates.
             Ok(Progress::Done) if self.deliveries.is_empty() => {}
             Ok(_) | Err(DownloadError::Stale) => return Ok(()),
@@ -201,6 +208,7 @@ impl Device {
             subscription_mark: self.record.subscription_mark,
             only_uploads: false,
             is_edge_behind: false,
+            coverage: Coverage::Whole,
             before: None,
             checking: Checking::NotBegun,
             has_reset: false,
@@ -296,7 +304,9 @@ impl Device {
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
         let downloads = Vec::from_iter(due.map(|&relation| self.subscriptions.request(relation)));
         let mut sent = downloads.clone();
+        let mut relay = self.relay_request(disk, session, &downloads);
         if session.has_small_pieces {
+            relay.shrink();
             sent.iter_mut().for_each(download::Request::shrink);
         }
         let version = self.followed_id();
@@ -305,8 +315,32 @@ impl Device {
             _ => None,
         };
         let takes_packs = session.pack_chances > 0;
-        let request = SyncRequest { version, uploads, downloads: sent, check, takes_packs };
+        let request = SyncRequest { version, uploads, downloads: sent, check, takes_packs, relay };
         Ok(Exchange { request, ends, downloads })
+    }
+
+    fn relay_request(
+        &self,
+        disk: &mut dyn Storage,
+        session: &Session,
+        downloads: &[download::Request],
+    ) -> RelayRequest {
+        if downloads.is_empty() {
+            return RelayRequest::default();
+        }
+        // What a reset replaces may rest on edits that no edge will ever have.
+        let kept = downloads.iter().filter(|it| !self.losses.is_outdated(it.relation));
+        let untold = Vec::from_iter(kept.map(|it| self.subscriptions.untold(it.relation)));
+        RelayRequest {
+            shown: DotSet::join_all(&untold),
+            carried: carried::dots(disk),
+            offers: session.coverage == Coverage::Whole,
+            room_bytes: RelayRequest::EDITS_BYTES_MAX as u32,
+            edits: match &session.coverage {
+                Coverage::Wants(wanted) => carried::select(disk, wanted),
+                Coverage::Whole | Coverage::Lacking => Default::default(),
+            },
+        }
     }
 
     /// Takes in the edge's reply to `exchange`. After an error, begin again at another edge.
@@ -333,8 +367,9 @@ impl Device {
             device.receive_reply(disk, session, exchange, reply)
         });
         let has_fetches = !session.fetches.is_empty();
+        let (pieces, relay) = Default::default();
         session.last_reply =
-            has_fetches.then(|| Box::new(SyncReply { pieces: Vec::new(), ..reply.clone() }));
+            has_fetches.then(|| Box::new(SyncReply { pieces, relay, ..reply.clone() }));
         received
     }
 
@@ -452,11 +487,10 @@ impl Device {
             session.downloads = self.readable();
         }
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
-        let has_no_lists = reply.catching_up && !reply.diverged;
-        if session.deliveries.is_empty() && session.downloads.is_empty() && !has_no_lists {
+        if session.deliveries.is_empty() && session.downloads.is_empty() && !reply.catching_up {
             return Ok(!self.plan_checks(disk, session, reply.epoch)?);
         }
-        Ok(session.deliveries.is_empty() && has_no_lists)
+        Ok(session.deliveries.is_empty() && reply.catching_up)
     }
 
     /// Once all is delivered and fetched, finds out what is left to ask. Says whether there is any.
@@ -605,8 +639,13 @@ impl Device {
         fetched: &mut Vec<RelationId>,
     ) -> Result<(), DeviceError> {
         self.subscriptions.let_go_back(|relation| self.losses.is_outdated(relation));
-        for request in exchange.request.downloads.iter().filter(|_| reply.diverged) {
-            self.subscriptions.refetch(disk, request.relation);
+        if !reply.pieces.is_empty() {
+            carried::receive(disk, &reply.relay);
+            session.coverage = reply.relay.coverage.clone();
+        }
+        if let Coverage::Wants(_) = session.coverage {
+            let is_in_turn = exchange.request.relay.offers || reply.pieces.is_empty();
+            return if is_in_turn { Ok(()) } else { Err(DeviceError::WrongReply) };
         }
         for (request, piece) in exchange.downloads.iter().zip(&reply.pieces) {
             if let Some(fetch) = Fetch::parse(piece)? {
@@ -616,6 +655,12 @@ impl Device {
             }
             let progress = match piece.is_empty() {
                 true if self.followed_id() != exchange.request.version => Ok(Progress::More),
+                // The edge may lack only edits that another has sent in this download.
+                true if session.coverage == Coverage::Lacking
+                    && self.subscriptions.drop_unshown_edits(disk, request.relation) =>
+                {
+                    Ok(Progress::More)
+                }
                 true => Ok(Progress::Behind),
                 false => self.subscriptions.receive(disk, request, piece.clone()),
             };

@@ -7,7 +7,7 @@
 //! however often the relation changes: a round of one piece is always steady. Another round also follows one
 //! during which a bound changed.
 
-use driftwood_flow::{Edition, Key, RelationId};
+use driftwood_flow::Edition;
 use driftwood_lattice::{Dot, DotSet, Lattice};
 use serde::{Deserialize, Serialize};
 
@@ -105,17 +105,6 @@ impl Course {
     /// At the end of a round it calls `lacking` for the names of the values that the device does
     /// not have, and that this download's derivations need, unless one of their dots has died.
     pub fn advance(&mut self, piece: &Piece<'_>, lacking: impl FnOnce() -> Vec<Dot>) -> Next {
-        self.advance_with_levels(piece, lacking, |_| Vec::new())
-    }
-
-    /// The same, and it calls `uncounted` with the edge's frontier, for the tallies' keys whose exact
-    /// levels the device still has to ask for.
-    pub(super) fn advance_with_levels(
-        &mut self,
-        piece: &Piece<'_>,
-        lacking: impl FnOnce() -> Vec<Dot>,
-        uncounted: impl FnOnce(&DotSet) -> Vec<(RelationId, Key)>,
-    ) -> Next {
         let Some(reached) = piece.reached(&self.from) else {
             self.request.cursor.frontier = Told::Whole(self.from.clone());
             return Next::Continue;
@@ -127,21 +116,24 @@ impl Course {
         if let Some(resume) = piece.resume() {
             self.request.resume = resume;
             self.request.wanted = Wanted::default();
-            self.request.levels.clear();
             self.round = Some(round);
             return Next::Continue;
         }
         if piece.is_from_pack() {
             // What is lacking can be told only after the tail, which may bring it or kill its row.
-            return self.end_round(round, &[], Vec::new(), false);
+            return self.end_round(round, &[], false);
         }
         let mut lacking = lacking();
         lacking.sort_unstable();
         lacking.dedup();
-        let uncounted = uncounted(&round.least.frontier);
         // If the pieces' bounds differ, some are old. The download may have been resumed days later.
         let has_current_bounds = round.least.bounds.is_some();
-        self.end_round(round, &lacking, uncounted, has_current_bounds)
+        self.end_round(round, &lacking, has_current_bounds)
+    }
+
+    /// The frontier that this round's requests tell.
+    pub(super) fn told(&self) -> &DotSet {
+        &self.from
     }
 
     /// Goes back to the first request of this download.
@@ -151,13 +143,7 @@ impl Course {
         self.begin_round(self.cursor.clone());
     }
 
-    fn end_round(
-        &mut self,
-        round: Round,
-        lacking: &[Dot],
-        uncounted: Vec<(RelationId, Key)>,
-        is_current: bool,
-    ) -> Next {
+    fn end_round(&mut self, round: Round, lacking: &[Dot], is_current: bool) -> Next {
         let Round { least: mut cursor, most, refused } = round;
         let steady = cursor.frontier == most;
         let stuck = || refused.iter().any(|name| lacking.binary_search(name).is_ok());
@@ -175,14 +161,13 @@ impl Course {
         if self.from != cursor.frontier && self.from.covers(&cursor.frontier) {
             (cursor.frontier, cursor.position) = (self.from.clone(), None);
         }
-        if steady && is_current && lacking.is_empty() && uncounted.is_empty() {
+        if steady && is_current && lacking.is_empty() {
             (self.cursor, self.has_values) = (cursor, false);
             self.start_over();
             return Next::Apply;
         }
         self.begin_round(cursor);
         self.request.wanted = Wanted::new(lacking);
-        self.request.want_levels(uncounted);
         Next::Continue
     }
 

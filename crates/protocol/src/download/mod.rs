@@ -4,7 +4,8 @@
 //! some edge had seen when the device last finished a download. A derivation is true until one of
 //! its dots dies, so the device needs only the derivations with a dot beyond that frontier, the
 //! deaths, and the bounds. All three merge in any order: sending too much costs bytes, never
-//! correctness, and an edge that is behind the device does no harm.
+//! correctness, and an edge that is behind the device does no harm. One that has *diverged* from it, so
+//! that each has edits which the other lacks, first [gets those from the device](crate::RelayRequest).
 //!
 //! A large value is *named* by the dot of the cell that it came from. It travels only if the edge
 //! can tell that the device lacks it, or the device asks for it by name.
@@ -22,6 +23,7 @@ mod subscriptions;
 
 pub use course::{Course, Next};
 pub use format::{Bundle, Field, Item, Part, Piece};
+pub(crate) use pack::apply_keystream;
 pub use pack::{Fetch, PACKS_KEPT_BYTES, PackId, PackSizes};
 pub use publisher::Publisher;
 pub use request::{Cursor, Request};

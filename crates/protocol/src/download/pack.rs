@@ -161,8 +161,7 @@ impl Fetch {
             position: Some(*position),
             bounds: Some(*bounds),
             resume: part.next_step.map(Resume::Records),
-            is_from_pack: true,
-            ..Header::bare(self.relation, Seen::Also(also.clone()))
+            ..Header::bare(self.relation, Seen::FromPack(also.clone()))
         };
         postcard::to_stdvec(&header).expect("a header serializes")
     }
@@ -181,7 +180,7 @@ pub(super) fn hash(bytes: &[u8]) -> [u8; 16] {
 
 /// Encrypts or decrypts the part at `offset`. No two packs share a key unless they are equal, so the
 /// offset will do as the nonce.
-pub(super) fn apply_keystream(key: &[u8; 32], offset: u64, part: &mut [u8]) {
+pub(crate) fn apply_keystream(key: &[u8; 32], offset: u64, part: &mut [u8]) {
     let mut nonce = [0; 12];
     nonce[..8].copy_from_slice(&offset.to_le_bytes());
     ChaCha20::new(&(*key).into(), &nonce.into()).apply_keystream(part);

@@ -1,6 +1,6 @@
 //! What a device asks for. Every part of it means the same at every edge.
 
-use driftwood_flow::{Edition, Key, RelationId};
+use driftwood_flow::{Edition, RelationId};
 use driftwood_lattice::{Actor, Dot, DotSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,8 +19,6 @@ pub struct Request {
     pub(super) has_values: bool,
     pub(super) resume: Resume,
     pub(super) wanted: Wanted,
-    /// The tallies' keys whose exact levels are wanted, for rows that rest on edits which the edge lacks.
-    pub(super) levels: Vec<(RelationId, Key)>,
     /// About how large the piece may be.
     pub(super) piece_bytes: u32,
 }
@@ -42,33 +40,14 @@ impl Request {
     /// A frontier of more bytes than this, or than a piece, is told by its digest if that will do.
     const FRONTIER_BYTES_MAX: u32 = 512;
 
-    /// About the most that the keys of wanted levels take.
-    const LEVELS_BYTES_MAX: usize = 32 << 10;
-
     /// The edition that is asked for.
     pub fn edition(&self) -> Edition {
         Edition { relation: self.relation, form: self.form }
     }
 
-    /// Whether it asks for exact levels, so that counts which change no view must be up to date too.
-    pub fn wants_levels(&self) -> bool {
-        !self.levels.is_empty()
-    }
-
     /// Whether it asks only for what follows from its cursor.
     pub(super) fn is_plain(&self) -> bool {
-        !self.has_values && self.wanted.0.is_empty() && self.levels.is_empty()
-    }
-
-    /// Asks for the exact levels of as many of the first `keys` as fit.
-    pub(super) fn want_levels(&mut self, keys: Vec<(RelationId, Key)>) {
-        let mut bytes = 0;
-        let fits = |key: &(RelationId, Key)| {
-            let before = bytes;
-            bytes += wire::size(key);
-            before < Self::LEVELS_BYTES_MAX
-        };
-        self.levels = keys.into_iter().take_while(fits).collect();
+        !self.has_values && self.wanted.0.is_empty()
     }
 
     /// The first request of a round.
@@ -92,7 +71,6 @@ impl Request {
             has_values: false,
             resume: Resume::Start,
             wanted: Wanted::default(),
-            levels: Vec::new(),
             piece_bytes,
         }
     }

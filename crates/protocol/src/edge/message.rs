@@ -147,6 +147,8 @@ pub(super) struct Hello {
     pub is_caught_up: bool,
     pub gathered_digest: Option<u64>,
     pub silent: Silent,
+    /// Rounds since the sender heard of an edge that was silent, or slow to get an edit.
+    pub calm: u8,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -61,7 +61,8 @@ pub use tuning::Tuning;
 use tuning::{POLL_MS, ROUND_MS, SILENCE_MS};
 
 use crate::{
-    Cell, Charter, EdgeId, OpenError, Refusal, Start, Storage, WireError, cell::mix, wire,
+    Cell, Charter, EdgeId, OpenError, Refusal, RelayKeys, Start, Storage, WireError, cell::mix,
+    wire,
 };
 
 /// Milliseconds on a clock that never goes back. Nothing that is right depends on it.
@@ -195,6 +196,11 @@ impl Edge {
         Ok(edge)
     }
 
+    /// Uses `keys` for the edits that devices relay. It has none until this is called.
+    pub fn set_relay_keys(&mut self, keys: &RelayKeys) {
+        self.parts.edits.unsettled.set_keys(keys);
+    }
+
     /// Takes a client's request. Exactly one [`Output::Reply`] follows, within 1.5 s.
     pub fn handle_request(
         &mut self,
@@ -318,6 +324,7 @@ impl Edge {
                 if !may_be_dead {
                     edits.on_hello(from, hello.edits_digest, is_first, io);
                 }
+                edits.unsettled.on_hello(from, hello.calm);
                 roll_call.on_stage(from, hello.roll_call, io.disk);
                 self.reports.on_hello(from, &hello, tree, io);
                 self.silences.on_hello(from, &hello.silent);
@@ -434,6 +441,7 @@ impl Edge {
             is_caught_up: !self.identity.catching_up,
             gathered_digest: self.catch_up.gathered.digest(),
             silent: self.silences.report(),
+            calm: self.parts.edits.unsettled.calm(),
         };
         self.links.send(to, Message::Hello(hello), now);
     }
@@ -464,6 +472,8 @@ impl Edge {
         if is_new_round {
             self.lag.note_round();
             self.links.on_round(now);
+            let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
+            self.parts.edits.settle(&self.neighbours, io);
             self.say_hellos(now);
         }
         self.regain_vote(now, disk);

@@ -21,6 +21,8 @@ pub struct Tuning {
     pub reserve_updates: u64,
     /// A ledger's summary names every writer, up to this many. Beyond that it names one in each bucket.
     pub summary_writers: usize,
+    /// Devices are given at most this much of the edits that some edge may lack: the newest.
+    pub relay_bytes: usize,
     /// When it makes packs for devices, and how it cuts them.
     pub packs: crate::download::PackSizes,
 }
@@ -36,6 +38,7 @@ impl Default for Tuning {
             unfolded_bytes: 4 << 20,
             reserve_updates: 1 << 16,
             summary_writers: 1 << 14,
+            relay_bytes: 256 << 10,
             packs: Default::default(),
         }
     }

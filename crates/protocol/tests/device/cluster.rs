@@ -1,15 +1,15 @@
 //! Edges joined by a perfect network, on a clock that the test moves.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, LazyLock},
 };
 
 use bytes::Bytes;
 use driftwood_flow::{App, Edit, RelationId, Row, Value};
 use driftwood_protocol::{
-    Caller, Durability, Edge, EdgeId, Layout, MemoryStorage, Output, Refusal, Request, RequestId,
-    Response, Start, SyncReply, SyncRequest, Write,
+    Caller, Durability, Edge, EdgeId, Layout, MemoryStorage, Output, Refusal, RelayKeys, Request,
+    RequestId, Response, Start, SyncReply, SyncRequest, Tuning, Write,
 };
 
 pub static APP: LazyLock<Arc<App>> = LazyLock::new(|| {
@@ -24,6 +24,8 @@ pub static APP: LazyLock<Arc<App>> = LazyLock::new(|| {
     Arc::new(App::from_sql(&sql).unwrap())
 });
 
+pub const SECRET: &str = "the cluster's secret";
+
 pub fn id(name: &str) -> RelationId {
     APP.find(name).unwrap()
 }
@@ -35,19 +37,26 @@ pub struct Cluster {
     pub cut_off: BTreeSet<u16>,
     /// These edges reach and hear only each other.
     pub apart: BTreeSet<u16>,
+    /// During a partition, each edge's side. Devices reach every side.
+    pub sides: BTreeMap<u16, u16>,
     /// These edges do not run, and what is sent to them is lost.
     pub paused: BTreeSet<u16>,
     /// This edge gets no message that is longer than this.
     pub choked: Option<(u16, usize)>,
     edges: Vec<(Edge, MemoryStorage)>,
+    tuning: Tuning,
     starts: u128,
     replies: Vec<Result<Response, Refusal>>,
 }
 
 impl Cluster {
     pub fn new(size: u16) -> Self {
-        let mut cluster = Self::default();
-        cluster.edges = (0..size).map(|seat| cluster.empty_edge(size, seat, APP.clone())).collect();
+        Self::running(APP.clone(), size, Tuning::default())
+    }
+
+    pub fn running(app: Arc<App>, size: u16, tuning: Tuning) -> Self {
+        let mut cluster = Self { tuning, ..Self::default() };
+        cluster.edges = (0..size).map(|seat| cluster.empty_edge(size, seat, app.clone())).collect();
         cluster.run(5_000);
         cluster
     }
@@ -58,30 +67,52 @@ impl Cluster {
 
     /// Starts the edge again on an empty disk, with this file.
     pub fn wipe_with(&mut self, seat: u16, app: Arc<App>) {
-        self.edges[usize::from(seat)] = self.empty_edge(self.edges.len() as u16, seat, app);
+        self.edges[usize::from(seat)] = self.empty_edge(self.size(), seat, app);
     }
 
-    /// Starts the edge again on its own disk.
-    pub fn restart(&mut self, seat: u16) {
-        let (start, layout) = (self.start(true), Layout::for_edges(self.edges.len() as u16));
-        let (edge, disk) = &mut self.edges[usize::from(seat)];
-        *edge = Edge::open(APP.clone(), layout, EdgeId(seat), start, disk, self.now_ms).unwrap();
-    }
-
-    fn start(&mut self, vouched: bool) -> Start {
-        self.starts += 1;
-        Start { vouched, entropy: self.starts * 0x9e37_79b9_7f4a_7c15_f39c_c061 }
+    pub fn size(&self) -> u16 {
+        self.edges.len() as u16
     }
 
     pub fn edge(&self, seat: u16) -> &Edge {
         &self.edges[usize::from(seat)].0
     }
 
+    pub fn edge_mut(&mut self, seat: u16) -> &mut Edge {
+        &mut self.edges[usize::from(seat)].0
+    }
+
+    /// Has the edges that run now give devices no edits to relay, as if there were too many.
+    pub fn stop_relaying(&mut self) {
+        self.edges.iter_mut().for_each(|(edge, _)| edge.set_relay_keys(&RelayKeys::default()));
+    }
+
+    /// Starts the edge again on its own disk.
+    pub fn restart(&mut self, seat: u16) {
+        let (edge, disk) = &self.edges[usize::from(seat)];
+        let (app, disk) = (edge.replica().app().clone(), disk.clone());
+        self.edges[usize::from(seat)] = self.start(self.size(), seat, app, disk);
+    }
+
     fn empty_edge(&mut self, size: u16, seat: u16, app: Arc<App>) -> (Edge, MemoryStorage) {
-        let start = self.start(false);
-        let (layout, mut disk) = (Layout::for_edges(size), MemoryStorage::default());
+        self.start(size, seat, app, MemoryStorage::default())
+    }
+
+    fn start(
+        &mut self,
+        size: u16,
+        seat: u16,
+        app: Arc<App>,
+        mut disk: MemoryStorage,
+    ) -> (Edge, MemoryStorage) {
+        self.starts += 1;
+        let entropy = self.starts * 0x9e37_79b9_7f4a_7c15_f39c_c061;
+        let start = Start { vouched: !disk.0.is_empty(), entropy };
+        let layout = Layout::for_edges(size);
+        let (id, tuning) = (EdgeId(seat), self.tuning);
         let mut edge =
-            Edge::open(app, layout, EdgeId(seat), start, &mut disk, self.now_ms).unwrap();
+            Edge::open_tuned(app, layout, id, start, tuning, &mut disk, self.now_ms).unwrap();
+        edge.set_relay_keys(&RelayKeys::new([SECRET]));
         if size == 1 {
             edge.found(self.now_ms, &mut disk);
         }
@@ -108,6 +139,7 @@ impl Cluster {
                     Output::Send { to, .. } if self.paused.contains(&to.0) => {}
                     Output::Send { to, .. }
                         if self.apart.contains(&seat) != self.apart.contains(&to.0) => {}
+                    Output::Send { to, .. } if self.sides.get(&seat) != self.sides.get(&to.0) => {}
                     Output::Send { to, message, .. }
                         if self.choked.is_some_and(|it| it.0 == to.0 && it.1 < message.len()) => {}
                     Output::Send { to, message, .. }

@@ -55,6 +55,7 @@ fn sync(uploads: impl IntoIterator<Item = Upload>) -> Request {
             downloads: vec![],
             check: None,
             takes_packs: false,
+            relay: Default::default(),
         },
     )
 }
@@ -342,6 +343,7 @@ fn a_small_request_cannot_ask_for_one_view_many_times() {
         downloads: vec![download; 2],
         check: None,
         takes_packs: false,
+        relay: Default::default(),
     };
     assert_eq!(SyncRequest::decode(&request.encode()).unwrap_err(), WireError::Malformed);
 }
@@ -358,6 +360,7 @@ fn a_cursor_that_would_decode_to_millions_of_runs_is_refused() {
             downloads: vec![course.request().clone()],
             check: None,
             takes_packs: false,
+            relay: Default::default(),
         }
         .encode()
     };

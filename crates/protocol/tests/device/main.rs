@@ -1,6 +1,7 @@
 //! The device's core against real edges, on storage in memory.
 
 mod cluster;
+mod crossing;
 mod currency;
 mod delivery;
 mod forks;

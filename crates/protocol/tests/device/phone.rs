@@ -26,12 +26,16 @@ impl Phone {
     }
 
     pub fn with_role(subject: &str, role: &str) -> Self {
-        let identity = Identity { subject: subject.into(), role: role.into(), home: LedgerId(0) };
-        Self::open(identity, MemoryStorage::default(), Start { vouched: false, entropy: 0 })
+        Self::built_with(APP.clone(), subject, role)
     }
 
-    fn open(identity: Identity, mut disk: MemoryStorage, start: Start) -> Self {
-        let device = Device::open(APP.clone(), &identity, start, &mut disk).unwrap();
+    pub fn built_with(app: Arc<App>, subject: &str, role: &str) -> Self {
+        let identity = Identity { subject: subject.into(), role: role.into(), home: LedgerId(0) };
+        Self::open(app, identity, MemoryStorage::default(), Start { vouched: false, entropy: 0 })
+    }
+
+    fn open(app: Arc<App>, identity: Identity, mut disk: MemoryStorage, start: Start) -> Self {
+        let device = Device::open(app, &identity, start, &mut disk).unwrap();
         Self { device, disk, identity, requests: 0, entropy: start.entropy }
     }
 
@@ -39,7 +43,7 @@ impl Phone {
     pub fn copy(&mut self, vouched: bool) -> Self {
         self.entropy += 1;
         let start = Start { vouched, entropy: self.entropy << 32 };
-        Self::open(self.identity.clone(), self.disk.clone(), start)
+        Self::open(APP.clone(), self.identity.clone(), self.disk.clone(), start)
     }
 
     /// Starts a game that was built with `app`, on the same disk.
@@ -57,8 +61,12 @@ impl Phone {
     }
 
     fn start_on(&mut self, disk: MemoryStorage, vouched: bool) {
-        *self =
-            Self::open(self.identity.clone(), disk, Start { vouched, entropy: self.entropy + 1 });
+        *self = Self::open(
+            APP.clone(),
+            self.identity.clone(),
+            disk,
+            Start { vouched, entropy: self.entropy + 1 },
+        );
     }
 
     pub fn subscribe(&mut self, name: &str) -> Result<(), DeviceError> {

@@ -255,19 +255,6 @@ fn a_value_outside_the_view_is_not_given_to_whoever_names_it() {
 }
 
 #[test]
-fn an_exact_count_is_told_only_for_a_row_that_is_or_was_in_the_view() {
-    let mut scene = Scene::new();
-    scene.edge.replica.publish(*ADS);
-    let level = Level { up: 3, down: 0 };
-    (0..2_i64).for_each(|id| scene.edge.raise(*IMPRESSIONS, id.into(), level));
-    for is_active in [true, false] {
-        scene.switch(0, is_active);
-        let told = |id: i64| scene.edge.replica.published_level(*ADS, *IMPRESSIONS, &id.into());
-        assert_eq!([0, 1].map(told), [Some(level), None]);
-    }
-}
-
-#[test]
 fn the_disk_follows_the_size_of_the_view_and_a_small_sync_writes_little() {
     let mut scene = Scene::new();
     let mut phone = scene.synced_phone();

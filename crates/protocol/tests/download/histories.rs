@@ -132,12 +132,15 @@ impl History {
 
     fn ask(&mut self) -> Progress {
         let (seed, before, request) = (self.seed, self.held(), self.phone.request());
+        let shown_before = self.phone.views.shown_frontier();
         let edge = &mut self.edges[self.at].0;
         let piece = edge.answer(&request);
         self.answered.push(without_bounds(&edge.replica.publish(self.phone.relation)));
         let progress = self.phone.receive(&request, piece.clone());
         let after = self.held();
-        if progress == Progress::More {
+        let shown = self.phone.views.shown_frontier();
+        assert!(shown.covers(&shown_before), "seed {seed}: it merged states that have diverged");
+        if progress != Progress::Done {
             assert_eq!(after, before, "seed {seed}: part of a download shows");
         } else {
             assert!(after.covers(&before), "seed {seed}: the phone went backward");

@@ -1,7 +1,6 @@
 //! Views travel from publishers to subscriptions, whole, and at the cost of the difference.
 
 mod behaviours;
-mod crossing;
 mod histories;
 mod network;
 mod packs;

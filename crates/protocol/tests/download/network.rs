@@ -65,16 +65,6 @@ impl Network {
         }
     }
 
-    /// Each edit reaches only the edge that takes it. One that the edge cannot make is left out.
-    pub fn play_apart(&mut self, edits: usize) {
-        for at in (0..self.edges.len()).cycle().take(edits) {
-            let edit = self.draw_edit();
-            if let Ok(delta) = self.edges[at].replica.prepare(&mut self.authors[at], &[edit]) {
-                self.edges[at].merge(&delta);
-            }
-        }
-    }
-
     fn apply(&mut self, at: usize, edits: &[Edit]) {
         let delta = self.edges[at].replica.prepare(&mut self.authors[at], edits).unwrap();
         self.edges.iter_mut().for_each(|edge| edge.merge(&delta));

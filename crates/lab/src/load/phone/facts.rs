@@ -1,4 +1,4 @@
-//! A small number for each dot, derivation, exclusion and bound that any light phone has been sent.
+//! A small number for each dot, derivation and bound that any light phone has been sent.
 //!
 //! Phones are sent nearly the same things, so each keeps only bits, and the things themselves are
 //! kept here, once. Invariant: a derivation's number follows from all of its content, and a value
@@ -42,8 +42,6 @@ pub(super) struct Known {
     /// By dot, those whose payload it names.
     naming: Index,
     by_campaign: Index,
-    pub exclusions: Vec<Exclusion>,
-    exclusion_numbers: HashMap<Exclusion, u32>,
     /// The payload that each dot names, if one has arrived.
     values: Vec<Option<PayloadId>>,
     /// Each bound's campaign and level.
@@ -63,13 +61,6 @@ pub(super) struct Derivation {
     pub cap: u64,
     pub payload: Payload,
     pub support: SmallVec<[DotNumber; 6]>,
-}
-
-/// That an update keeps a contract out of the view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Exclusion {
-    pub presence: DotNumber,
-    pub update: DotNumber,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -229,18 +220,6 @@ impl Numberer<'_> {
                 number
             })
         }))
-    }
-
-    pub fn exclusion(&mut self, presence: Dot, update: Dot) -> u32 {
-        let new = Exclusion { presence: self.dot(presence), update: self.dot(update) };
-        self.known.exclusion_numbers.get(&new).copied().unwrap_or_else(|| {
-            self.learn(|known| {
-                *known.exclusion_numbers.entry(new).or_insert_with(|| {
-                    known.exclusions.push(new);
-                    known.exclusions.len() as u32 - 1
-                })
-            })
-        })
     }
 
     pub fn bound(&mut self, campaign: CampaignId, level: u64) -> u32 {

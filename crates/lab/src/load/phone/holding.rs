@@ -1,6 +1,6 @@
 //! A light phone's copy of the view, and the list that follows from it.
 //!
-//! It holds what a real phone holds (derivations, exclusions, deaths, shadows and bounds) and
+//! It holds what a real phone holds (derivations, deaths, shadows and bounds) and
 //! merges them by the documented rules, but in code of its own, and as bits. It leaves out one
 //! thing: a real phone also counts its own impressions. That could only hide an edge's mistake.
 //!
@@ -9,19 +9,19 @@
 //! that was sent anything else shares nothing. New rows differ little from the last that any phone
 //! had, so what follows from them is worked out from the difference.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use driftwood_lattice::{Dot, DotSet};
+use driftwood_lattice::Dot;
 use parking_lot::Mutex;
 
 use super::{
     bits::{Bits, digest},
-    facts::{DotNumber, Exclusion, Known, Payload},
+    facts::{DotNumber, Known, Payload},
     memo::{Memo, Weigh},
     merging::{Bundles, OpenedPart, Received},
 };
 use crate::{
-    load::model::{List, Wrong},
+    load::model::List,
     workload::{CampaignId, Plan},
 };
 
@@ -61,10 +61,6 @@ pub(super) struct Rows {
     digest: u128,
     /// Those that are alive.
     derivations: Bits,
-    /// Likewise.
-    exclusions: Bits,
-    /// Set once they have passed their checks.
-    are_exclusions_sound: OnceLock<()>,
     dead: Bits,
     /// The names of the payloads that they use.
     values: Bits,
@@ -92,22 +88,16 @@ impl Shelf {
         let doomed = Arc::new(last.moved_to(dead, known));
         let derivations = received.derivations.without(&doomed.derivations);
         *self.last_doomed.lock() = doomed;
-        let is_alive = |&number: &u32| {
-            let Exclusion { presence, update } = known.exclusions[number as usize];
-            !any_dead(&[presence, update])
-        };
-        let exclusions = Bits::from_iter(received.exclusions.iter().filter(is_alive));
         let mut shadows = received.shadows.clone();
         shadows.retain(|&(loser, winner)| !any_dead(&[loser, winner]));
         shadows.sort_unstable();
         shadows.dedup();
 
-        let digest = digest((&derivations, &exclusions, dead, &shadows));
+        let digest = digest((&derivations, dead, &shadows));
         let rows = self.rows.get_or(digest, || {
             let last = self.last_rows.lock().clone();
             let values = last.values_of(&derivations, known);
-            let (are_exclusions_sound, dead) = (OnceLock::new(), dead.clone());
-            Rows { digest, derivations, exclusions, are_exclusions_sound, dead, values, shadows }
+            Rows { digest, derivations, dead: dead.clone(), values, shadows }
         });
         *self.last_rows.lock() = rows.clone();
         rows
@@ -146,10 +136,9 @@ impl Shelf {
 impl Holding {
     /// A copy into which pieces can be merged.
     pub fn open(&self) -> Received {
-        let Rows { derivations, exclusions, dead, values, shadows, .. } = &*self.rows;
+        let Rows { derivations, dead, values, shadows, .. } = &*self.rows;
         Received {
             derivations: derivations.clone(),
-            exclusions: exclusions.clone(),
             dead: dead.clone(),
             values: values.clone(),
             bounds: Bits::clone(&self.bounds),
@@ -159,28 +148,6 @@ impl Holding {
 }
 
 impl Rows {
-    /// Checks the exclusions of a whole download, from an edge that had seen the edits in `seen`.
-    /// A light phone has no overlay that would use them: a diverged edge sends it elsewhere.
-    pub fn check_exclusions(&self, seen: &DotSet, known: &Known) -> Result<(), Wrong> {
-        if self.are_exclusions_sound.get().is_some() {
-            return Ok(());
-        }
-        for number in self.exclusions.iter() {
-            let Exclusion { presence, update } = known.exclusions[number as usize];
-            let dots @ [excluded, by] = [presence, update].map(|number| known.dot(number));
-            let flaw = match () {
-                () if !dots.iter().all(|&dot| seen.contains(dot)) => "one was never minted",
-                () if self.has_any(known.resting_on(presence)) => "a live row rests on it",
-                // No row can ever rest on such an update. So this tells if the two are swapped.
-                () if !known.resting_on(update).is_empty() => "a row has rested on that update",
-                () => continue,
-            };
-            return Err(Wrong(format!("{excluded:?} is excluded by {by:?}, but {flaw}")));
-        }
-        _ = self.are_exclusions_sound.set(());
-        Ok(())
-    }
-
     /// The payloads that these rows need, and that the phone does not have.
     pub fn lacking(&self, received: &Received, known: &Known) -> Vec<Dot> {
         self.values.without(&received.values).iter().map(|name| known.dot(name)).collect()
@@ -195,10 +162,6 @@ impl Rows {
             }
         }
         values
-    }
-
-    fn has_any(&self, derivations: &[u32]) -> bool {
-        derivations.iter().any(|&number| self.derivations.contains(number))
     }
 
     fn losers(&self) -> Bits {
@@ -266,7 +229,7 @@ impl Weigh for Rows {
     const BUDGET_BYTES: usize = 128 << 20;
 
     fn bytes(&self) -> usize {
-        self.derivations.bytes() + self.exclusions.bytes() + self.dead.bytes() + self.values.bytes()
+        self.derivations.bytes() + self.dead.bytes() + self.values.bytes()
     }
 }
 

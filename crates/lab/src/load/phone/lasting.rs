@@ -108,6 +108,7 @@ impl Installed {
                 downloads,
                 check: None,
                 takes_packs: false,
+                relay: Default::default(),
             };
             let body = Some(("application/octet-stream", request.encode()));
             let call = Call { path: "/v1/device/sync", token: &token, body };

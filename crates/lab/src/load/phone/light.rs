@@ -6,7 +6,7 @@
 use std::{cell::LazyCell, sync::Arc};
 
 use driftwood_protocol::{
-    LedgerId, SyncReply, SyncRequest,
+    Coverage, LedgerId, SyncReply, SyncRequest,
     download::{Course, Cursor, DownloadError, Fetch, Next, Piece, Request},
 };
 use hyper::Uri;
@@ -159,7 +159,10 @@ impl Light {
             let reply = read_reply(&request, &reply)?;
             deliveries = note_receipts(&mut disk.outbox, deliveries, &reply)?;
             let mut fetched = None;
-            if let (Some(download), Some(answer)) = (&mut sync.download, reply.pieces.first()) {
+            // It relays no edits, so it goes elsewhere if the edge lacks some that it has.
+            let has_no_list = reply.catching_up || reply.relay.coverage != Coverage::Whole;
+            let answer = reply.pieces.first().filter(|_| !has_no_list);
+            if let (Some(download), Some(answer)) = (&mut sync.download, answer) {
                 let (sync, view) = (&sync.sync, &mut disk.view);
                 let mut piece = Some(answer.clone());
                 if let Some(mut fetch) = Fetch::parse(answer).map_err(Wrong::from)? {
@@ -182,7 +185,7 @@ impl Light {
             if deliveries.is_empty() && (fetched.is_some() || only_uploads) {
                 break fetched;
             }
-            if deliveries.is_empty() && reply.catching_up {
+            if deliveries.is_empty() && has_no_list {
                 return Err(Setback::CATCHING_UP);
             }
         };
@@ -225,6 +228,7 @@ impl OpenSync {
             downloads: downloads.into_iter().collect(),
             check: None,
             takes_packs: false,
+            relay: Default::default(),
         }
     }
 }
@@ -251,7 +255,7 @@ impl Download {
         let damaged = sabotage.and_then(|sabotage| sabotage.piece(sync.phone, bytes));
         let piece = Piece::decode(self.course.request(), damaged.as_deref().unwrap_or(bytes))?;
         Reader::new(run, sabotage).merge(&piece, self.stage(view, floor))?;
-        Ok(self.advance(run, sync, view, &piece))
+        Ok(self.advance(run, view, &piece))
     }
 
     /// Merges the next part of a pack. `false`, and nothing has changed, if its hash is wrong.
@@ -272,7 +276,7 @@ impl Download {
         };
         let piece = Piece::decode(request, &piece)?;
         self.stage(view, floor).add(&opened.said);
-        match self.advance(run, sync, view, &piece) {
+        match self.advance(run, view, &piece) {
             Some(_) => Err(Wrong("a pack ended a download, without its tail".into())),
             None => Ok(true),
         }
@@ -286,13 +290,7 @@ impl Download {
     }
 
     /// Moves past a piece that has been merged.
-    fn advance(
-        &mut self,
-        run: &Run,
-        sync: &PlannedSync,
-        view: &mut SavedView,
-        piece: &Piece<'_>,
-    ) -> Fetched {
+    fn advance(&mut self, run: &Run, view: &mut SavedView, piece: &Piece<'_>) -> Fetched {
         let (received, floor) = self.staged.take().expect("the piece has been merged");
         let known = || run.facts.numberer().known;
         let rows = LazyCell::new(|| run.shelf.rows(&received, &known()));
@@ -304,11 +302,6 @@ impl Download {
             Next::Restart => {}
             Next::Apply => {
                 let rows = Arc::clone(&rows);
-                // The list does not depend on them, so the sync goes on, and the list is judged too.
-                let checked = rows.check_exclusions(self.course.cursor().frontier(), &known());
-                if let Err(wrong) = checked {
-                    run.score.wrong(format_args!("light phone {}", sync.phone), wrong);
-                }
                 let holding = run.shelf.hold(rows, &received.bounds, &known());
                 let list = run.shelf.list(&holding, &known(), &run.plan);
                 let cursor = postcard::to_stdvec(self.course.cursor()).expect("a cursor encodes");

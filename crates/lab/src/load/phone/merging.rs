@@ -22,7 +22,6 @@ use crate::load::{model::Wrong, run::Run, sabotage::Sabotage};
 #[derive(Debug, Default)]
 pub(super) struct Received<Set = Bits> {
     pub derivations: Set,
-    pub exclusions: Set,
     pub dead: Set,
     /// The names of the payloads that it has.
     pub values: Set,
@@ -124,22 +123,6 @@ impl<'a> Reader<'a> {
             Item::Derivation { carrier: 0, row, support } => {
                 into.derivations.insert(facts.derivation(model, row, support)?);
             }
-            Item::Derivation {
-                carrier: 1,
-                row: &[Field::Bool(is_presence_first), Field::Bool(true), _, _],
-                support: &[first, second],
-            } => {
-                let (presence, update) =
-                    if is_presence_first { (first, second) } else { (second, first) };
-                into.exclusions.insert(facts.exclusion(presence, update));
-            }
-            // Only a phone that crosses a partition reads the other labels.
-            Item::Derivation {
-                carrier: 1,
-                row: [_, Field::Bool(false), _, _],
-                support: [_, _],
-            }
-            | Item::Derivation { carrier: 2, row: [_, _, _], support: [_] } => {}
             Item::Shadow { loser, winner } => {
                 into.shadows.push((facts.dot(loser), facts.dot(winner)));
             }
@@ -155,7 +138,6 @@ impl<'a> Reader<'a> {
 impl Received {
     pub fn add(&mut self, more: &Received<SparseBits>) {
         self.derivations.add(&more.derivations);
-        self.exclusions.add(&more.exclusions);
         self.dead.add(&more.dead);
         self.values.add(&more.values);
         self.bounds.add(&more.bounds);
@@ -163,10 +145,9 @@ impl Received {
     }
 
     fn sparse(self) -> Received<SparseBits> {
-        let [derivations, exclusions, dead, values, bounds] =
-            [self.derivations, self.exclusions, self.dead, self.values, self.bounds]
-                .map(|set| set.sparse());
-        Received { derivations, exclusions, dead, values, bounds, shadows: self.shadows }
+        let [derivations, dead, values, bounds] =
+            [self.derivations, self.dead, self.values, self.bounds].map(|set| set.sparse());
+        Received { derivations, dead, values, bounds, shadows: self.shadows }
     }
 }
 
@@ -182,7 +163,7 @@ impl Weigh for Received<SparseBits> {
     const BUDGET_BYTES: usize = 256 << 20;
 
     fn bytes(&self) -> usize {
-        let sets = [&self.derivations, &self.exclusions, &self.dead, &self.values, &self.bounds];
+        let sets = [&self.derivations, &self.dead, &self.values, &self.bounds];
         sets.map(SparseBits::bytes).iter().sum::<usize>() + size_of_val(&*self.shadows)
     }
 }

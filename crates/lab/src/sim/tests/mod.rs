@@ -662,7 +662,7 @@ fn a_row_that_both_sides_of_a_partition_changed_stays_on_a_phone_that_visits_bot
         world.run_for(2000)?;
         assert_eq!(world.phones[0].device.holder().read(campaigns).map(|rows| rows.len()), Some(1));
     }
-    assert!(world.status(far).events.contains_key("devices_diverged"));
+    assert!(world.status(far).events.contains_key("relayed_edits_taken"));
     world.network.mend(&routes);
     world.heal_and_judge().map(drop)
 }

@@ -1,7 +1,7 @@
 //! Reading a piece. It is untrusted: every length and index is checked, and what is allocated is
 //! in proportion to its size. Nothing is allocated for a record.
 
-use driftwood_flow::{Key, RelationId};
+use driftwood_flow::RelationId;
 use driftwood_lattice::{Actor, Dot, DotSet, DotSetBuilder, Lattice, Level};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,6 @@ pub struct Piece<'a> {
     records: Reader<'a>,
     /// The answers to the first of the wanted names.
     answers: Vec<(Dot, Option<Field<'a>>)>,
-    level_keys: Vec<(RelationId, Key)>,
 }
 
 /// What a piece says of itself. The lengths of its four sections follow.
@@ -44,10 +43,8 @@ pub struct Header {
     pub(in crate::download) resume: Option<Resume>,
     /// How many of the wanted names are answered.
     pub(in crate::download) answers: usize,
-    /// One for each wanted level. None if no row that the edge has published looks that key up.
-    pub(in crate::download) levels: Vec<Option<Level>>,
-    /// It is older than the answer that named it, so another round must follow.
-    pub(in crate::download) is_from_pack: bool,
+    /// Devices store pieces as they came, and those from an earlier release have dots here.
+    pub(in crate::download) unused: Vec<Dot>,
 }
 
 /// The edits that the edge had seen.
@@ -60,6 +57,8 @@ pub enum Seen {
     Unplaced,
     /// This is no piece. A manifest follows, in place of the rest of the header.
     Packed,
+    /// As `Also`, but the piece is older than the answer that named it, so another round must follow.
+    FromPack(DotSet),
 }
 
 impl Header {
@@ -72,27 +71,14 @@ impl Header {
             bounds: None,
             resume: None,
             answers: 0,
-            levels: Vec::new(),
-            is_from_pack: false,
+            unused: Vec::new(),
         }
     }
 }
 
 impl<'a> Piece<'a> {
-    /// The levels that were asked for, each with its tally and key.
-    pub(in crate::download) fn levels(
-        &self,
-    ) -> impl Iterator<Item = (&(RelationId, Key), Option<Level>)> {
-        self.level_keys.iter().zip(self.header.levels.iter().copied())
-    }
-
     pub(in crate::download) fn is_from_pack(&self) -> bool {
-        self.header.is_from_pack
-    }
-
-    /// Whether the edge lacks some of the edits that the request told.
-    pub(in crate::download) fn is_behind(&self) -> bool {
-        matches!(self.header.seen, Seen::Only(_))
+        matches!(self.header.seen, Seen::FromPack(_))
     }
 
     /// Reads the header of the answer to `request`. [`Self::visit`] reads and checks the rest.
@@ -111,16 +97,13 @@ impl<'a> Piece<'a> {
         let is_in_order = match header.seen {
             Seen::Packed => false,
             Seen::Unplaced => matches!(request.cursor.frontier, Told::Digest(_)),
-            _ => {
-                (!answers.is_empty() || request.wanted.iter().next().is_none())
-                    && header.levels.len() == request.levels.len()
-            }
+            _ => !answers.is_empty() || request.wanted.iter().next().is_none(),
         };
         if !is_in_order || !values.is_empty() {
             return Err(Malformed);
         }
         let (deaths, shapes, records) = (deaths?, shapes?, records?);
-        Ok(Self { header, deaths, shapes, records, answers, level_keys: request.levels.clone() })
+        Ok(Self { header, deaths, shapes, records, answers })
     }
 
     /// Visits the deaths, then the values that were asked for, then everything else. After an
@@ -175,7 +158,7 @@ impl<'a> Piece<'a> {
     /// The cursor of a device that has everything that the edge had, if the request told `from`.
     pub(in crate::download) fn reached(&self, from: &DotSet) -> Option<Cursor> {
         let frontier = match &self.header.seen {
-            Seen::Also(more) => from.clone().joined(more),
+            Seen::Also(more) | Seen::FromPack(more) => from.clone().joined(more),
             Seen::Only(seen) => seen.clone(),
             Seen::Unplaced | Seen::Packed => return None,
         };

@@ -42,7 +42,6 @@ pub(super) fn answer(feed: &Feed, run: u64, replica: &Replica, request: &Request
         Some(dot) => Some(Resume::Deaths(dot)),
         None => needs.write(&mut writer, first_step, room_bytes).map(Resume::Records),
     };
-    let level = |(tally, key): &_| replica.published_level(request.relation, *tally, key);
     let header = Header {
         relation: request.relation,
         seen: tell(seen, needs.frontier.dots),
@@ -50,8 +49,7 @@ pub(super) fn answer(feed: &Feed, run: u64, replica: &Replica, request: &Request
         bounds: Some(feed.bounds_digest.to_le_bytes()),
         resume,
         answers,
-        levels: request.levels.iter().map(level).collect(),
-        is_from_pack: false,
+        unused: Vec::new(),
     };
     writer.finish(&header, &feed.codebook)
 }

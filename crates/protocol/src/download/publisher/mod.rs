@@ -14,11 +14,11 @@ mod selection;
 mod shelf;
 mod values;
 
-use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use driftwood_flow::{App, Catalog, Definition, Key, RelationId, Replica};
-use driftwood_lattice::{Lattice, Level};
+use driftwood_lattice::{DotSet, Lattice, Level};
 
 use self::{
     checkpoints::Checkpoints,
@@ -28,7 +28,7 @@ use self::{
 use super::{PackId, PackSizes, Request, request::Told};
 use crate::Storage;
 
-/// Answers devices' requests. Feed it only edits that are safe: a device cannot hand one back.
+/// Answers devices' requests. Feed it only edits that are safe: a device is no copy of one.
 pub struct Publisher {
     replica: Replica,
     run: u64,
@@ -137,17 +137,17 @@ impl Publisher {
         self.replica.catalog()
     }
 
-    /// How the edits here compare with those that the device has. `None` if each lacks some.
-    pub fn compare(&self, request: &Request) -> Option<Ordering> {
+    /// The edits of the request's cursor that have not been merged here.
+    pub fn lacking(&self, request: &Request) -> DotSet {
         // A digest is of edits that this edge has had, or else the answer only asks for the frontier.
-        let Told::Whole(there) = &request.cursor.frontier else { return Some(Ordering::Greater) };
+        let Told::Whole(there) = &request.cursor.frontier else { return DotSet::new() };
+        there.difference(self.catalog().seen())
+    }
+
+    /// Whether the edits here and those of the request's cursor each lack some of the other's.
+    pub fn has_diverged(&self, request: &Request) -> bool {
         let here = self.catalog().seen();
-        match (here.covers(there), there.covers(here)) {
-            (true, true) => Some(Ordering::Equal),
-            (true, false) => Some(Ordering::Greater),
-            (false, true) => Some(Ordering::Less),
-            (false, false) => None,
-        }
+        matches!(&request.cursor.frontier, Told::Whole(there) if !here.covers(there) && !there.covers(here))
     }
 
     /// Publishes everything merged and raised since the last step, as one update.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use driftwood_flow::{Edition, RelationId};
 use serde::{Deserialize, Serialize};
 
-use super::{ahead, source};
+use super::{old_overlay::OldOverlay, source};
 use crate::{
     OpenError, Storage,
     download::{Course, Cursor, DownloadError, Piece, Request},
@@ -178,7 +178,7 @@ impl Archive {
         disk.delete_prefix(&Space::Views.key(&[PIECES, &self.relation.0.to_be_bytes()]));
         disk.delete(&self.head_key());
         source::erase(disk, self.relation);
-        ahead::erase(disk, self.relation);
+        OldOverlay::erase(disk, self.relation);
     }
 
     pub fn relation(&self) -> RelationId {

@@ -1,9 +1,9 @@
 //! The device's side: what it holds, what it asks for, and both on its disk.
 
-mod ahead;
 mod archive;
 mod migration;
 mod names;
+mod old_overlay;
 mod snapshot;
 mod source;
 mod subscription;
@@ -41,7 +41,7 @@ pub enum Progress {
     Done,
     /// Nothing shows yet. Ask again, at any edge.
     More,
-    /// The edge gave a whole new edition, but lacks edits that the device has shown. Ask elsewhere.
+    /// The edge gave a whole state, but lacks edits that the device has shown. Ask elsewhere.
     Behind,
 }
 
@@ -113,13 +113,24 @@ impl Subscriptions {
 
     /// Forgets what `relation` has kept of the states that its present one replaced. Open again.
     pub fn forget_earlier(&self, disk: &mut dyn Storage, relation: RelationId) {
-        ahead::erase(disk, relation);
         source::forget_levels(disk, relation);
     }
 
     /// Every edit whose effect some relation has shown.
     pub fn shown_frontier(&self) -> DotSet {
-        DotSet::join_all(&Vec::from_iter(self.each.values().map(Subscription::shown_frontier)))
+        DotSet::join_all(self.each.values().map(Subscription::shown_frontier))
+    }
+
+    /// The edits that `relation` has shown, and that its next request does not tell.
+    pub fn untold(&self, relation: RelationId) -> DotSet {
+        self.each[&relation].untold()
+    }
+
+    /// Gives up the download of `relation`, if it has staged edits that have not been shown. Says whether it had.
+    pub fn drop_unshown_edits(&mut self, disk: &mut dyn Storage, relation: RelationId) -> bool {
+        self.each
+            .get_mut(&relation)
+            .is_some_and(|subscription| subscription.drop_unshown_edits(disk))
     }
 
     /// The highest bound that edges have sent for each key.
@@ -170,7 +181,7 @@ impl Subscriptions {
         }
     }
 
-    /// Says of which relations a new edition may replace the old even if it lacks edits that were shown.
+    /// Says of which relations a new state may replace the old even if it lacks edits that were shown.
     pub fn let_go_back(&mut self, may_go_back: impl Fn(RelationId) -> bool) {
         self.each.iter_mut().for_each(|(&relation, it)| it.may_go_back = may_go_back(relation));
     }

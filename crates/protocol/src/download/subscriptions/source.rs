@@ -20,8 +20,7 @@ const SOURCES: &[u8] = &[2];
 #[derive(Default, Serialize, Deserialize)]
 struct Record {
     sql: String,
-    /// Levels that the device has shown, and that its state does not have: the bounds of states
-    /// that it has replaced, and exact levels that it has asked for.
+    /// Bounds that the device has shown, and that a state which it fetched anew did not reach.
     levels: Vec<((RelationId, Key), Level)>,
 }
 

@@ -5,20 +5,22 @@
 //! in the same transaction. So a reader never sees half of an edit, or a row without its bound.
 //!
 //! A new edition is staged in the same way, beside the old one, and replaces it in one such step.
-//! So is the state of an edge that has diverged from the device. What the device knew besides then
-//! stays as an [`Overlay`](driftwood_flow::Overlay), until an edge has all of that too.
+//!
+//! Invariant: outside a reset, a download shows only if its edge had every edit that was shown before,
+//! or had nothing besides. So the rows are always those that some edge derived.
 //!
 //! Cost: the deaths are merged before any new row is built, so old and new rows never meet in memory.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_flow::{App, Holder, Key, RelationId, ViewShape, ViewState};
-use driftwood_lattice::{DotProbe, DotSet, Lattice, Level};
+use driftwood_flow::{App, Holder, RelationId, ViewShape, ViewState};
+use driftwood_lattice::{DotProbe, DotSet, Lattice};
 
 use super::{
-    Progress, ahead,
+    Progress,
     archive::Archive,
     names::Names,
+    old_overlay::OldOverlay,
     snapshot, source,
     survey::{Holdings, Survey},
     update::Update,
@@ -35,8 +37,6 @@ pub(super) struct Subscription {
     held: Arc<App>,
     pub may_go_back: bool,
     course: Course,
-    /// While the holder has an overlay: every edit that it has shown, from whichever edge.
-    ahead: DotSet,
     archive: Archive,
     /// The large values in the archive's applied pieces, but for most that no row uses.
     names: Names,
@@ -56,17 +56,8 @@ impl Subscription {
             (Archive::new(relation), Course::new(app.edition(relation), Cursor::default()));
         archive.save(disk, &course);
         source::save(disk, relation, &app, BTreeMap::new());
-        let (ahead, names, staged) = Default::default();
-        Self {
-            source: app.clone(),
-            held: app,
-            may_go_back: false,
-            course,
-            ahead,
-            archive,
-            names,
-            staged,
-        }
+        let (names, staged) = Default::default();
+        Self { source: app.clone(), held: app, may_go_back: false, course, archive, names, staged }
     }
 
     /// Merges the archive's applied pieces into `holder`, and surveys the rest.
@@ -110,15 +101,33 @@ impl Subscription {
         })?;
         let held = Holdings { shape: &shape, names: &names, dead: deaths_kept(&archive, holder) };
         archive.read(disk, archive.staged(), |piece| staged.add(piece, held))?;
-        let (ahead, overlay) = ahead::load(disk, relation, &app)?.unzip();
-        holder.set_overlay(relation, overlay);
-        let ahead = ahead.unwrap_or_default();
         let mut subscription =
-            Self { source, held: app, may_go_back: false, course, ahead, archive, names, staged };
+            Self { source, held: app, may_go_back: false, course, archive, names, staged };
+        if let Some(overlay) = OldOverlay::load(disk, relation)? {
+            subscription.show_old_overlay(disk, holder, &overlay)?;
+        }
         if is_replanned {
             subscription.follow(disk, holder, followed);
         }
         Ok(subscription)
+    }
+
+    /// Shows the rows that `overlay` did, until a whole state replaces them.
+    fn show_old_overlay(
+        &mut self,
+        disk: &mut dyn Storage,
+        holder: &mut Holder,
+        overlay: &OldOverlay,
+    ) -> Result<(), DownloadError> {
+        let relation = self.archive.relation();
+        let state = overlay.apply(&self.held, relation, holder.state(relation))?;
+        holder.hold_as(relation, &self.held);
+        holder.merge(relation, &state);
+        if self.archive.left_at.is_none() {
+            self.refetch(disk);
+        }
+        self.archive.left_at.iter_mut().for_each(|it| _ = it.frontier.merge(&overlay.shown));
+        Ok(())
     }
 
     /// Fetches the edition that `app` has from now on, if it has one.
@@ -130,7 +139,7 @@ impl Subscription {
         if self.course.request().edition() != edition {
             let shown = self.archive.left_at.take().unwrap_or_else(|| self.course.cursor().clone());
             let is_bare = shown == Cursor::default();
-            let (cursor, left_at) = match is_held {
+            let (cursor, left_at) = match is_held && !OldOverlay::exists(disk, relation) {
                 true => (shown, None),
                 false => (Cursor::default(), (!is_bare).then_some(shown)),
             };
@@ -141,10 +150,8 @@ impl Subscription {
         if self.archive.left_at.is_none() {
             if !self.source.reads_alike(&self.held, relation) || !is_held {
                 let state = holder.state(relation).clone();
-                let overlay = holder.overlay(relation).cloned();
                 holder.hold_as(relation, &self.source);
                 holder.merge(relation, &state);
-                holder.set_overlay(relation, overlay);
             }
             self.held = self.source.clone();
             source::save(disk, relation, &self.held, BTreeMap::new());
@@ -160,9 +167,20 @@ impl Subscription {
     }
 
     /// Every edit whose effect the holder has shown.
-    pub fn shown_frontier(&self) -> DotSet {
-        let applied = self.archive.left_at.as_ref().unwrap_or(self.course.cursor());
-        self.ahead.clone().joined(&applied.frontier)
+    pub fn shown_frontier(&self) -> &DotSet {
+        &self.archive.left_at.as_ref().unwrap_or(self.course.cursor()).frontier
+    }
+
+    pub fn untold(&self) -> DotSet {
+        self.shown_frontier().difference(self.course.told())
+    }
+
+    pub fn drop_unshown_edits(&mut self, disk: &mut dyn Storage) -> bool {
+        let has_staged = !self.course.cursor().frontier.covers(self.course.told());
+        if has_staged {
+            self.start_over(disk);
+        }
+        has_staged
     }
 
     /// Removes all of it from `disk`.
@@ -195,14 +213,9 @@ impl Subscription {
         let lacking = self.staged.lacking(held).inspect_err(|_| self.start_over(disk))?;
 
         let mut course = self.course.clone();
-        let uncounted = |frontier: &_| self.uncounted(holder, frontier);
-        let next = course.advance_with_levels(&piece, || lacking, uncounted);
-        // Rows of two editions cannot be compared, so there an overlay cannot keep what was shown.
-        if next == Next::Apply
-            && !self.may_go_back
-            && !self.held.has_edition(request.edition())
-            && !course.cursor().frontier.covers(&self.shown_frontier())
-        {
+        let next = course.advance(&piece, || lacking);
+        let goes_back = !course.cursor().frontier.covers(self.shown_frontier());
+        if next == Next::Apply && goes_back && !self.may_go_back {
             self.start_over(disk);
             return Ok(Progress::Behind);
         }
@@ -216,7 +229,7 @@ impl Subscription {
                 true
             }
             Next::Apply => {
-                let applied = self.apply(disk, holder, &course.cursor().frontier, &piece, bytes);
+                let applied = self.apply(disk, holder, goes_back, &piece, bytes);
                 applied.inspect_err(|_| self.start_over(disk))?
             }
         };
@@ -227,63 +240,25 @@ impl Subscription {
         Ok(if next == Next::Apply { Progress::Done } else { Progress::More })
     }
 
-    /// The keys whose exact levels are still to be asked of an edge that has the edits of `frontier`.
-    ///
-    /// If it lacks an edit that the device has shown, such as a higher cap, then the bounds that it
-    /// sends for its own rows do not tell whether the device's rows have reached their limits.
-    fn uncounted(&self, holder: &Holder, frontier: &DotSet) -> Vec<(RelationId, Key)> {
-        let edits = self.shown_frontier().difference(frontier);
-        if edits.is_empty() || !self.held.has_edition(self.course.request().edition()) {
-            return Vec::new();
-        }
-        let keys = holder.tally_keys_under(self.archive.relation(), &edits);
-        keys.into_iter().filter(|key| !self.staged.levels.contains_key(key)).collect()
-    }
-
-    /// Shows a whole download, which brings the state to `frontier`. Says whether the head has changed.
+    /// Shows a whole download, which `goes_back` if it lacks edits that were shown. Says whether the
+    /// head has changed.
     ///
     /// The pieces have been surveyed, so only the disk can fail here, and then so will the commit.
     fn apply(
         &mut self,
         disk: &mut dyn Storage,
         holder: &mut Holder,
-        frontier: &DotSet,
+        goes_back: bool,
         last: &Piece<'_>,
         bytes: &[u8],
     ) -> Result<bool, DownloadError> {
-        let (relation, shown_frontier) = (self.archive.relation(), self.shown_frontier());
-        let left_at = self.archive.left_at.take().map(|cursor| cursor.frontier);
-        let (is_replaced, is_covered) = (left_at.is_some(), frontier.covers(&shown_frontier));
-        let is_ahead = !is_covered && self.held.has_edition(self.course.request().edition());
-        let mut shown = is_ahead.then(|| holder.shown(relation, left_at));
-        shown.iter_mut().for_each(|shown| shown.note_counted(self.staged.counted.clone()));
-        let mut levels = std::mem::take(&mut self.staged.levels);
-        // Deaths are true of any edition. Those that the edge lacks are the overlay's to keep, or,
-        // in a reset, may be lost.
-        let known_dead = (is_replaced && is_covered).then(|| holder.dead(relation));
-        if holder.overlay(relation).is_some() {
-            holder.set_overlay(relation, None);
-            ahead::erase(disk, relation);
-            self.ahead = DotSet::new();
+        if self.archive.left_at.take().is_none() {
+            return self.merge_pieces(disk, holder, last, bytes, false);
         }
-        let is_changed = match is_replaced {
-            true => {
-                self.replace_state(disk, holder, known_dead.unwrap_or_default(), last, bytes)?
-            }
-            false => self.merge_pieces(disk, holder, last, bytes, false)?,
-        };
-        levels.retain(|_, level| *level != Level::default());
-        if !levels.is_empty() {
-            levels.iter().for_each(|((tally, key), level)| holder.raise(*tally, key, *level));
-            source::save(disk, relation, &self.held, levels);
-        }
-        if let Some(shown) = shown {
-            let overlay = holder.reconcile(relation, &self.source, shown, frontier.clone());
-            self.ahead = shown_frontier.joined(frontier);
-            ahead::save(disk, relation, &self.ahead, &overlay);
-            holder.set_overlay(relation, Some(overlay));
-        }
-        Ok(is_changed)
+        // Deaths are true of any edition, unless the edits that caused them are lost.
+        let known = holder.state(self.archive.relation()).dead();
+        let dead = if goes_back { DotSet::new() } else { known.clone() };
+        self.replace_state(disk, holder, dead, last, bytes)
     }
 
     /// Holds the staged pieces and `last`, beside the deaths of `dead`. The levels that were shown
@@ -298,6 +273,7 @@ impl Subscription {
     ) -> Result<bool, DownloadError> {
         let relation = self.archive.relation();
         let mut levels = holder.state(relation).bounds().clone();
+        OldOverlay::erase(disk, relation);
         holder.hold_as(relation, &self.source);
         self.held = self.source.clone();
         self.staged.dead.merge(&dead);

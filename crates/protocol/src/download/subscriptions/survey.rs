@@ -4,10 +4,8 @@
 //! Invariant: pieces that pass their survey, and lack nothing, can be merged without an error.
 //! Cost: one pass over each piece. It keeps a few bytes for each value, and none for a row.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use driftwood_flow::{Key, RelationId, Support, Type, ViewShape};
-use driftwood_lattice::{Dot, DotProbe, DotSet, DotSetBuilder, Lattice, Level};
+use driftwood_flow::{Support, Type, ViewShape};
+use driftwood_lattice::{Dot, DotProbe, DotSet, DotSetBuilder, Lattice};
 use foldhash::HashMap;
 
 use super::{names::Names, update::bound_key};
@@ -16,10 +14,6 @@ use crate::download::{DownloadError, Field, Item, Piece};
 #[derive(Default)]
 pub(super) struct Survey {
     pub dead: DotSet,
-    /// The levels that were asked for. One that the edge would not tell is at the bottom.
-    pub levels: BTreeMap<(RelationId, Key), Level>,
-    /// Those that the source of the state has told, and not an edge that is behind it.
-    pub counted: BTreeSet<(RelationId, Key)>,
     /// The values that the pieces bring. The first under a name stands.
     brought: HashMap<Dot, Option<Type>>,
     /// The values that the device has, and that the pieces name.
@@ -52,6 +46,7 @@ impl Survey {
             Item::Value { name, value } => {
                 fits &= type_of(value).map(|ty| later.brought.entry(name).or_insert(ty)).is_ok();
             }
+            Item::Derivation { carrier, .. } if held.shape.held_labels(carrier) => {}
             Item::Derivation { carrier, row, support } => {
                 fits &= held.shape.width(carrier) == Some(row.len());
                 for (column, &field) in row.iter().enumerate() {
@@ -78,10 +73,6 @@ impl Survey {
             return Err(DownloadError::Malformed);
         }
         self.dead.merge(&deaths.finish());
-        for (key, level) in piece.levels() {
-            self.levels.entry(key.clone()).or_default().merge(&level.unwrap_or_default());
-            self.counted.extend((level.is_some() && !piece.is_behind()).then(|| key.clone()));
-        }
         later.brought.into_iter().for_each(|(name, ty)| _ = self.brought.entry(name).or_insert(ty));
         self.reused.append(&mut later.reused);
         self.unmet.append(&mut later.unmet);

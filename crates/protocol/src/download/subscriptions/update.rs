@@ -19,8 +19,6 @@ pub(super) struct Update<'a> {
     /// How many names there were before. The first value under a name stands.
     old_names: usize,
     carriers: Vec<Vec<Derivation>>,
-    /// One copy of each row that many derivations have. A copy each would cost a phone megabytes.
-    shared_rows: BTreeSet<Row>,
     waiting: Vec<Waiting>,
     shadows: BTreeSet<(Dot, Dot)>,
     bounds: BTreeMap<(RelationId, Key), Level>,
@@ -37,9 +35,9 @@ struct Waiting {
 impl<'a> Update<'a> {
     /// An update that leaves out whatever rests on `dead`.
     pub fn new(dead: DotProbe<'a>, names: &'a mut Names, shape: ViewShape<'a>) -> Self {
-        let (carriers, shared_rows, waiting, shadows, bounds) = Default::default();
+        let (carriers, waiting, shadows, bounds) = Default::default();
         let old_names = names.len();
-        Self { dead, old_names, names, shape, carriers, shared_rows, waiting, shadows, bounds }
+        Self { dead, old_names, names, shape, carriers, waiting, shadows, bounds }
     }
 
     /// Adds what `piece` says.
@@ -80,6 +78,7 @@ impl<'a> Update<'a> {
                 let key = bound_key(&self.shape, tally, key).ok_or(DownloadError::Malformed)?;
                 self.bounds.entry((tally, key)).or_default().merge(&level);
             }
+            Item::Derivation { carrier, .. } if self.shape.held_labels(carrier) => {}
             Item::Derivation { carrier, row, support } if !self.dead.contains_any(support) => {
                 let column = |field: &Field<'_>| field.to_value().or_else(|name| self.find(name));
                 let (row, support) = (row.iter().map(column), support.iter().copied());
@@ -100,15 +99,9 @@ impl<'a> Update<'a> {
             return Ok(());
         }
         let Waiting { carrier, row, support } = waiting;
-        let mut row = Row::new(row.into_iter().map(Result::unwrap_or_default));
+        let row = Row::new(row.into_iter().map(Result::unwrap_or_default));
         if !self.shape.fits_row(carrier, &row) {
             return Err(DownloadError::Malformed);
-        }
-        if self.shape.repeats_rows(carrier) {
-            match self.shared_rows.get(&row) {
-                Some(shared) => row = shared.clone(),
-                None => _ = self.shared_rows.insert(row.clone()),
-            }
         }
         self.carriers.resize_with(self.carriers.len().max(carrier + 1), Vec::new);
         self.carriers[carrier].push(Derivation { row, support });

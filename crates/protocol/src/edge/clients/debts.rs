@@ -25,6 +25,8 @@ pub(super) enum Account {
     EdgeGrowth = 2,
     /// The growth that this edge has approved for it, as a keeper.
     ClusterGrowth = 3,
+    /// The edits that it has [relayed](crate::relay).
+    Relays = 4,
 }
 
 /// One account of one subject, in a fixed size.

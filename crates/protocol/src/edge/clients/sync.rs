@@ -1,19 +1,18 @@
 //! The return: a device's updates are taken, made safe, and answered with its views.
 
-use std::cmp::Ordering;
-
 use bytes::Bytes;
 use driftwood_flow::App;
+use driftwood_lattice::Lattice;
 
 use super::{
     check::OpenCheck,
     debts::{Account, Debtor, Debts},
     delivery::{Delivery, Reflection},
-    pace::{Pace, Price},
+    pace::{Pace, Price, excess_ms},
 };
 use crate::{
-    Caller, InDoubt, Mark, Millis, Refusal, SyncReply, SyncRequest, Updates, Upload, VersionId,
-    WriterId,
+    Caller, Coverage, InDoubt, Mark, Millis, Refusal, RelayReply, RelayRequest, SyncReply,
+    SyncRequest, Updates, Upload, VersionId, WriterId,
     batch::{Batch, BatchId},
     download,
     edge::{
@@ -23,6 +22,10 @@ use crate::{
     },
 };
 
+/// Each this many bytes of relayed edits cost their subject a millisecond. So the most that a device
+/// can carry costs about as much as a whole allowance of updates.
+const RELAYED_BYTES_PER_MS: usize = 16;
+
 pub(super) struct OpenSync {
     pub deliveries: Vec<Delivery>,
     /// One for each delivery.
@@ -30,6 +33,7 @@ pub(super) struct OpenSync {
     debtor: Debtor,
     downloads: Vec<download::Request>,
     takes_packs: bool,
+    relay: RelayRequest,
     pub check: Option<OpenCheck>,
     role: String,
     version: VersionId,
@@ -87,13 +91,18 @@ impl OpenSync {
             OpenCheck::start(*check, &claimed, caller, pace.debts, parts, io)
         });
         // Batches that each stay short of an alarm may reach it together. With no download, more follow.
-        let wants_levels = request.downloads.iter().any(download::Request::wants_levels);
-        let is_sole = batches.len() == 1 && !request.downloads.is_empty() && !wants_levels;
+        let is_sole = batches.len() == 1 && !request.downloads.is_empty();
         let reflection = if is_sole { Reflection::Published } else { Reflection::SafeCounts };
-        if wants_levels
-            || request.downloads.iter().any(|it| !parts.edits.safe.publishes(it.relation))
-        {
+        if request.downloads.iter().any(|it| !parts.edits.safe.publishes(it.relation)) {
             parts.refresh();
+        }
+        let mut relay = request.relay;
+        let edits = std::mem::take(&mut relay.edits);
+        let relayer = Debtor::of(caller, Account::Relays);
+        if excess_ms(pace.debts, relayer, io.now) == 0 {
+            let price_ms = edits.len().div_ceil(RELAYED_BYTES_PER_MS) as Millis;
+            pace.debts.charge(relayer, price_ms, io);
+            parts.edits.on_relayed(&edits, parts.amendments.charter.restoration, io);
         }
         let mut behind_gaps = Vec::new();
         for ((batch, _), lost) in batches.iter().zip(gaps) {
@@ -114,6 +123,7 @@ impl OpenSync {
             debtor: Debtor::of(caller, Account::Writes),
             downloads: request.downloads,
             takes_packs: request.takes_packs,
+            relay,
             check,
             role: caller.role.clone(),
             version: request.version,
@@ -126,10 +136,40 @@ impl OpenSync {
         if !has_lists && (!self.downloads.is_empty() || self.check.is_some()) {
             return true;
         }
-        let is_level = |download| parts.edits.safe.compare(download).is_some_and(Ordering::is_ge);
         self.deliveries.iter().all(|delivery| delivery.is_published(&parts.ledgers))
             && self.check.as_ref().is_none_or(OpenCheck::is_ready)
-            && (self.patient_until <= now || self.downloads.iter().all(is_level))
+            && (self.patient_until <= now || self.coverage(parts) != Coverage::Lacking)
+    }
+
+    fn coverage(&self, parts: &Parts) -> Coverage {
+        let (safe, RelayRequest { shown, carried, offers, .. }) = (&parts.edits.safe, &self.relay);
+        let mut lacking = shown.difference(safe.catalog().seen());
+        self.downloads.iter().for_each(|download| _ = lacking.merge(&safe.lacking(download)));
+        match () {
+            () if lacking.is_empty() => Coverage::Whole,
+            () if *offers && carried.covers(&lacking) => Coverage::Wants(lacking),
+            () => Coverage::Lacking,
+        }
+    }
+
+    /// What to say of relayed edits, beside the answers to the downloads.
+    fn relay(&self, parts: &mut Parts, io: &mut Io) -> RelayReply {
+        let (coverage, RelayRequest { carried, room_bytes, .. }) =
+            (self.coverage(parts), &self.relay);
+        let Parts { edits, amendments, .. } = parts;
+        // Only a device that is about to be shown this edge's edits has a use for them.
+        let app = edits.latest.app();
+        let reads = self.downloads.iter().any(|it| app.may_read(&self.role, it.relation));
+        let is_served = reads && !matches!(coverage, Coverage::Wants(_));
+        let room_bytes = if is_served { *room_bytes as usize } else { 0 };
+        if coverage == Coverage::Lacking {
+            io.note("devices_ahead");
+        }
+        RelayReply {
+            coverage,
+            settled: carried.intersection(edits.unsettled.settled()),
+            edits: edits.unsettled.seal(carried, room_bytes, amendments.charter.restoration),
+        }
     }
 
     /// Only a keeper knows of a gap, so a carrier can charge for it only now.
@@ -142,14 +182,10 @@ impl OpenSync {
     }
 
     pub fn finish(&self, has_lists: bool, parts: &mut Parts, io: &mut Io) -> Vec<Bytes> {
-        let diverges = |download| parts.edits.safe.compare(download).is_none();
-        let diverged = has_lists && self.downloads.iter().any(diverges);
-        if diverged {
-            io.note("devices_diverged");
-        }
+        let relay = if has_lists { self.relay(parts, io) } else { RelayReply::default() };
+        let wants_edits = matches!(relay.coverage, Coverage::Wants(_));
         let version = &parts.amendments.version;
         let is_news = self.version != version.id();
-        let (is_unready, catching_up) = (!has_lists, !has_lists || diverged);
         let reply = SyncReply {
             receipts: self.deliveries.iter().map(|d| d.receipt(&parts.ledgers)).collect(),
             in_doubt: (0..)
@@ -167,16 +203,18 @@ impl OpenSync {
             sealed: parts.ledgers.sealed(),
             epoch: parts.roll_call.epoch(),
             verdict: self.check.as_ref().filter(|_| has_lists).map(OpenCheck::verdict),
-            catching_up,
-            diverged,
-            version: (is_news && !is_unready).then(|| version.clone()),
+            catching_up: !has_lists,
+            relay,
+            version: (is_news && has_lists).then(|| version.clone()),
             pieces: Vec::new(),
         };
-        let downloads = self.downloads.iter().filter(|_| !catching_up);
+        let downloads = self.downloads.iter().filter(|_| has_lists);
         let app = parts.edits.latest.app().clone();
         let answer = |download: &download::Request| {
-            let is_served =
-                app.has_edition(download.edition()) && app.may_read(&self.role, download.relation);
+            let is_served = app.has_edition(download.edition())
+                && app.may_read(&self.role, download.relation)
+                && !wants_edits
+                && !parts.edits.safe.has_diverged(download);
             match is_served {
                 true if self.takes_packs => parts.edits.safe.answer_with_pack(download),
                 true => parts.edits.safe.answer(download),

@@ -64,7 +64,7 @@ pub(in crate::edge) fn stored_tables(
     disk: &mut dyn Storage,
 ) -> Result<Catalog, OpenError> {
     let mut tables = Catalog::default();
-    EditLog::open(app, 0, disk, |_, _, edit| _ = tables.merge(&edit)).map(|_| tables)
+    EditLog::open(app, 0, disk, |_, _, edit, _| _ = tables.merge(&edit)).map(|_| tables)
 }
 
 /// Replaces the checkpoint, and returns its length.
@@ -82,12 +82,12 @@ fn key(position: u64) -> Vec<u8> {
 }
 
 impl EditLog {
-    /// Replays the checkpoint, as a difference at position 0, and then each entry.
+    /// Replays the checkpoint, as a difference at position 0, and then each entry with its encoding.
     pub fn open(
         app: &App,
         least_bytes: usize,
         disk: &mut dyn Storage,
-        mut replay: impl FnMut(u64, Origin, Catalog),
+        mut replay: impl FnMut(u64, Origin, Catalog, &[u8]),
     ) -> Result<Self, OpenError> {
         let mut checkpoint = Vec::new();
         disk.scan(&Space::Catalog.key(&[]), &mut |_, part| checkpoint.extend_from_slice(part));
@@ -101,17 +101,22 @@ impl EditLog {
         };
         if !checkpoint.is_empty() {
             let catalog = decode_catalog(&std::mem::take(&mut checkpoint), app);
-            replay(0, Origin::Difference, catalog.map_err(|_| OpenError::Damaged("checkpoint"))?);
+            replay(
+                0,
+                Origin::Difference,
+                catalog.map_err(|_| OpenError::Damaged("checkpoint"))?,
+                &[],
+            );
         }
         let mut result = Ok(());
         disk.scan(&Space::Edits.key(&[]), &mut |key, record| {
             let entry = stored::decode_front(record)
-                .and_then(|(origin, bytes)| Ok((origin, decode_catalog(bytes, app)?)));
+                .and_then(|(origin, bytes)| Ok((origin, decode_catalog(bytes, app)?, bytes)));
             // Positions count from 1, so one with a high byte is damage, and could wrap.
             match (key.last_chunk::<8>(), entry) {
-                (Some(&position @ [0, ..]), Ok((origin, edit))) => {
+                (Some(&position @ [0, ..]), Ok((origin, edit, bytes))) => {
                     log.next = u64::from_be_bytes(position);
-                    replay(log.index(origin, edit.seen(), record.len()), origin, edit);
+                    replay(log.index(origin, edit.seen(), record.len()), origin, edit, bytes);
                 }
                 _ => result = Err(OpenError::Damaged("log of edits")),
             }
@@ -137,11 +142,11 @@ impl EditLog {
         position
     }
 
-    /// Stores an entry again, now that a peer has it.
-    pub fn confirm(position: u64, disk: &mut dyn Storage) {
-        if let Some(edit) = Self::load(position, disk) {
-            disk.put(&key(position), &[stored::encode(&Origin::Peer), edit].concat());
-        }
+    /// Stores an entry again, now that a peer has it. Returns its edit's encoding.
+    pub fn confirm(position: u64, disk: &mut dyn Storage) -> Option<Bytes> {
+        let edit = Self::load(position, disk)?;
+        disk.put(&key(position), &[stored::encode(&Origin::Peer), edit.clone()].concat());
+        Some(edit)
     }
 
     fn index(&mut self, origin: Origin, dots: &DotSet, bytes: usize) -> u64 {

@@ -1,8 +1,8 @@
 //! Edits of tables: how they are kept, how they spread, and when devices may see them.
 //!
 //! An edge holds the tables twice. Its own API reads the *latest* replica. Devices are sent the
-//! *safe* one, which lacks the edits that are on no other edge's disk yet: a device cannot hand
-//! an edit back, so one that died with its edge would stay on that device for good. Until
+//! *safe* one, which lacks the edits that are on no other edge's disk yet: a device is no
+//! copy of an edit, so one that died with its edge would stay on that device for good. Until
 //! an edge takes an edit from a client, the two share their memory.
 //!
 //! Edits spread by name first. The edge that takes one tells its links the dots, and the others tell
@@ -13,6 +13,7 @@ mod log;
 mod lone;
 mod news;
 mod removals;
+mod unsettled;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -25,6 +26,7 @@ pub(super) use log::{store_tables, stored_tables};
 use lone::LoneEdits;
 use news::News;
 use removals::Removals;
+use unsettled::Unsettled;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -33,7 +35,9 @@ use super::{
     message::{Message, Missing, Topic},
     tuning::RETRY_MS,
 };
-use crate::{EdgeId, Millis, OpenError, Storage, WireError, download::Publisher, stored};
+use crate::{
+    EdgeId, Millis, OpenError, Storage, WireError, download::Publisher, relay::SealedEdit, stored,
+};
 
 pub(super) struct Edits {
     pub latest: Replica,
@@ -48,6 +52,7 @@ pub(super) struct Edits {
     lone: LoneEdits,
     removals: Removals,
     pub news: News,
+    pub unsettled: Unsettled,
     digest: Option<u64>,
     sources: BTreeMap<EdgeId, Source>,
 }
@@ -80,16 +85,21 @@ impl Edits {
         let (mut latest, mut safe) = (Replica::new(app.clone()), Publisher::new(app.clone(), run));
         safe.open_packs(tuning.packs, disk);
         let (mut lone, mut removals) = (LoneEdits::default(), Removals::default());
-        let log = EditLog::open(vocabulary, tuning.log_bytes, disk, |position, origin, edit| {
-            removals.note(origin, &edit, latest.catalog());
-            match origin {
-                Origin::Client => {
-                    latest.merge(&edit);
-                    lone.push(position, edit);
+        let mut unsettled = Unsettled::open(tuning.relay_bytes, disk)?;
+        let log =
+            EditLog::open(vocabulary, tuning.log_bytes, disk, |position, origin, edit, bytes| {
+                removals.note(origin, &edit, latest.catalog());
+                if origin == Origin::Peer && !is_alone {
+                    unsettled.note(&edit, bytes, safe.catalog().seen());
                 }
-                Origin::Peer | Origin::Difference => safe.merge_with_twin(&mut latest, &edit),
-            }
-        })?;
+                match origin {
+                    Origin::Client => {
+                        latest.merge(&edit);
+                        lone.push(position, edit);
+                    }
+                    Origin::Peer | Origin::Difference => safe.merge_with_twin(&mut latest, &edit),
+                }
+            })?;
         let mut edits = Self {
             latest,
             safe,
@@ -100,6 +110,7 @@ impl Edits {
             lone,
             removals,
             news: News::default(),
+            unsettled,
             digest: None,
             sources: BTreeMap::new(),
         };
@@ -202,6 +213,9 @@ impl Edits {
     fn merge_safe(&mut self, origin: Origin, edit: &Catalog, bytes: &[u8], disk: &mut dyn Storage) {
         if !self.seen().covers(edit.seen()) {
             self.record(origin, edit, bytes, disk);
+            if origin == Origin::Peer && !self.is_alone {
+                self.unsettled.note(edit, bytes, self.safe.catalog().seen());
+            }
             self.safe.merge_with_twin(&mut self.latest, edit);
         }
     }
@@ -210,9 +224,41 @@ impl Edits {
     fn confirm(&mut self, dots: &DotSet, disk: &mut dyn Storage) {
         self.lone.note_copied(dots);
         while let Some(lone) = self.lone.pop_safe() {
+            if let Some(bytes) = EditLog::confirm(lone.position, disk) {
+                self.unsettled.note(&lone.edit, &bytes, self.safe.catalog().seen());
+            }
             self.safe.merge(&lone.edit);
-            EditLog::confirm(lone.position, disk);
         }
+    }
+
+    /// Merges the `edits` that a device has relayed, but for any whose predecessors are missing.
+    ///
+    /// Each was safe where it was sealed, so devices may be sent it here. But no peer is taken to have
+    /// it, so it makes no client's write safe.
+    pub fn on_relayed(&mut self, edits: &[u8], restoration: u64, io: &mut Io) {
+        for (sealed, _) in SealedEdit::split(edits) {
+            if self.is_safe(&sealed.dots) {
+                continue;
+            }
+            let Some((rests_on, bytes)) = self.unsettled.unseal(&sealed, restoration) else {
+                return io.note("relayed_edits_refused");
+            };
+            // It does not decode if it was made under a SQL file that this edge has not heard of.
+            match self.decode(&bytes).ok().filter(|_| self.is_safe(&rests_on)) {
+                Some(edit) => {
+                    io.note("relayed_edits_taken");
+                    self.confirm(edit.seen(), io.disk);
+                    self.note_news(None, &edit);
+                    self.merge_safe(Origin::Peer, &edit, &bytes, io.disk);
+                }
+                None => io.note("relayed_edits_refused"),
+            }
+        }
+    }
+
+    /// Finds the edits that every edge has by now. Call it once a round.
+    pub fn settle(&mut self, neighbours: &Neighbours, io: &mut Io) {
+        self.unsettled.on_round(self.safe.catalog().seen(), neighbours, io);
     }
 
     pub fn digest(&mut self) -> u64 {

@@ -56,6 +56,10 @@ impl Confirmations {
         }
     }
 
+    pub fn has_edits(&self, peer: EdgeId, dots: &DotSet) -> bool {
+        self.edits.get(&peer).is_some_and(|it| it.covers(dots))
+    }
+
     /// Forgets what `peer` has said. Returns the batches that no other has confirmed.
     pub fn forget(&mut self, peer: EdgeId) -> Vec<BatchId> {
         self.edits.remove(&peer);

@@ -1,0 +1,144 @@
+//! The safe edits that some edge may lack, which devices [relay](crate::relay).
+//!
+//! No edge hears from all the others. So each counts its *calm* rounds: those since one of its own
+//! links was silent or long without an edit. It tells the count in its hellos, and keeps it at most
+//! one above any link's. A count that exceeds the cluster's diameter thus says that no edge has had
+//! such trouble, and the edits from before those rounds are *settled*: on every edge.
+//!
+//! Invariant: an edit that is settled wrongly, or dropped for room, costs only a sync that is not current.
+//! Cost: a byte in each hello, and twice [`Tuning::relay_bytes`](crate::Tuning::relay_bytes) of memory.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use driftwood_flow::Catalog;
+use driftwood_lattice::{DotSet, Lattice};
+
+use crate::{
+    EdgeId, OpenError, RelayKeys, Storage,
+    edge::{Io, links::Neighbours},
+    relay::SealedEdit,
+    storage::Space,
+    stored,
+};
+
+/// A link has this many rounds to fetch an edit and to say so.
+const PATIENCE_ROUNDS: usize = 4;
+
+#[derive(Default)]
+pub(in crate::edge) struct Unsettled {
+    /// The newest that fit, in the order in which they became safe here.
+    edits: VecDeque<Recent>,
+    bytes: usize,
+    bytes_max: usize,
+    keys: RelayKeys,
+    /// It is on disk, or each start would have devices carry the log.
+    settled: DotSet,
+    /// The safe edits at each of the last rounds, newest first.
+    rounds: VecDeque<Arc<DotSet>>,
+    calm: u8,
+    calm_of_links: BTreeMap<EdgeId, u8>,
+}
+
+struct Recent {
+    dots: DotSet,
+    /// The edits that it rests on, and then the edit.
+    plain: Vec<u8>,
+    /// Once a device has needed it, with the cluster's restoration then.
+    sealed: Option<(u64, Bytes)>,
+}
+
+fn key() -> Vec<u8> {
+    Space::Edge.key(&[b"settled edits"])
+}
+
+impl Unsettled {
+    pub fn open(bytes_max: usize, disk: &mut dyn Storage) -> Result<Self, OpenError> {
+        let settled = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
+        let settled = settled.map_err(|_| OpenError::Damaged("settled edits"))?.unwrap_or_default();
+        Ok(Self { bytes_max, settled, ..Self::default() })
+    }
+
+    pub fn set_keys(&mut self, keys: &RelayKeys) {
+        if self.keys != *keys {
+            self.keys = keys.clone();
+            self.edits.iter_mut().for_each(|edit| edit.sealed = None);
+        }
+    }
+
+    /// Notes a whole `edit`, whose encoding is `bytes`, as it joins the edits that are `safe`.
+    pub fn note(&mut self, edit: &Catalog, bytes: &[u8], safe: &DotSet) {
+        if bytes.len() > self.bytes_max || self.settled.covers(edit.seen()) {
+            return;
+        }
+        let plain = [&stored::encode(&edit.predecessors().intersection(safe)), bytes].concat();
+        self.bytes += plain.len();
+        self.edits.push_back(Recent { dots: edit.seen().clone(), plain, sealed: None });
+        while let Some(oldest) = self.edits.pop_front_if(|_| self.bytes > self.bytes_max) {
+            self.bytes -= oldest.plain.len();
+        }
+    }
+
+    pub fn settled(&self) -> &DotSet {
+        &self.settled
+    }
+
+    /// The oldest that are not among `carried`, sealed, until they come to `room_bytes`.
+    pub fn seal(&mut self, carried: &DotSet, room_bytes: usize, restoration: u64) -> Bytes {
+        let mut all = Vec::new();
+        for edit in self.edits.iter_mut().filter(|edit| !carried.covers(&edit.dots)) {
+            if all.len() >= room_bytes {
+                break;
+            }
+            if edit.sealed.as_ref().is_none_or(|(then, _)| *then != restoration) {
+                let sealed = self.keys.seal(restoration, &edit.dots, &edit.plain);
+                edit.sealed = sealed.map(|sealed| (restoration, sealed));
+            }
+            edit.sealed.iter().for_each(|(_, sealed)| all.extend_from_slice(sealed));
+        }
+        all.into()
+    }
+
+    /// The edits that `edit` rests on, and its encoding. `None` unless an edge has sealed it, under a
+    /// key that is still good, and since the cluster was last restored.
+    pub fn unseal(&self, edit: &SealedEdit, restoration: u64) -> Option<(DotSet, Vec<u8>)> {
+        let plain = self.keys.open(restoration, edit)?;
+        let (rests_on, bytes) = stored::decode_front(&plain).ok()?;
+        Some((rests_on, bytes.to_vec()))
+    }
+
+    pub fn calm(&self) -> u8 {
+        self.calm
+    }
+
+    pub fn on_hello(&mut self, from: EdgeId, calm: u8) {
+        self.calm_of_links.insert(from, calm);
+    }
+
+    pub fn on_round(&mut self, safe: &DotSet, neighbours: &Neighbours, io: &mut Io) {
+        let unchanged = self.rounds.front().filter(|last| ***last == *safe).cloned();
+        self.rounds.push_front(unchanged.unwrap_or_else(|| Arc::new(safe.clone())));
+        let overdue = self.rounds.get(PATIENCE_ROUNDS);
+        let calm_at = |link: &EdgeId| {
+            let has_all = overdue.is_none_or(|it| io.links.confirmations.has_edits(*link, it));
+            let is_well = has_all && io.links.is_alive(*link, io.now);
+            self.calm_of_links.get(link).filter(|_| is_well).map_or(0, |it| it.saturating_add(1))
+        };
+        let links = neighbours.members.iter().chain(&neighbours.guests);
+        self.calm = links.map(calm_at).fold(self.calm.saturating_add(1), u8::min);
+
+        // At each hop an edit may take all the patience, and word of trouble a round to come back.
+        let span = usize::from(neighbours.hops + 1) * (PATIENCE_ROUNDS + 1);
+        self.rounds.truncate(span + 1);
+        if usize::from(self.calm) >= span
+            && self.rounds.get(span).is_some_and(|edits| self.settled.merge(edits))
+        {
+            io.disk.put(&key(), &stored::encode(&self.settled));
+            self.edits.retain(|edit| !self.settled.covers(&edit.dots));
+            self.bytes = self.edits.iter().map(|edit| edit.plain.len()).sum();
+        }
+    }
+}

@@ -1,0 +1,399 @@
+//! A phone that crosses between the sides of a partition, in random histories and scripted ones.
+//!
+//! After each sync that is called current, the phone must equal the *merge*: a replica that has the
+//! edits of every edge at which the phone was current, as they were then. Its counts are those that
+//! the phone was sent or made, and those of the edge that has just served it.
+
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use driftwood_flow::{App, Catalog, Edit, Key, RelationId, Replica, Row, TallyOp, Value};
+use driftwood_lattice::{DotSet, Lattice, Level};
+use driftwood_protocol::{
+    Caller, Durability, RelayKeys, RelayRequest, Request, Response, SyncRequest, Tuning, Write,
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::{
+    cluster::{Cluster, SECRET},
+    phone::Phone,
+};
+
+/// `dear` has a condition over both tables.
+static SHOP: LazyLock<Arc<App>> = LazyLock::new(|| {
+    let sql = "
+    CREATE TABLE owners (id BIGINT PRIMARY KEY, active BOOLEAN NOT NULL, floor BIGINT NOT NULL);
+    CREATE TABLE items (
+        id BIGINT PRIMARY KEY, owner BIGINT NOT NULL, cap BIGINT NOT NULL, body TEXT NOT NULL
+    );
+    CREATE TABLE hits (item BIGINT PRIMARY KEY, count COUNTER);
+    CREATE VIEW gated AS
+        SELECT i.id, i.body FROM items i JOIN owners o ON o.id = i.owner
+        LEFT JOIN hits h ON h.item = i.id WHERE o.active AND h.count < i.cap;
+    CREATE VIEW dear AS
+        SELECT i.id, i.cap + o.floor AS price FROM items i JOIN owners o ON o.id = i.owner
+        WHERE i.cap >= o.floor;
+    CREATE VIEW counted AS SELECT i.id, h.count FROM items i LEFT JOIN hits h ON h.item = i.id;
+    CREATE VIEW totals AS SELECT owner, COUNT(*) AS items, SUM(cap) AS caps FROM items GROUP BY owner;
+    CREATE VIEW either AS SELECT id FROM owners WHERE active UNION SELECT owner FROM items;
+    GRANT SELECT ON owners, items, gated, dear, counted, totals, either TO phone;
+    GRANT INSERT ON hits TO phone;
+    GRANT ALL ON owners, items, hits TO operator;";
+    Arc::new(App::from_sql(sql).unwrap())
+});
+
+const HELD: [&str; 7] = ["gated", "dear", "counted", "totals", "either", "items", "owners"];
+const ITEMS: i64 = 5;
+
+fn id(name: &str) -> RelationId {
+    SHOP.find(name).unwrap()
+}
+
+fn histories() -> std::ops::Range<u64> {
+    0..std::env::var("HISTORIES").map_or(100, |count| count.parse().unwrap())
+}
+
+#[test]
+fn a_phone_is_current_at_each_of_two_sides_and_equals_the_merge_of_all_that_it_has_met() {
+    histories().for_each(|seed| assert_eq!(play(seed, 2, Tuning::default()), 0, "seed {seed}"));
+}
+
+#[test]
+fn the_same_holds_of_three_sides() {
+    histories().for_each(|seed| assert_eq!(play(seed, 3, Tuning::default()), 0, "seed {seed}"));
+}
+
+#[test]
+fn a_phone_that_cannot_carry_all_keeps_its_list_and_is_never_wrongly_called_current() {
+    let tuning = Tuning { relay_bytes: 400, ..Tuning::default() };
+    assert!(histories().map(|seed| play(seed, 3, tuning)).sum::<usize>() > 0);
+}
+
+#[test]
+fn beyond_the_bound_a_phone_still_hands_over_its_writes() {
+    let (mut scene, mut visitor) = apart(Tuning { relay_bytes: 0, ..Tuning::default() });
+    visitor.count(&mut scene, 0, 3);
+    let outcome = visitor.phone.sync(&mut scene.cluster, 2);
+    assert!(outcome.safe && !outcome.current, "{outcome:?}");
+    assert_eq!(visitor.rows()[0].len(), 2);
+    scene.heal();
+    assert!(visitor.sync(&mut scene, 2));
+    assert_eq!(scene.cluster.edge(2).replica().level(id("hits"), &0.into()).up, 3);
+}
+
+#[test]
+fn a_healthy_cluster_gives_a_phone_only_the_last_seconds_of_edits() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    scene.cluster.run(600_000);
+    assert!(!visitor.carried().is_empty());
+    // Nor does an edge that starts again in the partition take them to be everywhere.
+    scene.cluster.restart(0);
+    scene.cluster.run(60_000);
+    assert!(!Visitor::new(1, vec!["gated"]).given(&mut scene, 0).is_empty());
+
+    scene.heal();
+    scene.cluster.run(10_000);
+    assert!(visitor.sync(&mut scene, 0));
+    assert!(visitor.carried().is_empty());
+    scene.cluster.restart(0);
+    assert!(Visitor::new(2, vec!["gated"]).given(&mut scene, 0).is_empty());
+}
+
+#[test]
+fn no_edit_is_settled_while_an_edge_to_which_there_is_no_link_lacks_it() {
+    let mut scene = Scene::new(30, Tuning { fan_out: 2, ..Tuning::default() });
+    scene.cluster.run(60_000);
+    let links = scene.cluster.edge(0).status(scene.cluster.now_ms).links;
+    let far = (1..60).rfind(|&seat| links.iter().all(|(edge, _)| edge.0 != seat)).unwrap();
+    scene.cluster.cut_off.insert(far);
+    scene.write(0, Write::Table(insert("owners", [0.into(), true.into(), 0.into()])));
+    scene.cluster.run(120_000);
+    let mut visitor = Visitor::new(0, vec!["owners"]);
+    assert!(visitor.sync(&mut scene, 0) && visitor.sync(&mut scene, far));
+    scene.cluster.cut_off.clear();
+    scene.cluster.run(60_000);
+    assert!(Visitor::new(1, vec!["owners"]).given(&mut scene, 0).is_empty());
+}
+
+#[test]
+fn an_edit_that_is_not_safe_is_not_carried_and_a_phone_makes_none_safe() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    let writes = vec![Write::Table(delete("items", 1))];
+    let Ok(Response::Prepared(stamp)) =
+        scene.cluster.try_ask(0, Request::Prepare(operator(), writes))
+    else {
+        panic!("no stamp");
+    };
+    let commit = |scene: &mut Scene, seat| match scene
+        .cluster
+        .try_ask(seat, Request::Commit(stamp.clone(), Durability::Safe))
+    {
+        Ok(Response::Written(durability, _)) => durability,
+        other => panic!("{other:?}"),
+    };
+    scene.cluster.cut_off.insert(2);
+    assert_eq!(commit(&mut scene, 2), Durability::Saved);
+    let lone = scene.cluster.edge(2).replica().catalog().seen().clone();
+    let mut other = Visitor::new(1, vec!["gated"]);
+    assert!(other.phone.sync(&mut scene.cluster, 2).current);
+    assert!(!other.carried().covers(&lone.difference(visitor.met.seen())));
+    assert!(other.phone.sync(&mut scene.cluster, 0).current);
+    assert_eq!(scene.cluster.edge(0).replica().read(id("items")).len(), 2);
+
+    // Now two other edges have it, but edge 2 has only a phone's word for that.
+    assert_eq!(commit(&mut scene, 0), Durability::Safe);
+    assert!(visitor.sync(&mut scene, 0) && visitor.sync(&mut scene, 2));
+    assert_eq!(commit(&mut scene, 2), Durability::Saved);
+}
+
+#[test]
+fn an_edge_takes_no_edit_under_a_key_that_it_has_dropped() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    for (secrets, is_taken) in [(&["new"][..], false), (&["new", SECRET], true)] {
+        scene.cluster.edge_mut(2).set_relay_keys(&RelayKeys::new(secrets.iter().copied()));
+        assert_eq!(visitor.sync(&mut scene, 2), is_taken);
+    }
+}
+
+#[test]
+fn an_edge_takes_no_edit_without_the_one_that_it_rests_on() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    scene.write(0, Write::Table(insert("items", [1.into(), 0.into(), 7.into(), "".into()])));
+    visitor.sync(&mut scene, 0);
+    // It would leave the row that the insert has replaced.
+    scene.write(0, Write::Table(delete("items", 1)));
+    let delete = visitor.given(&mut scene, 0);
+    let before = scene.cluster.edge(2).replica().catalog().clone();
+    visitor.hand_over(&mut scene, 2, delete);
+    assert_eq!(*scene.cluster.edge(2).replica().catalog(), before);
+    assert!(visitor.sync(&mut scene, 0) && visitor.sync(&mut scene, 2));
+}
+
+#[test]
+fn a_phone_that_hands_over_junk_is_paced_and_holds_up_no_other() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    let mut other = Visitor::new(1, vec!["gated"]);
+    other.sync(&mut scene, 0);
+    for _ in 0..11 {
+        visitor.hand_over(&mut scene, 2, vec![7; RelayRequest::EDITS_BYTES_MAX].into());
+    }
+    assert!(!visitor.sync(&mut scene, 2));
+    assert!(other.sync(&mut scene, 2));
+}
+
+/// Two sides that have each changed item 0 or its owner, and a phone that is current at the first.
+fn apart(tuning: Tuning) -> (Scene, Visitor) {
+    let (mut scene, mut visitor) = (Scene::new(2, tuning), Visitor::new(0, vec!["gated"]));
+    let owner = || Write::Table(insert("owners", [0.into(), true.into(), 0.into()]));
+    scene.write(0, owner());
+    for item in 0..2 {
+        scene.write(0, Write::Table(insert("items", [item.into(), 0.into(), 9.into(), "".into()])));
+    }
+    scene.cluster.run(20_000);
+    scene.split();
+    scene.write(0, Write::Table(update("items", 0, 2, 20.into())));
+    scene.write(2, owner());
+    assert!(visitor.sync(&mut scene, 0));
+    (scene, visitor)
+}
+
+fn operator() -> Caller {
+    Caller { subject: "ops".into(), role: "operator".into() }
+}
+
+/// Says how many syncs were not called current.
+fn play(seed: u64, sides: u16, tuning: Tuning) -> usize {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut scene = Scene::new(sides, tuning);
+    let mut visitors = [0, 1].map(|number| {
+        let others = HELD[1..].iter().filter(|_| random.random_bool(0.25));
+        let mut visitor = Visitor::new(number, others.chain(&HELD[..1]).copied().collect());
+        for name in &visitor.held {
+            let Phone { device, disk, .. } = &mut visitor.phone;
+            device.set_piece_bytes(disk, id(name), *[200, 100_000].choose(&mut random).unwrap());
+        }
+        visitor
+    });
+    scene.story.push(format!("seed {seed}"));
+    (0..15).for_each(|_| scene.write(0, Write::Table(draw_edit(&mut random))));
+    let mut not_current = 0;
+    for _ in 0..2 {
+        scene.split();
+        for _ in 0..40 {
+            let seat = random.random_range(0..2 * sides);
+            let (item, amount) = (random.random_range(0..ITEMS), random.random_range(1..5));
+            let visitor = &mut visitors[random.random_range(0..2)];
+            match random.random_range(0..20) {
+                0..10 => scene.write(seat, Write::Table(draw_edit(&mut random))),
+                10 => {
+                    scene.write(seat, Write::Tally(id("hits"), item.into(), TallyOp::Add(amount)))
+                }
+                11 => visitor.count(&mut scene, item, amount),
+                12 => visitor.restart(),
+                _ => not_current += usize::from(!visitor.sync(&mut scene, seat)),
+            }
+        }
+        scene.heal();
+        for visitor in &mut visitors {
+            assert!(visitor.sync(&mut scene, 0), "seed {seed}: not current after healing");
+        }
+    }
+    not_current
+}
+
+/// Few keys, so that the sides insert, move and delete the same rows.
+fn draw_edit(random: &mut StdRng) -> Edit {
+    let (owner, item) = (random.random_range(0..3_i64), random.random_range(0..ITEMS));
+    let number = Value::from(random.random_range(1..20_i64));
+    let body = Value::from(&*"x".repeat(*[0, 20, 40, 41].choose(random).unwrap()));
+    match random.random_range(0..15) {
+        0..3 => insert("owners", [owner.into(), random.random_bool(0.7).into(), number]),
+        3..6 => insert("items", [item.into(), owner.into(), number, body]),
+        6 | 7 => update("owners", owner, 1, random.random::<bool>().into()),
+        8 => update("owners", owner, 2, number),
+        9 => update("items", item, 1, owner.into()),
+        10 | 11 => update("items", item, 2, number),
+        12 => update("items", item, 3, body),
+        13 => delete("items", item),
+        _ => delete("owners", owner),
+    }
+}
+
+fn insert(table: &str, row: impl Into<Vec<Value>>) -> Edit {
+    Edit::Insert { table: id(table), row: Row::new(row.into()) }
+}
+
+fn update(table: &str, key: i64, column: usize, value: Value) -> Edit {
+    Edit::Update { table: id(table), key: key.into(), columns: vec![(column, value)] }
+}
+
+fn delete(table: &str, key: i64) -> Edit {
+    Edit::Delete { table: id(table), key: key.into() }
+}
+
+/// A cluster with two edges for each side, so that each side's edits become safe.
+struct Scene {
+    cluster: Cluster,
+    sides: u16,
+    /// All that anyone has added to each item's count.
+    written: [u64; ITEMS as usize],
+    /// To explain a wrong answer.
+    story: Vec<String>,
+}
+
+impl Scene {
+    fn new(sides: u16, tuning: Tuning) -> Self {
+        let cluster = Cluster::running(SHOP.clone(), 2 * sides, tuning);
+        Self { cluster, sides, written: Default::default(), story: Vec::new() }
+    }
+
+    fn split(&mut self) {
+        self.cluster.run(1_000);
+        self.cluster.sides = (0..2 * self.sides).map(|seat| (seat, seat / 2)).collect();
+        self.cluster.run(5_000);
+        self.story.push("split".into());
+    }
+
+    fn heal(&mut self) {
+        self.cluster.sides.clear();
+        self.cluster.run(10_000);
+        self.story.push("heal".into());
+    }
+
+    fn write(&mut self, seat: u16, write: Write) {
+        if let Write::Tally(_, key, TallyOp::Add(amount)) = &write {
+            self.written[key[0].as_int().unwrap() as usize] += *amount as u64;
+        }
+        self.story.push(format!("at {seat}: {write:?}"));
+        // An update of an absent row is refused.
+        _ = self.cluster.try_ask(seat, Request::Write(operator(), vec![write], Durability::Safe));
+    }
+}
+
+/// A phone, and the edits that it has met.
+struct Visitor {
+    phone: Phone,
+    held: Vec<&'static str>,
+    met: Catalog,
+}
+
+impl Visitor {
+    fn new(number: usize, held: Vec<&'static str>) -> Self {
+        let mut phone = Phone::built_with(SHOP.clone(), &format!("phone {number}"), "phone");
+        held.iter().for_each(|name| phone.device.subscribe(&mut phone.disk, id(name)).unwrap());
+        Self { phone, held, met: Catalog::default() }
+    }
+
+    fn rows(&self) -> Vec<Vec<Row>> {
+        let holder = self.phone.device.holder();
+        Vec::from_iter(self.held.iter().map(|name| holder.read(id(name)).unwrap().iter().collect()))
+    }
+
+    fn count(&mut self, scene: &mut Scene, item: i64, amount: i64) {
+        scene.story.push(format!("{} adds {amount} to {item}", self.phone.identity.subject));
+        scene.written[item as usize] += amount as u64;
+        let Phone { device, disk, .. } = &mut self.phone;
+        device.write(disk, [(id("hits"), item.into(), TallyOp::Add(amount))]).unwrap();
+    }
+
+    fn restart(&mut self) {
+        let rows = self.rows();
+        self.phone.update(SHOP.clone());
+        assert_eq!(self.rows(), rows, "a restart changes rows");
+    }
+
+    fn next_request(&mut self) -> SyncRequest {
+        let Phone { device, disk, .. } = &mut self.phone;
+        device.request(disk, &device.begin_download()).unwrap().request
+    }
+
+    fn carried(&mut self) -> DotSet {
+        self.next_request().relay.carried
+    }
+
+    /// The sealed edits that it would be given at `seat`.
+    fn given(&mut self, scene: &mut Scene, seat: u16) -> Bytes {
+        let session = self.phone.device.begin_download();
+        self.phone.send(&mut scene.cluster, seat, &session).1.relay.edits
+    }
+
+    /// Sends `edits` unasked, as a hostile phone might.
+    fn hand_over(&mut self, scene: &mut Scene, seat: u16, edits: Bytes) {
+        let mut request = self.next_request();
+        request.relay.edits = edits;
+        let caller = Caller { subject: self.phone.identity.subject.clone(), role: "phone".into() };
+        scene.cluster.sync(seat, caller, &request);
+    }
+
+    /// Checks the rows after a sync, and says whether it was called current.
+    fn sync(&mut self, scene: &mut Scene, seat: u16) -> bool {
+        // Totals take a round to reach the side's other edge.
+        scene.cluster.run(1_700);
+        let replica = scene.cluster.edge(seat).replica();
+        let edits = replica.catalog().clone();
+        let counts = Vec::from_iter((0..ITEMS).map(|it| replica.level(id("hits"), &it.into())));
+        let is_current = self.phone.sync(&mut scene.cluster, seat).current;
+        let name = &self.phone.identity.subject;
+        scene.story.push(format!("{name} syncs at {seat}, and is current: {is_current}"));
+
+        // If it is not current it keeps its list, and may have been told some counts.
+        let mut merge = Replica::new(SHOP.clone());
+        if is_current {
+            self.met.merge(&edits);
+        }
+        merge.merge(&self.met);
+        for (item, at_edge) in (0..ITEMS).zip(counts) {
+            let (key, written) = (Key::from(item), scene.written[item as usize]);
+            let level = self.phone.device.holder().level(id("hits"), &key);
+            assert!(level.up <= written, "{item} counts {level:?}\n{}", scene.story.join("\n"));
+            merge.raise(id("hits"), &key, level);
+            merge.raise(id("hits"), &key, if is_current { at_edge } else { Level::default() });
+        }
+        merge.step();
+        for (name, rows) in self.held.iter().zip(self.rows()) {
+            let merged = Vec::from_iter(merge.read(id(name)).iter());
+            assert_eq!(rows, merged, "{name} is not the merge\n{}", scene.story.join("\n"));
+        }
+        is_current
+    }
+}
