@@ -3,7 +3,9 @@
 //! Its reads go back only in a reset, which its listeners hear of, and only after every copy of
 //! something safe was lost.
 
+use driftwood_client::api::Operation;
 use driftwood_lab::workload::FaultKind;
+use serde_json::json;
 
 use crate::{
     phone::Phone,
@@ -18,6 +20,11 @@ fn assert_shows_everywhere(scene: &Scene, phone: &mut Phone, ads: &[i64]) {
         phone.sync_fully(edge);
         assert_eq!(phone.ads(), ads, "after a safe and current sync at edge {edge}");
     }
+}
+
+/// Makes its write too large for a phone to carry, and so to bring back once it is lost.
+fn ballast() -> Operation {
+    update_campaign(4, json!({ "payload": "A".repeat(400_000) }))
 }
 
 #[test]
@@ -75,11 +82,26 @@ fn a_phone_is_not_sent_a_count_that_a_cut_off_edge_only_carries() {
 }
 
 #[test]
+fn a_phone_that_carries_a_safe_edit_from_two_lost_disks_brings_it_back() {
+    let mut scene = Scene::new(3);
+    let mut phone = scene.phone();
+    scene.sever("AB|C");
+    scene.write_safely(A, [delete_campaign(1)]);
+    phone.await_ads(A, &[2, 3, 4]);
+    scene.wipe(&[A, B]);
+    scene.heal();
+    scene.agree_on(&ALL_ADS);
+    assert_shows_everywhere(&scene, &mut phone, &[2, 3, 4]);
+    scene.agree_on(&[2, 3, 4]);
+    assert_eq!(phone.resets, 0);
+}
+
+#[test]
 fn a_phone_that_holds_edits_from_two_lost_disks_is_reset_and_keeps_its_own_impressions() {
     let mut scene = Scene::new(3);
     let mut phone = scene.phone();
     scene.sever("AB|C");
-    scene.write_safely(A, [delete_campaign(1), insert_contract(5), insert_campaign(5)]);
+    scene.write_safely(A, [delete_campaign(1), insert_contract(5), insert_campaign(5), ballast()]);
     phone.await_ads(A, &[2, 3, 4, 5]);
     phone.add(2, CAP);
     scene.wipe(&[A, B]);
@@ -104,7 +126,7 @@ fn a_phone_is_reset_though_the_cluster_has_gone_on_since_it_lost_the_edit() {
     let mut scene = Scene::new(3);
     let mut phone = scene.phone();
     scene.sever("AB|C");
-    scene.write_safely(A, [delete_campaign(1)]);
+    scene.write_safely(A, [delete_campaign(1), ballast()]);
     phone.await_ads(A, &[2, 3, 4]);
     scene.wipe(&[A, B]);
     scene.heal();
@@ -152,7 +174,7 @@ fn a_phone_that_holds_an_edit_which_two_old_disks_lack_is_reset() {
     let mut scene = Scene::new(3);
     let (mut phone, backup) = (scene.phone(), scene.back_up(&[A, B]));
     scene.sever("AB|C");
-    scene.write_safely(A, [delete_campaign(1), add(2, CAP)]);
+    scene.write_safely(A, [delete_campaign(1), add(2, CAP), ballast()]);
     phone.await_ads(A, &[3, 4]);
     scene.restore(&[A, B], &backup);
     scene.heal();
@@ -166,7 +188,7 @@ fn status_names_the_dead_edge_that_a_reset_waits_for() {
     let mut scene = Scene::new(6);
     let mut phone = scene.phone();
     scene.sever("AB|CDEF");
-    scene.write_safely(A, [delete_campaign(1)]);
+    scene.write_safely(A, [delete_campaign(1), ballast()]);
     phone.await_ads(A, &[2, 3, 4]);
     scene.wipe(&[A, B]);
     scene.heal();

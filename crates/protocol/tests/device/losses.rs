@@ -16,7 +16,18 @@ impl Cluster {
     /// Campaigns 1 and 2 with caps of 10, and a phone that has seen campaign 3 and the end of
     /// campaign 1. Only edges 0 and 1 have those two writes, and the rest are still cut off.
     fn ahead_at_two_of(size: u16) -> (Self, Phone) {
-        let (mut cluster, mut phone) = (Self::new(size), Phone::new("a"));
+        Self::new(size).ahead_at_two()
+    }
+
+    /// The same, and the phone does not carry the insert of campaign 3.
+    fn irreplaceably_ahead_at_two_of(size: u16) -> (Self, Phone) {
+        let mut cluster = Self::new(size);
+        cluster.stop_relaying();
+        cluster.ahead_at_two()
+    }
+
+    fn ahead_at_two(self) -> (Self, Phone) {
+        let (size, mut cluster, mut phone) = (self.size(), self, Phone::new("a"));
         [1, 2].into_iter().for_each(|campaign| cluster.set_campaign(campaign, 10));
         cluster.run(5_000);
         cluster.cut_off.extend(2..size);
@@ -50,8 +61,14 @@ impl Cluster {
         let check =
             Some(Check { claims: Claims { totals, ..Claims::default() }, ticket: None }.into());
         let version = VersionId::first(&APP);
-        let request =
-            SyncRequest { version, uploads: vec![], downloads: vec![], check, takes_packs: false };
+        let request = SyncRequest {
+            version,
+            uploads: vec![],
+            downloads: vec![],
+            check,
+            takes_packs: false,
+            relay: Default::default(),
+        };
         let caller = Caller { subject: "mallory".into(), role: "phone".into() };
         self.sync(0, caller, &request).verdict.unwrap()
     }
@@ -60,7 +77,7 @@ impl Cluster {
 #[test]
 fn one_sync_takes_the_clusters_state_however_deep_its_tree() {
     for size in [3, 6, 30] {
-        let (mut cluster, mut phone) = Cluster::ahead_at_two_of(size);
+        let (mut cluster, mut phone) = Cluster::irreplaceably_ahead_at_two_of(size);
         cluster.lose_both();
         assert!(phone.sync(&mut cluster, size - 1).current, "among {size}");
         assert_eq!((phone.ids("ads"), phone.count(1), phone.device.resets()), (vec![1, 2], 0, 1));
@@ -101,13 +118,15 @@ fn a_dead_edge_delays_a_reset_and_is_named_and_the_phone_is_served_meanwhile() {
     cluster.run(10_000);
     phone.restart();
     assert!(phone.sync(&mut cluster, 3).current);
-    assert_eq!((phone.ids("ads"), phone.device.resets()), (vec![1, 2, 4], 1));
+    // The count of campaign 1 is lost. The phone has brought the insert of campaign 3 back.
+    assert_eq!((phone.ids("ads"), phone.device.resets()), (vec![1, 2, 3, 4], 1));
+    assert_eq!(cluster.edge(0).replica().read(id("ads")).len(), 4);
     assert_eq!(cluster.edge(4).status(cluster.now_ms).resets_await, []);
 }
 
 #[test]
 fn a_reset_shows_the_old_list_until_the_new_is_whole_and_keeps_the_writes_made_meanwhile() {
-    let (mut cluster, mut phone) = Cluster::ahead_at_two_of(3);
+    let (mut cluster, mut phone) = Cluster::irreplaceably_ahead_at_two_of(3);
     phone.device.set_piece_bytes(&mut phone.disk, id("ads"), 1);
     cluster.lose_both();
     let (mut session, mut requests) = (phone.device.begin_download(), 0);

@@ -220,6 +220,7 @@ fn a_phone_is_not_current_while_it_holds_a_view_that_its_role_has_lost() {
 #[test]
 fn a_new_edition_does_not_bring_back_a_row_from_an_edge_that_lacks_its_removal() {
     let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    cluster.stop_relaying();
     cluster.cut_off.insert(2);
     cluster.set_campaign(3, 30);
     phone.sync(&mut cluster, 0);
@@ -228,6 +229,17 @@ fn a_new_edition_does_not_bring_back_a_row_from_an_edge_that_lacks_its_removal()
     assert_eq!(phone.ids("ads"), [1, 2, 3]);
     cluster.heal();
     assert!(is_whole(phone.sync(&mut cluster, 2)));
+    assert_eq!(phone.ids("ads"), [2, 3]);
+}
+
+#[test]
+fn a_phone_gets_a_new_edition_from_an_edge_to_which_it_has_brought_its_edits() {
+    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    cluster.cut_off.insert(2);
+    cluster.set_campaign(3, 30);
+    phone.sync(&mut cluster, 0);
+    cluster.apply(2, only_above(15));
+    assert!(phone.sync(&mut cluster, 2).current);
     assert_eq!(phone.ids("ads"), [2, 3]);
 }
 

@@ -385,7 +385,8 @@ fn a_backup_on_a_retired_edge_is_required_unless_it_came_after_the_edge_had_hand
 fn phones_and_wiped_edges_wait_for_what_only_a_retired_edge_has_unless_it_was_given_up()
 -> Result<()> {
     for is_given_up in [false, true] {
-        let mut world = settled(4)?;
+        // A phone that carried the insert would bring it back.
+        let mut world = settled_with(4, Tuning { relay_bytes: 0, ..Tuning::default() })?;
         let apart = world.cut_off(&[A, B]);
         assert_eq!(world.insert_safely(B)?, Told::Safe);
         world.sync(0, B)?;

@@ -196,7 +196,8 @@ fn histories_in_which_a_fork_wrote_under_a_stamp_that_was_safe_already() {
 /// Seed 2024137.
 #[test]
 fn the_two_disks_of_a_safe_edit_need_not_hold_it_at_the_same_time() -> Result<()> {
-    let mut world = settled(3)?;
+    // A phone that carried the edit would bring it back.
+    let mut world = settled_with(3, Tuning { relay_bytes: 0, ..Tuning::default() })?;
     let routes = world.cut_off(&[A, B]);
     // B hears of the edit and asks for it. A's answer arrives after A has been wiped.
     world.hold((A, B));
