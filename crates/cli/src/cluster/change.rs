@@ -3,7 +3,7 @@
 //! Each command repeats "look, then do the next thing", so it may be interrupted and run again.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     sync::{Mutex, PoisonError},
@@ -78,12 +78,10 @@ impl Change {
             strangers: Mutex::default(),
         };
         change.spinner.enable_steady_tick(Duration::from_millis(100));
-        let edges = Vec::from_iter(change.charter.layout.edges());
-        for some in edges.chunks(THREADS) {
-            if !change.amend(some.iter().copied())?.is_empty() {
-                return Ok(change);
-            }
+        if change.hear_some()? {
+            return Ok(change);
         }
+        let edges = Vec::from_iter(change.charter.layout.edges());
         if change.charter.restoration > 0 {
             change.check_restore_was_used(&edges)?;
         }
@@ -129,7 +127,7 @@ impl Change {
         let mut steward = Steward::new(goal, self.charter.clone(), rand::random());
         loop {
             self.learn(steward.charter())?;
-            let progress = steward.hear(&self.offer(steward.charter(), steward.audience())?)?;
+            let progress = steward.hear(&self.exchange(steward.charter(), steward.audience())?)?;
             self.learn(steward.charter())?;
             on_progress(self, &progress)?;
             match describe(&progress) {
@@ -142,20 +140,32 @@ impl Change {
 
     /// Gives its charter to `edges`, and takes in what those that answer know.
     pub fn amend(&mut self, edges: impl IntoIterator<Item = EdgeId>) -> Result<Vec<Testimony>> {
-        self.offer(&self.charter.clone(), edges)
+        self.exchange(&self.charter.clone(), edges)
     }
 
-    /// As [`Self::amend`], with another charter. The folder gets it only once an edge has taken it.
+    /// Gives `charter` to `edges`, and says which have taken it. The folder gets it only then.
+    /// It holds few answers at a time, since each has the whole list of revoked subjects.
     pub fn offer(
         &mut self,
         charter: &Charter,
         edges: impl IntoIterator<Item = EdgeId>,
-    ) -> Result<Vec<Testimony>> {
-        // Only a change of keys needs it, and then the edge says so.
-        let endorsement = self.folder.endorse(&charter.guarded_parts()).ok();
-        let answers = self.ask(edges, |client| {
-            client.endorsed(endorsement.clone()).amend_with(charter, AmendQuery::RELAY)
+    ) -> Result<BTreeSet<EdgeId>> {
+        let heard = Mutex::new(self.charter.clone());
+        let answers = self.post(charter, edges, |testimony| {
+            let mut heard = heard.lock().unwrap_or_else(PoisonError::into_inner);
+            let is_current = testimony.charter.restoration >= heard.restoration;
+            is_current.then(|| heard.merge(&testimony.charter))
         })?;
+        self.learn(&heard.into_inner().unwrap_or_else(PoisonError::into_inner))?;
+        Ok(answers.into_iter().filter_map(|(edge, merged)| merged.map(|_| edge)).collect())
+    }
+
+    fn exchange(
+        &mut self,
+        charter: &Charter,
+        edges: impl IntoIterator<Item = EdgeId>,
+    ) -> Result<Vec<Testimony>> {
+        let answers = self.post(charter, edges, |testimony| testimony)?;
         let mut answers = Vec::from_iter(answers.into_iter().map(|(_, testimony)| testimony));
         // An edge on a disk from before the last restore knows what that was meant to undo.
         let restorations = answers.iter().map(|it| it.charter.restoration);
@@ -163,6 +173,30 @@ impl Change {
         answers.retain(|it| it.charter.restoration == restoration);
         answers.iter().try_for_each(|testimony| self.learn(&testimony.charter))?;
         Ok(answers)
+    }
+
+    fn post<T: Send>(
+        &self,
+        charter: &Charter,
+        edges: impl IntoIterator<Item = EdgeId>,
+        digest: impl Fn(Testimony) -> T + Sync,
+    ) -> Result<Vec<(EdgeId, T)>> {
+        // Only a change of keys needs it, and then the edge says so.
+        let endorsement = self.folder.endorse(&charter.guarded_parts()).ok();
+        self.ask(edges, |client| {
+            let client = client.endorsed(endorsement.clone());
+            client.amend_with(charter, AmendQuery::RELAY).map(&digest)
+        })
+    }
+
+    /// Takes in what some edges know, and says whether one of them has caught up.
+    pub fn hear_some(&mut self) -> Result<bool> {
+        for some in Vec::from_iter(self.charter.layout.edges()).chunks(THREADS) {
+            if self.amend(some.iter().copied())?.iter().any(|it| it.is_caught_up) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Gives each edge its new keys, and says which of them have taken those.

@@ -67,7 +67,7 @@ fn may_carry_on(
     note: &str,
 ) -> Result<bool> {
     let edge = EdgeId(options.edge);
-    let answers = change.amend(Vec::from_iter(change.charter.layout.edges()))?;
+    let answers = change.offer(&change.charter.clone(), change.charter.layout.clone().edges())?;
     let is_elsewhere = |it: &Addresses| it.residence(noted.tenure) != *noted;
     if options.addresses.as_ref().is_some_and(is_elsewhere)
         || change.charter.roster.tenure(edge) > noted.tenure
@@ -112,10 +112,15 @@ fn successor(change: &Change, options: &Options) -> Result<Residence> {
 /// What the new machine has yet to do.
 fn shortfall(change: &mut Change, edge: EdgeId) -> Result<Option<String>> {
     let Some(testimony) = change.amend([edge])?.pop().filter(|it| it.is_caught_up) else {
-        return Ok(Some(format!("edge {edge} to start and catch up")));
+        let advice = change.ask([edge], Client::status)?.pop().and_then(|(_, it)| it.advice);
+        let advice = advice.map(|it| format!(". {}", it.trim_end_matches('.'))).unwrap_or_default();
+        return Ok(Some(format!("edge {edge} to start and catch up{advice}")));
     };
     let lacking = testimony.ledgers.iter().filter(|(_, copy)| **copy != LedgerCopy::Whole);
     let lacking = Vec::from_iter(lacking.map(|(&ledger, _)| ledger));
-    let what = || format!("{} to be whole at edge {edge}", listed("ledger", &lacking));
+    let what = || {
+        let ledgers = listed("ledger", &lacking);
+        format!("{ledgers} to be whole at edge {edge}; start or replace any keeper that is down")
+    };
     Ok((!lacking.is_empty()).then(what))
 }

@@ -1,9 +1,6 @@
 //! `driftwood revoke`: shuts out devices and users, or an edge that has retired.
 
-use std::{
-    collections::BTreeSet,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use driftwood_client::Client;
@@ -69,22 +66,18 @@ impl RevokeOptions {
             charter.revoked.iter().count() <= SUBJECTS_MAX,
             "at most {SUBJECTS_MAX} subjects can be revoked; use `driftwood rotate token-key`"
         );
-        let mut unheard = BTreeSet::from_iter(charter.layout.edges());
-        let answers = change.offer(&charter, unheard.clone())?;
+        let answers = change.offer(&charter, charter.layout.edges())?;
         ensure!(!answers.is_empty(), "no edge has taken it; see `driftwood status`, and try again");
-        for answer in &answers {
-            let is_unchanged = |it: &&String| answer.charter.revoked.contains(it) == self.undo;
-            let unchanged = Vec::from_iter(self.subjects.iter().filter(is_unchanged));
-            ensure!(
-                unchanged.is_empty(),
-                "edge {} has a later word on {}; run this again, or `driftwood rotate token-key`",
-                answer.edge,
-                listed("subject", &unchanged)
-            );
-            unheard.remove(&answer.edge);
-        }
+        // This is the merge of what those edges answered.
+        let is_unchanged = |it: &&String| change.charter.revoked.contains(it) == self.undo;
+        let unchanged = Vec::from_iter(self.subjects.iter().filter(is_unchanged));
+        ensure!(
+            unchanged.is_empty(),
+            "the edges have a later word on {}; run this again, or `driftwood rotate token-key`",
+            listed("subject", &unchanged)
+        );
 
-        let unheard = Vec::from_iter(unheard);
+        let unheard = Vec::from_iter(charter.layout.edges().filter(|it| !answers.contains(it)));
         let mut text = format!("{done} at {}.", counted(answers.len(), "edge"));
         if !unheard.is_empty() {
             text += &format!(" The others will tell {} on its return.", listed("edge", &unheard));

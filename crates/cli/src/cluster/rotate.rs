@@ -212,11 +212,7 @@ fn check_authority(change: &mut Change) -> Result<()> {
 
 /// The folder's charter may be old, so no key is numbered or judged by that alone.
 fn hear_any(change: &mut Change) -> Result<()> {
-    while !change
-        .amend(Vec::from_iter(change.charter.layout.edges()))?
-        .iter()
-        .any(|it| it.is_caught_up)
-    {
+    while !change.hear_some()? {
         change.wait_for("any edge to be ready; see `driftwood status`")?;
     }
     Ok(())
@@ -254,9 +250,9 @@ fn tell_all(
         equipped.extend(left.keys().filter(|edge| !given.contains_key(edge)));
         // One that has been told says whether those that are waited for have left.
         let informant = told.iter().map(|&(edge, _)| edge).choose(&mut rand::rng());
-        let answers = change.amend(equipped.iter().copied().chain(informant))?;
-        let answered = answers.iter().map(|it| it.edge).filter(|edge| equipped.contains(edge));
-        told.extend(answered.map(|edge| (edge, left[&edge])));
+        let audience = equipped.iter().copied().chain(informant);
+        let answered = change.offer(&change.charter.clone(), audience)?;
+        told.extend(answered.intersection(&equipped).map(|edge| (*edge, left[edge])));
 
         let left = Vec::from_iter(untold(&change.charter, &told).into_keys());
         if left.is_empty() {

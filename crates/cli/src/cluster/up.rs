@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use driftwood::App;
-use driftwood_client::Client;
+use driftwood_client::{Client, Error, api::ErrorCode};
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
@@ -29,8 +29,10 @@ use crate::{
 const EDGES_DEFAULT: u16 = 3;
 const EDGES_LISTED_MAX: usize = 12;
 const POLL: Duration = Duration::from_millis(50);
-/// For the next edge to become ready.
-const READY_TIME_MAX: Duration = Duration::from_secs(120);
+/// After this long, it says what an edge waits for.
+const EXPLAIN_AFTER: Duration = Duration::from_secs(10);
+/// For an edge that does not answer at all. One that is catching up may take any time.
+const SILENCE_MAX: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -133,8 +135,16 @@ fn wait_until_ready(
         .with_finish(ProgressFinish::AndClear);
     for seat in seats {
         let mut client = Client::only_at(&profile, seat.into())?.with_patience(Duration::ZERO);
-        let started = Instant::now();
+        let (started, mut has_explained) = (Instant::now(), false);
+        let mut heard_at = started;
         while let Err(error) = client.ready() {
+            if let Error::Refused { code: ErrorCode::CatchingUp, .. } = error {
+                heard_at = Instant::now();
+            }
+            if started.elapsed() > EXPLAIN_AFTER && !std::mem::replace(&mut has_explained, true) {
+                let advice = format!("`{} status` says for whom, and what to do", program());
+                progress.suspend(|| eprintln!("Waiting for edge {seat}: {error}. {advice}."));
+            }
             progress.tick();
             if let Some((seat, status)) = processes.reap() {
                 let log = fs::read_to_string(processes.log_path(seat)).unwrap_or_default();
@@ -148,7 +158,7 @@ fn wait_until_ready(
             );
             let log = processes.log_path(seat);
             ensure!(
-                started.elapsed() < READY_TIME_MAX,
+                heard_at.elapsed() < SILENCE_MAX,
                 "edge {seat} is not ready: {error}; see {}",
                 log.display()
             );

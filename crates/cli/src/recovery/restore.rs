@@ -88,7 +88,7 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
     }
     let progress = ProgressBar::new(seats.len() as u64);
     for (&seat, target) in seats.iter().zip(&targets).progress_with(progress) {
-        restore(&scratch, &manifest, EdgeId(seat), &salvage, target)?;
+        restore(&scratch, &manifest, EdgeId(seat), &salvage, *all, target)?;
     }
     if *all {
         folder.record(&since)?;
@@ -190,6 +190,7 @@ fn restore(
     manifest: &Manifest,
     seat: EdgeId,
     salvage: &Salvage,
+    is_one_of_all: bool,
     target: &Path,
 ) -> Result<()> {
     let source = |ledger: u16| manifest.snapshots.iter().find(|it| it.ledgers.contains(&ledger));
@@ -202,6 +203,10 @@ fn restore(
         let (mut source, _copy) = scratch.open(snapshot)?;
         copy_ledger(ledger, &mut source, &mut store);
         source.commit()?;
+    }
+    // In a cluster that lives on, their carriers have handed them over.
+    for ledger in salvage.charter.layout.ledgers_of(seat).filter(|_| is_one_of_all) {
+        salvage.add_batches(ledger, &mut store);
     }
     store.commit()?;
     drop(store);

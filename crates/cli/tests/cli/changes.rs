@@ -83,6 +83,10 @@ fn a_dead_edge_is_retired_only_when_said_to_be_gone_and_not_without_a_majority()
 
     desk.fails("cluster replace 2", "still answers");
     desk.fails("cluster replace 1 --timeout 1", "carry on");
+    eventually(|| {
+        let complaint = desk.feed("cluster replace 1 --timeout 1", "").unwrap_err();
+        complaint.contains("It waits for edge 0") || complaint.contains("replace any keeper")
+    });
     desk.run("cluster replace 0");
     desk.run("cluster replace 1");
     assert_says(&desk.run("status --wait 60"), "All 5 edges agree");

@@ -72,6 +72,7 @@ impl World {
         salvage.prepare(&mut disk);
         for ledger in self.layout.ledgers_of(edge) {
             copy_ledger(ledger, &mut snapshots[usize::from(ledger.0)], &mut disk);
+            salvage.add_batches(ledger, &mut disk);
         }
         self.record.is_restored = true;
         _ = disk.commit();

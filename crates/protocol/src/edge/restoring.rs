@@ -2,26 +2,34 @@
 //!
 //! The result is an old disk like any other: the edge takes new names, and catches up. Snapshots are
 //! of different moments, so it keeps no total that one of them had only heard. Each ledger comes
-//! whole from one snapshot, and so is the same at all its keepers. Tables and charters merge.
+//! whole from one snapshot, and so is the same at all its keepers. Tables, charters and batches merge.
+
+use std::collections::BTreeMap;
 
 use driftwood_flow::Catalog;
 use driftwood_lattice::Lattice;
 
 use super::{
     edits::{store_tables, stored_tables},
+    ledger::{store_if_new, stored_batches, stored_runs},
     tree::Tree,
 };
-use crate::{Charter, LedgerId, OpenError, Storage, storage::Space};
+use crate::{
+    Charter, LedgerId, OpenError, Storage,
+    batch::{Batch, BatchId},
+    storage::Space,
+};
 
 const LEDGER_SPACES: [Space; 4] = [Space::Ledgers, Space::Marks, Space::Batches, Space::Copied];
 
-/// The merge of what the snapshots of a backup hold, apart from their ledgers.
+/// The merge of what the snapshots of a backup hold, apart from what their ledgers have folded.
 #[derive(Default)]
 pub struct Salvage {
     /// If every edge is restored, give it a `restoration` above any before it. Ledgers then stop
     /// waiting for what was folded after the backup, and devices forget their views.
     pub charter: Charter,
     tables: Catalog,
+    batches: BTreeMap<BatchId, Batch>,
 }
 
 impl Salvage {
@@ -29,6 +37,7 @@ impl Salvage {
     pub fn add(&mut self, snapshot: &mut dyn Storage) -> Result<(), OpenError> {
         let charter = Charter::load(snapshot)?.ok_or(OpenError::Damaged("charter"))?;
         self.tables.merge(&stored_tables(&charter.versions.vocabulary(), snapshot)?);
+        self.batches.extend(stored_batches(snapshot)?.into_iter().map(|it| (it.id, it)));
         self.charter.merge(&charter);
         Ok(())
     }
@@ -43,6 +52,29 @@ impl Salvage {
             disk.delete_prefix(&space.key(&[]));
         }
         Tree::erase(disk);
+    }
+
+    /// Gives a keeper of `ledger`, once that is copied, the batches that only other snapshots hold.
+    /// A carrier's may be safe writes that never reached a keeper. Marks keep them from counting twice.
+    ///
+    /// One behind a gap is left out. Either its writer still holds it, with what comes before it, or
+    /// the gap is lost, and the ledger will skip all that the writer has let go of.
+    pub fn add_batches(&self, ledger: LedgerId, disk: &mut dyn Storage) {
+        let mut runs = stored_runs(disk);
+        runs.sort_by_key(|run| run.after);
+        let mut marks = BTreeMap::new();
+        let mut extends = |writer, after, last| {
+            let mark = marks.entry(writer).or_insert(0);
+            (after..last).contains(mark).then(|| *mark = last).is_some()
+        };
+        for run in runs.iter().filter(|run| run.ledger == ledger) {
+            extends(run.writer, run.after, run.last);
+        }
+        for (id, batch) in self.batches.iter().filter(|(id, _)| id.ledger == ledger) {
+            if extends(id.writer, id.after, id.last) {
+                store_if_new(batch, disk);
+            }
+        }
     }
 }
 

@@ -113,6 +113,32 @@ fn after_a_restore_no_count_is_masked_by_what_a_later_snapshot_had_heard() -> Re
     world.count_exactly_at(&[A])
 }
 
+#[test]
+fn a_restore_counts_a_safe_batch_that_the_backup_has_only_at_a_carrier() -> Result<()> {
+    let (mut world, carrier) = (settled(6)?, EdgeId(3));
+    let routes = [A, B, C].map(|edge| world.isolate(edge)).concat();
+    world.run_for(5000)?;
+    world.hand_over_a_probe(0, carrier)?;
+    world.run_for(3000)?;
+    assert_eq!(world.told(), [Told::Safe]);
+    let mut snapshots = [A, carrier].map(|edge| world.node(edge).disk.backup());
+    world.layout.edges().for_each(|edge| world.kill(edge));
+    world.layout.edges().for_each(|edge| world.node(edge).stopped += 1);
+    // So that no message of the carrier's is still under way.
+    world.run_for(12_000)?;
+    world.network.mend(&routes);
+    for edge in world.layout.edges() {
+        world.restore_edge(edge, &mut snapshots)?;
+    }
+    // The phone never comes back.
+    world.run_for(15_000)?;
+    for edge in [A, B, C] {
+        let ledger = world.status(edge).ledgers.remove(0);
+        assert_eq!((ledger.writers, ledger.unfolded_batches), (1, 0), "edge {edge}");
+    }
+    Ok(())
+}
+
 /// Seed 2562 of `--upgrades`.
 #[test]
 fn a_write_is_not_safe_on_a_mate_that_lacks_the_one_before_it() -> Result<()> {

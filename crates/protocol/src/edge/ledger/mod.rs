@@ -55,6 +55,7 @@ use pact::Pact;
 pub(super) use pact::Word;
 use past::Past;
 use pile::Pile;
+pub(super) use pile::{store_if_new, stored_batches};
 use sealing::Seal;
 pub use sealing::{CellInDoubt, Doubts};
 use shortfall::Shown;

@@ -309,6 +309,20 @@ impl BatchId {
     }
 }
 
+/// The batches of writers on an edge's disk, read without starting an edge on it.
+pub(in crate::edge) fn stored_batches(disk: &mut dyn Storage) -> Result<Vec<Batch>, OpenError> {
+    let ids = Vec::from_iter(Pile::open(disk, 0)?.ids());
+    let batches = ids.into_iter().filter_map(|id| Pile::load(id, disk));
+    Ok(batches.filter(|batch| !batch.is_filler()).collect())
+}
+
+/// Puts a batch on the disk of an edge that is not running, as a client's that no book has counted.
+pub(in crate::edge) fn store_if_new(batch: &Batch, disk: &mut dyn Storage) {
+    if disk.get(&key(batch.id)).is_none() {
+        Pile::default().insert(batch, None, Some(0), disk);
+    }
+}
+
 fn decode(id: BatchId, record: &[u8]) -> Option<(Header, Batch)> {
     let (header, body): (Header, Bytes) = stored::decode(record).ok()?;
     let follows_folded = header.flags & FOLLOWS_FOLDED != 0;
