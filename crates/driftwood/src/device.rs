@@ -107,7 +107,10 @@ impl Device {
     /// A device that holds all the variables under a view computes that view itself.
     pub fn subscribe(&self, name: &str) -> Result<(), Error> {
         let relation = self.relation(name)?;
-        self.transact(|core, disk| core.subscribe(disk, relation))
+        // Games repeat this at each launch, when the disk may be full.
+        let is_held = self.state().core()?.subscribed().any(|held| held == relation);
+        let commit = if is_held { Commit::WhenThereIsRoom } else { Commit::Now(Term::Lasting) };
+        self.transact_with(commit, |core, disk| core.subscribe(disk, relation))
     }
 
     /// Stops holding `name`, and forgets all that was downloaded of it. The device's writes stay.

@@ -201,6 +201,10 @@ impl State {
     /// Replaces the database with what is sound of it and cannot be fetched again, and loads that.
     fn salvage(&mut self) -> Result<Box<Core>, Error> {
         (self.store, self.held) = (None, Held::default());
+        // Only an open holds the log's last commit against the witness.
+        if self.is_damaged && matches!(self.folder.open(), Err(StoreError::DamagedLog)) {
+            return Err(StoreError::DamagedLog.into());
+        }
         let wreck = Wreck::open(&self.folder.path)?;
         let (version, entries) = wreck.read()?;
         let salvaged = Core::salvage(self.app.clone(), &self.token.identity, version, entries)?;

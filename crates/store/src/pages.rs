@@ -27,6 +27,8 @@ struct Checked {
     below: &'static sqlite3_io_methods,
     /// By the page's place in the file.
     checksums: BTreeMap<i64, u32>,
+    /// Every write then fails. SQLite tells nobody if a page is damaged as it folds the log in.
+    is_damaged: bool,
 }
 
 /// The name of the layer, for a connection that is its database's only writer.
@@ -70,7 +72,8 @@ unsafe extern "C" fn open(
                 xClose: Some(close),
                 ..*below
             };
-            let checked = Box::new(Checked { methods, below, checksums: BTreeMap::new() });
+            let checked =
+                Box::new(Checked { methods, below, checksums: BTreeMap::new(), is_damaged: false });
             (*file).pMethods = Box::into_raw(checked).cast();
         }
         code
@@ -98,6 +101,7 @@ unsafe extern "C" fn read(
             state(file).below.xRead.map_or(ffi::SQLITE_MISUSE, |it| it(file, bytes, length, at));
         match checksum(code, bytes, length) {
             Some(found) if found != *state(file).checksums.entry(at).or_insert(found) => {
+                state(file).is_damaged = true;
                 ffi::SQLITE_CORRUPT
             }
             _ => code,
@@ -112,6 +116,9 @@ unsafe extern "C" fn write(
     at: i64,
 ) -> c_int {
     unsafe {
+        if state(file).is_damaged {
+            return ffi::SQLITE_CORRUPT;
+        }
         let code =
             state(file).below.xWrite.map_or(ffi::SQLITE_MISUSE, |it| it(file, bytes, length, at));
         let checksums = &mut state(file).checksums;

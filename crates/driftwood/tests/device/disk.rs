@@ -160,3 +160,25 @@ fn a_damaged_log_is_reported_once_and_the_writes_before_the_damage_are_delivered
     assert!((20..30).contains(&saved) && phone.sync().unwrap().safe);
     cluster.assert_count(saved as i64);
 }
+
+#[test]
+fn a_flipped_bit_anywhere_is_reported_or_costs_no_write() {
+    let cluster = Cluster::stopped(1);
+    play(&cluster.phone("a"), 200);
+    cluster.copy("a", "sound");
+    let (sound, config) = (fs::read(cluster.path("a/driftwood.db")).unwrap(), cluster.config("a"));
+    for at in (0..sound.len()).filter(|at| at % 4096 < 32 || at % 37 == 0) {
+        cluster.copy("sound", "a");
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1 << (at % 8);
+        fs::write(cluster.path("a/driftwood.db"), damaged).unwrap();
+        if let Ok(phone) = Device::open(cluster.path("a"), config.clone()) {
+            let (status, count) = (phone.status().unwrap(), phone.value("plays", 1).unwrap());
+            assert_eq!(
+                (status.saved, status.in_doubt, count),
+                (200, 0, Value::Int(200)),
+                "byte {at}"
+            );
+        }
+    }
+}

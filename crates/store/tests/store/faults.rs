@@ -198,3 +198,22 @@ fn a_commit_that_a_power_cut_has_torn_is_not_taken_for_damage() {
         }
     }
 }
+
+#[test]
+fn damage_in_the_log_of_a_running_store_is_reported_when_the_log_is_folded_in() {
+    let machine = Machine::new();
+    let mut store = machine.open("a");
+    store.limit_log(256).unwrap();
+    save(&mut store, b"never read again", &[7; 20_000]);
+    let path = machine.path("a/driftwood.db-wal");
+    let mut log = fs::read(&path).unwrap();
+    let at = log.windows(4000).position(|bytes| bytes == [7; 4000]).unwrap();
+    log[at] ^= 1;
+    fs::write(&path, log).unwrap();
+
+    let failure = (0..200).find_map(|n| {
+        store.put(b"key", &[n]);
+        store.commit().err()
+    });
+    assert!(matches!(failure, Some(StoreError::Damaged(_))), "{failure:?}");
+}
