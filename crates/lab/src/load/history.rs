@@ -376,6 +376,11 @@ async fn spread_out(
             editor.play_until(until_s).await?;
         }
     }
+    if editor.played > played {
+        // A scout's last sync may have overtaken the last step.
+        await_edits(run, 0..run.plan.edges(), editor.token().await?, SPREAD_MAX).await?;
+        begun.send_modify(|_| ());
+    }
     drop(begun);
     let mut trails = BTreeMap::new();
     for follower in followers {
