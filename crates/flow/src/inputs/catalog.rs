@@ -131,7 +131,7 @@ impl Lattice for Catalog {
 fn check_table(relation: &Relation, table: &Table<Row>) -> Result<(), EditError> {
     let mismatch = || EditError::OtherDefinition { table: relation.name.clone() };
     let check_value = |id: ColumnId, value: &Value| {
-        let place = relation.heading.columns().iter().position(|&each| each == id);
+        let place = relation.heading.place(id);
         check_update(relation, relation.key_len + place.ok_or_else(mismatch)?, value)
     };
     let check_cell = |cell: &Cell<Value>| {
@@ -167,5 +167,9 @@ impl Record for Row {
 
     fn from_values(values: Vec<Value>) -> Self {
         Self::new(values)
+    }
+
+    fn is_null(value: &Value) -> bool {
+        *value == Value::Null
     }
 }

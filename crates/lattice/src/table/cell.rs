@@ -3,6 +3,8 @@
 //! Invariant: the writes of a cell are totally ordered, so its winner is a maximum. Each carries
 //! its own rule, so a merge needs no schema.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 
 use super::ColumnId;
@@ -34,7 +36,7 @@ pub enum Merge {
     LastWriter,
     /// The greatest value wins. On a boolean, that makes a flag.
     Max,
-    /// The least value wins.
+    /// The least value wins. A null is no value, and loses to any.
     Min,
 }
 
@@ -52,7 +54,12 @@ pub(super) enum Rank {
     /// One more than that of the write that it saw. An insert writes version 0, whatever the rule.
     Version(u64),
     Greatest,
+    /// The least value wins, and a null is the least. Only earlier releases wrote nulls so.
     Least,
+    /// The least value of a cell that has shown a null. It beats every write of another rank.
+    ///
+    /// `Least` keeps its meaning, because some replicas have already dropped what lost under it.
+    LeastAfterNull,
 }
 
 impl<V: Ord> Cell<V> {
@@ -81,23 +88,27 @@ impl<V: Ord> Cell<V> {
         match self.stamp.rank {
             Rank::Version(_) => Merge::LastWriter,
             Rank::Greatest => Merge::Max,
-            Rank::Least => Merge::Min,
+            Rank::Least | Rank::LeastAfterNull => Merge::Min,
         }
     }
 
     pub(super) fn beats(&self, other: &Self) -> bool {
         let order = match (self.stamp.rank, other.stamp.rank) {
             (Rank::Version(mine), Rank::Version(theirs)) => mine.cmp(&theirs),
+            (Rank::LeastAfterNull, Rank::LeastAfterNull) => other.value.cmp(&self.value),
+            (Rank::LeastAfterNull, _) => Ordering::Greater,
+            (_, Rank::LeastAfterNull) => Ordering::Less,
             (Rank::Least, _) | (_, Rank::Least) => other.value.cmp(&self.value),
             (Rank::Greatest, _) | (_, Rank::Greatest) => self.value.cmp(&other.value),
         };
         order.then(self.stamp.dot.cmp(&other.stamp.dot)).is_gt()
     }
 
-    /// The write of `value` by one who has seen this write.
-    pub(super) fn successor(&self, dot: Dot, value: V, rule: Merge) -> Self {
+    /// The write of `value` by one who has seen this write, which may be `of_null`.
+    pub(super) fn successor(&self, of_null: bool, dot: Dot, value: V, rule: Merge) -> Self {
         let rank = match (rule, self.stamp.rank) {
             (Merge::Max, _) => Rank::Greatest,
+            (Merge::Min, seen) if of_null || seen == Rank::LeastAfterNull => Rank::LeastAfterNull,
             (Merge::Min, _) => Rank::Least,
             (Merge::LastWriter, Rank::Version(seen)) => Rank::Version(seen.saturating_add(1)),
             (Merge::LastWriter, _) => Rank::Version(1),

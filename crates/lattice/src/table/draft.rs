@@ -3,6 +3,8 @@
 //! Invariant: each edit sees the table with the draft's earlier edits merged in.
 //! Cost: logarithmic for each edit.
 
+use std::slice;
+
 use super::{Cell, ColumnRule, Heading, Incarnation, Merge, Record, Table};
 use crate::{Actor, Dot, DotRun};
 
@@ -44,27 +46,38 @@ impl<R: Record> Draft<'_, R> {
     ) -> bool {
         let seen = self.seen(key);
         for (presence, incarnation) in &seen {
-            let (stamp, heading) = (incarnation.stamp(*presence, column.id), incarnation.heading());
-            let shown = incarnation.value(self.delta.key_len, column.id).unwrap_or(column.default);
-            let shown = Cell { stamp, value: shown.clone() };
-            let mut cell = shown.successor(self.mint(), value.clone(), column.merge);
+            let (dot, shown) = (self.mint(), self.shown(*presence, incarnation, column));
             let mut merging = self.delta.merging(|_| {});
-            if heading.place(column.id).is_none() {
+            if column.merge == Merge::Min && R::is_null(value) {
+                // It loses to everything, so only its dot need travel.
+                merging.add_deaths(dot.into());
+                continue;
+            }
+            let mut cell =
+                shown.successor(R::is_null(&shown.value), dot, value.clone(), column.merge);
+            if incarnation.heading().place(column.id).is_none() {
                 // A merge knows no default, so the contest with it is settled here.
                 cell.value = match column.merge {
-                    Merge::LastWriter => cell.value,
                     Merge::Max => cell.value.max(column.default.clone()),
-                    Merge::Min => cell.value.min(column.default.clone()),
+                    Merge::Min if !R::is_null(column.default) => {
+                        cell.value.min(column.default.clone())
+                    }
+                    Merge::Min | Merge::LastWriter => cell.value,
                 };
-                merging.add_deaths(heading.lack(*presence, column.id));
+                merging.add_deaths(incarnation.heading().lack(*presence, column.id));
             }
             // Even an offer that loses here travels: what beats it may yet be lost with this disk.
-            merging.add_cell(*presence, &cell);
+            merging.add_cells(*presence, slice::from_ref(&cell));
             if cell.beats(&shown) {
                 merging.add_deaths(shown.stamp.dot.into());
             }
         }
         !seen.is_empty()
+    }
+
+    /// Whether some row has this key.
+    pub fn contains(&self, key: &R::Key) -> bool {
+        !self.seen(key).is_empty()
     }
 
     /// Removes the rows that have this key, if any do.
@@ -91,21 +104,35 @@ impl<R: Record> Draft<'_, R> {
     }
 
     fn kill(&mut self, key: &R::Key) {
-        for (presence, incarnation) in self.seen(key) {
+        for (presence, mut incarnation) in self.seen(key) {
+            if let Some(updates) = self.delta.waiting.get(&presence) {
+                incarnation.offer(presence, updates);
+            }
             let mut merging = self.delta.merging(|_| {});
             incarnation.dots(presence).for_each(|run| merging.add_deaths(run));
         }
     }
 
+    /// The incarnations of `key`. Those of the base lack the draft's updates, which wait in the delta.
     fn seen(&self, key: &R::Key) -> Vec<(Dot, Incarnation<R>)> {
         let survivors = self.base.get(key).filter(|&(dot, _)| !self.delta.dead.contains(dot));
-        let updated = |(presence, incarnation): (Dot, &Incarnation<R>)| {
-            let mut incarnation = incarnation.clone();
-            for cell in self.delta.waiting.get(&presence).into_iter().flatten() {
-                incarnation.offer(presence, cell);
-            }
-            (presence, incarnation)
-        };
-        survivors.chain(self.delta.get(key)).map(updated).collect()
+        survivors.chain(self.delta.get(key)).map(|(presence, it)| (presence, it.clone())).collect()
+    }
+
+    /// The write that `column` shows in an incarnation that is [seen](Self::seen).
+    fn shown(
+        &self,
+        presence: Dot,
+        incarnation: &Incarnation<R>,
+        column: &ColumnRule<R::Value>,
+    ) -> Cell<R::Value> {
+        let stamp = incarnation.stamp(presence, column.id);
+        let stored = incarnation.value(self.delta.key_len, column.id);
+        let shown = Cell { stamp, value: stored.unwrap_or(column.default).clone() };
+        let updates = self.delta.waiting.get(&presence).map_or(&[][..], Vec::as_slice);
+        match updates.binary_search_by_key(&column.id, Cell::column).map(|at| &updates[at]) {
+            Ok(update) if stored.is_none() || update.beats(&shown) => update.clone(),
+            _ => shown,
+        }
     }
 }

@@ -66,7 +66,7 @@ impl<'de, R: Record<Value: Deserialize<'de>> + Deserialize<'de>> Deserialize<'de
             merging.add_incarnation(actors.unpack(presence)?, &incarnation);
         }
         for (presence, stamp, value) in waiting {
-            merging.add_cell(actors.unpack(presence)?, &Cell { stamp: unpack(stamp)?, value });
+            merging.add_cells(actors.unpack(presence)?, &[Cell { stamp: unpack(stamp)?, value }]);
         }
         Ok(table)
     }

@@ -16,7 +16,14 @@ pub struct ColumnId(pub u32);
 
 /// The columns that follow the key, in one writer's order. Clones share them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Heading(Arc<[ColumnId]>);
+pub struct Heading(Arc<Columns>);
+
+#[derive(Debug, Default, PartialEq, Eq)]
+struct Columns {
+    in_order: Vec<ColumnId>,
+    /// Each with its place, sorted.
+    by_id: Vec<(ColumnId, usize)>,
+}
 
 impl ColumnId {
     /// The actor of the dots under which this column shows, in rows that `author` inserted without it.
@@ -28,16 +35,19 @@ impl ColumnId {
 impl Heading {
     /// The columns.
     pub fn columns(&self) -> &[ColumnId] {
-        &self.0
+        &self.0.in_order
     }
 
-    pub(super) fn place(&self, column: ColumnId) -> Option<usize> {
-        self.0.iter().position(|&each| each == column)
+    /// Where `column` stands among them.
+    pub fn place(&self, column: ColumnId) -> Option<usize> {
+        let by_id = &self.0.by_id;
+        let &(found, place) = by_id.get(by_id.partition_point(|&(each, _)| each < column))?;
+        (found == column).then_some(place)
     }
 
     /// The dots that an insert mints: the presence, and then one for each column.
     pub(super) fn minted(&self, presence: Dot) -> DotRun {
-        DotRun { last: presence.seq.saturating_add(self.0.len() as u64), ..presence.into() }
+        DotRun { last: presence.seq.saturating_add(self.columns().len() as u64), ..presence.into() }
     }
 
     /// The dots that stand for the lack of `column`. Only the first is used, but there are as many
@@ -49,6 +59,9 @@ impl Heading {
 
 impl FromIterator<ColumnId> for Heading {
     fn from_iter<I: IntoIterator<Item = ColumnId>>(columns: I) -> Self {
-        Self(columns.into_iter().collect())
+        let in_order = Vec::from_iter(columns);
+        let mut by_id = Vec::from_iter(in_order.iter().copied().zip(0..));
+        by_id.sort_unstable();
+        Self(Arc::new(Columns { in_order, by_id }))
     }
 }

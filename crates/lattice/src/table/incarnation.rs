@@ -47,7 +47,11 @@ impl<R: Record> Incarnation<R> {
 
     /// What `column` shows, if it has ever been written.
     pub fn value(&self, key_len: usize, column: ColumnId) -> Option<&R::Value> {
-        self.row.values().get(key_len + self.columns().position(|each| each == column)?)
+        let place = self.heading().place(column).or_else(|| {
+            find(&self.stamps.slice, column).ok()?;
+            Some(self.place_of_other(&self.stamps.slice, column))
+        });
+        self.row.values().get(key_len + place?)
     }
 
     /// The dot of the write that `column` shows, or else one that dies with its first write.
@@ -64,38 +68,61 @@ impl<R: Record> Incarnation<R> {
     }
 
     pub(super) fn stamp(&self, presence: Dot, column: ColumnId) -> Stamp {
-        self.stamps.slice.iter().find(|stamp| stamp.column == column).copied().unwrap_or_else(
-            || {
-                let dot = match self.heading().place(column) {
-                    Some(at) => Dot { seq: presence.seq.saturating_add(at as u64 + 1), ..presence },
-                    None => self.heading().lack(presence, column).start(),
-                };
-                Stamp { column, rank: Rank::Version(0), dot }
-            },
-        )
+        let stamps = &self.stamps.slice;
+        find(stamps, column).map_or_else(|_| self.first_stamp(presence, column), |at| stamps[at])
     }
 
-    /// Lets `cell` compete for its column, and returns the loser's dot, if there was a contest.
-    pub(super) fn offer(&mut self, presence: Dot, cell: &Cell<R::Value>) -> Option<Dot> {
-        let (column, stamp) = (cell.column(), self.stamp(presence, cell.column()));
-        // One dot is one write, even if damaged bytes or a stale author give it another value.
-        if cell.stamp.dot == stamp.dot {
-            return None;
-        }
-        let mut values = self.row.values().to_vec();
+    /// That of a column which has never been updated.
+    fn first_stamp(&self, presence: Dot, column: ColumnId) -> Stamp {
+        let dot = match self.heading().place(column) {
+            Some(at) => Dot { seq: presence.seq.saturating_add(at as u64 + 1), ..presence },
+            None => self.heading().lack(presence, column).start(),
+        };
+        Stamp { column, rank: Rank::Version(0), dot }
+    }
+
+    /// Where after the key a column belongs that the heading lacks, in a row with these `stamps`.
+    fn place_of_other(&self, stamps: &[Stamp], column: ColumnId) -> usize {
+        let before = stamps.iter().take_while(|stamp| stamp.column < column);
+        let others = before.filter(|stamp| self.heading().place(stamp.column).is_none());
+        self.heading().columns().len() + others.count()
+    }
+
+    /// Lets each of `cells` compete for its column, and returns the losers' dots.
+    ///
+    /// The row is built once, however many of them win.
+    pub(super) fn offer(&mut self, presence: Dot, cells: &[Cell<R::Value>]) -> Vec<Dot> {
+        let (mut values, mut stamps) = (self.row.values().to_vec(), self.stamps.slice.to_vec());
         let key_len = values.len() - self.columns().count();
-        let shown = self.value(key_len, column).map(|value| Cell { stamp, value: value.clone() });
-        if shown.as_ref().is_some_and(|shown| !cell.beats(shown)) {
-            return Some(cell.stamp.dot);
+        let mut losers = Vec::new();
+        for cell in cells {
+            let (column, found) = (cell.column(), find(&stamps, cell.column()));
+            let stamp = found.map_or_else(|_| self.first_stamp(presence, column), |at| stamps[at]);
+            // One dot is one write, even if damaged bytes or a stale author give it another value.
+            if cell.stamp.dot == stamp.dot {
+                continue;
+            }
+            let in_heading = self.heading().place(column);
+            let place =
+                key_len + in_heading.unwrap_or_else(|| self.place_of_other(&stamps, column));
+            if in_heading.is_none() && found.is_err() {
+                values.insert(place, cell.value.clone());
+            } else if cell.beats(&Cell { stamp, value: values[place].clone() }) {
+                values[place] = cell.value.clone();
+            } else {
+                losers.push(cell.stamp.dot);
+                continue;
+            }
+            match found {
+                Ok(at) => stamps[at] = cell.stamp,
+                Err(at) => stamps.insert(at, cell.stamp),
+            }
+            losers.push(stamp.dot);
         }
-        let others = self.stamps.slice.iter().filter(|other| other.column != column);
-        let mut stamps = Vec::from_iter(others.copied());
-        stamps.insert(stamps.partition_point(|other| other.column < column), cell.stamp);
-        self.stamps = ThinArc::from_header_and_slice(self.heading().clone(), &stamps);
-        let place = key_len + self.columns().take_while(|&each| each != column).count();
-        values.splice(place..place + usize::from(shown.is_some()), [cell.value.clone()]);
-        self.row = R::from_values(values);
-        Some(stamp.dot)
+        if stamps != self.stamps.slice {
+            *self = Self::new(R::from_values(values), self.heading(), &stamps);
+        }
+        losers
     }
 
     /// The dots that its insert minted, and those of the updates that it shows.
@@ -119,4 +146,9 @@ impl<R: Record> Incarnation<R> {
             }
         }
     }
+}
+
+/// Where the stamp of `column` is, or else where it belongs.
+fn find(stamps: &[Stamp], column: ColumnId) -> Result<usize, usize> {
+    stamps.binary_search_by_key(&column, |stamp| stamp.column)
 }

@@ -40,7 +40,7 @@ impl<R: Record> Table<R> {
         for (presence, incarnation) in other.incarnations() {
             merging.add_incarnation(presence, incarnation);
         }
-        other.waiting_cells().for_each(|(presence, cell)| merging.add_cell(presence, cell));
+        other.waiting.iter().for_each(|(presence, cells)| merging.add_cells(*presence, cells));
         merging.follow_burials(deaths);
         merging.merged
     }
@@ -74,13 +74,11 @@ impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
         if self.table.dead.contains(presence) {
             incarnation.dots(presence).for_each(|run| self.bury(run));
         } else if self.table.live.get(&presence).is_some() {
-            incarnation.updates().for_each(|cell| self.add_cell(presence, &cell));
+            self.add_cells(presence, &Vec::from_iter(incarnation.updates()));
         } else {
             let mut incarnation = incarnation.clone();
-            for cell in self.table.waiting.remove(&presence).unwrap_or_default() {
-                if let Some(loser) = incarnation.offer(presence, &cell) {
-                    self.bury(loser.into());
-                }
+            if let Some(cells) = self.table.waiting.remove(&presence) {
+                incarnation.offer(presence, &cells).into_iter().for_each(|it| self.bury(it.into()));
             }
             incarnation.share_heading(&mut self.table.headings);
             self.table.by_key.get_or_insert((self.table.key_of(&incarnation.row), presence), ());
@@ -89,23 +87,24 @@ impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
         }
     }
 
-    pub fn add_cell(&mut self, presence: Dot, cell: &Cell<R::Value>) {
-        let loser = if let Some(incarnation) = self.table.live.get_mut(&presence) {
+    /// Takes in updates of one incarnation, as one transition.
+    pub fn add_cells(&mut self, presence: Dot, cells: &[Cell<R::Value>]) {
+        let losers = if cells.is_empty() {
+            return;
+        } else if let Some(incarnation) = self.table.live.get_mut(&presence) {
             let before = incarnation.clone();
-            let loser = incarnation.offer(presence, cell);
-            if loser.is_some_and(|loser| loser != cell.stamp.dot) {
+            let losers = incarnation.offer(presence, cells);
+            if incarnation.stamps.slice != before.stamps.slice {
                 let after = incarnation.clone();
                 self.announce(presence, Some(&before), Some(&after));
             }
-            loser
+            losers
         } else if self.table.dead.contains(presence) {
-            Some(cell.stamp.dot)
+            cells.iter().map(Cell::dot).collect()
         } else {
-            self.keep_waiting(presence, cell)
+            cells.iter().filter_map(|cell| self.keep_waiting(presence, cell)).collect()
         };
-        if let Some(loser) = loser {
-            self.bury(loser.into());
-        }
+        losers.into_iter().for_each(|loser| self.bury(loser.into()));
     }
 
     /// Removes whatever rests on a dot that has been buried beyond `followed`. Only a forged table

@@ -36,7 +36,7 @@ mod heading;
 mod incarnation;
 mod merging;
 
-use std::fmt::Debug;
+use std::{fmt::Debug, slice};
 
 pub use cell::{Cell, ColumnRule, Merge};
 pub use draft::Draft;
@@ -78,6 +78,11 @@ pub trait Record: Clone + Debug + Eq {
 
     /// The row of these values.
     fn from_values(values: Vec<Self::Value>) -> Self;
+
+    /// Whether `value` stands for no value. If one does, it must sort before all others.
+    fn is_null(_value: &Self::Value) -> bool {
+        false
+    }
 }
 
 const FIRST_DOT: Dot = Dot { actor: Actor(0), seq: 0 };
@@ -160,13 +165,13 @@ impl<R: Record> Table<R> {
         let unseen = |cell: &Cell<R::Value>| !seen.contains(cell.stamp.dot);
         for (presence, incarnation) in self.incarnations() {
             if seen.contains(presence) {
-                incarnation.updates().filter(unseen).for_each(|c| merging.add_cell(presence, &c));
+                merging.add_cells(presence, &Vec::from_iter(incarnation.updates().filter(unseen)));
             } else {
                 merging.add_incarnation(presence, incarnation);
             }
         }
         for (presence, cell) in self.waiting_cells().filter(|(_, cell)| unseen(cell)) {
-            merging.add_cell(presence, cell);
+            merging.add_cells(presence, slice::from_ref(cell));
         }
         delta
     }

@@ -183,6 +183,7 @@ fn rank(rule: Merge, (stamp, a): (Stamp, &Write), (other, b): (Stamp, &Write)) -
     let by_rule = match rule {
         Merge::LastWriter => a.depth.cmp(&b.depth),
         Merge::Max => a.value.cmp(&b.value),
+        Merge::Min if a.value == Value::Null || b.value == Value::Null => a.value.cmp(&b.value),
         Merge::Min => b.value.cmp(&a.value),
     };
     by_rule.then(stamp.cmp(&other))

@@ -28,7 +28,7 @@ fn variables() -> Result<Draft, AppError> {
     let int = |name| Column::new(name, Type::Int);
     let nullable = |name| Column { nullable: true, ..int(name) };
     let flag = || Column { merge: Merge::Max, ..Column::new("flag", Type::Bool) };
-    let least = || Column { merge: Merge::Min, ..int("least") };
+    let least = || Column { merge: Merge::Min, ..nullable("least") };
     let text = || Column::new("name", Type::Text);
 
     let mut draft = App::draft();
