@@ -42,7 +42,7 @@ reason the commands that pass on a charter force it.
 The limit is 5,000,000 pairs. A join just under it took 0.6 s, and a view that devices hold is derived twice. Ten pairs for each row scanned pass too, since then it is the
 data that is large. A product at the top of a view is never built, and is not counted.
 
-## Still open
+## Left open then
 
 Writes are never refused, so a join that passed can grow too large, and the first file of a cluster meets no data at all. Only the warning covers those, and it does not cover a
-poor key. A join that yields to other work would be the cure.
+poor key. Such a join [is now suspended](bugs/join-that-grows.md), and the check runs the real operators.

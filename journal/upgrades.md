@@ -18,7 +18,7 @@ it needs a vote, which a cut-off side cannot get. And a file alone no longer say
 never give one id two meanings, a game needs no history, and applying needs no vote. It costs 5 bytes where there was 1, once for each group of keys, and a
 small hash table where there was an array. One format had the id beside every key, and a test caught it: 240,007 bytes of metadata for 191,744 of data.
 
-Ids have 32 bits. A clash within one file is refused. A clash between files that were written apart is not caught.
+Ids have 32 bits. A clash within one file is refused. A clash between files that were written apart [is caught when they meet](bugs/clashing-ids.md).
 
 ## Columns: no migration
 

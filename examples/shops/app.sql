@@ -39,7 +39,9 @@ SELECT s.shop, SUM(s.units) AS units, SUM(s.units * p.pence) AS pence
 FROM stock s JOIN products p ON p.sku = s.sku
 GROUP BY s.shop;
 
-GRANT SELECT ON reorder, withdraw TO scanner;
+GRANT SELECT ON reorder TO scanner;
+-- A scanner intersects the two sides itself, so it is sent all of both.
+GRANT SELECT ON withdraw TO scanner WITH UNMATCHED ROWS;
 GRANT INSERT ON stock TO scanner;
 GRANT SELECT, INSERT ON gaps TO scanner;
 GRANT ALL ON products, lines, recalls, stock, gaps, reorder, withdraw, worth TO operator;

@@ -1,6 +1,7 @@
 //! `driftwood check`: compiles a SQL file, and says what it declares and what it gives away.
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
 };
@@ -33,13 +34,16 @@ pub fn run(options: &Options) -> Result<()> {
     let app = load(&options.app)?;
     if let Some(old) = &options.from {
         let (new_name, old_name) = (options.app.display(), old.display());
-        let changes =
-            app.changes_from(&load(old)?).map_err(|why| why.in_file(new_name.to_string()))?;
+        let old = load(old)?;
+        let changes = app.check_as_new(Some(&old)).and_then(|()| app.changes_from(&old));
+        let changes = changes.map_err(|why| why.in_file(new_name.to_string()))?;
+        let warnings = warnings(&app, &changes);
         let verdict = format!("{new_name} may follow {old_name}.");
-        let text = [vec![changes_text(&changes)], warnings(&app), vec![verdict]].concat();
-        let json = json!({ "changes": changes_json(&changes), "warnings": warnings(&app) });
+        let text = [vec![changes_text(&changes)], warnings.clone(), vec![verdict]].concat();
+        let json = json!({ "changes": changes_json(&changes), "warnings": warnings });
         return Answer::new(text.join("\n\n"), json).print(options.json);
     }
+    app.check_as_new(None).map_err(|why| why.in_file(options.app.display().to_string()))?;
     let relations: Vec<_> =
         app.relations().map(|(id, _)| RelationSchema::new(&app, id, OPERATOR_ROLE)).collect();
     let mut grants = Vec::from_iter(app.grants());
@@ -48,6 +52,7 @@ pub fn run(options: &Options) -> Result<()> {
         table(schema::HEADINGS, relations.iter().map(schema::cells)),
         table(["role", "may", "what", "limits"], grants.iter().map(|it| grant_cells(&app, it))),
     ];
+    sections.extend(kinds_of_roles(&app));
     let mut json_relations = Vec::new();
     let mut views = 0;
     for ((id, relation), RelationSchema { name, kind, columns, key_len, .. }) in
@@ -62,7 +67,7 @@ pub fn run(options: &Options) -> Result<()> {
         }
         json_relations.push(json);
     }
-    sections.extend(warnings(&app));
+    sections.extend(warnings(&app, &[]));
     if !app.roles().contains(OPERATOR_ROLE) {
         sections.push(format!(
             "The role {OPERATOR_ROLE} has no rights, so this command can read and write nothing.\n\
@@ -79,7 +84,7 @@ pub fn run(options: &Options) -> Result<()> {
         "fingerprint": fingerprint,
         "relations": json_relations,
         "grants": grants,
-        "warnings": warnings(&app),
+        "warnings": warnings(&app, &[]),
     });
     Answer::new(sections.join("\n\n"), json).print(options.json)
 }
@@ -91,16 +96,44 @@ pub fn load(path: &Path) -> Result<App> {
     Ok(App::from_sql(&sql).map_err(|mistake| mistake.in_file(name))?)
 }
 
-/// What is valid in `app`, but may stop a cluster once its tables grow.
-pub fn warnings(app: &App) -> Vec<String> {
-    let warning = |JoinName { view, sides: [left, right] }| {
+/// What is valid in `app` and in its `changes`, but may not do what its author expects.
+pub fn warnings(app: &App, changes: &[Change]) -> Vec<String> {
+    let keyless = app.keyless_joins().into_iter().map(|JoinName { view, sides: [left, right] }| {
         format!(
-            "warning: `{view}` joins {left} and {right} without a key, so it compares every pair \
-             of their rows. Add an equality between the two, or write each side of an OR as one \
-             side of a UNION."
+            "`{view}` joins {left} and {right} without a key, so it compares every pair of their \
+             rows. Add an equality between the two, or write each side of an OR as one side of a UNION."
         )
+    });
+    let has_own_limits =
+        |grant: &&Grant| limits(app, grant).is_some_and(|it| it != Limits::DEFAULT);
+    let limited =
+        BTreeSet::from_iter(app.grants().iter().filter(has_own_limits).map(|it| &it.role));
+    let mixed = limited.into_iter().filter(|role| app.may_write_tables(role)).map(|role| {
+        format!(
+            "`{role}` has limits like a role of devices, but may write a table, and so is a role of \
+             servers. A device cannot write a table: declare a SET or another tally for it."
+        )
+    });
+    let unmatched = app.relations().filter_map(|(view, relation)| {
+        let names = Vec::from_iter(app.unmatched(view).into_iter().map(|(_, name)| name));
+        (!names.is_empty() && app.is_for_devices(view)).then(|| {
+            let (view, names) = (&relation.name, names.join(" and "));
+            format!("devices that hold `{view}` are sent rows of {names} that are not in the view.")
+        })
+    });
+    let all =
+        keyless.chain(mixed).chain(unmatched).chain(changes.iter().flat_map(Change::cautions));
+    all.map(|text| format!("warning: {text}")).collect()
+}
+
+/// Which roles are taken to be of devices and which of servers, if there are any.
+fn kinds_of_roles(app: &App) -> Option<String> {
+    let (servers, devices) = app.roles().into_iter().partition(|role| app.may_write_tables(role));
+    let line = |(kind, roles): (&str, Vec<&str>)| {
+        (!roles.is_empty()).then(|| format!("Roles of {kind}: {}.", roles.join(", ")))
     };
-    app.keyless_joins().into_iter().map(warning).collect()
+    let kinds = [("devices, which write no table", devices), ("servers", servers)];
+    Some(Vec::from_iter(kinds.into_iter().filter_map(line)).join("\n")).filter(|it| !it.is_empty())
 }
 
 /// The plan of an upgrade, as a table.
@@ -125,15 +158,19 @@ pub fn receipt(app: &App, view: RelationId) -> String {
 }
 
 fn received(app: &App, view: RelationId) -> Vec<String> {
+    let joins = if app.unmatched(view).is_empty() { "" } else { ", or any join with one" };
     let describe = |content| match content {
         Content::Rows(columns) => {
-            format!("rows of ({}), before any fold or test of a tally", columns.join(", "))
+            format!("rows of ({}), before any fold or test of a tally{joins}", columns.join(", "))
         }
         Content::CoarseLevels(tally) => {
             format!("{} for those rows: rounded down, but exact at the limit", app[tally].name)
         }
         Content::ExactLevels(tally) => format!("{} for those rows, exactly", app[tally].name),
         Content::WholeTally(tally) => format!("all of {}, exactly", app[tally].name),
+        Content::FilteredTally(tally, condition) => {
+            format!("{} where {condition}, exactly", app[tally].name)
+        }
     };
     app.contents(view).into_iter().map(describe).collect()
 }

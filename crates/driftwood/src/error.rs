@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use driftwood_flow::Withheld;
+
 use crate::{DeviceError, OpenError, StoreError};
 
 /// Why a call to a [`Device`](crate::Device) failed. No failure costs a write that was saved.
@@ -14,6 +16,17 @@ pub enum Error {
     /// The device does not hold the relation of this name.
     #[error("this device does not hold `{0}`; subscribe to it, or to all the variables under it")]
     NotHeld(String),
+    /// The device holds the view, but cannot work out its rows just now.
+    #[error(transparent)]
+    Withheld(#[from] Withheld),
+    /// More rows of this product were asked for at once than a device builds.
+    #[error("`{0}` is a product of over a million rows; read it by key, or in pages")]
+    TooManyRows(String),
+    /// The values do not start a row of this relation, or the row `after` does not start with the key.
+    #[error(
+        "this is no key or row of `{0}`: give each column a value of its type, and start `after` with the key"
+    )]
+    WrongPlace(String),
     /// The call does not suit the application, the role or the limits.
     #[error(transparent)]
     Device(#[from] DeviceError),

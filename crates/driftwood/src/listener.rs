@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use driftwood_flow::RelationId;
 
+use crate::read::PRODUCT_ROWS_MAX;
 use crate::state::State;
 use crate::{Changes, Device, Error, Row};
 
@@ -25,7 +26,8 @@ pub struct Listener {
 /// What a [`Listener`] hears.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// All the rows: forget any others. This comes first, and again if events were missed.
+    /// All the rows: forget any others. This comes first, and again if events were missed,
+    /// or a new SQL file has given the view another shape.
     ///
     /// It also comes when the device takes the cluster's state, because something that it had been
     /// shown is lost. Only then may reads go back, and [`Status::resets`](crate::Status::resets) rises.
@@ -53,7 +55,7 @@ impl Device {
     pub fn listen(&self, name: &str) -> Result<Listener, Error> {
         let relation = self.relation(name)?;
         let mut state = self.state();
-        self.held(&mut state, name)?;
+        state.core()?.holder().read(relation).ok_or_else(|| Error::NotHeld(name.into()))?;
         state.core()?.watch(relation);
         let queues = &mut state.queues;
         queues.last_id += 1;
@@ -79,7 +81,11 @@ impl Listener {
         if let Some(changes) = state.queues.changes(self.id) {
             return Ok(changes.pop_front().map(Event::Changed));
         }
-        let rows = self.device.held(state, &self.name)?.iter().collect();
+        let all = self.device.held(state, &self.name)?;
+        if all.is_product() && all.len() > PRODUCT_ROWS_MAX as u64 {
+            return Err(Error::TooManyRows(self.name.clone()));
+        }
+        let rows = all.iter().collect();
         *state.queues.changes(self.id) = Some(VecDeque::new());
         Ok(Some(Event::Reset(rows)))
     }
@@ -107,10 +113,11 @@ struct Queue {
 impl Queues {
     pub(crate) fn publish(&mut self, changes: Vec<(RelationId, Changes)>) {
         for (relation, changes) in changes {
+            let is_listed = !changes.is_break() && changes.row_count() <= PRODUCT_ROWS_MAX as u64;
             let changes = Arc::new(changes);
             for queue in self.by_id.values_mut().filter(|queue| queue.relation == relation) {
                 match &mut queue.changes {
-                    Some(waiting) if waiting.len() < QUEUE_EVENTS_MAX => {
+                    Some(waiting) if is_listed && waiting.len() < QUEUE_EVENTS_MAX => {
                         waiting.push_back(changes.clone());
                     }
                     _ => queue.changes = None,

@@ -5,24 +5,42 @@ use std::time::Duration;
 use crate::state::State;
 use crate::{Device, DeviceError, Error, Key, Row, Rows, Value};
 
+/// A product is held as its sides, so its rows may be far more than there is memory for.
+pub(crate) const PRODUCT_ROWS_MAX: usize = 1_000_000;
+
 impl Device {
     /// Every row of the variable or view `name`, in order.
     pub fn rows(&self, name: &str) -> Result<Vec<Row>, Error> {
-        self.read(name, |rows| rows.iter().collect())
+        self.select(name, &[], None, usize::MAX)
     }
 
     /// The first row of `name` that starts with `key`.
     pub fn get(&self, name: &str, key: impl Into<Key>) -> Result<Option<Row>, Error> {
-        let key = key.into();
-        self.read(name, |rows| rows.with_prefix(&key).next())
+        Ok(self.select(name, &key.into(), None, 1)?.pop())
     }
 
     /// Up to `limit` rows of `name`: the first, or those that follow the row `after`.
     pub fn page(&self, name: &str, after: Option<&Row>, limit: usize) -> Result<Vec<Row>, Error> {
+        self.select(name, &[], after.map(|row| &row[..]), limit)
+    }
+
+    /// A [page](Self::page) of the rows that start with `key`.
+    pub fn select(
+        &self,
+        name: &str,
+        key: &[Value],
+        after: Option<&[Value]>,
+        limit: usize,
+    ) -> Result<Vec<Row>, Error> {
+        let relation = &self.app()[self.relation(name)?];
+        let place = after.unwrap_or(key);
+        if !relation.could_start_with(place) || !place.starts_with(key) {
+            return Err(Error::WrongPlace(name.into()));
+        }
         self.read(name, |rows| match after {
-            Some(row) => rows.after(row).take(limit).collect(),
-            None => rows.iter().take(limit).collect(),
-        })
+            Some(row) => collect(name, &rows, rows.after_with_prefix(row, key).take(limit)),
+            None => collect(name, &rows, rows.with_prefix(key).take(limit)),
+        })?
     }
 
     /// Lends the rows of `name` to `reader`, to count or search without a copy.
@@ -39,7 +57,11 @@ impl Device {
         let id = self.relation(tally)?;
         let kind =
             self.app()[id].tally_kind().ok_or_else(|| DeviceError::NotATally(tally.into()))?;
-        Ok(kind.value(self.state().core()?.holder().level(id, &key.into())))
+        let key = key.into();
+        if !self.app()[id].accepts_key(&key) {
+            return Err(DeviceError::WrongKey(tally.into()).into());
+        }
+        Ok(kind.value(self.state().core()?.holder().level(id, &key)))
     }
 
     /// A threshold read: waits until `condition` holds of the rows of `name`. False after `timeout`.
@@ -68,6 +90,15 @@ impl Device {
 
     pub(crate) fn held<'a>(&self, state: &'a mut State, name: &str) -> Result<Rows<'a>, Error> {
         let relation = self.relation(name)?;
-        state.core()?.holder().read(relation).ok_or_else(|| Error::NotHeld(name.into()))
+        let holder = state.core()?.holder();
+        let rows = holder.read(relation).ok_or_else(|| Error::NotHeld(name.into()))?;
+        holder.withheld(relation).map_or(Ok(rows), |why| Err(why.into()))
     }
+}
+
+/// Copies `some` of `all`, the rows of `name`, unless that is too many of a product.
+fn collect(name: &str, all: &Rows, some: impl Iterator<Item = Row>) -> Result<Vec<Row>, Error> {
+    let rows_max = if all.is_product() { PRODUCT_ROWS_MAX } else { usize::MAX };
+    let rows = Vec::from_iter(some.take(rows_max.saturating_add(1)));
+    if rows.len() > rows_max { Err(Error::TooManyRows(name.into())) } else { Ok(rows) }
 }

@@ -19,7 +19,7 @@ pub use self::{
     error::AppError,
     identity::{ByRelation, RelationId},
 };
-use crate::{Plan, TallyKind, Type, Value, view::edition};
+use crate::{Edition, Plan, TallyKind, Type, Value, view::edition};
 
 /// A checked application. Immutable.
 #[derive(Clone, Debug, Default)]
@@ -30,6 +30,11 @@ pub struct App {
     pub(crate) source: Arc<str>,
     /// The views that [`find_keys`](crate::optimise::find_keys) has planned again, as they were before.
     pub(crate) first_plans: BTreeMap<RelationId, Relation>,
+    /// The views whose editions have been [narrowed](edition::narrow), each with the form before.
+    pub(crate) wide_forms: BTreeMap<RelationId, u32>,
+    /// The roles and views that are granted `WITH UNMATCHED ROWS`. That changes nothing that is
+    /// sent, so it is no part of the digest.
+    pub(crate) unmatched_grants: BTreeSet<(String, RelationId)>,
     /// Filled on first use, once the application is finished.
     digest: OnceLock<u64>,
 }
@@ -186,6 +191,12 @@ impl App {
             .any(|(id, relation)| is_table(relation) && self.may_write(role, id).is_some())
     }
 
+    /// Whether some role of devices may read `relation`: one that writes no table.
+    pub fn is_for_devices(&self, relation: RelationId) -> bool {
+        let mut roles = self.roles().into_iter();
+        roles.any(|role| self.may_read(role, relation) && !self.may_write_tables(role))
+    }
+
     /// The limits within which `role` may write `relation`, if it may at all.
     pub fn may_write(&self, role: &str, relation: RelationId) -> Option<Limits> {
         self.rights(role, relation).find_map(|right| match right {
@@ -209,6 +220,15 @@ impl App {
             *app.relation_mut(id) = view;
         }
         app
+    }
+
+    /// The application as some earlier release planned it, if one gave it this `edition`.
+    pub fn as_once_planned(&self, edition: Edition) -> Option<Self> {
+        let mut wide = self.clone();
+        for (id, form) in std::mem::take(&mut wide.wide_forms) {
+            wide.relation_mut(id).form = form;
+        }
+        [wide.as_first_planned(), wide].into_iter().rfind(|app| app.has_edition(edition))
     }
 
     /// Identifies the application with its grants. Files that differ only in style have the same.
@@ -280,6 +300,14 @@ impl Relation {
     /// The kind of tally, if this is one.
     pub fn tally_kind(&self) -> Option<TallyKind> {
         if let Definition::Tally(kind) = self.definition { Some(kind) } else { None }
+    }
+
+    /// Whether a row could start with these values.
+    pub fn could_start_with(&self, values: &[Value]) -> bool {
+        let suits = |(value, column): (&Value, &Column)| {
+            value.type_of().map_or(column.nullable, |ty| ty == column.ty)
+        };
+        values.len() <= self.columns.len() && values.iter().zip(&self.columns).all(suits)
     }
 
     /// The longest key, in bytes of text and binary data, that may be written.

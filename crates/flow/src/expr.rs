@@ -4,6 +4,7 @@
 
 mod display;
 mod function;
+mod like;
 mod typing;
 
 use std::cmp::Ordering;
@@ -187,7 +188,7 @@ impl BinaryOp {
             Self::Sub => computed(i64::checked_sub, |a, b| a - b),
             Self::Mul => computed(i64::checked_mul, |a, b| a * b),
             Self::Div => computed(i64::checked_div, |a, b| a / b),
-            Self::Rem => computed(i64::checked_rem, |a, b| a % b),
+            Self::Rem => computed(|a, b| (b != 0).then(|| a.wrapping_rem(b)), |a, b| a % b),
         }
     }
 }

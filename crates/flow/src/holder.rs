@@ -4,15 +4,18 @@
 //! order, repetition or batching. Once it has merged the state of a replica that has seen
 //! everything, it reads as that replica does.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use driftwood_lattice::Level;
 
 use crate::{
-    App, Definition, Key, Relation, RelationId, Row, Rows, Step, ViewState,
-    graph::{Batch, PASS_CHANGES_MAX, Sign},
+    App, Definition, Key, LargeJoin, Relation, RelationId, Row, Rows, Step, ViewState,
+    graph::{Batch, PASS_CHANGES_MAX, Purpose, Sign},
     inputs::tallies::Tallies,
-    read::Watches,
+    read::{Form, Watches},
     view::{
         held::Held,
         maintained::{Listener, Maintained},
@@ -51,9 +54,30 @@ pub struct Holder {
     /// One level a key: the greatest of every bound merged and every raise.
     tallies: Tallies,
     held: BTreeMap<RelationId, Held>,
-    /// The views that are not held, but whose variables all are.
+    /// The held relations whose first whole state has yet to come.
+    awaited: BTreeSet<RelationId>,
+    /// The views that are not held or are awaited, but whose variables are all held.
     computed: Vec<Maintained>,
     watches: Watches,
+}
+
+/// Why a holder cannot show a relation that it holds or computes.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Withheld {
+    /// One of its joins has outgrown its room.
+    #[error("{0}, so it cannot be read until fewer rows meet")]
+    LargeJoin(Box<LargeJoin>),
+    /// What is held was derived under another SQL file, and gives no value for a column.
+    #[error(
+        "the rows of `{view}` that this device holds come from another SQL file, and have no \
+         `{column}` as this program declares it; sync with a cluster that has this program's file"
+    )]
+    Column {
+        /// The view's name.
+        view: String,
+        /// The column's name.
+        column: String,
+    },
 }
 
 impl Holder {
@@ -64,6 +88,7 @@ impl Holder {
             app,
             tallies,
             held: BTreeMap::new(),
+            awaited: BTreeSet::new(),
             computed: Vec::new(),
             watches: Watches::default(),
         }
@@ -82,9 +107,22 @@ impl Holder {
         }
     }
 
+    /// Says whether the first whole state of `relation` is still awaited. While it is, a view that
+    /// can be computed from held variables is read from those. Say so before it is held.
+    pub fn set_awaited(&mut self, relation: RelationId, is_awaited: bool) {
+        if is_awaited {
+            self.awaited.insert(relation);
+        } else if self.awaited.remove(&relation) && self.computed_view(relation).is_some() {
+            self.pass_on_rises();
+            self.tell_watchers(relation, Sign::Removed);
+            self.computed.iter_mut().for_each(|views| views.forget(relation));
+            self.tell_watchers(relation, Sign::Added);
+        }
+    }
+
     /// Holds `relation` as the application `source` defines it, with an empty state in place of
     /// any that was held. It still reads in the columns of the holder's own application, and watchers
-    /// hear only the difference.
+    /// hear only the difference, or a [break](crate::Changes::is_break).
     pub fn hold_as(&mut self, relation: RelationId, source: &App) {
         self.pass_on_rises();
         self.tell_watchers(relation, Sign::Removed);
@@ -96,12 +134,16 @@ impl Holder {
             shown.for_each(|row| rows.push(row, Sign::Removed));
         }
         for views in &mut self.computed {
-            views.forget(relation);
+            if !self.awaited.contains(&relation) {
+                views.forget(relation);
+            }
             if !rows.is_empty() {
                 views.table_changed(relation, &rows, &mut self.tallies, &mut self.watches);
             }
         }
         self.tallies.declare(source);
+        // A column that this program has added may need nothing that is not held.
+        let source = if self.app.only_adds_columns(source, relation) { &self.app } else { source };
         let held = Held::new(source, relation, &self.app[relation], &mut self.tallies);
         self.held.insert(relation, held);
         self.tell_watchers(relation, Sign::Added);
@@ -123,7 +165,11 @@ impl Holder {
         change: impl FnOnce(&mut Held, &mut Tallies, &mut dyn Listener) -> T,
     ) -> T {
         self.pass_on_rises();
+        let is_computed = self.computed_view(relation).is_some();
         let held = self.held.get_mut(&relation).expect("it is held");
+        if is_computed {
+            return change(held, &mut self.tallies, &mut ());
+        }
         let is_table = matches!(self.app[relation].definition, Definition::Table(_));
         if !is_table || self.computed.is_empty() {
             return change(held, &mut self.tallies, &mut self.watches);
@@ -162,38 +208,59 @@ impl Holder {
         let mut watches = std::mem::take(&mut self.watches);
         let changes = watches.take(|relation| self.read(relation));
         self.watches = watches;
-        Step { changes, deltas: Vec::new() }
+        Step { changes, ..Step::default() }
     }
 
     /// Includes `relation` in [`Step::changes`] from now on, whenever it can be read.
     pub fn watch(&mut self, relation: RelationId) {
         self.pass_on_rises();
-        self.watches.watch(relation, &mut self.tallies);
+        let form = Form::of(self.read(relation).as_ref());
+        self.watches.watch(relation, form, &mut self.tallies);
     }
 
     /// The rows of a held relation, or of a view whose variables are all held. Read only after a step.
+    ///
+    /// They may be [withheld](Self::withheld).
     pub fn read(&self, relation: RelationId) -> Option<Rows<'_>> {
-        match self.held.get(&relation) {
-            Some(held) => held.view.read(relation),
-            None => self.computed.iter().find_map(|views| views.read(relation)),
+        match self.computed_view(relation) {
+            Some(views) => views.read(relation),
+            None => self.held.get(&relation)?.read(relation),
         }
+    }
+
+    /// Why the rows of `relation` [are withheld](Rows::are_withheld), if they are.
+    pub fn withheld(&self, relation: RelationId) -> Option<Withheld> {
+        match self.computed_view(relation) {
+            Some(views) => {
+                let join = LargeJoin::new(&self.app, relation, views.suspended_join(relation)?);
+                Some(Withheld::LargeJoin(join.into()))
+            }
+            None => self.held.get(&relation)?.withheld(&self.app, relation),
+        }
+    }
+
+    fn computed_view(&self, relation: RelationId) -> Option<&Maintained> {
+        self.computed.iter().find(|views| views.has(relation))
     }
 
     /// Starts to compute the views whose variables are now all held.
     fn compute_more_views(&mut self) {
         let is_ready = |&(id, relation): &(_, &Relation)| match &relation.definition {
             Definition::View(plan) => {
-                self.read(id).is_none()
+                self.computed_view(id).is_none()
+                    && (!self.held.contains_key(&id) || self.awaited.contains(&id))
                     && plan.variables().iter().all(|id| self.held.contains_key(id))
             }
             _ => false,
         };
         let views: Vec<_> = self.app.relations().filter(is_ready).map(|(id, _)| id).collect();
         if !views.is_empty() {
+            views.iter().for_each(|&view| self.tell_watchers(view, Sign::Removed));
             let rows_of = |table| self.held[&table].view.read(table).expect("it is held");
             self.computed.push(Maintained::of_variables(
                 &self.app,
                 &views,
+                Purpose::Serving,
                 &mut self.tallies,
                 rows_of,
             ));
@@ -216,8 +283,12 @@ impl Holder {
         if rises.is_empty() {
             return;
         }
-        let held = self.held.values_mut().map(|held| &mut held.view);
-        for views in held.chain(&mut self.computed) {
+        for (&relation, held) in &mut self.held {
+            let is_computed = self.computed.iter().any(|views| views.has(relation));
+            let listener: &mut dyn Listener = if is_computed { &mut () } else { &mut self.watches };
+            held.view.run(&mut self.tallies, &rises, listener);
+        }
+        for views in &mut self.computed {
             views.run(&mut self.tallies, &rises, &mut self.watches);
         }
     }

@@ -3,29 +3,22 @@
 //! A join looks at each pair of rows with equal keys, and without a key at every pair. A product at
 //! the top of a view is never built, so it is neither.
 //!
-//! Cost: pairs are counted by key, and never listed. Only a join that feeds another is evaluated,
-//! after it has been found small enough.
+//! A join that outgrows its room is suspended (`graph/room.rs`), and its views cannot be read until
+//! it fits again. A new file is checked by deriving its views aside, within the same bounds.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
-
-use foldhash::HashMap;
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use crate::{
-    App, Catalog, Expr, Key, Plan, RelationId, Row, Value,
-    inputs::{tallies::Tallies, visible},
-    operators::Fold,
+    App, Catalog, Plan, RelationId, Rows,
+    graph::{Excess, Purpose},
+    inputs::tallies::Tallies,
     plan::Keys,
-    view::{cut::is_carrier, factors::Factors},
+    read::Sorted,
+    view::{factors::Factors, maintained::Maintained, publication::Publication},
 };
 
-/// About a second's work, during which an edge does nothing else.
-const PAIRS_MAX: u64 = 5_000_000;
-/// A larger join passes if it has at most this many pairs for each row of the variables under it.
-/// Then it is the data that is large.
-const PAIRS_PER_ROW_MAX: u64 = 10;
+/// A join of a new file may take one of this many parts of its room, which leaves it some to grow.
+const NEW_JOIN_PARTS: u64 = 2;
 
 /// Names a join, for people.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,7 +29,7 @@ pub struct JoinName {
     pub sides: [String; 2],
 }
 
-/// A join that has too many pairs.
+/// A join that has too many pairs, or gives too much. Its `Display` says which, with the sizes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LargeJoin {
     /// Which join it is.
@@ -49,23 +42,20 @@ pub struct LargeJoin {
     pub pairs: u64,
     /// How many it may.
     pub pairs_max: u64,
+    /// About how much memory its rows may take. They take more, unless it has too many pairs.
+    pub bytes_max: u64,
 }
 
-/// The views that a new application adds or changes, and a copy of the data that they would read.
+/// The views that a new application adds, changes or opens to devices, and a copy of the data that they would read.
 /// [`Replica::check_joins`](crate::Replica::check_joins) makes one, and any thread may run it.
 pub struct JoinCheck {
     app: Arc<App>,
-    views: Vec<RelationId>,
+    /// Those that edges would derive anew.
+    changed: Vec<RelationId>,
+    /// Those that they would publish anew. That pairs derivations, so equal rows count once for each.
+    published: Vec<RelationId>,
     catalog: Arc<Catalog>,
     tallies: Tallies,
-}
-
-/// The check of one view.
-struct ViewCheck<'a> {
-    data: &'a JoinCheck,
-    view: RelationId,
-    /// For devices, a carrier pairs derivations. So equal rows count once for each derivation.
-    is_published: bool,
 }
 
 impl App {
@@ -102,150 +92,82 @@ impl JoinName {
     }
 }
 
+impl LargeJoin {
+    pub(crate) fn new(app: &App, view: RelationId, excess: Excess) -> Self {
+        let Excess { plan, rows, size, room } = excess;
+        let (name, has_key) = (JoinName::new(app, view, &plan), has_key(&plan));
+        Self {
+            name,
+            has_key,
+            rows,
+            pairs: size.pairs,
+            pairs_max: room.pairs,
+            bytes_max: room.bytes,
+        }
+    }
+}
+
+impl fmt::Display for LargeJoin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let JoinName { view, sides: [left, right] } = &self.name;
+        let [left_rows, right_rows, pairs, pairs_max] =
+            [self.rows[0], self.rows[1], self.pairs, self.pairs_max].map(with_commas);
+        let how = if self.has_key { "on a key that many rows share" } else { "without a key" };
+        let excess = match self.pairs > self.pairs_max {
+            true => format!("over the limit of {pairs_max}"),
+            false => format!("whose rows pass the limit of {} MB", self.bytes_max / 1_000_000),
+        };
+        write!(
+            f,
+            "`{view}` joins {left_rows} rows of {left} with {right_rows} rows of {right} {how}. \
+             That is {pairs} pairs, {excess}"
+        )
+    }
+}
+
+fn with_commas(number: u64) -> String {
+    match number {
+        ..1000 => number.to_string(),
+        _ => format!("{},{:03}", with_commas(number / 1000), number % 1000),
+    }
+}
+
 impl JoinCheck {
     pub(crate) fn new(app: Arc<App>, old: &App, catalog: &Arc<Catalog>, levels: &Tallies) -> Self {
-        let is_new = |&id: &RelationId| !app.reads_alike(old, id) && !joins_of(&app, id).is_empty();
-        let views = Vec::from_iter(app.relations().map(|(id, _)| id).filter(is_new));
+        let views =
+            || app.relations().map(|(id, _)| id).filter(|&id| !joins_of(&app, id).is_empty());
+        let changed = Vec::from_iter(views().filter(|&id| !app.reads_alike(old, id)));
+        let was_published = |id| old.has_edition(app.edition(id)) && old.is_for_devices(id);
+        let published =
+            Vec::from_iter(views().filter(|&id| app.is_for_devices(id) && !was_published(id)));
         let mut tallies = Tallies::new(&app);
-        for id in BTreeSet::from_iter(views.iter().flat_map(|&view| app.variables_of(view))) {
+        for id in BTreeSet::from_iter(changed.iter().flat_map(|&view| app.variables_of(view))) {
             for (key, level) in levels.get(id).into_iter().flat_map(|it| it.levels_from(&[])) {
                 tallies.raise(id, key, level);
             }
         }
-        Self { app, views, catalog: catalog.clone(), tallies }
+        Self { app, changed, published, catalog: catalog.clone(), tallies }
     }
 
     /// Fails at the first join that is too large.
-    pub fn run(&self) -> Result<(), LargeJoin> {
-        let app = &self.app;
-        for &view in &self.views {
-            let mut roles = app.roles().into_iter();
-            let is_published =
-                roles.any(|role| app.may_read(role, view) && !app.may_write_tables(role));
-            let check = ViewCheck { data: self, view, is_published };
-            Factors::of(app, view).plans.iter().try_for_each(|plan| check.check(plan))?;
+    pub fn run(mut self) -> Result<(), LargeJoin> {
+        let (app, catalog) = (&*self.app, &*self.catalog);
+        let refuse = |view, excess| Err(LargeJoin::new(app, view, excess));
+        let rows_of = |id| {
+            let rows = Sorted::Table { table: catalog.table(id), relation: &app[id], census: None };
+            Rows::of_variable(rows, app[id].columns.len())
+        };
+        for &view in &self.changed {
+            let derived =
+                Maintained::of_variables(app, &[view], Purpose::Trial, &mut self.tallies, rows_of);
+            derived.join_beyond(view, NEW_JOIN_PARTS).map_or(Ok(()), |it| refuse(view, it))?;
+        }
+        for &view in &self.published {
+            let publication =
+                Publication::new(app, view, Purpose::Trial, catalog, &mut self.tallies);
+            publication.join_beyond(NEW_JOIN_PARTS).map_or(Ok(()), |it| refuse(view, it))?;
         }
         Ok(())
-    }
-
-    fn scan(&self, variable: RelationId) -> Box<dyn Iterator<Item = Row> + '_> {
-        match self.tallies.get(variable) {
-            Some(tally) => Box::new(tally.rows_from(&[])),
-            None => {
-                Box::new(visible::rows_from(self.catalog.table(variable), &self.app[variable], &[]))
-            }
-        }
-    }
-}
-
-/// The rows of one side of a join, by key.
-type Groups = HashMap<Key, Vec<Row>>;
-
-impl ViewCheck<'_> {
-    fn check(&self, plan: &Plan) -> Result<(), LargeJoin> {
-        match is_join(plan) {
-            true => self.sides(plan).map(drop),
-            false => plan.inputs().into_iter().try_for_each(|input| self.check(input)),
-        }
-    }
-
-    /// The two sides of `join`, if they make few enough pairs.
-    fn sides(&self, join: &Plan) -> Result<[Groups; 2], LargeJoin> {
-        let app = &self.data.app;
-        let (mut sides, mut counts) = (<[Groups; 2]>::default(), [0; 2]);
-        for (side, input) in join.inputs().into_iter().enumerate() {
-            let mut rows = self.rows(input)?;
-            if !(self.is_published && is_carrier(app, join)) {
-                rows.sort_unstable();
-                rows.dedup();
-            }
-            counts[side] = rows.len() as u64;
-            for row in rows {
-                if let Some(key) = key_of(join, side, &row) {
-                    sides[side].entry(key).or_default().push(row);
-                }
-            }
-        }
-        let pairs = matches(&sides).map(|(left, right)| left.len() as u64 * right.len() as u64);
-        let scanned = join.scanned().into_iter().map(|id| self.data.scan(id).count() as u64);
-        let (pairs, pairs_max) =
-            (pairs.sum(), PAIRS_MAX.max(PAIRS_PER_ROW_MAX * scanned.sum::<u64>()));
-        if pairs <= pairs_max {
-            return Ok(sides);
-        }
-        let name = JoinName::new(app, self.view, join);
-        Err(LargeJoin { name, has_key: has_key(join), rows: counts, pairs, pairs_max })
-    }
-
-    /// The rows of `plan` in any order, each perhaps many times.
-    fn rows(&self, plan: &Plan) -> Result<Vec<Row>, LargeJoin> {
-        let JoinCheck { app, tallies, .. } = self.data;
-        Ok(match plan {
-            Plan::Scan(variable) => self.data.scan(*variable).collect(),
-            Plan::Map { input, columns } => {
-                self.rows(input)?.into_iter().map(|row| Expr::eval_row(columns, &row)).collect()
-            }
-            Plan::Filter { input, condition } => {
-                self.rows(input)?.into_iter().filter(|row| condition.holds(row)).collect()
-            }
-            Plan::Union { left, right } => [self.rows(left)?, self.rows(right)?].concat(),
-            Plan::Lookup { input, tally, key } => {
-                let kind = app[*tally].tally_kind().expect("only tallies are looked up");
-                let value =
-                    |row: &Row| kind.value(tallies.level(*tally, &Expr::eval_key(key, row)));
-                self.rows(input)?.iter().map(|row| Row::concat(row, &[value(row)])).collect()
-            }
-            Plan::Fold { input, group, aggregates } => {
-                let mut groups = BTreeMap::<Key, BTreeSet<Row>>::new();
-                if group.is_empty() {
-                    groups.insert(Key::new([]), BTreeSet::new());
-                }
-                for row in self.rows(input)? {
-                    let key = Key::new(group.iter().map(|&column| row[column].clone()));
-                    groups.entry(key).or_default().insert(row);
-                }
-                let summaries =
-                    groups.iter().map(|(key, rows)| (key, Fold::summarise(aggregates, rows)));
-                summaries.map(|(key, summary)| Row::concat(key, &summary)).collect()
-            }
-            Plan::Product { .. } | Plan::Join { .. } | Plan::Intersect { .. } => {
-                let (sides, mut rows) = (self.sides(plan)?, Vec::new());
-                for (left, right) in matches(&sides) {
-                    for left in left {
-                        rows.extend(right.iter().filter_map(|right| paired(plan, left, right)));
-                    }
-                }
-                rows
-            }
-        })
-    }
-}
-
-/// The rows of the two sides, for each key that both have.
-fn matches([left, right]: &[Groups; 2]) -> impl Iterator<Item = (&Vec<Row>, &Vec<Row>)> {
-    left.iter().filter_map(|(key, rows)| Some((rows, right.get(key)?)))
-}
-
-/// The key of a row of one side of `join`, unless it matches nothing.
-fn key_of(join: &Plan, side: usize, row: &Row) -> Option<Key> {
-    match join {
-        Plan::Join { on, .. } => {
-            let key = Key::new(on.iter().map(|(left, right)| [left, right][side].eval(row)));
-            (!key.contains(&Value::Null)).then_some(key)
-        }
-        Plan::Intersect { .. } => Some(Key::new(row.iter().cloned())),
-        _ => Some(Key::new([])),
-    }
-}
-
-/// What `join` makes of two rows with equal keys.
-fn paired(join: &Plan, left: &Row, right: &Row) -> Option<Row> {
-    match join {
-        Plan::Intersect { .. } => Some(left.clone()),
-        Plan::Join { condition: Some(condition), .. } => {
-            Some(Row::concat(left, right)).filter(|row| condition.holds(row))
-        }
-        _ => Some(Row::concat(left, right)),
     }
 }
 

@@ -25,15 +25,15 @@ pub use app::{
 };
 pub use expr::{BinaryOp, Expr, Function, TypeError, UnaryOp};
 pub use graph::DenseMap;
-pub use holder::Holder;
+pub use holder::{Holder, Withheld};
 pub use inputs::{Author, Catalog, Edit, EditError};
 pub use joins::{JoinCheck, JoinName, LargeJoin};
 pub use plan::{Aggregate, Outline, OutlineNode, Plan, TooLarge};
-pub use read::{Changes, Rows, Step};
+pub use read::{Bookmark, Changes, Rows, Step};
 pub use replica::Replica;
 pub use sql::{SqlError, closest};
 pub use tally_kind::{Combine, TallyKind, TallyOp, TallyOpError};
-pub use upgrade::Change;
+pub use upgrade::{Change, Clash, ViewSignature};
 pub use value::{Blob, Key, Real, Row, Type, Value};
 pub use view::{Content, Derivation, Edition, Support, ViewShape, ViewState, ViewStateError};
 pub use why::{Reason, Trail, Why};

@@ -8,15 +8,15 @@ use std::{collections::BTreeMap, sync::Arc};
 use driftwood_lattice::{DotSet, Level, table::Transition};
 
 use crate::{
-    App, Author, Catalog, Definition, Edit, EditError, JoinCheck, Key, Plan, RelationId, Row, Rows,
-    Step, TallyKind, ViewState,
-    graph::{Batch, PASS_CHANGES_MAX},
+    App, Author, Catalog, Definition, Edit, EditError, JoinCheck, Key, LargeJoin, Plan, RelationId,
+    Row, Rows, Step, TallyKind, ViewState,
+    graph::{Batch, PASS_CHANGES_MAX, Purpose},
     inputs::{
         Observer,
         tallies::{PREFETCH_MAX, Tallies, Tally},
         visible,
     },
-    read::{Census, Sorted, Watches},
+    read::{Census, Form, Sorted, Watches},
     view::{
         maintained::{Listener, Maintained},
         publication::Publication,
@@ -174,12 +174,19 @@ impl Replica {
         let mut watches = std::mem::take(&mut self.derived.watches);
         let changes = watches.take(|relation| Some(self.read(relation)));
         self.derived.watches = watches;
-        let deltas =
-            self.derived.publications.iter_mut().map(|(&id, view)| (id, view.take_delta()));
-        Step { changes, deltas: deltas.filter(|(_, delta)| !delta.is_empty()).collect() }
+        let mut step = Step { changes, ..Step::default() };
+        for (&id, publication) in &mut self.derived.publications {
+            match (publication.take_interruption(), publication.take_delta()) {
+                (true, _) => step.interrupted.push(id),
+                (false, delta) => step.deltas.extend((!delta.is_empty()).then_some((id, delta))),
+            }
+        }
+        step
     }
 
     /// The rows of a variable or a view. Read only after a step.
+    ///
+    /// A view with a [large join](Self::large_join) is [withheld](Rows::are_withheld).
     ///
     /// # Panics
     /// If it is a view that this replica does not maintain.
@@ -193,6 +200,20 @@ impl Replica {
             }
             None => read_table(self.app(), &self.catalog, &self.derived.censuses, relation),
         }
+    }
+
+    /// The join of `view` that is too large for the present data, if it has one. The view cannot be
+    /// read until the join is small enough again.
+    pub fn large_join(&self, view: RelationId) -> Option<LargeJoin> {
+        let excess = self.derived.maintained.iter().find_map(|views| views.suspended_join(view));
+        Some(LargeJoin::new(self.app(), view, excess?))
+    }
+
+    /// The same for a view that is published, whose joins pair derivations, and so may be larger.
+    /// What [`Self::publish`] gives of it is then not its whole state.
+    pub fn large_published_join(&self, view: RelationId) -> Option<LargeJoin> {
+        let excess = self.derived.publications.get(&view)?.suspended_join();
+        Some(LargeJoin::new(self.app(), view, excess?))
     }
 
     /// How many rows have entered or left `plan`, a part of some view, since it was first
@@ -215,7 +236,8 @@ impl Replica {
         if self.app()[relation].is_view() && self.derived.read_view(relation).is_none() {
             self.maintain(&[relation]);
         }
-        self.derived.watches.watch(relation, &mut self.derived.tallies);
+        let form = Form::of(Some(&self.read(relation)));
+        self.derived.watches.watch(relation, form, &mut self.derived.tallies);
     }
 
     /// Leaves `relation` out of [`Step::changes`] from now on. A view is still maintained.
@@ -233,7 +255,8 @@ impl Replica {
     pub fn publish(&mut self, relation: RelationId) -> ViewState {
         self.derived.pass_on_rises();
         let Derived { app, tallies, publications, .. } = &mut self.derived;
-        let mut publication = Publication::new(app, relation, &self.catalog, tallies);
+        let mut publication =
+            Publication::new(app, relation, Purpose::Serving, &self.catalog, tallies);
         let state = publication.take_delta();
         // An earlier publication may have a delta waiting, which its holders still need.
         publications.entry(relation).or_insert(publication);
@@ -288,7 +311,7 @@ impl Replica {
     fn maintain(&mut self, views: &[RelationId]) {
         let Derived { app, tallies, censuses, maintained, .. } = &mut self.derived;
         let rows_of = |table| read_table(app, &self.catalog, censuses, table);
-        maintained.push(Maintained::of_variables(app, views, tallies, rows_of));
+        maintained.push(Maintained::of_variables(app, views, Purpose::Serving, tallies, rows_of));
     }
 }
 

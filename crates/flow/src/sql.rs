@@ -10,6 +10,7 @@ mod error;
 mod expression;
 mod from;
 mod grant;
+mod new_file;
 mod query;
 mod scope;
 mod statement;

@@ -117,6 +117,12 @@ impl TallyKind {
         Ok((Lane::Up, up))
     }
 
+    /// Whether a lane at `total` can take `amount`. A counter that stops at its limit is still a lower
+    /// bound, but the difference of two that have stopped is nothing at all.
+    pub fn has_room(self, total: u64, amount: u64) -> bool {
+        self != Self::PnCounter || total.saturating_add(amount) <= self.total_max()
+    }
+
     /// Whether [`Self::amount`] could have given this amount in this lane.
     pub fn accepts(self, lane: Lane, amount: u64) -> bool {
         match self {

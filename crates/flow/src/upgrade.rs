@@ -8,8 +8,20 @@ mod change;
 mod vocabulary;
 
 pub use change::Change;
+use serde::{Deserialize, Serialize};
 
-use crate::{App, Column, Grant, Relation, SqlError, Value, sql::locate};
+use crate::{
+    App, Column, Concurrent, Definition, Grant, Relation, SqlError, Type, Value, sql::locate,
+};
+
+/// A view as programs read it. It is kept when they no longer may, since they may again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewSignature {
+    name: String,
+    /// The name and type of each, and whether it may be null.
+    columns: Vec<(String, Type, bool)>,
+    key_len: usize,
+}
 
 /// A change that is refused.
 struct Unsafe<'a> {
@@ -33,6 +45,10 @@ impl App {
     /// # Ok::<(), driftwood_flow::SqlError>(())
     /// ```
     pub fn changes_from(&self, old: &Self) -> Result<Vec<Change>, SqlError> {
+        if let Some(Clash { own, other, relation, .. }) = self.clashes_with(old).next() {
+            let message = format!("`{own}` has by rare chance the same id as `{other}` had");
+            return Err(locate(self.source(), relation, None, message, "give it another name"));
+        }
         let checked = (old.relations().try_for_each(|(_, was)| check_relation(old, was, self)))
             .and_then(|()| old.device_grants().try_for_each(|was| check_grant(was, self)));
         match checked {
@@ -45,10 +61,84 @@ impl App {
         }
     }
 
-    /// Whether the two share a variable, as any two versions of one application do.
+    /// The views that devices may read.
+    pub fn device_views(&self) -> Vec<ViewSignature> {
+        let views = self.relations().filter(|(id, it)| it.is_view() && self.is_for_devices(*id));
+        let signature = |(_, view): (_, &Relation)| ViewSignature {
+            name: view.name.clone(),
+            columns: view.columns.iter().map(|it| (it.name.clone(), it.ty, it.nullable)).collect(),
+            key_len: view.key_len,
+        };
+        let mut views = Vec::from_iter(views.map(signature));
+        views.sort_by(|a, b| a.name.cmp(&b.name));
+        views
+    }
+
+    /// Whether it takes from devices a view that `old` let them read.
+    pub fn withdraws_a_view_of(&self, old: &Self) -> bool {
+        let mut views = old.relations().filter(|(_, relation)| relation.is_view());
+        views.any(|(id, _)| old.is_for_devices(id) && !self.is_for_devices(id))
+    }
+
+    /// Checks that if devices may read a view of this name, programs that know it so still can.
+    pub fn check_against(&self, earlier: &ViewSignature) -> Result<(), SqlError> {
+        let Some(now) = self.find(&earlier.name).filter(|&id| self.is_for_devices(id)) else {
+            return Ok(());
+        };
+        let column = |(name, ty, nullable): &(String, _, _)| Column {
+            nullable: *nullable,
+            ..Column::new(name, *ty)
+        };
+        let (columns, any) =
+            (earlier.columns.iter().map(column), Definition::Table(Concurrent::PickOne));
+        let was = Relation::new(&earlier.name, columns.collect(), earlier.key_len, any);
+        check_view(&was, &self[now]).map_err(|Unsafe { relation, message, .. }| {
+            let message = format!("{message}: devices once read a view of that name");
+            locate(self.source(), relation, None, message, "give the new one another name")
+        })
+    }
+
+    /// Whether the two share a variable, as any two versions of one application do, and mean the same
+    /// by every id.
     pub fn is_related_to(&self, other: &Self) -> bool {
         self.relations().any(|(id, relation)| !relation.is_view() && other.get(id).is_some())
+            && self.clashes_with(other).next().is_none()
     }
+
+    /// The ids that mean one thing here and another in `other`. They are hashes of 32 bits.
+    pub fn clashes_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Clash<'a>> {
+        self.relations().filter_map(|(id, own)| {
+            let (theirs, relation) = (other.get(id)?, own.name.as_str());
+            let is_stored = !own.is_view() || !theirs.is_view();
+            if own.identity() != theirs.identity() {
+                return Some(Clash {
+                    own: own.name.clone(),
+                    other: theirs.name.clone(),
+                    relation,
+                    is_stored,
+                });
+            }
+            let twin = |(column, &id): (&'a Column, _)| {
+                let twin = &theirs.columns[theirs.key_len + theirs.heading.place(id)?];
+                (is_stored && twin != column)
+                    .then(|| [column, twin].map(|it| format!("{relation}.{}", it.name)))
+            };
+            let [own, other] =
+                own.columns[own.key_len..].iter().zip(own.heading.columns()).find_map(twin)?;
+            Some(Clash { own, other, relation, is_stored })
+        })
+    }
+}
+
+/// Two declarations, in two files, that have one id.
+pub struct Clash<'a> {
+    /// The name of one.
+    pub own: String,
+    /// The name of the other.
+    pub other: String,
+    /// Whether data is stored under the id, so that the two files' data would be mixed.
+    pub is_stored: bool,
+    relation: &'a str,
 }
 
 impl<'a> Unsafe<'a> {

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use driftwood::Row;
-
 use crate::{
     Listener, Options, Rows, SyncWatch, Value, Write, bell::Bell, error::Result, sync::Syncer,
     values,
@@ -83,10 +81,8 @@ impl Device {
         limit: Option<u32>,
     ) -> Result<Rows> {
         let (key, limit) = (values::key(key), limit.map_or(usize::MAX, |limit| limit as usize));
-        let rows: Vec<Row> = self.device.read(name, |rows| match after {
-            Some(row) => rows.after_with_prefix(&values::key(&row), &key).take(limit).collect(),
-            None => rows.with_prefix(&key).take(limit).collect(),
-        })?;
+        let after = after.map(|row| values::key(&row));
+        let rows = self.device.select(name, &key, after.as_deref(), limit)?;
         Ok(Rows::new(&self.columns(name), rows))
     }
 

@@ -65,7 +65,7 @@ impl From<Error> for DriftwoodError {
             | Error::Device(DeviceError::Disk(OpenError::Damaged(_))) => Self::Storage,
             Error::Unauthorized { .. } => Self::Unauthorized,
             Error::Refused { .. } => Self::Refused,
-            Error::Unavailable { .. } => Self::Unavailable,
+            Error::Unavailable { .. } | Error::Withheld(_) => Self::Unavailable,
             Error::Closed | Error::Forked => Self::Closed,
             Error::Panicked => Self::Internal,
             _ => Self::Invalid,

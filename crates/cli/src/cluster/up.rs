@@ -61,6 +61,9 @@ pub fn run(options: &Options) -> Result<()> {
     // a copy of the last such file, which nobody edits.
     let copy = folder.started_with_path();
     let has_data = (0..folder.file().ledgers.edge_count()).any(|it| folder.data_path(it).exists());
+    if !has_data {
+        app.check_as_new(None).map_err(|why| why.in_file(options.app.display().to_string()))?;
+    }
     let first_file = if has_data && copy.exists() { &copy } else { &file };
     let mut processes = Processes::start(first_file, &folder)?;
     wait_until_ready(&folder, &mut processes, &interrupts)?;
@@ -192,7 +195,7 @@ fn how_to_connect(
         ),
     };
     let applied = plan.iter().map(|plan| format!("Applied the edited file. {plan}"));
-    let warnings = check::warnings(&version.app);
+    let warnings = check::warnings(&version.app, &[]);
     let sections = Vec::from_iter(applied.chain(warnings.clone()).chain([edges])).join("\n\n");
     let text = format!(
         "{sections}\n\n\

@@ -75,10 +75,10 @@ pub fn run(options: &Options) -> Result<()> {
         "version": version.to_string(),
         "changes": check::changes_json(changes),
         "rivals": Vec::from_iter(rivals.iter().map(|(id, _)| id.to_string())),
-        "warnings": check::warnings(&app),
+        "warnings": check::warnings(&app, changes),
         "applied": !options.dry_run,
     });
-    let plan = [vec![describe(&proposal, base.id(), is_new)], check::warnings(&app)];
+    let plan = [vec![describe(&proposal, base.id(), is_new)], check::warnings(&app, changes)];
     let plan = plan.concat().join("\n\n");
     let query = AmendQuery { force: options.force, dry_run: options.dry_run };
     if options.dry_run {
@@ -176,6 +176,12 @@ fn gather(profile: &Profile) -> Result<(Versions, usize)> {
     let mut versions = Client::only_at(profile, first)?.charter()?.versions;
     for &seat in &seats[1..] {
         let more = Client::only_at(profile, seat)?.charter()?.versions;
+        if let Some([one, another]) = versions.clash_with(&more) {
+            bail!(
+                "edges {first} and {seat} stay apart, because `{one}` and `{another}` have by rare \
+                 chance the same id; export what one side has, and replace its edges"
+            );
+        }
         ensure!(versions.admits(&more), "edges {first} and {seat} run unrelated SQL files");
         versions.merge(&more);
     }

@@ -24,6 +24,8 @@ use crate::{Config, Error};
 
 /// A piece may overshoot its size by a record, so each is allowed twice the most that is asked for.
 const PIECE_BYTES_MAX: u64 = 2 * download::Request::PIECE_BYTES_MAX as u64;
+/// A piece never splits the values that a view computes for one row, so it may be larger by those.
+const ROW_BYTES_MAX: u64 = 512 << 20;
 /// The rest of a reply may have a whole SQL file, of up to 1 MiB.
 const OTHER_BYTES_MAX: u64 = 4 << 20;
 
@@ -184,6 +186,7 @@ impl<'a> Connection<'a> {
         // A buffer that doubled as it went would leave as much again in holes.
         let mut body =
             Vec::with_capacity(response.body().content_length().unwrap_or(0).min(limit) as usize);
+        let limit = limit + if request.downloads.is_empty() { 0 } else { ROW_BYTES_MAX };
         let mut reader = response.body_mut().with_config().limit(limit).reader();
         if let Err(cause) = reader.read_to_end(&mut body) {
             let head = SyncReply::decode_head(&body).map_err(|_| self.unavailable(&cause))?;

@@ -3,7 +3,9 @@
 use std::thread;
 use std::time::Duration;
 
-use driftwood::{Error, Event, Listener, Row, Value, Write};
+use driftwood::{
+    App, Device, DeviceError, Error, Event, Key, Listener, Row, TallyOp, Value, Write,
+};
 
 use crate::cluster::{Cluster, LIMIT, play};
 
@@ -124,4 +126,39 @@ fn a_sync_that_is_under_way_outlives_its_subscription() {
     play(&phone, 1);
     let report = phone.sync_with_progress(|_| phone.unsubscribe("plays").unwrap()).unwrap();
     assert!(report.safe && report.current);
+}
+
+#[test]
+fn a_product_too_large_to_copy_is_read_in_parts_and_gives_its_listener_an_error() {
+    let sql = "CREATE SET a (x BIGINT); CREATE VIEW pairs AS SELECT l.x, r.x AS y FROM a l, a r;
+        GRANT ALL ON a TO phone;";
+    let (phone, _cluster) = offline(sql);
+    phone.subscribe("a").unwrap();
+    let mut listener = phone.listen("pairs").unwrap();
+    next(&mut listener);
+    phone.write(&Vec::from_iter((0..1_001).map(|x| Write::new("a", x, TallyOp::Insert)))).unwrap();
+    assert!(matches!(listener.next(Duration::ZERO), Err(Error::TooManyRows(_))));
+    assert!(matches!(phone.rows("pairs"), Err(Error::TooManyRows(_))));
+    assert_eq!(phone.select("pairs", &[7.into()], None, usize::MAX).unwrap().len(), 1_001);
+
+    phone.write(&Vec::from_iter((1..1_001).map(|x| Write::new("a", x, TallyOp::Remove)))).unwrap();
+    assert!(matches!(next(&mut listener), Some(Event::Reset(rows)) if rows == [row([0, 0])]));
+}
+
+#[test]
+fn an_add_that_a_pn_counter_could_not_count_is_refused() {
+    let phone = offline("CREATE TABLE cash (balance PN_COUNTER); GRANT ALL ON cash TO phone;");
+    let (phone, key) = (&phone.0, || Key::new([]));
+    phone.add("cash", key(), i64::MAX).unwrap();
+    phone.add("cash", key(), -7).unwrap();
+    assert!(matches!(phone.add("cash", key(), 1), Err(Error::Device(DeviceError::CounterFull(_)))));
+    assert_eq!(phone.value("cash", key()).unwrap(), Value::Int(i64::MAX - 7));
+}
+
+/// A phone of another application, and the cluster that keeps its folder.
+fn offline(sql: &str) -> (Device, Cluster) {
+    let cluster = Cluster::stopped(1);
+    let mut config = cluster.config("a");
+    config.app = App::from_sql(sql).unwrap().into();
+    (Device::open(cluster.path("a"), config).unwrap(), cluster)
 }

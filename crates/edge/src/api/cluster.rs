@@ -106,6 +106,10 @@ impl ClusterStatus {
             "not every edge is well; see their logs, or wait if they have only just started"
         } else if self.ledgers.values().any(|ledger| ledger.trouble.is_some()) {
             "not every ledger is whole; check the network between its keepers, or wait a minute"
+        } else if let Some(join) = statuses().flat_map(|status| &status.large_joins).next() {
+            return Some(format!(
+                "a view is suspended: {join}; delete rows, or apply a file with a better key"
+            ));
         } else if let Some(rival) = statuses().flat_map(|status| &status.rivals).next() {
             return Some(format!(
                 "version {rival} was applied apart from the one in force; apply a file that has what both add"

@@ -36,6 +36,9 @@ pub struct EdgeStatus {
     pub application: String,
     /// Versions that were applied apart from that one, and lost to it. Their data is kept.
     pub rivals: Vec<String>,
+    /// For each view that is suspended here, for readers or for devices, the join that is too large.
+    #[serde(default)]
+    pub large_joins: Vec<String>,
     /// Whether it was started with a SQL file that has never been applied, and so does not run it.
     pub file_unapplied: bool,
     /// A number that is another after each start.

@@ -87,6 +87,9 @@ pub(crate) fn value_from_json(column: &Column, json: &Json) -> Result<Value, Str
         _ if json.is_null() && column.nullable => return Ok(Value::Null),
         Type::Bool => (json.as_bool().map(Value::from), "true or false"),
         Type::Int => (json.as_i64().map(Value::from), "an integer that fits 64 bits"),
+        Type::Real if is_rounded(json) => {
+            (None, "an integer that it can hold exactly, or a fraction")
+        }
         Type::Real => (json.as_f64().map(Value::from), "a number"),
         Type::Text => (json.as_str().map(Value::from), "a string"),
         Type::Bytes => {
@@ -95,4 +98,11 @@ pub(crate) fn value_from_json(column: &Column, json: &Json) -> Result<Value, Str
         }
     };
     value.ok_or_else(|| format!("column {} is {}: give {expected}", column.name, column.ty))
+}
+
+/// Whether `json` is an integer that no double stands for. JavaScript writes a large double as its
+/// shortest digits and then zeros, so that spelling stands for it too.
+fn is_rounded(json: &Json) -> bool {
+    let Some(real) = json.as_f64().filter(|_| !json.is_f64()) else { return false };
+    ![format!("{real:.0}"), real.to_string()].contains(&json.to_string())
 }

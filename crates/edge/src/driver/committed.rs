@@ -6,7 +6,7 @@ use driftwood_flow::{App, Key, RelationId, Replica, Value};
 use driftwood_protocol::{Edge, Millis, ReadToken, Refusal, Status};
 
 use super::{Feed, inbox::Read};
-use crate::failure::Failure;
+use crate::{api::ErrorCode, failure::Failure};
 
 /// A feed outlives its last stream by this long, so that a client that reconnects needs no snapshot.
 const FEED_KEPT_MS: Millis = 5 * 60 * 1000;
@@ -65,6 +65,14 @@ impl Committed<'_> {
             true => Err(Refusal::MayNotRead(app[relation].name.clone()).into()),
             false => Err(Refusal::Outdated.into()),
         }
+    }
+
+    /// Fails if `relation` is a view that cannot be worked out from the present data.
+    pub fn check_derived(&self, relation: RelationId) -> Result<(), Failure> {
+        let Some(join) = self.replica().large_join(relation) else { return Ok(()) };
+        let advice =
+            "It is suspended until rows are deleted, or a file with a better key is applied";
+        Err(Failure::new(ErrorCode::Conflict, format!("{join}. {advice}")))
     }
 
     /// A token for a read of `relation` under `key`, that also stands for the token `reached`.

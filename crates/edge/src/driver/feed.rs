@@ -56,7 +56,10 @@ impl Feed {
     }
 
     pub fn record(&mut self, changes: &Changes) {
-        self.push(changes.removed(), changes.added());
+        match changes.is_break() {
+            true => *self = Self::new(),
+            false => self.push(changes.removed(), changes.added()),
+        }
     }
 
     /// A step that outweighs the buffer is cut short, then pushed out with all before it.

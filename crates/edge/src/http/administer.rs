@@ -8,7 +8,7 @@ use axum::{
     extract::{RawQuery, State},
     http::HeaderMap,
 };
-use driftwood_flow::{App, JoinName, LargeJoin};
+use driftwood_flow::{App, LargeJoin};
 use driftwood_lattice::Lattice;
 use driftwood_protocol::{Caller, Charter, Request, Response, Testimony, Version};
 use tokio::task::spawn_blocking;
@@ -181,7 +181,7 @@ impl Service {
         }
     }
 
-    /// Refuses `app` if deriving its views from the present data would stop every edge for long.
+    /// Refuses `app` if deriving its views from the present data would take too much time or memory.
     pub(crate) async fn check_joins(&self, app: Arc<App>) -> Result<(), Failure> {
         let check = self.inbox.read(|committed| Ok(committed.replica().check_joins(app))).await?;
         let outcome = spawn_blocking(move || check.run()).await;
@@ -190,21 +190,9 @@ impl Service {
 }
 
 fn too_large(join: LargeJoin) -> Failure {
-    let LargeJoin { name: JoinName { view, sides: [left, right] }, has_key, .. } = join;
-    let [left_rows, right_rows, pairs, pairs_max] =
-        [join.rows[0], join.rows[1], join.pairs, join.pairs_max].map(with_commas);
-    let how = if has_key { "on a key that many rows share" } else { "without a key" };
     let message = format!(
-        "`{view}` joins {left_rows} rows of {left} with {right_rows} rows of {right} {how}. That \
-         is {pairs} pairs, over the limit of {pairs_max}, and no edge would answer while it went \
-         through them. Join on an equality that fewer pairs meet, or use `driftwood apply --force`"
+        "{join}. Join on an equality that fewer pairs meet, or use `driftwood apply --force`. A \
+         view whose join passes twice the limit is suspended"
     );
     Failure::new(ErrorCode::Conflict, message)
-}
-
-fn with_commas(number: u64) -> String {
-    match number {
-        ..1000 => number.to_string(),
-        _ => format!("{},{:03}", with_commas(number / 1000), number % 1000),
-    }
 }

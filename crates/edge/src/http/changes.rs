@@ -148,6 +148,7 @@ fn look(
 ) -> Result<Look, Failure> {
     subject.check(committed)?;
     committed.check_stale(false)?;
+    committed.check_derived(subject.relation)?;
     let (relation, app) = (subject.relation, committed.replica().app().clone());
     let charge = |bytes| body::charge_reply(buffers, bytes);
     let token = committed.read_token(None, relation, &Key::new([]));

@@ -37,6 +37,7 @@ pub(super) async fn why(
         if let Some(hidden) = inputs.find(|input| !app.may_read(&caller.role, *input)) {
             return Err(Refusal::MayNotRead(app[hidden].name.clone()).into());
         }
+        committed.check_derived(view)?;
         let why = replica.why(view, &key, TRAILS_MAX);
         Ok(Why {
             showing: replica.read(view).with_prefix(&key).next().is_some(),
@@ -65,7 +66,11 @@ pub(super) async fn graph(
         let outline = Outline::of(app, app.relations().map(|(id, _)| id));
         let mut graph = Graph::new(app, &outline);
         for (shown, node) in graph.nodes.iter_mut().zip(&outline.nodes) {
-            shown.rows = node.relation.map(|id| replica.read(id).len());
+            shown.rows = node
+                .relation
+                .map(|id| replica.read(id))
+                .filter(|it| !it.are_withheld())
+                .map(|it| it.len());
             let volume = node.relation.and_then(|id| replica.volume(id));
             shown.activity = volume.or_else(|| replica.changes_of(&node.plan));
         }

@@ -159,6 +159,7 @@ impl Service {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             application: self.version().id().to_string(),
             rivals: self.charter.borrow().versions.rivals().map(|id| id.to_string()).collect(),
+            large_joins: core.large_joins.iter().map(ToString::to_string).collect(),
             file_unapplied: !self.charter.borrow().versions.has(self.file_digest),
             run: self.run,
             layout_version: self.charter.borrow().layout.version(),

@@ -9,7 +9,7 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
-use driftwood_flow::{Key, RelationId, Row};
+use driftwood_flow::{Bookmark, Key, RelationId, Row};
 use driftwood_protocol::{Caller, ReadToken, Request};
 use serde::Deserialize;
 
@@ -40,7 +40,7 @@ pub(super) struct Selection {
     pub relation: RelationId,
     pub prefix: Key,
     pub search: Search,
-    pub after: Option<Key>,
+    pub after: Option<Bookmark>,
     pub limit: usize,
     /// The client's token, for which the new one must stand too.
     pub reached: Option<ReadToken>,
@@ -49,9 +49,9 @@ pub(super) struct Selection {
 /// A page, before it is JSON.
 pub(super) struct Picked {
     relation: RelationId,
-    rows: Vec<Row>,
+    pub rows: Vec<Row>,
     total: u64,
-    next: Option<Key>,
+    next: Option<Bookmark>,
     token: ReadToken,
     is_stale: bool,
 }
@@ -206,6 +206,7 @@ impl Pinned {
         let picked = self.inbox.read(move |committed| {
             committed.check_current(&app, relation, &role)?;
             committed.check_stale(request.stale)?;
+            committed.check_derived(relation)?;
             Ok(selection.pick(committed))
         });
         self.page(picked.await?)
@@ -228,11 +229,20 @@ impl Pinned {
         Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
     }
 
-    fn decode_next(&self, relation: RelationId, prefix: &Key, text: &str) -> Result<Key, Failure> {
+    fn decode_next(
+        &self,
+        relation: RelationId,
+        prefix: &Key,
+        text: &str,
+    ) -> Result<Bookmark, Failure> {
         let lengths = [self.app[relation].key_len, self.app[relation].columns.len()];
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
-        (postcard::from_bytes::<Key>(&bytes).ok())
-            .filter(|next| lengths.contains(&next.len()) && next.starts_with(prefix))
+        let mut bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
+        // Earlier releases gave only the place. With this it reads as one that has no hashes.
+        bytes.push(0);
+        (postcard::from_bytes::<Bookmark>(&bytes).ok())
+            .filter(|Bookmark { place, .. }| {
+                lengths.contains(&place.len()) && place.starts_with(prefix)
+            })
             .ok_or_else(|| {
                 Failure::invalid("`after` must be the `next` of a page of the same read")
             })
@@ -248,7 +258,8 @@ impl Selection {
         let (all, schema) =
             (committed.replica().read(*relation), &committed.replica().app()[*relation]);
         let place_len = if all.is_product() { schema.columns.len() } else { schema.key_len };
-        let candidates: Box<dyn Iterator<Item = Row>> = match after {
+        let after = after.as_ref().map(|bookmark| all.find(bookmark));
+        let candidates: Box<dyn Iterator<Item = Row>> = match &after {
             None => Box::new(all.with_prefix(prefix)),
             Some(place) => Box::new(
                 all.after_with_prefix(place, prefix).skip_while(|row| row.starts_with(place)),
@@ -262,7 +273,7 @@ impl Selection {
                 && (is_full || seen - rows.len() >= PASSED_OVER_MAX)
                 && !row.starts_with(place)
             {
-                next = Some(Key::new(place.iter().cloned()));
+                next = Some(all.bookmark(place, prefix.len()));
                 break;
             }
             if search.matches(&row) {

@@ -2,7 +2,7 @@
 
 use driftwood_flow::{BinaryOp, Expr, Relation, Value};
 
-use crate::api::{value_from_json, value_from_text};
+use crate::api::{value_from_json, value_from_text, value_to_json};
 
 const WORDS_MAX: usize = 8;
 /// The longer signs first, since each begins with a shorter one.
@@ -42,7 +42,7 @@ impl Search {
             Word::Part(part) => row.iter().any(|value| match value {
                 Value::Null | Value::Bytes(_) => false,
                 Value::Text(text) => text.to_lowercase().contains(part),
-                other => other.to_string().contains(part),
+                other => value_to_json(other).to_string().contains(part),
             }),
         })
     }

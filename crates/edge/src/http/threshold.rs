@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use axum::{Extension, body::Body, extract::State, response::Response};
-use driftwood_flow::{TallyKind, Value};
+use driftwood_flow::{Row, TallyKind, Value};
 use driftwood_protocol::Caller;
 
 use super::{Shared, auth, body::SMALL_BYTES, read::Selection};
@@ -60,7 +60,14 @@ pub(super) async fn threshold(
             return Some(Err(failure));
         }
         let value = kind.value(committed.replica().level(relation, &selection.prefix));
-        (holds(until, &value) && !committed.is_stale()).then(|| Ok(selection.pick(committed)))
+        (holds(until, &value) && !committed.is_stale()).then(|| {
+            let mut picked = selection.pick(committed);
+            if picked.rows.is_empty() {
+                // A counter that was never written has no row, but reads 0.
+                picked.rows.push(Row::new([&selection.prefix[..], &[value]].concat()));
+            }
+            Ok(picked)
+        })
     });
     let waited = tokio::time::timeout(Duration::from_millis(timeout_ms.into()), reached);
     let outcome = tokio::select! {

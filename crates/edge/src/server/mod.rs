@@ -7,6 +7,7 @@ mod process;
 mod seat;
 
 use std::{
+    fs,
     num::NonZero,
     path::Path,
     sync::Arc,
@@ -31,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     ServeOptions,
     budget::Budget,
-    cluster::{self, ClusterFolder},
+    cluster::{self, ClusterFolder, Standing},
     driver::{Driver, Identity, Inbox},
     http::{self, Appointments, Service, Surveyor, Turnstile},
     keyring::Keyring,
@@ -78,6 +79,16 @@ impl Server {
         let entered = runtime.enter();
         let Seat { folder, data, url, clients, peers } = Seat::take(options)?;
         let (file, seat) = (folder.file(), EdgeId(options.edge));
+        if let Err(error) = app.check_as_new(None) {
+            // A cluster that already runs such a file goes on, even where a disk has been lost.
+            let has_data = fs::read_dir(&data)
+                .is_ok_and(|mut files| files.any(|it| it.is_ok_and(|it| it.path().is_file())));
+            let error = ServeError::Sql(options.app.clone(), error.into());
+            if !has_data && folder.standing(seat.0) == Standing::Founding {
+                return Err(error);
+            }
+            tracing::warn!(%error, "a new cluster would refuse this file");
+        }
         let (inbox, events) = Inbox::new();
         let (publisher, charter) = watch::channel(Arc::new(file.charter_of(seat)));
         let keyring = Arc::new(Keyring::load(&folder, seat, charter.clone())?);

@@ -161,3 +161,70 @@ fn two_read_tokens_join_into_one_that_stands_for_both() {
     read(old).ok();
     joined.into_iter().for_each(|token| _ = read(token).fails(503, "behind"));
 }
+
+#[test]
+fn pages_add_up_to_the_whole_though_large_values_differ_only_at_their_ends() {
+    let sql = "CREATE TABLE texts (id BIGINT PRIMARY KEY, body TEXT NOT NULL);
+        CREATE VIEW bodies AS SELECT body FROM texts;
+        CREATE VIEW pairs AS SELECT a.body, b.body AS other FROM texts a, texts b;
+        GRANT ALL ON texts, bodies, pairs TO operator;";
+    let cluster = Cluster::start(sql, 1);
+    let client = cluster.operator(0);
+    let text =
+        |id| insert("texts", json!({"id": id, "body": format!("a{}{id}", "é".repeat(99_000))}));
+    client.write((0..3).map(text));
+    for relation in ["bodies", "pairs"] {
+        assert!(paged(&client, relation, json!([]), 1) == client.rows(relation), "{relation}");
+    }
+    let first = client.get("/v1/relations/bodies?limit=1").ok();
+    client.write([delete("texts", json!([0]))]);
+    let rest = client.rows(&format!("bodies?after={}", first["next"].as_str().unwrap()));
+    assert!(rest == client.rows("bodies"));
+}
+
+#[test]
+fn a_view_whose_join_has_grown_too_large_says_so_at_every_edge_until_it_fits_again() {
+    let sql = "CREATE TABLE a (id BIGINT PRIMARY KEY); CREATE TABLE b (id BIGINT PRIMARY KEY);
+        CREATE VIEW few AS SELECT COUNT(*) AS n FROM a, b WHERE a.id + b.id = 1;
+        CREATE VIEW size AS SELECT COUNT(*) AS n FROM a;
+        GRANT ALL ON a, b, few, size TO operator;";
+    let cluster = Cluster::start(sql, 2);
+    let rows = |table, count| (0..count).map(move |id: i64| insert(table, json!({"id": id})));
+    cluster.operator(0).write(rows("a", 12_000));
+    cluster.operator(1).write(rows("b", 1_000));
+    cluster.await_agreement();
+    for client in [0, 1].map(|edge| cluster.operator(edge)) {
+        assert!(
+            client.get("/v1/relations/few").fails(409, "conflict").contains("12,000,000 pairs")
+        );
+        client.get("/v1/relations/few/changes").fails(409, "conflict");
+        client.post("/v1/why", json!({"view": "few", "key": []})).fails(409, "conflict");
+        assert_eq!(client.get("/v1/status").ok()["large_joins"].as_array().unwrap().len(), 1);
+        assert_eq!(client.rows("size"), json!([{"n": 12_000}]));
+    }
+    cluster.operator(0).write((10..1_000).map(|id| delete("b", json!([id]))));
+    cluster.await_agreement();
+    (0..2).for_each(|edge| assert_eq!(cluster.operator(edge).rows("few"), json!([{"n": 2}])));
+}
+
+#[test]
+fn a_real_is_found_as_it_is_shown_and_no_integer_is_rounded_into_one() {
+    let cluster = Cluster::start(KINDS, 1);
+    let client = cluster.operator(0);
+    let weighing =
+        |weight: i64| [insert("notes", json!({"shelf": "a", "id": 7, "weight": weight}))];
+    client.try_write(weighing((1 << 53) + 1)).fails(400, "invalid");
+    // The second is 2^60, as JavaScript writes it.
+    for weight in [1 << 60, 1_152_921_504_606_847_000, 1] {
+        client.write(weighing(weight));
+    }
+    assert_eq!(client.rows("notes?search=1.0"), client.rows("notes"));
+}
+
+#[test]
+fn a_threshold_that_an_unwritten_counter_meets_gives_its_row() {
+    let cluster = Cluster::start(KINDS, 1);
+    let request = json!({"variable": "views", "key": [7], "until": {"at_least": 0}});
+    let page = cluster.operator(0).post("/v1/threshold", request).ok();
+    assert_eq!(page["rows"], json!([{"id": 7, "count": 0}]));
+}

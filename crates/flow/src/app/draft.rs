@@ -13,6 +13,7 @@ use crate::{
     expr::Domain,
     optimise::{find_keys, optimise},
     plan::Keys,
+    view::edition,
 };
 
 /// An application being put together from columns and [`Plan`]s, checked as it grows.
@@ -125,6 +126,11 @@ impl Draft {
         Ok(())
     }
 
+    /// Says that `role` is meant to receive the [unmatched rows](App::unmatched) of `view`.
+    pub fn grant_unmatched(&mut self, role: &str, view: RelationId) {
+        self.app.unmatched_grants.insert((role.into(), view));
+    }
+
     /// The application so far.
     pub fn app(&self) -> &App {
         &self.app
@@ -134,6 +140,8 @@ impl Draft {
     pub fn finish(mut self) -> App {
         self.app.digest.take();
         self.optimised.iter().for_each(|&view| find_keys(&mut self.app, view));
+        let ids = Vec::from_iter(self.app.relations().map(|(id, _)| id));
+        ids.into_iter().for_each(|id| edition::narrow(&mut self.app, id));
         self.app
     }
 

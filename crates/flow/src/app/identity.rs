@@ -2,7 +2,7 @@
 //!
 //! Invariant: an id is a hash of all that stored data depends on, and of nothing else. So it is the
 //! same in every file that declares the thing, in any order, and two files that were written apart
-//! never give one id two meanings.
+//! give one id two meanings only by rare chance, which `App::clashes_with` finds when they meet.
 
 use driftwood_lattice::table::ColumnId;
 use serde::{Deserialize, Serialize};
@@ -15,13 +15,18 @@ pub struct RelationId(pub u32);
 
 impl Relation {
     pub(super) fn id(&self) -> RelationId {
-        RelationId(match &self.definition {
+        RelationId(self.identity() as u32)
+    }
+
+    /// The hash of which the id is half.
+    pub(crate) fn identity(&self) -> u64 {
+        match &self.definition {
             Definition::View(_) => digest(&self.name),
             Definition::Table(_) => {
                 digest(&(&self.name, &self.definition, &self.columns[..self.key_len]))
             }
             Definition::Tally(_) => digest(self),
-        } as u32)
+        }
     }
 }
 

@@ -1,10 +1,11 @@
 //! The functions that an expression may call.
 //!
 //! Invariant: no result depends on the platform, its locale or its Unicode tables, and no call
-//! builds an unbounded value. The dearest is `LIKE`: the text's length times the pattern's.
+//! builds an unbounded value. The dearest is `LIKE`: a few dozen steps for each character.
 
 use serde::Serialize;
 
+use super::like::is_like;
 use crate::{Expr, Type, Value};
 
 /// Functions. Unless it says otherwise, each is null if an argument is.
@@ -137,30 +138,4 @@ fn cast(value: Value, to: Type) -> Option<Value> {
         (_, Type::Text) => Value::Text(value.to_string().into()),
         _ => return None,
     })
-}
-
-/// Only the latest `%` is ever retried: whatever an earlier one could absorb, it can too.
-fn is_like(text: &str, pattern: &str, escape: Option<char>) -> bool {
-    let (mut text, mut pattern) = (text.chars(), pattern.chars());
-    let mut retry = None;
-    loop {
-        let matched = match pattern.next() {
-            None if text.as_str().is_empty() => return true,
-            None => false,
-            next if next == escape => pattern.next().is_some_and(|c| text.next() == Some(c)),
-            Some('%') => {
-                retry = Some((text.clone(), pattern.clone()));
-                true
-            }
-            Some('_') => text.next().is_some(),
-            next => text.next() == next,
-        };
-        if !matched {
-            let Some((rest, after_percent)) = &mut retry else { return false };
-            if rest.next().is_none() {
-                return false;
-            }
-            (text, pattern) = (rest.clone(), after_percent.clone());
-        }
-    }
 }

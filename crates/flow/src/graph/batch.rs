@@ -20,7 +20,16 @@ pub(crate) enum Sign {
 impl Sign {
     /// `count` after one change of this sign.
     pub fn applied_to(self, count: u64) -> u64 {
-        if self == Self::Added { count + 1 } else { count - 1 }
+        self.applied_by(1, count)
+    }
+
+    /// `total` after a change of this sign by `amount`.
+    pub fn applied_by(self, amount: u64, total: u64) -> u64 {
+        if self == Self::Added { total + amount } else { total - amount }
+    }
+
+    pub fn opposite(self) -> Self {
+        if self == Self::Added { Self::Removed } else { Self::Added }
     }
 }
 
@@ -43,7 +52,7 @@ impl<T: Clone + Eq> Batch<T> {
         self.0.extend_from_slice(&other.0);
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&T, Sign)> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&T, Sign)> {
         self.0.iter().map(|(tuple, sign)| (tuple, *sign))
     }
 

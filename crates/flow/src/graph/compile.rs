@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use super::{Batch, Graph, Node, NodeId, Operator, Tuple};
+use super::{Batch, BoundedJoin, Graph, Load, Node, NodeId, Operator, Purpose, Tuple};
 use crate::{
     App, Derivation, Plan, Row,
     inputs::tallies::Tallies,
-    operators::{Distinct, Filter, Fold, Gate, GatePlan, Intersect, Join, Lookup, Map, Union},
+    operators::{Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Union},
 };
 
 /// Builds a [`Graph`]. Declare its sources first: compiling stops at them.
@@ -21,19 +21,21 @@ pub(crate) struct Compiler<'a, T> {
 }
 
 impl<'a, T: Tuple> Compiler<'a, T> {
-    pub fn new(app: &'a App, tallies: &'a mut Tallies) -> Self {
+    pub fn new(app: &'a App, tallies: &'a mut Tallies, purpose: Purpose) -> Self {
         let graph = Graph {
             nodes: Vec::new(),
             outputs: Vec::new(),
             changes: Vec::new(),
             compiled: HashMap::default(),
+            has_suspended_join: false,
+            purpose,
         };
         Self { app, tallies, graph }
     }
 
     /// Declares that the changes of `plan` will be fed from outside.
     pub fn source(&mut self, plan: Arc<Plan>) -> NodeId {
-        let source = self.push(Node::Source);
+        let source = self.push(Node::Source(Load::default()));
         self.graph.compiled.insert(plan, source);
         source
     }
@@ -51,17 +53,21 @@ impl<'a, T: Tuple> Compiler<'a, T> {
     }
 
     /// Compiles an operator that works on any kind of tuple, and its inputs with `compile`.
-    fn monotone(&mut self, plan: &Plan, compile: fn(&mut Self, &Arc<Plan>) -> NodeId) -> NodeId {
+    fn monotone(
+        &mut self,
+        plan: &Arc<Plan>,
+        compile: fn(&mut Self, &Arc<Plan>) -> NodeId,
+    ) -> NodeId {
         let inputs: Vec<_> = plan.inputs().into_iter().map(|input| compile(self, input)).collect();
-        match plan {
+        match &**plan {
             Plan::Map { columns, .. } => self.operator(Map::new(columns), &inputs),
             Plan::Filter { condition, .. } => self.operator(Filter::new(condition), &inputs),
-            Plan::Product { .. } => self.operator(Join::new(&[], None), &inputs),
-            Plan::Join { on, condition, .. } => {
-                self.operator(Join::new(on, condition.as_ref()), &inputs)
+            Plan::Product { .. } | Plan::Join { .. } | Plan::Intersect { .. } => {
+                let beneath = self.graph.sources_and_joins(&inputs);
+                let join = BoundedJoin { join: Join::new(plan), plan: plan.clone(), beneath };
+                self.push(Node::Join { join: join.into(), left: inputs[0], right: inputs[1] })
             }
             Plan::Union { .. } => self.operator(Union, &inputs),
-            Plan::Intersect { .. } => self.operator(Intersect::default(), &inputs),
             Plan::Scan(_) | Plan::Fold { .. } | Plan::Lookup { .. } => {
                 unreachable!("scans are sources, and folds and lookups are above the cut")
             }

@@ -15,7 +15,8 @@ pub(crate) struct Index<K, T>(DenseMap<K, Group<T>>);
 /// Most keys have one member, which then needs no allocation.
 enum Group<T> {
     One(T),
-    Many(Bag<T>),
+    /// With the number of its members.
+    Many(Bag<T>, u32),
 }
 
 /// An ordered set that counts how often each member has been added.
@@ -35,10 +36,14 @@ impl<K: Hash + Eq + Clone, T: Ord + Clone> Index<K, T> {
                 let mut bag = Bag::default();
                 bag.apply(first, Sign::Added);
                 let changed = bag.apply(member, sign);
-                *group = Group::Many(bag);
+                *group = Group::Many(bag, 1 + u32::from(changed));
                 (changed, false)
             }
-            Group::Many(bag) => (bag.apply(member, sign), bag.0.is_empty()),
+            Group::Many(bag, len) => {
+                let changed = bag.apply(member, sign);
+                *len = sign.applied_by(changed.into(), (*len).into()) as u32;
+                (changed, *len == 0)
+            }
         };
         if emptied {
             self.0.remove(key);
@@ -50,10 +55,24 @@ impl<K: Hash + Eq + Clone, T: Ord + Clone> Index<K, T> {
     pub fn get(&self, key: &K) -> impl Iterator<Item = &T> + use<'_, K, T> {
         let (one, many) = match self.0.get(key) {
             Some(Group::One(member)) => (Some(member), None),
-            Some(Group::Many(bag)) => (None, Some(bag.iter())),
+            Some(Group::Many(bag, _)) => (None, Some(bag.iter())),
             None => (None, None),
         };
         one.into_iter().chain(many.into_iter().flatten())
+    }
+
+    /// How many members `key` has.
+    pub fn count(&self, key: &K) -> u64 {
+        match self.0.get(key) {
+            Some(Group::One(_)) => 1,
+            Some(Group::Many(_, len)) => (*len).into(),
+            None => 0,
+        }
+    }
+
+    /// Every member, with its key.
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &T)> {
+        self.0.keys().flat_map(|key| self.get(key).map(move |member| (key, member)))
     }
 }
 

@@ -8,6 +8,7 @@ mod batch;
 mod compile;
 mod dense_map;
 mod index;
+mod room;
 
 use std::sync::Arc;
 
@@ -16,9 +17,11 @@ pub(crate) use compile::Compiler;
 pub use dense_map::DenseMap;
 use foldhash::HashMap;
 pub(crate) use index::{Bag, Index};
+use room::{BoundedJoin, Load};
+pub(crate) use room::{Excess, Purpose};
 
 use crate::{
-    Plan, Row,
+    Plan, Row, Value,
     inputs::tallies::{Rise, Tallies},
 };
 
@@ -34,6 +37,8 @@ pub(crate) struct Graph<T> {
     changes: Vec<u64>,
     /// The node that gives the rows of each plan.
     compiled: HashMap<Arc<Plan>, NodeId>,
+    has_suspended_join: bool,
+    purpose: Purpose,
 }
 
 /// A node, by its place in its graph.
@@ -42,9 +47,11 @@ pub(crate) struct NodeId(usize);
 
 enum Node<T> {
     /// Fed from outside.
-    Source,
+    Source(Load),
     /// An operator with one input has it on both sides, and reads the left.
     Operator { operator: Box<dyn Operator<T>>, left: NodeId, right: NodeId },
+    /// The one operator whose output can be far larger than its inputs.
+    Join { join: Box<BoundedJoin<T>>, left: NodeId, right: NodeId },
 }
 
 /// Turns changes of its inputs into changes of its output.
@@ -71,6 +78,9 @@ pub(crate) trait Tuple: Clone + Ord + Send + Sync + 'static {
 
     /// `row`, as derived from this tuple and `other` together.
     fn derive_with(&self, other: &Self, row: Row) -> Self;
+
+    /// About how much memory a copy takes. Text and bytes are shared, and not counted.
+    fn weight_bytes(&self) -> u64;
 }
 
 impl<T: Tuple> Graph<T> {
@@ -80,18 +90,35 @@ impl<T: Tuple> Graph<T> {
     }
 
     /// Runs a pass, and shows `take` the output of each node of `sinks`, with its place there.
+    /// Says whether some join was suspended at any point of it.
     pub fn run(
         &mut self,
         tallies: &mut Tallies,
         rises: &[Rise],
         sinks: &[NodeId],
         mut take: impl FnMut(usize, &Batch<T>, &mut Tallies),
-    ) {
-        for (place, node) in self.nodes.iter_mut().enumerate() {
-            if let Node::Operator { operator, left, right } = node {
-                let (earlier, later) = self.outputs.split_at_mut(place);
-                let (left, right) = (&earlier[left.0], &earlier[right.0]);
-                operator.run(Pass { left, right, tallies, rises, output: &mut later[0] });
+    ) -> bool {
+        if self.failed_trial().is_some() {
+            self.outputs.iter_mut().for_each(Batch::clear);
+            return true;
+        }
+        let mut was_interrupted = false;
+        self.has_suspended_join = false;
+        for place in 0..self.nodes.len() {
+            let (nodes, node) = self.nodes.split_at_mut(place);
+            let (earlier, later) = self.outputs.split_at_mut(place);
+            let output = &mut later[0];
+            match &mut node[0] {
+                Node::Source(load) => load.count(output),
+                Node::Operator { operator, left, right } => {
+                    let (left, right) = (&earlier[left.0], &earlier[right.0]);
+                    operator.run(Pass { left, right, tallies, rises, output });
+                }
+                Node::Join { join, left, right } => {
+                    let (inputs, room) = ([&earlier[left.0], &earlier[right.0]], join.room(nodes));
+                    was_interrupted |= join.join.run(inputs, room, output);
+                    self.has_suspended_join |= join.join.is_suspended();
+                }
             }
         }
         for (place, sink) in sinks.iter().enumerate() {
@@ -101,6 +128,7 @@ impl<T: Tuple> Graph<T> {
             *changes += output.len() as u64;
             output.clear();
         }
+        was_interrupted
     }
 
     /// How many changes of `plan` have passed, if it has a node of its own.
@@ -120,5 +148,9 @@ impl Tuple for Row {
 
     fn derive_with(&self, _: &Self, row: Row) -> Self {
         row
+    }
+
+    fn weight_bytes(&self) -> u64 {
+        ((self.len() + 2) * size_of::<Value>()) as u64
     }
 }

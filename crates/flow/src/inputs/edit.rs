@@ -81,13 +81,15 @@ impl Edit {
             }
             Self::Update { key, columns, .. } => {
                 check_key(relation, key)?;
+                let mut has_row = !columns.is_empty() || draft.contains(key);
                 for (place, value) in columns {
                     let Column { merge, default, .. } = check_update(relation, *place, value)?;
                     let id = relation.heading.columns()[place - relation.key_len];
-                    if !draft.update(key, &ColumnRule { id, merge: *merge, default }, value) {
-                        let key = Row::new(key.iter().cloned());
-                        return Err(EditError::NoSuchRow { table: relation.name.clone(), key });
-                    }
+                    has_row &= draft.update(key, &ColumnRule { id, merge: *merge, default }, value);
+                }
+                if !has_row {
+                    let key = Row::new(key.iter().cloned());
+                    return Err(EditError::NoSuchRow { table: relation.name.clone(), key });
                 }
             }
             Self::Delete { key, .. } => {

@@ -1,13 +1,12 @@
 //! The operators, one a file. Each turns changes of its inputs into changes of its output.
 //!
-//! Map, filter, join, union and intersect are monotone, and work on rows and derivations alike.
+//! Map, filter, join (which also intersects) and union are monotone, and work on rows and derivations alike.
 //! Distinct, fold, lookup and gate are not, and work on rows, above a view's cut.
 
 mod distinct;
 mod filter;
 mod fold;
 mod gate;
-mod intersect;
 mod join;
 mod lookup;
 mod map;
@@ -17,8 +16,7 @@ pub(crate) use distinct::Distinct;
 pub(crate) use filter::Filter;
 pub(crate) use fold::Fold;
 pub(crate) use gate::{Gate, GatePlan, Limit};
-pub(crate) use intersect::Intersect;
-pub(crate) use join::Join;
+pub(crate) use join::{Join, JoinSize};
 pub(crate) use lookup::Lookup;
 pub(crate) use map::Map;
 pub(crate) use union::Union;

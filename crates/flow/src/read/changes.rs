@@ -15,6 +15,9 @@ pub struct Step {
     pub changes: Vec<(RelationId, Changes)>,
     /// For each published relation, the delta for its holders.
     pub deltas: Vec<(RelationId, ViewState)>,
+    /// The published views that have no delta, because one of their joins is or was too large.
+    /// Their holders need the state afresh, once it can be published again.
+    pub interrupted: Vec<RelationId>,
 }
 
 /// The rows that one step took out of a relation and put in.
@@ -23,6 +26,7 @@ pub struct Changes {
     removed: Vec<Block>,
     added: Vec<Block>,
     layout: Layout,
+    is_break: bool,
 }
 
 /// Some rows of each factor, which stand for their product.
@@ -32,6 +36,21 @@ type Block = Vec<Vec<Row>>;
 pub(super) type Net = BTreeMap<Row, Sign>;
 
 impl Changes {
+    /// Whether the rows must be read afresh, because no difference is listed. That is so when a
+    /// view is [withheld](Rows::are_withheld), when it no longer is, and when it becomes a product
+    /// of other factors.
+    pub fn is_break(&self) -> bool {
+        self.is_break
+    }
+
+    /// How many rows went or came, or `u64::MAX` if more did.
+    pub fn row_count(&self) -> u64 {
+        let len = |block: &Block| {
+            block.iter().fold(1, |len, it| u64::saturating_mul(len, it.len() as u64))
+        };
+        self.removed.iter().chain(&self.added).map(len).fold(0, u64::saturating_add)
+    }
+
     /// The rows that were there before the step and are not now, in a fixed order.
     pub fn removed(&self) -> impl Iterator<Item = Row> {
         self.rows_of(&self.removed)
@@ -46,7 +65,11 @@ impl Changes {
     pub(super) fn new(rows: &Rows, nets: &[Net]) -> Option<Self> {
         let (removed, added) = (blocks(rows, nets, Sign::Removed), blocks(rows, nets, Sign::Added));
         let changed = !removed.is_empty() || !added.is_empty();
-        changed.then(|| Self { removed, added, layout: rows.layout.clone() })
+        changed.then(|| Self { removed, added, layout: rows.layout.clone(), is_break: false })
+    }
+
+    pub(super) fn broken(rows: &Rows) -> Self {
+        Self { removed: Vec::new(), added: Vec::new(), layout: rows.layout.clone(), is_break: true }
     }
 
     fn rows_of<'a>(&'a self, blocks: &'a [Block]) -> impl Iterator<Item = Row> {

@@ -1,5 +1,6 @@
 //! What readers see: the rows of a relation, and how they have changed.
 
+mod bookmark;
 mod census;
 mod changes;
 mod product;
@@ -7,8 +8,9 @@ mod rows;
 mod sorted;
 mod watches;
 
+pub use bookmark::Bookmark;
 pub(crate) use census::{Census, hash_row};
 pub use changes::{Changes, Step};
 pub use rows::Rows;
 pub(crate) use sorted::Sorted;
-pub(crate) use watches::Watches;
+pub(crate) use watches::{Form, Watches};

@@ -28,9 +28,24 @@ impl<'a> Rows<'a> {
         Self::product(vec![rows], Layout::whole(width))
     }
 
+    pub(crate) fn withheld(width: usize) -> Self {
+        Self::of_variable(Sorted::Withheld, width)
+    }
+
+    /// Whether there are none only because the view cannot be worked out. Tell a reader why, and
+    /// never that the view is empty.
+    pub fn are_withheld(&self) -> bool {
+        matches!(self.factors[0], Sorted::Withheld)
+    }
+
     /// How many there are, or `u64::MAX` if a product has more.
     pub fn len(&self) -> u64 {
         self.factors.iter().fold(1, |len, factor| len.saturating_mul(factor.len()))
+    }
+
+    /// How many columns each has.
+    pub fn width(&self) -> usize {
+        self.layout.width()
     }
 
     /// Whether there are none.

@@ -23,6 +23,8 @@ pub(crate) enum Sorted<'a> {
     },
     Tally(&'a Tally),
     Output(&'a Output),
+    /// No rows, in place of those of a view that cannot be worked out.
+    Withheld,
 }
 
 impl<'a> Sorted<'a> {
@@ -31,6 +33,7 @@ impl<'a> Sorted<'a> {
             Self::Table { census, .. } => census.map_or(0, Census::len),
             Self::Tally(tally) => tally.len(),
             Self::Output(output) => output.census().len(),
+            Self::Withheld => 0,
         }
     }
 
@@ -40,6 +43,7 @@ impl<'a> Sorted<'a> {
             Self::Table { census, .. } => census.map_or(0, |census| census.hash(|| self.iter())),
             Self::Tally(tally) => tally.hash(),
             Self::Output(output) => output.census().hash(|| self.iter()),
+            Self::Withheld => 0,
         }
     }
 
@@ -69,6 +73,7 @@ impl<'a> Sorted<'a> {
             }
             Self::Tally(tally) => Box::new(tally.rows_from(start)),
             Self::Output(output) => Box::new(output.rows_from(start)),
+            Self::Withheld => Box::new(std::iter::empty()),
         }
     }
 }

@@ -185,7 +185,7 @@ pub fn closest<'a>(name: &str, known: &[&'a str]) -> Option<&'a str> {
 }
 
 /// The byte at a line and a column, both counted in characters from 1.
-fn offset(source: &str, at: Location) -> usize {
+pub(super) fn offset(source: &str, at: Location) -> usize {
     let before = |position: u64| position.saturating_sub(1) as usize;
     let line: usize = source.split_inclusive('\n').take(before(at.line)).map(str::len).sum();
     line + source[line..].chars().take(before(at.column)).map(char::len_utf8).sum::<usize>()

@@ -19,6 +19,8 @@ pub(super) struct Grant {
     limits: Limits,
     /// Where the `WITH` is.
     with: Option<Span>,
+    /// Where `WITH UNMATCHED ROWS` is.
+    unmatched: Option<Span>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -49,11 +51,12 @@ impl Grant {
         let roles = statement.list(parse_role)?;
         let mut limits =
             if privileges.contains(&Privilege::All) { Limits::NONE } else { Limits::DEFAULT };
+        let unmatched = Some(statement.span()).filter(|_| statement.eat("WITH UNMATCHED ROWS"));
         let with = Some(statement.span()).filter(|_| statement.eat("WITH"));
         if with.is_some() {
             parse_limits(statement, &mut limits)?;
         }
-        Ok(Self { privileges, relations, roles, limits, with })
+        Ok(Self { privileges, relations, roles, limits, with, unmatched })
     }
 
     pub fn apply(&self, draft: &mut Draft) -> Outcome<()> {
@@ -68,7 +71,16 @@ impl Grant {
             limits_apply |= writes && matches!(definition, Definition::Tally(_));
             let rights =
                 [reads.then_some(Right::Read), writes.then_some(Right::Write(self.limits))];
+            let is_view = matches!(definition, Definition::View(_));
+            if let Some(span) = self.unmatched.filter(|_| !is_view) {
+                let message =
+                    format!("`{}` is no view, so it has no unmatched rows", name_of(relation));
+                return Err(Fault::new(message, "grant it in a statement of its own").or_at(span));
+            }
             for role in self.roles.iter().map(name_of) {
+                if self.unmatched.is_some() {
+                    draft.grant_unmatched(&role, id);
+                }
                 for right in rights.into_iter().flatten() {
                     draft.grant(&role, id, right).map_err(Fault::at(relation))?;
                 }

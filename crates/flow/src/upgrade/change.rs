@@ -17,7 +17,9 @@ pub enum Change {
     /// The columns of this table stand in another order.
     ReorderColumns(String),
     /// A `view` gives other rows or columns. If it `is_sent_anew`, its holders need other ones too.
-    ChangeView { view: String, is_sent_anew: bool },
+    /// It `is_final` if the earlier file could not follow the new one. An `unheld_column` is one that
+    /// a new game cannot fill from what devices hold now.
+    ChangeView { view: String, is_sent_anew: bool, is_final: bool, unheld_column: Option<String> },
     /// The view of this name goes.
     DropView(String),
     /// A `role` gains a `right`, or has it with other limits than `before`.
@@ -60,10 +62,12 @@ fn of_relation(old: &App, new: &App, id: RelationId) -> Vec<Change> {
         None => vec![Change::AddVariable(name)],
         Some(_) if new.reads_alike(old, id) => Vec::new(),
         Some(_) if now.is_view() => {
-            vec![Change::ChangeView {
-                view: name,
-                is_sent_anew: old.edition(id) != new.edition(id),
-            }]
+            let is_sent_anew = old.edition(id) != new.edition(id);
+            let is_final = super::check_view(now, &old[id]).is_err();
+            let is_held = old.is_for_devices(id) && !new.only_adds_columns(old, id);
+            let unheld = now.column_lacking_in(&old[id]).filter(|_| is_held);
+            let unheld_column = unheld.map(|column| column.name.clone());
+            vec![Change::ChangeView { view: name, is_sent_anew, is_final, unheld_column }]
         }
         Some(was) if was.columns.len() == now.columns.len() => vec![Change::ReorderColumns(name)],
         Some(was) => (now.columns.iter().filter(|column| was.column(&column.name).is_none()))
@@ -73,6 +77,27 @@ fn of_relation(old: &App, new: &App, id: RelationId) -> Vec<Change> {
 }
 
 impl Change {
+    /// What an operator should know before making the change.
+    pub fn cautions(&self) -> Vec<String> {
+        let Self::ChangeView { view, is_final, unheld_column, .. } = self else {
+            return Vec::new();
+        };
+        let undoing = is_final.then(|| {
+            format!(
+                "the change of `{view}` cannot be undone by applying the earlier file. The view \
+                 gains a column, a shorter key, or a column that is never NULL, and programs may rely on that."
+            )
+        });
+        let reading = unheld_column.as_ref().map(|column| {
+            format!(
+                "a game that is built with this file cannot read `{view}` on a device that has not \
+                 synced since it was applied, because `{column}` is never NULL and what the device \
+                 holds cannot fill it. Ship the game later, or let the column be NULL."
+            )
+        });
+        undoing.into_iter().chain(reading).collect()
+    }
+
     /// What it means for the cluster and its devices, if that needs saying.
     pub fn effect(&self) -> &'static str {
         const ANEW: &str =

@@ -16,6 +16,8 @@ pub enum Content {
     ExactLevels(RelationId),
     /// All of a tally, exactly.
     WholeTally(RelationId),
+    /// A tally's exact values under the keys that meet this condition.
+    FilteredTally(RelationId, String),
 }
 
 impl App {
@@ -27,8 +29,22 @@ impl App {
             Some(_) => Content::CoarseLevels(lookup.tally),
             None => Content::ExactLevels(lookup.tally),
         });
-        rows.chain(levels)
-            .chain(cut.whole_tallies.iter().copied().map(Content::WholeTally))
-            .collect()
+        let tallies = cut.whole_tallies.keys().map(|&tally| {
+            let Some(conditions) = cut.conditions_on(tally) else {
+                return Content::WholeTally(tally);
+            };
+            let names = Vec::from_iter(self[tally].columns.iter().map(|it| it.name.clone()));
+            let conditions = Vec::from_iter(conditions.iter().map(|it| it.show(&names)));
+            Content::FilteredTally(tally, conditions.join(", or "))
+        });
+        rows.chain(levels).chain(tallies).collect()
+    }
+
+    /// The variables, with their names, of which a holder of `view` receives rows that match nothing, and
+    /// so are not in the view. It needs them to do a join with a tally or an aggregate itself.
+    pub fn unmatched(&self, view: RelationId) -> Vec<(RelationId, &str)> {
+        let unmatched = Cut::of(self, view).unmatched;
+        let variables = self.relations().filter(|(id, _)| unmatched.contains(id));
+        variables.map(|(id, variable)| (id, variable.name.as_str())).collect()
     }
 }

@@ -15,6 +15,7 @@ use super::factors::Factors;
 use crate::{
     App, Expr, Plan, RelationId,
     operators::{GatePlan, Limit},
+    plan::conjunction,
 };
 
 /// What the state of one view carries.
@@ -24,11 +25,15 @@ pub(crate) struct Cut {
     pub carriers: Vec<Arc<Plan>>,
     /// Tallies that are read only under the keys of a carrier's rows.
     pub lookups: Vec<CarrierLookup>,
-    /// Tallies that are carried whole and exact.
-    pub whole_tallies: BTreeSet<RelationId>,
+    /// Tallies that are carried exact, and whatever the carriers hold. Each has the conditions on its
+    /// key, of which a key must meet one to be sent. Keys never change, so the states still merge.
+    pub whole_tallies: BTreeMap<RelationId, Vec<Option<Expr>>>,
+    /// The variables that are sent even where they match no row of the view, because the holder
+    /// does the matching.
+    pub unmatched: BTreeSet<RelationId>,
 }
 
-/// A lookup directly over a carrier.
+/// A lookup whose key comes from a carrier's row.
 #[derive(serde::Serialize)]
 pub(crate) struct CarrierLookup {
     pub carrier: usize,
@@ -36,6 +41,9 @@ pub(crate) struct CarrierLookup {
     pub key: Vec<Expr>,
     /// If it is a gate, all that the count is used for.
     pub limits: Option<Vec<Limit>>,
+    /// Whether no operator lies between the two.
+    #[serde(skip)]
+    pub is_direct: bool,
 }
 
 /// For each table, the columns that matter.
@@ -49,8 +57,13 @@ impl Cut {
     }
 
     pub fn reads_tally(&self, tally: RelationId) -> bool {
-        self.whole_tallies.contains(&tally)
+        self.whole_tallies.contains_key(&tally)
             || self.lookups.iter().any(|lookup| lookup.tally == tally)
+    }
+
+    /// The conditions of which a key of a whole tally must meet one. None if all its keys are sent.
+    pub fn conditions_on(&self, tally: RelationId) -> Option<Vec<Expr>> {
+        self.whole_tallies[&tally].iter().cloned().collect()
     }
 
     /// The columns that the carriers depend on. Derivations rest on the dots of these alone.
@@ -75,8 +88,18 @@ impl Cut {
                 self.look_up(app, gate.input, gate.tally, gate.key, Some(gate.limits))
             }
             (Plan::Lookup { input, tally, key }, _) => self.look_up(app, input, *tally, key, None),
-            (Plan::Scan(tally), _) => _ = self.whole_tallies.insert(*tally),
-            _ => plan.inputs().into_iter().for_each(|input| _ = self.descend(app, input)),
+            (Plan::Scan(tally), _) => self.whole_tallies.entry(*tally).or_default().push(None),
+            (Plan::Filter { input, condition }, _) if let Plan::Scan(tally) = **input => {
+                let is_on_key = |it: &&Expr| it.columns().iter().all(|&at| at < app[tally].key_len);
+                let on_key = condition.conjuncts().into_iter().filter(is_on_key).cloned();
+                self.whole_tallies.entry(tally).or_default().push(conjunction(on_key.collect()));
+            }
+            (other, _) => {
+                if matches!(other, Plan::Join { .. } | Plan::Intersect { .. }) {
+                    self.unmatched.extend(plan.scanned());
+                }
+                plan.inputs().into_iter().for_each(|input| _ = self.descend(app, input));
+            }
         }
         None
     }
@@ -89,11 +112,57 @@ impl Cut {
         key: &[Expr],
         limits: Option<Vec<Limit>>,
     ) {
-        match self.descend(app, input) {
-            Some(carrier) => {
-                self.lookups.push(CarrierLookup { carrier, tally, key: key.to_vec(), limits })
+        if let Some(carrier) = self.descend(app, input) {
+            let key = key.to_vec();
+            self.lookups.push(CarrierLookup { carrier, tally, key, limits, is_direct: true });
+        } else if let Some((carrier, key)) = self.trace(app, input, key.to_vec()) {
+            self.lookups.push(CarrierLookup {
+                carrier,
+                tally,
+                key,
+                limits: None,
+                is_direct: false,
+            });
+        } else {
+            self.whole_tallies.entry(tally).or_default().push(None);
+            self.unmatched.extend((!key.is_empty()).then_some(tally));
+        }
+    }
+
+    /// If each row of `plan` takes its `key` from a row of one carrier: that, and the key over its rows.
+    fn trace(&self, app: &App, plan: &Arc<Plan>, key: Vec<Expr>) -> Option<(usize, Vec<Expr>)> {
+        if let Some(carrier) = self.carriers.iter().position(|carrier| carrier == plan) {
+            return (!key.is_empty()).then_some((carrier, key));
+        }
+        let through = |input, source: &dyn Fn(usize) -> Option<Expr>| {
+            let rewrite = |part: &Expr| match part.as_column() {
+                Some(column) => source(column),
+                // Computed columns are not put inside an expression, which could double at each step.
+                None => (part
+                    .columns()
+                    .into_iter()
+                    .all(|at| source(at).is_some_and(|it| it.as_column().is_some())))
+                .then(|| part.substitute(&|at| source(at).expect("it was just found"))),
+            };
+            self.trace(app, input, key.iter().map(rewrite).collect::<Option<_>>()?)
+        };
+        let within = |input: &Arc<Plan>| {
+            let width = input.width(app);
+            move |at| (at < width).then_some(Expr::Column(at))
+        };
+        match &**plan {
+            Plan::Map { input, columns } => through(input, &|at| Some(columns[at].clone())),
+            Plan::Filter { input, .. } | Plan::Lookup { input, .. } => {
+                through(input, &within(input))
             }
-            None => _ = self.whole_tallies.insert(tally),
+            Plan::Fold { input, group, .. } if !group.is_empty() => {
+                through(input, &|at| group.get(at).copied().map(Expr::Column))
+            }
+            Plan::Product { left, right } | Plan::Join { left, right, .. } => {
+                let of_right = |at: usize| at.checked_sub(left.width(app)).map(Expr::Column);
+                through(left, &within(left)).or_else(|| through(right, &of_right))
+            }
+            _ => None,
         }
     }
 }

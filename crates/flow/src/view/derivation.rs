@@ -85,6 +85,10 @@ impl Tuple for Derivation {
     fn derive_with(&self, other: &Self, row: Row) -> Self {
         Self { row, support: self.support.iter().chain(other.support.iter()).collect() }
     }
+
+    fn weight_bytes(&self) -> u64 {
+        self.row.weight_bytes() + 32 + self.support.0.len() as u64
+    }
 }
 
 #[cfg(test)]

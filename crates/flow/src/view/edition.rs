@@ -6,10 +6,12 @@
 //! Invariant: equal editions have equal states, for equal inputs. Unequal ones may too, at the cost
 //! of a download.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 
 use super::{cut::Cut, factors::Factors};
-use crate::{App, Expr, Plan, RelationId, app::digest};
+use crate::{App, Column, Definition, Expr, Plan, RelationId, app::digest};
 
 /// A relation, in one form of what its holders receive. Only states of one edition merge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,13 +50,48 @@ impl App {
         };
         meaning(self).is_some_and(|mine| Some(mine) == meaning(other))
     }
+
+    /// Whether its `view` is that of `other` with more columns, which need no other state.
+    pub(crate) fn only_adds_columns(&self, other: &Self, view: RelationId) -> bool {
+        let (Definition::View(mine), Definition::View(theirs)) =
+            (&self[view].definition, &other[view].definition)
+        else {
+            return false;
+        };
+        if self[view].columns.len() <= other[view].columns.len()
+            || self.edition(view) != other.edition(view)
+        {
+            return false;
+        }
+        let (mine, theirs) = (Origins::of(self, mine), Origins::of(other, theirs));
+        let is_kept = |(column, origin): (&Column, u64)| {
+            self[view].column(&column.name).is_some_and(|place| mine.columns[place] == origin)
+        };
+        mine.rows == theirs.rows && other[view].columns.iter().zip(theirs.columns).all(is_kept)
+    }
 }
 
-/// A digest of all that lies below the cut of `relation`.
+/// A digest of all that lies below the cut of `relation`, as releases made it that sent a whole tally
+/// unless it was looked up directly over a carrier. Folders hold it, so [`narrow`] adds the rest.
 pub(crate) fn form(app: &App, relation: RelationId) -> u32 {
-    let Cut { carriers, lookups, whole_tallies } = Cut::of(app, relation);
+    let Cut { carriers, lookups, whole_tallies, .. } = Cut::of(app, relation);
     let carriers = Vec::from_iter(carriers.iter().map(|plan| Origins::of(app, plan)));
-    digest(&(carriers, lookups, whole_tallies)) as u32
+    let (direct, others): (Vec<_>, Vec<_>) = lookups.into_iter().partition(|it| it.is_direct);
+    let tallies = whole_tallies.into_keys().chain(others.iter().map(|lookup| lookup.tally));
+    digest(&(carriers, direct, BTreeSet::from_iter(tallies))) as u32
+}
+
+/// Gives `view` another edition if its holders are sent less of a tally than [`form`] says.
+pub(crate) fn narrow(app: &mut App, view: RelationId) {
+    let cut = Cut::of(app, view);
+    let lookups = Vec::from_iter(cut.lookups.iter().filter(|lookup| !lookup.is_direct));
+    let conditions = cut.whole_tallies.keys().filter_map(|&id| Some((id, cut.conditions_on(id)?)));
+    let conditions = Vec::from_iter(conditions);
+    if !lookups.is_empty() || !conditions.is_empty() {
+        let wide = app[view].form;
+        app.wide_forms.insert(view, wide);
+        app.relation_mut(view).form = digest(&(wide, lookups, conditions)) as u32;
+    }
 }
 
 impl Origins {

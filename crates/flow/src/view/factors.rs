@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use crate::{App, Definition, Expr, Plan, Relation, RelationId, Row, Value};
+use crate::{App, Column, Definition, Expr, Plan, Relation, RelationId, Row, Value};
 
 /// A relation, taken apart.
 pub(crate) struct Factors {
@@ -17,7 +17,7 @@ pub(crate) struct Factors {
 }
 
 /// For each column of a relation, the factor that has it and its place there.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Layout(Arc<[(usize, usize)]>);
 
 impl Factors {
@@ -30,24 +30,18 @@ impl Factors {
     }
 
     /// The factors of `relation`, with the columns that another file, which declares it as `shown`,
-    /// expects. One that `app` lacks reads as its default or null; if it may be neither, no row shows.
+    /// expects. One that `app` lacks reads as its default or null. If a column is
+    /// [lacking](Relation::column_lacking_in), the rows must not be shown.
     pub fn shown_as(app: &App, relation: RelationId, shown: &Relation) -> Self {
-        let (mut factors, have) = (Self::of(app, relation), &app[relation]);
+        let (factors, have) = (Self::of(app, relation), &app[relation]);
         if have.columns == shown.columns {
             return factors;
         }
-        let mut columns = Vec::new();
-        for column in &shown.columns {
-            let place = have.column(&column.name).filter(|&place| {
-                let found = &have.columns[place];
-                found.ty == column.ty && (column.nullable || !found.nullable)
-            });
-            if place.is_none() && !column.nullable && column.default == Value::Null {
-                factors.plans[0] =
-                    factors.plans[0].clone().filter(vec![Expr::Literal(false.into())]);
-            }
-            columns.push(place.map_or(Expr::Literal(column.default.clone()), Expr::Column));
-        }
+        let value = |column: &Column| match have.column(&column.name) {
+            Some(place) => Expr::Column(place),
+            None => Expr::Literal(column.default.clone()),
+        };
+        let columns = Vec::from_iter(shown.columns.iter().map(value));
         let whole = factors.plans[0].clone().map(columns.clone());
         factors
             .pick(app, &columns)
@@ -99,6 +93,19 @@ impl Factors {
         };
         let plans = self.plans.into_iter().zip(picked).map(map).collect();
         Some(Self { plans, layout: Layout(layout.into()) })
+    }
+}
+
+impl Relation {
+    /// A column of this declaration that the rows of `other`, another of the same name, cannot fill.
+    pub(crate) fn column_lacking_in(&self, other: &Self) -> Option<&Column> {
+        self.columns.iter().find(|column| match other.column(&column.name) {
+            Some(place) => {
+                let found = &other.columns[place];
+                found.ty != column.ty || found.nullable && !column.nullable
+            }
+            None => !column.nullable && column.default == Value::Null,
+        })
     }
 }
 

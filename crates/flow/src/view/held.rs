@@ -8,7 +8,8 @@ use driftwood_lattice::Dot;
 
 use super::maintained::{Listener, Maintained};
 use crate::{
-    App, Derivation, Relation, RelationId, ViewState, graph::Sign, inputs::tallies::Tallies,
+    App, Derivation, LargeJoin, Relation, RelationId, Rows, ViewState, Withheld, graph::Sign,
+    inputs::tallies::Tallies,
 };
 
 /// A view's state, and what it reads as.
@@ -17,12 +18,29 @@ pub(crate) struct Held {
     pub view: Maintained,
     /// The presence dots that are shadowed, in order.
     losers: Vec<Dot>,
+    /// A column that is to be shown, and that the state has no value for.
+    lacking: Option<String>,
 }
 
 impl Held {
     pub fn new(app: &App, relation: RelationId, shown: &Relation, tallies: &mut Tallies) -> Self {
         let view = Maintained::of_carriers(app, relation, shown, tallies);
-        Self { state: ViewState::default(), view, losers: Vec::new() }
+        let lacking = shown.column_lacking_in(&app[relation]).map(|column| column.name.clone());
+        Self { state: ViewState::default(), view, losers: Vec::new(), lacking }
+    }
+
+    pub fn read(&self, relation: RelationId) -> Option<Rows<'_>> {
+        let rows = self.view.read(relation)?;
+        Some(if self.lacking.is_some() { Rows::withheld(rows.width()) } else { rows })
+    }
+
+    /// Why it cannot be read, in the names of the holder's own `app`.
+    pub fn withheld(&self, app: &App, relation: RelationId) -> Option<Withheld> {
+        if let Some(column) = self.lacking.clone() {
+            return Some(Withheld::Column { view: app[relation].name.clone(), column });
+        }
+        let join = LargeJoin::new(app, relation, self.view.suspended_join(relation)?);
+        Some(Withheld::LargeJoin(join.into()))
     }
 
     /// Merges `other`, whose bounds are already in `tallies`.

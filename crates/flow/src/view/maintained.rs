@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     App, Concurrent, Definition, Plan, Relation, RelationId, Row, Rows,
-    graph::{Batch, Compiler, Graph, NodeId, Sign},
+    graph::{Batch, Compiler, Excess, Graph, NodeId, Purpose, Sign},
     inputs::tallies::{Rise, Tallies},
     read::Sorted,
 };
@@ -47,11 +47,12 @@ impl Maintained {
     pub fn of_variables<'a>(
         app: &App,
         views: &[RelationId],
+        purpose: Purpose,
         tallies: &mut Tallies,
         rows_of: impl Fn(RelationId) -> Rows<'a>,
     ) -> Self {
         let views = views.iter().map(|&view| (view, Factors::of(app, view), None)).collect();
-        let mut maintained = Self::compile(app, views, None, tallies);
+        let mut maintained = Self::compile(app, views, None, purpose, tallies);
         let scanned = maintained.scans.clone().into_iter();
         for (table, source) in scanned.filter(|(id, _)| app[*id].tally_kind().is_none()) {
             maintained.load(source, rows_of(table).iter(), tallies);
@@ -67,11 +68,15 @@ impl Maintained {
         tallies: &mut Tallies,
     ) -> Self {
         let views = vec![(view, Factors::shown_as(app, view, shown), unique_key_len(shown))];
-        Self::compile(app, views, Some(Cut::of(app, view)), tallies)
+        Self::compile(app, views, Some(Cut::of(app, view)), Purpose::Serving, tallies)
     }
 
     pub fn views(&self) -> impl Iterator<Item = RelationId> {
         self.layouts.keys().copied()
+    }
+
+    pub fn has(&self, view: RelationId) -> bool {
+        self.layouts.contains_key(&view)
     }
 
     /// Whether it computes under `new` what it did under `old`, from rows of the same form.
@@ -81,8 +86,26 @@ impl Maintained {
 
     pub fn read(&self, view: RelationId) -> Option<Rows<'_>> {
         let layout = self.layouts.get(&view)?.clone();
+        if self.suspended_join(view).is_some() {
+            return Some(Rows::withheld(layout.width()));
+        }
         let factors = self.outputs.iter().filter(|(owner, ..)| *owner == view);
         Some(Rows::product(factors.map(|(.., output)| Sorted::Output(output)).collect(), layout))
+    }
+
+    /// The join that keeps `view` from being read, if any does.
+    pub fn suspended_join(&self, view: RelationId) -> Option<Excess> {
+        self.graph.suspended_join(&self.sinks_of(view))
+    }
+
+    /// The first join of `view` that takes more than one of `parts` of its room.
+    pub fn join_beyond(&self, view: RelationId, parts: u64) -> Option<Excess> {
+        self.graph.join_beyond(&self.sinks_of(view), parts)
+    }
+
+    fn sinks_of(&self, view: RelationId) -> Vec<NodeId> {
+        let sinks = self.sinks.iter().zip(&self.outputs);
+        sinks.filter(|(_, (owner, ..))| *owner == view).map(|(sink, _)| *sink).collect()
     }
 
     /// How many changes of `plan` have passed, if it is computed here by itself.
@@ -139,10 +162,11 @@ impl Maintained {
         app: &App,
         views: Vec<(RelationId, Factors, Option<usize>)>,
         cut: Option<Cut>,
+        purpose: Purpose,
         tallies: &mut Tallies,
     ) -> Self {
         let plans = || views.iter().flat_map(|(_, factors, _)| &factors.plans);
-        let mut compiler = Compiler::new(app, tallies);
+        let mut compiler = Compiler::new(app, tallies, purpose);
         let carriers = cut.iter().flat_map(|cut| &cut.carriers);
         let carriers = carriers.map(|plan| compiler.source(plan.clone())).collect();
         let mut scans = BTreeMap::new();

@@ -20,8 +20,8 @@ use super::{
     cut::Cut,
 };
 use crate::{
-    App, Catalog, Derivation, Plan, Relation, RelationId, Row, Value, ViewState,
-    graph::{Compiler, Graph, NodeId, Sign},
+    App, Catalog, Derivation, Expr, Key, Plan, Relation, RelationId, Row, Value, ViewState,
+    graph::{Compiler, Excess, Graph, NodeId, Purpose, Sign},
     inputs::tallies::{Rise, Tallies},
 };
 
@@ -31,8 +31,11 @@ pub(crate) struct Publication {
     scans: BTreeMap<RelationId, Scan>,
     carriers: Vec<NodeId>,
     bounds: Vec<Bounds>,
-    whole_tallies: BTreeSet<RelationId>,
+    /// Each with its [conditions](Cut::conditions_on).
+    whole_tallies: BTreeMap<RelationId, Option<Vec<Expr>>>,
     delta: Delta,
+    /// Whether a join has been suspended since [`Self::take_interruption`].
+    was_interrupted: bool,
 }
 
 /// How the view reads one table.
@@ -53,9 +56,15 @@ struct Delta {
 
 impl Publication {
     /// Starts publishing `relation`. Its first delta is its whole state.
-    pub fn new(app: &App, relation: RelationId, catalog: &Catalog, tallies: &mut Tallies) -> Self {
+    pub fn new(
+        app: &App,
+        relation: RelationId,
+        purpose: Purpose,
+        catalog: &Catalog,
+        tallies: &mut Tallies,
+    ) -> Self {
         let cut = Cut::of(app, relation);
-        let mut compiler = Compiler::new(app, tallies);
+        let mut compiler = Compiler::new(app, tallies, purpose);
         let scan = |(table, columns)| {
             let source = compiler.source(Arc::new(Plan::Scan(table)));
             (table, Scan { source, columns, relation: app[table].clone() })
@@ -64,11 +73,17 @@ impl Publication {
             scans: cut.columns_read(app).into_iter().map(scan).collect(),
             carriers: cut.carriers.iter().map(|carrier| compiler.derivations(carrier)).collect(),
             graph: compiler.finish(),
+            whole_tallies: cut
+                .whole_tallies
+                .keys()
+                .map(|&id| (id, cut.conditions_on(id)))
+                .collect(),
             bounds: cut.lookups.into_iter().map(|lookup| Bounds::new(lookup, tallies)).collect(),
-            whole_tallies: cut.whole_tallies,
             delta: Delta::default(),
+            was_interrupted: false,
         };
         publication.load(catalog, tallies);
+        publication.take_interruption();
         publication
     }
 
@@ -105,13 +120,31 @@ impl Publication {
 
     pub fn levels_rose(&mut self, rises: &[Rise], tallies: &mut Tallies) {
         for rise in rises {
-            if self.whole_tallies.contains(&rise.tally) {
+            if self.whole_tallies.get(&rise.tally).is_some_and(|it| meets(it.as_deref(), &rise.key))
+            {
                 send(&mut self.delta.bounds, rise.tally, &rise.key, rise.after);
             }
             self.bounds
                 .iter()
                 .for_each(|bounds| bounds.level_rose(rise, tallies, &mut self.delta.bounds));
         }
+    }
+
+    /// The join that keeps the view from being published, if any does.
+    pub fn suspended_join(&self) -> Option<Excess> {
+        self.graph.suspended_join(&self.carriers)
+    }
+
+    /// The first join that takes more than one of `parts` of its room.
+    pub fn join_beyond(&self, parts: u64) -> Option<Excess> {
+        self.graph.join_beyond(&self.carriers, parts)
+    }
+
+    /// Whether a join has been suspended at any time since this was last called. The delta then
+    /// lacks derivations, or repeats some.
+    pub fn take_interruption(&mut self) -> bool {
+        let is_suspended = self.suspended_join().is_some();
+        std::mem::replace(&mut self.was_interrupted, is_suspended)
     }
 
     /// What has changed since this was last called.
@@ -122,10 +155,10 @@ impl Publication {
     }
 
     fn load(&mut self, catalog: &Catalog, tallies: &mut Tallies) {
-        for &tally in &self.whole_tallies {
+        for (&tally, conditions) in &self.whole_tallies {
             tallies.follow(tally);
-            for (key, level) in tallies.get(tally).into_iter().flat_map(|all| all.levels_from(&[]))
-            {
+            let levels = tallies.get(tally).into_iter().flat_map(|all| all.levels_from(&[]));
+            for (key, level) in levels.filter(|(key, _)| meets(conditions.as_deref(), key)) {
                 send(&mut self.delta.bounds, tally, key, level);
             }
         }
@@ -141,14 +174,21 @@ impl Publication {
 
     fn run(&mut self, tallies: &mut Tallies) {
         self.delta.carriers.resize_with(self.carriers.len(), Vec::new);
-        self.graph.run(tallies, &[], &self.carriers, |carrier, changes, tallies| {
-            let added = changes.iter().filter(|&(_, sign)| sign == Sign::Added);
-            self.delta.carriers[carrier].extend(added.map(|(derivation, _)| derivation.clone()));
-            for bounds in self.bounds.iter_mut().filter(|bounds| bounds.carrier() == carrier) {
-                bounds.derivations_changed(changes, tallies, &mut self.delta.bounds);
-            }
-        });
+        let interrupts =
+            self.graph.run(tallies, &[], &self.carriers, |carrier, changes, tallies| {
+                let added = changes.iter().filter(|&(_, sign)| sign == Sign::Added);
+                self.delta.carriers[carrier]
+                    .extend(added.map(|(derivation, _)| derivation.clone()));
+                for bounds in self.bounds.iter_mut().filter(|bounds| bounds.carrier() == carrier) {
+                    bounds.derivations_changed(changes, tallies, &mut self.delta.bounds);
+                }
+            });
+        self.was_interrupted |= interrupts;
     }
+}
+
+fn meets(conditions: Option<&[Expr]>, key: &Key) -> bool {
+    conditions.is_none_or(|any| any.iter().any(|condition| condition.holds(key)))
 }
 
 impl Scan {

@@ -1,10 +1,14 @@
 //! What a search meets on its way, and that in words. Only what is shown is ever put into words.
 
+use std::rc::Rc;
+
 use super::{Trail, search::Wanted};
 use crate::{App, Expr, Key, Plan, RelationId, Row, Value};
 
 /// How many of a group's members are shown, and how many rows that nearly are members.
 const MEMBERS_SHOWN: usize = 3;
+/// How deep examples nest. Each level can have six times as many as the one above.
+pub(super) const LEVELS_SHOWN: usize = 3;
 const VALUE_CHARACTERS_MAX: usize = 60;
 
 /// Something that is so, and counts for or against a row.
@@ -23,10 +27,10 @@ pub struct Reason {
 pub(super) struct Path<'a> {
     /// The row that it would give if every fact held. None, once a row that it needs is missing.
     pub row: Option<Row>,
-    pub facts: Vec<Fact<'a>>,
+    /// Shared with the other paths that start alike.
+    pub facts: Vec<Rc<Fact<'a>>>,
 }
 
-#[derive(Clone)]
 pub(super) enum Fact<'a> {
     Has(RelationId, Row),
     Lacks(RelationId, Wanted),
@@ -34,7 +38,7 @@ pub(super) enum Fact<'a> {
     /// `row` is one of `plan`'s, or would be.
     Test {
         plan: &'a Plan,
-        condition: Expr,
+        condition: Rc<Expr>,
         row: Row,
     },
     NoneGives(&'a Plan, Wanted),
@@ -48,15 +52,15 @@ pub(super) enum Fact<'a> {
 
 impl<'a> Path<'a> {
     pub fn to(row: Row, fact: Fact<'a>) -> Self {
-        Self { row: Some(row), facts: vec![fact] }
+        Self { row: Some(row), facts: vec![fact.into()] }
     }
 
     pub fn broken(fact: Fact<'a>) -> Self {
-        Self { row: None, facts: vec![fact] }
+        Self { row: None, facts: vec![fact.into()] }
     }
 
     pub fn holds(&self) -> bool {
-        self.row.is_some() && self.facts.iter().all(Fact::holds)
+        self.row.is_some() && self.facts.iter().all(|fact| fact.holds())
     }
 
     pub fn map(self, change: impl FnOnce(&Row) -> Row) -> Self {
@@ -68,26 +72,18 @@ impl<'a> Path<'a> {
         Self { row, facts: self.facts.iter().cloned().chain(end.facts).collect() }
     }
 
-    /// Notes the outcome of each part of `condition`.
-    pub fn test(self, plan: &'a Plan, condition: &Expr) -> Self {
-        self.note(plan, condition.conjuncts(), true)
-    }
-
-    /// Notes those of `conditions` that fail. That the others hold goes without saying.
-    pub fn require(self, plan: &'a Plan, conditions: &[Expr]) -> Self {
-        self.note(plan, conditions.iter().collect(), false)
-    }
-
-    fn note(mut self, plan: &'a Plan, conditions: Vec<&Expr>, passes_too: bool) -> Self {
+    /// Notes those of `conditions` that fail, and if it is `thorough`, those that hold.
+    pub fn test(mut self, plan: &'a Plan, conditions: &[Rc<Expr>], thorough: bool) -> Self {
         let Some(row) = &self.row else { return self };
-        let noted = conditions.into_iter().filter(|condition| passes_too || !condition.holds(row));
-        let fact = |it: &Expr| Fact::Test { plan, condition: it.clone(), row: row.clone() };
-        self.facts.extend(noted.map(fact));
+        let noted = conditions.iter().filter(|condition| thorough || !condition.holds(row));
+        let fact = |it: &Rc<Expr>| Fact::Test { plan, condition: it.clone(), row: row.clone() };
+        self.facts.extend(noted.map(fact).map(Rc::new));
         self
     }
 
-    pub fn trail(&self, app: &App) -> Trail {
-        let reasons = self.facts.iter().map(|fact| fact.reason(app)).collect();
+    /// The path in words, with `levels` of examples below it.
+    pub fn trail(&self, app: &App, levels: usize) -> Trail {
+        let reasons = self.facts.iter().map(|fact| fact.reason(app, levels)).collect();
         Trail { row: self.row.clone().filter(|_| self.holds()), reasons }
     }
 }
@@ -101,10 +97,14 @@ impl Fact<'_> {
         }
     }
 
-    fn reason(&self, app: &App) -> Reason {
-        let paths = if let Self::Sums { paths, .. } = self { &paths[..] } else { &[] };
+    fn reason(&self, app: &App, levels: usize) -> Reason {
+        let paths = match self {
+            Self::Sums { paths, .. } if levels > 0 => &paths[..],
+            _ => &[],
+        };
         let some = |holds| paths.iter().filter(move |it| it.holds() == holds).take(MEMBERS_SHOWN);
-        let examples = some(true).chain(some(false)).map(|path| path.trail(app)).collect();
+        let examples =
+            some(true).chain(some(false)).map(|path| path.trail(app, levels - 1)).collect();
         Reason { holds: self.holds(), text: self.text(app), examples }
     }
 

@@ -45,7 +45,8 @@ impl Replica {
         let wanted = key.iter().take(app[relation].columns.len()).cloned().enumerate().collect();
         let mut paths = search.paths(plan, &wanted);
         paths.sort_by_key(|path| !path.holds());
-        let trails = paths.iter().take(trails_max).map(|path| path.trail(app)).collect();
+        let trails =
+            paths.iter().take(trails_max).map(|path| path.trail(app, fact::LEVELS_SHOWN)).collect();
         Why {
             trails,
             trails_left_out: paths.len().saturating_sub(trails_max),

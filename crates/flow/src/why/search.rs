@@ -1,6 +1,9 @@
 //! The walk down a plan, which hands each operator's inputs the values that are wanted of them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use super::fact::{Fact, Path};
 use crate::{
@@ -9,6 +12,10 @@ use crate::{
 
 /// The rows that one question may look at: enough to scan a large table twice, in about 20 ms.
 const ROWS_MAX: usize = 100_000;
+/// And the values that it may copy into its paths, at 16 bytes each.
+const VALUES_MAX: usize = 4_000_000;
+/// A fact takes about the room of this many values.
+const FACT_VALUES: usize = 7;
 
 /// The values that some columns must have, by position.
 pub(super) type Wanted = BTreeMap<usize, Value>;
@@ -16,15 +23,16 @@ pub(super) type Wanted = BTreeMap<usize, Value>;
 pub(super) struct Search<'a> {
     replica: &'a Replica,
     rows_left: usize,
+    values_left: usize,
 }
 
 impl<'a> Search<'a> {
     pub fn new(replica: &'a Replica) -> Self {
-        Self { replica, rows_left: ROWS_MAX }
+        Self { replica, rows_left: ROWS_MAX, values_left: VALUES_MAX }
     }
 
     pub fn is_spent(&self) -> bool {
-        self.rows_left == 0
+        self.rows_left == 0 || self.values_left == 0
     }
 
     /// The paths to the rows of `plan` that have the `wanted` values, and those that break off.
@@ -34,17 +42,18 @@ impl<'a> Search<'a> {
             Plan::Scan(variable) => self.scan(*variable, wanted),
             Plan::Map { input, columns } => {
                 let paths = self.paths(input, &passed_down(wanted, |at| columns[at].as_column()));
-                paths.into_iter().map(|path| path.map(|row| Expr::eval_row(columns, row))).collect()
+                let paths = paths.into_iter().take_while(|_| self.spend_values(columns.len()));
+                paths.map(|path| path.map(|row| Expr::eval_row(columns, row))).collect()
             }
             Plan::Filter { input, condition } => {
                 let paths = self.paths(input, wanted);
-                paths.into_iter().map(|path| path.test(plan, condition)).collect()
+                self.test_each(paths, plan, condition.conjuncts().into_iter().cloned(), true)
             }
             Plan::Product { left, right } => self.join(plan, [left, right], &[], wanted),
             Plan::Join { left, right, on, condition } => {
                 let paths = self.join(plan, [left, right], on, wanted);
-                let test = |path: Path<'a>| condition.iter().fold(path, |it, c| it.test(plan, c));
-                paths.into_iter().map(test).collect()
+                let conditions = condition.iter().flat_map(Expr::conjuncts).cloned();
+                self.test_each(paths, plan, conditions, true)
             }
             Plan::Union { left, right } => {
                 [left, right].into_iter().flat_map(|side| self.paths(side, wanted)).collect()
@@ -62,7 +71,7 @@ impl<'a> Search<'a> {
                 let width = input.width(self.replica.app());
                 let paths =
                     self.paths(input, &passed_down(wanted, |at| (at < width).then_some(at)));
-                paths.into_iter().map(|path| self.look_up(path, *tally, key)).collect()
+                paths.into_iter().map_while(|path| self.look_up(path, *tally, key)).collect()
             }
         };
         // A value that is computed could not be passed down, so rows without it are dropped here.
@@ -119,8 +128,21 @@ impl<'a> Search<'a> {
         let paths = self.paths(first, &of_first);
         let paths = self.continue_each(paths, second, partners, side_by_side);
         // That finds partners only by plain columns, and takes null for equal to null.
-        let equalities: Vec<_> = on.iter().map(|pair| equality(pair, width)).collect();
-        paths.into_iter().map(|path| path.require(plan, &equalities)).collect()
+        self.test_each(paths, plan, on.iter().map(|pair| equality(pair, width)), false)
+    }
+
+    /// Has each path note the `conditions` that it fails, and if it is `thorough`, the others too.
+    fn test_each(
+        &mut self,
+        paths: Vec<Path<'a>>,
+        plan: &'a Plan,
+        conditions: impl Iterator<Item = Expr>,
+        thorough: bool,
+    ) -> Vec<Path<'a>> {
+        let conditions = Vec::from_iter(conditions.map(Rc::new));
+        let price = FACT_VALUES * conditions.len();
+        let paths = paths.into_iter().take_while(|_| self.spend_values(price));
+        paths.map(|path| path.test(plan, &conditions, thorough)).collect()
     }
 
     /// Carries each path on through `next`, of which `wanted_by` says what the path's row needs.
@@ -136,7 +158,9 @@ impl<'a> Search<'a> {
             match path.row.as_ref().map(&wanted_by) {
                 Some(wanted) => {
                     let ends = self.paths(next, &wanted);
-                    longer.extend(ends.into_iter().map(|end| path.followed_by(end, &combine)));
+                    longer.extend(
+                        ends.into_iter().map_while(|end| self.follow(&path, end, &combine)),
+                    );
                 }
                 None => longer.push(path),
             }
@@ -144,12 +168,29 @@ impl<'a> Search<'a> {
         longer
     }
 
-    fn look_up(&self, path: Path<'a>, tally: RelationId, key: &[Expr]) -> Path<'a> {
-        let Some(key) = path.row.as_ref().map(|row| Expr::eval_key(key, row)) else { return path };
+    fn look_up(&mut self, path: Path<'a>, tally: RelationId, key: &[Expr]) -> Option<Path<'a>> {
+        let Some(row) = &path.row else { return Some(path) };
+        let key = Expr::eval_key(key, row);
         let kind = self.replica.app()[tally].tally_kind().expect("only tallies are looked up");
         let value = kind.value(self.replica.level(tally, &key));
         let end = Path::to(Row::new([value.clone()]), Fact::Reads(tally, key, value));
-        path.followed_by(end, |row, value| Row::concat(row, value))
+        self.follow(&path, end, |row, value| Row::concat(row, value))
+    }
+
+    /// `start` followed by `end`, unless the search cannot pay for the copy.
+    fn follow(
+        &mut self,
+        start: &Path<'a>,
+        end: Path<'a>,
+        combine: impl Fn(&Row, &Row) -> Row,
+    ) -> Option<Path<'a>> {
+        let size = |path: &Path| path.facts.len() + path.row.as_ref().map_or(0, |row| row.len());
+        self.spend_values(size(start) + size(&end)).then(|| start.followed_by(end, combine))
+    }
+
+    fn spend_values(&mut self, values: usize) -> bool {
+        self.values_left = self.values_left.saturating_sub(values);
+        self.values_left > 0
     }
 
     fn spend(&mut self) -> bool {

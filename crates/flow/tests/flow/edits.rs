@@ -1,6 +1,10 @@
 //! What a replica refuses to write or to merge.
 
-use driftwood_flow::{App, Author, Edit, EditError, RelationId, Row, Value};
+use driftwood_flow::{App, Author, Edit, EditError, Merge, RelationId, Row, Value};
+use driftwood_lattice::{
+    Actor, Lattice,
+    table::{ColumnId, ColumnRule, Table},
+};
 
 use crate::scene::{PINECREST, Server};
 
@@ -27,6 +31,7 @@ fn each_mistake_in_an_edit_is_named() {
         (update(1, 0, 2.into()), "`contracts.id` is part of the key"),
         (update(1, 2, true.into()), "no column number 2"),
         (update(2, 1, true.into()), "has no row (2)"),
+        (Edit::Update { table, key: 2.into(), columns: Vec::new() }, "has no row (2)"),
         (Edit::Delete { table, key: "one".into() }, "not a key of `contracts`"),
     ];
     for (edit, expected) in mistakes {
@@ -102,4 +107,50 @@ fn data_of_another_application_fails_its_check() {
     }
     let longer_key = App::from_sql(&app("id BIGINT, n BIGINT, PRIMARY KEY (id, n)")).unwrap();
     assert!(insert.check(&longer_key).is_err() && update.check(&longer_key).is_err());
+}
+
+#[test]
+fn a_null_loses_to_any_value_of_a_merge_min_column_in_any_order() {
+    let sql = "CREATE TABLE t (id BIGINT PRIMARY KEY, best BIGINT MERGE MIN);";
+    let [mut a, mut b] = Server::several(sql);
+    let table = a.id("t");
+    let mut author = Author::new(7);
+    let mut write = |at: &mut Server, edit| {
+        let delta = at.replica.prepare(&mut author, &[edit]).unwrap();
+        at.merge(&delta);
+        delta
+    };
+    let set = |value| Edit::Update { table, key: 1.into(), columns: vec![(1, value)] };
+    b.merge(&write(&mut a, insert(table, &[1.into(), Value::Null])));
+    let at_a = [50.into(), Value::Null, 60.into()].map(|value| write(&mut a, set(value)));
+    assert_eq!(a.rows("t"), [[1, 50]]);
+    let at_b = [Value::Null, 40.into()].map(|value| write(&mut b, set(value)));
+    at_b.iter().for_each(|delta| a.merge(delta));
+    at_a.iter().rev().for_each(|delta| b.merge(delta));
+    assert_eq!([a.rows("t"), b.rows("t")], [[[1, 40]]; 2]);
+    assert_eq!(a.replica.catalog(), b.replica.catalog());
+}
+
+/// Earlier releases let a null win. Replicas have dropped what lost to it, so it must not win now.
+#[test]
+fn what_lost_to_a_null_under_an_earlier_release_stays_lost_in_any_order() {
+    // A plain list knows no null, and so writes as they did.
+    let (key, heading) = (vec![Value::Int(1)], [ColumnId(1)].into_iter().collect());
+    let rule = ColumnRule { id: ColumnId(1), merge: Merge::Min, default: &Value::Null };
+    let empty = Table::<Vec<Value>>::new();
+    let mut draft = empty.draft(1, Actor(1), 0);
+    draft.insert(&heading, vec![1.into(), Value::Null]);
+    let inserted = draft.finish();
+    let mut draft = inserted.draft(1, Actor(2), 0);
+    draft.update(&key, &rule, &40.into());
+    let stored = [&inserted, &draft.finish()].map(|it| postcard::to_stdvec(it).unwrap());
+    let [inserted, earlier]: [Table<Row>; 2] = stored.map(|it| postcard::from_bytes(&it).unwrap());
+
+    let mut draft = inserted.draft(1, Actor(3), 0);
+    draft.update(&1.into(), &rule, &50.into());
+    let later = draft.finish();
+    let best = |table: &Table<Row>| table.incarnations().next().unwrap().1.row()[1].clone();
+    assert_eq!(best(&inserted.joined(&earlier)), Value::Null);
+    let merged = inserted.joined(&earlier).joined(&later);
+    assert_eq!((best(&merged), &merged), (50.into(), &inserted.joined(&later).joined(&earlier)));
 }

@@ -44,3 +44,15 @@ fn a_search_that_would_take_too_long_says_that_it_gave_up() {
     let one = server.replica.why(pairs, &[5.into()], 1);
     assert_eq!((one.cut_short, one.trails.len(), one.trails_left_out), (false, 1, 399));
 }
+
+#[test]
+fn a_search_that_would_copy_too_much_says_that_it_gave_up() {
+    let tests = Vec::from_iter((1..=100).map(|n| format!("x.id + y.id <> -{n}"))).join(" AND ");
+    let [mut server] = Server::several(&format!(
+        "CREATE TABLE a (id BIGINT PRIMARY KEY);
+         CREATE VIEW pairs AS SELECT x.id AS x, y.id AS y FROM a x, a y WHERE {tests};"
+    ));
+    (0..100).for_each(|id| _ = server.insert("a", [id]));
+    assert!(server.replica.why(server.id("pairs"), &[], 1).cut_short);
+    assert!(!server.replica.why(server.id("pairs"), &[5.into()], 1).cut_short);
+}

@@ -7,6 +7,7 @@ mod expressions;
 mod hostile;
 mod joins;
 mod mistakes;
+mod new_files;
 mod plans;
 mod queries;
 mod typed;

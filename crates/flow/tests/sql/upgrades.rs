@@ -49,7 +49,9 @@ fn a_view_is_sent_anew_only_if_it_changes_below_its_cut() {
     let above = PINECREST.replace("c.id, c.payload", "c.id, c.payload, c.cap");
     for (new, is_sent_anew) in [(below, true), (above, false)] {
         let changes = compile(&new).changes_from(&compile(PINECREST)).unwrap();
-        assert_eq!(changes, [Change::ChangeView { view: "ads".into(), is_sent_anew }]);
+        // The one that is not sent anew gains a column, which an old game's state can fill.
+        let (view, is_final, unheld_column) = ("ads".into(), !is_sent_anew, None);
+        assert_eq!(changes, [Change::ChangeView { view, is_sent_anew, is_final, unheld_column }]);
     }
 }
 
@@ -100,4 +102,11 @@ fn an_unsafe_change_is_refused_at_its_line_with_the_reason() {
         let file = if message.starts_with("is missing") { &old } else { &new };
         assert_eq!(&file[refusal.span], at, "{to}");
     }
+}
+
+#[test]
+fn the_plan_warns_of_a_column_that_a_new_game_cannot_fill_offline() {
+    let new = compile(&PINECREST.replace("c.id, c.payload", "c.id, c.payload, c.contract"));
+    let cautions = new.changes_from(&compile(PINECREST)).unwrap()[0].cautions();
+    assert!(cautions[0].contains("cannot be undone") && cautions[1].contains("`contract`"));
 }

@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_flow::{App, Change, Grant, SqlError};
+use driftwood_flow::{App, Change, Grant, SqlError, ViewSignature};
 use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,9 @@ enum State {
     Standing(#[serde(with = "as_sql")] Arc<App>),
     /// With what it let devices write, which they may still have to deliver.
     Superseded(Vec<Grant>),
+    /// The same, by a file that took a view from devices, with the views that it let them read.
+    /// Games that were built with it still read any later view of such a name in that way.
+    Withdrawn(Vec<Grant>, Vec<ViewSignature>),
 }
 
 /// What applying a file would do.
@@ -62,7 +65,7 @@ impl Versions {
     pub fn standing(&self) -> impl Iterator<Item = Version> {
         self.0.values().filter_map(|Entry { number, state }| match state {
             State::Standing(app) => Some(Version { number: *number, app: app.clone() }),
-            State::Superseded(_) => None,
+            State::Superseded(_) | State::Withdrawn(..) => None,
         })
     }
 
@@ -80,11 +83,21 @@ impl Versions {
     /// Has `app` follow `base`, which is a standing version, and any other that it safely can.
     pub fn propose(&self, app: Arc<App>, base: &Version) -> Result<Proposal, SqlError> {
         let changes = app.changes_from(&base.app)?;
+        app.check_as_new(Some(&base.app))?;
+        for entry in self.0.values() {
+            if let State::Withdrawn(_, views) = &entry.state {
+                views.iter().try_for_each(|view| app.check_against(view))?;
+            }
+        }
         let (mut versions, mut rivals) = (self.clone(), Vec::new());
         for version in self.standing().filter(|it| it.app.digest() != app.digest()) {
             match app.changes_from(&version.app) {
                 Ok(_) => {
-                    let state = State::Superseded(version.app.device_grants().cloned().collect());
+                    let grants = version.app.device_grants().cloned().collect();
+                    let state = match app.withdraws_a_view_of(&version.app) {
+                        true => State::Withdrawn(grants, version.app.device_views()),
+                        false => State::Superseded(grants),
+                    };
                     versions
                         .0
                         .insert(version.app.digest(), Entry { number: version.number, state });
@@ -114,9 +127,25 @@ impl Versions {
             State::Standing(app) => {
                 app.digest() == digest && (top.number > 1 || other.0.len() == 1)
             }
-            State::Superseded(_) => entry.number < top.number,
+            State::Superseded(_) | State::Withdrawn(..) => entry.number < top.number,
         };
-        other.0.iter().all(is_sound) && other.0.keys().any(|&digest| self.has(digest))
+        other.0.iter().all(is_sound)
+            && other.0.keys().any(|&digest| self.has(digest))
+            && self.clash_with(other).is_none()
+    }
+
+    /// The names of two things that would store their data under one id, if `other` were merged.
+    /// Nothing could part that data again, so the edges that have them stay apart.
+    pub fn clash_with(&self, other: &Self) -> Option<[String; 2]> {
+        let mut merged = self.clone();
+        merged.merge(other).then_some(())?;
+        let standing = Vec::from_iter(merged.standing());
+        let mut pairs = standing.iter().enumerate().flat_map(|(place, one)| {
+            standing[..place].iter().map(move |another| (&one.app, &another.app))
+        });
+        let clash =
+            pairs.find_map(|(one, another)| one.clashes_with(another).find(|it| it.is_stored))?;
+        Some([clash.own, clash.other])
     }
 
     /// All that any version lets be written, as [`App::vocabulary`] has it. Servers have only the
@@ -125,11 +154,11 @@ impl Versions {
         let current = self.current();
         let apps = self.0.values().filter_map(|entry| match &entry.state {
             State::Standing(app) => Some(&**app),
-            State::Superseded(_) => None,
+            State::Superseded(_) | State::Withdrawn(..) => None,
         });
         let of_devices = self.0.values().flat_map(|entry| match &entry.state {
             State::Standing(app) => Vec::from_iter(app.device_grants()),
-            State::Superseded(grants) => Vec::from_iter(grants),
+            State::Superseded(grants) | State::Withdrawn(grants, _) => Vec::from_iter(grants),
         });
         App::vocabulary(apps, of_devices.chain(current.iter().flat_map(|it| it.app.grants())))
     }
@@ -137,10 +166,11 @@ impl Versions {
 
 impl Entry {
     /// Two spellings of one file are ordered too, so that edges keep the same bytes.
-    fn rank(&self) -> (u32, bool, &str) {
+    fn rank(&self) -> (u32, u8, &str) {
         match &self.state {
-            State::Standing(app) => (self.number, false, app.source()),
-            State::Superseded(_) => (self.number, true, ""),
+            State::Standing(app) => (self.number, 0, app.source()),
+            State::Superseded(_) => (self.number, 1, ""),
+            State::Withdrawn(..) => (self.number, 2, ""),
         }
     }
 }
@@ -155,5 +185,44 @@ impl Lattice for Versions {
             }
         }
         changed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BASE: &str = "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT);";
+
+    fn after(versions: &Versions, more: &str) -> Result<Versions, SqlError> {
+        let app = Arc::new(App::from_sql(&format!("{BASE}{more}")).unwrap());
+        Ok(versions.propose(app, &versions.current().unwrap())?.versions)
+    }
+
+    fn founded() -> Versions {
+        Versions::founded(App::from_sql(BASE).unwrap().into())
+    }
+
+    #[test]
+    fn files_that_give_one_id_two_meanings_are_not_merged() {
+        let set = |number| format!("CREATE SET s{number} (id BIGINT);");
+        let [one, another] = [set(57591), set(100880)].map(|it| after(&founded(), &it).unwrap());
+        assert!(one.clash_with(&another).is_some() && !one.admits(&another));
+        assert!(!another.current().unwrap().app.is_related_to(&one.current().unwrap().app));
+        assert!(one.admits(&after(&founded(), &set(0)).unwrap()));
+    }
+
+    #[test]
+    fn a_view_that_devices_once_read_comes_back_to_them_only_as_they_read_it() {
+        let view = |columns| format!("CREATE VIEW v AS SELECT {columns} FROM t;");
+        let granted = |columns| view(columns) + "GRANT SELECT ON v TO phone;";
+        let files = [granted("id, n"), view("id, n"), String::new()];
+        let dropped =
+            files.iter().fold(founded(), |versions, file| after(&versions, file).unwrap());
+        for columns in ["id", "id, n / 2.0 AS n", "n, id"] {
+            assert!(after(&dropped, &granted(columns)).is_err(), "{columns}");
+            assert!(after(&after(&dropped, &view(columns)).unwrap(), &granted(columns)).is_err());
+        }
+        assert!(after(&dropped, &granted("id, n + 1 AS n, 1 AS more")).is_ok());
     }
 }

@@ -28,6 +28,9 @@ pub enum DeviceError {
     /// The operation does not suit the tally.
     #[error("`{0}`: {1}")]
     WrongOperation(String, TallyOpError),
+    /// All that was added to this key of a `PN_COUNTER`, or all that was taken, would not fit a `BIGINT`.
+    #[error("this key of `{0}` cannot count that far in that direction; use another key")]
+    CounterFull(String),
     /// One write is by itself beyond the SQL file's limits.
     #[error("this is more than the SQL file lets one write add to `{0}`; add it in smaller parts")]
     OverLimit(String),

@@ -91,6 +91,9 @@ impl Device {
             if amount == 0 {
                 continue;
             }
+            if !kind.has_room(level.lane(lane), amount) {
+                return Err(DeviceError::CounterFull(name()));
+            }
             let raised = Level::in_lane(lane, kind.combine().apply(level.lane(lane), amount));
             levels.insert((tally, key.clone()), level.joined(&raised));
             let update = Update { cell: Cell { tally, lane, key }, amount };

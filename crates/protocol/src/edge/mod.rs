@@ -645,6 +645,7 @@ impl Edge {
             is_behind: self.is_behind(),
             links: links.into_iter().map(|edge| (edge, self.links.is_alive(edge, now))).collect(),
             carried_batches: batches - ledgers.iter().map(|l| l.unfolded_batches).sum::<usize>(),
+            large_joins: self.parts.edits.large_joins(),
             stray_batches: self.parts.ledgers.stray_count(),
             ledgers,
             resets_await: self.parts.roll_call.awaited(&self.neighbours, &self.links, now),

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use driftwood_flow::LargeJoin;
+
 use crate::{EdgeId, LedgerId};
 
 /// How an edge is doing.
@@ -22,6 +24,8 @@ pub struct Status {
     /// Silent edges that may have what some device was shown. It is not reset, and no gap that
     /// it claims is filled, until they answer.
     pub resets_await: Vec<EdgeId>,
+    /// The joins that keep views from being read here, or sent to devices.
+    pub large_joins: Vec<LargeJoin>,
     /// Batches that it holds for other ledgers.
     pub carried_batches: usize,
     /// Those of them whose ledgers are not in the layout.

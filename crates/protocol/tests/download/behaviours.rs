@@ -404,3 +404,62 @@ fn a_view_that_this_release_plans_anew_shows_its_old_rows_until_the_new_are_whol
     assert_eq!((phone.rows().len(), phone.rows()), (50, edge.rows(view)));
     assert!(cost.requests > 1, "it came in one piece");
 }
+
+#[test]
+fn a_view_that_is_too_large_to_publish_is_not_answered_until_it_fits_again() {
+    let sql = "CREATE TABLE a (id BIGINT PRIMARY KEY, k BIGINT NOT NULL);
+        CREATE TABLE b (id BIGINT PRIMARY KEY, k BIGINT NOT NULL);
+        CREATE VIEW shared AS SELECT k FROM a INTERSECT SELECT k FROM b;
+        GRANT SELECT ON shared TO phone;";
+    let app = Arc::new(App::from_sql(sql).unwrap());
+    let [a, b, view] = ["a", "b", "shared"].map(|name| app.find(name).unwrap());
+    let (mut edge, mut author, mut phone) =
+        (Edge::new(&app, 1), Author::new(1), Phone::new(&app, view));
+    let both = |id: i64, k: i64| [a, b].map(|table| insert(table, [id.into(), k.into()]));
+    edge.edit(&mut author, &both(0, 0));
+    phone.sync(&mut edge);
+
+    edge.edit(&mut author, &Vec::from_iter((2..1_500).flat_map(|id| both(id, 2))));
+    edge.edit(&mut author, &[both(1, 1).to_vec(), vec![delete(a, 0)]].concat());
+    assert_eq!(edge.rows(view).len(), 2);
+    assert!(edge.answer(&phone.request()).is_empty() && edge.publisher.large_join(view).is_some());
+
+    edge.edit(&mut author, &Vec::from_iter((3..1_500).map(|id| delete(a, id))));
+    phone.sync(&mut edge);
+    assert_eq!((phone.rows().len(), phone.rows()), (2, edge.rows(view)));
+}
+
+#[test]
+fn a_computed_view_shows_until_its_first_download_is_whole_and_across_restarts() {
+    let mut scene = Scene::new();
+    let mut phone = Phone::deriving(&scene.app, *ADS, &[*CONTRACTS, *CAMPAIGNS, *IMPRESSIONS]);
+    for input in [*CONTRACTS, *CAMPAIGNS, *IMPRESSIONS] {
+        phone.relation = input;
+        phone.sync(&mut scene.edge);
+    }
+    phone.relation = *ADS;
+    let computed = phone.rows();
+    phone.views.subscribe(&mut phone.disk, *ADS);
+    scene.switch(1, true);
+    let (mut phone, mut cost) = (phone.in_pieces_of(1), Cost::default());
+    while phone.rows() == computed {
+        phone.ask(&mut scene.edge, &mut cost);
+        phone = phone.reopened();
+    }
+    assert_eq!((computed.len(), phone.rows()), (25, scene.edge.rows(*ADS)));
+    assert!(cost.requests > 1, "it came in one piece");
+}
+
+#[test]
+fn an_updated_game_is_told_of_a_column_that_its_rows_cannot_fill() {
+    let mut scene = Scene::new();
+    let mut phone = Phone::new(&scene.app, *ADS);
+    phone.sync(&mut scene.edge);
+    let updated = |columns| {
+        let sql = scene.app.source().replace("c.id, c.payload", columns);
+        Phone::open(&Arc::new(App::from_sql(&sql).unwrap()), *ADS, phone.disk.clone())
+    };
+    assert_eq!(updated("c.id, c.payload, c.cap").rows().len(), 25);
+    let lacking = updated("c.id, c.payload, c.contract");
+    assert!(lacking.views.holder().withheld(*ADS).unwrap().to_string().contains("`contract`"));
+}

@@ -75,6 +75,7 @@ pub unsafe extern "C" fn driftwood_rows_free(rows: Option<&mut DriftwoodRows>) {
 impl From<Rows> for DriftwoodRows {
     fn from(Rows { columns, values }: Rows) -> Self {
         let (count, width) = (values.len(), columns.len());
+        assert!(values.iter().all(|row| row.len() == width), "C indexes the values by the width");
         let names = columns.into_iter().map(|name| CString::new(name).unwrap_or_default());
         let names: Vec<_> = names.collect();
         let owner = Box::new(Owner {

@@ -17,7 +17,7 @@ mod values;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Catalog, Definition, Key, RelationId, Replica};
+use driftwood_flow::{App, Catalog, Key, LargeJoin, RelationId, Replica, Step};
 use driftwood_lattice::{DotSet, Lattice, Level};
 
 use self::{
@@ -152,7 +152,12 @@ impl Publisher {
 
     /// Publishes everything merged and raised since the last step, as one update.
     pub fn step(&mut self) {
-        for (relation, delta) in self.replica.step().deltas {
+        let Step { deltas, interrupted, .. } = self.replica.step();
+        // To devices that looks like a restart, once the view can be published again.
+        for feed in interrupted.iter().filter_map(|view| self.feeds.remove(view)) {
+            self.dropped_tick = self.dropped_tick.max(feed.tick);
+        }
+        for (relation, delta) in deltas {
             let Some(feed) = self.feeds.get_mut(&relation) else { continue };
             feed.merge(&delta, self.replica.catalog());
             let checkpoints =
@@ -181,18 +186,15 @@ impl Publisher {
     /// read. That takes about as long as deriving them, which is better spent before serving.
     pub fn publish_for_devices(&mut self) {
         let app = self.replica.app().clone();
-        let edits = |role: &str| {
-            app.relations().any(|(id, relation)| {
-                matches!(relation.definition, Definition::Table(_))
-                    && app.may_write(role, id).is_some()
-            })
-        };
-        for grant in app.grants().iter().filter(|grant| !edits(&grant.role)) {
-            let is_view = matches!(app[grant.relation].definition, Definition::View(_));
-            if is_view && app.may_read(&grant.role, grant.relation) {
-                self.publish(grant.relation);
-            }
+        for (view, _) in app.relations().filter(|(id, it)| it.is_view() && app.is_for_devices(*id))
+        {
+            self.publish(view);
         }
+    }
+
+    /// The join that keeps `view` from being published, if any does.
+    pub fn large_join(&self, view: RelationId) -> Option<LargeJoin> {
+        self.replica.large_published_join(view)
     }
 
     /// Follows `app` from now on. A feed whose edition stays is kept as it is, and so are all the
@@ -212,12 +214,15 @@ impl Publisher {
 
     /// One piece, in chunks. The caller has checked that the edition exists and may be read.
     ///
-    /// The first request for a relation publishes it, unless that is done.
+    /// The first request for a relation publishes it, unless that is done. The piece is empty if
+    /// the relation has a [large join](Self::large_join).
     pub fn answer(&mut self, request: &Request) -> Vec<Bytes> {
         if self.edited {
             self.step();
         }
-        self.publish(request.relation);
+        if !self.publish(request.relation) {
+            return Vec::new();
+        }
         answer::answer(&self.feeds[&request.relation], self.run, &self.replica, request)
     }
 
@@ -226,21 +231,25 @@ impl Publisher {
         if self.edited {
             self.step();
         }
-        self.publish(request.relation);
+        if !self.publish(request.relation) {
+            return Vec::new();
+        }
         let (feed, packs) = (&self.feeds[&request.relation], self.packs.get_mut(&request.relation));
         let source = Source { feed, run: self.run, replica: &self.replica };
         let packed = packs.expect("it is published").answer(request, source, &mut self.packer);
         packed.unwrap_or_else(|| self.answer(request))
     }
 
-    fn publish(&mut self, relation: RelationId) {
+    /// Says whether `relation` is published now.
+    fn publish(&mut self, relation: RelationId) -> bool {
         if !self.publishes(relation) {
             self.step();
-            let feed = Feed::new(
-                &self.replica.publish(relation),
-                self.replica.catalog(),
-                self.dropped_tick,
-            );
+            let state = self.large_join(relation).is_none().then(|| self.replica.publish(relation));
+            // Only once a view has been derived is it known whether it fits.
+            let Some(state) = state.filter(|_| self.large_join(relation).is_none()) else {
+                return false;
+            };
+            let feed = Feed::new(&state, self.replica.catalog(), self.dropped_tick);
             let edition = self.replica.app().edition(relation);
             let packs =
                 self.packs.entry(relation).or_insert_with(|| Packs::new(Checkpoints::new(edition)));
@@ -248,5 +257,6 @@ impl Publisher {
             packs.checkpoints.advance(seen, gap, feed.deaths.all());
             self.feeds.insert(relation, feed);
         }
+        true
     }
 }

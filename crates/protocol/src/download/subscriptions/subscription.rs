@@ -51,6 +51,7 @@ impl Subscription {
         app: Arc<App>,
         relation: RelationId,
     ) -> Self {
+        holder.set_awaited(relation, true);
         holder.hold_as(relation, &app);
         let (archive, course) =
             (Archive::new(relation), Course::new(app.edition(relation), Cursor::default()));
@@ -73,7 +74,7 @@ impl Subscription {
         // An earlier release may have planned the view in another way. Its rows show until the new
         // edition is whole, as after a change of the SQL.
         let first_plan = (archive.applied_edition(disk).filter(|&it| !app.has_edition(it)))
-            .and_then(|edition| Some(app.as_first_planned()).filter(|it| it.has_edition(edition)));
+            .and_then(|edition| app.as_once_planned(edition));
         let is_replanned = first_plan.is_some();
         let app = first_plan.map_or(app, Arc::new);
         let is_moving =
@@ -89,6 +90,8 @@ impl Subscription {
             // The program was replaced before its first sync.
             course = course.moved_to(source.edition(relation), Cursor::default(), false);
         }
+        let is_bare = archive.left_at.as_ref().unwrap_or(course.cursor()) == &Cursor::default();
+        holder.set_awaited(relation, is_bare);
         holder.hold_as(relation, &app);
         let (mut applied, mut names, mut staged) =
             (Survey::default(), Names::default(), Survey::default());
@@ -230,7 +233,9 @@ impl Subscription {
             }
             Next::Apply => {
                 let applied = self.apply(disk, holder, goes_back, &piece, bytes);
-                applied.inspect_err(|_| self.start_over(disk))?
+                let is_changed = applied.inspect_err(|_| self.start_over(disk))?;
+                holder.set_awaited(request.relation, false);
+                is_changed
             }
         };
         if changed || course != self.course {

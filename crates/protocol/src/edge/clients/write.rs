@@ -17,6 +17,7 @@ use super::{
 use crate::{
     Caller, Cell, Durability, Mark, ReadToken, Refusal, Response, Stamp, Update, Updates, Write,
     batch::Batch,
+    device::DeviceError,
     edge::{
         Io, Parts,
         identity::Identity,
@@ -123,7 +124,9 @@ fn sort(
         }
         match write {
             Write::Table(edit) => edits.push(edit),
-            Write::Tally(tally, key, op) => updates.push(update(tally, key, op, levels, parts)?),
+            Write::Tally(tally, key, op) => {
+                updates.push(update(caller, tally, key, op, levels, parts)?)
+            }
         }
     }
     Ok((edits, updates))
@@ -143,6 +146,7 @@ fn needs_past(kind: Option<TallyKind>) -> bool {
 
 /// Also raises `levels`, which has what earlier operations of the same request reached.
 fn update(
+    caller: &Caller,
     tally: RelationId,
     key: Key,
     op: TallyOp,
@@ -159,6 +163,12 @@ fn update(
     let level = Level { up: known(Lane::Up), down: known(Lane::Down) };
     let refusal = |error| Refusal::Invalid(format!("`{}`: {error}", relation.name));
     let (lane, amount) = kind.amount(op, level).map_err(refusal)?;
+    // A refusal must not tell the total to a role that may not read it, so for those it is rounded up.
+    let may_read = parts.edits.latest.app().may_read(&caller.role, tally);
+    let rounding = if may_read { 0 } else { !parts.tree.total(&cell(lane)) & (u64::MAX >> 2) };
+    if !kind.has_room(level.lane(lane).saturating_add(rounding), amount) {
+        return Err(Refusal::Invalid(DeviceError::CounterFull(relation.name.clone()).to_string()));
+    }
     levels.insert(cell(lane), kind.combine().apply(level.lane(lane), amount));
     Ok(Update { cell: cell(lane), amount })
 }

@@ -18,7 +18,7 @@ mod unsettled;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Author, Catalog, Edit, EditError, Key, RelationId, Replica};
+use driftwood_flow::{App, Author, Catalog, Edit, EditError, Key, LargeJoin, RelationId, Replica};
 use driftwood_lattice::{DotRun, DotSet, Lattice};
 pub use log::stored_edits;
 use log::{EditLog, Origin, decode_catalog};
@@ -125,6 +125,12 @@ impl Edits {
         self.safe.upgrade(app.clone(), &vocabulary);
         self.safe.publish_for_devices();
         self.vocabulary = vocabulary;
+    }
+
+    /// For each view that is suspended in either replica, the join that is too large.
+    pub fn large_joins(&self) -> Vec<LargeJoin> {
+        let of = |(view, _)| self.latest.large_join(view).or_else(|| self.safe.large_join(view));
+        self.latest.app().relations().filter_map(of).collect()
     }
 
     /// An edge that is left alone has nobody to wait for.

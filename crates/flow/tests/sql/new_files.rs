@@ -1,0 +1,99 @@
+//! What a holder is sent beyond its view, and what only a new file is refused for.
+
+use std::sync::Arc;
+
+use driftwood_flow::{App, Author, Edit, Edition, Key, Replica, Row};
+use driftwood_lattice::Level;
+
+use crate::compile;
+
+const SCHEMA: &str = "
+    CREATE TABLE ads (id BIGINT PRIMARY KEY, owner BIGINT NOT NULL);
+    CREATE TABLE shown (id BIGINT PRIMARY KEY, n COUNTER);
+    CREATE TABLE clicked (id BIGINT PRIMARY KEY, m COUNTER);
+    CREATE SET approved (ad BIGINT);";
+
+const TWO_LOOKUPS: &str = "SELECT a.id, n, m FROM ads a
+    LEFT JOIN shown s ON s.id = a.id LEFT JOIN clicked c ON c.id = a.id";
+
+fn app(query: &str, grant: &str) -> App {
+    compile(&format!("{SCHEMA} CREATE VIEW v AS {query}; GRANT SELECT ON v TO phone {grant};"))
+}
+
+#[test]
+fn a_grant_that_sends_unmatched_rows_must_say_so_unless_it_sent_them_before() {
+    for query in [
+        "SELECT id FROM ads JOIN approved ON ad = id",
+        "SELECT id FROM ads INTERSECT SELECT ad FROM approved",
+        "SELECT id FROM ads JOIN (SELECT MAX(owner) AS top FROM ads) ON owner = top",
+        "SELECT ad, n FROM approved LEFT JOIN shown ON id = ad",
+        "SELECT a.id, m FROM ads a LEFT JOIN shown s ON s.id = a.id LEFT JOIN clicked c ON c.id = n",
+    ] {
+        let (silent, meant) = (app(query, ""), app(query, "WITH UNMATCHED ROWS"));
+        let refusal = silent.check_as_new(None).expect_err(query);
+        assert!(refusal.help.contains("WITH UNMATCHED ROWS"), "{refusal}");
+        assert!(silent.check_as_new(Some(&app("SELECT id FROM ads", ""))).is_err());
+        assert_eq!(silent.check_as_new(Some(&silent)), Ok(()));
+        assert_eq!((meant.check_as_new(None), meant.digest()), (Ok(()), silent.digest()));
+        let may_read = app(query, "; GRANT SELECT ON ads, shown, clicked, approved TO phone");
+        assert_eq!(may_read.check_as_new(None), Ok(()));
+    }
+}
+
+#[test]
+fn a_holder_is_sent_only_the_keys_of_a_tally_that_its_view_can_read() {
+    for (query, sent) in [
+        (TWO_LOOKUPS, &[1, 1][..]),
+        (
+            "SELECT owner, k, n FROM (SELECT owner, COUNT(*) AS k FROM ads GROUP BY 1) LEFT JOIN shown ON id = owner",
+            &[2],
+        ),
+        ("SELECT id FROM shown WHERE id > 2 AND n > 100", &[3]),
+        ("SELECT id FROM shown WHERE id > 2 UNION SELECT n FROM shown WHERE id = 1", &[1, 3]),
+        ("SELECT id FROM shown WHERE id > 2 UNION SELECT n FROM shown", &[1, 2, 3]),
+    ] {
+        let app = Arc::new(app(query, ""));
+        assert_eq!(app.check_as_new(None), Ok(()), "{query}");
+        let [ads, shown, clicked, view] =
+            ["ads", "shown", "clicked", "v"].map(|it| app.find(it).unwrap());
+        let mut replica = Replica::inputs_only(app);
+        let insert = Edit::Insert { table: ads, row: Row::new([1.into(), 2.into()]) };
+        replica.merge(&replica.prepare(&mut Author::new(1), &[insert]).unwrap());
+        replica.publish(view);
+        for (tally, key) in
+            [shown, clicked].into_iter().flat_map(|it| (1..=3).map(move |key| (it, key)))
+        {
+            replica.raise(tally, &Key::from(key), Level { up: 5, down: 0 });
+        }
+        for state in [replica.step().deltas.remove(0).1, replica.publish(view)] {
+            let keys = Vec::from_iter(state.bounds().keys().filter_map(|(_, key)| key[0].as_int()));
+            assert_eq!(keys, sent, "{query}");
+        }
+    }
+}
+
+/// Folders hold these hashes. The numbers are from when such tallies were sent whole.
+#[test]
+fn a_view_that_is_sent_less_keeps_its_version_and_knows_its_earlier_edition() {
+    for (query, fingerprint, form) in [
+        (TWO_LOOKUPS, 0x8e730de3286cd576, 0x1674108c),
+        ("SELECT ad FROM approved WHERE ad > 2", 0x20e1d53d40aed486, 0x3d2fb4db),
+    ] {
+        let app = app(query, "");
+        let now = app.edition(app.find("v").unwrap());
+        assert_eq!(app.fingerprint(), fingerprint);
+        assert!(now.form != form && app.as_once_planned(Edition { form, ..now }).is_some());
+    }
+}
+
+#[test]
+fn what_was_misread_is_refused_in_a_new_file_and_still_compiles() {
+    for (expression, named) in
+        [("id * 1_000", "`1_000`"), ("2e", "`2e`"), ("id ISNULL", "`ISNULL`"), ("0x10", "`0x10`")]
+    {
+        let app = compile(&format!("{SCHEMA} CREATE VIEW v (x) AS SELECT {expression} FROM ads;"));
+        assert!(app.check_as_new(None).expect_err(expression).message.contains(named));
+    }
+    let sound = app("SELECT 1e3 a, X'10' b, 2 \"isnull\", (3)c FROM ads", "");
+    assert_eq!(sound.check_as_new(None), Ok(()));
+}
