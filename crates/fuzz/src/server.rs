@@ -41,7 +41,8 @@ impl Served {
     fn start(edges: u16) -> Self {
         let root = tempfile::tempdir().unwrap();
         let (app, cluster) = (root.path().join("app.sql"), root.path().join("cluster"));
-        std::fs::write(&app, library::SQL).unwrap();
+        let consent = "GRANT SELECT ON browsed TO phone WITH UNMATCHED ROWS;";
+        std::fs::write(&app, [library::SQL, consent].concat()).unwrap();
         let addresses = Addresses::loopback(edges.into()).unwrap();
         let folder = ClusterFolder::create(&cluster, addresses).unwrap();
         let (cluster, witness) = (Some(cluster), Some(root.path().join("witness")));

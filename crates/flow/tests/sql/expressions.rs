@@ -16,7 +16,8 @@ fn check(ty: &str, cases: &[(&str, &str)]) {
 fn arithmetic_without_an_answer_is_null() {
     let least = "(-9223372036854775808)";
     check("BIGINT", &[("9223372036854775807 + 1", "NULL"), ("1 / 0", "NULL"), ("1 % 0", "NULL")]);
-    for expr in ["- #", "ABS(#)", "# / -1", "# % -1", "# * 2", "# - 1"] {
+    check("BIGINT", &[(&format!("{least} % -1"), "0")]);
+    for expr in ["- #", "ABS(#)", "# / -1", "# * 2", "# - 1"] {
         check("BIGINT", &[(&expr.replace('#', least), "NULL")]);
     }
     check(

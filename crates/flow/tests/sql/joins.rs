@@ -113,9 +113,11 @@ fn pairs_are_counted_on_the_rows_that_reach_each_join() {
     };
     let cases = [
         ("SELECT a.id FROM a, b WHERE k < j", Some(([4_000, 4_000], 16_000_000))),
-        ("SELECT a.id FROM a, b WHERE k < j AND k < 1000", None),
+        ("SELECT a.id FROM a, b WHERE k > j AND k < 1000", None),
+        // Few enough pairs, but so many of them meet the condition that their rows take too much room.
+        ("SELECT a.id FROM a, b WHERE k < j AND k < 1000", Some(([1_000, 4_000], 4_000_000))),
         ("SELECT a.id FROM a JOIN b ON x = y", Some(([4_000, 4_000], 8_000_000))),
-        ("SELECT a.id FROM a JOIN b ON NULLIF(x, 0) = NULLIF(y, 0)", None),
+        ("SELECT a.id FROM a JOIN b ON NULLIF(x, 0) = NULLIF(y, 0) AND k + j < 9", None),
         ("SELECT a.id FROM a JOIN b ON k = j JOIN c ON y = z", Some(([4_000, 4_000], 8_000_000))),
         ("SELECT a.id FROM a JOIN b ON k = j AND x < y JOIN c ON y = z", None),
         ("SELECT a.id FROM a JOIN hits ON x = n", Some(([4_000, 3_000], 6_000_000))),
@@ -141,4 +143,18 @@ fn pairs_are_counted_on_the_rows_that_reach_each_join() {
     for (query, expected) in cases {
         assert_eq!(pairs(query), expected, "{query}");
     }
+}
+
+#[test]
+fn a_chain_of_small_joins_is_refused_for_what_they_take_together() {
+    let side = |n| format!("(SELECT id, k FROM a UNION SELECT id + 4000, j + 4000 FROM b) t{n}");
+    let chain = |joins| {
+        let rest = String::from_iter(
+            (1..joins).map(|n| format!(" JOIN {} ON t{n}.id = t{}.k", side(n), n - 1)),
+        );
+        let query = format!("SELECT t0.id FROM {}{rest}; GRANT SELECT ON v TO phone", side(0));
+        loaded().check_joins(Arc::new(app(&query))).run().map_err(|join| join.pairs)
+    };
+    assert_eq!(chain(5), Ok(()));
+    assert!(chain(62).is_err_and(|pairs| pairs <= 8_000));
 }

@@ -79,8 +79,10 @@ impl Shape {
         if has(CLICKS) {
             sql += "CREATE TABLE clicks (id BIGINT PRIMARY KEY, count COUNTER);
                 CREATE VIEW clicked AS SELECT l.id, l.payload FROM live l JOIN clicks c ON c.id = l.id;
-                GRANT ALL ON clicks, clicked TO phone, operator;";
+                GRANT ALL ON clicks, clicked TO phone, operator;
+                GRANT SELECT ON clicked TO phone WITH UNMATCHED ROWS;";
         }
+        sql += "GRANT SELECT ON both_ways TO phone WITH UNMATCHED ROWS;";
         if spare == 1 {
             sql += "CREATE VIEW spare AS SELECT id, bid FROM campaigns;";
         }
