@@ -26,7 +26,7 @@ pub struct RelayRequest {
     pub offers: bool,
     /// About how many bytes of further edits it takes.
     pub room_bytes: u32,
-    /// The edits that the edge has asked for: [`SealedEdit`]s, one after another.
+    /// The edits that the edge has asked for: sealed edits, one after another.
     #[serde(skip)]
     pub edits: Bytes,
 }
@@ -38,7 +38,7 @@ pub struct RelayReply {
     pub coverage: Coverage,
     /// Those of the carried edits that are on every edge, so that the device may drop them.
     pub settled: DotSet,
-    /// More to carry: [`SealedEdit`]s, one after another.
+    /// More to carry: sealed edits, one after another.
     #[serde(skip)]
     pub edits: Bytes,
 }

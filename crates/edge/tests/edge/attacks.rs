@@ -241,13 +241,16 @@ fn a_phone_that_writes_too_fast_is_told_how_long_to_wait() {
     let phone = cluster.client(0, "mallory", "phone");
     let mut most = impressions(7, 10_000_000);
     most.uploads = (0..16).map(|nonce| Upload { nonce, ..most.uploads[0].clone() }).collect();
+    let began = std::time::Instant::now();
     // Each request gets one more of them in, since those that it repeats are free.
     let mut replies = (0..16).map(|_| phone.sync(&most)).enumerate();
     let (taken, delayed) = replies.find(|(_, reply)| reply.status != 200).unwrap();
     assert!((10..=11).contains(&taken), "{taken} allowances at once");
     delayed.fails(429, "slow_down");
     let wait_s: u64 = delayed.headers["retry-after"].to_str().unwrap().parse().unwrap();
-    assert!((1..=62).contains(&wait_s), "it is told to wait {wait_s} s");
+    // An allowance costs a minute, and ten are on credit.
+    let owed_s = (60 * (taken as u64 - 10)).saturating_sub(began.elapsed().as_secs() + 1);
+    assert!((owed_s.max(1)..=62).contains(&wait_s), "it is told to wait {wait_s} s");
     most.uploads.truncate(taken);
     assert_eq!(phone.sync(&most).status, 200, "a resend is free");
     assert_eq!(cluster.operator(0).rows("impressions")[0]["count"], taken * 10_000_000);
