@@ -6,14 +6,15 @@
 //!
 //! A view's edition and an application's digest are stored too, so the plans that they hash must stay.
 //!
-//! Folders that version 2 really wrote are in `crates/cli/tests/folders`. Every commit must open them.
+//! Folders that version 2 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
+//! and the disks of version 3 in `crates/fuzz/tests/version-3`.
 
 use std::ops::RangeInclusive;
 
 use crate::{OpenError, Storage, device, download, edge};
 
 /// The version of the records, and of the database that holds them.
-pub const STORAGE_VERSION: u32 = 3;
+pub const STORAGE_VERSION: u32 = 4;
 
 /// The versions that can be opened. 2 was the first to be released.
 pub const STORAGE_VERSIONS: RangeInclusive<u32> = 2..=STORAGE_VERSION;
@@ -23,8 +24,10 @@ pub const STORAGE_VERSIONS: RangeInclusive<u32> = 2..=STORAGE_VERSION;
 /// The result depends on the disk alone, so a store that cannot commit it yet may repeat it.
 pub fn migrate(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
     if version < 3 {
-        device::migrate_record(disk)?;
         download::migrate_views(disk)?;
+    }
+    if version < 4 {
+        device::migrate_record(version, disk)?;
         edge::migrate_sealed_books(disk)?;
     }
     Ok(())

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
-use crate::download::apply_keystream;
+use crate::{download::apply_keystream, wire};
 
 /// The device's part of the relay, in a request. The default takes no part in it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -80,6 +80,11 @@ impl RelayRequest {
 }
 
 impl<'a> SealedEdit<'a> {
+    /// At most how much longer than its plaintext the one with these `dots` is.
+    pub fn overhead_bytes(dots: &DotSet) -> usize {
+        wire::size(&(dots, [0_u8; 16], RelayRequest::EDITS_BYTES_MAX))
+    }
+
     /// The edits in `bytes`, each with its encoding, up to the first that does not decode.
     pub fn split(mut bytes: &'a [u8]) -> impl Iterator<Item = (Self, &'a [u8])> {
         std::iter::from_fn(move || {

@@ -48,3 +48,29 @@ impl Target {
 fn named<const N: usize>(samples: [(&str, impl Into<Vec<u8>>); N]) -> Samples {
     samples.map(|(name, bytes)| (name.to_owned(), bytes.into())).into()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, path::Path};
+
+    use super::*;
+    use crate::frames;
+
+    /// They were the golden files of `33c14bf`, and never change.
+    #[test]
+    fn disks_of_storage_version_3_are_migrated_and_work() {
+        for (target, sample) in [
+            ("device-disk", "new"),
+            ("device-disk", "in-mid-download"),
+            ("edge-disk", "folded"),
+            ("edge-disk", "unfolded"),
+        ] {
+            let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/version-3");
+            let bytes = fs::read(folder.join(format!("{target}-{sample}"))).unwrap();
+            let mut disk = frames::split_disk(&bytes);
+            driftwood_protocol::migrate(3, &mut disk).unwrap();
+            let run = Target::named(target).unwrap().run;
+            assert!(run(&frames::join_disk(&disk)).is_some(), "{target}-{sample}");
+        }
+    }
+}

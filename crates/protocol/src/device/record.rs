@@ -72,9 +72,9 @@ impl Record {
     }
 }
 
-/// Storage version 2 had two timers after the homing, each of a time, a count and a flag. Its streams
-/// lacked their last field, `verified`.
-pub(crate) fn migrate_record(disk: &mut dyn Storage) -> Result<(), OpenError> {
+/// Before storage version 4, streams lacked their last field, `verified`. Version 2 also had two timers
+/// after the homing, each of a time, a count and a flag.
+pub(crate) fn migrate_record(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
     type Before = (Vec<RelationId>, String);
     type Start = (LedgerId, u64, u64, Mark);
     type Stream = (Start, u64, (u64, [bool; 3], Option<Mark>));
@@ -82,8 +82,16 @@ pub(crate) fn migrate_record(disk: &mut dyn Storage) -> Result<(), OpenError> {
     type Timers = [(u64, u8, bool); 2];
     type After = (Option<u64>, Option<u64>);
     let Some(bytes) = disk.get(&Space::Device.key(&[])) else { return Ok(()) };
-    let (before, streams, middle, _, after): (Before, Vec<Stream>, Middle, Timers, After) =
-        stored::decode(&bytes).map_err(|_| OpenError::Damaged("record of the device"))?;
+    let record: Result<(Before, Vec<Stream>, Middle, After), _> = match version {
+        2 => stored::decode(&bytes).map(
+            |(before, streams, middle, _, after): (_, _, _, Timers, _)| {
+                (before, streams, middle, after)
+            },
+        ),
+        _ => stored::decode(&bytes),
+    };
+    let (before, streams, middle, after) =
+        record.map_err(|_| OpenError::Damaged("record of the device"))?;
     let streams = Vec::from_iter(streams.into_iter().map(|stream @ (_, safe, _)| (stream, safe)));
     disk.put(&Space::Device.key(&[]), &stored::encode(&(before, streams, middle, after)));
     Ok(())

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use driftwood_flow::App;
 use driftwood_lattice::Lattice;
 
-use super::{Device, Identity, losses::Losses, own_levels::OwnLevel, record::Record};
+use super::{Device, Identity, carried, losses::Losses, own_levels::OwnLevel, record::Record};
 use crate::{
     MemoryStorage, OpenError, Start, Storage, download::Subscriptions, migrate, storage::Space,
 };
@@ -34,6 +34,7 @@ impl Device {
             BTreeSet::from_iter(disk.0.keys().filter_map(|key| Subscriptions::owner_of(key)));
         disk.0.retain(|_, value| !value.is_empty());
         disk.delete_prefix(&Space::Views.key(&[]));
+        carried::erase(&mut disk);
         migrate(version, &mut disk)?;
 
         let record = Record::load(&mut disk, &app, &identity.subject)?;

@@ -4,18 +4,22 @@
 //! edits of every edge at which the phone was current, as they were then. Its counts are those that
 //! the phone was sent or made, and those of the edge that has just served it.
 
-use std::sync::{Arc, LazyLock};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Instant,
+};
 
 use bytes::Bytes;
 use driftwood_flow::{App, Catalog, Edit, Key, RelationId, Replica, Row, TallyOp, Value};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
-    Caller, Durability, RelayKeys, RelayRequest, Request, Response, SyncRequest, Tuning, Write,
+    Caller, Durability, MemoryStorage, RelayKeys, RelayRequest, Request, Response, SyncRequest,
+    Tuning, Write,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
-    cluster::{Cluster, SECRET},
+    cluster::{self, Cluster, SECRET},
     phone::Phone,
 };
 
@@ -179,6 +183,101 @@ fn a_phone_that_hands_over_junk_is_paced_and_holds_up_no_other() {
     }
     assert!(!visitor.sync(&mut scene, 2));
     assert!(other.sync(&mut scene, 2));
+}
+
+/// `33c14bf` wrote that disk, in this same history: its phone synced at edge 0 before the split, and at
+/// 0 and 2 after the edits. It then showed campaign 3 fifteen times.
+#[test]
+fn a_phone_from_a_release_with_overlays_shows_what_it_did_until_an_edge_has_both_sides() {
+    let mut cluster = Cluster::new(4);
+    (1..=4).for_each(|campaign| cluster.set_campaign(campaign, 10));
+    cluster.apart = [2, 3].into();
+    cluster.run(5_000);
+    let [contracts, campaigns] = ["contracts", "campaigns"].map(cluster::id);
+    let cap = |key: i64, cap: i64| Edit::Update {
+        table: campaigns,
+        key: key.into(),
+        columns: vec![(2, cap.into())],
+    };
+    let end = |key: i64| Edit::Delete { table: campaigns, key: key.into() };
+    let renew = Edit::Insert { table: contracts, row: Row::new([3.into(), true.into()]) };
+    for (seat, edit) in [(0, cap(3, 20)), (0, end(1)), (2, renew), (2, cap(2, 30)), (2, end(4))] {
+        let write = Request::Write(operator(), vec![Write::Table(edit)], Durability::Safe);
+        cluster.try_ask(seat, write).unwrap();
+    }
+
+    let mut disk =
+        MemoryStorage(postcard::from_bytes(include_bytes!("phone-with-overlay.bin")).unwrap());
+    driftwood_protocol::migrate(3, &mut disk).unwrap();
+    let mut phone = Phone::new("phone");
+    phone.restore(&disk);
+    // It carries nothing of edge 0's.
+    for seat in [2, 3] {
+        assert_eq!(phone.ids("ads"), [2, 3]);
+        assert!(!phone.sync(&mut cluster, seat).current);
+        assert_eq!(phone.ids("ads"), [2, 3]);
+        phone.restart();
+    }
+    cluster.apart.clear();
+    assert_eq!(cluster.settled_count(3), 15);
+    cluster.set_campaign(5, 10);
+    for _ in 0..2 {
+        assert!(phone.sync(&mut cluster, 0).current);
+        phone.restart();
+        assert_eq!((phone.ids("ads"), phone.device.resets()), (vec![2, 3, 5], 0));
+    }
+}
+
+/// It also prints times, which it does not judge. To see them, add `--release` and `--nocapture`.
+#[test]
+fn a_return_pays_almost_nothing_while_all_edges_are_well_and_a_bounded_price_if_one_is_dead() {
+    let (mut scene, mut random) = (Scene::new(2, Tuning::default()), StdRng::seed_from_u64(1));
+    // Pinecrest's share of inserts, and its payloads.
+    let mut edit = |scene: &mut Scene| {
+        let (item, body) = (random.random_range(0..20), Value::from(&*"x".repeat(200)));
+        let edit = match random.random_bool(0.15) {
+            true => insert("items", [item.into(), 0.into(), 9.into(), body]),
+            false => update("items", item, 2, random.random_range(1..50_000_i64).into()),
+        };
+        scene.write(0, Write::Table(edit));
+    };
+    let measure = |scene: &mut Scene, when: &str| {
+        let mut request = Visitor::new(0, vec!["gated"]).next_request();
+        let caller = Caller { subject: "phone".into(), role: "phone".into() };
+        let given = scene.cluster.sync(0, caller.clone(), &request).relay.edits.len();
+        let [with, without] = [request.relay.room_bytes, 0].map(|room_bytes| {
+            request.relay.room_bytes = room_bytes;
+            let mut times = [(); 9].map(|()| {
+                let began = Instant::now();
+                scene.cluster.sync(0, caller.clone(), &request);
+                began.elapsed()
+            });
+            *times.select_nth_unstable(4).1
+        });
+        println!("{when}: {given} bytes; a sync takes {with:?} with them, and {without:?} without");
+        given
+    };
+    (0..300).for_each(|_| edit(&mut scene));
+    // Pinecrest's 500 edits an hour.
+    for _ in 0..20 {
+        scene.cluster.run(7_200);
+        edit(&mut scene);
+    }
+    assert!((1..1000).contains(&measure(&mut scene, "all well")));
+
+    let mut visitor = Visitor::new(1, vec!["gated"]);
+    scene.cluster.cut_off.insert(3);
+    for (edits, when) in [(500, "an hour without an edge"), (3500, "eight hours")] {
+        (0..edits).for_each(|_| edit(&mut scene));
+        assert!(measure(&mut scene, when) <= Tuning::default().relay_bytes, "{when}");
+        if edits == 500 {
+            assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+            assert!(visitor.given(&mut scene, 0).is_empty(), "an edit is given twice");
+            let began = Instant::now();
+            assert!(visitor.phone.sync(&mut scene.cluster, 3).current);
+            println!("the sync that hands those over: {:?}", began.elapsed());
+        }
+    }
 }
 
 /// Two sides that have each changed item 0 or its owner, and a phone that is current at the first.

@@ -47,6 +47,8 @@ struct Recent {
     dots: DotSet,
     /// The edits that it rests on, and then the edit.
     plain: Vec<u8>,
+    /// What it takes when it is sealed.
+    bytes: usize,
     /// Once a device has needed it, with the cluster's restoration then.
     sealed: Option<(u64, Bytes)>,
 }
@@ -71,14 +73,16 @@ impl Unsettled {
 
     /// Notes a whole `edit`, whose encoding is `bytes`, as it joins the edits that are `safe`.
     pub fn note(&mut self, edit: &Catalog, bytes: &[u8], safe: &DotSet) {
+        // One that is too large must not push out all the others.
         if bytes.len() > self.bytes_max || self.settled.covers(edit.seen()) {
             return;
         }
         let plain = [&stored::encode(&edit.predecessors().intersection(safe)), bytes].concat();
-        self.bytes += plain.len();
-        self.edits.push_back(Recent { dots: edit.seen().clone(), plain, sealed: None });
+        let bytes = plain.len() + SealedEdit::overhead_bytes(edit.seen());
+        self.bytes += bytes;
+        self.edits.push_back(Recent { dots: edit.seen().clone(), plain, bytes, sealed: None });
         while let Some(oldest) = self.edits.pop_front_if(|_| self.bytes > self.bytes_max) {
-            self.bytes -= oldest.plain.len();
+            self.bytes -= oldest.bytes;
         }
     }
 
@@ -138,7 +142,7 @@ impl Unsettled {
         {
             io.disk.put(&key(), &stored::encode(&self.settled));
             self.edits.retain(|edit| !self.settled.covers(&edit.dots));
-            self.bytes = self.edits.iter().map(|edit| edit.plain.len()).sum();
+            self.bytes = self.edits.iter().map(|edit| edit.bytes).sum();
         }
     }
 }

@@ -102,7 +102,7 @@ fn doubts_key(ledger: LedgerId, writer: &[u8]) -> Vec<u8> {
     Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"d", writer])
 }
 
-/// In storage version 2, a sealed book's marks counted their writers' doubts in place of a hash.
+/// Before storage version 4, a sealed book's marks counted their writers' doubts in place of a hash.
 pub(crate) fn migrate_sealed_books(disk: &mut dyn Storage) -> Result<(), OpenError> {
     let mut sealed = Vec::new();
     disk.scan(&Space::Ledgers.key(&[]), &mut |key, record| {
