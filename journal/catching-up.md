@@ -36,7 +36,7 @@ The choice can be made for each edge and each moment, as a replicated log does w
   In the same split, an edge with 15 members has none on its side 0.2% of the time.
 - Only a member's copy makes an edit **safe**. Devices are still sent any edit that two disks have.
 - A running edge **leaves out** a member that has been silent for 3.2 s, and tells its mates. A mate notes that only once it has all the edge's edits. The member's copy counts
-  again only when the mates have heard that it is back. A [pact](dead-keepers.md) leaves out the third keeper in the same way.
+  again only when [every mate that was told](bugs/stale-note-of-an-absence.md) has heard that it is back. A [pact](dead-keepers.md) leaves out the third keeper in the same way.
 - An edge in doubt **waits for every member** that its mates do not say was left out. It also takes the batches that they carry for its ledgers.
 
 So an edge that dies alone blocks nobody four seconds later. If it dies together with another's disk, that edge waits, as it must, and `cluster replace` or `cluster stop-waiting` ends the wait.
@@ -111,10 +111,10 @@ A late answer to an edge in doubt was never a fault. It echoes a nonce, so it wa
 ## Founding
 
 No disk can show that it is the first in its seat, so that is an operator's word: a file beside the edge's keys, which the edge uses up. It cannot be in `cluster.toml`, whose old copies
-are the problem, nor in the data folder, which `cluster init` does not make. A founded edge waits for nobody who is silent, unless a mate remembers an earlier edge in its seat.
+are the problem, nor in the data folder, which `cluster init` does not make. A founded edge waits for nobody who is silent, unless its witness or [any edge](bugs/founding-used-twice.md) remembers an earlier edge in its seat.
 
 A lone edge must also outlive a reboot that erases its witness, and that looks like an old disk from before the cluster grew. So the same file says whether the edge has had peers since, and
-a witness that is present and disagrees overrules it.
+a witness that is present and disagrees overrules it. So does the loss of a witness that was not in memory.
 
 `stop-waiting` needs one answer from another edge, and `cluster found` is a file and not a request. An edge that has heard nobody may still trust a key that was dropped because it leaked.
 
@@ -135,7 +135,7 @@ a witness that is present and disagrees overrules it.
 
 ## What is left
 
-- A snapshot of a lone edge's whole machine, restored after the cluster grew and with no witness left, is a reboot as far as anything on that machine can tell.
+- A snapshot of a lone edge whose witness is in memory, restored after the cluster grew and the machine restarted, is a reboot as far as anything on that machine can tell.
 - The first files of two seats, copied again to two wiped machines that hear only each other, are a new cluster.
 - The guarantee is for the edits that an edge itself called safe, under a layout that it has heard of again. What it only showed is as fresh as its quorum's. Batches [have since been covered too](bugs/safe-decided-in-two-ways.md).
 - Two lost disks can still end a ledger whose third keeper has never run. Founding does not change that: no other disk has the batches behind its published totals.

@@ -65,6 +65,11 @@ impl World {
             (Some(Call::Phone(sync)), Response::Synced(chunks)) => {
                 let reply = SyncReply::decode(&Bytes::from(chunks.concat()))?;
                 self.check_packs_are_kept(edge, &reply)?;
+                if let Some(version) = reply.version.as_ref().map(|it| it.id()) {
+                    let is_safe =
+                        version.number == 1 || self.record.safe_versions.contains(&version);
+                    ensure!(is_safe, "edge {edge} sends version {version}, which only it has had");
+                }
                 let subject = &self.phones[sync.attempt.phone].identity.subject;
                 let (mut own, mut safe) = (Vec::new(), Vec::new());
                 for (upload, receipt) in sync.exchange.request.uploads.iter().zip(&reply.receipts) {

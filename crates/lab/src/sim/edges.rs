@@ -56,6 +56,8 @@ pub(super) struct EdgeNode {
     pub wakes_at: Option<Millis>,
     /// The file that lets it take itself for the first edge in its seat is used up, or gone.
     pub is_founded: bool,
+    /// An operator has given it that file again by mistake, and it has not caught up since.
+    pub has_first_files: bool,
     /// It was a cluster of one at its last commit, on this disk. A real edge notes that in a file.
     pub is_noted_alone: bool,
     /// How often its disk has been replaced.
@@ -191,14 +193,15 @@ impl World {
         if is_starting {
             self.start(id, clock)?;
         }
-        let EdgeNode { process, disk, doom, is_founded, is_noted_alone, thawed_at, .. } =
+        let has_the_word = !self.node(id).is_founded || self.node(id).has_first_files;
+        let EdgeNode { process, disk, doom, is_noted_alone, thawed_at, .. } =
             &mut self.edges[usize::from(id.0)];
         // A lone edge that has only rebooted founds itself, as a real one does, though a later
         // layout may have been chosen. An operator founds other lone edges, and is never wrong about it.
         if let Some(Process { edge, .. }) = process {
             let is_alone =
                 edge.is_unfounded() && (*is_noted_alone || edge.charter().layout == self.layout);
-            if is_alone || !*is_founded && !edge.is_unfounded() {
+            if is_alone || has_the_word && !edge.is_unfounded() {
                 edge.found(clock, disk);
             }
         }
@@ -293,6 +296,12 @@ impl World {
         ensure!(before <= *version, "edge {id} goes back from version {before:?} to {version:?}");
         // The first version is in every edge's file, so no lost disk takes it along.
         self.record.versions.extend(version.filter(|it| it.number > 1));
+        if let Some(version) = *version {
+            let holder = *self.record.first_holders.entry(version).or_insert(id);
+            if holder != id || *is_noted_alone {
+                self.record.safe_versions.insert(version);
+            }
+        }
         if layout.version() > file.layout.version() && id.0.is_multiple_of(2) {
             *file = Charter { roster: roster.clone(), ..layout.clone().into() };
         }
@@ -374,6 +383,7 @@ impl World {
         let caught_up = node.process.as_mut().filter(|process| !process.edge.is_catching_up());
         let is_first = !node.is_founded;
         node.is_founded |= caught_up.is_some();
+        node.has_first_files &= caught_up.is_none();
         let Some(debt) = caught_up.and_then(|process| process.debt.take()) else { return Ok(()) };
         self.check_caught_up(id, &debt, is_first)
             .with_context(|| format!("edge {id} says it has caught up"))

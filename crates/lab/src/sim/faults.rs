@@ -105,7 +105,11 @@ impl World {
                 self.node(edge).disk.is_full = true;
                 self.after(for_ms, Event::Undo(Undo::FreeDisk(edge)));
             }
-            Fault::WipeDisk => self.replace_disk(edge, Disk::default()),
+            Fault::WipeDisk => {
+                let has_first_files = self.is_known_to_all(edge) && self.rng.random_bool(0.4);
+                self.replace_disk(edge, Disk::default());
+                self.node(edge).has_first_files |= has_first_files;
+            }
             Fault::OldDisk => {
                 let backup = self.edges[usize::from(edge.0)].backups.choose(&mut self.rng).cloned();
                 self.replace_disk(edge, backup.unwrap_or_default());
@@ -150,6 +154,13 @@ impl World {
             _ => {}
         }
         self.relaunch(number)
+    }
+
+    /// Whether every edge has caught up, and has heard of this one's disk. Otherwise a wiped edge that
+    /// is given its seat's first files may hear only edges that cannot know better.
+    fn is_known_to_all(&self, edge: EdgeId) -> bool {
+        let epoch = |it| Some(self.edge(it).filter(|it| !it.is_catching_up())?.epoch());
+        epoch(edge).is_some() && self.present_edges().all(|other| epoch(other) == epoch(edge))
     }
 
     /// Whether each of the edge's ledgers would still have a keeper with all its data.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use driftwood_flow::{Key, RelationId, Rows, TallyKind, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
-use driftwood_protocol::{Doubts, LedgerId, Millis, RequestId, Update, VersionId};
+use driftwood_protocol::{Doubts, EdgeId, LedgerId, Millis, RequestId, Update, VersionId};
 
 use super::{
     copies::{Copies, Name},
@@ -45,6 +45,10 @@ pub(super) struct Record {
     pub has_made_up: bool,
     /// Every version of the application that has been applied, and in force at some edge.
     pub versions: BTreeSet<VersionId>,
+    /// The first edge that stored each version.
+    pub first_holders: BTreeMap<VersionId, EdgeId>,
+    /// Those that a second edge has stored too, or a cluster of one.
+    pub safe_versions: BTreeSet<VersionId>,
     /// Those that a lost disk has left above the version of every edge.
     pub lost_versions: BTreeSet<VersionId>,
 }

@@ -45,6 +45,11 @@ impl Roster {
         ((self.tenure(edge) >> 32) + 1) << 32 | u64::from(entropy)
     }
 
+    /// Whether the machine that holds the seat came directly after the one of `tenure`.
+    pub(crate) fn is_successor(&self, edge: EdgeId, tenure: u64) -> bool {
+        self.tenure(edge) >> 32 == (tenure >> 32) + 1
+    }
+
     /// Merges one seat's residence, and says whether it was news.
     pub fn raise(&mut self, edge: EdgeId, residence: &Residence) -> bool {
         let is_later = self.get(edge).is_none_or(|known| known < residence);

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Charter, EdgeId, Election, Layout, LedgerId, OpenError, Refusal, Response, Storage, Version,
-    Versions,
+    Versions, storage::Space, stored,
 };
 
 /// How many digests of lesser charters are remembered. Forgetting one costs a needless fetch.
@@ -30,12 +30,20 @@ pub(super) struct Amendments {
     pub digest: u64,
     /// The charter's version in force.
     pub version: Version,
+    /// The latest that is known to be on a second disk. Devices are sent this one: they cannot hand a
+    /// file back, and would have to go back if its only disk were lost.
+    pub safe_version: Version,
     /// Earlier eras that differ from this one only in their versions. What was said in them holds.
     subsumed_eras: VecDeque<u64>,
     /// The digest of the last charter that was of another application.
     foreign: Option<u64>,
     covered: VecDeque<u64>,
     fetch_at: Millis,
+}
+
+/// It has a record only while the safe version is not the one in force.
+fn safe_version_key() -> Vec<u8> {
+    Space::Edge.key(&[b"safe version"])
 }
 
 impl Amendments {
@@ -60,11 +68,15 @@ impl Amendments {
         if !version.app.is_related_to(app) {
             return Err(OpenError::Foreign("application"));
         }
+        let safe_version = disk.get(&safe_version_key()).map(|it| stored::decode(&it)).transpose();
+        let safe_version = safe_version.map_err(|_| OpenError::Damaged("charter"))?;
+        let safe_version = safe_version.unwrap_or_else(|| version.clone());
         let (digest, (subsumed_eras, foreign, covered)) = (charter.digest(), Default::default());
         Ok(Self {
             charter: charter.into(),
             digest,
             version,
+            safe_version,
             subsumed_eras,
             foreign,
             covered,
@@ -125,7 +137,7 @@ impl Edge {
         *self.counts.events.entry("charters_amended").or_default() += 1;
         self.hello_at = now;
         if before.versions != self.charter().versions {
-            self.take_up_versions(before.era());
+            self.take_up_versions(before.era(), disk);
         }
         if before.seating() != self.charter().seating() {
             self.parts.amendments.subsumed_eras.clear();
@@ -144,18 +156,33 @@ impl Edge {
     }
 
     /// No stored data changes with the application, and nothing that peers have said stops being true.
-    fn take_up_versions(&mut self, era_before: u64) {
+    fn take_up_versions(&mut self, era_before: u64, disk: &mut dyn Storage) {
         *self.counts.events.entry("versions_taken_up").or_default() += 1;
         let Parts { amendments, edits, tree, .. } = &mut self.parts;
-        let Amendments { charter, version, subsumed_eras, .. } = amendments;
+        let Amendments { charter, version, safe_version, subsumed_eras, .. } = amendments;
         *version = charter.versions.current().expect("a merge leaves the greatest standing");
         let vocabulary = Arc::new(charter.versions.vocabulary());
         tree.cells.widen(vocabulary.clone());
-        edits.upgrade(&version.app, vocabulary);
+        edits.upgrade(&version.app, &safe_version.app, vocabulary);
+        if safe_version.id() != version.id() {
+            disk.put(&safe_version_key(), &stored::encode(safe_version));
+        }
         subsumed_eras.push_front(era_before);
         subsumed_eras.truncate(COVERED_MAX);
         self.links.set_era(charter.era());
         self.parts.refresh();
+    }
+
+    /// The version in force is on a second disk, or there is none to wait for.
+    pub(super) fn confirm_version(&mut self, disk: &mut dyn Storage) {
+        let Parts { amendments: Amendments { version, safe_version, .. }, edits, .. } =
+            &mut self.parts;
+        if safe_version.id() != version.id() {
+            safe_version.clone_from(version);
+            disk.delete(&safe_version_key());
+            edits.upgrade_safe(&version.app);
+            self.parts.refresh();
+        }
     }
 
     /// Amends the charter for an administrator.

@@ -51,8 +51,9 @@ pub(super) struct CatchUp {
     requested: BTreeSet<EdgeId>,
     questions: u64,
     rounds: u32,
-    /// The shell says that no edge has had this seat before.
-    is_first: bool,
+    /// The shell says that no edge has had this seat before, so that this one has lost nothing. That
+    /// word can come from a copy of the seat's first files, so any edge that knows better overrules it.
+    pub is_founding: bool,
     pub gathered: Gathered,
 }
 
@@ -103,7 +104,8 @@ impl CatchUp {
 
     /// Forgets every question and answer: there are other edges to ask now, about other things.
     pub fn begin_again(&mut self) {
-        *self = Self { questions: self.questions, is_first: self.is_first, ..Self::default() };
+        *self =
+            Self { questions: self.questions, is_founding: self.is_founding, ..Self::default() };
     }
 
     /// An edge of another era answers. Its link is not alive yet, but it must not be given up on.
@@ -139,20 +141,14 @@ impl CatchUp {
         members.filter(is_unheard).chain(siblings.filter_map(|sibling| sibling.contact)).collect()
     }
 
-    /// What the mates that have answered were last told by this edge's predecessor.
-    pub fn absences(&self, neighbours: &Neighbours) -> impl Iterator<Item = &Absences> {
-        neighbours.mates.iter().filter_map(|&mate| self.answered(mate)?.absences.as_ref())
-    }
-
-    /// Whether it has had no predecessor, and so has lost nothing. A mate may know better: the
-    /// shell's word can come from a copy of the seat's first files.
-    fn is_founding(&self, neighbours: &Neighbours) -> bool {
-        self.is_first && self.absences(neighbours).next().is_none()
+    /// What `mate` was last told by this edge's predecessor, or `None` if it has not answered.
+    pub fn absences_at(&self, mate: EdgeId) -> Option<Option<&Absences>> {
+        self.answered(mate).map(|it| it.absences.as_ref())
     }
 
     /// Whether a pact or the latest absences leave an edge out.
     pub fn is_left_out(&self, edge: EdgeId, neighbours: &Neighbours, ledgers: &Ledgers) -> bool {
-        let latest = self.absences(neighbours).max();
+        let latest = neighbours.mates.iter().filter_map(|&mate| self.absences_at(mate)?).max();
         ledgers.has_left_out(edge) || latest.is_some_and(|it| it.left_out.contains(&edge))
     }
 
@@ -167,7 +163,7 @@ impl CatchUp {
     fn awaited_outsiders(&self, neighbours: &Neighbours, ledgers: &Ledgers) -> Vec<EdgeId> {
         let may_have_lost = |member| self.answered(member).is_some_and(|it| !it.vouches);
         let needs_everyone = self.required(neighbours, ledgers).into_iter().any(may_have_lost);
-        if !needs_everyone || self.is_founding(neighbours) {
+        if !needs_everyone || self.is_founding {
             return Vec::new();
         }
         let is_heard = |edge| self.gathered.has(edge) || self.answered(edge).is_some();
@@ -180,7 +176,7 @@ impl CatchUp {
         let mut awaited = self.required(neighbours, ledgers);
         // One of those may have been a member when this edge called an edit safe.
         awaited.extend(&neighbours.handing_over);
-        awaited.retain(|&it| self.answered(it).is_none() && !self.is_founding(neighbours));
+        awaited.retain(|&it| self.answered(it).is_none() && !self.is_founding);
         awaited.extend(self.awaited_outsiders(neighbours, ledgers));
         awaited.sort();
         awaited
@@ -198,7 +194,7 @@ impl CatchUp {
         }
         let through = |member| self.answered(member).map_or(0, |it| it.credit.hops + 1);
         let hops = self.required(neighbours, ledgers).into_iter().map(through).min().unwrap_or(0);
-        Credit { hops, is_founding: self.is_founding(neighbours) }
+        Credit { hops, is_founding: self.is_founding }
     }
 
     fn credits(&self) -> impl Iterator<Item = Credit> {
@@ -312,6 +308,13 @@ impl CatchUp {
         parts.tree.hear(&answer.totals, io.disk);
         answer.summaries.iter().for_each(|(ledger, summary)| summary.keep(*ledger, io.disk));
         answer.ledgers.iter().for_each(|a| parts.ledgers.adopt(from, a, &mut parts.tree, io));
+        if let Some(lineages) = &answer.lineages {
+            parts.roll_call.on_lineages(from, lineages, true, io);
+            if self.is_founding && parts.roll_call.has_a_predecessor() {
+                io.note("foundings_overruled");
+                self.is_founding = false;
+            }
+        }
         parts.roll_call.on_answer(from, answer.roll_call, io.disk);
         for batch in &answer.carried {
             parts.ledgers.take(batch, &batch.updates()?, Some(from), &mut parts.tree, io);
@@ -347,7 +350,16 @@ impl Peer {
         // Once is enough: what the peer takes on later was never on the disk that is lost.
         let carried_from = (is_catching_up && self.answered.is_none())
             .then(|| self.next_carried.unwrap_or(BatchId::first_of(LedgerId(0))));
-        let ask = Ask { nonce, charter_digest, seen, totals, ledgers, summaries, carried_from };
+        let ask = Ask {
+            nonce,
+            charter_digest,
+            seen,
+            totals,
+            ledgers,
+            summaries,
+            carried_from,
+            is_catching_up,
+        };
         io.send(edge, Message::Ask(ask));
     }
 }
@@ -374,6 +386,7 @@ pub(super) fn answer(
             edits: parts.edits.missing(&ask.seen, io),
             totals: parts.tree.differences(&ask.totals),
             roll_call: parts.roll_call.stage(),
+            lineages: ask.is_catching_up.then(|| parts.roll_call.lineages().clone()),
             ledgers: parts.ledgers.answer(from, &ask.ledgers, &mut parts.tree, io),
             credit,
             is_caught_up: !identity.catching_up,
@@ -391,12 +404,15 @@ pub(super) fn answer(
 
 impl Edge {
     /// Tells an edge in doubt that no edge before it has had anything that it lacks. If it is alone
-    /// it then serves what is on its disk, and otherwise it waits for no edge that is silent.
+    /// it then serves what is on its disk, and otherwise it waits for no edge that is silent, unless
+    /// it hears of an earlier edge in its seat.
     ///
     /// Nothing on a doubtful disk shows that, or even that the cluster has not grown since. So the
     /// shell must know it from elsewhere. A commit must follow.
     pub fn found(&mut self, now: Millis, disk: &mut dyn Storage) {
-        self.catch_up.is_first = self.identity.catching_up && !self.is_unfounded();
+        self.catch_up.is_founding = self.identity.catching_up
+            && !self.is_unfounded()
+            && !self.parts.roll_call.has_a_predecessor();
         if self.is_unfounded() {
             let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
             self.parts.edits.set_alone(true, io.disk);

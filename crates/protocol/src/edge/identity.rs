@@ -32,6 +32,9 @@ pub(super) struct Identity {
     pub catching_up: bool,
     /// It has heard from every other elector since its disk came into doubt.
     pub may_vote: bool,
+    /// Its disk was sound in the tenure just before, and came here with its witness.
+    #[serde(skip)]
+    pub has_only_moved: bool,
 }
 
 /// The edge's own writer: its number, its ledger, and how far it has come.
@@ -61,15 +64,19 @@ impl Identity {
             // Even if the charter says that it is alone: the charter may be as old as the disk.
             catching_up: true,
             may_vote: false,
+            has_only_moved: false,
         };
         let stored = disk.get(&Space::Edge.key(&[])).map(|record| stored::decode::<Self>(&record));
         match stored.transpose().map_err(|_| OpenError::Damaged("identity"))? {
             _ if charter.layout.stage(seat).is_none() => Err(OpenError::NoSuchSeat(seat)),
             Some(stored) if stored.seat != seat => Err(OpenError::Foreign("edge")),
             Some(stored) if start.vouched && stored.tenure == fresh.tenure => Ok((stored, true)),
-            _ => {
+            stored => {
                 fresh.save(disk);
-                Ok((fresh, false))
+                let is_last =
+                    |it: Self| !it.catching_up && charter.roster.is_successor(seat, it.tenure);
+                let has_only_moved = start.vouched && stored.is_some_and(is_last);
+                Ok((Self { has_only_moved, ..fresh }, false))
             }
         }
     }

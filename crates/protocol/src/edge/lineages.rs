@@ -31,8 +31,17 @@ impl Lineages {
     /// Takes the later entry for each seat.
     pub fn merge(&mut self, other: &Self) {
         for (&seat, &theirs) in &other.0 {
-            self.0.entry(seat).and_modify(|ours| *ours = theirs.max(*ours)).or_insert(theirs);
+            let ours = self.0.entry(seat).or_insert(theirs);
+            // The loser of a tie is forgotten, but not that the seat has had two.
+            let is_tie = ours.rank == theirs.rank && ours.lineage != theirs.lineage;
+            *ours = theirs.max(*ours);
+            ours.rank = ours.rank.saturating_add(is_tie.into());
         }
+    }
+
+    /// Whether the seat is known to have had only one lineage, and no promotion.
+    pub fn is_first(&self, seat: EdgeId) -> bool {
+        self.0.get(&seat).is_none_or(|entry| entry.rank <= 1)
     }
 
     /// Puts an edge's own lineage in its seat. A wiped edge cannot know the rank of its predecessor,

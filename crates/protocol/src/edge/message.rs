@@ -161,6 +161,7 @@ pub(super) struct Ask {
     pub summaries: Vec<LedgerId>,
     /// From an edge that is catching up: "Send what you carry for my ledgers, from this batch on."
     pub carried_from: Option<BatchId>,
+    pub is_catching_up: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -173,6 +174,8 @@ pub(super) struct Answer {
     pub totals: Vec<(Node, Entries)>,
     pub ledgers: Vec<FoldedAnswer>,
     pub roll_call: CallStage,
+    /// For an asker that is catching up. They show whether its seat has had an edge before it.
+    pub lineages: Option<Lineages>,
     pub credit: Credit,
     pub is_caught_up: bool,
     /// The sender [has](super::quorum::Quorum::vouches_for) all that its seat ever confirmed to the asker's.

@@ -162,15 +162,14 @@ impl Edge {
             (Links::new(run, stored.era(), tuning.piece_bytes), Counts::default());
         let vocabulary = Arc::new(stored.versions.vocabulary());
         let is_alone = layout.is_alone(id) && !identity.catching_up;
-        let edits = Edits::open(&amendments.version.app, &vocabulary, run, is_alone, tuning, disk)?;
+        let edits = Edits::open(&amendments, &vocabulary, run, is_alone, tuning, disk)?;
         let mut tree = Tree::open(&vocabulary, &layout, id, tuning, secret, disk)?;
         let neighbours = Neighbours::new(&layout, &tree.shape, id);
         let io = &mut Io { now, disk, links: &mut links, counts: &mut counts };
         let mut ledgers = Ledgers::open(id, &stored, vouched, is_alone, tuning, &mut tree, io)?;
         ledgers.honour(&stored.seals, &mut tree, io);
         let roll_call = RollCall::open(&identity, stored.seating(), io.disk)?;
-        let mut quorum = Quorum::open(vouched, io.disk)?;
-        quorum.set_members(&neighbours);
+        let quorum = Quorum::open(vouched, &neighbours, io.disk)?;
         let parts = Parts::new(amendments, edits, ledgers, tree, (roll_call, quorum), tuning, now);
         let mut edge = Self {
             identity,
@@ -193,6 +192,10 @@ impl Edge {
             next_timer: now,
         };
         edge.amend(&given, now, disk);
+        // That is how a lone edge gets another address. No other edge could tell it anything.
+        if edge.identity.has_only_moved && edge.is_unfounded() {
+            edge.found(now, disk);
+        }
         Ok(edge)
     }
 
@@ -302,8 +305,14 @@ impl Edge {
             *self.counts.events.entry("messages_of_unproven_runs").or_default() += 1;
             return Ok(());
         }
-        if let Message::Answer(Answer { charter: Some(charter), .. }) = &envelope.message {
+        if let Message::Charter(charter) | Message::Answer(Answer { charter: Some(charter), .. }) =
+            &envelope.message
+        {
             self.hear_charter(charter, now, disk);
+        }
+        // An edge of this era has stored the same versions.
+        if envelope.era == self.links.era() && !may_be_dead {
+            self.confirm_version(disk);
         }
         let (is_understood, message) = (self.understands(&envelope), envelope.message);
         if !is_understood {
@@ -348,7 +357,6 @@ impl Edge {
             Message::WantCharter => {
                 io.send(from, Message::Charter(Charter::clone(&amendments.charter).into()))
             }
-            Message::Charter(charter) => self.hear_charter(&charter, now, disk),
             Message::News(dots) => {
                 self.lag.note_news(from, &dots, now);
                 edits.on_news(from, &dots, io);
@@ -388,12 +396,12 @@ impl Edge {
             Message::Absences(absences, before) => {
                 quorum.on_absences(from, absences, (&before, edits.seen()), io)
             }
-            Message::Noted(absences) => quorum.on_noted(from, absences, &self.neighbours, io),
+            Message::Noted(absences) => quorum.on_noted(from, absences, io),
             Message::Gathered(theirs) => {
                 self.catch_up.gathered.on_gathered(self.identity.seat, theirs, edits.seen())
             }
             Message::Growth(word) => self.clients.on_growth_word(from, word, io),
-            Message::WantHello => {}
+            Message::WantHello | Message::Charter(_) => {}
             Message::Challenge(session) => io.send(from, Message::Echo(session)),
             Message::Echo(session) => io.links.hear_echo(from, session),
             Message::Answer(answer) => {
@@ -477,6 +485,9 @@ impl Edge {
             self.say_hellos(now);
         }
         self.regain_vote(now, disk);
+        if self.charter().layout.is_alone(self.identity.seat) && !self.identity.catching_up {
+            self.confirm_version(disk);
+        }
         self.mind_outage(now);
         let has_missed_writes = self.is_behind();
         let is_retired = self.is_retired();
@@ -493,11 +504,13 @@ impl Edge {
         catch_up.gathered.set_disks(parts.roll_call.disks());
         if identity.catching_up && catch_up.is_complete(identity, neighbours, &parts.ledgers, io) {
             identity.catching_up = false;
+            // The first edge in a seat has forgotten no vote.
+            identity.may_vote |= std::mem::take(&mut catch_up.is_founding);
             parts.refresh();
             identity.save(io.disk);
         }
         if !identity.catching_up {
-            parts.quorum.resume(catch_up.absences(neighbours), io);
+            parts.quorum.resume(|mate| catch_up.absences_at(mate), io);
         }
         if is_new_round && !is_retired {
             parts.quorum.on_round(neighbours, &self.silences, parts.edits.seen(), io);
@@ -569,6 +582,11 @@ impl Edge {
     /// Whether it may catch up without `edge`, which a pact or its predecessor has left out.
     pub fn may_catch_up_without(&self, edge: EdgeId) -> bool {
         self.catch_up.is_left_out(edge, &self.neighbours, &self.parts.ledgers)
+    }
+
+    /// Edges in one epoch have heard of the same disks in every seat.
+    pub fn epoch(&self) -> crate::Epoch {
+        self.parts.roll_call.epoch()
     }
 
     /// The cluster's settings, as far as this edge knows them. It is another `Arc` after each change.

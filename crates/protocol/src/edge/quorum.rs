@@ -7,6 +7,7 @@
 //! Invariant: an edit is called safe only on the word of a member that no mate takes to be left
 //! out. And a mate notes that a member is left out only once it has every edit from before.
 //! So whoever has the second copy of a safe edit is among those that the successor waits for.
+//! That holds of each mate's note alone, since the mate with a later one may have lost it.
 //!
 //! That member may have lost its disk too, and a third copy may be anywhere. So a member *vouches*
 //! for an edge only once its present disk has had all that edge's edits. Otherwise the successor
@@ -18,7 +19,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_lattice::{DotSet, Lattice};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     Io,
@@ -41,6 +42,10 @@ pub(super) struct Absences {
 pub(super) struct Quorum {
     record: Record,
     members: BTreeSet<EdgeId>,
+    mates: BTreeSet<EdgeId>,
+    /// For each mate, the edges that it may take to be left out: those in any note that it has been
+    /// sent, until it has acknowledged a later one.
+    told: BTreeMap<EdgeId, BTreeSet<EdgeId>>,
     /// The edges whose edits this disk has fetched, under this layout, while they were not in doubt.
     vouched_for: BTreeSet<EdgeId>,
     /// The mates that have noted the present absences.
@@ -53,7 +58,8 @@ pub(super) struct Quorum {
 struct Record {
     /// `None` until the edge has caught up, since it cannot know what its mates have been told.
     own: Option<Absences>,
-    /// The members that some mate may take to be left out: those that are, and those just back.
+    /// The edges that some mate may take to be left out. It follows from `own` and [`Quorum::told`],
+    /// which earlier versions did not keep.
     barred: BTreeSet<EdgeId>,
     of_mates: BTreeMap<EdgeId, Absences>,
 }
@@ -66,24 +72,53 @@ fn vouched_for_key() -> Vec<u8> {
     Space::Edge.key(&[b"vouched for"])
 }
 
+fn told_key() -> Vec<u8> {
+    Space::Edge.key(&[b"told"])
+}
+
+fn load<T: DeserializeOwned>(key: &[u8], disk: &mut dyn Storage) -> Result<Option<T>, OpenError> {
+    let record = disk.get(key).map(|record| stored::decode(&record)).transpose();
+    record.map_err(|_| OpenError::Damaged("quorum"))
+}
+
 impl Quorum {
-    pub fn open(vouched: bool, disk: &mut dyn Storage) -> Result<Self, OpenError> {
+    pub fn open(
+        vouched: bool,
+        neighbours: &Neighbours,
+        disk: &mut dyn Storage,
+    ) -> Result<Self, OpenError> {
         if !vouched {
             // An old disk may have absences that ended long ago.
             disk.delete(&key());
             disk.delete(&vouched_for_key());
+            disk.delete(&told_key());
         }
-        let record = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
-        let record = record.map_err(|_| OpenError::Damaged("quorum"))?.unwrap_or_default();
-        let vouched_for = disk.get(&vouched_for_key()).map(|it| stored::decode(&it)).transpose();
-        let vouched_for =
-            vouched_for.map_err(|_| OpenError::Damaged("quorum"))?.unwrap_or_default();
-        Ok(Self { record, vouched_for, ..Self::default() })
+        let record: Record = load(&key(), disk)?.unwrap_or_default();
+        let vouched_for = load(&vouched_for_key(), disk)?.unwrap_or_default();
+        let all_barred = |&mate: &EdgeId| (mate, record.barred.clone());
+        let told = load(&told_key(), disk)?;
+        let told = told.unwrap_or_else(|| neighbours.mates.iter().map(all_barred).collect());
+        let mut quorum = Self { record, vouched_for, told, ..Self::default() };
+        quorum.set_members(neighbours);
+        Ok(quorum)
     }
 
     /// Takes up a layout.
     pub fn set_members(&mut self, neighbours: &Neighbours) {
         self.members.clone_from(&neighbours.members);
+        self.mates.clone_from(&neighbours.mates);
+        self.review_barred();
+    }
+
+    /// The edges that `mate` may take to be left out. It is never asked about itself.
+    fn told_to(&self, mate: EdgeId) -> impl Iterator<Item = EdgeId> {
+        self.told.get(&mate).into_iter().flatten().copied().filter(move |&it| it != mate)
+    }
+
+    fn review_barred(&mut self) {
+        let left_out = self.record.own.iter().flat_map(|own| &own.left_out).copied();
+        let told = self.mates.iter().flat_map(|&mate| self.told_to(mate));
+        self.record.barred = left_out.chain(told).collect();
     }
 
     pub fn has(&self, edge: EdgeId) -> bool {
@@ -121,13 +156,21 @@ impl Quorum {
         self.record.of_mates.get(&mate).cloned()
     }
 
-    /// Once the edge has caught up: carries on from what its mates had `heard` from its predecessor.
-    pub fn resume<'a>(&mut self, heard: impl Iterator<Item = &'a Absences>, io: &mut Io) {
+    /// Once the edge has caught up: carries on from what each mate had `heard` from its predecessor.
+    /// That is `None` for a mate that has not answered.
+    pub fn resume<'a>(
+        &mut self,
+        heard: impl Fn(EdgeId) -> Option<Option<&'a Absences>>,
+        io: &mut Io,
+    ) {
         if self.record.own.is_none() {
-            let heard = Vec::from_iter(heard);
-            self.record.barred = heard.iter().flat_map(|it| &it.left_out).copied().collect();
-            let Absences { version, left_out } =
-                heard.into_iter().max().cloned().unwrap_or_default();
+            let latest = self.mates.iter().filter_map(|&mate| heard(mate)?).max();
+            for &mate in &self.mates {
+                // The note that leaves a mate out also leaves out all that this mate has been told of.
+                let note = heard(mate).unwrap_or(latest);
+                self.told.insert(mate, note.map(|it| it.left_out.clone()).unwrap_or_default());
+            }
+            let Absences { version, left_out } = latest.cloned().unwrap_or_default();
             self.announce(Absences { version: version.saturating_add(VERSION_GAP), left_out }, io);
         }
     }
@@ -148,15 +191,29 @@ impl Quorum {
         let silent = self.members.iter().copied().filter(|&it| !io.links.is_alive(it, io.now));
         let silent =
             silent.chain(neighbours.outsiders.iter().copied().filter(|&it| silences.has(it)));
-        let left_out =
+        let mut left_out =
             BTreeSet::from_iter(silent.filter(|it| has_mate || own.left_out.contains(it)));
+        // A mate that is away cannot hear that an edge is back. That edge stays left out, so that a
+        // successor which does without the mate does not count on it either.
+        let away = Vec::from_iter(self.mates.intersection(&left_out).copied());
+        left_out.extend(away.into_iter().flat_map(|mate| self.told_to(mate)));
         if left_out != own.left_out {
             self.announce(Absences { version: own.version.saturating_add(1), left_out }, io);
         }
 
-        let Some(own) = &self.record.own else { return };
-        for &mate in neighbours.mates.difference(&self.noted_by) {
-            if io.links.is_alive(mate, io.now) {
+        let Some(own) = self.record.own.clone() else { return };
+        for mate in &self.mates - &self.noted_by {
+            let told = self.told.entry(mate).or_default();
+            let is_news = !own.left_out.is_subset(told);
+            // Whoever a mate is told of is barred until that mate answers. So it is told of nobody
+            // new if it may be dying, or if a successor might never hear what it was told.
+            let may_hear_news =
+                io.links.is_fresh(mate, io.now) && !self.record.barred.contains(&mate);
+            if io.links.is_alive(mate, io.now) && (!is_news || may_hear_news) {
+                if is_news {
+                    told.extend(&own.left_out);
+                    self.save(io.disk);
+                }
                 // Not the latest each time, or under load a mate might never have them all.
                 let edits = self.edits.get_or_insert_with(|| seen.clone());
                 io.send(mate, Message::Absences(own.clone(), edits.clone()));
@@ -165,7 +222,6 @@ impl Quorum {
     }
 
     fn announce(&mut self, absences: Absences, io: &mut Io) {
-        self.record.barred.extend(&absences.left_out);
         self.record.own = Some(absences);
         self.noted_by.clear();
         self.edits = None;
@@ -192,29 +248,20 @@ impl Quorum {
     }
 
     /// A mate has said which absences it holds for this edge.
-    pub fn on_noted(
-        &mut self,
-        mate: EdgeId,
-        noted: Absences,
-        neighbours: &Neighbours,
-        io: &mut Io,
-    ) {
+    pub fn on_noted(&mut self, mate: EdgeId, noted: Absences, io: &mut Io) {
         let Some(own) = self.record.own.clone().filter(|own| own.version <= noted.version) else {
             return;
         };
+        let told = self.told.entry(mate).or_default();
         if noted != own {
             // They are a predecessor's, which this edge did not hear of while it caught up.
-            self.record.barred.extend(noted.left_out);
+            told.extend(noted.left_out);
             return self.announce(Absences { version: noted.version.saturating_add(1), ..own }, io);
         }
         self.noted_by.insert(mate);
-        // A barred mate may be away for good. A successor that hears it also waits for one of the
-        // others, and believes the later version.
-        let unbarred = &neighbours.mates - &self.record.barred;
-        let must_know = if unbarred.is_empty() { &neighbours.mates } else { &unbarred };
-        if self.record.barred != own.left_out && must_know.is_subset(&self.noted_by) {
+        if *told != own.left_out {
             io.note("members_taken_back");
-            self.record.barred = own.left_out;
+            *told = own.left_out;
             self.save(io.disk);
         }
     }
@@ -224,7 +271,9 @@ impl Quorum {
         self.noted_by.remove(&peer);
     }
 
-    fn save(&self, disk: &mut dyn Storage) {
+    fn save(&mut self, disk: &mut dyn Storage) {
+        self.review_barred();
+        disk.put(&told_key(), &stored::encode(&self.told));
         disk.put(&key(), &stored::encode(&self.record));
     }
 }

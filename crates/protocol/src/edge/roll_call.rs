@@ -123,6 +123,15 @@ impl RollCall {
         self.disks
     }
 
+    pub fn lineages(&self) -> &Lineages {
+        &self.lineages
+    }
+
+    /// Whether this edge has heard of an earlier one in its seat.
+    pub fn has_a_predecessor(&self) -> bool {
+        !self.lineages.is_first(self.seat)
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.stage.epoch
     }

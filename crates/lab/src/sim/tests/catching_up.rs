@@ -3,7 +3,7 @@
 use driftwood_protocol::{Charter, Goal};
 
 use super::{changes::more, *};
-use crate::sim::disk::Disk;
+use crate::sim::{disk::Disk, upgrades::Shape};
 
 const D: EdgeId = EdgeId(3);
 /// An envelope has a version, a run and an era, and then the kind of its message.
@@ -419,15 +419,82 @@ fn a_new_cluster_serves_before_all_its_edges_have_started_but_a_late_one_trusts_
 }
 
 #[test]
-fn an_edge_that_is_founded_again_by_mistake_is_corrected_by_a_mate() -> Result<()> {
-    let (mut world, mut routes) = (settled(3)?, Vec::new());
-    world.split_off(&[C], &mut routes);
-    world.insert_safely(A)?;
-    world.split_off(&[B], &mut routes);
-    world.wipe(A);
-    world.node(A).is_founded = false;
-    world.run_for(20_000)?;
-    assert_eq!(world.status(A).waits_for, [B]);
+fn an_edge_that_is_founded_again_by_mistake_is_corrected_by_any_edge_that_knew_its_seat()
+-> Result<()> {
+    // It hears a mate, a mate that has rebooted and so has no notes, or an edge that is no mate.
+    for (edges, heard, reboots) in [(3, C, false), (3, C, true), (6, D, false)] {
+        let (mut world, mut routes) = (settled(edges)?, Vec::new());
+        // Its new lineage may be greater than the last, or less.
+        for _ in 0..4 {
+            world.split_off(&[A, B], &mut routes);
+            world.insert_safely(A)?;
+            world.wipe(A);
+            world.node(A).has_first_files = true;
+            let alone = world.isolate(A);
+            world.split_off(&[], &mut routes);
+            if reboots {
+                world.inject(Fault::PowerLoss, heard, 0, 100)?;
+            }
+            world.run_for(8000)?;
+            world.split_off(&[A, heard], &mut routes);
+            world.network.mend(&alone);
+            world.run_for(20_000)?;
+            assert!(world.status(A).waits_for.contains(&B));
+            world.split_off(&[], &mut routes);
+            world.run_for(8000)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_edge_is_not_counted_on_while_any_mate_may_take_it_to_be_left_out() -> Result<()> {
+    for (b_is_wiped, a_is_wiped_first) in [(false, false), (true, false), (false, true)] {
+        let (mut world, mut routes) = (settled(4)?, Vec::new());
+        // B and C note that D is left out, and only B hears that it is back.
+        for away in [D, C] {
+            world.split_off(&[away], &mut routes);
+            world.run_for(8000)?;
+        }
+        if a_is_wiped_first {
+            world.wipe(A);
+            world.run_for(10_000)?;
+            assert!(!world.status(A).catching_up);
+        }
+        world.split_off(&[A, D], &mut routes);
+        assert_eq!(world.insert_safely(A)?, Told::Saved);
+        world.inject(if b_is_wiped { Fault::WipeDisk } else { Fault::PowerLoss }, B, 0, 100)?;
+        world.wipe(A);
+        world.split_off(&[D], &mut routes);
+        world.run_for(20_000)?;
+
+        world.split_off(&[], &mut routes);
+        world.run_for(8000)?;
+        world.split_off(&[A, D], &mut routes);
+        assert_eq!(world.insert_safely(A)?, Told::Safe);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_phone_is_sent_no_version_that_only_one_disk_has_even_after_a_restart() -> Result<()> {
+    let mut world = settled(3)?;
+    let version_on_phone = |world: &mut World| {
+        world.sync(0, A)?;
+        world.run_for(3000)?;
+        anyhow::Ok(world.phones[0].device.status().version)
+    };
+    let routes = world.isolate(A);
+    world.apply(A, Shape::WIDEST)?;
+    for _ in 0..2 {
+        world.run_for(5000)?;
+        assert_eq!(world.version_at(A).map(|it| it.number), Some(2));
+        assert_ne!(version_on_phone(&mut world)?, Some(2));
+        world.kill(A);
+    }
+    world.network.mend(&routes);
+    world.run_for(5000)?;
+    assert_eq!(version_on_phone(&mut world)?, Some(2));
     Ok(())
 }
 

@@ -62,6 +62,7 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "batches_early",
         "batches_sent_to_stand_in",
         "catch_ups_checked",
+        "foundings_overruled",
         "ledgers_adopted",
         "members_taken_back",
         "parcels_received",

@@ -37,7 +37,7 @@ impl OpenCheck {
         io: &mut Io,
     ) -> Self {
         io.note("devices_checked");
-        let app = parts.edits.latest.app();
+        let app = &parts.amendments.safe_version.app;
         let readable = app.relations().filter(|&(id, _)| app.may_read(&caller.role, id));
         let visible = BTreeSet::from_iter(readable.flat_map(|(id, _)| app.variables_of(id)));
         let debtor = Debtor::of(caller, Account::Checks);

@@ -49,7 +49,8 @@ impl OpenSync {
         parts: &mut Parts,
         io: &mut Io,
     ) -> Result<Self, Refusal> {
-        let (app, version) = (parts.edits.latest.app(), parts.amendments.version.id());
+        let (app, version) =
+            (&parts.amendments.safe_version.app, parts.amendments.safe_version.id());
         // A device that has another version cannot know what this one has, or allows.
         for download in request.downloads.iter().filter(|_| request.version == version) {
             let relation = app.get(download.relation).ok_or(Refusal::UnknownRelation)?;
@@ -158,7 +159,7 @@ impl OpenSync {
             (self.coverage(parts), &self.relay);
         let Parts { edits, amendments, .. } = parts;
         // Only a device that is about to be shown this edge's edits has a use for them.
-        let app = edits.latest.app();
+        let app = &amendments.safe_version.app;
         let reads = self.downloads.iter().any(|it| app.may_read(&self.role, it.relation));
         let is_served = reads && !matches!(coverage, Coverage::Wants(_));
         let room_bytes = if is_served { *room_bytes as usize } else { 0 };
@@ -184,7 +185,7 @@ impl OpenSync {
     pub fn finish(&self, has_lists: bool, parts: &mut Parts, io: &mut Io) -> Vec<Bytes> {
         let relay = if has_lists { self.relay(parts, io) } else { RelayReply::default() };
         let wants_edits = matches!(relay.coverage, Coverage::Wants(_));
-        let version = &parts.amendments.version;
+        let version = &parts.amendments.safe_version;
         let is_news = self.version != version.id();
         let reply = SyncReply {
             receipts: self.deliveries.iter().map(|d| d.receipt(&parts.ledgers)).collect(),
@@ -209,7 +210,7 @@ impl OpenSync {
             pieces: Vec::new(),
         };
         let downloads = self.downloads.iter().filter(|_| has_lists);
-        let app = parts.edits.latest.app().clone();
+        let app = version.app.clone();
         let answer = |download: &download::Request| {
             let is_served = app.has_edition(download.edition())
                 && app.may_read(&self.role, download.relation)

@@ -31,6 +31,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Io, Tuning,
+    amendments::Amendments,
     links::{Neighbours, Written},
     message::{Message, Missing, Topic},
     tuning::RETRY_MS,
@@ -75,14 +76,15 @@ struct Source {
 
 impl Edits {
     pub fn open(
-        app: &Arc<App>,
+        Amendments { version, safe_version, .. }: &Amendments,
         vocabulary: &Arc<App>,
         run: u64,
         is_alone: bool,
         tuning: Tuning,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
-        let (mut latest, mut safe) = (Replica::new(app.clone()), Publisher::new(app.clone(), run));
+        let mut latest = Replica::new(version.app.clone());
+        let mut safe = Publisher::new(safe_version.app.clone(), run);
         safe.open_packs(tuning.packs, disk);
         let (mut lone, mut removals) = (LoneEdits::default(), Removals::default());
         let mut unsettled = Unsettled::open(tuning.relay_bytes, disk)?;
@@ -114,17 +116,21 @@ impl Edits {
             digest: None,
             sources: BTreeMap::new(),
         };
-        edits.upgrade(app, vocabulary.clone());
+        edits.upgrade(&version.app, &safe_version.app, vocabulary.clone());
         Ok(edits)
     }
 
-    /// Has both replicas read by `app`, and keep all of `vocabulary`.
-    pub fn upgrade(&mut self, app: &Arc<App>, vocabulary: Arc<App>) {
+    /// Has each replica read by its application, and keep all of `vocabulary`.
+    pub fn upgrade(&mut self, app: &Arc<App>, safe_app: &Arc<App>, vocabulary: Arc<App>) {
         self.latest.keep_tallies_of(&vocabulary);
         self.latest.upgrade(app.clone());
-        self.safe.upgrade(app.clone(), &vocabulary);
-        self.safe.publish_for_devices();
         self.vocabulary = vocabulary;
+        self.upgrade_safe(safe_app);
+    }
+
+    pub fn upgrade_safe(&mut self, app: &Arc<App>) {
+        self.safe.upgrade(app.clone(), &self.vocabulary);
+        self.safe.publish_for_devices();
     }
 
     /// For each view that is suspended in either replica, the join that is too large.
