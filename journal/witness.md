@@ -11,7 +11,7 @@ happens between the commit and the witness. This entry is about those gaps.
 
 ## What we built
 
-The witness is 16 random bytes in a file outside the folder, named for the folder's path. Each commit stores a fresh id,
+The witness is 16 random bytes in a file outside the folder, named for the folder's path, or [for an edge's seat](bugs/witness-of-a-former-folder.md). Each commit stores a fresh id,
 and the id that the witness held. Then the witness takes the fresh id. Only then does `commit` return.
 
 At open, the disk is vouched for if the witness equals either of its two ids. Opening then *writes* the witness: the head's
@@ -109,8 +109,8 @@ The lab's benchmarks still keep witnesses in memory, so their times lack this. W
 nothing after a power cut under load, which is the case that we want. Syncing both files at once can leave the witness one commit ahead, and that is just how a
 disk from one commit ago looks.
 
-`serve` still defaults to memory. It cannot know which disk no snapshot reaches, and a wrong guess loses writes, while memory only costs a wait. It warns when a
-cluster spans machines and the witness is in memory or on the data's volume. `cluster up` keeps the default, as its edges reboot together.
+`serve` still defaults to memory. It cannot know which disk no snapshot reaches, and a wrong guess loses writes, while memory only costs a wait. When a
+cluster spans machines, it refuses a witness in memory, and warns of one on the data's volume. `cluster up` keeps the default, as its edges reboot together.
 
 The lab's `power_loss` still erases the witness. The new `reboot` keeps it, less its unsynced writes, and the audit allows no `catching_up` after that.
 

@@ -24,7 +24,7 @@ pub struct ServeOptions {
     pub data: Option<PathBuf>,
 
     /// Where to keep the witness: a second volume, which is never backed up or snapshotted
-    /// [default: $DRIFTWOOD_WITNESS_DIR, or a tmpfs, which a reboot erases].
+    /// [default: $DRIFTWOOD_WITNESS_DIR, or a tmpfs, which a cluster that spans machines refuses].
     #[arg(long, value_name = "DIR")]
     pub witness: Option<PathBuf>,
 
@@ -61,4 +61,8 @@ pub struct ServeOptions {
     /// For a program that embeds the edge: what carries its connections, in place of plain TCP.
     #[arg(skip)]
     pub network: Option<Arc<dyn Network>>,
+
+    /// For a test rig whose machines keep their memory through the reboots that it plays.
+    #[arg(skip)]
+    pub allows_witness_in_memory: bool,
 }

@@ -17,7 +17,7 @@ use crate::database::Database;
 use crate::lock::{self, LockedFile};
 use crate::version::refuse_newer;
 use crate::witness::{self, Head, Term, Witness, WitnessFlaw};
-use crate::{StoreError, folder, log};
+use crate::{Seat, StoreError, folder, log};
 
 /// The empty key is in none of the protocol's spaces, so the store keeps its [`Head`] there.
 const HEAD_KEY: &[u8] = &[];
@@ -75,6 +75,15 @@ struct Transaction {
 impl Store {
     /// Opens or creates the store in `folder`, locks it, and checks it for damage.
     pub fn open(folder: &Path, options: Options) -> Result<Self, StoreError> {
+        Self::open_for(None, folder, options)
+    }
+
+    /// The same. An edge gives its `seat`, which has one witness whichever folder it runs on.
+    pub fn open_for(
+        seat: Option<Seat>,
+        folder: &Path,
+        options: Options,
+    ) -> Result<Self, StoreError> {
         let folder = folder::create(folder, 0o777).map_err(StoreError::at(folder))?;
         let lock_path = folder.join(lock::FILE_NAME);
         let had_lock = lock_path.exists();
@@ -85,7 +94,7 @@ impl Store {
             }
             return Err(newer);
         }
-        let witness = Witness::open(&options.witness_folder, &folder)?;
+        let witness = Witness::open(&options.witness_folder, &folder, seat)?;
         let tail = log::tail(&folder, &witness.readings())?;
         if tail.has_synced_commit {
             return Err(StoreError::DamagedLog);

@@ -1,6 +1,7 @@
 //! The witness: proof that a disk holds its replica's last commit.
 //!
-//! The witness is one random id, in a file that no backup reaches, named for the folder's path.
+//! The witness is one random id, in a file that no backup reaches, named for the folder's path, or
+//! for an edge's [`Seat`].
 //! Each commit stores a [`Head`]: a fresh id, and the id that the witness held at the time. Then
 //! the witness takes the fresh id, and only then may anything under the commit leave the replica.
 //!
@@ -20,12 +21,12 @@ use rand::{TryRng, rngs::SysRng};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::lock::LockedFile;
-use crate::{StoreError, folder};
+use crate::{Seat, StoreError, folder, seat};
 
 const ID_BYTES: usize = size_of::<u128>();
 /// These are all zero in the id of a witness that has only ever examined a disk.
 const BLANK_BITS: u128 = (1 << 48) - 1;
-const EXTENSION: &str = "witness";
+pub(crate) const EXTENSION: &str = "witness";
 
 /// One folder's witness. Its file holds the id, then the folder's path.
 pub(crate) struct Witness {
@@ -78,17 +79,24 @@ pub(crate) struct Head {
 
 impl Witness {
     /// Opens the witness of `folder`, a canonical path, among those kept in `witnesses`.
-    pub(crate) fn open(witnesses: &Path, folder: &Path) -> Result<Self, StoreError> {
+    pub(crate) fn open(
+        witnesses: &Path,
+        folder: &Path,
+        seat: Option<Seat>,
+    ) -> Result<Self, StoreError> {
         let created = folder::create(witnesses, 0o700).map_err(StoreError::at(witnesses));
         let witnesses = &unless_full(created)?.unwrap_or_else(|| witnesses.into());
         if witnesses.starts_with(folder) {
             return Err(StoreError::WitnessInFolder(folder.into()));
         }
-        static SWEEP: Once = Once::new();
-        SWEEP.call_once(|| sweep(witnesses));
-
         let name = xxh3_128(folder.as_os_str().as_encoded_bytes());
-        let path = witnesses.join(format!("{name:032x}.{EXTENSION}"));
+        let mut path = witnesses.join(format!("{name:032x}.{EXTENSION}"));
+        if let Some(seat) = seat {
+            path = seat.witness(witnesses, folder, path);
+        }
+        static SWEEP: Once = Once::new();
+        SWEEP.call_once(|| sweep(witnesses, &path));
+
         let file = unless_full(open_file(&path, folder))?;
         let mut id = [0; ID_BYTES];
         let read = file.as_deref().and_then(|mut file| file.read_exact(&mut id).ok());
@@ -153,7 +161,11 @@ impl Witness {
 
     fn overwrite(&self, mut file: &fs::File, id: u128) -> io::Result<()> {
         file.rewind()?;
-        file.write_all(&[&id.to_le_bytes(), self.folder.as_os_str().as_encoded_bytes()].concat())
+        let contents = [&id.to_le_bytes(), self.folder.as_os_str().as_encoded_bytes()].concat();
+        file.write_all(&contents)?;
+        // An edge's last folder may have had a longer path.
+        let length = contents.len() as u64;
+        if file.metadata()?.len() > length { file.set_len(length) } else { Ok(()) }
     }
 
     /// What is wrong with its place, for a server. A phone has one disk, and a folder that backups skip.
@@ -218,17 +230,26 @@ pub(crate) fn random() -> u128 {
     u128::from_le_bytes(bytes)
 }
 
-/// Removes the witnesses of folders that are gone, which would otherwise pile up in memory.
-fn sweep(witnesses: &Path) {
+/// Removes the witnesses of folders that are gone, which would otherwise pile up in memory. An edge's
+/// is evidence that it has lost its folder, so that stays if it is on a disk, or is the caller's `own`.
+fn sweep(witnesses: &Path, own: &Path) {
     let paths = fs::read_dir(witnesses).into_iter().flatten().flatten().map(|entry| entry.path());
-    for path in paths.filter(|path| path.extension().is_some_and(|it| it == EXTENSION)) {
-        let contents = fs::read(&path).unwrap_or_default();
-        let folder = contents.get(ID_BYTES..).and_then(|name| str::from_utf8(name).ok());
-        let is_gone = folder.is_some_and(|folder| matches!(fs::exists(folder), Ok(false)));
-        if is_gone && let Ok(Some(_unused)) = LockedFile::open(&path) {
+    for path in paths.filter(|it| it != own && it.extension().is_some_and(|it| it == EXTENSION)) {
+        let is_gone = recorded_folder(&path).is_some_and(|it| matches!(fs::exists(it), Ok(false)));
+        let is_an_edges =
+            path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(seat::PREFIX));
+        if is_gone
+            && let Ok(Some(unused)) = LockedFile::open(&path)
+            && (!is_an_edges || is_in_memory(&unused))
+        {
             let _ = fs::remove_file(&path);
         }
     }
+}
+
+/// The folder that the witness in this file has last examined.
+pub(crate) fn recorded_folder(witness: &Path) -> Option<PathBuf> {
+    Some(str::from_utf8(fs::read(witness).ok()?.get(ID_BYTES..)?).ok()?.into())
 }
 
 /// Linux and Android draw a random id at each boot.
@@ -266,9 +287,9 @@ mod tests {
 
     /// A witness on a disk, in the boot with this id, whose file holds `contents`.
     fn boot(root: &Path, boot: Option<u128>, contents: &[u8]) -> Witness {
-        let path = Witness::open(root, Path::new("/folder")).unwrap().path.clone();
+        let path = Witness::open(root, Path::new("/folder"), None).unwrap().path.clone();
         fs::write(path, contents).unwrap();
-        let mut witness = Witness::open(root, Path::new("/folder")).unwrap();
+        let mut witness = Witness::open(root, Path::new("/folder"), None).unwrap();
         (witness.boot, witness.outlives_reboot) = (boot, true);
         witness
     }

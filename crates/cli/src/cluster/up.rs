@@ -119,7 +119,6 @@ fn open_folder(path: &Path, edges: Option<u16>) -> Result<(ClusterFolder, File)>
         "the cluster in {shown} has {}; leave out --edges, and then use `cluster grow`, or choose another --cluster",
         counted(count, "edge")
     );
-    folder.found_if_alone()?;
     Ok((folder, lock))
 }
 
@@ -149,6 +148,13 @@ fn wait_until_ready(
                 progress.suspend(|| eprintln!("Waiting for edge {seat}: {error}. {advice}."));
             }
             progress.tick();
+            // A lone edge has nobody to catch up with.
+            ensure!(
+                folder.only_keeper() != Some(seat)
+                    || !matches!(error, Error::Refused { code: ErrorCode::CatchingUp, .. }),
+                "the data of edge {seat} is empty or old, or its witness is gone. Restore a backup, \
+                 or run `driftwood cluster found` to go on with it as it is"
+            );
             if let Some((seat, status)) = processes.reap() {
                 let log = fs::read_to_string(processes.log_path(seat)).unwrap_or_default();
                 let last_words =

@@ -111,7 +111,7 @@ impl ClusterFolder {
             return Ok(());
         }
         let is_first = self.file().tenure(EdgeId(seat)) == 0 && !self.key_path(seat).exists();
-        self.set_standing(seat, if is_first { Standing::Founding } else { Standing::NotAlone })?;
+        self.set_standing(seat, if is_first { Standing::First } else { Standing::NotAlone })?;
         write_secret(&self.seal_key_path(seat), &self.seal_keys()?)?;
         self.certify(seat, &self.authority()?)
     }

@@ -95,6 +95,12 @@ impl Addresses {
         (0..count).map(|_| Ok(Self { client: next()?, peer: next()? })).collect()
     }
 
+    /// Whether only edges on the same machine can reach it.
+    pub(crate) fn is_loopback(&self) -> bool {
+        let host = self.peer.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+        host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback())
+    }
+
     /// The base of the edge's HTTP API.
     pub fn url(&self) -> String {
         format!("https://{}", self.client)

@@ -97,7 +97,7 @@ impl ClusterFolder {
         write_secret(&path.join(TOKEN_KEY), &token_key)?;
         folder.write_certificates()?;
         folder.mint_operator()?;
-        folder.found()?;
+        folder.set_all_standings(Standing::First)?;
         // Last, so that a folder with this file is complete.
         let renamed = fs::rename(&unfinished, path.join(CLUSTER_FILE));
         renamed.map(|()| folder).map_err(|error| ClusterError::Io(unfinished, error))

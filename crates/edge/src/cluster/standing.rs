@@ -5,15 +5,21 @@
 //! call writes safe that can never merge with its mates'. So founding is an explicit act, which the
 //! edge uses up when it first catches up. After that it notes here whether it has peers.
 
-use std::{fs, io, path::PathBuf};
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
 
 use super::{ClusterError, ClusterFolder, folder::write_public};
 
 /// What the note says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
-    /// An operator has said that no earlier edge in this seat has had anything that it lacks.
-    Founding,
+    /// No edge has had this seat before. A witness, or any edge, that knows of one overrules it.
+    First,
+    /// An operator has said that the next disk is all that is left of the seat. Each id is good once.
+    Found(u64),
     /// It was the whole cluster when it last ran, so it may outlive a reboot.
     Alone,
     /// It has peers, or cannot tell.
@@ -21,26 +27,32 @@ pub(crate) enum Standing {
 }
 
 impl Standing {
-    fn text(self) -> &'static str {
+    fn text(self) -> String {
         match self {
-            Self::Founding => "founding\n",
-            Self::Alone => "alone\n",
-            Self::NotAlone => "not alone\n",
+            Self::First => "founding\n".into(),
+            Self::Found(id) => format!("founding {id:016x}\n"),
+            Self::Alone => "alone\n".into(),
+            Self::NotAlone => "not alone\n".into(),
         }
+    }
+
+    /// Anything that is not exactly one of the words, such as a torn note, allows nothing.
+    fn parse(text: &str) -> Self {
+        let id =
+            text.strip_prefix("founding ").and_then(|id| u64::from_str_radix(id.trim(), 16).ok());
+        let mut words = [Self::First, Self::Alone].into_iter().chain(id.map(Self::Found));
+        words.find(|word| word.text() == text).unwrap_or(Self::NotAlone)
     }
 }
 
 impl ClusterFolder {
     /// Lets each edge take the disk that it next finds, even an empty one, for all that its seat has had.
     pub fn found(&self) -> Result<(), ClusterError> {
-        self.file().ledgers.edges().try_for_each(|it| self.set_standing(it.0, Standing::Founding))
+        self.set_all_standings(Standing::Found(rand::random()))
     }
 
-    /// For a command that runs a whole cluster here: founds it again if it was one edge when it last ran.
-    pub fn found_if_alone(&self) -> Result<(), ClusterError> {
-        let is_alone =
-            self.only_keeper().is_some_and(|seat| self.standing(seat) == Standing::Alone);
-        if is_alone { self.found() } else { Ok(()) }
+    pub(super) fn set_all_standings(&self, standing: Standing) -> Result<(), ClusterError> {
+        self.file().ledgers.edges().try_for_each(|it| self.set_standing(it.0, standing))
     }
 
     /// The seat of the cluster's only keeper, if it has just one.
@@ -51,19 +63,27 @@ impl ClusterFolder {
 
     pub(crate) fn standing(&self, seat: u16) -> Standing {
         match fs::read_to_string(self.standing_path(seat)) {
-            Ok(text) if text == Standing::Founding.text() => Standing::Founding,
-            Ok(text) if text == Standing::Alone.text() => Standing::Alone,
+            Ok(text) => Standing::parse(&text),
             // Earlier versions kept no note.
             Err(error) if error.kind() == io::ErrorKind::NotFound => Standing::Alone,
-            _ => Standing::NotAlone,
+            Err(_) => Standing::NotAlone,
         }
     }
 
     pub(crate) fn set_standing(&self, seat: u16, standing: Standing) -> Result<(), ClusterError> {
-        write_public(&self.standing_path(seat), standing.text())
+        let (path, text) = (self.standing_path(seat), standing.text());
+        write_public(&path, &text).or_else(|error| overwrite(&path, &text).map_err(|_| error))
     }
 
     fn standing_path(&self, seat: u16) -> PathBuf {
         self.path().join(format!("edges/{seat}/standing"))
     }
+}
+
+/// Unlike a new file, this needs no room, on a file system that writes in place.
+fn overwrite(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = fs::File::options().write(true).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.set_len(text.len() as u64)?;
+    file.sync_all()
 }

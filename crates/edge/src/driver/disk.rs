@@ -5,11 +5,26 @@
 //! after which the same core carries on, with no second rebuild.
 
 use driftwood_protocol::{Start, Storage};
-use driftwood_store::{Held, Store, StoreError};
+use driftwood_store::{Held, Store, StoreError, WitnessFlaw};
 
 /// The shell's keys lie beyond the protocol's spaces.
 pub(super) const CLUSTER_KEY: &[u8] = b"\xffcluster";
 const PROBE_KEY: &[u8] = b"\xffprobe";
+
+/// What the witness makes of a disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Provenance {
+    /// It holds the edge's last commit.
+    Current,
+    /// The witness names another commit, so the disk is old or empty.
+    Disowned,
+    /// Neither knows of any commit.
+    Blank,
+    /// It has data, and the witness is gone, as one in memory is after each reboot.
+    Rebooted,
+    /// It has data, and a witness that outlives reboots is gone: someone has erased or lost it.
+    Unwitnessed,
+}
 
 pub(crate) struct Disk {
     store: Store,
@@ -32,11 +47,16 @@ impl Disk {
         self.held.is_some()
     }
 
-    /// Whether its witness is gone, but nothing shows that the disk is old or empty.
-    pub fn has_only_rebooted(&mut self) -> bool {
-        !self.store.start().vouched
-            && !self.store.is_disowned()
-            && self.store.get(CLUSTER_KEY).is_some()
+    /// Ask before anything is written.
+    pub fn provenance(&mut self) -> Provenance {
+        let is_in_memory = self.store.witness_flaw() == Some(WitnessFlaw::InMemory);
+        match () {
+            () if self.store.start().vouched => Provenance::Current,
+            () if self.store.is_disowned() => Provenance::Disowned,
+            () if self.store.get(CLUSTER_KEY).is_none() => Provenance::Blank,
+            () if is_in_memory => Provenance::Rebooted,
+            () => Provenance::Unwitnessed,
+        }
     }
 
     /// While frozen, this only checks that the reads were sound.

@@ -29,6 +29,7 @@ use driftwood_flow::RelationId;
 use driftwood_protocol::{Edge, Millis, Output, Request, RequestId};
 use driftwood_store::{Store, StoreError};
 pub(crate) use feed::{Cursor, Feed, Step};
+use founding::Founding;
 pub(crate) use inbox::Inbox;
 use inbox::{Event, Events, Read, Replier};
 pub(crate) use pace::Haste;
@@ -40,7 +41,6 @@ use replies::Replies;
 use crate::{
     ServeError,
     budget::Share,
-    cluster::Standing,
     failure::Failure,
     links::{Label, Letter, Outbox},
     metrics::Metrics,
@@ -61,8 +61,7 @@ struct Shell {
     identity: Identity,
     disk: Disk,
     outage: Outage,
-    /// What the edge's note was last made to say.
-    standing: Option<Standing>,
+    founding: Founding,
     events: Events,
     backlog: Backlog,
     pace: Pace,
@@ -87,11 +86,13 @@ impl Driver {
         packs: Arc<Packs>,
         metrics: Arc<Metrics>,
     ) -> Result<Self, ServeError> {
+        let mut disk = Disk::new(store);
+        let founding = Founding::new(disk.provenance(), identity.foundings_path.clone());
         let mut shell = Shell {
             identity,
-            disk: Disk::new(store),
+            disk,
             outage: Outage::default(),
-            standing: None,
+            founding,
             events,
             backlog: Backlog::default(),
             pace: Pace::new(Instant::now()),
@@ -119,9 +120,7 @@ impl Driver {
             let first_request = self.shell.next_request;
             let (began, flow) = self.handle_group();
             self.take_requests();
-            if self.edge.is_unfounded() {
-                self.shell.found_if_allowed(&mut self.edge, false);
-            }
+            self.shell.found_if_allowed(&mut self.edge);
             let outputs = self.edge.flush(self.shell.now(), &mut self.shell.disk);
             match self.shell.disk.commit() {
                 Ok(()) => {

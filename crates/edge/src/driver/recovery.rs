@@ -6,6 +6,7 @@
 
 use std::{
     mem,
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -33,6 +34,8 @@ pub(crate) struct Identity {
     pub charter: watch::Sender<Arc<Charter>>,
     pub seat: EdgeId,
     pub tenure: u64,
+    /// Beside the witness: where it lists the foundings that it has used.
+    pub foundings_path: PathBuf,
 }
 
 /// Whether commits are failing, and when to try one again.
@@ -83,7 +86,6 @@ impl Shell {
     /// Opens the core, and leaves the disk frozen.
     pub(super) fn open_core(&mut self) -> Result<Edge, ServeError> {
         let (now, start) = (self.now(), self.disk.freeze());
-        let has_only_rebooted = self.disk.has_only_rebooted();
         let Identity { app, folder, charter, seat, .. } = &self.identity;
         let charter = Charter::clone(&charter.borrow());
         let edge = claim(&mut self.disk, folder.file().id)
@@ -91,7 +93,8 @@ impl Shell {
         // First, because a read that failed looks like damage to the core.
         self.disk.commit()?;
         let mut edge = edge?;
-        self.found_if_allowed(&mut edge, has_only_rebooted);
+        self.founding.honoured = None;
+        self.found_if_allowed(&mut edge);
         self.publish_charter(&edge)?;
         self.note_standing(&edge);
         Ok(edge)

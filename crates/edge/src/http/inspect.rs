@@ -200,7 +200,7 @@ fn advise(status: &Status, is_alone: bool) -> Option<String> {
     let stop = format!("`driftwood cluster stop-waiting {}`", status.id);
     Some(match status.waits_for[..] {
         [] if is_alone => {
-            "Its disk is empty or old, and its cluster.toml has no other edge. If the \
+            "Its disk is empty or old, or its witness is gone, and its cluster.toml has no other edge. If the \
              cluster has grown, give it the present file, or let the others reach it. If not, \
              restore a backup, or run `driftwood cluster found` on its machine to go on as it is."
                 .into()

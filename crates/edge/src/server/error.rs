@@ -41,6 +41,13 @@ pub enum ServeError {
     /// `--packs-at` is not the URL of a folder.
     #[error("--packs-at needs a URL with no query, such as https://cdn.example.com/0; not {0:?}")]
     PacksAt(String),
+    /// The cluster spans machines, and the witness would not outlive a reboot.
+    #[error(
+        "this cluster spans machines, and the witness is in memory. After a reboot this edge could \
+         not tell its disk from an old one, and would answer no reads while cut off. Give it \
+         --witness DIR, a folder on a second volume that is never backed up or snapshotted"
+    )]
+    WitnessInMemory,
     /// The seat has been given to another machine, or closed.
     #[error(
         "edge {0} has been replaced, or has retired; keep this one stopped. If it was replaced, its \

@@ -9,7 +9,7 @@ mod seat;
 use std::{
     fs,
     num::NonZero,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -18,7 +18,7 @@ use std::{
 use axum::http::{HeaderValue, Uri};
 use driftwood_flow::App;
 use driftwood_protocol::{Charter, EdgeId};
-use driftwood_store::{Options, Store};
+use driftwood_store::{Options, Store, WitnessFlaw};
 pub use error::ServeError;
 pub use process::serve;
 use seat::Seat;
@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     ServeOptions,
     budget::Budget,
-    cluster::{self, ClusterFolder, Standing},
+    cluster::{self, Addresses, ClusterFile, ClusterFolder, Standing},
     driver::{Driver, Identity, Inbox},
     http::{self, Appointments, Service, Surveyor, Turnstile},
     keyring::Keyring,
@@ -84,7 +84,7 @@ impl Server {
             let has_data = fs::read_dir(&data)
                 .is_ok_and(|mut files| files.any(|it| it.is_ok_and(|it| it.path().is_file())));
             let error = ServeError::Sql(options.app.clone(), error.into());
-            if !has_data && folder.standing(seat.0) == Standing::Founding {
+            if !has_data && folder.standing(seat.0) == Standing::First {
                 return Err(error);
             }
             tracing::warn!(%error, "a new cluster would refuse this file");
@@ -125,6 +125,7 @@ impl Server {
         });
 
         let tenure = file.tenure(seat);
+        let (store, foundings_path) = open_store(&data, file, options)?;
         let identity = Identity {
             app: app.clone(),
             folder: folder.clone(),
@@ -132,17 +133,9 @@ impl Server {
             charter: publisher,
             seat,
             tenure,
+            foundings_path,
         };
         let outbox = Outbox::new(links.clone(), runtime.handle().clone());
-        let store = open_store(&data, options)?;
-        // A cluster on one machine is for trying things, and its edges reboot together.
-        let is_local = file.edges.iter().all(|edge| edge.peer.starts_with("127."));
-        if let Some(flaw) = store.witness_flaw().filter(|_| !is_local) {
-            tracing::warn!("{flaw}; give --witness a second volume, which is never backed up");
-        }
-        if options.cluster.is_none() {
-            folder.found_if_alone()?;
-        }
         let driver = Driver::open(identity, store, events, outbox, packs, service.metrics.clone())?;
         // Only now, so that a folder which is refused is left as it was.
         if options.cluster.is_none() {
@@ -268,13 +261,33 @@ fn parse_packs_at(url: &str) -> Result<HeaderValue, ServeError> {
     value.ok_or_else(|| ServeError::PacksAt(url.to_owned()))
 }
 
-fn open_store(data: &Path, options: &ServeOptions) -> Result<Store, ServeError> {
+/// Also says where the edge lists the foundings that it has used.
+fn open_store(
+    data: &Path,
+    file: &ClusterFile,
+    options: &ServeOptions,
+) -> Result<(Store, PathBuf), ServeError> {
     let witness = options.witness.clone().map(|witness_folder| Options { witness_folder });
-    let mut store = Store::open(data, witness.unwrap_or_default())?;
+    let (witness, cluster, edge) = (witness.unwrap_or_default(), file.id, options.edge);
+    let foundings_path = witness.witness_folder.join(format!("edge-{cluster}-{edge}.foundings"));
+    let seat = driftwood_store::Seat { cluster, edge, tenure: file.tenure(EdgeId(edge)) };
+    let mut store = Store::open_for(Some(seat), data, witness)?;
+    // A cluster on one machine is for trying things, and its edges reboot together.
+    let is_local = file.edges.iter().all(Addresses::is_loopback);
+    let has_peers = file.ledgers.edges().nth(1).is_some();
+    match store.witness_flaw().filter(|_| !is_local) {
+        Some(WitnessFlaw::InMemory) if has_peers && !options.allows_witness_in_memory => {
+            return Err(ServeError::WitnessInMemory);
+        }
+        Some(flaw) => {
+            tracing::warn!("{flaw}; give --witness a second volume, which is never backed up")
+        }
+        None => {}
+    }
     store.limit_cache(CACHE_KIB)?;
     store.limit_log(LOG_KIB)?;
     if let Some(megabytes) = options.max_data_mb {
         store.limit_size(megabytes.saturating_mul(1 << 20))?;
     }
-    Ok(store)
+    Ok((store, foundings_path))
 }

@@ -4,10 +4,14 @@ use std::{
     fs::File,
     io::{ErrorKind, Write},
     net::TcpStream,
+    path::Path,
     process::Command,
 };
 
-use driftwood_edge::{ServeOptions, Server};
+use driftwood_edge::{
+    ServeOptions, Server,
+    cluster::{Addresses, ClusterFolder, Profile},
+};
 use driftwood_protocol::Storage;
 use driftwood_store::{Options, Store};
 use serde_json::json;
@@ -209,4 +213,77 @@ fn an_edge_refuses_clients_until_it_has_read_its_disk() {
     let _server = opening.join().unwrap();
     assert_eq!(early, Err(ErrorKind::ConnectionRefused));
     cluster.await_ready(0);
+}
+
+/// Starts a lone edge, and says whether it answers reads. It decides that before it listens.
+fn is_founded(options: &ServeOptions) -> bool {
+    let server = Server::start(options).unwrap();
+    let profile = Profile::load(&server.folder().operator_profile_path()).unwrap();
+    Client::new(&profile, 0).get("/ready").status == 200
+}
+
+#[test]
+fn an_operators_word_founds_an_edge_once_though_a_restore_brings_it_back() {
+    let cluster = Cluster::make(PINECREST, 1);
+    let (options, note) = (cluster.options(0), cluster.folder.path().join("edges/0/standing"));
+    let wipe = || std::fs::remove_dir_all(cluster.folder.data_path(0)).unwrap();
+    let first_word = std::fs::read(&note).unwrap();
+    assert!(is_founded(&options));
+    wipe();
+    cluster.folder.found().unwrap();
+    let second_word = std::fs::read(&note).unwrap();
+    assert!(is_founded(&options));
+
+    wipe();
+    // The first of these starts on the empty disk, and the others on what that has left.
+    for word in [&second_word, &first_word, &second_word] {
+        std::fs::write(&note, word).unwrap();
+        assert!(!is_founded(&options));
+    }
+    cluster.folder.found().unwrap();
+    assert!(is_founded(&options));
+}
+
+#[test]
+fn an_edge_with_no_cluster_folder_may_be_moved_but_serves_no_disk_that_its_witness_disowns() {
+    let cluster = Cluster::make(PINECREST, 1);
+    let on = |name| ServeOptions {
+        cluster: None,
+        data: Some(cluster.path(name)),
+        listen: "127.0.0.1:0".parse().ok(),
+        ..cluster.options(0)
+    };
+    assert!(is_founded(&on("former")));
+    let copy =
+        Command::new("cp").arg("-a").args(["former", "moved"].map(|it| cluster.path(it))).status();
+    assert!(copy.unwrap().success());
+    let server = Server::start(&on("moved")).unwrap();
+    let profile = Profile::load(&server.folder().operator_profile_path()).unwrap();
+    Client::new(&profile, 0).write([contract(1)]);
+    drop(server);
+    assert!(!is_founded(&on("former")));
+}
+
+#[test]
+fn a_cluster_that_spans_machines_refuses_a_witness_in_memory() {
+    let (cluster, memory) =
+        (Cluster::make(PINECREST, 1), tempfile::tempdir_in("/dev/shm").unwrap());
+    let start = |name, hosts: &[&str], witness: &Path| {
+        let at = |host| Addresses { client: format!("{host}:7400"), peer: format!("{host}:7401") };
+        _ = ClusterFolder::create(&cluster.path(name), hosts.iter().map(at).collect());
+        let (listen, witness) = ("127.0.0.1:0".parse().ok(), Some(witness.into()));
+        let (folder, listen_peers) = (Some(cluster.path(name)), listen);
+        Server::start(&ServeOptions {
+            cluster: folder,
+            witness,
+            listen,
+            listen_peers,
+            ..cluster.options(0)
+        })
+    };
+    let apart = ["a.invalid", "b.invalid"];
+    let error = start("apart", &apart, memory.path()).err().expect("it starts").to_string();
+    assert!(error.contains("in memory") && error.contains("--witness"), "{error}");
+    start("lone", &apart[..1], memory.path()).unwrap();
+    start("local", &["localhost", "127.0.0.2"], memory.path()).unwrap();
 }

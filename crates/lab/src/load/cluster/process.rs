@@ -35,7 +35,7 @@ pub struct EdgeOptions {
 /// Runs one edge, as `driftwood serve` does, on its cores.
 pub fn serve(options: &EdgeOptions) -> anyhow::Result<()> {
     cores::pin(&options.cores)?;
-    let mut serve = options.serve.clone();
+    let mut serve = ServeOptions { allows_witness_in_memory: true, ..options.serve.clone() };
     if let Some(machines) = options.machines.clone() {
         serve.network = Some(Arc::new(Wires::new(machines, EdgeId(serve.edge))?));
     }
