@@ -58,7 +58,7 @@ impl World {
         }
         // A backup from now is an old disk that has some of what is about to be lost.
         let backup = self.node(pair[0]).disk.backup();
-        self.node(pair[0]).backups.push(backup);
+        self.node(pair[0]).backups.push(backup.clone());
         for &edge in &pair {
             // With a pause, the first may get it all back from the second before that goes too.
             let pause_ms = if self.rng.random_bool(0.7) { 0 } else { 2000 };
@@ -70,7 +70,14 @@ impl World {
         self.act_for(healed_after_ms)?;
         self.network.mend(&routes);
         if self.rng.random_bool(0.5) {
-            return self.act_for(5000);
+            self.act_for(5000)?;
+            // The backup turns up, when others may have been told that what it has is lost.
+            if self.rng.random_bool(0.3) && self.may_lose_disk(pair[0]) {
+                self.tell_story(format!("FAULT edge {} is given its last backup", pair[0]));
+                self.replace_disk(pair[0], backup);
+                self.act_for(5000)?;
+            }
+            return Ok(());
         }
         // A total that has outlived its updates hides the next few. Many more would pass it, and
         // leave no trace of that.
