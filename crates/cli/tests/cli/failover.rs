@@ -120,6 +120,8 @@ fn a_watch_whose_cursor_died_with_a_disk_says_so_and_starts_afresh() {
     let folder = ClusterFolder::open(&desk.path("driftwood-cluster")).unwrap();
     std::fs::remove_dir_all(folder.data_path(0)).unwrap();
 
+    desk.fails("cluster up app.sql", "driftwood cluster found");
+    desk.run("cluster found");
     let _cluster = desk.up(1);
     let cursor = current["cursor"].as_str().unwrap();
     let watch = desk.start(&format!("watch contracts --json --patience 0 --cursor={cursor}"));

@@ -30,8 +30,9 @@ fn status_names_the_edge_and_the_variable_that_differ() {
     let _cluster = desk.up(1);
     // A second edge with the same keys, which never hears of the first.
     let stray = &driftwood_edge::cluster::Addresses::loopback(1).unwrap()[0];
-    let serve = "serve app.sql --cluster driftwood-cluster --data stray --exit-with-parent";
-    desk.run("cluster found");
+    let serve = "serve app.sql --cluster stray --witness stray-witness --exit-with-parent";
+    desk.shell("mkdir stray && cd driftwood-cluster && cp -r cluster.toml ca.pem edges ../stray");
+    desk.run("cluster found --cluster stray");
     let _stray =
         desk.start(&format!("{serve} --listen {} --listen-peers {}", stray.client, stray.peer));
     let profile = desk.profile();

@@ -40,7 +40,11 @@ fn is_whole(outcome: Outcome) -> bool {
 impl Cluster {
     /// Three edges, and campaigns 1 and 2 with caps of 10 and 20.
     fn with_campaigns() -> Self {
-        let mut cluster = Self::new(3);
+        Self::of_size_with_campaigns(3)
+    }
+
+    fn of_size_with_campaigns(size: u16) -> Self {
+        let mut cluster = Self::new(size);
         [1, 2].into_iter().for_each(|campaign| cluster.set_campaign(campaign, 10 * campaign));
         cluster
     }
@@ -219,11 +223,12 @@ fn a_phone_is_not_current_while_it_holds_a_view_that_its_role_has_lost() {
 
 #[test]
 fn a_new_edition_does_not_bring_back_a_row_from_an_edge_that_lacks_its_removal() {
-    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    let (mut cluster, mut phone) = (Cluster::of_size_with_campaigns(4), Phone::new("a"));
     cluster.stop_relaying();
-    cluster.cut_off.insert(2);
+    cluster.cut_off = [2, 3].into();
     cluster.set_campaign(3, 30);
     phone.sync(&mut cluster, 0);
+    cluster.cut_off = [0, 1].into();
     cluster.apply(2, only_above(15));
     assert!(!phone.sync(&mut cluster, 2).current);
     assert_eq!(phone.ids("ads"), [1, 2, 3]);
@@ -234,10 +239,11 @@ fn a_new_edition_does_not_bring_back_a_row_from_an_edge_that_lacks_its_removal()
 
 #[test]
 fn a_phone_gets_a_new_edition_from_an_edge_to_which_it_has_brought_its_edits() {
-    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
-    cluster.cut_off.insert(2);
+    let (mut cluster, mut phone) = (Cluster::of_size_with_campaigns(4), Phone::new("a"));
+    cluster.cut_off = [2, 3].into();
     cluster.set_campaign(3, 30);
     phone.sync(&mut cluster, 0);
+    cluster.cut_off = [0, 1].into();
     cluster.apply(2, only_above(15));
     assert!(phone.sync(&mut cluster, 2).current);
     assert_eq!(phone.ids("ads"), [2, 3]);
@@ -245,10 +251,12 @@ fn a_phone_gets_a_new_edition_from_an_edge_to_which_it_has_brought_its_edits() {
 
 #[test]
 fn a_phone_goes_back_to_an_earlier_version_only_when_no_edge_has_its_own() {
-    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
-    cluster.cut_off.insert(2);
+    let (mut cluster, mut phone) = (Cluster::of_size_with_campaigns(4), Phone::new("a"));
+    cluster.cut_off = [0, 1].into();
     cluster.apply(2, only_above(15));
     phone.sync(&mut cluster, 2);
+    cluster.cut_off = [2, 3].into();
+    cluster.run(5_000);
     phone.show(2, 1);
     for _ in 0..5 {
         let outcome = phone.sync(&mut cluster, 0);
@@ -256,6 +264,7 @@ fn a_phone_goes_back_to_an_earlier_version_only_when_no_edge_has_its_own() {
         cluster.run(250_000);
     }
     cluster.wipe(2);
+    cluster.wipe(3);
     cluster.heal();
     assert!(is_whole(phone.sync(&mut cluster, 0)));
     let status = phone.device.status();
