@@ -158,3 +158,38 @@ fn a_chain_of_small_joins_is_refused_for_what_they_take_together() {
     assert_eq!(chain(5), Ok(()));
     assert!(chain(62).is_err_and(|pairs| pairs <= 8_000));
 }
+
+/// Each of the 10,000 pairs gets its own copy of a text of 20 KB.
+#[test]
+#[should_panic(expected = "200 MB of text passes the check")]
+fn known_issue_text_that_a_view_computes_for_each_pair_is_not_counted() {
+    let text = "x".repeat(20_000);
+    let query = format!(
+        "SELECT CAST(k * 100 + j AS TEXT) || '{text}' AS t FROM a, b WHERE k < 100 AND j < 100"
+    );
+    let checked = loaded().check_joins(Arc::new(app(&query))).run();
+    assert!(checked.is_err(), "200 MB of text passes the check");
+}
+
+/// The join of the first `rows` rows of `a` with the 4,000 of `b`, whose pairs weigh 96 bytes each.
+fn sums(rows: u64) -> (Result<(), LargeJoin>, Option<u64>) {
+    let app =
+        Arc::new(app(&format!("SELECT a.id * 4000 + b.id AS n FROM a, b WHERE a.id < {rows}")));
+    let (mut replica, view) = (loaded(), app.find("v").unwrap());
+    let checked = replica.check_joins(app.clone()).run();
+    replica.upgrade(app);
+    (checked, replica.large_join(view).is_none().then(|| replica.read(view).len()))
+}
+
+#[test]
+fn a_join_just_under_each_bound_passes_or_gives_its_rows() {
+    assert_eq!(sums(208), (Ok(()), Some(832_000)));
+    assert!(sums(209).0.is_err());
+    assert_eq!(sums(416).1, Some(1_664_000));
+}
+
+#[test]
+#[should_panic(expected = "a machine with room to spare would hold it")]
+fn known_issue_the_bound_on_a_join_is_the_same_on_any_machine() {
+    assert_eq!(sums(417).1, Some(1_668_000), "a machine with room to spare would hold it");
+}

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Author, Catalog, Edit, Value};
+use driftwood_flow::{App, Author, Catalog, Edit, Edition, Value};
 use driftwood_lattice::Level;
 use driftwood_protocol::{
     OpenError,
@@ -462,4 +462,26 @@ fn an_updated_game_is_told_of_a_column_that_its_rows_cannot_fill() {
     assert_eq!(updated("c.id, c.payload, c.cap").rows().len(), 25);
     let lacking = updated("c.id, c.payload, c.contract");
     assert!(lacking.views.holder().withheld(*ADS).unwrap().to_string().contains("`contract`"));
+}
+
+#[test]
+fn a_view_that_this_release_sends_less_of_shows_its_old_rows_until_the_next_sync() {
+    let sql =
+        "CREATE SET approved (ad BIGINT); CREATE VIEW v AS SELECT ad FROM approved WHERE ad > 2;";
+    let app = Arc::new(App::from_sql(sql).unwrap());
+    let [approved, view] = ["approved", "v"].map(|name| app.find(name).unwrap());
+    // As `33c14bf` had it.
+    let wide = Edition { relation: view, form: 0x3d2fb4db };
+    let earlier = Arc::new(app.as_once_planned(wide).unwrap());
+    let edge_with = |app, last: i64| {
+        let mut edge = Edge::new(app, last.unsigned_abs());
+        (1..=last).for_each(|ad| edge.raise(approved, ad.into(), Level { up: 1, down: 0 }));
+        edge
+    };
+    let mut phone = Phone::new(&earlier, view);
+    phone.sync(&mut edge_with(&earlier, 3));
+    let mut phone = Phone::open(&app, view, phone.disk).reopened();
+    assert_eq!(phone.rows().len(), 1);
+    phone.sync(&mut edge_with(&app, 4));
+    assert_eq!(phone.reopened().rows().len(), 2);
 }
