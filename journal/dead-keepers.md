@@ -84,7 +84,7 @@ In these cases the mates keep every batch, as before, and `driftwood status` say
 Starting an empty edge in the lost seat ends each of them.
 
 If both partners' disks are lost, the third has an old state. Phones send their copies again, but writes over HTTP since the pact are lost. If a backup
-of a partner is then restored as well, it may never merge, and stays in doubt until it is wiped.
+of a partner is then restored as well, it [hands over its reserve](bugs/backup-from-a-lost-pact.md), and the books merge. If the pair had folded more than that holds, it stays in doubt until it is wiped.
 
 ## Wrong guesses
 

@@ -2,7 +2,7 @@
 //!
 //! That is the one way to lose a safe write, and random faults seldom line up for it.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use driftwood_flow::TallyOp;
 use driftwood_protocol::EdgeId;
 use rand::{
@@ -13,6 +13,7 @@ use rand::{
 use super::{
     faults::Fault,
     network::Route,
+    record::{Claim, Place, Told},
     schema::{KEYS, relation},
     world::World,
 };
@@ -83,11 +84,28 @@ impl World {
         // leave no trace of that.
         self.heal_and_judge()?;
         self.run_for(2000)?;
+        self.count_what_is_called_safe((tally, key), pair[0])
+    }
+
+    /// Adds 1 on each phone, once all agree. A total may hide those adds, but
+    /// the cluster can know that by then. So the count must rise by those that it calls safe.
+    fn count_what_is_called_safe(&mut self, place: Place, edge: EdgeId) -> Result<()> {
+        let (add, first) = ((place.0, place.1, TallyOp::Add(1)), self.record.claims.len());
+        let count = |world: &Self| anyhow::Ok(world.read_edge(edge)?.levels[&place].up);
+        let before = count(self)?;
         for number in 0..self.phones.len() {
-            self.write_on_phone(number, (tally, key, TallyOp::Add(1)))?;
+            self.write_on_phone(number, add)?;
         }
         self.heal_and_judge()?;
-        self.run_for(2000)
+        self.run_for(2000)?;
+        let is_safe = |it: &&Claim| {
+            it.told >= Told::Safe && !it.has_other_doubt && !self.record.shares_stamp(it)
+        };
+        let safe = self.record.claims[first..].iter().filter(is_safe).count() as u64;
+        let after = count(self)?;
+        ensure!(before + safe <= after, "{safe} safe adds take {place:?} from {before} to {after}");
+        self.note_path("adds_after_a_loss_checked");
+        Ok(())
     }
 
     /// Cuts every route between `side` and the other edges.

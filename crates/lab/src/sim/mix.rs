@@ -124,7 +124,18 @@ impl Mix {
         }
     }
 
-    /// Nor is any phone copied: a copy may hold what its original has reported as lost.
+    /// With summaries like those of a large ledger, which mistake one writer for another.
+    /// A history has too few writers to fill the shipped buckets.
+    pub fn with_coarse_summaries(self, seed: u64) -> Self {
+        let summary_bucket_bits = 1 + (seed % 4) as u32;
+        Self { tuning: Tuning { summary_writers: 0, summary_bucket_bits, ..self.tuning }, ..self }
+    }
+
+    pub fn has_coarse_summaries(&self) -> bool {
+        self.tuning.summary_writers == 0
+    }
+
+    /// As with a seal, and no phone is copied: a copy may hold what its original has reported as lost.
     pub fn with_a_restore(seed: u64) -> Self {
         let mut mix = Self::with_a_seal(seed);
         mix.faults.retain(|fault| ![Fault::PhoneRestored, Fault::PhoneCloned].contains(fault));

@@ -61,6 +61,9 @@ pub struct Options {
     /// End each history with the loss of a whole ledger, and its sealing.
     #[arg(long, conflicts_with_all = ["calm", "absences"])]
     seals: bool,
+    /// Give the sealed ledger a summary of a few buckets, like that of a ledger with many writers.
+    #[arg(long, requires = "seals")]
+    coarse_summaries: bool,
     /// Apply new SQL files too, and update the phones' games, among all else.
     #[arg(long)]
     upgrades: bool,
@@ -163,6 +166,7 @@ impl Options {
         };
         let mix = Mix { has_upgrades: self.upgrades, ..mix };
         let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };
+        let mix = if self.coarse_summaries { mix.with_coarse_summaries(seed) } else { mix };
         if self.no_packs { mix } else { mix.with_packs(seed) }
     }
 }

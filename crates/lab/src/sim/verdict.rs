@@ -209,13 +209,21 @@ impl World {
                 Some(_) => {}
             }
         }
+        // So that a sum which falls short is blamed on a write that it lacks.
+        required.sort_by_key(|claim| match claim.effect {
+            Effect::Adds(place, added) => reading.levels[&place].up & added.up == 0,
+            _ => false,
+        });
         let mut sums = BTreeMap::<_, Level>::new();
         for claim in required {
             let survives = match claim.effect {
                 Effect::Adds(place, added) => {
                     let sum = sums.entry(place).or_default();
                     *sum = Level { up: sum.up + added.up, down: sum.down + added.down };
-                    let is_probe = place.0 == relation("probes") && !blurred.contains(&place);
+                    // An edge that knows of a seal knows which totals may hide a write, and must say so.
+                    let may_be_hidden = !claim.outlives_seal || claim.has_other_doubt;
+                    let is_probe = place.0 == relation("probes")
+                        && !(may_be_hidden && blurred.contains(&place));
                     let total = reading.levels[&place];
                     total.covers(sum) && (!is_probe || total.up & added.up != 0)
                 }

@@ -24,7 +24,7 @@ pub(super) struct Identity {
     lineage: u128,
     pub author: Author,
     pub stream: Stream,
-    /// The other writers that this run has used for the same ledger, in the order of their last use.
+    /// The other writers that this run has used, in the order of their last use.
     #[serde(skip)]
     resting: VecDeque<Stream>,
     writers: u64,
@@ -104,16 +104,14 @@ impl Identity {
         let is_free = |it: &Stream| !is_unfolded(WriterId::of_edge(lineage, it.number));
         if self.stream.home != home || !is_free(&self.stream) {
             self.resting.push_back(self.stream.clone());
-            if self.stream.home != home {
-                // A sequence lives in one ledger.
-                self.resting.clear();
-            }
-            let is_full = self.resting.len() >= WRITERS_MAX;
-            self.stream =
-                self.resting.pop_front_if(|it| is_full || is_free(it)).unwrap_or_else(|| {
-                    self.writers += 1;
-                    Stream { number: self.writers, home, mark: Mark::default() }
-                });
+            // A sequence lives in one ledger.
+            let is_full = self.resting.iter().filter(|it| it.home == home).count() >= WRITERS_MAX;
+            let next = self.resting.iter().position(|it| it.home == home);
+            let next = next.filter(|&at| is_full || is_free(&self.resting[at]));
+            self.stream = next.and_then(|at| self.resting.remove(at)).unwrap_or_else(|| {
+                self.writers += 1;
+                Stream { number: self.writers, home, mark: Mark::default() }
+            });
         }
         WriterId::of_edge(lineage, self.stream.number)
     }

@@ -380,7 +380,10 @@ impl Edge {
             Message::Compare(theirs) => {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))
             }
-            Message::Totals(totals) => tree.hear(&totals, io.disk),
+            Message::Totals(totals) => {
+                tree.hear(&totals, io.disk);
+                ledgers.note_totals_compared();
+            }
             Message::Carried(node, sums) => tree.hear_carried(node, &sums, io.disk),
             Message::Summary { ledger, changes, summary } => {
                 summary.keep(ledger, io.disk);
@@ -521,7 +524,8 @@ impl Edge {
             let is_needed = |id| parts.ledgers.holds(id) || awaited.contains(&id);
             io.links.confirmations.retain_batches(is_needed);
         }
-        clients.poll(parts, io);
+        let is_cut_off = self.opened_at + SILENCE_MS <= now && io.links.alive(now).next().is_none();
+        clients.poll(is_cut_off, parts, io);
         parts.ledgers.pursue_gaps(&mut parts.roll_call, &mut parts.tree, io);
         parts.ledgers.poll(identity.catching_up, &mut parts.tree, io);
         // The first answer brings the edits in bulk. After it, the wait for the rest may be long.
@@ -529,6 +533,8 @@ impl Edge {
             parts.edits.fetch(io);
         }
         parts.edits.poll(neighbours, io);
+        let Parts { ledgers, roll_call, tree, .. } = parts;
+        ledgers.watch_excesses(identity.catching_up, is_new_round, roll_call, tree, io);
         let changed = parts.step(now);
         parts.watch_surplus(identity.catching_up, io);
         self.reports.poll(&parts.tree, now);
@@ -537,7 +543,6 @@ impl Edge {
             self.reports.on_round(&mut parts.tree, io);
         }
 
-        let is_cut_off = self.opened_at + SILENCE_MS <= now && io.links.alive(now).next().is_none();
         self.lag.poll(parts.edits.seen(), io.links, now);
         let footing =
             Footing { is_cut_off, is_behind: has_missed_writes || self.lag.is_behind(now) };

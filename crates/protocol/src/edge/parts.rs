@@ -124,7 +124,8 @@ impl Parts {
 
     /// Has devices check their numbers again, if a total may have hidden some of their updates.
     pub fn watch_surplus(&mut self, catching_up: bool, io: &mut Io) {
-        if self.surplus.poll(catching_up, &self.ledgers, &self.tree) {
+        let has_hidden = self.ledgers.take_has_hidden();
+        if self.surplus.poll(catching_up, &self.ledgers, &self.tree) || has_hidden {
             io.note("updates_perhaps_hidden");
             self.roll_call.begin_epoch(io.disk);
         }

@@ -7,6 +7,7 @@ use driftwood_flow::{Changes, Edit, Key, RelationId, TallyOp};
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
+use super::ledger::Priors;
 use crate::{
     Cell, Charter, Doubts, EdgeId, LedgerId, ReadToken, Refusal, SyncRequest, Testimony, WireError,
     WriterId, batch::Batch, stored,
@@ -106,6 +107,9 @@ pub struct Stamp {
     pub(crate) rests_on: DotSet,
     /// What that edge's totals come to with this write, for the keys that it writes.
     pub(crate) levels: BTreeMap<Cell, u64>,
+    /// What an edge that cannot reach the batch's ledger may add the batch to.
+    #[serde(skip)]
+    pub(crate) priors: Priors,
 }
 
 impl Stamp {
@@ -117,16 +121,21 @@ impl Stamp {
         let padding = stored::padding_for(self.levels.values().copied())
             + self.batch.as_ref().map_or(0, Batch::padding);
         let padding = vec![0; padding].into();
-        [stored::encode(self), stored::encode(&self.rests_on), padding].concat().into()
+        let (rests_on, priors) = (stored::encode(&self.rests_on), stored::encode(&self.priors));
+        [stored::encode(self), rests_on, priors, padding].concat().into()
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         let (stamp, rest): (Self, _) = stored::decode_front(bytes)?;
         // The first release's stamps do not say what they rest on, so it may be anything.
-        let rests_on =
-            if rest.is_empty() { stamp.seen.clone() } else { stored::decode_padded(rest)? };
-        Ok(Self { rests_on, ..stamp })
+        if rest.is_empty() {
+            return Ok(Self { rests_on: stamp.seen.clone(), ..stamp });
+        }
+        let (rests_on, rest) = stored::decode_front(rest)?;
+        let has_none = rest.iter().all(|&byte| byte == 0);
+        let priors = if has_none { Priors::default() } else { stored::decode_padded(rest)? };
+        Ok(Self { rests_on, priors, ..stamp })
     }
 }
 

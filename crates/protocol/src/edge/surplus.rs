@@ -5,8 +5,10 @@
 //! adds such an update to its bound is then above the edges, long after the loss began a new epoch.
 //! So an edge that has recovered watches the surplus, and begins another epoch whenever it shrinks.
 //!
-//! Invariant: only a recovery finds a surplus. At other times a total above its book has only
-//! overtaken its batch. Cost: one pass over the totals after a recovery, then one over the surplus.
+//! A surplus that it hears of later may only have overtaken its batch. Its keepers
+//! [find out](super::ledger::Ledgers::watch_excesses), and then begin the epochs.
+//!
+//! Cost: one pass over the totals after a recovery, then one over the surplus.
 
 use driftwood_flow::Combine;
 

@@ -23,6 +23,9 @@ pub struct Tuning {
     pub summary_writers: usize,
     /// Devices are given at most this much of the edits that some edge may lack: the newest.
     pub relay_bytes: usize,
+    /// It has two to this power of buckets, from 1 to 16. Stored summaries do not say how many, so it
+    /// must be the same on every edge, for good.
+    pub summary_bucket_bits: u32,
     /// When it makes packs for devices, and how it cuts them.
     pub packs: crate::download::PackSizes,
 }
@@ -39,6 +42,7 @@ impl Default for Tuning {
             reserve_updates: 1 << 16,
             summary_writers: 1 << 14,
             relay_bytes: 256 << 10,
+            summary_bucket_bits: 14,
             packs: Default::default(),
         }
     }

@@ -222,9 +222,8 @@ fn the_two_disks_of_a_safe_edit_need_not_hold_it_at_the_same_time() -> Result<()
     Ok(())
 }
 
-/// Seeds 688, 849 and 894.
-#[test]
-fn a_phones_updates_wait_behind_one_whose_copies_were_all_destroyed() -> Result<()> {
+/// A phone's first probe has died with two disks and its folder. The second is on C.
+fn with_an_update_behind_a_destroyed_one() -> Result<World> {
     let mut world = settled(3)?;
     let backup = world.phones[0].folder.clone();
     world.phones[0].backups.push(backup);
@@ -237,8 +236,27 @@ fn a_phones_updates_wait_behind_one_whose_copies_were_all_destroyed() -> Result<
     world.inject(Fault::PhoneRestored, A, 0, 0)?;
     [A, B].into_iter().for_each(|edge| world.wipe(edge));
     world.network.mend(&routes);
+    Ok(world)
+}
+
+/// Seeds 688, 849 and 894.
+#[test]
+fn a_phones_updates_wait_behind_one_whose_copies_were_all_destroyed() -> Result<()> {
+    let mut world = with_an_update_behind_a_destroyed_one()?;
     assert_eq!(world.excuses()?, [Excuse::Destroyed, Excuse::BehindDestroyed].map(Some));
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "an update on three disks is not counted")]
+fn known_issue_an_update_behind_a_destroyed_one_never_counts() {
+    let mut world = with_an_update_behind_a_destroyed_one().unwrap();
+    world.run_for(60_000).unwrap();
+    assert_eq!(
+        world.read_level(C, "probes").unwrap(),
+        4,
+        "an update on three disks is not counted"
+    );
 }
 
 /// Seed 237 of `--double-losses`.

@@ -204,3 +204,24 @@ fn an_edges_own_add_gets_past_a_gap_whoever_restarts_or_brings_it() -> Result<()
     }
     Ok(())
 }
+
+#[test]
+fn a_carriers_sum_does_not_put_its_own_batch_in_doubt_while_that_waits_behind_a_gap() -> Result<()>
+{
+    for phase_ms in (0..3000).step_by(500) {
+        let mut world = settled(6)?;
+        let across = world.cut_the_keepers_off();
+        assert_eq!(world.add_and_keep_syncing(3, A)?, Stage::Folded);
+        world.cut_off(&[A, B, C]);
+        [A, B, C].into_iter().for_each(|edge| world.wipe(edge));
+        world.write_on_phone(0, (relation("impressions"), 1, TallyOp::Add(7)))?;
+        world.sync(0, D)?;
+        world.run_for(5000 + phase_ms)?;
+        let back = Vec::from_iter(across.iter().map(|&(near, far)| (far, near)));
+        world.network.mend(&[&across[..], &across, &back].concat());
+        world.run_for(15_000)?;
+        assert_eq!(world.keep_syncing(D)?, Stage::Folded);
+        world.assert_all_count(7)?;
+    }
+    Ok(())
+}

@@ -4,6 +4,7 @@ mod catching_up;
 mod changes;
 mod confirmed;
 mod counts;
+mod excesses;
 mod excuses;
 mod gaps;
 mod losses;

@@ -9,30 +9,36 @@ use super::*;
 
 const D: EdgeId = EdgeId(3);
 
+pub(super) struct Prepared {
+    stamp: Stamp,
+    claim: usize,
+}
+
 impl World {
-    pub(super) fn prepare_add(&mut self, edge: EdgeId, amount: i64) -> Result<Stamp> {
-        let (write, _) = self.tally_write((relation("impressions"), 0, TallyOp::Add(amount)));
+    pub(super) fn prepare_add(&mut self, edge: EdgeId, amount: i64) -> Result<Prepared> {
+        let (write, effect) = self.tally_write((relation("impressions"), 0, TallyOp::Add(amount)));
         let caller = Caller { subject: "me".into(), role: "operator".into() };
-        match self.ask(edge, Request::Prepare(caller, vec![write]))?? {
-            Response::Prepared(stamp) => Ok(stamp),
-            other => bail!("{other:?}"),
-        }
+        let response = self.ask(edge, Request::Prepare(caller, vec![write]))??;
+        let Response::Prepared(stamp) = response else { bail!("{response:?}") };
+        Ok(Prepared { stamp, claim: self.record.claim(effect.context("no effect")?, "me") })
     }
 
-    pub(super) fn commit(&mut self, edge: EdgeId, stamp: &Stamp) -> Result<Durability> {
-        let stamp = Stamp::decode(&stamp.encode())?;
-        match self.ask(edge, Request::Commit(stamp, Durability::Safe))?? {
-            Response::Written(durability, _) => Ok(durability),
-            other => bail!("{other:?}"),
-        }
+    /// Gives what the client is told this time.
+    pub(super) fn commit(&mut self, edge: EdgeId, prepared: &Prepared) -> Result<Told> {
+        let &Prepared { ref stamp, claim } = prepared;
+        self.record.claims[claim].told = Told::Nothing;
+        let request = Request::Commit(Stamp::decode(&stamp.encode())?, Durability::Safe);
+        self.call(edge, request, Call::Operator(Job::Write(vec![claim])));
+        self.run_for(2000)?;
+        Ok(self.record.claims[claim].told)
     }
 
     /// Puts a stamp on A and B alone, for a ledger that neither keeps.
-    fn commit_beside_a_stand_in(&mut self) -> Result<(Stamp, Vec<Route>)> {
+    fn commit_beside_a_stand_in(&mut self) -> Result<(Prepared, Vec<Route>)> {
         let stamp = self.prepare_add(D, 30)?;
         let routes = self.cut_off(&[A, B]);
         self.run_for(8000)?;
-        assert_eq!(self.commit(A, &stamp)?, Durability::Safe);
+        assert_eq!(self.commit(A, &stamp)?, Told::Safe);
         Ok((stamp, routes))
     }
 }
@@ -65,7 +71,7 @@ fn a_batch_is_not_safe_on_the_word_of_a_run_that_has_ended() -> Result<()> {
             (world.commit_beside_a_stand_in()?.0, &[B][..])
         } else {
             let stamp = world.prepare_add(A, 30)?;
-            assert_eq!(world.commit(A, &stamp)?, Durability::Safe);
+            assert_eq!(world.commit(A, &stamp)?, Told::Safe);
             (stamp, &[B, C][..])
         };
         // A hears the successors, but they get nothing from it.
@@ -73,10 +79,10 @@ fn a_batch_is_not_safe_on_the_word_of_a_run_that_has_ended() -> Result<()> {
         world.network.cut(&routes);
         copies.iter().for_each(|&edge| world.wipe(edge));
         world.run_for(1000)?;
-        assert_eq!(world.commit(A, &stamp)?, Durability::Saved);
+        assert_eq!(world.commit(A, &stamp)?, Told::Saved);
         world.network.mend(&routes);
         world.run_for(8000)?;
-        assert_eq!(world.commit(A, &stamp)?, Durability::Safe);
+        assert_eq!(world.commit(A, &stamp)?, Told::Safe);
     }
     Ok(())
 }
@@ -120,4 +126,56 @@ fn a_batch_that_is_sent_again_does_not_hold_back_a_safe_one_behind_it() -> Resul
         assert_eq!(world.sent_level(A, "impressions")?, 11);
     }
     Ok(())
+}
+
+#[test]
+fn a_cut_off_edge_shows_the_stamps_that_it_has_saved_and_sends_them_to_nobody() -> Result<()> {
+    for is_wiped in [false, true] {
+        let mut world = settled(6)?;
+        world.write_over_http(A, "impressions", TallyOp::Add(100))?;
+        world.write_over_http(D, "impressions", TallyOp::Add(1000))?;
+        let stamps = [world.prepare_add(A, 10)?, world.prepare_add(B, 20)?];
+        world.run_for(2000)?;
+        let routes = world.isolate(D);
+        for (stamp, count) in stamps.iter().chain(&stamps).zip([1110, 1130, 1130, 1130]) {
+            assert_eq!(world.commit(D, stamp)?, Told::Saved);
+            assert_eq!(world.read_level(D, "impressions")?, count);
+        }
+        world.kill(D);
+        world.run_for(1000)?;
+        let levels = (world.read_level(D, "impressions")?, world.sent_level(D, "impressions")?);
+        assert_eq!(levels, (1130, 1100));
+        // Its totals could get out now, but its batches cannot.
+        world.network.drops_batches = true;
+        world.network.mend(&routes);
+        world.run_for(8000)?;
+        assert_eq!(world.read_level(A, "impressions")?, 1100);
+        if is_wiped {
+            world.wipe(D);
+        }
+        world.network.drops_batches = false;
+        world.run_for(8000)?;
+        assert_eq!(world.read_level(D, "impressions")?, if is_wiped { 1100 } else { 1130 });
+        assert_eq!(world.sent_level(D, "impressions")?, if is_wiped { 1100 } else { 1130 });
+    }
+    Ok(())
+}
+
+/// Beyond nine edges, a keeper of another ledger may be outside an edge's quorum.
+#[test]
+#[should_panic(expected = "answers without an add that it called safe")]
+fn known_issue_a_wiped_edge_does_not_wait_for_a_distant_keeper() {
+    let story = || {
+        let mut world = settled(12)?;
+        let distant = [10, 11].map(EdgeId);
+        let stamp = world.prepare_add(distant[0], 30)?;
+        let routes = world.cut_off(&[A, distant[0], distant[1]]);
+        assert_eq!(world.commit(A, &stamp)?, Told::Safe);
+        world.cut_off(&distant);
+        world.wipe(A);
+        world.network.mend(&routes);
+        world.run_for(10_000)?;
+        anyhow::Ok(world.status(A).catching_up || world.read_level(A, "impressions")? == 30)
+    };
+    assert!(story().unwrap(), "it answers without an add that it called safe");
 }

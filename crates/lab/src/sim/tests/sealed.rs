@@ -35,6 +35,17 @@ impl World {
         self.succeed(LEDGER, charter)
     }
 
+    /// Gives a charter with a seal. The edge that made it has lost its disk before it told another.
+    fn lose_a_seal(&mut self) -> Result<Charter> {
+        let routes = self.isolate(C);
+        let seal = self.ask(C, Request::Seal { ledger: LEDGER, anyway: true })??;
+        let Response::Amended(testimony) = seal else { bail!("{seal:?}") };
+        self.wipe(C);
+        self.network.mend(&routes);
+        self.run_for(8000)?;
+        Ok(testimony.charter)
+    }
+
     #[track_caller]
     fn assert_count(&mut self, count: u64) -> Result<()> {
         self.run_for(8000)?;
@@ -269,15 +280,9 @@ fn a_safe_add_that_a_stand_in_holds_is_counted_after_the_seal() -> Result<()> {
 fn with_a_seal_on_the_way() -> Result<(World, Charter)> {
     let mut world = settled(6)?;
     world.upload(A, 0, &[1])?;
-    // The edge that makes the seal loses its disk before it has told another.
-    let routes = world.isolate(C);
-    let seal = world.ask(C, Request::Seal { ledger: LEDGER, anyway: true })??;
-    let Response::Amended(testimony) = seal else { bail!("{seal:?}") };
-    world.wipe(C);
-    world.network.mend(&routes);
-    world.run_for(8000)?;
+    let charter = world.lose_a_seal()?;
     world.upload(A, 0, &[1, 10])?;
-    Ok((world, testimony.charter))
+    Ok((world, charter))
 }
 
 #[test]
@@ -350,4 +355,79 @@ fn keepers_that_seal_on_different_summaries_count_nothing_twice() -> Result<()> 
     assert_eq!(world.status(C).ledgers[0].unfolded_batches, 0);
     world.ask(C, Request::Amend(rival.charter.into()))??;
     world.assert_count(11)
+}
+
+/// Seed 557020800 of `--seals --upgrades` once met this.
+#[test]
+fn what_a_destroyed_ledger_has_published_hides_no_add_that_is_called_safe() -> Result<()> {
+    // A keeper may also count on after another has made the seal.
+    for is_after_the_draft in [false, true] {
+        let mut world = with_a_coarse_summary()?;
+        world.lose_the_keepers();
+        world.run_for(8000)?;
+        let routes = if is_after_the_draft { world.isolate(A) } else { Vec::new() };
+        let charter = is_after_the_draft.then(|| world.seal(LEDGER)).transpose()?;
+        // The summary cannot tell this writer from its own, so the sealed book leaves it out.
+        world.upload(B, 100, &[1000])?;
+        world.network.mend(&routes);
+        let charter = charter.map_or_else(|| world.seal(LEDGER), Ok)?;
+        world.succeed(LEDGER, charter)?;
+        world.assert_count(8)?;
+        let reply = world.upload(D, 0, &[1, 7])?;
+        assert!(reply.receipts[0].safe && reply.in_doubt.iter().all(|it| it.last < 2));
+        world.assert_count(15)?;
+    }
+    Ok(())
+}
+
+/// A ledger of eight writers, each of which has added 1, and whose summary has two buckets.
+fn with_a_coarse_summary() -> Result<World> {
+    let tuning = Tuning { summary_writers: 0, summary_bucket_bits: 1, ..Tuning::default() };
+    let mut world = settled_with(6, tuning)?;
+    (0..8).try_for_each(|nonce| world.upload(A, nonce, &[1]).map(drop))?;
+    world.run_for(8000)?;
+    Ok(world)
+}
+
+#[test]
+fn an_old_disk_that_turns_up_after_the_seal_hides_no_add_that_is_called_safe() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[1])?;
+    let routes = world.cut_off(&[A, B, C]);
+    world.upload(A, 0, &[1, 100])?;
+    world.run_for(8000)?;
+    let backup = world.node(A).disk.backup();
+    world.lose_the_keepers();
+    world.network.mend(&routes);
+    world.seal_and_succeed()?;
+    world.upload(D, 1, &[20])?;
+    world.replace_disk(A, backup);
+    world.run_for(10_000)?;
+    world.assert_count(101)?;
+    assert_eq!(world.upload(D, 2, &[7])?.in_doubt.len(), 1);
+    Ok(())
+}
+
+#[test]
+fn a_summary_of_few_buckets_hides_nothing_that_is_called_safe_after_the_seal() {
+    let mix = |seed| Mix::with_a_seal(seed).with_coarse_summaries(seed);
+    let histories = (0..40).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+}
+
+/// The book has counted the update, and no longer knows its cells. Devices go by the seal alone.
+#[test]
+#[should_panic(expected = "the report lacks an update that is in doubt")]
+fn known_issue_a_large_ledger_that_is_alive_at_its_seal_reports_its_doubts_inexactly() {
+    let story = || {
+        let mut world = with_a_coarse_summary()?;
+        let sealed = world.lose_a_seal()?;
+        world.upload(A, 100, &[1000])?;
+        world.succeed(LEDGER, sealed)?;
+        world.assert_count(1008)?;
+        let is_in_doubt = !world.upload(A, 100, &[1000])?.in_doubt.is_empty();
+        anyhow::Ok(!is_in_doubt || !world.cells_in_doubt()?.is_empty())
+    };
+    assert!(story().unwrap(), "the report lacks an update that is in doubt");
 }

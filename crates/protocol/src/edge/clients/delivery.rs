@@ -21,6 +21,8 @@ pub(super) struct Delivery {
     /// For another ledger's batch: this edge's totals reflect it only once a keeper has answered.
     inquiry: Option<Inquiry>,
     answer: Option<Standing>,
+    /// That keeper has said that a total may hide it.
+    is_held_back: bool,
     /// The last mark that a mate has given, of those above this keeper's.
     further: Option<Mark>,
     /// As of the last poll: whether this edge [would recover](Parts::would_recover) it.
@@ -73,7 +75,7 @@ impl Delivery {
         // A new batch is on its way to the keepers, whose answers confirm it.
         let is_new = parts.ledgers.is_lone(id);
         let (seek_at, seeks) = if is_new { (io.now + DETOUR_MS, 1) } else { (io.now, 0) };
-        let (answer, further, is_confirmed) = Default::default();
+        let (answer, is_held_back, further, is_confirmed) = Default::default();
         Self {
             id,
             forked,
@@ -81,6 +83,7 @@ impl Delivery {
             in_doubt,
             inquiry,
             answer,
+            is_held_back,
             further,
             is_confirmed,
             seek_at,
@@ -101,6 +104,7 @@ impl Delivery {
         let Some(inquiry) = &mut self.inquiry else { return };
         self.answer = answers.standings.iter().find(|(id, _)| *id == self.id).map(|it| it.1);
         if self.answer.is_some() {
+            self.is_held_back = answers.held_back.contains(&self.id);
             self.inquiry = None;
         } else if inquiry.asked.is_none_or(|(_, until)| until <= io.now) {
             inquiry.asked.inspect(|&(keeper, _)| io.links.suspect(keeper, io.now));
@@ -119,6 +123,11 @@ impl Delivery {
     /// Whether this edge's totals reflect the batch, or cannot be made to.
     pub fn is_reflected(&self) -> bool {
         self.inquiry.is_none()
+    }
+
+    /// Whether it is for a ledger of which no keeper has answered.
+    pub fn is_unanswered(&self, ledgers: &Ledgers) -> bool {
+        !ledgers.keeps(self.id.ledger) && self.answer.is_none()
     }
 
     /// Whether it is safe, and devices are sent all that it has added here.
@@ -141,7 +150,9 @@ impl Delivery {
 
     /// Whether it is safe even if its client does not keep its writer's earlier batches.
     pub fn is_safe_alone(&self, ledgers: &Ledgers) -> bool {
-        self.receipt(ledgers).safe
+        let Receipt { safe, standing, .. } = self.receipt(ledgers);
+        // A device is told that such updates are in doubt. For other clients there is only "saved".
+        safe && standing.is_none_or(|it| it.skipped <= self.id.after)
             && !self.is_early(ledgers)
             && ledgers.needs_no_earlier(self.id, self.answer)
     }
@@ -155,6 +166,7 @@ impl Delivery {
         let standing = own.filter(|_| ledgers.speaks_for(self.id.ledger)).or(self.answer);
         // Only a keeper can tell whether a sealed ledger has skipped some of it.
         let is_judged = standing.is_some() || !self.was_sealed;
+        let is_judged = is_judged && !self.is_held_back && !ledgers.may_be_hidden(self.id);
         let safe = self.is_confirmed && ledgers.can_count(self.id.ledger) && is_judged;
         // A device takes what is folded for safe.
         let folded_max = if safe { u64::MAX } else { self.id.after };

@@ -138,7 +138,7 @@ impl Clients {
     }
 
     /// Moves on the inquiries about carried batches. Those who will read next must find all shown.
-    pub fn poll(&mut self, parts: &mut Parts, io: &mut Io) {
+    pub fn poll(&mut self, is_cut_off: bool, parts: &mut Parts, io: &mut Io) {
         if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Write(_))) {
             parts.refresh();
         }
@@ -151,9 +151,11 @@ impl Clients {
         for delivery in self.waiting.iter_mut().flat_map(|(_, _, open)| open.deliveries()) {
             delivery.poll(&answers, parts, io);
         }
-        for (_, _, open) in &mut self.waiting {
-            if let Open::Sync(OpenSync { check: Some(check), .. }) = open {
-                check.poll(parts);
+        for (_, deadline, open) in &mut self.waiting {
+            match open {
+                Open::Sync(OpenSync { check: Some(check), .. }) => check.poll(parts),
+                Open::Write(write) => write.poll(is_cut_off || *deadline <= io.now, parts, io),
+                _ => {}
             }
         }
     }

@@ -21,6 +21,7 @@ use crate::{
     edge::{
         Io, Parts,
         identity::Identity,
+        ledger::Priors,
         links::{Links, Written},
     },
     stored,
@@ -43,6 +44,8 @@ pub(super) struct OpenWrite {
     levels: BTreeMap<Cell, u64>,
     /// It is safe only with the batches that this edge took before it.
     batches_before: u64,
+    /// Its stamp's, until they have been used.
+    priors: Option<Priors>,
 }
 
 pub(super) fn stamp(
@@ -51,7 +54,7 @@ pub(super) fn stamp(
     commit: Commit,
     identity: &mut Identity,
     pace: &mut Pace,
-    parts: &Parts,
+    parts: &mut Parts,
     io: &mut Io,
 ) -> Result<Stamp, Refusal> {
     let mut levels = BTreeMap::new();
@@ -60,7 +63,8 @@ pub(super) fn stamp(
     let mut author = identity.author.clone();
     let app = parts.edits.latest.app().digest();
     let (seen, rests_on) = (parts.edits.seen().clone(), DotSet::default());
-    let mut stamp = Stamp { app, edit: None, batch: None, seen, rests_on, levels };
+    let mut stamp =
+        Stamp { app, edit: None, batch: None, seen, rests_on, levels, priors: Priors::default() };
     if !edits.is_empty() {
         let prepared = parts.edits.prepare(&mut author, &edits);
         let prepared = prepared.map_err(|error| Refusal::Invalid(error.to_string()))?;
@@ -81,6 +85,11 @@ pub(super) fn stamp(
             pace.admit(caller, price, parts, io)?;
         }
         let home = parts.ledgers.own_home(identity.stream.home);
+        let home = parts.ledgers.clear_of_lost_totals(home, &packed, &mut parts.tree);
+        if commit == Commit::PerhapsLater || !parts.ledgers.keeps(home) {
+            stamp.priors =
+                parts.ledgers.priors(home, &packed, parts.roll_call.disks(), &parts.tree);
+        }
         let (writer, base) = match commit {
             Commit::Now => {
                 let writer = identity.stream_to(home, |it| parts.ledgers.holds_any(home, it));
@@ -198,8 +207,19 @@ impl OpenWrite {
             .batch
             .map(|batch| Delivery::start(batch, &updates, Reflection::Counts, parts, io));
         let batches_before = if delivery.is_some() { parts.ledgers.progress().0 } else { 0 };
-        let Stamp { seen, levels, .. } = stamp;
-        Ok(Self { delivery, wanted, dots, seen, levels, batches_before })
+        let Stamp { seen, levels, priors, .. } = stamp;
+        Ok(Self { delivery, wanted, dots, seen, levels, batches_before, priors: Some(priors) })
+    }
+
+    /// Shows a carried batch here, if no keeper has answered and the client is told now.
+    pub fn poll(&mut self, gives_up: bool, parts: &mut Parts, io: &mut Io) {
+        let Parts { ledgers, roll_call, tree, .. } = parts;
+        if let Some(delivery) = self.delivery.as_ref().filter(|it| it.is_unanswered(ledgers))
+            && (gives_up || delivery.is_reflected())
+            && let Some(priors) = self.priors.take()
+        {
+            ledgers.show_carried(delivery.id, &priors, roll_call.disks(), tree, io);
+        }
     }
 
     fn durability(&self, parts: &Parts, links: &Links) -> Durability {

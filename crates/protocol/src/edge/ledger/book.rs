@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     adoption::Closing,
+    excesses::Excesses,
     marks::Marks,
     pact::{Pact, Talks},
     past::Past,
@@ -20,7 +21,7 @@ use super::{
     sealing::Seal,
     showing::Unshown,
     slice::{RecentSlices, Slice},
-    summary::Sending,
+    summary::{Sending, Summary},
     totals::Totals,
     withheld::Withheld,
 };
@@ -46,6 +47,8 @@ pub(super) struct Book {
     /// The mates that have answered, in this run, while in doubt themselves.
     pub doubted: BTreeSet<EdgeId>,
     pub past: Past,
+    /// Its past is missing, and it [publishes nothing of its own](super::past).
+    pub is_muted: bool,
     pub pact: Pact,
     /// The mates that may lack some of the folded part, because it was folded without them.
     pub behind: BTreeSet<EdgeId>,
@@ -72,6 +75,7 @@ pub(super) struct Book {
     pub applied_totals: Totals,
     pub withheld: Withheld,
     pub unshown: Unshown,
+    pub excesses: Excesses,
     pub recent: RecentSlices,
     /// Batches that start above their writer's applied mark.
     early: BTreeSet<BatchId>,
@@ -183,6 +187,8 @@ impl Book {
         Ok(Self {
             awaited,
             past,
+            is_muted: past == Past::Missing
+                && Summary::load(id, io.disk).is_some_and(|it| it.is_coarse()),
             pact,
             behind,
             folded_marks,
@@ -202,6 +208,7 @@ impl Book {
             awaited: BTreeSet::new(),
             doubted: BTreeSet::new(),
             past: Past::Unknown,
+            is_muted: false,
             pact: Pact::None,
             behind: BTreeSet::new(),
             talks: Talks::new(io),
@@ -219,6 +226,7 @@ impl Book {
             applied_totals: Totals::default(),
             withheld: Withheld::default(),
             unshown: Unshown::default(),
+            excesses: Excesses::default(),
             recent: RecentSlices::default(),
             early: BTreeSet::new(),
             unsaved: Unsaved::default(),
@@ -268,6 +276,7 @@ impl Book {
         for writer in BTreeSet::from_iter(self.early.iter().map(|id| id.writer)) {
             self.apply_early(writer, pile, tree, disk);
         }
+        self.excesses.note_recounted();
         self.show_all(tree);
     }
 
@@ -303,6 +312,7 @@ impl Book {
     pub fn standing(&self, writer: WriterId, forked: bool, reserve: u64) -> Standing {
         let kept = if self.behind.is_empty() { 0 } else { reserve };
         let folded = self.folded_for_good(writer).saturating_sub(kept);
+        let folded = folded.min(self.excesses.held_back_above(writer).unwrap_or(u64::MAX));
         let skipped = self.applied(writer.of_gaps()).seq;
         let summarized = self.seal.as_ref().and_then(|seal| seal.summarized(writer));
         Standing { applied: self.applied(writer), folded, forked, skipped, summarized }
@@ -348,6 +358,7 @@ impl Book {
             }
             self.unshown.note(batch.id, mark.seq == batch.id.after && !follows_withheld);
             self.applied_marks.insert(batch.id.writer, slice.mark_after(mark));
+            self.excesses.note_counted(batch.id, &slice);
             self.recent.keep(batch.id, slice);
             self.sending.changes += 1;
         }

@@ -4,26 +4,43 @@
 //! is a lower bound of their ledger's total. It cannot be *added* to the total that the edge knows,
 //! which may count some of the same updates. So the [tree](Tree::hear_carried) takes the greater.
 //!
+//! A write over HTTP must show at its edge, so it is summed even while it is lone, and is withheld
+//! like a keeper's. Its stamp also has totals from before it existed, to which it *can* be added.
+//!
 //! Cost: nothing while keepers answer. Otherwise one pass over each batch, a vector for each subtree
 //! and each ledger that is silent, and some ranges for each writer.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
+    sync::Arc,
 };
+
+use driftwood_flow::Combine;
+use serde::{Deserialize, Serialize};
 
 use super::{Ledgers, slice::Slice};
 use crate::{
-    LedgerId, WriterId,
+    Epoch, LedgerId, Updates, WriterId,
     batch::BatchId,
     edge::{
         Io,
-        tree::{SlotSet, Tree, Vector},
+        tree::{Node, Slot, SlotSet, Tree, Vector},
     },
 };
 
 /// About this many batches are read and summed in one turn, so that a backlog delays no client.
 const TURN_BATCHES: usize = 64;
+
+/// A stamp with more prior totals than this, which is 32 KB, has none.
+const PRIORS_MAX: usize = 4096;
+
+/// The safe totals of a batch's cells just before it was stamped, at the nodes above its ledger.
+/// They have a fixed width, so that the stamp's length does not tell them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Priors(Option<(Epoch, Vec<PriorsAt>)>);
+
+type PriorsAt = (Node, Vec<[u8; 8]>);
 
 /// The sum for the silent ledgers under one node of the tree.
 #[derive(Default)]
@@ -37,6 +54,9 @@ pub(super) struct CarriedSum {
     summed: BTreeMap<(LedgerId, WriterId), Ranges>,
     /// The writers that may have more to add, those with a waiting client first.
     due: VecDeque<(LedgerId, WriterId)>,
+    /// For each cell, the highest prior total of the `stamps`, and what those that have it add.
+    on_priors: BTreeMap<Slot, (u64, u64)>,
+    stamps: BTreeSet<BatchId>,
 }
 
 /// Places in a writer's sequence: in order, and not touching.
@@ -81,6 +101,71 @@ impl Ledgers {
         }
     }
 
+    /// For a batch that is about to be stamped, while the cluster has these `disks`.
+    pub fn priors(&self, ledger: LedgerId, updates: &Updates, disks: Epoch, tree: &Tree) -> Priors {
+        let held = tree.shape.above(ledger).filter(|&node| tree.shape.holds(self.me, node));
+        let held = Vec::from_iter(held);
+        if !self.exists(ledger) || held.len() * updates.len() > PRIORS_MAX {
+            return Priors::default();
+        }
+        let is_safe = |&slot: &Slot| !self.has_shown_withheld_at(slot);
+        let slots = updates.cells().iter().map(|cell| tree.cells.find(&cell).filter(is_safe));
+        let slots = Vec::from_iter(slots);
+        let totals = |node| {
+            let totals = slots.iter().map(|it| it.map_or(0, |slot| tree.total_of(node, slot)));
+            (node, totals.map(u64::to_le_bytes).collect())
+        };
+        Priors(Some((disks, held.into_iter().map(totals).collect())))
+    }
+
+    /// Has this edge's own readers see a write that it carries, though no keeper answers.
+    pub fn show_carried(
+        &mut self,
+        id: BatchId,
+        priors: &Priors,
+        disks: Epoch,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let slice = self
+            .holds(id)
+            .then(|| Slice::load(id, id.after, id.last, None, &mut tree.cells, io.disk));
+        let Some(slice) = slice.flatten().filter(|_| self.exists(id.ledger)).map(Arc::new) else {
+            return;
+        };
+        if self.pile.is_lone(id) && !self.former.has_shown_batch(id) {
+            self.withhold_carried(id, slice.clone(), tree, io.disk);
+        }
+        self.note_silent(id.ledger, tree, io);
+        self.note_carried(id);
+        // After a restore or a lost disk, the ledger may never again come to its prior totals.
+        let node = tree.shape.nearest(self.me, id.ledger);
+        let nodes = priors.0.iter().filter(|it| it.0 == disks).flat_map(|it| &it.1);
+        let priors = nodes.filter(|it| it.0 == node).flat_map(|it| &it.1);
+        let is_countable = self.countable(id.ledger, id.writer).contains(&id);
+        let sum = self.carried_sums.entry(node).or_default();
+        if !is_countable || !sum.stamps.insert(id) {
+            return;
+        }
+        let mut totals = Vec::new();
+        for ((&slot, &amount), &prior) in slice.slots.iter().zip(slice.amounts()).zip(priors) {
+            // Stamps with one prior total are all outside it: the first of them was made after it.
+            let (prior, (highest, added)) =
+                (u64::from_le_bytes(prior), sum.on_priors.entry(slot).or_default());
+            if prior > *highest {
+                (*highest, *added) = (prior, 0);
+            }
+            if prior == *highest {
+                *added = added.saturating_add(amount);
+            }
+            let added = if prior == *highest { *added } else { amount };
+            let is_sum = tree.cells.combine(slot) == Combine::Sum;
+            totals.extend(is_sum.then_some((slot, prior.saturating_add(added))));
+        }
+        let totals = tree.cells.entries_of(totals);
+        tree.hear_carried(node, &totals, io.disk);
+    }
+
     pub(super) fn sum_carried(&mut self, tree: &mut Tree, io: &mut Io) {
         let (mut sums, mut batches) = (std::mem::take(&mut self.carried_sums), 0);
         for (&node, sum) in &mut sums {
@@ -108,7 +193,8 @@ impl Ledgers {
         self.carried_sums = sums;
     }
 
-    /// A writer's batches that its keepers are sure to count: each is safe, with all before it.
+    /// A writer's batches that its keepers are sure to count: each is safe or withheld, with all
+    /// before it.
     ///
     /// What lies before a batch and is not here is safe. A device starts from what it was told is
     /// safe, and a stand-in takes a batch on [no other terms](Self::may_stand_in).
@@ -125,7 +211,7 @@ impl Ledgers {
             if has_unsafe && id.after > safe_up_to {
                 break;
             }
-            let is_safe = !self.pile.is_lone(id);
+            let is_safe = !self.pile.is_lone(id) || self.former.has_shown_batch(id);
             safe_up_to = safe_up_to.max(if is_safe { id.last } else { id.after });
             has_unsafe |= !is_safe;
             countable.extend(is_safe.then_some(id));

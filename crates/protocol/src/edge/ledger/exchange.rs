@@ -45,6 +45,7 @@ pub(in crate::edge) struct Holding {
     /// The asker may fold on the strength of this answer.
     is_evidence: bool,
     is_destroyed: bool,
+    may_be_hidden: bool,
     /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
     totals: Option<Entries>,
 }
@@ -143,7 +144,17 @@ impl Ledgers {
             .map_or(0, |it| it.folded_for_good(id.writer));
         let is_evidence = is_counted && book.is_some_and(|book| book.gives_evidence_to(from));
         let is_destroyed = self.is_destroyed(id.ledger);
-        Some(Holding { id, on_disk, standing, folded, is_evidence, is_destroyed, totals })
+        let may_be_hidden = self.may_be_hidden(id);
+        Some(Holding {
+            id,
+            on_disk,
+            standing,
+            folded,
+            is_evidence,
+            is_destroyed,
+            may_be_hidden,
+            totals,
+        })
     }
 
     pub fn on_have(
@@ -176,6 +187,7 @@ impl Ledgers {
             self.served_until.insert(id.ledger, io.now + DETOUR_MS);
             if totals.is_some() {
                 self.answers.standings.push((id, standing));
+                self.answers.held_back.extend(holding.may_be_hidden.then_some(id));
             }
             if let Some(totals) = totals {
                 tree.hear(&[(tree.shape.nearest(self.me, id.ledger), totals.clone())], io.disk);

@@ -92,7 +92,7 @@ impl Ledgers {
         }
     }
 
-    fn note_skipped(&mut self, id: BatchId, seq: u64, tree: &mut Tree, io: &mut Io) {
+    pub(super) fn note_skipped(&mut self, id: BatchId, seq: u64, tree: &mut Tree, io: &mut Io) {
         let end = Mark { seq, chain: NOTE_CHAIN };
         self.move_mark(Gap { ledger: id.ledger, writer: id.writer.of_gaps(), end }, tree, io);
     }

@@ -15,6 +15,7 @@ mod claimed_gaps;
 mod copying;
 mod courier;
 mod draining;
+mod excesses;
 mod exchange;
 mod gaps;
 mod given_up;
@@ -42,6 +43,7 @@ pub(super) use adoption::{FoldedAnswer, FoldedAsk};
 use book::Book;
 pub(crate) use book::migrate_sealed_books;
 use carried::CarriedSum;
+pub(crate) use carried::Priors;
 use claimed_gaps::GapClaim;
 pub(super) use claimed_gaps::GapWord;
 use copying::Recopy;
@@ -66,7 +68,7 @@ use withheld::Withheld;
 use super::{
     Io, Tuning,
     links::Links,
-    tree::{Node, Tree},
+    tree::{Node, Tree, Vector},
     tuning::{DETOUR_MS, RETRY_MS},
 };
 use crate::{
@@ -89,9 +91,13 @@ pub(super) struct Ledgers {
     books: BTreeMap<LedgerId, Book>,
     given_up: BTreeMap<LedgerId, GivenUp>,
     pile: Pile,
-    /// What books that are gone had counted and withheld.
+    /// The lone batches that the tree has and no book does: of books that are gone, or only carried.
     former: Withheld,
+    /// What devices may be sent where that hides a count.
+    former_safe: Vector<u64>,
     has_released: bool,
+    /// Whether a total may have hidden some updates since that was last asked.
+    has_hidden: bool,
     couriers: BTreeMap<EdgeId, Courier>,
     recopies: VecDeque<Recopy>,
     /// What the next flush will send.
@@ -116,6 +122,8 @@ pub(super) struct Ledgers {
 pub(super) struct Answers {
     /// Keepers' answers to inquiries.
     pub standings: Vec<(BatchId, Standing)>,
+    /// Those of their batches that a total [may hide](excesses).
+    pub held_back: Vec<BatchId>,
     /// Mates' marks that are above this keeper's.
     pub further: Vec<(BatchId, Mark)>,
 }
@@ -132,7 +140,7 @@ impl Ledgers {
     ) -> Result<Self, OpenError> {
         let mut pile = Pile::open(io.disk, io.now + RETRY_MS)?;
         let layout = charter.layout.clone();
-        let seals = Self::decode_seals(&charter.seals, &BTreeMap::new(), &mut tree.cells);
+        let seals = Self::decode_seals(&charter.seals, &BTreeMap::new(), tuning, &mut tree.cells);
         let mut books = BTreeMap::new();
         for ledger in layout.ledgers_of(me) {
             let mates = layout.keepers(ledger).iter().copied().filter(|&edge| edge != me).collect();
@@ -161,7 +169,9 @@ impl Ledgers {
             given_up,
             pile,
             former: Withheld::default(),
+            former_safe: Vector::default(),
             has_released: false,
+            has_hidden: false,
             couriers: BTreeMap::new(),
             recopies: VecDeque::new(),
             offers: BTreeMap::new(),
@@ -280,6 +290,9 @@ impl Ledgers {
         if forked {
             io.note("writers_forked");
         }
+        let are_new = from.is_none_or(|from| !book.mates.contains(&from))
+            && id.writer != WriterId::of_shortfalls();
+        self.note_hidden(id.ledger, are_new, tree, io);
         if is_new {
             self.pass_on(batch, from, io);
             self.fold(id.ledger, id.writer, tree, io);
@@ -474,8 +487,17 @@ impl Ledgers {
     }
 
     pub fn adopt(&mut self, mate: EdgeId, answer: &FoldedAnswer, tree: &mut Tree, io: &mut Io) {
-        if let Some(book) = self.books.get_mut(&answer.ledger) {
-            book.adopt(mate, answer, &mut self.pile, tree, io);
+        let Some(book) = self.books.get_mut(&answer.ledger) else { return };
+        book.adopt(mate, answer, &mut self.pile, tree, io);
+        if !book.ahead.is_empty() {
+            // This may be a backup from a pact whose two disks were lost. The mates have then folded
+            // on without what the pair had, and only those batches can bring the books together.
+            for batch in book.take_reserve(io.disk) {
+                if !self.holds(batch.id) {
+                    self.pile.insert(&batch, Some(batch.id.after), None, io.disk);
+                    self.ask_afresh(batch.id, tree, io);
+                }
+            }
         }
     }
 
@@ -495,7 +517,7 @@ impl Ledgers {
     /// Folds what was held up while a book awaited its mates, its past or a pact.
     fn close_books(&mut self, catching_up: bool, tree: &mut Tree, io: &mut Io) {
         let closed = self.books.values_mut().filter_map(|book| {
-            let is_traced = !catching_up && book.trace_past(tree, io);
+            let is_traced = !catching_up && book.trace_past(self.tuning, tree, io);
             let is_closed = book.close(&mut tree.cells, io);
             let is_full = self.pile.weight_bytes(book.id) > self.tuning.unfolded_bytes;
             let is_freed = book.mind_pact(is_full, &mut tree.cells, io);

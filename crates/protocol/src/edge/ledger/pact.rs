@@ -71,7 +71,8 @@ pub(super) struct Talks {
     pub behind_ticket: u64,
     /// The ticket of each mate that has said that this keeper is behind.
     told: BTreeMap<EdgeId, u64>,
-    /// Those of them that it has yet to cover. It has lost nothing, so it is not in doubt.
+    /// The mates that it has yet to cover, for that or for a search for [excesses](super::excesses). It has
+    /// lost nothing, so it is not in doubt.
     pub pursued: BTreeSet<EdgeId>,
     /// From when it wishes for a pact, if one mate stays silent.
     wish_at: Option<Millis>,
@@ -136,8 +137,10 @@ impl Book {
     /// This keeper has counted all that `mate` had when it gave `pledge`, or gave none.
     pub(super) fn on_covered(&mut self, mate: EdgeId, pledge: Option<Pledge>, io: &mut Io) {
         self.awaited.remove(&mate);
-        if self.talks.pursued.remove(&mate) {
-            self.say(mate, Word::Covered(self.talks.told[&mate]), io);
+        if self.talks.pursued.remove(&mate)
+            && let Some(&ticket) = self.talks.told.get(&mate)
+        {
+            self.say(mate, Word::Covered(ticket), io);
         }
         let is_pledged = self.pact == Pact::Pledged(mate);
         match pledge {

@@ -4,6 +4,9 @@
 //! whatever it counted anew, and its old writers' batches would wait behind a gap for good. So
 //! while it is short of its published totals or its last summary, it folds nothing, and calls nothing safe.
 //!
+//! If its summary is coarse, it also publishes nothing of its own. A seal would leave out the updates
+//! that such a summary may have, and a total that counted them would then hide later ones.
+//!
 //! Invariant: an empty book publishes nothing until its edge has caught up. So a total that it
 //! cannot account for comes from a mate that knows its past, or from a disk that is gone. Even then
 //! this is a state and not a verdict: a stand-in may yet bring the batches.
@@ -11,7 +14,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{book::Book, summary::Summary};
-use crate::edge::{Io, tree::Tree};
+use crate::edge::{Io, Tuning, tree::Tree};
 
 /// Whether a book goes back to the beginning of its ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,16 +34,24 @@ pub(super) enum Past {
 
 impl Book {
     /// Looks into the past of a book whose edge has caught up. Says whether it has just been found.
-    pub(super) fn trace_past(&mut self, tree: &mut Tree, io: &mut Io) -> bool {
+    pub(super) fn trace_past(&mut self, tuning: Tuning, tree: &mut Tree, io: &mut Io) -> bool {
         if self.may_fold() || self.past == Past::Inherited && !self.awaited.is_empty() {
             return false;
         }
         let counted = self.counted_totals(&tree.cells);
+        let summary = Summary::load(self.id, io.disk);
+        let coarse = Tuning { summary_writers: 0, ..tuning };
         // New updates can take it past the old totals, but not past the old writers' marks.
         let is_short =
             tree.published(self.id.into()).any(|(slot, total)| total > counted.get(slot))
-                || Summary::load(self.id, io.disk)
-                    .is_some_and(|it| !self.summarize(0, &mut tree.cells).covers(&it));
+                || summary
+                    .as_ref()
+                    .is_some_and(|it| !self.summarize(coarse, &mut tree.cells).covers(it));
+        if is_short && !self.is_muted && summary.is_some_and(|it| it.is_coarse()) {
+            self.is_muted = true;
+            // What it has published so far must outlive a restart.
+            tree.save(io.disk);
+        }
         if is_short && !self.is_publishing() {
             // A mate may have found its past, and published, since it last answered.
             self.await_mates();
@@ -54,6 +65,7 @@ impl Book {
 
     pub(super) fn set_past(&mut self, past: Past, tree: &mut Tree, io: &mut Io) {
         if std::mem::replace(&mut self.past, past) != past {
+            self.is_muted &= past == Past::Missing;
             self.publish_all(tree);
             self.checkpoint(&mut tree.cells, io.disk);
         }

@@ -25,7 +25,7 @@ use super::{
     summary::{Coverage, Summary},
 };
 use crate::{
-    Cell, LedgerId, Mark, Refusal, Seals, Standing, Storage, Updates, WriterId,
+    Cell, LedgerId, Mark, Refusal, Seals, Standing, Storage, Tuning, Updates, WriterId,
     batch::BatchId,
     edge::{
         Io,
@@ -63,8 +63,9 @@ pub struct CellInDoubt {
 #[derive(Default)]
 pub(super) struct Seal {
     encoded: Bytes,
-    published: Vector<u64>,
+    pub published: Vector<u64>,
     summary: Summary,
+    bucket_bits: u32,
     /// The summary's totals, which the book adds to.
     pub base: Vector<u64>,
 }
@@ -89,7 +90,7 @@ impl Fate {
 }
 
 impl Seal {
-    fn decode(encoded: &Bytes, cells: &mut Cells) -> Self {
+    fn decode(encoded: &Bytes, tuning: Tuning, cells: &mut Cells) -> Self {
         let (totals, rest): (Entries, _) = stored::decode_front(encoded).unwrap_or_default();
         // Without a summary, the book starts from nothing, which is as sound.
         let summary: Summary = stored::decode(rest).unwrap_or_default();
@@ -98,7 +99,13 @@ impl Seal {
             cells.resolve(entries).for_each(|(slot, total)| *totals.entry(slot) = total);
             totals
         });
-        Self { encoded: encoded.clone(), published, summary, base }
+        Self {
+            encoded: encoded.clone(),
+            published,
+            summary,
+            bucket_bits: tuning.summary_bucket_bits,
+            base,
+        }
     }
 
     /// How many of the writer's updates the summary is known to have.
@@ -108,7 +115,7 @@ impl Seal {
 
     /// The writer's mark in the summary, if that tells it apart.
     pub fn summarized(&self, writer: WriterId) -> Option<Mark> {
-        Some(self.summary.coverage(writer).all_up_to).filter(|mark| mark.seq > 0)
+        Some(self.summary.coverage(writer, self.bucket_bits).all_up_to).filter(|mark| mark.seq > 0)
     }
 
     /// How far the published total is above the summary's.
@@ -127,7 +134,7 @@ impl Seal {
         cells: &Cells,
         mut visit: impl FnMut(usize, u64, Fate),
     ) {
-        let Coverage { all_up_to, none_above } = self.summary.coverage(id.writer);
+        let Coverage { all_up_to, none_above } = self.summary.coverage(id.writer, self.bucket_bits);
         let mut seq = id.after + range.start as u64;
         updates.each(range, |position, amount| {
             seq += 1;
@@ -177,14 +184,15 @@ impl Ledgers {
             return Err(Refusal::NotDestroyed(ledger));
         }
         book.show_all(tree);
-        let own =
-            book.may_fold().then(|| book.summarize(self.tuning.summary_writers, &mut tree.cells));
+        let own = book.may_fold().then(|| book.summarize(self.tuning, &mut tree.cells));
         let summary =
             Summary::load(ledger, disk).into_iter().chain(own).max_by_key(|it| it.updates);
         // A total that this book accounts for hides nothing: the summary or the pile has its updates.
+        // That is not so of a muted book, whose seal may leave some of those out.
         let (counted, mut published) = (book.counted_totals(&tree.cells), Vector::default());
         for (slot, total) in tree.published(ledger.into()) {
-            *published.entry(slot) = if total > counted.get(slot) { total } else { 0 };
+            *published.entry(slot) =
+                if book.is_muted || total > counted.get(slot) { total } else { 0 };
         }
         // The summary's totals go in too, so that they stay if another seal displaces it.
         for (slot, total) in summary.iter().flat_map(|it| tree.cells.resolve(&it.totals)) {
@@ -199,18 +207,19 @@ impl Ledgers {
     pub(super) fn decode_seals(
         seals: &Seals,
         known: &BTreeMap<LedgerId, Arc<Seal>>,
+        tuning: Tuning,
         cells: &mut Cells,
     ) -> BTreeMap<LedgerId, Arc<Seal>> {
         let decode = |(&ledger, encoded): (&LedgerId, &Bytes)| {
             let known = known.get(&ledger).filter(|seal| seal.encoded == encoded).cloned();
-            (ledger, known.unwrap_or_else(|| Seal::decode(encoded, cells).into()))
+            (ledger, known.unwrap_or_else(|| Seal::decode(encoded, tuning, cells).into()))
         };
         seals.0.iter().map(decode).collect()
     }
 
     /// Takes up the charter's seals, at a start or in a new era.
     pub fn honour(&mut self, seals: &Seals, tree: &mut Tree, io: &mut Io) {
-        self.seals = Self::decode_seals(seals, &self.seals, &mut tree.cells);
+        self.seals = Self::decode_seals(seals, &self.seals, self.tuning, &mut tree.cells);
         for (ledger, seal) in self.seals.clone() {
             let Some(book) = self.books.get_mut(&ledger) else { continue };
             tree.count(ledger.into(), seal.published.iter());

@@ -189,7 +189,7 @@ impl Book {
 
     /// Shows each slot's total with an amount on top, which the totals do not have yet.
     fn show_more(&self, amounts: impl Iterator<Item = (Slot, u64)>, tree: &mut Tree) {
-        if self.is_publishing() {
+        if self.is_publishing() && !self.is_muted {
             let totals = Vec::from_iter(amounts.map(|(slot, amount)| {
                 let combine = tree.cells.combine(slot);
                 let safe = combine.apply(self.applied_totals.at_least(slot), amount);

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledgers, book::Book, past::Past};
 use crate::{
-    EdgeId, LedgerId, Mark, Storage, WriterId,
+    EdgeId, LedgerId, Mark, Storage, Tuning, WriterId,
     edge::{
         Io,
         links::{Neighbours, Session},
@@ -23,8 +23,6 @@ use crate::{
     storage::{Space, require},
     stored, wire,
 };
-
-const BUCKET_BITS: u32 = 14;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(in crate::edge) struct Summary {
@@ -74,9 +72,9 @@ pub(super) struct Sending {
 }
 
 /// A writer's bucket, and its name within that. Writers are hashes, so any of their bits will do.
-fn place(writer: WriterId) -> (u16, u32) {
+fn place(writer: WriterId, bucket_bits: u32) -> (u16, u32) {
     let bits = u128::from_be_bytes(writer.0);
-    ((bits >> (128 - BUCKET_BITS)) as u16, bits as u32)
+    ((bits >> (128 - bucket_bits)) as u16, bits as u32)
 }
 
 fn key(ledger: LedgerId) -> Vec<u8> {
@@ -84,8 +82,8 @@ fn key(ledger: LedgerId) -> Vec<u8> {
 }
 
 impl Summary {
-    pub(super) fn coverage(&self, writer: WriterId) -> Coverage {
-        let (bucket, name) = place(writer);
+    pub(super) fn coverage(&self, writer: WriterId, bucket_bits: u32) -> Coverage {
+        let (bucket, name) = place(writer, bucket_bits);
         let Some(highest) = self.marks.get(&bucket) else { return Coverage::default() };
         let known = match &self.others {
             _ if highest.writer == name => Some(highest.mark()),
@@ -94,6 +92,11 @@ impl Summary {
         };
         let none_above = known.map_or(highest.seq, |mark| mark.seq);
         Coverage { all_up_to: known.unwrap_or_default(), none_above }
+    }
+
+    /// Whether it cannot tell all its writers apart.
+    pub(super) fn is_coarse(&self) -> bool {
+        self.others.is_none()
     }
 
     /// Whether it may have every update that `other` has.
@@ -121,14 +124,14 @@ impl Summary {
 }
 
 impl Book {
-    pub(super) fn summarize(&self, writers_max: usize, cells: &mut Cells) -> Summary {
+    pub(super) fn summarize(&self, tuning: Tuning, cells: &mut Cells) -> Summary {
         let folded =
             self.folded_marks.iter().filter(|(it, _)| !self.applied_marks.contains_key(it));
         let (mut updates, mut marks) = (0, BTreeMap::<_, Highest>::new());
         let mut others = Some(BTreeMap::new());
         for (writer, mark) in folded.chain(self.applied_marks.iter().map(|(&it, &mark)| (it, mark)))
         {
-            let (bucket, writer) = place(writer);
+            let (bucket, writer) = place(writer, tuning.summary_bucket_bits);
             let mine = Highest { seq: mark.seq, writer, chain: mark.chain };
             let highest = marks.entry(bucket).or_insert(mine);
             if *highest != mine {
@@ -137,7 +140,7 @@ impl Book {
                     .iter_mut()
                     .for_each(|it| _ = it.insert((bucket, lower.writer), lower.mark()));
             }
-            others.take_if(|others| marks.len() + others.len() > writers_max);
+            others.take_if(|others| marks.len() + others.len() > tuning.summary_writers);
             updates += u128::from(mark.seq);
         }
         let totals = self.counted_totals(cells);
@@ -167,7 +170,7 @@ impl Ledgers {
             {
                 continue;
             }
-            let summary = book.summarize(self.tuning.summary_writers, &mut tree.cells);
+            let summary = book.summarize(self.tuning, &mut tree.cells);
             book.sending.owed_bytes = wire::size(&summary);
             io.links.send_totals(holder, Message::Summary { ledger: book.id, changes, summary });
         }

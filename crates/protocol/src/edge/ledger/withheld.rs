@@ -29,6 +29,7 @@ use crate::{
     cell::CellList,
     edge::tree::{Cells, Slot, Tree, Vector},
     storage::Space,
+    stored,
 };
 
 /// About 6 MB of slices. With more, they are shown before their time.
@@ -82,6 +83,11 @@ impl Withheld {
         let parts = BatchId::all_of(ledger, writer);
         self.shown.range(parts.clone()).next().is_some()
             || self.unshown.range(parts).next().is_some()
+    }
+
+    /// Whether it has shown this batch, whole.
+    pub fn has_shown_batch(&self, id: BatchId) -> bool {
+        self.shown.contains_key(&id)
     }
 
     pub fn add(&mut self, batch: BatchId, slice: Arc<Slice>) {
@@ -179,7 +185,7 @@ impl Ledgers {
     pub fn safe_total(&self, slot: Slot, tree: &Tree) -> u64 {
         if self.former.shown_total(slot) > 0 {
             // It is among the totals that pass for heard. Devices keep what they were sent before.
-            return 0;
+            return self.former_safe.get(slot);
         }
         if self.books.values().all(|book| book.withheld.shown_total(slot) == 0) {
             return tree.total_at(slot);
@@ -192,10 +198,16 @@ impl Ledgers {
             // A book that has lost its past is below a leaf that other edges remember, which is safe.
             // Any other may have shown more than it now counts, if it has adopted a clone's updates.
             let is_short = book.past != Past::Known && leaf > combine.apply(safe, withheld);
-            let is_heard = is_short || !book.is_publishing();
+            let is_heard = is_short || !book.is_publishing() || book.is_muted;
             if withheld == 0 || is_heard { leaf } else { safe }
         });
         own.fold(tree.heard_total(slot), |sum, own| combine.apply(sum, own))
+    }
+
+    /// Whether the tree may hold something at `slot` that is not safe.
+    pub(super) fn has_shown_withheld_at(&self, slot: Slot) -> bool {
+        let all = self.books.values().map(|book| &book.withheld);
+        all.chain([&self.former]).any(|it| it.shown_total(slot) > 0)
     }
 
     /// Whether devices are not yet sent all that has been counted of this batch's writer.
@@ -276,11 +288,32 @@ impl Ledgers {
         self.load_former(tree, disk);
     }
 
-    /// Reads what [`Self::withhold_former`] has stored. It matters only which cells a batch has, so
-    /// each is taken whole.
+    /// Withholds a lone batch that is only carried, before the tree is given it.
+    pub(super) fn withhold_carried(
+        &mut self,
+        id: BatchId,
+        slice: Arc<Slice>,
+        tree: &mut Tree,
+        disk: &mut dyn Storage,
+    ) {
+        let safe = Vec::from_iter(slice.slots.iter().map(|&it| (it, self.safe_total(it, tree))));
+        safe.iter().for_each(|&(slot, total)| *self.former_safe.entry(slot) = total);
+        disk.put(&key_in(Space::Withheld, id), &stored::encode(&tree.cells.entries_of(safe)));
+        self.former.add(id, slice);
+        self.former.show(.., |_| true, |_| {});
+    }
+
+    /// Reads what that and [`Self::withhold_former`] have stored. It matters only which cells
+    /// a batch has, so each is taken whole.
     pub(super) fn load_former(&mut self, tree: &mut Tree, disk: &mut dyn Storage) {
         let mut ids = Vec::new();
-        disk.scan(&Space::Withheld.key(&[]), &mut |key, _| ids.extend(parse_key(key)));
+        disk.scan(&Space::Withheld.key(&[]), &mut |key, record| {
+            ids.extend(parse_key(key));
+            // A book that is gone leaves no totals.
+            for (slot, total) in tree.cells.resolve(&stored::decode(record).unwrap_or_default()) {
+                *self.former_safe.entry(slot) = total.max(self.former_safe.get(slot));
+            }
+        });
         self.former = Withheld::default();
         for &id in &ids {
             if self.pile.get(id).is_none() {

@@ -24,7 +24,7 @@ pub(super) struct Carried {
 }
 
 impl Tree {
-    /// Merges the sum of some safe updates that are on their way to the ledgers under `node`.
+    /// Merges the sum of some updates that are on their way to the ledgers under `node`.
     pub fn hear_carried(&mut self, node: Node, sums: &Entries, disk: &mut dyn Storage) {
         let Some(&place) = self.places.get(&node) else { return };
         if self.nodes.len() == 1 && node.level() > 0 {
@@ -68,7 +68,7 @@ impl Tree {
                 let sums = self.cells.entries_of(sums.collect());
                 let links = io.links.alive(io.now).filter(|&edge| self.shape.holds(edge, node));
                 for edge in Vec::from_iter(links) {
-                    io.send(edge, Message::Carried(node, sums.clone()));
+                    io.links.send_totals(edge, Message::Carried(node, sums.clone()));
                 }
             }
         }

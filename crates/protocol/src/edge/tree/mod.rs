@@ -47,6 +47,8 @@ pub(super) struct Tree {
     /// Stamps changes. It moves on whenever changes are reported.
     tick: u32,
     changes: u64,
+    /// How often another edge's totals have raised a node under which this edge keeps a ledger.
+    pub own_hearings: u64,
     /// Of the root's totals.
     sum: u128,
     /// What has been reported and not yet merged, by place.
@@ -79,6 +81,7 @@ impl Tree {
             path: Vec::new(),
             tick: 1,
             changes: 0,
+            own_hearings: 0,
             sum: 0,
             waiting: Vec::new(),
             touched: SlotSet::default(),
@@ -112,6 +115,7 @@ impl Tree {
             return;
         }
         self.settle(disk);
+        self.own_hearings += 1;
         let old = std::mem::take(&mut self.places).into_keys().zip(std::mem::take(&mut self.nodes));
         self.shape = shape;
         self.lay_out(me);
@@ -163,6 +167,7 @@ impl Tree {
             if self.merge(place, entries)
                 && (self.nodes[place].is_own || !self.nodes[place].is_stored)
             {
+                self.own_hearings += u64::from(self.nodes[place].is_own);
                 self.save_node(place, disk);
             }
         }
@@ -258,7 +263,12 @@ impl Tree {
     /// The totals of `slots` at the node through which `edge` sees one of this edge's ledgers.
     /// Two ledgers' answers then add up there, where two roots would only merge by max.
     pub fn totals_for(&self, edge: EdgeId, ledger: LedgerId, slots: &[Slot]) -> Vec<u64> {
-        let values = &self.nodes[self.places[&self.shape.nearest(edge, ledger)]].values;
+        self.totals_of(self.shape.nearest(edge, ledger), slots)
+    }
+
+    /// The totals of `slots` at a node that this edge holds.
+    pub fn totals_of(&self, node: Node, slots: &[Slot]) -> Vec<u64> {
+        let values = &self.nodes[self.places[&node]].values;
         slots.iter().map(|&slot| values.get(slot)).collect()
     }
 

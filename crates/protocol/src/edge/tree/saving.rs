@@ -78,6 +78,16 @@ impl Tree {
         self.raise(self.nodes.len() - 1, higher.into_iter(), |_| {});
     }
 
+    /// What the children of one of this edge's own nodes come to, for a sum. The node may be above that.
+    pub fn sum_under(&self, node: Node, slot: Slot) -> u64 {
+        let sum = self.nodes[self.places[&node]].sums.get(slot);
+        if node != self.shape.root() {
+            return sum;
+        }
+        let own = self.leaves.iter().map(|&leaf| self.nodes[leaf].values.get(slot));
+        sum.max(own.fold(self.floor.values.get(slot), u64::saturating_add))
+    }
+
     /// What the ledgers that this edge does not keep are known to have counted.
     pub fn heard_total(&self, slot: Slot) -> u64 {
         self.others(slot).max(self.floor.values.get(slot))

@@ -12,7 +12,7 @@ use crate::{EdgeId, Layout, LedgerId};
 
 /// A subtree. Level 0 is a single ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(in crate::edge) struct Node {
+pub(crate) struct Node {
     level: u8,
     index: u16,
 }
@@ -57,6 +57,11 @@ impl Shape {
         (node.level < self.root.level).then(|| Node { level: node.level + 1, index })
     }
 
+    /// A ledger's leaf, and each node from there to the root.
+    pub fn above(&self, ledger: LedgerId) -> impl Iterator<Item = Node> {
+        std::iter::successors(Some(ledger.into()), |&node| self.parent(node))
+    }
+
     pub fn ledgers_under(&self, node: Node) -> impl Iterator<Item = LedgerId> + use<> {
         let width = self.fan_out.pow(node.level.into());
         let first = u64::from(node.index) * width;
@@ -89,7 +94,7 @@ impl Shape {
 
     fn paths(&self, edge: EdgeId) -> impl Iterator<Item = Node> {
         let ledgers = self.kept.get(usize::from(edge.0)).into_iter().flatten();
-        ledgers.flat_map(|&ledger| std::iter::successors(Some(ledger.into()), |&n| self.parent(n)))
+        ledgers.flat_map(|&ledger| self.above(ledger))
     }
 
     fn children(&self, node: Node) -> impl Iterator<Item = Node> {

@@ -1,0 +1,174 @@
+//! Totals that have outlived their batches, and what is said of the updates that they hide.
+
+use driftwood_protocol::device::{Stage, WriteId};
+
+use super::*;
+
+const D: EdgeId = EdgeId(3);
+const E: EdgeId = EdgeId(4);
+const F: EdgeId = EdgeId(5);
+
+impl World {
+    /// Adds to key 0 over HTTP, and gives what the client is told.
+    fn add_and_wait(&mut self, edge: EdgeId, amount: i64) -> Result<Told> {
+        let write = self.tally_write((relation("impressions"), 0, TallyOp::Add(amount)));
+        let claim = self.write_safely_at(edge, write)?;
+        self.run_for(5000)?;
+        Ok(self.record.claims[claim].told)
+    }
+
+    /// Adds to key 0 on phone 0, syncs at each of `edges`, and gives how far the add has come.
+    fn add_and_visit(&mut self, amount: i64, edges: &[EdgeId]) -> Result<Stage> {
+        self.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(amount)))?;
+        self.visit(edges)
+    }
+
+    fn visit(&mut self, edges: &[EdgeId]) -> Result<Stage> {
+        edges.iter().try_for_each(|&edge| self.sync(0, edge).and_then(|()| self.run_for(4000)))?;
+        let device = &self.phones[0].device;
+        Ok(device.stage(WriteId(device.status().saved)))
+    }
+
+    fn impressions(&self) -> Result<Vec<u64>> {
+        self.layout.edges().map(|edge| self.read_level(edge, "impressions")).collect()
+    }
+
+    /// Leaves a total of 5 on the edges that are not `deaf`, whose batch has died with A and B.
+    fn outlive_a_batch(&mut self, deaf: &[EdgeId]) -> Result<Vec<Route>> {
+        let routes = self.cut_off(deaf);
+        self.run_for(5000)?;
+        assert_eq!(self.add_and_wait(A, 5)?, Told::Safe);
+        self.run_for(5000)?;
+        [A, B].into_iter().for_each(|edge| self.wipe(edge));
+        Ok(routes)
+    }
+}
+
+fn with_a_lost_total_of_five() -> Result<World> {
+    let mut world = settled(6)?;
+    let routes = world.outlive_a_batch(&[C])?;
+    world.network.mend(&routes);
+    world.run_for(12_000)?;
+    assert_eq!(world.impressions()?, [5; 6], "the script has gone astray");
+    Ok(world)
+}
+
+#[test]
+fn an_edge_stamps_its_adds_for_another_ledger_than_the_one_with_a_lost_total() -> Result<()> {
+    let mut world = with_a_lost_total_of_five()?;
+    for (edge, amount) in [(A, 3), (B, 7), (C, 1), (D, 100)] {
+        assert_eq!(world.add_and_wait(edge, amount)?, Told::Safe);
+    }
+    assert_eq!(world.impressions()?, [116; 6]);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_phone_is_told_that_an_add_under_a_lost_total_is_in_doubt() -> Result<()> {
+    for (amount, edge) in [(3, A), (7, C), (3, D)] {
+        let mut world = with_a_lost_total_of_five()?;
+        // The first reply is lost, and by the second the add may have passed the total.
+        world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(amount)))?;
+        world.sync(0, edge)?;
+        world.relaunch(0)?;
+        world.run_for(3000)?;
+        assert_eq!(world.visit(&[B])?, Stage::InDoubt);
+        // This one passes it, if the first has not. Later ones are not hidden.
+        world.add_and_visit(2, &[edge])?;
+        assert_eq!(world.add_and_visit(10, &[edge, edge])?, Stage::Folded);
+        assert_eq!(world.impressions()?, [amount as u64 + 12; 6]);
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_add_under_a_total_is_only_saved_while_a_silent_edge_may_have_its_batch() -> Result<()> {
+    let mut world = settled(6)?;
+    let routes = world.outlive_a_batch(&[C])?;
+    let routes_of_f = world.isolate(F);
+    world.network.mend(&routes);
+    world.run_for(8000)?;
+    for edge in [A, B] {
+        _ = world.ask(edge, Request::StopWaiting)?;
+    }
+    assert_eq!(world.add_and_wait(A, 1)?, Told::Saved);
+    assert_eq!(world.add_and_visit(3, &[A, B, D])?, Stage::Saved);
+    world.network.mend(&routes_of_f);
+    assert_eq!(world.visit(&[A; 4])?, Stage::InDoubt);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_total_that_has_only_overtaken_its_batch_puts_nothing_in_doubt() -> Result<()> {
+    // The mates may fold the batch without the keeper, which then gets it only as a total.
+    for unfolded_bytes in [0, 1 << 20] {
+        let mut world = settled_with(6, Tuning { unfolded_bytes, ..Tuning::default() })?;
+        let routes = [(A, C), (B, C), (C, A), (C, B)];
+        world.network.cut(&routes);
+        world.add_and_wait(A, 5)?;
+        world.run_for(10_000)?;
+        assert_eq!(world.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
+        world.add_and_visit(3, &[C])?;
+        world.network.mend(&routes);
+        world.heal_and_judge()?;
+        assert_eq!(world.phones[0].device.status().in_doubt, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_total_that_survives_only_in_a_parent_hides_no_add_that_is_called_safe() -> Result<()> {
+    // The first two ledgers have a parent, and the third's keepers hold only that.
+    let mut world = settled_with(9, Tuning { fan_out: 2, ..Tuning::default() })?;
+    let routes = world.outlive_a_batch(&[C, D, E, F])?;
+    world.network.mend(&routes);
+    world.run_for(15_000)?;
+    assert_eq!(world.impressions()?, [5; 9]);
+    assert_eq!(world.status(A).ledgers[0].uncounted, 0, "the script has gone astray");
+    for edge in [A, D] {
+        assert_eq!(world.add_and_wait(edge, 1)?, Told::Safe);
+    }
+    assert_eq!(world.add_and_visit(3, &[A])?, Stage::InDoubt);
+    assert_eq!(world.impressions()?, [7; 9]);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_sum_that_has_outlived_its_carriers_hides_no_add_that_is_called_safe() -> Result<()> {
+    let mut world = settled(6)?;
+    let stamp = world.prepare_add(A, 10)?;
+    let routes = world.cut_off(&[A, B, C]);
+    // Only one of the other two edges can stand in.
+    let apart = [(D, F), (F, D)];
+    world.network.cut(&apart);
+    world.run_for(5000)?;
+    world.commit(D, &stamp)?;
+    world.run_for(5000)?;
+    [D, E].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&[&routes[..], &apart].concat());
+    world.run_for(15_000)?;
+    assert_eq!(world.impressions()?, [10; 6], "the script has gone astray");
+    let told = world.add_and_wait(A, 1)?;
+    assert!(told == Told::Saved || world.impressions()? == [11; 6]);
+    Ok(())
+}
+
+#[test]
+fn a_backup_from_a_pact_whose_two_disks_were_lost_merges_with_what_came_after() -> Result<()> {
+    let mut world = settled_with(3, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+    let routes = world.isolate(C);
+    world.run_for(6000)?;
+    world.add_and_wait(A, 5)?;
+    world.run_for(7000)?;
+    let backup = world.node(A).disk.backup();
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.run_for(10_000)?;
+    world.add_and_wait(C, 30)?;
+    world.replace_disk(A, backup);
+    world.heal_and_judge()?;
+    world.run_for(2000)?;
+    assert_eq!(world.impressions()?, [35; 3]);
+    Ok(())
+}

@@ -1,0 +1,339 @@
+//! Totals that have outlived their batches, and the updates that they hide.
+//!
+//! If both disks of a safe batch are lost after its total was published, that total stands above what
+//! is counted: in the ledger's leaf of the tree, or only in a node above it. Totals merge by max, so
+//! the next updates of that cell do not raise it. They cannot be added on top, since any of them may
+//! be one of the lost ones, sent again.
+//!
+//! But nearly always such an *excess* has only overtaken its batches. So a keeper first calls the
+//! updates under it "saved". If the excess outlasts a [roll call](crate::edge::roll_call), which
+//! brings in all that any edge has, its batches are lost. The updates under it are then counted as
+//! ever, and [noted](super::gaps) as in doubt.
+//!
+//! Invariant: no update is put in doubt unless some counted batch is on no keeper's or carrier's disk.
+//! Cost: a pass over the totals in each round in which another edge has raised one of this edge's own nodes.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use driftwood_flow::Combine;
+
+use super::{Ledgers, book::Book, pile::Pile, slice::Slice};
+use crate::{
+    LedgerId, Ticket, Updates, WriterId,
+    batch::BatchId,
+    edge::{
+        Io,
+        roll_call::RollCall,
+        tree::{Node, Slot, Tree},
+    },
+};
+
+/// By then the reports and batches that a total has overtaken have come.
+const OVERTAKING_ROUNDS: u8 = 4;
+
+#[derive(Default)]
+pub(super) struct Excesses {
+    all: BTreeMap<(Slot, Node), Excess>,
+    /// How often the tree's own nodes had been raised by others, when it last looked for excesses.
+    measured_at: Option<u64>,
+    /// Whether it has looked since the book was last in doubt, or the totals were last compared.
+    is_watching: bool,
+    /// What the book has just counted, while there are excesses.
+    counted: Vec<(BatchId, Arc<Slice>)>,
+    /// For each writer, the run of its updates that an excess which is still suspected may hide.
+    held_back: BTreeMap<WriterId, BatchId>,
+    search: Option<Search>,
+}
+
+struct Excess {
+    total: u64,
+    /// How much more it would hide.
+    left: u64,
+    /// What new batches have added under it. They do not show that its own have come.
+    added: u64,
+    standing: Suspicion,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Suspicion {
+    /// For so many more rounds it is taken to have overtaken its batches.
+    Overtaking(u8),
+    Suspected,
+    /// The present search began after it was heard.
+    Sought,
+    Lost,
+}
+
+/// How far the search for the batches under the excesses has come.
+#[derive(Clone, Copy)]
+enum Search {
+    Calling(Ticket),
+    /// The roll call is over. Mates may have folded the batches without this keeper, in a pact.
+    CoveringMates,
+}
+
+impl Excesses {
+    pub fn note_counted(&mut self, id: BatchId, slice: &Arc<Slice>) {
+        if !self.all.is_empty() {
+            self.counted.push((id, slice.clone()));
+        }
+    }
+
+    /// The book has counted its pile again, and may have come to less.
+    pub fn note_recounted(&mut self) {
+        self.counted.clear();
+        self.measured_at = None;
+    }
+
+    /// Where the updates begin that may not yet be called safe, if the writer has any.
+    pub fn held_back_above(&self, writer: WriterId) -> Option<u64> {
+        self.held_back.get(&writer).map(|run| run.after)
+    }
+
+    /// Returns the batches that were just counted under a lost total. They `are_new` unless they came
+    /// from a mate, whose totals may be the ones that overtook them.
+    fn take_hidden(&mut self, are_new: bool) -> Vec<BatchId> {
+        let mut hidden = Vec::new();
+        for (id, slice) in std::mem::take(&mut self.counted) {
+            let (mut is_lost, mut is_suspected) = (false, false);
+            for (&slot, &amount) in slice.slots.iter().zip(slice.amounts()) {
+                let mut rest = amount;
+                let excesses = self.all.range_mut((slot, LedgerId(0).into())..);
+                for (_, excess) in excesses.take_while(|(at, _)| at.0 == slot) {
+                    let under = rest.min(excess.left);
+                    match excess.standing {
+                        _ if under == 0 => {}
+                        Suspicion::Overtaking(_) => {}
+                        Suspicion::Suspected | Suspicion::Sought => {
+                            excess.added = excess.added.saturating_add(rest * u64::from(are_new));
+                            is_suspected = true;
+                        }
+                        Suspicion::Lost => is_lost = true,
+                    }
+                    (rest, excess.left) = (rest - under, excess.left - under);
+                }
+            }
+            if is_lost {
+                hidden.push(id);
+            } else if is_suspected {
+                let run = BatchId { after: slice.start.seq, ..id };
+                self.held_back.entry(id.writer).or_insert(run).last = id.last;
+            }
+        }
+        hidden
+    }
+
+    fn has(&self, standing: Suspicion) -> bool {
+        self.all.values().any(|it| it.standing == standing)
+    }
+}
+
+impl Book {
+    /// What is known to be under one of the ledger's nodes. All that is counted must have been shown.
+    fn under(&self, node: Node, slot: Slot, tree: &Tree) -> u64 {
+        if node != self.id.into() {
+            return tree.sum_under(node, slot);
+        }
+        let counted =
+            self.applied_totals.at_least(slot).saturating_add(self.withheld.shown_total(slot));
+        // A seal has its own rule for the totals that it has kept.
+        counted.max(self.seal.as_ref().map_or(0, |seal| seal.published.get(slot)))
+    }
+
+    /// Drops the excesses that are explained or passed, and finds new ones.
+    fn measure(&mut self, is_new_round: bool, tree: &mut Tree) {
+        self.show_all(tree);
+        let mut excesses = std::mem::take(&mut self.excesses);
+        let count = excesses.all.len();
+        excesses.all.retain(|&(slot, node), excess| {
+            let under = self.under(node, slot, tree);
+            excess.left = excess.total.saturating_sub(under);
+            excess.standing = match excess.standing {
+                Suspicion::Overtaking(rounds @ 2..) if is_new_round => {
+                    Suspicion::Overtaking(rounds - 1)
+                }
+                Suspicion::Overtaking(_) if is_new_round || !excesses.is_watching => {
+                    Suspicion::Suspected
+                }
+                standing => standing,
+            };
+            under < excess.total.saturating_add(excess.added)
+        });
+        let has_news = excesses.measured_at.replace(tree.own_hearings) != Some(tree.own_hearings);
+        if has_news || excesses.all.len() < count {
+            let standing = match excesses.is_watching {
+                true => Suspicion::Overtaking(OVERTAKING_ROUNDS),
+                false => Suspicion::Suspected,
+            };
+            let sums = 0..tree.cells.len() as Slot;
+            let sums = Vec::from_iter(sums.filter(|&it| tree.cells.combine(it) == Combine::Sum));
+            for node in tree.shape.above(self.id) {
+                for (&slot, total) in sums.iter().zip(tree.totals_of(node, &sums)) {
+                    if let left @ 1.. = total.saturating_sub(self.under(node, slot, tree)) {
+                        let excess = Excess { total, left, added: 0, standing };
+                        excesses.all.entry((slot, node)).or_insert(excess);
+                    }
+                }
+            }
+        }
+        excesses.is_watching = true;
+        self.excesses = excesses;
+    }
+
+    /// Moves the search on, and says whether it has just ended.
+    fn search(&mut self, is_new_round: bool, roll_call: &mut RollCall, io: &Io) -> bool {
+        let Excesses { all: excesses, search, .. } = &mut self.excesses;
+        let has_mates = self.mates.iter().all(|&mate| io.links.is_alive(mate, io.now));
+        match *search {
+            None if is_new_round => {
+                for excess in excesses.values_mut().filter(|it| it.standing == Suspicion::Suspected)
+                {
+                    excess.standing = Suspicion::Sought;
+                    *search = Some(Search::Calling(roll_call.renew(None)));
+                }
+            }
+            None => {}
+            Some(Search::Calling(ticket)) => {
+                let ticket = roll_call.renew(Some(ticket));
+                roll_call.want(ticket);
+                *search = Some(Search::Calling(ticket));
+                if roll_call.has_reached(ticket) && has_mates {
+                    self.talks.pursued.extend(&self.mates);
+                    *search = Some(Search::CoveringMates);
+                }
+            }
+            // A silent mate is no longer pursued.
+            Some(Search::CoveringMates) if !has_mates => {
+                *search = Some(Search::Calling(roll_call.renew(None)))
+            }
+            Some(Search::CoveringMates) => {
+                return self.awaited.is_empty() && self.talks.pursued.is_empty();
+            }
+        }
+        false
+    }
+
+    /// Whether it will count some batch once it has filled a gap. A carrier may have summed that one.
+    fn awaits_filler(&self, pile: &Pile, tree: &Tree) -> bool {
+        let is_claim = |id| pile.get(id).is_some_and(|held| held.follows_folded);
+        self.early().any(is_claim) && self.uncounted(tree) == 0
+    }
+
+    /// Takes what the search has not explained for lost. Returns the runs that this puts in doubt.
+    fn end_search(&mut self, tree: &mut Tree, io: &mut Io) -> Vec<BatchId> {
+        self.measure(false, tree);
+        let Excesses { all: excesses, held_back, search, .. } = &mut self.excesses;
+        // A total that new batches have passed may have counted those very batches.
+        excesses.retain(|_, it| it.standing != Suspicion::Sought || it.left > 0);
+        let mut has_lost = false;
+        for excess in excesses.values_mut().filter(|it| it.standing == Suspicion::Sought) {
+            (excess.standing, excess.added, has_lost) = (Suspicion::Lost, 0, true);
+        }
+        *search = None;
+        if !has_lost {
+            return Vec::new();
+        }
+        io.note("totals_found_without_batches");
+        std::mem::take(held_back).into_values().collect()
+    }
+}
+
+impl Ledgers {
+    /// Has the next flush suspect any excess at once: totals are compared only when they are at rest.
+    pub fn note_totals_compared(&mut self) {
+        self.books.values_mut().for_each(|book| book.excesses.is_watching = false);
+    }
+
+    /// Looks after each book's excesses.
+    pub fn watch_excesses(
+        &mut self,
+        catching_up: bool,
+        is_new_round: bool,
+        roll_call: &mut RollCall,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let mut hidden = Vec::new();
+        for book in self.books.values_mut() {
+            if catching_up || !book.may_fold() {
+                book.excesses = Excesses::default();
+                continue;
+            }
+            let Excesses { all: excesses, measured_at, is_watching, .. } = &book.excesses;
+            let has_work = !excesses.is_empty() || *measured_at != Some(tree.own_hearings);
+            if has_work && (is_new_round || !is_watching) {
+                book.measure(is_new_round, tree);
+                let excesses = &mut book.excesses;
+                if !excesses.has(Suspicion::Sought) {
+                    excesses.search = None;
+                    if !excesses.has(Suspicion::Suspected) {
+                        excesses.held_back.clear();
+                    }
+                }
+            }
+            book.excesses.is_watching = true;
+            if book.search(is_new_round, roll_call, io) && !book.awaits_filler(&self.pile, tree) {
+                self.has_hidden |= !book.excesses.held_back.is_empty();
+                hidden.extend(book.end_search(tree, io));
+                if !book.excesses.has(Suspicion::Suspected) {
+                    book.excesses.held_back.clear();
+                }
+            }
+        }
+        self.put_in_doubt(hidden, tree, io);
+    }
+
+    /// Whether updates may have been hidden since the last call.
+    pub fn take_has_hidden(&mut self) -> bool {
+        std::mem::take(&mut self.has_hidden)
+    }
+
+    /// Judges what the book of `ledger` has just counted.
+    pub(super) fn note_hidden(
+        &mut self,
+        ledger: LedgerId,
+        are_new: bool,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let hidden = self.books.get_mut(&ledger).map(|book| book.excesses.take_hidden(are_new));
+        self.put_in_doubt(hidden.unwrap_or_default(), tree, io);
+    }
+
+    fn put_in_doubt(&mut self, runs: Vec<BatchId>, tree: &mut Tree, io: &mut Io) {
+        for run in runs {
+            io.note("batches_under_lost_totals");
+            self.has_hidden = true;
+            self.note_skipped(run, run.last, tree, io);
+        }
+    }
+
+    /// Whether it is still open if a total hides some of the batch.
+    pub fn may_be_hidden(&self, id: BatchId) -> bool {
+        let book = self.books.get(&id.ledger);
+        book.and_then(|it| it.excesses.held_back_above(id.writer)).is_some_and(|it| it < id.last)
+    }
+
+    /// The ledger for updates that this edge stamps now: `home`, unless a lost total would hide them
+    /// there. No total can have them yet, so under another node they count on top of it.
+    pub fn clear_of_lost_totals(
+        &self,
+        home: LedgerId,
+        updates: &Updates,
+        tree: &mut Tree,
+    ) -> LedgerId {
+        let excesses = self.books.get(&home).map(|book| &book.excesses.all);
+        let Some(excesses) = excesses.filter(|it| !it.is_empty()) else { return home };
+        let slots = tree.cells.slots(updates.cells()).unwrap_or_default();
+        let is_lost = |at| excesses.get(&at).is_some_and(|it| it.standing == Suspicion::Lost);
+        let lost =
+            tree.shape.above(home).filter(|&it| slots.iter().any(|&slot| is_lost((slot, it))));
+        let Some(highest) = lost.last() else { return home };
+        let is_clear = |&ledger: &LedgerId| {
+            self.can_count(ledger)
+                && !self.is_sealed(ledger)
+                && tree.shape.above(ledger).all(|node| node != highest)
+        };
+        self.books.keys().copied().chain(self.layout.ledgers()).find(is_clear).unwrap_or(home)
+    }
+}
