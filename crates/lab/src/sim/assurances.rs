@@ -81,6 +81,12 @@ impl World {
                     let claims = self.record.claims.iter().enumerate();
                     let sent = claims.filter(|(_, claim)| claim.stamp().is_some_and(is_sent));
                     safe.extend(sent.filter(|_| receipt.safe).map(|(number, _)| number));
+                    // A keeper notes an update that no filler has passed if a lost total hides it.
+                    let noted = receipt.standing.map_or(0, |it| it.skipped);
+                    for claim in self.record.claims.iter_mut().filter(|it| !it.copies.is_skipped) {
+                        claim.has_other_doubt |=
+                            claim.stamp().is_some_and(|it| it.writer == writer && it.seq <= noted);
+                    }
                 }
                 safe.into_iter().try_for_each(|claim| self.check_is_safe(claim))?;
                 if self.mix.is_calm && !reply.catching_up {
@@ -135,7 +141,7 @@ impl World {
     }
 
     /// A phone may doubt a write only if its ledger is sealed, or a clone has written under its
-    /// writer, or the ledger has skipped it or a later one.
+    /// writer, or the ledger has skipped it or a later one, or a total may have outlived an add.
     pub fn check_new_doubts(&mut self, number: usize) -> Result<()> {
         let phone = &self.phones[number];
         let doubted = phone.claims_at(Stage::InDoubt..=Stage::InDoubt);
@@ -153,7 +159,7 @@ impl World {
             let is_sealed =
                 phone.folder.knows_seal && self.record.sealed.is_none_or(|it| it == stamp.ledger);
             ensure!(
-                is_sealed || is_cloned || is_skipped,
+                is_sealed || is_cloned || is_skipped || self.record.may_have_an_excess(),
                 "phone {number} doubts {:?} for no reason",
                 claim.effect
             );

@@ -310,7 +310,10 @@ impl World {
         let stamp = claim.stamp();
         let is_sealed = stamp.is_some_and(|it| Some(it.ledger) == self.record.sealed);
         // A seal takes nothing that was called safe, unless two of the lost disks had it.
-        let is_promised = claim.told >= Told::Safe && claim.copies.lost_at.len() < 2;
+        // But a coarse summary may have any update, even one that is safe elsewhere, and then says so.
+        let is_promised = claim.told >= Told::Safe
+            && claim.copies.lost_at.len() < 2
+            && !(self.mix.has_coarse_summaries() && self.record.is_reported_in_doubt(claim));
         let is_doubtful = || {
             claim.is_in_doubt
                 || !claim.copies.lost_at.is_empty()

@@ -222,6 +222,12 @@ impl Record {
         self.has_made_up && self.claims.iter().filter(is_here).any(|it| self.shares_stamp(it))
     }
 
+    /// Whether some add may be in a total, though it has left the disks of the cluster's edges.
+    pub fn may_have_an_excess(&self) -> bool {
+        let mut adds = self.claims.iter().filter(|it| matches!(it.effect, Effect::Adds(..)));
+        adds.any(|it| it.copies.was_out_of_reach || self.is_safe_and_lost(it))
+    }
+
     /// Reads a replica, and checks that it shows nothing that was not written, or twice.
     pub fn read(
         &self,

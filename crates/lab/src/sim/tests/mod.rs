@@ -682,6 +682,8 @@ fn the_token_of_a_write_covers_it_though_its_edge_was_cut_off_and_only_carried_i
             world.record.doomed.insert(1);
             Write::Table(Edit::Delete { table: relation("tracers"), key: 1.into() })
         } else {
+            // The far edge shows the stamp's own offer, but not the higher one that A showed with it.
+            world.write_over_http(A, "best", TallyOp::Offer(9))?;
             world.tally_write((relation("best"), 0, TallyOp::Offer(7))).0
         };
         let Response::Prepared(stamp) = world.ask(A, Request::Prepare(operator, vec![write]))??
