@@ -1,0 +1,511 @@
+"""Judges a saved history. README.md has the promise behind each check.
+
+It replays the calls in order of time, and keeps a lower bound of what each replica has. An answer is
+judged against the bound from when its call began, and against all that was sent before it ended.
+"""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+TABLES = ("contracts", "campaigns", "members")
+VARIABLES = (*TABLES, "impressions")
+FIRST_MARK, DIGITS, NEVER = 1000, 16, float("inf")
+WRITES = ("write", "commit", "record")
+# The checks that need a copy of each safe write to survive. Two lost disks may destroy them all.
+NEED_A_COPY = {"nothing_lost", "nothing_doubled", "all_or_none", "current_is_right", "no_doubt"}
+
+
+def tag(row):
+    """The number of the edit that wrote a row."""
+    return int(row.get("payload") or row.get("tag") or row["id"])
+
+
+def shown(read):
+    """A read's rows by relation, whether an edge or a phone gave them."""
+    if "rows" in read:
+        return read["rows"]
+    return {"ads": [{"id": key, "payload": n} for key, n in read["list"]], **read["views"]}
+
+
+def counts_in(rows):
+    return Counter({row["campaign"]: row["count"] for row in rows})
+
+
+def same_state(reads):
+    if not all(read["ok"] for read in reads):
+        return False
+
+    def plain(name, rows):
+        return [(row["id"], tag(row)) for row in rows] if name == "ads" else rows
+
+    first = shown(reads[0])
+    pairs = (pair for read in reads for pair in shown(read).items())
+    return all(plain(name, rows) == plain(name, first[name]) for name, rows in pairs)
+
+
+def lasting(history, now):
+    """The updates that must have taken effect by an agreement at `now`, by number."""
+    past = [entry for entry in history if entry["start"] < now]
+    losses = [entry for entry in past if entry.get("kind") in ("wipe", "restore")]
+    quiet = [entry["start"] for entry in past if entry["op"] == "quiet"]
+    safe_syncs = [e for e in past if e["op"] == "sync" and e.get("safe")]
+    prepared = {e["update"]["id"]: e for e in past if e["op"] == "prepare"}
+
+    def replica(entry):
+        return entry["node"], entry["life"]
+
+    def may_be_lost(entry, spread_by=quiet):
+        return any(
+            replica(loss) == replica(entry)
+            and entry["end"] > loss["kept_until"]
+            and not any(entry["end"] < time < loss["start"] for time in spread_by)
+            for loss in losses
+        )
+
+    def lasts(entry):
+        if entry["op"] == "record":
+            syncs = [sync["start"] for sync in safe_syncs if replica(sync) == replica(entry)]
+            return not may_be_lost(entry, syncs)
+        # A stamped edit that is only saved may rest on edits that only the preparing edge had.
+        is_stamped_edit = entry["op"] == "commit" and entry["update"]["kind"] != "add"
+        rests_on_lost = is_stamped_edit and may_be_lost(prepared[entry["update"]["id"]])
+        return entry["safe"] or not (may_be_lost(entry) or rests_on_lost)
+
+    return {
+        e["update"]["id"]: e["update"] for e in past if e["op"] in WRITES and e["ok"] and lasts(e)
+    }
+
+
+def times_counted(add, counts):
+    key, unit = add["amounts"][1]
+    return counts[key] // unit % 4
+
+
+def two_disks_lost_at(history):
+    """When a second edge's disk was first lost with no agreement since the one before."""
+    lost = 0
+    for entry in history:
+        is_loss = entry.get("kind") in ("wipe", "restore") and entry["node"].isupper()
+        lost = 0 if entry["op"] == "quiet" else lost + is_loss
+        if lost > 1:
+            return entry["start"]
+    return NEVER
+
+
+def missing_adds(history, rows, now):
+    if two_disks_lost_at(history) < now:
+        return []
+    counts = counts_in(rows["impressions"])
+    adds = (update for update in lasting(history, now).values() if update["kind"] == "add")
+    return [add for add in adds if not times_counted(add, counts)]
+
+
+@dataclass
+class Bound:
+    """What a replica has at least."""
+
+    edits: set = field(default_factory=set)
+    dead: set = field(default_factory=set)  # Edits that another has replaced or removed.
+    counts: Counter = field(default_factory=Counter)
+    adds: dict = field(default_factory=dict)  # Those that it took itself, by number.
+
+    def copy(self):
+        return Bound(set(self.edits), set(self.dead), self.counts.copy(), dict(self.adds))
+
+    def merge(self, other):
+        self.edits |= other.edits
+        self.dead |= other.dead
+        self.counts |= other.counts
+
+    def floor(self):
+        return self.counts | total(self.adds.values())
+
+
+def total(adds):
+    sums = Counter()
+    for add in adds:
+        sums.update(dict(add["amounts"]))
+    return sums
+
+
+class Judge:
+    def __init__(self, history):
+        self.history, self.broken, self.judged = history, [], Counter()
+        self.two_disks_lost_at, self.called_safe = two_disks_lost_at(history), set()
+        self.has = defaultdict(Bound)  # By (node, life).
+        self.safe = defaultdict(Bound)  # What an edge has called safe, by (node, life).
+        self.agreed, self.sent, self.cut = Bound(), Counter(), set()
+        self.updates, self.replaces = {}, defaultdict(set)
+        self.versions = defaultdict(list)  # The edits of each (table, key).
+        self.began, self.made_by = {}, {}  # When an update was first sent, and surely stamped.
+        self.full_until, self.was_full, self.behind = {}, set(), {}
+        self.current, self.was_current = (
+            {},
+            {},
+        )  # A phone's bound: until its next read, and for good.
+        for entry in history:
+            update = entry.get("update")
+            if entry["op"] in ("write", "prepare", "record") and entry["ok"] is not False:
+                self.made_by[update["id"]] = entry["end"] if entry["ok"] else NEVER
+            if (
+                entry["op"] in WRITES
+                and entry["ok"] is not False
+                and update["id"] not in self.began
+            ):
+                self.updates[update["id"]], self.began[update["id"]] = update, entry["start"]
+                if "table" in update:
+                    self.versions[update["table"], update["key"]].append(update["id"])
+
+    def expect(self, holds, check, entry, otherwise):
+        may_reset = entry.get("phone") and check in ("never_backward", "nothing_comes_back")
+        if entry["end"] > self.two_disks_lost_at and (may_reset or check in NEED_A_COPY):
+            return
+        self.judged[check] += 1
+        if not holds:
+            where = f"{entry['op']} at {entry.get('node', 'all')}, {entry['start']:.2f} s"
+            self.broken.append((check, f"{where}: {otherwise}"))
+
+    def run(self):
+        ends = (("start", 0), ("end", 1))
+        events = [(e[end], i, is_end) for i, e in enumerate(self.history) for end, is_end in ends]
+        at_start = {}
+        for _, index, is_end in sorted(events):
+            entry = self.history[index]
+            if not is_end:
+                at_start[index] = self.begin(entry)
+            elif entry["op"] in ("fault", "quiet"):
+                getattr(self, entry["op"])(entry)
+            elif entry["ok"]:
+                getattr(self, entry["op"])(entry, at_start.pop(index))
+            else:
+                self.refused(entry, at_start.pop(index))
+        return self
+
+    def replica(self, entry):
+        return self.has[entry["node"], entry["life"]]
+
+    def begin(self, entry):
+        if entry["op"] in ("fault", "quiet"):
+            return None
+        had, update, node = self.replica(entry).copy(), entry.get("update", {}), entry["node"]
+        if entry["op"] in ("write", "prepare") and "table" in update:
+            self.note_what_it_replaces(update, had)
+        if entry["op"] in WRITES and self.began.get(update["id"]) == entry["start"]:
+            self.sent.update(dict(update.get("amounts", ())))
+        if entry["op"] == "sync":  # A sync is judged by the safe writes that its edge had.
+            lives = [life for name, life in self.has if name == entry["edge"]]
+            had = self.safe[entry["edge"], max(lives)].copy()
+            had.merge(self.agreed)
+            for number in self.has[entry["edge"], max(lives)].edits & self.called_safe:
+                self.learn(had, number)
+        had.cut, had.was_behind = self.cut, node in self.behind
+        return had
+
+    def note_what_it_replaces(self, update, had):
+        number, versions = update["id"], self.versions[update["table"], update["key"]]
+        inserts = [
+            n
+            for n in versions
+            if self.updates[n]["kind"] == "insert"
+            and n not in had.dead
+            and self.began[n] < self.made_by.get(number, 0)
+        ]
+        # Of rival inserts an update changes one, and the other may show again.
+        seen = had.dead if update["kind"] == "update" and len(inserts) > 1 else had.dead | had.edits
+        self.replaces[number] = seen.intersection(versions) - {number}
+
+    def learn(self, bound, number):
+        bound.edits.add(number)
+        bound.dead |= self.replaces[number]
+
+    def fault(self, entry):
+        kind, node = entry["kind"], entry.get("node")
+        self.expect(kind != "crashed", "no_crash", entry, f"it ended with {entry.get('status')}")
+        if kind == "network":
+            self.cut = {tuple(pair) for pair in entry["cut"]}
+        is_new = kind == "start" and (node, 0) not in self.has
+        if is_new or kind in ("wipe", "restore", "witness_lost"):
+            self.behind[node] = entry["start"]
+        if kind in ("wipe", "restore") and node.isupper():
+            next_life, safe = (node, entry["life"] + 1), self.safe[node, entry["life"]]
+            self.safe[next_life] = Bound(set(safe.edits), set(safe.dead))
+            if entry["start"] < self.two_disks_lost_at:
+                self.has[next_life].merge(self.safe[next_life])
+                self.has[next_life].merge(self.agreed)
+        if kind == "full":
+            self.full_until[node] = NEVER
+            self.was_full.add(node)
+        if kind == "room":
+            self.full_until[node] = entry["start"]
+
+    def refused(self, entry, had):
+        error, op, node = entry.get("error", "down"), entry["op"], entry["node"]
+        kind = entry.get("update", {}).get("kind")
+        full_until = self.full_until.get(node, -NEVER)
+        if node.islower():
+            excused = error == "down" or (op == "sync" and "Unavailable" in error)
+            excused |= op in ("sync", "record") and full_until > entry["start"]
+        else:
+            needs_past = op in ("read", "token_read") or (op != "commit" and kind != "add")
+            excused = (
+                "why" not in entry  # No answer came.
+                or (error == "behind" and op == "token_read")
+                or ("has no row" in entry["why"] and self.may_lack_its_row(entry, had))
+                or (
+                    error == "catching_up"
+                    and needs_past
+                    and (had.was_behind or node in self.behind)
+                )
+                or (error in ("catching_up", "disk_full", "unavailable") and node in self.was_full)
+            )
+        self.expect(excused, "never_refused", entry, f"{error} {entry.get('why', '')}")
+
+    def may_lack_its_row(self, entry, had):
+        update = entry["update"]
+        is_update = update["kind"] == "update" and entry["op"] != "commit"
+        return is_update and self.may_be_absent(update["table"], update["key"], had, entry)
+
+    def ping(self, *_):
+        pass
+
+    prepare = ping
+
+    def record(self, entry, _):
+        self.replica(entry).adds[entry["update"]["id"]] = entry["update"]
+
+    def write(self, entry, had):
+        update, node = entry["update"], entry["node"]
+        bounds = [self.replica(entry)] if entry["op"] == "write" or entry["safe"] else []
+        bounds += [self.safe[node, entry["life"]]] if entry["safe"] else []
+        if entry["safe"] and entry["op"] == "write":  # Of a stamp, another edge may not know it.
+            self.called_safe.add(update["id"])
+        for bound in bounds:
+            if update["kind"] != "add":
+                self.learn(bound, update["id"])
+            elif entry["op"] == "write":  # A stamp's adds may show only later.
+                bound.adds[update["id"]] = update
+        others = {name for name, _ in self.has if name.isupper() and name != node}
+        alone = had.cut is self.cut and all((node, other) in self.cut for other in others)
+        # A delete of no row changes nothing, so it needs no second disk.
+        if alone and entry["op"] == "write" and update["kind"] != "delete":
+            self.expect(not entry["safe"], "only_safe", entry, f"{update} is safe, on one disk")
+
+    commit = write
+
+    def sync(self, entry, had):
+        if entry["current"]:  # It must show the edits of every edge at which it has been current.
+            if earlier := self.was_current.get((entry["node"], entry["life"])):
+                had.merge(Bound(earlier.edits, earlier.dead))
+            self.was_current[entry["node"], entry["life"]] = had
+            self.current[entry["node"], entry["life"]] = had
+
+    def sent_versions(self, table, key, entry):
+        return [n for n in self.versions[table, key] if self.began[n] < entry["end"]]
+
+    def may_be_absent(self, table, key, had, entry):
+        """Whether, for each insert or update that it had, some delete may have come after."""
+        versions = self.sent_versions(table, key, entry)
+        deletes = [n for n in versions if self.updates[n]["kind"] == "delete"]
+        inserts = [n for n in versions if n in had.edits and self.updates[n]["kind"] == "insert"]
+        if not inserts and any(
+            self.updates[n]["kind"] == "update" for n in had.edits & {*versions}
+        ):
+            return bool(deletes)
+        return all(
+            any(self.made_by[d] > self.began[n] and d not in self.replaces[n] for d in deletes)
+            for n in inserts
+        )
+
+    def check_row(self, table, key, row, had, entry, check):
+        if row is None:
+            gone = self.may_be_absent(table, key, had, entry)
+            return self.expect(
+                gone, check or "nothing_vanishes", entry, f"{table} {key} is missing"
+            )
+        number, versions = tag(row), self.sent_versions(table, key, entry)
+        written = number in versions and all(
+            any(self.updates[n]["row"].get(column) == value for n in versions)
+            for column, value in row.items()
+            if column not in ("id", "payload")
+        )
+        self.expect(written, "nothing_invented", entry, f"{table} has {row}")
+        stands = number not in had.dead
+        self.expect(
+            stands, check or "nothing_comes_back", entry, f"{table} {key} shows edit {number}"
+        )
+
+    def check_count(self, key, count, floor, entry, check):
+        self.expect(count >= floor, check, entry, f"count {key} is {count}, below {floor}")
+        sent = self.sent[key]
+        self.expect(
+            count <= sent, "nothing_invented", entry, f"count {key} is {count}, of {sent} sent"
+        )
+
+    def check_variables(self, rows, had, entry, check=None):
+        """Returns what the rows show the replica to have."""
+        found = Bound(counts=counts_in(rows["impressions"]))
+        for table in TABLES:
+            by_key = {row["id"]: row for row in rows[table]}
+            for key in by_key.keys() | {key for name, key in self.versions if name == table}:
+                self.check_row(table, key, by_key.get(key), had, entry, check)
+                if key in by_key:
+                    self.learn(found, tag(by_key[key]))
+                else:
+                    versions = had.edits.intersection(self.versions[table, key])
+                    found.dead |= {n for n in versions if self.updates[n]["kind"] == "insert"}
+        floor = had.floor()
+        for key in floor.keys() | found.counts.keys():
+            self.check_count(key, found.counts[key], floor[key], entry, check or "never_backward")
+        return found
+
+    def read(self, entry, had):
+        rows, has = shown(entry), self.replica(entry)
+        if entry["start"] > self.behind.get(entry["node"], NEVER):
+            del self.behind[entry["node"]]
+        if "campaigns" in rows:
+            if "before" in entry:
+                has.merge(self.check_variables(entry["before"], had, entry))
+            has.merge(self.check_variables(rows, had, entry))
+            self.check_views(entry.get("before", rows), rows, entry)
+        if entry.get("phone"):
+            self.check_phone(entry, rows, had)
+
+    def check_views(self, before, after, entry):
+        """Judges each row of a view whose inputs were the same before it was read and after."""
+
+        def ad(rows, key):
+            campaign = next((row for row in rows["campaigns"] if row["id"] == key), None)
+            contracts = (row for row in rows["contracts"] if row["id"] == campaign["contract"])
+            contract = campaign and next(contracts, None)
+            count = counts_in(rows["impressions"])[key]
+            return (
+                campaign,
+                contract,
+                bool(contract and contract["active"] and count < campaign["cap"]),
+            )
+
+        listed = {row["id"]: tag(row) for row in after["ads"]}
+        for key in listed.keys() | {row["id"] for row in after["campaigns"]}:
+            campaign, _, runs = inputs = ad(after, key)
+            if inputs == ad(before, key):
+                right = listed.get(key) == (tag(campaign) if runs else None)
+                self.expect(
+                    right, "views_follow", entry, f"ad {key} is {listed.get(key)}: {inputs}"
+                )
+        if "budgets" in after and before["campaigns"] == after["campaigns"]:
+            caps = defaultdict(list)
+            for row in after["campaigns"]:
+                caps[row["contract"]].append(row["cap"])
+            budgets = {r["contract"]: (r["campaigns"], r["caps"]) for r in after["budgets"]}
+            right = budgets == {key: (len(them), sum(them)) for key, them in caps.items()}
+            self.expect(right, "views_follow", entry, f"budgets are {budgets}")
+
+    def check_phone(self, entry, rows, had):
+        has, counts, listed = (
+            self.replica(entry),
+            Counter(dict(entry["counts"])),
+            dict(entry["list"]),
+        )
+        floor = had.floor()
+        self.expect(not entry["in_doubt"] + entry["forks"], "no_doubt", entry, "it reports doubt")
+        for key, count in counts.items():
+            self.check_count(key, count, floor[key], entry, "never_backward")
+        has.counts |= counts
+        for row in rows["ads"]:
+            self.check_row("campaigns", row["id"], row, had, entry, None)
+            self.learn(has, tag(row))
+            cap = self.updates.get(tag(row), {}).get("row", {}).get("cap", NEVER)
+            self.expect(
+                counts[row["id"]] < cap, "stops_at_cap", entry, f"ad {row['id']}, cap {cap}"
+            )
+        if told := self.current.pop((entry["node"], entry["life"]), None):
+            if "campaigns" in rows:
+                self.check_variables(rows, told, entry, "current_is_right")
+            for key in counts:
+                self.check_current_ad(key, listed.get(key), told, entry)
+
+    def check_current_ad(self, key, number, told, entry):
+        """An ad must be listed, or left out, if it is so in every state that the phone may have."""
+
+        def possible(table, key):
+            live = [n for n in self.sent_versions(table, key, entry) if n not in told.dead]
+            rows = [self.updates[n]["row"] for n in live if self.updates[n]["kind"] != "delete"]
+            return rows + [None] * self.may_be_absent(table, key, told, entry)
+
+        def active(campaign):
+            return [row and row["active"] for row in possible("contracts", campaign["contract"])]
+
+        if number is None:
+            rows = possible("campaigns", key)
+            runs = rows and all(r and all(active(r)) and self.sent[key] < r["cap"] for r in rows)
+            self.expect(not runs, "current_is_right", entry, f"ad {key} is missing")
+        elif number in self.updates:
+            row, floor = self.updates[number]["row"], told.floor()[key]
+            for holds, otherwise in (
+                (number not in told.dead, "was replaced or removed"),
+                (any(active(row)), f"has no active contract {row['contract']}"),
+                (floor < row["cap"], f"has count {floor} and cap {row['cap']}"),
+            ):
+                self.expect(
+                    holds, "current_is_right", entry, f"ad {key} of edit {number} {otherwise}"
+                )
+
+    def token_read(self, entry, had):
+        update, row = entry["update"], next(iter(entry["found"]), None)
+        if update["kind"] == "add":
+            key, amount = update["amounts"][0]
+            floor = max(amount, counts_in(entry["earlier"] or ())[key], had.floor()[key])
+            return self.check_count(key, row["count"] if row else 0, floor, entry, "read_tokens")
+        for number in (update["id"], *map(tag, entry["earlier"] or ())):
+            self.learn(had, number)
+        self.check_row(update["table"], update["key"], row, had, entry, "read_tokens")
+
+    def stream(self, entry, had):
+        by_key = {row["id"]: row for row in entry["campaigns"]}
+        fits = not entry["gap"] and len(by_key) == len(entry["campaigns"])
+        self.expect(fits, "streams", entry, "a change does not fit the rows before it")
+        for key in by_key.keys() | {key for name, key in self.versions if name == "campaigns"}:
+            self.check_row("campaigns", key, by_key.get(key), had, entry, "streams")
+        for row in by_key.values():
+            self.learn(self.replica(entry), tag(row))
+
+    def quiet(self, entry):
+        reads = entry["reads"]
+        agreed = entry["took_s"] is not None and entry["took_s"] <= 60 and same_state(reads)
+        odd = [read["node"] for read in reads if not same_state([reads[0], read])]
+        told = (
+            f"after {entry['took_s']} s; {odd} differ from A; syncs finished: {entry['finished']}"
+        )
+        self.expect(agreed, "agreement", entry, told)
+        if not same_state(reads):
+            return
+        rows, must = reads[0]["rows"], lasting(self.history, entry["start"])
+        if entry["start"] > self.two_disks_lost_at:
+            self.agreed, must = Bound(), {}
+        for number in (n for n, update in must.items() if update["kind"] != "add"):
+            self.learn(self.agreed, number)
+        self.agreed.merge(self.check_variables(rows, self.agreed, entry, "nothing_lost"))
+        self.check_sums(counts_in(rows["impressions"]), must, entry)
+        for read in reads:
+            if "rows" in read:  # An edge's later adds must show on top of the agreed counts.
+                self.replica(read).adds = {0: {"amounts": self.agreed.counts.copy()}}
+            if "campaigns" in shown(read):
+                self.replica(read).merge(self.agreed)
+            else:
+                self.replica(read).dead |= self.agreed.dead
+        self.was_full.clear()
+
+    def check_sums(self, counts, must, entry):
+        adds = [
+            update
+            for number, update in self.updates.items()
+            if update["kind"] == "add" and self.began[number] < entry["start"]
+        ]
+        for add in adds:
+            times = times_counted(add, counts)
+            self.expect(times < 2, "nothing_doubled", entry, f"{add} counts {times} times")
+            self.expect(times or add["id"] not in must, "nothing_lost", entry, f"{add} is lost")
+        sums = total(add for add in adds if times_counted(add, counts))
+        for key in sums.keys() | counts.keys():
+            told = f"count {key} is {counts[key]}, but its adds make {sums[key]}"
+            self.expect(counts[key] == sums[key], "all_or_none", entry, told)
