@@ -81,12 +81,6 @@ impl World {
                     let claims = self.record.claims.iter().enumerate();
                     let sent = claims.filter(|(_, claim)| claim.stamp().is_some_and(is_sent));
                     safe.extend(sent.filter(|_| receipt.safe).map(|(number, _)| number));
-                    // A keeper notes an update that no filler has passed if a lost total hides it.
-                    let noted = receipt.standing.map_or(0, |it| it.skipped);
-                    for claim in self.record.claims.iter_mut().filter(|it| !it.copies.is_skipped) {
-                        claim.has_other_doubt |=
-                            claim.stamp().is_some_and(|it| it.writer == writer && it.seq <= noted);
-                    }
                 }
                 safe.into_iter().try_for_each(|claim| self.check_is_safe(claim))?;
                 if self.mix.is_calm && !reply.catching_up {
@@ -141,29 +135,39 @@ impl World {
     }
 
     /// A phone may doubt a write only if its ledger is sealed, or a clone has written under its
-    /// writer, or the ledger has skipped it or a later one, or a total may have outlived an add.
+    /// writer, or the ledger has skipped it or a later one, or a lost total may hide an add in its batch.
     pub fn check_new_doubts(&mut self, number: usize) -> Result<()> {
         let phone = &self.phones[number];
         let doubted = phone.claims_at(Stage::InDoubt..=Stage::InDoubt);
         for &at in doubted.difference(&phone.folder.doubted) {
             let claim = &self.record.claims[at];
             let stamp = claim.stamp().context("a phone's write has a stamp")?;
-            let (mut is_cloned, mut is_skipped) = (false, false);
+            let (mut is_cloned, mut is_skipped, mut is_hidden) = (false, false, false);
             for (number, other) in self.record.claims.iter().enumerate() {
                 if let Some(theirs) = other.stamp().filter(|it| it.writer == stamp.writer) {
                     is_cloned |= !phone.folder.wrote.contains(&number);
                     is_skipped |= other.copies.is_skipped && stamp.seq <= theirs.seq;
+                    // Doubt is kept for a writer's updates up to a place, and not for each.
+                    let is_new =
+                        doubted.contains(&number) && !phone.folder.doubted.contains(&number);
+                    is_hidden |= (is_new || stamp.seq <= theirs.seq)
+                        && self.record.may_be_under_a_lost_total(other);
                 }
             }
             is_cloned &= self.record.forked.contains(&claim.writer);
             let is_sealed =
                 phone.folder.knows_seal && self.record.sealed.is_none_or(|it| it == stamp.ledger);
             ensure!(
-                is_sealed || is_cloned || is_skipped || self.record.may_have_an_excess(),
+                is_sealed || is_cloned || is_skipped || is_hidden,
                 "phone {number} doubts {:?} for no reason",
                 claim.effect
             );
-            let has_other_doubt = !is_sealed || is_cloned && phone.device.status().forks > 0;
+            let mut edges = self.edges.iter().filter_map(|node| node.process.as_ref());
+            let event = "batches_under_lost_totals";
+            let is_noted = self.paths.contains_key(event)
+                || edges.any(|it| it.edge.status(0).events.contains_key(event));
+            let has_other_doubt =
+                !is_sealed || is_cloned && phone.device.status().forks > 0 || is_hidden && is_noted;
             let claim = &mut self.record.claims[at];
             // A clone's doubt excuses nothing: only a stamp that is really shared does.
             claim.is_in_doubt |= is_sealed || is_skipped;

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use driftwood_flow::{Key, RelationId, Rows, TallyKind, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
-use driftwood_protocol::{Doubts, EdgeId, LedgerId, Millis, RequestId, Update, VersionId};
+use driftwood_protocol::{
+    Doubts, EdgeId, LedgerId, Millis, RequestId, Update, VersionId, WriterId,
+};
 
 use super::{
     copies::{Copies, Name},
@@ -222,10 +224,27 @@ impl Record {
         self.has_made_up && self.claims.iter().filter(is_here).any(|it| self.shares_stamp(it))
     }
 
-    /// Whether some add may be in a total, though it has left the disks of the cluster's edges.
-    pub fn may_have_an_excess(&self) -> bool {
-        let mut adds = self.claims.iter().filter(|it| matches!(it.effect, Effect::Adds(..)));
+    /// Whether `claim` adds to a key whose total may count an add that has left the edges' disks.
+    pub fn may_be_under_a_lost_total(&self, claim: &Claim) -> bool {
+        let Effect::Adds(place, _) = claim.effect else { return false };
+        let is_here = |it: &&Claim| matches!(it.effect, Effect::Adds(at, _) if at == place);
+        let mut adds = self.claims.iter().filter(is_here);
         adds.any(|it| it.copies.was_out_of_reach || self.is_safe_and_lost(it))
+    }
+
+    /// Whether a summary with so many `bits` of buckets may take `claim` for one that it has: a lost
+    /// disk had come as far with another writer in the same bucket.
+    pub fn may_be_mistaken(&self, claim: &Claim, bits: u32) -> bool {
+        let Some(mine) = claim.stamp() else { return false };
+        let bucket = |writer: WriterId| {
+            u128::from_str_radix(&writer.to_string(), 16).map(|it| it >> (128 - bits))
+        };
+        let lost = self.claims_for(mine.ledger).filter(|it| it.copies.was_on_a_lost_disk());
+        lost.filter_map(Claim::stamp).any(|it| {
+            it.writer != mine.writer
+                && mine.seq <= it.seq
+                && bucket(it.writer) == bucket(mine.writer)
+        })
     }
 
     /// Reads a replica, and checks that it shows nothing that was not written, or twice.

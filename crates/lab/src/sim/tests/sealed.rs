@@ -65,11 +65,20 @@ impl World {
 
     /// Hands over `amounts` as the first updates of the writer with `nonce`, as often as one likes.
     fn upload(&mut self, edge: EdgeId, nonce: u64, amounts: &[u64]) -> Result<SyncReply> {
+        self.upload_above(edge, (nonce, Mark::default(), None), amounts)
+    }
+
+    fn upload_above(
+        &mut self,
+        edge: EdgeId,
+        (nonce, base, lost_up_to): (u64, Mark, Option<Mark>),
+        amounts: &[u64],
+    ) -> Result<SyncReply> {
         for &amount in amounts {
             self.record.allow(relation("impressions"), KEY, TallyOp::Add(amount as i64));
         }
         let updates = Vec::from_iter(amounts.iter().map(|&amount| Update { cell: cell(), amount }));
-        let (updates, base) = (Updates::pack(&updates).encode(), Mark::default());
+        let updates = Updates::pack(&updates).encode();
         let Phone { device, folder, .. } = &mut self.phones[0];
         let request = SyncRequest {
             uploads: vec![Upload {
@@ -77,7 +86,7 @@ impl World {
                 nonce,
                 base,
                 updates,
-                lost_up_to: None,
+                lost_up_to,
                 follows_folded: false,
                 was_safe: false,
             }],
@@ -430,4 +439,16 @@ fn known_issue_a_large_ledger_that_is_alive_at_its_seal_reports_its_doubts_inexa
         anyhow::Ok(!is_in_doubt || !world.cells_in_doubt()?.is_empty())
     };
     assert!(story().unwrap(), "the report lacks an update that is in doubt");
+}
+
+#[test]
+fn a_keeper_counts_the_batch_that_it_holds_in_the_middle_of_a_gap() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[1])?;
+    world.lose_the_keepers();
+    world.seal_and_succeed()?;
+    let [second, fourth] = [1, 3].map(|seq| Mark { seq, chain: 7 });
+    world.upload_above(A, (1, second, None), &[10])?;
+    world.upload_above(A, (1, fourth, Some(fourth)), &[100])?;
+    world.assert_count(111)
 }

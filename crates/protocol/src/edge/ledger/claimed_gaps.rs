@@ -75,7 +75,7 @@ impl Ledgers {
     }
 
     /// The first run of updates that this keeper lacks of the writer of `id`, and the batch after it.
-    fn first_gap(&self, id: BatchId) -> Option<(BatchId, BatchId)> {
+    pub(super) fn first_gap(&self, id: BatchId) -> Option<(BatchId, BatchId)> {
         let after = self.books.get(&id.ledger)?.applied(id.writer).seq;
         let (next, _) = self.pile.of_writer(id.ledger, id.writer).find(|it| it.0.after > after)?;
         Some((BatchId { after, last: next.after, ..id }, next))

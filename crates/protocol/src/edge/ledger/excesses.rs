@@ -13,7 +13,10 @@
 //! Invariant: no update is put in doubt unless some counted batch is on no keeper's or carrier's disk.
 //! Cost: a pass over the totals in each round in which another edge has raised one of this edge's own nodes.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use driftwood_flow::Combine;
 
@@ -40,9 +43,14 @@ pub(super) struct Excesses {
     is_watching: bool,
     /// What the book has just counted, while there are excesses.
     counted: Vec<(BatchId, Arc<Slice>)>,
-    /// For each writer, the run of its updates that an excess which is still suspected may hide.
-    held_back: BTreeMap<WriterId, BatchId>,
+    held_back: BTreeMap<WriterId, HeldBack>,
     search: Option<Search>,
+}
+
+/// A run of a writer's updates that excesses which are still suspected may hide.
+struct HeldBack {
+    run: BatchId,
+    under: BTreeSet<(Slot, Node)>,
 }
 
 struct Excess {
@@ -87,7 +95,7 @@ impl Excesses {
 
     /// Where the updates begin that may not yet be called safe, if the writer has any.
     pub fn held_back_above(&self, writer: WriterId) -> Option<u64> {
-        self.held_back.get(&writer).map(|run| run.after)
+        self.held_back.get(&writer).map(|it| it.run.after)
     }
 
     /// Returns the batches that were just counted under a lost total. They `are_new` unless they came
@@ -95,18 +103,18 @@ impl Excesses {
     fn take_hidden(&mut self, are_new: bool) -> Vec<BatchId> {
         let mut hidden = Vec::new();
         for (id, slice) in std::mem::take(&mut self.counted) {
-            let (mut is_lost, mut is_suspected) = (false, false);
+            let (mut is_lost, mut suspected) = (false, Vec::new());
             for (&slot, &amount) in slice.slots.iter().zip(slice.amounts()) {
                 let mut rest = amount;
                 let excesses = self.all.range_mut((slot, LedgerId(0).into())..);
-                for (_, excess) in excesses.take_while(|(at, _)| at.0 == slot) {
+                for (&at, excess) in excesses.take_while(|(at, _)| at.0 == slot) {
                     let under = rest.min(excess.left);
                     match excess.standing {
                         _ if under == 0 => {}
                         Suspicion::Overtaking(_) => {}
                         Suspicion::Suspected | Suspicion::Sought => {
                             excess.added = excess.added.saturating_add(rest * u64::from(are_new));
-                            is_suspected = true;
+                            suspected.push(at);
                         }
                         Suspicion::Lost => is_lost = true,
                     }
@@ -115,12 +123,24 @@ impl Excesses {
             }
             if is_lost {
                 hidden.push(id);
-            } else if is_suspected {
+            } else if !suspected.is_empty() {
                 let run = BatchId { after: slice.start.seq, ..id };
-                self.held_back.entry(id.writer).or_insert(run).last = id.last;
+                let held = self.held_back.entry(id.writer);
+                let held = held.or_insert(HeldBack { run, under: BTreeSet::new() });
+                held.run.last = id.last;
+                held.under.extend(suspected);
             }
         }
         hidden
+    }
+
+    /// Lets go of the runs whose excesses are all explained. Returns those that are under a lost one.
+    fn settle_held_back(&mut self) -> Vec<BatchId> {
+        let is_lost = |at| self.all.get(&at).is_some_and(|it| it.standing == Suspicion::Lost);
+        let lost = self.held_back.extract_if(.., |_, it| it.under.iter().any(|&at| is_lost(at)));
+        let lost = lost.map(|(_, it)| it.run).collect();
+        self.held_back.retain(|_, it| it.under.iter().any(|at| self.all.contains_key(at)));
+        lost
     }
 
     fn has(&self, standing: Suspicion) -> bool {
@@ -219,22 +239,17 @@ impl Book {
         self.early().any(is_claim) && self.uncounted(tree) == 0
     }
 
-    /// Takes what the search has not explained for lost. Returns the runs that this puts in doubt.
-    fn end_search(&mut self, tree: &mut Tree, io: &mut Io) -> Vec<BatchId> {
+    /// Takes what the search has not explained for lost.
+    fn end_search(&mut self, tree: &mut Tree, io: &mut Io) {
         self.measure(false, tree);
-        let Excesses { all: excesses, held_back, search, .. } = &mut self.excesses;
+        let Excesses { all, search, .. } = &mut self.excesses;
         // A total that new batches have passed may have counted those very batches.
-        excesses.retain(|_, it| it.standing != Suspicion::Sought || it.left > 0);
-        let mut has_lost = false;
-        for excess in excesses.values_mut().filter(|it| it.standing == Suspicion::Sought) {
-            (excess.standing, excess.added, has_lost) = (Suspicion::Lost, 0, true);
+        all.retain(|_, it| it.standing != Suspicion::Sought || it.left > 0);
+        for excess in all.values_mut().filter(|it| it.standing == Suspicion::Sought) {
+            io.note("totals_found_without_batches");
+            (excess.standing, excess.added) = (Suspicion::Lost, 0);
         }
         *search = None;
-        if !has_lost {
-            return Vec::new();
-        }
-        io.note("totals_found_without_batches");
-        std::mem::take(held_back).into_values().collect()
     }
 }
 
@@ -263,21 +278,16 @@ impl Ledgers {
             let has_work = !excesses.is_empty() || *measured_at != Some(tree.own_hearings);
             if has_work && (is_new_round || !is_watching) {
                 book.measure(is_new_round, tree);
-                let excesses = &mut book.excesses;
-                if !excesses.has(Suspicion::Sought) {
-                    excesses.search = None;
-                    if !excesses.has(Suspicion::Suspected) {
-                        excesses.held_back.clear();
-                    }
+                hidden.extend(book.excesses.settle_held_back());
+                if !book.excesses.has(Suspicion::Sought) {
+                    book.excesses.search = None;
                 }
             }
             book.excesses.is_watching = true;
             if book.search(is_new_round, roll_call, io) && !book.awaits_filler(&self.pile, tree) {
                 self.has_hidden |= !book.excesses.held_back.is_empty();
-                hidden.extend(book.end_search(tree, io));
-                if !book.excesses.has(Suspicion::Suspected) {
-                    book.excesses.held_back.clear();
-                }
+                book.end_search(tree, io);
+                hidden.extend(book.excesses.settle_held_back());
             }
         }
         self.put_in_doubt(hidden, tree, io);

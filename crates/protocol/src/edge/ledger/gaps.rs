@@ -12,7 +12,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Ledgers, Offered};
+use super::{Ledgers, Offered, pile::Pile};
 use crate::{
     LedgerId, Mark, Updates, WriterId,
     batch::{Batch, BatchId},
@@ -59,6 +59,14 @@ impl Ledgers {
             self.books.get(&ledger).filter(|book| book.awaited.is_empty() && book.may_fold());
         if whole.is_some_and(|book| book.applied(writer).seq < end.seq) {
             io.note("gaps_filled");
+            // A batch in the middle of the gap can still be counted.
+            let start = BatchId::start(ledger, writer);
+            while let Some((_, next)) =
+                self.first_gap(start).filter(|&(_, next)| next.after < end.seq)
+                && let Some(next) = Pile::load(next, io.disk)
+            {
+                self.move_mark(Gap { ledger, writer, end: next.base() }, tree, io);
+            }
             self.move_mark(Gap { ledger, writer, end }, tree, io);
         }
     }
