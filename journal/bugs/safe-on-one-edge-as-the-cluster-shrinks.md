@@ -9,6 +9,8 @@ In the fourth the checker was wrong: it required an edit from a backup that was 
 The checker excuses only a backup that came after the edge had last said that it had handed over.
 
 **The tests.** A seed plays another history after any change of the protocol, so each has a script in `sim/tests/changes.rs`, marked with its seed.
+The planted bug `retired-edge-drops-what-one-keeper-folded` fails the script of 3002382, and `given-up-book-is-erased-at-once` fails that of 3003427 and 3017463.
+The script of 3014679 plays both orders, and requires the edit in one of them.
 
 **The cost.** A retired edge sends its marks to each keeper once.
 

@@ -8,7 +8,8 @@
 **The fix.** A summary names every writer, up to 16,384, and that alone made both cases pass. But a larger ledger still had the bug. Its destroyed book now publishes nothing of its own,
 and its seal keeps every published total. A total that still gets above the sealed book is [found like any other](total-without-its-batches.md).
 
-**The tests.** `what_a_destroyed_ledger_has_published_hides_no_add_that_is_called_safe`. `sim --seals --coarse-summaries` plays with 2 to 16 buckets.
+**The tests.** `what_a_destroyed_ledger_has_published_hides_no_add_that_is_called_safe`, which the planted bug `destroyed-book-publishes-what-a-seal-leaves-out` fails. The seed no longer plays its old history.
+`sim --seals --coarse-summaries` plays with 2 to 16 buckets.
 The verdict now requires the very write, and not only the sum, if a phone that knew of the seal called it safe. It also blames a write that the total lacks.
 
 **The cost.** Between the loss and the seal, a large ledger's keepers do not show the adds that they save.

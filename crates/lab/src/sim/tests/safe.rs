@@ -57,7 +57,8 @@ fn a_batch_is_copied_again_unasked_when_its_stand_in_is_wiped() -> Result<()> {
         world.wipe(A);
         world.network.mend(&routes);
         world.run_for(15_000)?;
-        assert_eq!(world.read_level(D, "impressions")?, 30);
+        // The carriers' sum would show without the batch.
+        assert_eq!((world.read_level(D, "impressions")?, world.status(D).ledgers[0].writers), (30, 1));
     }
     Ok(())
 }
@@ -74,13 +75,12 @@ fn a_batch_is_not_safe_on_the_word_of_a_run_that_has_ended() -> Result<()> {
             assert_eq!(world.commit(A, &stamp)?, Told::Safe);
             (stamp, &[B, C][..])
         };
-        // A hears the successors, but they get nothing from it.
-        let routes = Vec::from_iter(copies.iter().map(|&edge| (A, edge)));
-        world.network.cut(&routes);
+        // A hears the successors, but they get no batch from it.
+        world.network.drops_batches = true;
         copies.iter().for_each(|&edge| world.wipe(edge));
-        world.run_for(1000)?;
+        world.run_for(3000)?;
         assert_eq!(world.commit(A, &stamp)?, Told::Saved);
-        world.network.mend(&routes);
+        world.network.drops_batches = false;
         world.run_for(8000)?;
         assert_eq!(world.commit(A, &stamp)?, Told::Safe);
     }
