@@ -8,6 +8,7 @@ And an add was called safe on an edge that had been left out, so a wiped edge an
 **The fix.** One record, `links/confirmations.rs`, holds the word of each peer's present run for both. `Parts::would_recover` is the one question. The old bit now only decides when totals may leave.
 A batch that loses its last confirmation is copied again, whether or not a client asks. A folded batch needs a confirmation too, since both mates may have been wiped since.
 A device takes "folded" for safe, so it is not told that of a batch which is not safe.
+A wiped keeper also fetches its mates' unfolded batches before it answers. It used to show only the greater of their totals until those came.
 
 **The tests.** The two cases, and `sim/tests/safe.rs`.
 

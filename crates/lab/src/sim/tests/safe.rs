@@ -58,7 +58,10 @@ fn a_batch_is_copied_again_unasked_when_its_stand_in_is_wiped() -> Result<()> {
         world.network.mend(&routes);
         world.run_for(15_000)?;
         // The carriers' sum would show without the batch.
-        assert_eq!((world.read_level(D, "impressions")?, world.status(D).ledgers[0].writers), (30, 1));
+        assert_eq!(
+            (world.read_level(D, "impressions")?, world.status(D).ledgers[0].writers),
+            (30, 1)
+        );
     }
     Ok(())
 }
@@ -178,4 +181,26 @@ fn known_issue_a_wiped_edge_does_not_wait_for_a_distant_keeper() {
         anyhow::Ok(world.status(A).catching_up || world.read_level(A, "impressions")? == 30)
     };
     assert!(story().unwrap(), "it answers without an add that it called safe");
+}
+
+#[test]
+fn a_wiped_keeper_answers_with_both_adds_of_which_each_mate_has_one() -> Result<()> {
+    let mut world = settled(3)?;
+    world.network.cut(&[(B, C), (C, B)]);
+    let stamps = [world.prepare_add(A, 10)?, world.prepare_add(A, 20)?];
+    // Each is over before A sends anything again.
+    for (stamp, deaf) in stamps.iter().zip([C, B]) {
+        world.network.cut(&[(A, deaf)]);
+        let request = Request::Commit(Stamp::decode(&stamp.stamp.encode())?, Durability::Safe);
+        world.call(A, request, Call::Operator(Job::Write(vec![stamp.claim])));
+        world.run_for(70)?;
+        world.network.mend(&[(A, deaf)]);
+    }
+    assert_eq!(world.told(), [Told::Safe; 2], "the script has gone astray");
+    // The mates' offers are slow to come, as behind a long backlog.
+    world.network.drops_batches = true;
+    world.wipe(A);
+    world.run_for(8000)?;
+    assert!(world.status(A).catching_up || world.read_level(A, "impressions")? == 30);
+    Ok(())
 }

@@ -431,17 +431,18 @@ impl Ledgers {
         self.books.values().any(|book| book.has_left_out(edge))
     }
 
-    /// A page of the batches that this edge carries for the ledgers of `keeper`, from `first` on, and
+    /// A page of the batches that this edge holds for the ledgers of `keeper`, from `first` on, and
     /// where the next page begins. After a long split they may come to more than fits in memory.
+    ///
+    /// A mate sends its own too. Two mates may each have the only copy of a safe batch, and their
+    /// totals would not add up.
     pub fn carried_for(
         &self,
         keeper: EdgeId,
         first: BatchId,
         io: &mut Io,
     ) -> (Vec<Batch>, Option<BatchId>) {
-        let is_for_keeper = |id: &BatchId| {
-            !self.keeps(id.ledger) && self.layout.keepers(id.ledger).contains(&keeper)
-        };
+        let is_for_keeper = |id: &BatchId| self.is_keeper(keeper, id.ledger);
         let mut ids = self.pile.starting_at(first).filter(is_for_keeper).peekable();
         let (mut page, mut bytes) = (Vec::new(), 0);
         while let Some(id) = ids.next_if(|_| bytes < 2 * self.tuning.page_bytes) {
