@@ -68,3 +68,19 @@ fn a_short_absence_leaves_nobody_behind() -> Result<()> {
     assert_eq!((ledger.is_bound, ledger.unfolded_batches, ledger.behind), (true, 1, vec![]));
     world.heal_and_judge().map(drop)
 }
+
+#[test]
+fn a_keeper_is_not_bound_until_it_has_its_partners_unfolded_batches() -> Result<()> {
+    let mut world = settled(3)?;
+    let routes = [(B, A), (C, A)];
+    world.network.cut(&routes);
+    world.hand_over_a_probe(0, B)?;
+    world.run_for(500)?;
+    world.network.drops_batches = true;
+    world.network.mend(&routes);
+    world.isolate(C);
+    world.run_for(10_000)?;
+    let ledger = world.status(A).ledgers.remove(0);
+    assert_eq!((ledger.partner, ledger.is_bound), (Some(B), false));
+    Ok(())
+}
