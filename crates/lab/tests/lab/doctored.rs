@@ -126,6 +126,17 @@ fn a_lost_disk_excuses_only_what_was_merely_saved_on_it() {
 }
 
 #[test]
+fn an_edge_that_calls_a_phone_current_has_the_rows_that_the_phone_has_shown() {
+    assert_caught(Promise::NeverBackward, |story, lies| {
+        story.write(Edge(0), insert_player(), Told::Safe);
+        story.read(Phone(0), roster(true));
+        let answer = Ok(Synced { safe: true, current: lies });
+        story.note(Phone(0), Event::Sync { edge: Some(1), answer });
+        story.read(Edge(1), roster(false));
+    });
+}
+
+#[test]
 fn a_lost_write_cannot_hide_behind_a_greater_one_that_was_in_doubt() {
     assert_caught(Promise::NothingLost, |story, lies| {
         story.write(Edge(0), add(Plays, 1), Told::Safe);

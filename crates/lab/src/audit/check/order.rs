@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{Case, Promise, Verdict, readings::Reading, trace::Fact};
 use crate::audit::{
     app::Relation,
-    history::{Entry, Event, Status},
+    history::{Entry, Event, Replica, Status, Synced},
     story::tuple,
 };
 
@@ -39,7 +39,35 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         check_comebacks(case, reading, &removals, verdict);
         earlier.push(reading);
     }
+    check_current_syncs(case, verdict);
     check_statuses(case, verdict);
+}
+
+/// An edge that calls a phone current has every edit that the phone has shown, even from another
+/// side of a partition. So its next reading of a table is at or above the phone's last.
+fn check_current_syncs(case @ Case { timeline, readings, .. }: &Case, verdict: &mut Verdict) {
+    let is_of_table = |it: &&Reading| {
+        !it.is_stale && it.key.is_empty() && it.relation.traced().is_some_and(Relation::is_table)
+    };
+    let readings = Vec::from_iter(readings.iter().filter(is_of_table));
+    for (sync, Entry { event, during_us, .. }) in timeline.entries.iter().enumerate() {
+        let &Event::Sync { edge: Some(edge), answer: Ok(Synced { current: true, .. }) } = event
+        else {
+            continue;
+        };
+        let earlier = readings.iter().filter(|it| timeline.precedes(it.entry, sync));
+        for (relation, before) in BTreeMap::from_iter(earlier.map(|it| (it.relation, it))) {
+            let is_next = |it: &&&Reading| {
+                let Entry { at, during_us: read_us, .. } = &timeline[it.entry];
+                (*at, it.relation) == (Replica::Edge(edge), relation)
+                    && during_us.end <= read_us.start
+                    && !timeline.loses_disk(Some(*at), during_us.start..read_us.end)
+            };
+            if let Some(after) = readings.iter().find(is_next) {
+                compare(case, before, after, Promise::NeverBackward, verdict);
+            }
+        }
+    }
 }
 
 /// Requires `after` to be at or above `before`. Returns the lasting facts that have gone.
