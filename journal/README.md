@@ -25,7 +25,7 @@ design" is the document that the project began from. Entries say which of its ch
 - [device-outbox](device-outbox.md), [witness](witness.md): on a phone, and after a restore
 - [resets](resets.md): telling what is lost from what is out of reach, and taking it off a phone
 - [download-cursors](download-cursors.md): a download that resumes at any edge
-- [crossing-a-partition](crossing-a-partition.md): a phone at an edge that has diverged from it
+- [crossing-a-partition](crossing-a-partition.md): a phone carries, sealed, the edits that its next edge lacks
 
 **The server**
 - [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [storage-versions](storage-versions.md), [full-disk](full-disk.md)

@@ -1,128 +1,84 @@
 # A phone that crosses a partition
 
-**Overturns** the last section of [view-metadata](view-metadata.md), where an edge that had diverged from a phone sent it elsewhere.
+**Overturns** the last section of [view-metadata](view-metadata.md), where an edge that had diverged from a phone sent it elsewhere, and the two overlays that followed.
 
 ## The problem
 
 Split `AB|CD`. A changes the cap of campaign 3. C inserts its contract again, and deletes campaign 4. A phone syncs at A, and from then on at C.
 
 A's row for campaign 3 rests on the new cap and the old contract. C's rests on the old cap and the new contract. Each side knows that the other's
-row is dead, and nobody has derived the row with both changes. So merging the two states loses an ad that every edge lists. The old cure was to
-refuse the merge for ten minutes. A review showed what that does: for ten minutes the phone ran a deleted ad, and then it merged after all, lost
-campaign 3, and was told that it was current.
+row is dead, and nobody has derived the row with both changes. So merging the two states loses an ad that every edge lists.
 
-## Options
+## What did not work
 
-Four were built, and play the same 1,000 random histories of three sides and one phone. Each has about 18,000 syncs at an edge that lacks an edit
-which the phone has met. After each sync the phone's list is compared with its list before, the edge's, and that of a replica which has all the edits of both.
+In 1,000 random histories of three sides, with about 18,000 syncs at an edge that lacked an edit which the phone had met:
 
-    cargo test -p driftwood-protocol --test download crossing -- --show-output
-
-| | Rows lost that all three list | Rows kept that the edge and the merge have removed | Removed rows that came back |
+| | Rows lost that the phone, the edge and the merge all list | Rows kept that the edge and the merge have removed | Removed rows that came back |
 |---|---|---|---|
 | Merge the two states | 222 | 13 | 1 |
 | Refuse, and keep the old list | 0 | 2,637 | 60 |
 | Forget, and take the edge's state | 0 | 0 | 2,271 |
-| **The edge's state, and an overlay** | **0** | **0** | **0** |
 
-`HISTORIES` sets their number. The three losers stay in that test, to show that it can fail.
+So the phone took the edge's state, and kept beside it an *overlay* of what it knew besides, from which it guessed at the merge. The first (`33c14bf`) gained six rules, one for each history that a check found.
+The second kept every side's last state, and had edges label which write replaced which. It took 1,200 lines, and still needed five excuses in the promises.
 
-With the overlay, the phone fetches the edge's whole state, but for the payloads that it has. It holds that state unmerged, so later syncs on that
-side are incremental as usual. Beside it, it keeps what it knew besides. The two are compared by
-key (`flow/src/view/overlay.rs`). The first edge that has both sides' edits ends the overlay.
+Neither could be right. The holder of a view is told nothing of a row that the view leaves out. If A deletes contract 1 and inserts it again, while C moves a campaign to it, the phone is sent the same bytes
+as if A had inserted another contract. One merge lists the campaign, and the other does not.
 
-We had rejected "a provisional row beside the lattice" because it needs a key, which not every view has. That was a wrong guess. The comparison is made below the
-cut, before any fold, where the planner nearly always knows a key. Where it does not, the whole row is the key.
+Our own random test hid this. It dropped conflicting inserts, counted such rows apart, and gave the merge the phone's own counts.
 
-Three more were weighed on paper.
+## The design
 
-- *Guess the merged row,* column by column. It needs to know which dot is behind which column, which a download does not say. With a computed column it could also
-  show a value that no replica ever had. We later [built this](#the-second-overlay), without the guessing.
-- *Ask the edge about the few keys in question,* to save the whole download. An edge has no index from keys to derivations, so each such request would scan the view.
-- *Let phones carry the edits across, encrypted.* That is exact. But a phone would need every edit that some edge may lack, so one dead edge would double every download.
+**Only an edge derives, so the phone brings it the edits.** We had rejected that twice, because one dead edge would double every download. That took for granted that the phone must carry *all* that some edge lacks.
+It need carry only the newest, if it says so when they do not suffice.
 
-## The first overlay: a rule for each case
+1. With each download the edge gives the phone the safe edits that it does not know to be everywhere, and that the phone does not carry yet. Each is sealed by itself, once for all phones.
+2. An edge that lacks an edit which the phone has shown asks for it, merges it as if a peer had sent it, and answers the next request. Its frontier then covers the phone's, so the download is an ordinary one.
+   It now derives the rows that this brings back, so it sends their counts as for any row: exactly, as far as the merged cap is concerned.
+3. If the phone cannot supply them, it keeps its list, hands over its writes, and is told that it is not current.
 
-The first overlay (`33c14bf`) kept one version of each row that differed, and changed it at each sync. It passed our histories, and each independent check then found one that it missed.
+The phone itself refuses any download that lacks an edit which it has shown. So its rows are always some edge's, and nothing else here can make an answer wrong.
 
-| History | Rule that we added |
+**Which edits are everywhere?** To intersect every edge's frontier would put kilobytes in each hello. Instead a hello has one byte: the rounds since its sender heard of a link that was silent, or four rounds
+without an edit. Each edge keeps its count at most one above its links'. Once the count exceeds the cluster's diameter, the edits from before then are *settled*. That takes 8 s in a small cluster.
+It is a guess by time, which is allowed: a wrong one costs a sync that is not current.
+
+| Condition | How |
 |---|---|
-| Each side changed the row, and one lowered its cap | Try each version with its own side's counts |
-| One side raised the cap, and the phone counted up to the old one | Label updates of caps, and take the newer. Four attempts, as each brought back some removed row |
-| One side set `active` to false, and the other to true | Name the updates that keep a row out |
-| One side added a campaign, and the other inserted its contract again | Learn from a row that both sides have which dots replaced which |
-| A stamp brought an edge an update of a row that it lacked | Name such rows in each download |
-| The phone holds the tables | Label every update, and merge column by column |
+| A phone can neither read nor forge an edit | ChaCha20 and keyed BLAKE3, as a synthetic IV, under keys derived from the seal keys. It sees the dots, which a cursor has anyway, and the length. |
+| None from before a restore, or under a dropped key | The tag covers the charter's `restoration`, and the keys follow the charter. |
+| Whole, safe, and with what it rests on | Only the safe replica's edits are sealed, each with its predecessors' dots. An edge takes none without those. |
+| A phone is no copy | Nothing that it brings counts as a peer's word, so it makes no write safe. |
+| Paced | 1 ms for 16 bytes, on an account of its own. Only edits that the cluster made can be added, and each once. |
+| Bounded | An edge gives the newest 256 KB. A phone keeps 1 MB. |
 
-The last check still failed 12 of its 135 stories. They had three causes.
-
-- **The phone forgot.** A version that it had passed over was gone, so a row that one side removed and then listed again never came back.
-- **It guessed.** It could not tell which dot stood for which row, nor that two inserts were of one contract.
-- **It lacked counts.** An edge sends a count only for the rows that it derives, and only up to the cap that it knows.
-
-Looking for the third, we found a wrong answer that needs no divergence at all. A raises a cap from 10 to 20. C, which is only behind, counts 25. It tells the phone "at least 10", and the ad runs on.
-
-## The second overlay
-
-It removes each cause, and all six rules.
-
-**The phone keeps the last state of every side** (`side.rs`), and decides each key afresh from those. That costs little: an edge has exactly the derivations whose dots it has seen and not killed.
-So one pool of derivations serves all sides, and each needs only its frontier, its deaths and its bounds.
-
-**Labels say which write replaced which** (`labels.rs`). Every update of a column that the view reads has one, with its version and whether its value fails the view's conditions. An insert over a row has one too,
-with the presence dot of that row's first insert, its *origin*. From these the phone works out which insert and which update win, as the edges will. It puts the winners into a derivation (`merge.rs`), if
-the view only tests the column, or only copies it and some side has sent the value. That covers Pinecrest's view but for a change of contract, where the side that made the change has the right row anyway. Held tables use the same code.
-
-**The phone asks for exact counts** of the rows that rest on edits which its edge lacks. That takes one more round trip, and only at such an edge. The edge answers only for rows that it derives, or has derived since it started.
-
-What is left is `judge.rs`. If the labels cannot tell, the phone shows a row that all sides list, and drops any other. And a row stays out if a side that has written it does not list it and has not told its count, since that side may have reached the cap.
-
-The histories now also check the rule as the promise words it, against each side's list when the phone last saw it, and with the edge's true counts. The second mode lets both sides insert or move one row.
-
-| In 3,000 histories of each mode | Withheld, though all sides and the merge list it | Removed by a side and in the merge, but still listed | Lost | Dropped early |
-|---|---|---|---|---|
-| First overlay | 112 and 130 | 75 and 509 | 0 | 820 and 983 |
-| **Second** | **0** | **0** | **0** | 719 and 851 |
-
-The last column counts rows that leave though the merge lists them, at an edge that does not. The promise allows those. The table leaves out [what a holder cannot know](#what-the-holder-of-a-view-cannot-know).
-
-Wrong guesses on the way:
-
-- *A row enters if no side objects.* With three sides, one that had never heard of the row let in a version that was dead. Now all must list it.
-- *A row stays if the phone and the edge both list it.* That kept a campaign which was moved back to a contract that the other side had ended.
-- *Any side that has written a row's contract may have counted it to its cap.* Not if it has never seen the campaign.
-- *A row that every side lists can stay.* An independent check showed one whose winning insert was on a contract that the other side had switched off. The labels prove that, if the key picks out one row of each table.
-- *Always ask for counts.* A phone that holds the counts too then got them a round trip before the higher cap, and its ad flickered. It need not ask.
-- *Of two inserts in a held table, compare their presence dots.* Compare those of the inserts that they merge into. One history in 8,000 showed it.
-
-We weighed two exact designs again, on paper. Carrying encrypted edits makes every phone pay for every edit in the cluster, even one that holds twenty rows. Labelling each row with a hash of its key, in place of its origin,
-adds about 360 KB to an install, and lets a phone test whether any key exists.
+Two things follow that nobody asked for. Phones now spread edits across a partition, so an edge's own readers see them too. And a phone may bring back a safe edit whose two disks were lost, where it used to reset.
 
 ## Cost
 
-At Pinecrest's size, after 500 edits on each side, in a test build on a busy machine:
+    cargo test -p driftwood-protocol --test device a_return_pays -- --nocapture
 
-| | First overlay | Second |
+The edits are of Pinecrest's kinds, at its 500 an hour. Times are the core's, in a test build on a busy machine, and leave out TLS. An ordinary return is about 1.7 MB.
+
+| | More bytes for a return | More of the edge's CPU |
 |---|---|---|
-| The sync that crosses, against 6.5 MB for an install | 181 KB, 235 ms | 181 KB, 250 ms |
-| Each later sync, until the sides meet | One request, 110 ms | Two requests, 140 ms |
-| The overlay on disk | 21 KB | 78 KB |
-| An ordinary return | 1,737,551 bytes | 1,749,077 |
+| All edges well | 108 (one edit) | Too little to measure |
+| One edge dead for an hour | 68 KB | About 0.15 ms |
+| One edge dead for eight hours or more | 259 KB, the bound | About 0.15 ms, which is within the noise |
+| The sync that hands over an hour's edits | 68 KB up, and one more request | 14 to 22 ms for all edges and the phone together, once for each side |
 
-The first version of the second took 480 ms for each later sync, as it tested every derivation against every side. Now it first finds the dots on which the sides differ.
+A phone that syncs often is given each edit once. The crossing itself downloads only the rows that differ, where the overlay fetched all the rows again (181 KB) and then made two requests for each sync.
+While an edge is dead, a return's reply can exceed 128 KB, and so shares the edge's bounded memory for replies. When that is short, the edits go 32 KB at a time.
 
-## What the holder of a view cannot know
+## What is left
 
-It is told no key, value or count of a row that the view leaves out. So it cannot tell these pairs of histories apart. Each lasts until the sides meet. A phone that holds the tables has none of them, at [the price that we measured](view-or-inputs.md).
+- **Counts do not cross,** but for the bounds that the phone was sent. That is [stop 7](../docs/promises.md#where-the-promises-stop).
+- **Beyond the bound the phone keeps its list,** which is the second row of the table above, but honest. The overlay did pass removals on there, and called its guesses current. It is [a known issue](../docs/known-issues.md).
+- The load tool's light phones carry nothing. They go to another edge if theirs lacks an edit, so its figures leave out the cost of a dead edge. Its real phones do carry.
 
-| One history | The other | The phone |
-|---|---|---|
-| A inserts a new campaign | C also inserts that key, on an inactive contract, and wins | Lists it. Otherwise no new row could cross |
-| A deletes contract 1. C moves a campaign to it | A has also inserted contract 1 again | Lists it if every side does, and otherwise drops it |
-| A has removed a campaign. B deletes contract 1, and C moves the campaign to it | A has never listed it, and B has also inserted contract 1 again | Drops it |
-| A activates a contract | C has also counted one of its campaigns to the cap, and has never derived that row | Lists it |
-| The phone left A with a campaign at its cap of 10, and C raises that to 20 | A had counted 25 | Lists it, until some edge tells it that count |
+## Wrong guesses
 
-Two tests play the second and third pairs, and show that the phone is sent the same bytes. A row that only the writes of two sides together remove leaves if the labels show that it fails a condition, and otherwise stays. And if the sides run SQL files in which the view differs, their rows cannot be compared. The phone then keeps its list, and is told that it is not current.
-
-The first overlay settled the second pair the other way, and so ran ads of deleted contracts. The histories count the first three pairs apart, under `hidden`. With conflicts allowed, on three contracts and seven campaigns, they were 159 rows kept, 13 listed again and 2 lost in 54,000 crossings.
+- *An edge that has an edit need not be handed it.* A stamp that was committed at a cut-off edge, and then retried elsewhere, waits there behind earlier unsafe edits. It is now sent to devices at once, and still waits its turn to be called safe.
+- *A phone has the edits in order.* It has each edge's in order. An edge now goes through them a few times.
+- *Hand over all that the edge lacks,* and not only what the phone has shown or staged. The phone then showed part of the edits of an edge that had given it no list.
+- *An edge that caught up on a whole state has nothing to give.* Its peer now sends the unsettled edits beside the state.

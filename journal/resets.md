@@ -55,7 +55,7 @@ cannot read at all.
 
 ## What the phone does
 
-It fetches each relation whole, as it does [across a partition](crossing-a-partition.md), and then forgets what it had kept besides. A restore from a backup now goes the same way, and no longer
+It fetches each relation whole, and then forgets what it had kept besides. A restore from a backup now goes the same way, and no longer
 empties the list first. The phone's own number for a key is a bound with its writes on top, and cannot be taken apart. So it falls to the new bound, or to the sum of the updates that are neither safe nor in doubt if that is more.
 We first added the two. `sim --restores` seed 1006332 showed that to count a write twice: after a lost reply, the bound has it already.
 

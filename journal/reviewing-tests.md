@@ -170,7 +170,7 @@ a full disk nearly always has a missed write. Only the doctored histories show t
 
 Of three more audits at the default size, seed 2 broke `nothing_comes_back`, a check that did not change. A rename was stamped at one edge, and committed at another that lacked the row.
 A phone that had the row then synced on that side, and lost it until it had met an edge with both. By our reading it was sent the death of the old name, with no row to take its place.
-That is [now fixed](crossing-a-partition.md#when-an-update-outruns-its-insert).
+That is [now fixed](crossing-a-partition.md).
 
 Seeds 2036928 and 2091045 failed because a founding edge did not wait for a mate whose disk was full. Such a mate used to be killed, and now stays up but answers nothing, so the check took it for reachable.
 Someone else agreed that the check was wrong, and narrowed our replacement: the seat must never have lost a disk, and the mate must really be silent.

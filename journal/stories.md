@@ -41,7 +41,7 @@ These ran once, by hand, on the same scenes. Only the tests of what they found w
 
 - **All 289 pairs of 17 kinds of edit,** one on each side of a partition, with a phone that crosses it. No row that both sides and their merge list
   ever left. But a device that held the tables kept a campaign whose cap one side had set to 0, if the other had changed its payload. That was fixed.
-  What a holder of the view alone cannot know is in [crossing-a-partition](crossing-a-partition.md).
+  What a holder of the view alone cannot know, and what it does about that, is in [crossing-a-partition](crossing-a-partition.md).
 - **A ledger that had published 3 lost its three disks, and a new phone brought 8.** It took itself for whole, and counted 8 of 11 for good.
   The summaries that seals now rest on cured that.
 - **Random histories** of 3 to 12 edges, with partitions, full disks, reboots, and one or two lost disks a round. With faults drawn evenly, the unfixed

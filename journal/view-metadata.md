@@ -79,6 +79,6 @@ provisional row beside the lattice: it needs a key, which not every view has. Or
 device moves only to a state that an edge really had, at or above its own.** An edge waits up to 450 ms for edits
 that the phone has and it lacks, which without faults is always enough. If the two have still diverged, it takes the
 phone's updates and sends it to another edge. If that goes on for ten minutes, the phone merges after all, because
-the side that it came from may be gone for good. That was wrong, and [an overlay has replaced it](crossing-a-partition.md).
+the side that it came from may be gone for good. That was wrong, and [the phone now carries the edits across](crossing-a-partition.md).
 
 A `Holder` that is fed diverged states by hand still converges, and may still hide such a row meanwhile.

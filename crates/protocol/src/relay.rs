@@ -41,6 +41,8 @@ pub struct RelayReply {
     /// More to carry: sealed edits, one after another.
     #[serde(skip)]
     pub edits: Bytes,
+    /// There are more than the device had room for.
+    pub has_more: bool,
 }
 
 /// How an edge's edits compare with a device's.

@@ -24,6 +24,8 @@ use crate::{
 
 /// A sync does without packs once it has had to give up this many.
 const PACKS_GIVEN_UP_MAX: u8 = 2;
+/// A sync asks at most this often for more edits to carry, as they may come faster than they are sent.
+const EDIT_PAGES_MAX: u8 = 16;
 
 /// About the most that one batch of updates takes on a link that drops.
 const SMALL_BATCH_BYTES: usize = 32 << 10;
@@ -46,6 +48,8 @@ pub struct Session {
     is_edge_behind: bool,
     /// What the edge's last answer to a download said of the edits that the device has.
     coverage: Coverage,
+    /// How many answers in a row have left more edits to carry.
+    edit_pages: u8,
     checking: Checking,
     /// It has begun a reset. It checks the result, but leaves a second reset to the next sync.
     has_reset: bool,
@@ -171,6 +175,8 @@ impl Session {
             Ok(Progress::Behind) => self.is_edge_behind = true,
             // Its counts are welcome, but it has sent none for the rows that it does not know of.
             Ok(Progress::Done) if self.coverage == Coverage::Lacking => self.is_edge_behind = true,
+            // The rest of the edits come only with a download.
+            Ok(Progress::Done) if (1..=EDIT_PAGES_MAX).contains(&self.edit_pages) => return Ok(()),
             // With a resend ahead, the view does not yet reflect the device's own updates.
             Ok(Progress::Done) if self.deliveries.is_empty() => {}
             Ok(_) | Err(DownloadError::Stale) => return Ok(()),
@@ -209,6 +215,7 @@ impl Device {
             only_uploads: false,
             is_edge_behind: false,
             coverage: Coverage::Whole,
+            edit_pages: 0,
             before: None,
             checking: Checking::NotBegun,
             has_reset: false,
@@ -642,6 +649,8 @@ impl Device {
         if !reply.pieces.is_empty() {
             carried::receive(disk, &reply.relay);
             session.coverage = reply.relay.coverage.clone();
+            session.edit_pages =
+                if reply.relay.has_more { session.edit_pages.saturating_add(1) } else { 0 };
         }
         if let Coverage::Wants(_) = session.coverage {
             let is_in_turn = exchange.request.relay.offers || reply.pieces.is_empty();

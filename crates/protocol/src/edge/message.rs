@@ -194,8 +194,9 @@ pub(super) struct Answer {
 pub(super) enum Missing {
     /// One by one, as they were made.
     Logged(Vec<Bytes>),
-    /// As the difference of two states, which is of use to the asker alone.
-    State(Bytes),
+    /// As the difference of two states, which is of use to the asker alone. Those that devices are to
+    /// [relay](crate::relay) come one by one as well.
+    State { unsettled: Vec<Bytes>, difference: Bytes },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

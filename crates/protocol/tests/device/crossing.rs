@@ -13,8 +13,8 @@ use bytes::Bytes;
 use driftwood_flow::{App, Catalog, Edit, Key, RelationId, Replica, Row, TallyOp, Value};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
-    Caller, Durability, MemoryStorage, RelayKeys, RelayRequest, Request, Response, SyncRequest,
-    Tuning, Write,
+    Caller, Durability, MemoryStorage, RelayKeys, RelayRequest, Request, Response, Stamp,
+    SyncRequest, Tuning, Write,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -31,6 +31,7 @@ static SHOP: LazyLock<Arc<App>> = LazyLock::new(|| {
         id BIGINT PRIMARY KEY, owner BIGINT NOT NULL, cap BIGINT NOT NULL, body TEXT NOT NULL
     );
     CREATE TABLE hits (item BIGINT PRIMARY KEY, count COUNTER);
+    CREATE TABLE votes (item BIGINT PRIMARY KEY, score PN_COUNTER);
     CREATE VIEW gated AS
         SELECT i.id, i.body FROM items i JOIN owners o ON o.id = i.owner
         LEFT JOIN hits h ON h.item = i.id WHERE o.active AND h.count < i.cap;
@@ -38,39 +39,105 @@ static SHOP: LazyLock<Arc<App>> = LazyLock::new(|| {
         SELECT i.id, i.cap + o.floor AS price FROM items i JOIN owners o ON o.id = i.owner
         WHERE i.cap >= o.floor;
     CREATE VIEW counted AS SELECT i.id, h.count FROM items i LEFT JOIN hits h ON h.item = i.id;
+    CREATE VIEW scored AS SELECT i.id, v.score FROM items i LEFT JOIN votes v ON v.item = i.id;
+    CREATE VIEW computed AS SELECT id, body || body AS twice FROM items;
     CREATE VIEW totals AS SELECT owner, COUNT(*) AS items, SUM(cap) AS caps FROM items GROUP BY owner;
     CREATE VIEW either AS SELECT id FROM owners WHERE active UNION SELECT owner FROM items;
-    GRANT SELECT ON owners, items, gated, dear, counted, totals, either TO phone;
+    GRANT SELECT ON owners, items, gated, dear, counted, scored, computed, totals, either TO phone;
     GRANT INSERT ON hits TO phone;
-    GRANT ALL ON owners, items, hits TO operator;";
+    GRANT ALL ON owners, items, hits, votes TO operator;";
     Arc::new(App::from_sql(sql).unwrap())
 });
 
-const HELD: [&str; 7] = ["gated", "dear", "counted", "totals", "either", "items", "owners"];
+const HELD: [&str; 9] =
+    ["gated", "dear", "counted", "scored", "computed", "totals", "either", "items", "owners"];
 const ITEMS: i64 = 5;
 
 fn id(name: &str) -> RelationId {
     SHOP.find(name).unwrap()
 }
 
-fn histories() -> std::ops::Range<u64> {
-    0..std::env::var("HISTORIES").map_or(100, |count| count.parse().unwrap())
+/// How the syncs of some histories went, at edges that lacked an edit which the phone had met.
+#[derive(Debug, Default)]
+struct Crossings {
+    current: usize,
+    not_current: usize,
 }
 
 #[test]
 fn a_phone_is_current_at_each_of_two_sides_and_equals_the_merge_of_all_that_it_has_met() {
-    histories().for_each(|seed| assert_eq!(play(seed, 2, Tuning::default()), 0, "seed {seed}"));
+    let crossings = play_all(2, Tuning::default());
+    assert!(crossings.current > 1000 && crossings.not_current == 0, "{crossings:?}");
 }
 
 #[test]
 fn the_same_holds_of_three_sides() {
-    histories().for_each(|seed| assert_eq!(play(seed, 3, Tuning::default()), 0, "seed {seed}"));
+    let crossings = play_all(3, Tuning::default());
+    assert!(crossings.current > 1000 && crossings.not_current == 0, "{crossings:?}");
 }
 
 #[test]
-fn a_phone_that_cannot_carry_all_keeps_its_list_and_is_never_wrongly_called_current() {
-    let tuning = Tuning { relay_bytes: 400, ..Tuning::default() };
-    assert!(histories().map(|seed| play(seed, 3, tuning)).sum::<usize>() > 0);
+fn a_phone_that_cannot_carry_all_is_never_wrongly_called_current() {
+    let crossings = play_all(3, Tuning { relay_bytes: 800, ..Tuning::default() });
+    assert!(crossings.current > 100 && crossings.not_current > 100, "{crossings:?}");
+}
+
+#[test]
+#[should_panic(expected = "the removal has not arrived")]
+fn known_issue_beyond_the_bound_a_phone_keeps_a_row_that_its_edge_has_removed() {
+    let (mut scene, mut visitor) = apart(Tuning { relay_bytes: 0, ..Tuning::default() });
+    scene.write(2, Write::Table(delete("items", 1)));
+    visitor.phone.sync(&mut scene.cluster, 2);
+    assert_eq!(visitor.rows()[0].len(), 1, "the removal has not arrived");
+}
+
+#[test]
+fn a_phone_that_takes_small_pieces_is_still_given_all_the_edits() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    (0..20).for_each(|_| scene.write(0, Write::Table(update("items", 0, 3, body(10_000)))));
+    let session = visitor.phone.device.begin_sync().with_small_pieces(true);
+    assert!(visitor.phone.finish(&mut scene.cluster, 0, session).current);
+    assert!(visitor.phone.sync(&mut scene.cluster, 2).current);
+}
+
+#[test]
+fn an_edge_that_has_caught_up_on_a_whole_state_gives_the_edits_too() {
+    let (mut scene, _) = apart(Tuning { log_bytes: 1, ..Tuning::default() });
+    (0..20).for_each(|_| scene.write(0, Write::Table(update("items", 0, 3, body(100)))));
+    scene.cluster.wipe_with(1, SHOP.clone());
+    scene.cluster.run(30_000);
+    assert!(scene.cluster.edge(0).status(0).events.contains_key("tables_sent_whole"));
+    let mut visitor = Visitor::new(1, vec!["gated"]);
+    assert!(visitor.sync(&mut scene, 1) && visitor.sync(&mut scene, 2));
+}
+
+#[test]
+fn crossing_costs_one_request_and_only_the_rows_that_differ() {
+    let (mut scene, _) = apart(Tuning::default());
+    scene.heal();
+    for item in 2..200 {
+        scene.write(0, Write::Table(insert("items", [item.into(), 0.into(), 9.into(), body(200)])));
+    }
+    scene.cluster.run(20_000);
+    scene.split();
+    for (seat, item) in [0, 2].into_iter().cycle().zip(0..10) {
+        scene.write(seat, Write::Table(update("items", item, 2, 30.into())));
+    }
+    let mut phone = Visitor::new(1, vec!["gated"]).phone;
+    let [install, crossing] = [0, 2].map(|seat| {
+        let (mut session, mut bytes) = (phone.device.begin_sync(), 0);
+        phone.requests = 0;
+        while session.outcome().is_none() {
+            let (exchange, reply) = phone.send(&mut scene.cluster, seat, &session);
+            phone.device.receive(0, &mut phone.disk, &mut session, &exchange, &reply).unwrap();
+            bytes += exchange.request.encode().len() + reply.pieces.concat().len();
+            bytes += reply.relay.edits.len();
+        }
+        assert!(session.outcome().unwrap().current);
+        (bytes, phone.requests, phone.disk_bytes())
+    });
+    assert!(crossing.0 < install.0 / 20 && crossing.1 == 2, "{install:?} {crossing:?}");
+    assert!(crossing.2 < install.2 + install.2 / 10, "{install:?} {crossing:?}");
 }
 
 #[test]
@@ -122,21 +189,9 @@ fn no_edit_is_settled_while_an_edge_to_which_there_is_no_link_lacks_it() {
 #[test]
 fn an_edit_that_is_not_safe_is_not_carried_and_a_phone_makes_none_safe() {
     let (mut scene, mut visitor) = apart(Tuning::default());
-    let writes = vec![Write::Table(delete("items", 1))];
-    let Ok(Response::Prepared(stamp)) =
-        scene.cluster.try_ask(0, Request::Prepare(operator(), writes))
-    else {
-        panic!("no stamp");
-    };
-    let commit = |scene: &mut Scene, seat| match scene
-        .cluster
-        .try_ask(seat, Request::Commit(stamp.clone(), Durability::Safe))
-    {
-        Ok(Response::Written(durability, _)) => durability,
-        other => panic!("{other:?}"),
-    };
+    let stamp = scene.prepare(0, delete("items", 1));
     scene.cluster.cut_off.insert(2);
-    assert_eq!(commit(&mut scene, 2), Durability::Saved);
+    assert_eq!(scene.commit(2, &stamp), Durability::Saved);
     let lone = scene.cluster.edge(2).replica().catalog().seen().clone();
     let mut other = Visitor::new(1, vec!["gated"]);
     assert!(other.phone.sync(&mut scene.cluster, 2).current);
@@ -145,9 +200,39 @@ fn an_edit_that_is_not_safe_is_not_carried_and_a_phone_makes_none_safe() {
     assert_eq!(scene.cluster.edge(0).replica().read(id("items")).len(), 2);
 
     // Now two other edges have it, but edge 2 has only a phone's word for that.
-    assert_eq!(commit(&mut scene, 0), Durability::Safe);
+    assert_eq!(scene.commit(0, &stamp), Durability::Safe);
     assert!(visitor.sync(&mut scene, 0) && visitor.sync(&mut scene, 2));
-    assert_eq!(commit(&mut scene, 2), Durability::Saved);
+    assert_eq!(scene.commit(2, &stamp), Durability::Saved);
+}
+
+#[test]
+fn a_stamp_that_was_retried_elsewhere_is_served_where_it_waits_behind_an_unsafe_edit() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    let stamp = scene.prepare(0, delete("items", 1));
+    scene.cluster.cut_off.insert(2);
+    scene.write(2, Write::Table(delete("owners", 0)));
+    assert_eq!(
+        [2, 0].map(|seat| scene.commit(seat, &stamp)),
+        [Durability::Saved, Durability::Safe]
+    );
+    for seat in [0, 2] {
+        assert!(visitor.phone.sync(&mut scene.cluster, seat).current);
+        assert_eq!(visitor.rows()[0].len(), 1);
+    }
+}
+
+#[test]
+fn an_edge_takes_edits_in_any_order() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    let edits = [insert("items", [1.into(), 0.into(), 7.into(), "".into()]), delete("items", 1)];
+    let [first, second] = edits.map(|edit| {
+        scene.write(0, Write::Table(edit));
+        let given = visitor.given(&mut scene, 0);
+        visitor.sync(&mut scene, 0);
+        given
+    });
+    visitor.hand_over(&mut scene, 2, [second, first].concat().into());
+    assert_eq!(scene.cluster.edge(2).replica().read(id("items")).len(), 1);
 }
 
 #[test]
@@ -234,7 +319,7 @@ fn a_return_pays_almost_nothing_while_all_edges_are_well_and_a_bounded_price_if_
     let (mut scene, mut random) = (Scene::new(2, Tuning::default()), StdRng::seed_from_u64(1));
     // Pinecrest's share of inserts, and its payloads.
     let mut edit = |scene: &mut Scene| {
-        let (item, body) = (random.random_range(0..20), Value::from(&*"x".repeat(200)));
+        let (item, body) = (random.random_range(0..20), body(200));
         let edit = match random.random_bool(0.15) {
             true => insert("items", [item.into(), 0.into(), 9.into(), body]),
             false => update("items", item, 2, random.random_range(1..50_000_i64).into()),
@@ -300,8 +385,16 @@ fn operator() -> Caller {
     Caller { subject: "ops".into(), role: "operator".into() }
 }
 
-/// Says how many syncs were not called current.
-fn play(seed: u64, sides: u16, tuning: Tuning) -> usize {
+fn play_all(sides: u16, tuning: Tuning) -> Crossings {
+    let mut crossings = Crossings::default();
+    for seed in 0..std::env::var("HISTORIES").map_or(300, |count| count.parse().unwrap()) {
+        play(seed, sides, tuning, &mut crossings);
+    }
+    println!("{crossings:?}");
+    crossings
+}
+
+fn play(seed: u64, sides: u16, tuning: Tuning, crossings: &mut Crossings) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut scene = Scene::new(sides, tuning);
     let mut visitors = [0, 1].map(|number| {
@@ -315,21 +408,33 @@ fn play(seed: u64, sides: u16, tuning: Tuning) -> usize {
     });
     scene.story.push(format!("seed {seed}"));
     (0..15).for_each(|_| scene.write(0, Write::Table(draw_edit(&mut random))));
-    let mut not_current = 0;
     for _ in 0..2 {
         scene.split();
         for _ in 0..40 {
             let seat = random.random_range(0..2 * sides);
             let (item, amount) = (random.random_range(0..ITEMS), random.random_range(1..5));
             let visitor = &mut visitors[random.random_range(0..2)];
-            match random.random_range(0..20) {
+            match random.random_range(0..22) {
                 0..10 => scene.write(seat, Write::Table(draw_edit(&mut random))),
                 10 => {
                     scene.write(seat, Write::Tally(id("hits"), item.into(), TallyOp::Add(amount)))
                 }
                 11 => visitor.count(&mut scene, item, amount),
-                12 => visitor.restart(),
-                _ => not_current += usize::from(!visitor.sync(&mut scene, seat)),
+                12 => {
+                    let vote = TallyOp::Add(if random.random() { amount } else { -amount });
+                    scene.write(seat, Write::Tally(id("votes"), item.into(), vote));
+                }
+                13 => visitor.restart(),
+                _ => {
+                    let edits = scene.cluster.edge(seat).replica().catalog().seen();
+                    let is_crossing = !edits.covers(visitor.met.seen());
+                    visitor.kills =
+                        if random.random_bool(0.3) { random.random_range(1..4) } else { 0 };
+                    match visitor.sync(&mut scene, seat) {
+                        true => crossings.current += usize::from(is_crossing),
+                        false => crossings.not_current += 1,
+                    }
+                }
             }
         }
         scene.heal();
@@ -337,14 +442,13 @@ fn play(seed: u64, sides: u16, tuning: Tuning) -> usize {
             assert!(visitor.sync(&mut scene, 0), "seed {seed}: not current after healing");
         }
     }
-    not_current
 }
 
 /// Few keys, so that the sides insert, move and delete the same rows.
 fn draw_edit(random: &mut StdRng) -> Edit {
     let (owner, item) = (random.random_range(0..3_i64), random.random_range(0..ITEMS));
     let number = Value::from(random.random_range(1..20_i64));
-    let body = Value::from(&*"x".repeat(*[0, 20, 40, 41].choose(random).unwrap()));
+    let body = body(*[0, 20, 40, 41].choose(random).unwrap());
     match random.random_range(0..15) {
         0..3 => insert("owners", [owner.into(), random.random_bool(0.7).into(), number]),
         3..6 => insert("items", [item.into(), owner.into(), number, body]),
@@ -356,6 +460,10 @@ fn draw_edit(random: &mut StdRng) -> Edit {
         13 => delete("items", item),
         _ => delete("owners", owner),
     }
+}
+
+fn body(bytes: usize) -> Value {
+    Value::from(&*"x".repeat(bytes))
 }
 
 fn insert(table: &str, row: impl Into<Vec<Value>>) -> Edit {
@@ -399,8 +507,24 @@ impl Scene {
         self.story.push("heal".into());
     }
 
+    fn prepare(&mut self, seat: u16, edit: Edit) -> Stamp {
+        match self.cluster.try_ask(seat, Request::Prepare(operator(), vec![Write::Table(edit)])) {
+            Ok(Response::Prepared(stamp)) => stamp,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn commit(&mut self, seat: u16, stamp: &Stamp) -> Durability {
+        match self.cluster.try_ask(seat, Request::Commit(stamp.clone(), Durability::Safe)) {
+            Ok(Response::Written(durability, _)) => durability,
+            other => panic!("{other:?}"),
+        }
+    }
+
     fn write(&mut self, seat: u16, write: Write) {
-        if let Write::Tally(_, key, TallyOp::Add(amount)) = &write {
+        if let Write::Tally(tally, key, TallyOp::Add(amount)) = &write
+            && *tally == id("hits")
+        {
             self.written[key[0].as_int().unwrap() as usize] += *amount as u64;
         }
         self.story.push(format!("at {seat}: {write:?}"));
@@ -414,13 +538,15 @@ struct Visitor {
     phone: Phone,
     held: Vec<&'static str>,
     met: Catalog,
+    /// How often it is killed in its next sync, each time after one more request than before.
+    kills: usize,
 }
 
 impl Visitor {
     fn new(number: usize, held: Vec<&'static str>) -> Self {
         let mut phone = Phone::built_with(SHOP.clone(), &format!("phone {number}"), "phone");
         held.iter().for_each(|name| phone.device.subscribe(&mut phone.disk, id(name)).unwrap());
-        Self { phone, held, met: Catalog::default() }
+        Self { phone, held, met: Catalog::default(), kills: 0 }
     }
 
     fn rows(&self) -> Vec<Vec<Row>> {
@@ -470,7 +596,19 @@ impl Visitor {
         scene.cluster.run(1_700);
         let replica = scene.cluster.edge(seat).replica();
         let edits = replica.catalog().clone();
-        let counts = Vec::from_iter((0..ITEMS).map(|it| replica.level(id("hits"), &it.into())));
+        let keys =
+            (0..ITEMS).flat_map(|item| ["hits", "votes"].map(|it| (id(it), Key::from(item))));
+        let counts =
+            Vec::from_iter(keys.map(|(tally, key)| (replica.level(tally, &key), tally, key)));
+        for requests in 1..=std::mem::take(&mut self.kills) {
+            let mut session = self.phone.device.begin_sync();
+            for _ in 0..requests {
+                if session.outcome().is_none() {
+                    self.phone.exchange(&mut scene.cluster, seat, &mut session);
+                }
+            }
+            self.restart();
+        }
         let is_current = self.phone.sync(&mut scene.cluster, seat).current;
         let name = &self.phone.identity.subject;
         scene.story.push(format!("{name} syncs at {seat}, and is current: {is_current}"));
@@ -481,12 +619,13 @@ impl Visitor {
             self.met.merge(&edits);
         }
         merge.merge(&self.met);
-        for (item, at_edge) in (0..ITEMS).zip(counts) {
-            let (key, written) = (Key::from(item), scene.written[item as usize]);
-            let level = self.phone.device.holder().level(id("hits"), &key);
-            assert!(level.up <= written, "{item} counts {level:?}\n{}", scene.story.join("\n"));
-            merge.raise(id("hits"), &key, level);
-            merge.raise(id("hits"), &key, if is_current { at_edge } else { Level::default() });
+        for (at_edge, tally, key) in counts {
+            let level = self.phone.device.holder().level(tally, &key);
+            let is_written =
+                tally != id("hits") || level.up <= scene.written[key[0].as_int().unwrap() as usize];
+            assert!(is_written, "{key:?} counts {level:?}\n{}", scene.story.join("\n"));
+            merge.raise(tally, &key, level);
+            merge.raise(tally, &key, if is_current { at_edge } else { Level::default() });
         }
         merge.step();
         for (name, rows) in self.held.iter().zip(self.rows()) {

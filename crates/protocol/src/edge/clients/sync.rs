@@ -162,14 +162,20 @@ impl OpenSync {
         let app = &amendments.safe_version.app;
         let reads = self.downloads.iter().any(|it| app.may_read(&self.role, it.relation));
         let is_served = reads && !matches!(coverage, Coverage::Wants(_));
-        let room_bytes = if is_served { *room_bytes as usize } else { 0 };
+        let (given, has_more) = match is_served && *room_bytes > 0 {
+            true => {
+                edits.unsettled.seal(carried, *room_bytes as usize, amendments.charter.restoration)
+            }
+            false => Default::default(),
+        };
         if coverage == Coverage::Lacking {
             io.note("devices_ahead");
         }
         RelayReply {
             coverage,
             settled: carried.intersection(edits.unsettled.settled()),
-            edits: edits.unsettled.seal(carried, room_bytes, amendments.charter.restoration),
+            edits: given,
+            has_more,
         }
     }
 

@@ -11,6 +11,7 @@ pub(super) struct LoneEdits {
     edits: VecDeque<Lone>,
     /// The first dot and the position of each that no peer has, so that a peer's word costs only what it names.
     uncopied: BTreeSet<(Dot, u64)>,
+    dots: DotSet,
 }
 
 pub(super) struct Lone {
@@ -22,6 +23,7 @@ pub(super) struct Lone {
 
 impl LoneEdits {
     pub fn push(&mut self, position: u64, edit: Catalog) {
+        self.dots.merge(edit.seen());
         let first = edit.seen().iter().next();
         self.uncopied.extend(first.map(|dot| (dot, position)));
         self.edits.push_back(Lone { position, edit, is_copied: first.is_none() });
@@ -43,7 +45,14 @@ impl LoneEdits {
 
     /// The oldest edit, if a peer has it. Edits become safe in the order they were made.
     pub fn pop_safe(&mut self) -> Option<Lone> {
-        self.edits.pop_front_if(|lone| lone.is_copied)
+        let lone = self.edits.pop_front_if(|lone| lone.is_copied)?;
+        self.dots = self.dots.difference(lone.edit.seen());
+        Some(lone)
+    }
+
+    /// Of them all.
+    pub fn dots(&self) -> &DotSet {
+        &self.dots
     }
 
     pub fn len(&self) -> usize {

@@ -40,6 +40,9 @@ use crate::{
     EdgeId, Millis, OpenError, Storage, WireError, download::Publisher, relay::SealedEdit, stored,
 };
 
+/// How often relayed edits are gone through. A device has each edge's in order, but not all of them.
+const RELAY_PASSES: usize = 4;
+
 pub(super) struct Edits {
     pub latest: Replica,
     pub safe: Publisher,
@@ -151,8 +154,9 @@ impl Edits {
         self.latest.catalog().seen()
     }
 
+    /// A relayed edit is sent to devices at once, but as a client's write it waits its turn.
     pub fn is_safe(&self, dots: &DotSet) -> bool {
-        self.safe.catalog().seen().covers(dots)
+        self.is_published(dots) && !self.lone.dots().intersects(dots)
     }
 
     pub fn lone_count(&self) -> usize {
@@ -244,28 +248,38 @@ impl Edits {
     }
 
     /// Merges the `edits` that a device has relayed, but for any whose predecessors are missing.
-    ///
-    /// Each was safe where it was sealed, so devices may be sent it here. But no peer is taken to have
-    /// it, so it makes no client's write safe.
     pub fn on_relayed(&mut self, edits: &[u8], restoration: u64, io: &mut Io) {
-        for (sealed, _) in SealedEdit::split(edits) {
-            if self.is_safe(&sealed.dots) {
-                continue;
-            }
-            let Some((rests_on, bytes)) = self.unsettled.unseal(&sealed, restoration) else {
-                return io.note("relayed_edits_refused");
-            };
-            // It does not decode if it was made under a SQL file that this edge has not heard of.
-            match self.decode(&bytes).ok().filter(|_| self.is_safe(&rests_on)) {
-                Some(edit) => {
-                    io.note("relayed_edits_taken");
-                    self.confirm(edit.seen(), io.disk);
-                    self.note_news(None, &edit);
-                    self.merge_safe(Origin::Peer, &edit, &bytes, io.disk);
+        let new = SealedEdit::split(edits).filter(|(it, _)| !self.is_published(&it.dots));
+        let opened = new.map_while(|(sealed, _)| self.unsettled.unseal(&sealed, restoration));
+        let mut waiting = Vec::from_iter(opened);
+        for _ in 0..RELAY_PASSES {
+            waiting.retain(|(rests_on, bytes)| {
+                let is_due = self.is_published(rests_on);
+                // It does not decode if it was made under a SQL file that this edge has not heard of.
+                if is_due && let Ok(edit) = self.decode(bytes) {
+                    self.take_relayed(&edit, bytes, io);
                 }
-                None => io.note("relayed_edits_refused"),
-            }
+                !is_due
+            });
         }
+        waiting.iter().for_each(|_| io.note("relayed_edits_without_predecessors"));
+    }
+
+    /// The edit was safe where it was sealed, so devices may be sent it here. But no peer is taken to
+    /// have it, so it makes no client's write safe.
+    fn take_relayed(&mut self, edit: &Catalog, bytes: &[u8], io: &mut Io) {
+        io.note("relayed_edits_taken");
+        self.note_news(None, edit);
+        self.merge_safe(Origin::Peer, edit, bytes, io.disk);
+        // A client may have committed the same stamp here.
+        if !self.is_published(edit.seen()) {
+            self.unsettled.note(edit, bytes, self.safe.catalog().seen());
+            self.safe.merge(edit);
+        }
+    }
+
+    fn is_published(&self, dots: &DotSet) -> bool {
+        self.safe.catalog().seen().covers(dots)
     }
 
     /// Finds the edits that every edge has by now. Call it once a round.
@@ -357,7 +371,8 @@ impl Edits {
             Some(edits) => Missing::Logged(edits),
             None => {
                 io.note("tables_sent_whole");
-                Missing::State(stored::encode(&self.latest.catalog().since(theirs)))
+                let difference = stored::encode(&self.latest.catalog().since(theirs));
+                Missing::State { unsettled: self.unsettled.beyond(theirs), difference }
             }
         }
     }
@@ -369,11 +384,12 @@ impl Edits {
         io: &mut Io,
     ) -> Result<(), WireError> {
         self.sources.remove(&from);
-        let (origin, edits) = match missing {
-            Missing::Logged(edits) => (Origin::Peer, &edits[..]),
-            Missing::State(bytes) => (Origin::Difference, std::slice::from_ref(bytes)),
+        let (edits, difference) = match missing {
+            Missing::Logged(edits) => (edits, None),
+            Missing::State { unsettled, difference } => (unsettled, Some(difference)),
         };
-        for bytes in edits {
+        let edits = edits.iter().map(|bytes| (Origin::Peer, bytes));
+        for (origin, bytes) in edits.chain(difference.map(|bytes| (Origin::Difference, bytes))) {
             self.on_edit(from, origin, &self.decode(bytes)?, bytes, io);
         }
         Ok(())

@@ -45,10 +45,9 @@ pub(in crate::edge) struct Unsettled {
 
 struct Recent {
     dots: DotSet,
-    /// The edits that it rests on, and then the edit.
-    plain: Vec<u8>,
-    /// What it takes when it is sealed.
-    bytes: usize,
+    rests_on: DotSet,
+    bytes: Bytes,
+    sealed_bytes: usize,
     /// Once a device has needed it, with the cluster's restoration then.
     sealed: Option<(u64, Bytes)>,
 }
@@ -77,12 +76,14 @@ impl Unsettled {
         if bytes.len() > self.bytes_max || self.settled.covers(edit.seen()) {
             return;
         }
-        let plain = [&stored::encode(&edit.predecessors().intersection(safe)), bytes].concat();
-        let bytes = plain.len() + SealedEdit::overhead_bytes(edit.seen());
-        self.bytes += bytes;
-        self.edits.push_back(Recent { dots: edit.seen().clone(), plain, bytes, sealed: None });
+        let (dots, rests_on) = (edit.seen().clone(), edit.predecessors().intersection(safe));
+        let sealed_bytes =
+            SealedEdit::overhead_bytes(&dots) + stored::encode(&rests_on).len() + bytes.len();
+        self.bytes += sealed_bytes;
+        let bytes = Bytes::copy_from_slice(bytes);
+        self.edits.push_back(Recent { dots, rests_on, bytes, sealed_bytes, sealed: None });
         while let Some(oldest) = self.edits.pop_front_if(|_| self.bytes > self.bytes_max) {
-            self.bytes -= oldest.bytes;
+            self.bytes -= oldest.sealed_bytes;
         }
     }
 
@@ -90,20 +91,28 @@ impl Unsettled {
         &self.settled
     }
 
-    /// The oldest that are not among `carried`, sealed, until they come to `room_bytes`.
-    pub fn seal(&mut self, carried: &DotSet, room_bytes: usize, restoration: u64) -> Bytes {
+    /// The oldest that are not among `carried`, sealed, until they come to `room_bytes`. Also says
+    /// whether there are more.
+    pub fn seal(&mut self, carried: &DotSet, room_bytes: usize, restoration: u64) -> (Bytes, bool) {
         let mut all = Vec::new();
         for edit in self.edits.iter_mut().filter(|edit| !carried.covers(&edit.dots)) {
             if all.len() >= room_bytes {
-                break;
+                return (all.into(), true);
             }
             if edit.sealed.as_ref().is_none_or(|(then, _)| *then != restoration) {
-                let sealed = self.keys.seal(restoration, &edit.dots, &edit.plain);
+                let plain = [stored::encode(&edit.rests_on), edit.bytes.clone()].concat();
+                let sealed = self.keys.seal(restoration, &edit.dots, &plain);
                 edit.sealed = sealed.map(|sealed| (restoration, sealed));
             }
             edit.sealed.iter().for_each(|(_, sealed)| all.extend_from_slice(sealed));
         }
-        all.into()
+        (all.into(), false)
+    }
+
+    /// The encodings of those that are not among `seen`, oldest first.
+    pub fn beyond(&self, seen: &DotSet) -> Vec<Bytes> {
+        let unseen = self.edits.iter().filter(|edit| !seen.covers(&edit.dots));
+        unseen.map(|edit| edit.bytes.clone()).collect()
     }
 
     /// The edits that `edit` rests on, and its encoding. `None` unless an edge has sealed it, under a
@@ -142,7 +151,7 @@ impl Unsettled {
         {
             io.disk.put(&key(), &stored::encode(&self.settled));
             self.edits.retain(|edit| !self.settled.covers(&edit.dots));
-            self.bytes = self.edits.iter().map(|edit| edit.bytes).sum();
+            self.bytes = self.edits.iter().map(|edit| edit.sealed_bytes).sum();
         }
     }
 }
