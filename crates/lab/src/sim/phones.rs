@@ -7,8 +7,8 @@ use bytes::Bytes;
 use driftwood_flow::{App, Catalog, RelationId, Replica, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
-    Caller, Coverage, EdgeId, Refusal, Request, RequestId, Response, Start, SyncReply, SyncRequest,
-    VersionId,
+    Caller, Coverage, Edge, EdgeId, Refusal, Request, RequestId, Response, Start, SyncReply,
+    SyncRequest, VersionId,
     device::{Device, Exchange, Identity, Session, Stage, WriteId},
 };
 use rand::RngExt;
@@ -82,7 +82,8 @@ pub(super) struct Attempt {
     pub served: Vec<Option<Tables>>,
 }
 
-/// What an edge derives its views from. Not known while it has edits that devices are not sent yet.
+/// What an edge derives its views from. Not known while it has edits that devices are not sent yet, or
+/// another version of the application than the phone.
 #[derive(Clone)]
 pub(super) struct Tables {
     pub app: Arc<App>,
@@ -285,7 +286,11 @@ impl World {
     pub fn note_offer(&mut self, edge: EdgeId, id: RequestId) {
         if let Some(Call::Phone(sync)) = self.calls.get_mut(&id) {
             let core = self.edges[usize::from(edge.0)].process.as_ref().map(|it| &it.edge);
-            let replica = core.filter(|it| it.status(0).unsafe_edits == 0).map(|it| it.replica());
+            let is_known = |it: &&Edge| {
+                let version = it.charter().versions.current().map(|version| version.id());
+                it.status(0).unsafe_edits == 0 && version == Some(sync.exchange.request.version)
+            };
+            let replica = core.filter(is_known).map(Edge::replica);
             let tables =
                 |it: &Replica| Tables { app: it.app().clone(), catalog: it.catalog().clone() };
             sync.tables.push(replica.map(tables));
@@ -320,7 +325,10 @@ impl World {
         let body = Bytes::from(chunks.concat());
         let reply = SyncReply::decode(&body)?;
         if !reply.pieces.is_empty() && !matches!(reply.relay.coverage, Coverage::Wants(_)) {
-            attempt.served.extend(tables);
+            // The edge may still be serving the version before its own.
+            attempt
+                .served
+                .extend(tables.into_iter().map(|it| it.filter(|_| reply.version.is_none())));
         }
         let is_cut = !reply.pieces.is_empty() && self.befalls("reply_cut", self.mix.weather.cuts);
         let phone = &mut self.phones[number];
