@@ -6,7 +6,7 @@
 //!
 //! A view's edition and an application's digest are stored too, so the plans that they hash must stay.
 //!
-//! Folders that version 2 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
+//! Folders that versions 2 and 3 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
 //! and the disks of version 3 in `crates/fuzz/tests/version-3`.
 
 use std::ops::RangeInclusive;

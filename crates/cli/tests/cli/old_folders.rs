@@ -1,4 +1,4 @@
-//! Folders of other versions. `../folders/make.py` tells what those of storage version 2 hold.
+//! Folders of other versions. `../folders/make.py` tells what those of storage versions 2 and 3 hold.
 
 use std::{
     collections::BTreeMap,
@@ -21,10 +21,13 @@ const PHONES: [&str; 2] = ["phone", "new-phone"];
 /// The campaigns that were in the download which broke off.
 const LARGE_ADS: std::ops::Range<u64> = 100..172;
 
-/// The folders of version 2, with free ports, and new tokens in place of those that have expired.
-fn unpack() -> Site {
+/// The folders of `version`, with free ports, and new tokens in place of those that have expired.
+fn unpack(version: u32) -> Site {
     let desk = Desk::new(PINECREST);
-    desk.shell(&format!("tar -xf '{}/tests/folders/version-2.tar.xz'", env!("CARGO_MANIFEST_DIR")));
+    desk.shell(&format!(
+        "tar -xf '{}/tests/folders/version-{version}.tar.xz'",
+        env!("CARGO_MANIFEST_DIR")
+    ));
     let path = desk.path("driftwood-cluster/cluster.toml");
     let mut text = fs::read_to_string(&path).unwrap();
     for (seat, free) in Addresses::loopback(EDGES).unwrap().iter().enumerate() {
@@ -131,7 +134,16 @@ fn assert_everything_counts_once(site: &mut Site) {
 
 #[test]
 fn folders_of_version_2_count_exactly_with_their_witnesses() {
-    let mut site = unpack();
+    count_with_witnesses(2);
+}
+
+#[test]
+fn folders_of_version_3_count_exactly_with_their_witnesses() {
+    count_with_witnesses(3);
+}
+
+fn count_with_witnesses(version: u32) {
+    let mut site = unpack(version);
     move_witnesses(&site.desk);
     // It is vouched for, so it answers alone.
     site.start([0]);
@@ -143,14 +155,32 @@ fn folders_of_version_2_count_exactly_with_their_witnesses() {
 
 #[test]
 fn folders_of_version_2_count_exactly_without_their_witnesses() {
-    let mut site = unpack();
+    count_without_witnesses(2);
+}
+
+#[test]
+fn folders_of_version_3_count_exactly_without_their_witnesses() {
+    count_without_witnesses(3);
+}
+
+fn count_without_witnesses(version: u32) {
+    let mut site = unpack(version);
     fs::remove_dir_all(site.desk.path("witnesses")).unwrap();
     assert_everything_counts_once(&mut site);
 }
 
 #[test]
 fn a_backup_of_version_2_is_restored() {
-    let mut site = unpack();
+    restore_backup(2);
+}
+
+#[test]
+fn a_backup_of_version_3_is_restored() {
+    restore_backup(3);
+}
+
+fn restore_backup(version: u32) {
+    let mut site = unpack(version);
     fs::remove_dir_all(site.desk.path("driftwood-cluster/data")).unwrap();
     site.desk.run("restore backup --all");
     site.start(0..EDGES);
@@ -162,7 +192,7 @@ fn a_backup_of_version_2_is_restored() {
 
 #[test]
 fn a_folder_from_a_newer_version_is_refused_as_such_and_left_as_it_is() {
-    let desk = unpack().desk;
+    let desk = unpack(2).desk;
     move_witnesses(&desk);
     let serve = "serve app.sql --cluster driftwood-cluster --edge 0";
     for (folder, line) in [("driftwood-cluster/data/0", serve), ("phone", "device phone status")] {

@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Writes version-2.tar.xz: the folders that a cluster and two phones leave when they are killed.
+"""Writes version-N.tar.xz: the folders that a cluster and two phones leave when they are killed.
 
     git worktree add /tmp/old f6d1824 && (cd /tmp/old && cargo build --release)
-    python3 make.py /tmp/old/target/release/driftwood
+    python3 make.py /tmp/old/target/release/driftwood 2
+
+Version 3 was made in the same way, by 33c14bf.
 
 Do not run it again to make a test pass: the point of the folders is that they never change.
 """
@@ -11,7 +13,7 @@ import base64, json, os, pathlib, shutil, socket, sqlite3, ssl, subprocess, sys,
 import threading, time, tomllib, urllib.request
 
 DRIFTWOOD = os.path.abspath(sys.argv[1])
-ARCHIVE = pathlib.Path(__file__).resolve().with_name("version-2.tar.xz")
+ARCHIVE = pathlib.Path(__file__).resolve().with_name(f"version-{sys.argv[2]}.tar.xz")
 SQL = (ARCHIVE.parents[4] / "examples/pinecrest/app.sql").read_text()
 LATER_SQL = SQL + """
 CREATE SET seen (campaign BIGINT);

@@ -93,7 +93,7 @@ impl Seal {
     fn decode(encoded: &Bytes, tuning: Tuning, cells: &mut Cells) -> Self {
         let (totals, rest): (Entries, _) = stored::decode_front(encoded).unwrap_or_default();
         // Without a summary, the book starts from nothing, which is as sound.
-        let summary: Summary = stored::decode(rest).unwrap_or_default();
+        let summary = Summary::decode(rest).unwrap_or_default();
         let [published, base] = [&totals, &summary.totals].map(|entries| {
             let mut totals = Vector::default();
             cells.resolve(entries).for_each(|(slot, total)| *totals.entry(slot) = total);

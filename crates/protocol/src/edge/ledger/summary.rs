@@ -108,7 +108,20 @@ impl Summary {
     /// The summary of `ledger` that this edge holds.
     pub fn load(ledger: LedgerId, disk: &mut dyn Storage) -> Option<Self> {
         let record = disk.get(&key(ledger))?;
-        require(stored::decode(&record).ok(), "summary of a ledger", disk)
+        require(Self::decode(&record), "summary of a ledger", disk)
+    }
+
+    /// Reads the form of storage version 3 too, which has no hashes and names one writer in each
+    /// bucket. It cannot be migrated: a seal holds it, and edges compare seals by their bytes.
+    pub(super) fn decode(record: &[u8]) -> Option<Self> {
+        stored::decode(record).ok().or_else(|| {
+            let (updates, totals, marks): (_, _, BTreeMap<u16, (u64, [u8; 4])>) =
+                stored::decode(record).ok()?;
+            let marks = marks.into_iter().map(|(bucket, (seq, writer))| {
+                (bucket, Highest { seq, writer: u32::from_le_bytes(writer), chain: 0 })
+            });
+            Some(Self { updates, totals, marks: marks.collect(), others: None })
+        })
     }
 
     /// Stores it, unless the edge holds one that covers as much.
@@ -186,5 +199,22 @@ impl Ledgers {
     pub fn summaries_wanted(&self, is_catching_up: bool) -> Vec<LedgerId> {
         let may_be_short = |book: &&Book| is_catching_up || !book.may_fold();
         self.books.values().filter(may_be_short).map(|book| book.id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_summary_of_storage_version_3_covers_what_it_did() {
+        let writer = WriterId([7; 16]);
+        let (bucket, name) = place(writer, 14);
+        let marks = BTreeMap::from([(bucket, (5_u64, name.to_le_bytes()))]);
+        let summary =
+            Summary::decode(&stored::encode(&(5_u64, Entries::default(), marks))).unwrap();
+        let Coverage { all_up_to, none_above } = summary.coverage(writer, 14);
+        assert!(all_up_to.lacks_hash() && summary.is_coarse());
+        assert_eq!((all_up_to.seq, none_above), (5, 5));
     }
 }
