@@ -259,6 +259,19 @@ fn an_edge_takes_no_edit_without_the_one_that_it_rests_on() {
 }
 
 #[test]
+fn a_sealed_edit_does_not_show_how_long_its_values_are() {
+    let sealed_bytes = |length| {
+        let mut scene = Scene::new(1, Tuning::default());
+        let row = [0.into(), 0.into(), 0.into(), "x".repeat(length).as_str().into()];
+        scene.write(0, Write::Table(insert("items", row)));
+        Visitor::new(0, vec!["owners"]).given(&mut scene, 0).len()
+    };
+    let mut sizes = Vec::from_iter((0..32).map(sealed_bytes));
+    sizes.dedup();
+    assert!(sizes[0] > 0 && sizes.len() <= 2, "{sizes:?}");
+}
+
+#[test]
 fn a_phone_that_hands_over_junk_is_paced_and_holds_up_no_other() {
     let (mut scene, mut visitor) = apart(Tuning::default());
     let mut other = Visitor::new(1, vec!["gated"]);

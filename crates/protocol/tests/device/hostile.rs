@@ -232,6 +232,23 @@ fn a_flood_of_batches_behind_a_gap_is_delayed() {
 }
 
 #[test]
+fn large_batches_that_add_nothing_cannot_fill_a_cut_off_keeper() {
+    let nothing = |n| upload(1, 50_000 * n, "impressions", vec![(7, 0); 50_000]);
+    let add = |_| Write::Tally(id("impressions"), 7.into(), TallyOp::Add(0));
+    let write = |_| Request::Write(mallory(), (0..50_000).map(add).collect(), Durability::Saved);
+    let requests: [&dyn Fn(u64) -> Request; 2] = [&|n| sync([nothing(n)]), &write];
+    // Eleven allowances of 4 MB.
+    let most = (44 << 20) / nothing(0).updates.len() as u64;
+    for request in requests {
+        let mut cluster = Cluster::new(3);
+        cluster.cut_off.insert(0);
+        cluster.run(4000);
+        let taken = (0..=most).take_while(|&n| cluster.try_ask(0, request(n)).is_ok()).count();
+        assert!((10..=most).contains(&(taken as u64)), "{taken} batches");
+    }
+}
+
+#[test]
 fn the_http_api_is_no_way_round_the_pace() {
     let add = |amount| vec![Write::Tally(id("impressions"), 7.into(), TallyOp::Add(amount))];
     assert!(
@@ -313,6 +330,59 @@ fn known_issue_a_carried_batch_behind_a_gap_that_never_closes_hides_later_counts
     let uploads = vec![(3, upload(1, 5, "impressions", [(7, 1000)]))];
     let [before, after] = counts_after_a_split(&[0, 1, 2], uploads);
     assert_eq!(after, before + 5, "an honest add is hidden");
+}
+
+/// Gives each keeper of ledger 0 another body under one stamp, in the same moment.
+fn with_forked_keepers() -> Cluster {
+    let mut cluster = Cluster::new(6);
+    let story = |seat| (seat, sync([upload(1, 0, "impressions", [(7 + i64::from(seat), 1000)])]));
+    assert!(cluster.ask_at_once([0, 1, 2].map(story)).iter().all(Result::is_ok));
+    cluster.run(30_000);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the ledger is short")]
+fn known_issue_two_bodies_at_keepers_leave_a_ledger_short_though_no_disk_was_lost() {
+    let cluster = with_forked_keepers();
+    let uncounted = |seat| cluster.edge(seat).status(cluster.now_ms).ledgers[0].uncounted;
+    assert_eq!((0..3).map(uncounted).min(), Some(0), "the ledger is short");
+}
+
+#[test]
+#[should_panic(expected = "an honest add is in doubt")]
+fn known_issue_two_bodies_at_keepers_put_honest_adds_in_doubt_though_no_disk_was_lost() {
+    let (mut cluster, mut phone) = (with_forked_keepers(), Phone::new("honest"));
+    phone.show(7, 5);
+    phone.sync(&mut cluster, 0);
+    assert_eq!(cluster.settled_count(7), 1005);
+    assert_eq!(phone.device.status().in_doubt, 0, "an honest add is in doubt");
+}
+
+#[test]
+#[should_panic(expected = "an honest add is hidden")]
+fn known_issue_two_bodies_at_keepers_and_one_lost_disk_hide_later_counts() {
+    let (mut cluster, mut phone) = (with_forked_keepers(), Phone::new("honest"));
+    cluster.wipe(0);
+    let before = cluster.settled_count(7);
+    phone.show(7, 5);
+    phone.sync(&mut cluster, 1);
+    assert_eq!(cluster.settled_count(7), before + 5, "an honest add is hidden");
+}
+
+#[test]
+#[should_panic(expected = "a phone is sent a count that one disk has")]
+fn known_issue_a_false_claim_that_a_batch_was_safe_has_it_sent_to_other_phones() {
+    let (mut cluster, mut phone) = (Cluster::new(6), Phone::new("honest"));
+    cluster.set_campaign(7, 500);
+    // The claim is believed only if a later batch of its writer has a second copy.
+    cluster.try_ask(0, sync([upload(1, 1, "impressions", [(8, 1)])])).unwrap();
+    cluster.cut_off.insert(0);
+    cluster.run(4000);
+    let claim = Upload { was_safe: true, ..upload(1, 0, "impressions", [(7, 1000)]) };
+    cluster.try_ask(0, sync([claim])).unwrap();
+    assert!(phone.sync(&mut cluster, 0).current);
+    assert_eq!(phone.ids("ads"), [7], "a phone is sent a count that one disk has");
 }
 
 #[test]

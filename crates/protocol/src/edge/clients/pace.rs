@@ -32,8 +32,9 @@ const ALLOWANCE_MS: Millis = 60_000;
 const BATCH_MS: Millis = 20;
 /// The price of a batch behind a gap, which is held whole until the gap closes. Each byte adds 1.
 const GAP_MS: Millis = 10_000;
-/// As growth, such a batch costs 1 ms for this many bytes, which three keepers hold on disk.
-const GAP_BYTES_PER_MS: usize = 64;
+/// A batch costs at least 1 ms for this many bytes, since an edge that is cut off holds it whole.
+/// Behind a gap that is growth too: three keepers hold it on disk.
+const BATCH_BYTES_PER_MS: usize = 64;
 /// As growth, keys that are not integers also cost 1 ms for this many bytes, which all edges hold.
 const KEY_BYTES_PER_MS: usize = 16;
 
@@ -115,7 +116,7 @@ impl Price {
         }
         let standing = parts.ledgers.standing(id, false).unwrap_or_default();
         let counted = standing.applied.seq.clamp(id.after, id.last) - id.after;
-        let price = Self::of_updates(role, updates, counted as usize, parts)?;
+        let price = Self::of_updates(role, updates, batch.body.len(), counted as usize, parts)?;
         let Some(mut price) = price.filter(|it| standing.folded < id.last || it.growth_ms > 0)
         else {
             return Ok(Self::default());
@@ -125,16 +126,17 @@ impl Price {
         }
         // A carrier cannot tell yet whether there is a gap.
         if id.after > standing.applied.seq || !parts.ledgers.exists(id.ledger) {
-            price.growth_ms += BATCH_MS + (batch.body.len() / GAP_BYTES_PER_MS) as Millis;
+            price.growth_ms += BATCH_MS + (batch.body.len() / BATCH_BYTES_PER_MS) as Millis;
         }
         Ok(Self { gap_ms: GAP_MS + batch.body.len() as Millis, ..price })
     }
 
-    /// Of checked `updates`, without the amounts of the first `counted`. `None` if the role is
-    /// trusted: it has no limits on these tallies, or could fill a table instead.
+    /// Of checked `updates` of so many `bytes`, without the amounts of the first `counted`. `None` if
+    /// the role is trusted: it has no limits on these tallies, or could fill a table instead.
     pub fn of_updates(
         role: &str,
         updates: &Updates,
+        bytes: usize,
         counted: usize,
         parts: &Parts,
     ) -> Result<Option<Self>, Refusal> {
@@ -142,13 +144,14 @@ impl Price {
         let share_ms = |used: u64, limit: u64| {
             (u128::from(used) * u128::from(ALLOWANCE_MS)).div_ceil(limit.max(1).into()) as Millis
         };
-        let mut dearest = None;
+        let (mut dearest, size_ms) = (None, (bytes / BATCH_BYTES_PER_MS) as Millis);
         for (tally, used) in usage(vocabulary, updates, counted, &parts.tree)? {
             // A limit that has been lowered no longer refuses a batch, but it does set its price.
             let limits = app.may_write(role, tally).or(vocabulary.may_write(role, tally));
             let Some(limits) = limits.filter(|&limits| limits != Limits::NONE) else { continue };
             let keys_ms = share_ms(used.keys, limits.keys);
-            let price: &mut Self = dearest.get_or_insert_default();
+            let price: &mut Self =
+                dearest.get_or_insert(Self { now_ms: size_ms, ..Self::default() });
             price.now_ms = price.now_ms.max(share_ms(used.amount, limits.amount)).max(keys_ms);
             let bytes_ms = (used.key_bytes / KEY_BYTES_PER_MS) as Millis;
             price.growth_ms = price.growth_ms.max(keys_ms).max(bytes_ms);

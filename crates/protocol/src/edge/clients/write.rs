@@ -80,7 +80,10 @@ pub(super) fn stamp(
             return Err(Refusal::TooLarge);
         }
         packed.check(parts.edits.latest.app(), &caller.role)?;
-        if let Some(price) = Price::of_updates(&caller.role, &packed, 0, parts)? {
+        let body = packed.encode();
+        // Without the padding, the price would tell a writer the lengths in a set.
+        let bytes = body.len() + packed.padding();
+        if let Some(price) = Price::of_updates(&caller.role, &packed, bytes, 0, parts)? {
             let price = if commit == Commit::Now { price } else { price + Price::WRITER };
             pace.admit(caller, price, parts, io)?;
         }
@@ -101,7 +104,6 @@ pub(super) fn stamp(
         };
         // An edge keeps its own batches only as it keeps anyone's, until they are folded.
         let follows_folded = base.seq > 0;
-        let body = packed.encode();
         stamp.batch = Some(Batch::stamp(home, writer, base, &packed, body, follows_folded)?);
     }
     identity.author = author;

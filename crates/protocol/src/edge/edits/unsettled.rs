@@ -27,6 +27,9 @@ use crate::{
 
 /// A link has this many rounds to fetch an edit and to say so.
 const PATIENCE_ROUNDS: usize = 4;
+/// An edit is padded to a multiple of this. Sealing does not hide a length, and a device is given the
+/// edits of tables that it may not read.
+const STEP_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(in crate::edge) struct Unsettled {
@@ -50,6 +53,13 @@ struct Recent {
     sealed_bytes: usize,
     /// Once a device has needed it, with the cluster's restoration then.
     sealed: Option<(u64, Bytes)>,
+}
+
+/// What is sealed of an edit.
+fn padded(rests_on: &DotSet, bytes: &Bytes) -> Vec<u8> {
+    let mut plain = Vec::from(stored::encode(&(rests_on, bytes)));
+    plain.resize(plain.len().next_multiple_of(STEP_BYTES), 0);
+    plain
 }
 
 fn key() -> Vec<u8> {
@@ -77,10 +87,9 @@ impl Unsettled {
             return;
         }
         let (dots, rests_on) = (edit.seen().clone(), edit.predecessors().intersection(safe));
-        let sealed_bytes =
-            SealedEdit::overhead_bytes(&dots) + stored::encode(&rests_on).len() + bytes.len();
-        self.bytes += sealed_bytes;
         let bytes = Bytes::copy_from_slice(bytes);
+        let sealed_bytes = SealedEdit::overhead_bytes(&dots) + padded(&rests_on, &bytes).len();
+        self.bytes += sealed_bytes;
         self.edits.push_back(Recent { dots, rests_on, bytes, sealed_bytes, sealed: None });
         while let Some(oldest) = self.edits.pop_front_if(|_| self.bytes > self.bytes_max) {
             self.bytes -= oldest.sealed_bytes;
@@ -100,7 +109,7 @@ impl Unsettled {
                 return (all.into(), true);
             }
             if edit.sealed.as_ref().is_none_or(|(then, _)| *then != restoration) {
-                let plain = [stored::encode(&edit.rests_on), edit.bytes.clone()].concat();
+                let plain = padded(&edit.rests_on, &edit.bytes);
                 let sealed = self.keys.seal(restoration, &edit.dots, &plain);
                 edit.sealed = sealed.map(|sealed| (restoration, sealed));
             }
@@ -118,9 +127,7 @@ impl Unsettled {
     /// The edits that `edit` rests on, and its encoding. `None` unless an edge has sealed it, under a
     /// key that is still good, and since the cluster was last restored.
     pub fn unseal(&self, edit: &SealedEdit, restoration: u64) -> Option<(DotSet, Vec<u8>)> {
-        let plain = self.keys.open(restoration, edit)?;
-        let (rests_on, bytes) = stored::decode_front(&plain).ok()?;
-        Some((rests_on, bytes.to_vec()))
+        stored::decode_padded(&self.keys.open(restoration, edit)?).ok()
     }
 
     pub fn calm(&self) -> u8 {
