@@ -295,6 +295,8 @@ fn counts_after_a_split(apart: &[u16], uploads: Vec<(u16, Upload)>) -> [u64; 2] 
     cluster.run(5000);
     let before = cluster.settled_count(7);
     phone.show(7, 5);
+    phone.sync(&mut cluster, 0);
+    assert_eq!(cluster.settled_count(7), before + 5, "an honest add is hidden");
     phone.drain(&mut cluster, 0);
     [before, cluster.settled_count(7)]
 }
@@ -328,8 +330,7 @@ fn a_carrier_adds_nothing_that_one_keeper_has_counted() {
 #[should_panic(expected = "an honest add is hidden")]
 fn known_issue_a_carried_batch_behind_a_gap_that_never_closes_hides_later_counts() {
     let uploads = vec![(3, upload(1, 5, "impressions", [(7, 1000)]))];
-    let [before, after] = counts_after_a_split(&[0, 1, 2], uploads);
-    assert_eq!(after, before + 5, "an honest add is hidden");
+    counts_after_a_split(&[0, 1, 2], uploads);
 }
 
 /// Gives each keeper of ledger 0 another body under one stamp, in the same moment.
