@@ -282,8 +282,10 @@ class Judge:
         for bound in bounds:
             if update["kind"] != "add":
                 self.learn(bound, update["id"])
-            elif entry["op"] == "write":  # A stamp's adds may show only later.
+            elif entry["op"] == "write":
                 bound.adds[update["id"]] = update
+        if update["kind"] == "add":  # The total that an edge knows may have a stamp's adds already.
+            self.replica(entry).counts |= total([update])
         others = {name for name, _ in self.has if name.isupper() and name != node}
         alone = had.cut is self.cut and all((node, other) in self.cut for other in others)
         # A delete of no row changes nothing, so it needs no second disk.

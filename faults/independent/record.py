@@ -1,5 +1,6 @@
 """Plays one seed: rounds of load and faults, each of which ends in healing and agreement."""
 
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -142,6 +143,13 @@ class Faults:
             next(fault, None)
 
 
+def cluster_status(world):
+    command = [world.driftwood, "status", "--profile", world.cluster / "operator.toml"]
+    return subprocess.run(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ).stdout
+
+
 def agree(world, load):
     """Waits until all show the same for some seconds. Phones sync at each edge in turn."""
     began, since, last, turn = world.now(), None, None, 0
@@ -157,7 +165,8 @@ def agree(world, load):
         since = (since if since and rows == last else world.now()) if whole else None
         if (since and world.now() - since >= HOLD_S) or (is_late and not since):
             took_s = since and since - began
-            world.note("quiet", took_s=took_s, finished=finished, reads=reads)
+            status = None if since else cluster_status(world)
+            world.note("quiet", took_s=took_s, finished=finished, reads=reads, status=status)
             return bool(since)
         last = rows
         time.sleep(0.5)
