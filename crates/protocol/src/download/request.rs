@@ -153,3 +153,27 @@ impl Wanted {
         names.take(Self::NAMES_MAX)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SyncRequest;
+
+    /// Each abandoned stamp leaves a gap, and a new edge is told the whole frontier.
+    #[test]
+    #[should_panic(expected = "the request is refused")]
+    fn known_issue_a_cursor_outgrows_a_sync_after_half_a_million_abandoned_stamps() {
+        let decode = |gaps: u64| {
+            let frontier = (1..gaps).map(|it| Dot { actor: Actor(1), seq: 2 * it }).collect();
+            let edition = Edition { relation: RelationId(1), form: 0 };
+            let cursor = Cursor { frontier, ..Cursor::default() };
+            let downloads = vec![Request::first(edition, cursor, Request::PIECE_BYTES)];
+            let (version, uploads, check, takes_packs) = Default::default();
+            SyncRequest::decode(
+                &SyncRequest { version, uploads, downloads, check, takes_packs }.encode(),
+            )
+        };
+        assert!(decode(400_000).is_ok());
+        assert!(decode(600_000).is_ok(), "the request is refused");
+    }
+}

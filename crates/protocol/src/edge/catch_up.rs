@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Edge, Io, Parts,
+    ancestry::Forebears,
     gather::Gathered,
     identity::Identity,
     ledger::{Ledgers, Summary},
@@ -72,6 +73,7 @@ struct Peer {
 struct Answered {
     question: u64,
     lineage: u64,
+    forebears: Forebears,
     credit: Credit,
     vouches: bool,
     absences: Option<Absences>,
@@ -97,9 +99,10 @@ impl CatchUp {
         self.questions
     }
 
-    /// If this edge has all that `peer` had at some time after `moment`: the peer's lineage then.
-    pub fn heard_since(&self, peer: EdgeId, moment: u64) -> Option<u64> {
-        self.answered(peer).filter(|it| it.question > moment).map(|it| it.lineage)
+    /// If this edge has all that `peer` had at some time after `moment`: the peer's lineage then,
+    /// and the earlier ones on its disk.
+    pub fn heard_since(&self, peer: EdgeId, moment: u64) -> Option<(u64, &Forebears)> {
+        self.answered(peer).filter(|it| it.question > moment).map(|it| (it.lineage, &it.forebears))
     }
 
     /// Forgets every question and answer: there are other edges to ask now, about other things.
@@ -332,8 +335,14 @@ impl CatchUp {
         let is_stuck =
             credit.hops < WHOLE && peer.answered.as_ref().is_some_and(|it| it.credit == credit);
         let absences = answer.absences.clone();
-        peer.answered =
-            Some(Answered { question: question.number, lineage, credit, vouches, absences });
+        peer.answered = Some(Answered {
+            question: question.number,
+            lineage,
+            forebears: answer.forebears.clone(),
+            credit,
+            vouches,
+            absences,
+        });
         let must_ask_again = is_stuck || parts.ledgers.awaited().any(|mate| mate == from);
         peer.rests_until = io.now + if must_ask_again { RETRY_MS } else { RETRY_MS / 20 };
         Ok(())
@@ -382,6 +391,7 @@ pub(super) fn answer(
         let answer = Answer {
             nonce: ask.nonce,
             lineage: identity.lineage(),
+            forebears: parts.ancestry.forebears().clone(),
             charter: parts.amendments.unless(ask.charter_digest),
             edits: parts.edits.missing(&ask.seen, io),
             totals: parts.tree.differences(&ask.totals),

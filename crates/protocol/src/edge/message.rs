@@ -5,6 +5,7 @@ use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    ancestry::Forebears,
     catch_up::Credit,
     clients::GrowthWord,
     gather::Gathered,
@@ -120,6 +121,11 @@ pub(super) enum Message {
     /// The answer to a challenge, with its session.
     Echo(Session),
 
+    /// "If you have counted this batch, send the totals that do not match these digests."
+    WantCounted(BatchId, Vec<(Node, Buckets)>),
+    /// The answer, once it has.
+    Counted(BatchId, Vec<(Node, Entries)>),
+
     /// About how much lasting state a subject may add.
     Growth(GrowthWord),
 
@@ -168,6 +174,7 @@ pub(super) struct Ask {
 pub(super) struct Answer {
     pub nonce: u64,
     pub lineage: u64,
+    pub forebears: Forebears,
     /// If it is not the asker's.
     pub charter: Option<Box<Charter>>,
     pub edits: Missing,
@@ -243,6 +250,7 @@ pub(super) enum Topic {
     Gathered,
     /// Each long offer has a topic of its own.
     Offer(u64),
+    Counted,
 }
 
 impl Message {
@@ -253,6 +261,7 @@ impl Message {
             Self::Report(report) => Some(Topic::Report(report.node)),
             Self::Carried(node, _) => Some(Topic::Carried(*node)),
             Self::Totals(_) => Some(Topic::Totals),
+            Self::Counted(..) => Some(Topic::Counted),
             Self::Answer(_) => Some(Topic::Answer),
             Self::Charter(_) => Some(Topic::Charter),
             Self::News(_) => Some(Topic::News),

@@ -4,6 +4,7 @@
 //! and raises the replicas that [`edits`] keeps, whose views go back to the devices.
 
 mod amendments;
+mod ancestry;
 mod catch_up;
 mod clients;
 mod early;
@@ -31,6 +32,7 @@ mod tuning;
 use std::{collections::BTreeMap, sync::Arc};
 
 use amendments::Amendments;
+use ancestry::Ancestry;
 use bytes::Bytes;
 use catch_up::CatchUp;
 use clients::{Clients, Footing};
@@ -170,7 +172,16 @@ impl Edge {
         ledgers.honour(&stored.seals, &mut tree, io);
         let roll_call = RollCall::open(&identity, stored.seating(), io.disk)?;
         let quorum = Quorum::open(vouched, &neighbours, io.disk)?;
-        let parts = Parts::new(amendments, edits, ledgers, tree, (roll_call, quorum), tuning, now);
+        let ancestry = Ancestry::open(identity.lineage(), io.disk)?;
+        let parts = Parts::new(
+            amendments,
+            edits,
+            ledgers,
+            tree,
+            (roll_call, quorum, ancestry),
+            tuning,
+            now,
+        );
         let mut edge = Self {
             identity,
             parts,
@@ -383,6 +394,13 @@ impl Edge {
             Message::Totals(totals) => {
                 tree.hear(&totals, io.disk);
                 ledgers.note_totals_compared();
+            }
+            Message::WantCounted(batch, theirs) => {
+                clients::reach::on_want_counted(from, batch, &theirs, &mut self.parts, io)
+            }
+            Message::Counted(batch, totals) => {
+                tree.hear(&totals, io.disk);
+                self.clients.reflected.note(batch);
             }
             Message::Carried(node, sums) => tree.hear_carried(node, &sums, io.disk),
             Message::Summary { ledger, changes, summary } => {
@@ -644,7 +662,8 @@ impl Edge {
 
     /// One token that stands for two, both of which this edge has [`reached`](Request::Reach).
     pub fn join_read_tokens(&mut self, first: ReadToken, second: &ReadToken) -> ReadToken {
-        let cells = second.totals.is_none().then(|| Vec::from_iter(second.levels.keys().cloned()));
+        let is_listed = second.totals.is_none() && second.more.batch.is_none();
+        let cells = is_listed.then(|| Vec::from_iter(second.levels.keys().cloned()));
         clients::reach::extend(first, cells.as_deref(), &self.identity, &mut self.parts)
     }
 

@@ -11,6 +11,7 @@ use driftwood_lattice::Level;
 use super::{
     Io, Millis, Output, Tuning,
     amendments::Amendments,
+    ancestry::{Ancestry, Extent, Revision},
     edits::Edits,
     ledger::Ledgers,
     links::{Links, Written},
@@ -29,6 +30,7 @@ pub(super) struct Parts {
     pub tree: Tree,
     pub roll_call: RollCall,
     pub quorum: Quorum,
+    pub ancestry: Ancestry,
     surplus: Surplus,
     /// Where the tree is ahead of the latest replica.
     unread: SlotSet,
@@ -48,7 +50,7 @@ impl Parts {
         edits: Edits,
         ledgers: Ledgers,
         tree: Tree,
-        (roll_call, quorum): (RollCall, Quorum),
+        (roll_call, quorum, ancestry): (RollCall, Quorum, Ancestry),
         tuning: Tuning,
         now: Millis,
     ) -> Self {
@@ -60,6 +62,7 @@ impl Parts {
             tree,
             roll_call,
             quorum,
+            ancestry,
             surplus: Surplus::default(),
             unread,
             withheld: SlotSet::default(),
@@ -70,7 +73,17 @@ impl Parts {
             saved_ticks: 0,
         };
         parts.step(now);
+        parts.ancestry.begin_at(parts.extent());
         parts
+    }
+
+    fn extent(&self) -> Extent {
+        Extent { edits: self.edits.logged_count(), totals: self.tree.sum() }
+    }
+
+    /// Names all that reads see now.
+    pub fn revision(&self) -> Revision {
+        self.ancestry.revision(self.extent())
     }
 
     /// Whether another edge has the write on disk now, and this one would get it back before it
@@ -115,6 +128,7 @@ impl Parts {
     pub fn save_shown(&mut self, disk: &mut dyn Storage) {
         self.tree.save_root_if_due(disk);
         self.edits.safe.save(disk);
+        self.ancestry.save(self.extent(), disk);
         // Most batches change nothing that devices are sent, and need no commit of their own.
         let ticks = self.edits.safe.ticks();
         if std::mem::replace(&mut self.saved_ticks, ticks) != ticks {

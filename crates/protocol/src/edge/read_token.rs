@@ -6,7 +6,8 @@ use bytes::Bytes;
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, EdgeId, VersionId, WireError, stored};
+use super::ancestry::Revision;
+use crate::{Cell, EdgeId, VersionId, WireError, batch::BatchId, stored};
 
 /// A lower bound on what a client has seen. It is only ever waited for and never merged, so a
 /// forged one harms nobody but its bearer.
@@ -20,6 +21,29 @@ pub struct ReadToken {
     pub(crate) levels: BTreeMap<Cell, u64>,
     /// Stands for all the numbers of some edge, which are too many to list.
     pub(crate) totals: Option<TotalsAt>,
+    /// Follows the rest, since the first release's tokens lack it.
+    #[serde(skip)]
+    pub(crate) more: More,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct More {
+    /// The revision at which `totals` was taken.
+    pub totals_revision: Option<Revision>,
+    /// Stands for edits whose dots are too scattered to list.
+    pub edits: Option<EditsAt>,
+    /// A write with too many numbers to list, which its edge did not show yet.
+    pub batch: Option<BatchId>,
+}
+
+/// One set of edits, by its digest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EditsAt {
+    /// Each author's last dot, unless there are too many authors. Later edits then leave the digest alone.
+    pub ends: Option<DotSet>,
+    pub digest: u64,
+    /// An edge that had them all, for one that has more in between.
+    pub holder: Option<(EdgeId, Revision)>,
 }
 
 /// One edge's totals at one moment.
@@ -38,12 +62,16 @@ impl ReadToken {
     /// The token as bytes, whose length does not depend on its totals.
     pub fn encode(&self) -> Bytes {
         let padding = vec![0; stored::padding_for(self.levels.values().copied())];
-        [stored::encode(self), padding.into()].concat().into()
+        let more = (self.more != More::default()).then(|| stored::encode(&self.more));
+        [stored::encode(self), more.unwrap_or_default(), padding.into()].concat().into()
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
-        let token: Self = stored::decode_padded(bytes)?;
+        let (mut token, rest): (Self, _) = stored::decode_front(bytes)?;
+        if rest.iter().any(|&byte| byte != 0) {
+            token.more = stored::decode_padded(rest)?;
+        }
         if token.levels.len() <= Self::LEVELS_MAX { Ok(token) } else { Err(WireError::Malformed) }
     }
 }

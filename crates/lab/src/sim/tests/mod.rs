@@ -13,6 +13,7 @@ mod pacts;
 mod safe;
 mod sealed;
 mod slow;
+mod tokens;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;

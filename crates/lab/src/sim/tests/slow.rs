@@ -36,15 +36,15 @@ fn adds(count: i64) -> Vec<Write> {
 }
 
 impl World {
-    fn request(&mut self, edge: EdgeId, request: Request) -> Result<Response> {
+    pub(super) fn request(&mut self, edge: EdgeId, request: Request) -> Result<Response> {
         Ok(self.call_and_wait(edge, request)?.context("no answer")??)
     }
 
-    fn save(&mut self, edge: EdgeId, writes: Vec<Write>) -> Result<()> {
+    pub(super) fn save(&mut self, edge: EdgeId, writes: Vec<Write>) -> Result<()> {
         self.request(edge, Request::Write(operator(), writes, Durability::Saved)).map(drop)
     }
 
-    fn core(&self, edge: EdgeId) -> &driftwood_protocol::Edge {
+    pub(super) fn core(&self, edge: EdgeId) -> &driftwood_protocol::Edge {
         &self.edges[usize::from(edge.0)].process.as_ref().expect("it runs").edge
     }
 
@@ -70,7 +70,7 @@ impl World {
     }
 }
 
-fn operator() -> Caller {
+pub(super) fn operator() -> Caller {
     Caller { subject: "me".into(), role: "operator".into() }
 }
 

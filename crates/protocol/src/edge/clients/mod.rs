@@ -20,7 +20,7 @@ use delivery::Delivery;
 pub(super) use growth::GrowthWord;
 use growth::Unapproved;
 use pace::Pace;
-use reach::OpenReach;
+use reach::{OpenReach, Reflected};
 use sync::OpenSync;
 use write::{Commit, OpenWrite};
 
@@ -46,6 +46,7 @@ pub(super) struct Clients {
     unapproved: Vec<Unapproved>,
     debts: Debts,
     has_ready: bool,
+    pub reflected: Reflected,
 }
 
 enum Open {
@@ -58,7 +59,13 @@ enum Open {
 impl Clients {
     pub fn open(disk: &mut dyn Storage, now: Millis) -> Result<Self, OpenError> {
         let debts = Debts::open(disk, now)?;
-        Ok(Self { waiting: Vec::new(), unapproved: Vec::new(), debts, has_ready: false })
+        Ok(Self {
+            waiting: Vec::new(),
+            unapproved: Vec::new(),
+            reflected: Reflected::default(),
+            debts,
+            has_ready: false,
+        })
     }
 
     pub fn accept(
@@ -194,12 +201,14 @@ impl Clients {
                 Open::Write(write) if gives_up || write.is_ready(parts, io.links) => {
                     Some(Ok(write.finish(identity, parts, io.links)))
                 }
-                Open::Reach(reach) => match reach.poll(catch_up, parts) {
-                    Err(Refusal::IssuerSilent(_) | Refusal::BehindToken) if !is_late => {
-                        self.wait(id, deadline, Open::Reach(reach))
+                Open::Reach(mut reach) => {
+                    match reach.poll(identity, &self.reflected, catch_up, parts, io) {
+                        Err(Refusal::IssuerSilent(_) | Refusal::BehindToken) if !is_late => {
+                            self.wait(id, deadline, Open::Reach(reach))
+                        }
+                        outcome => Some(outcome.map(|()| Response::Reached)),
                     }
-                    outcome => Some(outcome.map(|()| Response::Reached)),
-                },
+                }
                 open => self.wait(id, deadline, open),
             };
             replies.extend(response.map(|response| Output::Reply { id, response }));
@@ -249,9 +258,7 @@ impl Open {
                 unreachable!("the edge takes these itself")
             }
             Request::Reach(_) if identity.catching_up => Err(Refusal::CatchingUp),
-            Request::Reach(token) => {
-                OpenReach::start(token, identity, catch_up, parts).map(Open::Reach)
-            }
+            Request::Reach(token) => Ok(Open::Reach(OpenReach::start(token, catch_up, parts))),
         };
         open.unwrap_or_else(|refusal| Open::Settled(Err(refusal)))
     }

@@ -2,13 +2,39 @@
 //!
 //! Edits have dots, so a token lists those. Totals have no such names. A token lists a few of them
 //! by value; for more, it names the edge that showed them, and the next edge asks that one.
+//!
+//! Invariant: a token is short. Dots with many gaps, which abandoned stamps leave, are named by a
+//! digest. A wide write that its edge does not show yet is named by its batch.
 
-use driftwood_lattice::Lattice;
+use std::collections::{BTreeMap, VecDeque};
+
+use driftwood_lattice::{DotRun, DotSet, Lattice};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Cell, ReadToken, Refusal,
-    edge::{Parts, catch_up::CatchUp, identity::Identity, read_token::TotalsAt},
+    Cell, EdgeId, Millis, ReadToken, Refusal,
+    batch::BatchId,
+    edge::{
+        Io, Parts,
+        ancestry::Revision,
+        catch_up::CatchUp,
+        identity::Identity,
+        message::{Message, Topic},
+        read_token::{EditsAt, TotalsAt},
+        tree::{Buckets, Node},
+        tuning::DETOUR_MS,
+    },
+    stored, wire,
 };
+
+/// A token lists dots with up to this many gaps, at two bytes or more each.
+const GAPS_MAX: usize = 256;
+/// And of up to this many authors, at ten bytes or more each.
+const AUTHORS_MAX: usize = 1500;
+/// The keys that it lists take at most this much.
+const LEVELS_BYTES_MAX: usize = 8 << 10;
+/// How many batches an edge remembers that it reflects.
+const REFLECTED_MAX: usize = 256;
 
 /// Raises a token that this edge has reached to its edits, and to the totals of `cells`, or of all.
 pub(in crate::edge) fn extend(
@@ -18,58 +44,159 @@ pub(in crate::edge) fn extend(
     parts: &mut Parts,
 ) -> ReadToken {
     token.version = token.version.max(parts.amendments.version.id());
-    token.seen.merge(parts.edits.seen());
+    let revision = parts.revision();
+    token.more.edits = abridge(parts.edits.seen(), Some((identity.seat, revision)));
+    match token.more.edits {
+        Some(_) => token.seen = DotSet::default(),
+        None => _ = token.seen.merge(parts.edits.seen()),
+    }
     match cells {
-        Some(cells) if token.levels.len() + cells.len() <= ReadToken::LEVELS_MAX => {
+        Some(cells) if can_list(token.levels.keys().chain(cells)) => {
             token.levels.extend(cells.iter().map(|cell| (cell.clone(), parts.tree.total(cell))));
         }
         _ => {
             token.levels.clear();
             let (edge, lineage) = (identity.seat, identity.lineage());
             token.totals = Some(TotalsAt { edge, lineage, digest: parts.tree.root_digest() });
+            (token.more.totals_revision, token.more.batch) = (Some(revision), None);
         }
     }
     token
 }
 
+/// The token of a write. If it was stamped elsewhere, this edge may lack some of what the stamping
+/// edge had `seen`, and may not show the `levels` that its `batch` leads to.
+pub(super) fn of_write(
+    seen: &DotSet,
+    levels: &BTreeMap<Cell, u64>,
+    batch: Option<BatchId>,
+    identity: &Identity,
+    parts: &mut Parts,
+) -> ReadToken {
+    let cells = Vec::from_iter(levels.keys().cloned());
+    let mut token = extend(ReadToken::default(), Some(&cells), identity, parts);
+    let lacking = seen.difference(parts.edits.seen());
+    if abridge(&lacking, None).is_none() {
+        token.seen.merge(&lacking);
+    } else {
+        let all = DotSet::join_all([seen, parts.edits.seen()]);
+        token.more.edits = abridge(&all, None);
+        token.seen = if token.more.edits.is_some() { DotSet::default() } else { all };
+    }
+    let unshown = levels.iter().filter(|&(cell, &level)| parts.tree.total(cell) < level);
+    if can_list(unshown.clone().map(|(cell, _)| cell)) {
+        token.levels.extend(unshown.map(|(cell, &level)| (cell.clone(), level)));
+    } else {
+        token.more.batch = batch;
+    }
+    token
+}
+
+fn can_list<'a>(cells: impl Iterator<Item = &'a Cell> + Clone) -> bool {
+    cells.clone().count() <= ReadToken::LEVELS_MAX
+        && cells.map(wire::size).sum::<usize>() <= LEVELS_BYTES_MAX
+}
+
+/// `None` if the dots are few enough to list.
+fn abridge(dots: &DotSet, holder: Option<(EdgeId, Revision)>) -> Option<EditsAt> {
+    if dots.runs().len() <= GAPS_MAX {
+        return None;
+    }
+    let ends = BTreeMap::from_iter(dots.runs().map(|run| (run.actor, run.end())));
+    let has_few_authors = ends.len() <= AUTHORS_MAX;
+    if has_few_authors && dots.runs().len() <= ends.len() + GAPS_MAX {
+        return None;
+    }
+    let ends = has_few_authors.then(|| ends.into_values().collect());
+    Some(EditsAt { ends, digest: digest(dots), holder })
+}
+
+fn digest(dots: &DotSet) -> u64 {
+    xxh3_64(&stored::encode(dots))
+}
+
+/// Other ledgers' batches that this edge's totals are known to reflect, the latest last.
+#[derive(Default)]
+pub(in crate::edge) struct Reflected(VecDeque<BatchId>);
+
+impl Reflected {
+    pub fn note(&mut self, batch: BatchId) {
+        if self.0.len() == REFLECTED_MAX {
+            self.0.pop_front();
+        }
+        self.0.push_back(batch);
+    }
+}
+
+/// Sends the totals that a peer lacks, if they reflect `batch`.
+pub(in crate::edge) fn on_want_counted(
+    from: EdgeId,
+    batch: BatchId,
+    theirs: &[(Node, Buckets)],
+    parts: &mut Parts,
+    io: &mut Io,
+) {
+    if has_counted(batch, parts) && !io.links.is_sending(from, Topic::Counted) {
+        parts.ledgers.show_all(&mut parts.tree);
+        io.links.send_totals(from, Message::Counted(batch, parts.tree.differences(theirs)));
+    }
+}
+
+/// A sealed ledger's marks pass over updates that it has not counted.
+fn has_counted(batch: BatchId, Parts { ledgers, .. }: &Parts) -> bool {
+    ledgers.speaks_for(batch.ledger)
+        && !ledgers.is_sealed(batch.ledger)
+        && ledgers.standing(batch, false).is_some_and(|it| it.applied.seq >= batch.last)
+}
+
 pub(super) struct OpenReach {
     token: ReadToken,
     since: u64,
+    /// When to ask the keepers of the token's batch next.
+    ask_at: Millis,
 }
 
 impl OpenReach {
-    pub fn start(
-        mut token: ReadToken,
-        identity: &Identity,
-        catch_up: &CatchUp,
-        parts: &mut Parts,
-    ) -> Result<Self, Refusal> {
-        token.totals.take_if(|at| {
-            at.lineage == identity.lineage() || at.digest == parts.tree.root_digest()
-        });
-        match token.totals {
-            Some(at)
-                if at.edge == identity.seat
-                    || parts.amendments.charter.layout.is_retired(at.edge) =>
-            {
-                Err(Refusal::IssuerReplaced(at.edge))
-            }
-            _ => Ok(Self { token, since: catch_up.moment() }),
-        }
+    pub fn start(mut token: ReadToken, catch_up: &CatchUp, parts: &mut Parts) -> Self {
+        token.totals.take_if(|at| at.digest == parts.tree.root_digest());
+        Self { token, since: catch_up.moment(), ask_at: 0 }
     }
 
     /// `Ok` once reads are at or above the token, and until then what is in the way.
-    pub fn poll(&self, catch_up: &mut CatchUp, parts: &Parts) -> Result<(), Refusal> {
-        let ReadToken { version, seen, levels, totals } = &self.token;
-        if let Some(at) = totals {
-            let Some(lineage) = catch_up.heard_since(at.edge, self.since) else {
-                catch_up.request(at.edge);
-                return Err(Refusal::IssuerSilent(at.edge));
-            };
-            if lineage != at.lineage {
-                return Err(Refusal::IssuerReplaced(at.edge));
-            }
+    pub fn poll(
+        &mut self,
+        identity: &Identity,
+        reflected: &Reflected,
+        catch_up: &mut CatchUp,
+        parts: &mut Parts,
+        io: &mut Io,
+    ) -> Result<(), Refusal> {
+        if let Some(TotalsAt { edge, lineage, .. }) = self.token.totals {
+            let unknown = Revision { lineage, number: u64::MAX };
+            self.hear(
+                edge,
+                self.token.more.totals_revision.unwrap_or(unknown),
+                identity,
+                catch_up,
+                parts,
+            )?;
         }
+        if let Some(edits) = &self.token.more.edits {
+            self.reach_edits(edits, identity, catch_up, parts)?;
+            self.token.more.edits = None;
+        }
+        let is_unreflected = |it: &BatchId| !reflected.0.contains(it) && !has_counted(*it, parts);
+        if let Some(batch) = self.token.more.batch.filter(is_unreflected) {
+            if self.ask_at <= io.now {
+                self.ask_at = io.now + DETOUR_MS;
+                let keepers = parts.ledgers.keepers_to_try(batch.ledger, io).into_iter();
+                for keeper in keepers.filter(|&keeper| keeper != identity.seat) {
+                    io.send(keeper, Message::WantCounted(batch, parts.tree.describe(keeper)));
+                }
+            }
+            return Err(Refusal::BehindToken);
+        }
+        let ReadToken { version, seen, levels, .. } = &self.token;
         let has_levels = levels.iter().all(|(cell, &level)| parts.tree.total(cell) >= level);
         let has_version = *version <= parts.amendments.version.id();
         if has_version && has_levels && parts.edits.seen().covers(seen) {
@@ -77,5 +204,53 @@ impl OpenReach {
         } else {
             Err(Refusal::BehindToken)
         }
+    }
+
+    fn reach_edits(
+        &self,
+        edits: &EditsAt,
+        identity: &Identity,
+        catch_up: &mut CatchUp,
+        parts: &Parts,
+    ) -> Result<(), Refusal> {
+        let seen = parts.edits.seen();
+        let own_digest = match &edits.ends {
+            Some(ends) if !seen.covers(ends) => return Err(Refusal::BehindToken),
+            Some(ends) => {
+                let spans = DotSet::from_iter(ends.runs().map(|it| DotRun { first: 1, ..it }));
+                digest(&spans.intersection(seen))
+            }
+            None => digest(seen),
+        };
+        match edits.holder {
+            _ if own_digest == edits.digest => Ok(()),
+            Some((edge, revision)) => self.hear(edge, revision, identity, catch_up, parts),
+            None => Err(Refusal::BehindToken),
+        }
+    }
+
+    /// `Ok` once this edge has all that `issuer` showed at `revision`.
+    fn hear(
+        &self,
+        issuer: EdgeId,
+        revision: Revision,
+        identity: &Identity,
+        catch_up: &mut CatchUp,
+        parts: &Parts,
+    ) -> Result<(), Refusal> {
+        let (lineage, forebears) = if issuer == identity.seat {
+            (identity.lineage(), parts.ancestry.forebears())
+        } else if parts.amendments.charter.layout.is_retired(issuer) {
+            return Err(Refusal::IssuerReplaced(issuer));
+        } else if let Some(heard) = catch_up.heard_since(issuer, self.since) {
+            heard
+        } else {
+            catch_up.request(issuer);
+            return Err(Refusal::IssuerSilent(issuer));
+        };
+        if lineage != revision.lineage && !forebears.cover(revision) {
+            return Err(Refusal::IssuerReplaced(issuer));
+        }
+        Ok(())
     }
 }

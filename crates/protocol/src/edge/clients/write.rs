@@ -15,7 +15,7 @@ use super::{
     reach,
 };
 use crate::{
-    Caller, Cell, Durability, Mark, ReadToken, Refusal, Response, Stamp, Update, Updates, Write,
+    Caller, Cell, Durability, Mark, Refusal, Response, Stamp, Update, Updates, Write,
     batch::Batch,
     device::DeviceError,
     edge::{
@@ -241,13 +241,8 @@ impl OpenWrite {
     }
 
     pub fn finish(&self, identity: &Identity, parts: &mut Parts, links: &Links) -> Response {
-        let cells = Vec::from_iter(self.levels.keys().cloned());
-        let mut token = reach::extend(ReadToken::default(), Some(&cells), identity, parts);
-        token.seen.merge(&self.seen);
-        let unshown = self.levels.iter().filter(|&(cell, &level)| parts.tree.total(cell) < level);
-        token.levels.extend(
-            unshown.take(ReadToken::LEVELS_MAX).map(|(cell, &level)| (cell.clone(), level)),
-        );
+        let batch = self.delivery.as_ref().map(|delivery| delivery.id);
+        let token = reach::of_write(&self.seen, &self.levels, batch, identity, parts);
         Response::Written(self.durability(parts, links), token)
     }
 }

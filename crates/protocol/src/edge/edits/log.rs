@@ -200,6 +200,10 @@ impl EditLog {
             .collect()
     }
 
+    pub fn appended_count(&self) -> u64 {
+        self.next - 1
+    }
+
     pub fn is_checkpoint_due(&self) -> bool {
         self.bytes > self.checkpoint_at_bytes
     }

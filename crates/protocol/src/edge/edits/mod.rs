@@ -159,6 +159,11 @@ impl Edits {
         self.is_published(dots) && !self.lone.dots().intersects(dots)
     }
 
+    /// Rises with each edit that is merged.
+    pub fn logged_count(&self) -> u64 {
+        self.log.appended_count()
+    }
+
     pub fn lone_count(&self) -> usize {
         self.lone.len()
     }

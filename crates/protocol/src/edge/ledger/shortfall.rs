@@ -42,6 +42,8 @@ pub(super) struct Shown {
     reach: BTreeMap<WriterId, u64>,
     question: Option<Question>,
     ask_at: Millis,
+    /// Questions about this page so far. Each waits twice as long, since only the last counts.
+    questions: u32,
 }
 
 struct Question {
@@ -99,6 +101,8 @@ impl Ledgers {
             {
                 continue;
             }
+            shown.ask_at = now + ((2 * RETRY_MS) << shown.questions.min(4));
+            shown.questions += 1;
             // One keeper's answer nearly always settles a page. All are asked if it has not.
             let asks_all = shown.question.is_some();
             let lacking =
@@ -192,7 +196,7 @@ impl Shown {
         }
         let lacking = Vec::from_iter(question.lacking.iter().copied().filter(|it| it.1 > 0));
         if lacking.is_empty() {
-            (self.question, self.ask_at) = (None, 0);
+            (self.question, self.ask_at, self.questions) = (None, 0, 0);
             return None;
         }
         let Some(marks) = &mut question.marks else {

@@ -1,0 +1,126 @@
+//! Read tokens stay short, and outlive what they can.
+
+use driftwood_protocol::{ReadToken, Stamp};
+
+use super::{slow::operator, *};
+
+const D: EdgeId = EdgeId(3);
+
+fn add(key: i64) -> Write {
+    Write::Tally(relation("impressions"), (100 + key).into(), TallyOp::Add(1))
+}
+
+fn note(id: i64) -> Write {
+    Write::Table(Edit::Insert { table: relation("notes"), row: Row::new([id.into(), id.into()]) })
+}
+
+impl World {
+    fn prepare(&mut self, edge: EdgeId, writes: Vec<Write>) -> Result<Stamp> {
+        match self.request(edge, Request::Prepare(operator(), writes))? {
+            Response::Prepared(stamp) => Ok(stamp),
+            other => bail!("{other:?}"),
+        }
+    }
+
+    fn token_of_a_commit(&mut self, edge: EdgeId, stamp: Stamp) -> Result<ReadToken> {
+        match self.request(edge, Request::Commit(stamp, Durability::Saved))? {
+            Response::Written(_, token) => Ok(ReadToken::decode(&token.encode())?),
+            other => bail!("{other:?}"),
+        }
+    }
+
+    /// Of a view over counts, so that it names its edge.
+    fn token_of_a_read(&mut self, edge: EdgeId) -> Result<ReadToken> {
+        let process = self.node(edge).process.as_mut().context("it is down")?;
+        Ok(ReadToken::decode(&process.edge.read_token(None, relation("ads"), None).encode())?)
+    }
+
+    fn refusal(&mut self, edge: EdgeId, token: &ReadToken) -> Result<Option<Refusal>> {
+        Ok(self.ask(edge, Request::Reach(token.clone()))?.err())
+    }
+}
+
+#[test]
+fn a_token_outlives_power_cuts_but_not_a_disk_from_before_it() -> Result<()> {
+    let mut world = settled(3)?;
+    world.save(A, vec![add(0)])?;
+    world.run_for(1000)?;
+    let (early, backup) = (world.token_of_a_read(A)?, world.node(A).disk.backup());
+    let routes = world.isolate(A);
+    world.save(A, vec![add(1)])?;
+    let late = world.token_of_a_read(A)?;
+    world.replace_disk(A, backup);
+    world.network.mend(&routes);
+    for _ in 0..2 {
+        world.run_for(5000)?;
+        world.save(A, vec![add(2)])?;
+        world.inject(Fault::PowerLoss, A, 0, 100)?;
+    }
+    world.run_for(5000)?;
+    for edge in [A, B] {
+        assert_eq!(world.refusal(edge, &early)?, None);
+        assert_eq!(world.refusal(edge, &late)?, Some(Refusal::IssuerReplaced(A)));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_token_is_short_however_many_stamps_were_abandoned_and_still_stands_for_each_edit() -> Result<()>
+{
+    let (mut world, mut abandoned) = (settled(3)?, Vec::new());
+    for id in 0..400 {
+        abandoned.push(world.prepare(A, vec![note(-1 - id)])?);
+        world.save(A, vec![note(id)])?;
+    }
+    // C has each author's last edit, but lacks one in between.
+    world.run_for(1000)?;
+    let routes = world.isolate(C);
+    let token = world.token_of_a_commit(A, abandoned.remove(0))?;
+    assert!(token.encode().len() < 100, "{token:?}");
+    assert!(world.refusal(C, &token)?.is_some());
+    world.network.mend(&routes);
+
+    // Later edits do not make it need its edge.
+    world.save(A, vec![note(400)])?;
+    world.run_for(5000)?;
+    let routes = world.isolate(A);
+    assert_eq!(world.refusal(C, &token)?, None);
+    // One in between does.
+    world.token_of_a_commit(C, abandoned.remove(0))?;
+    world.network.mend(&routes);
+    assert_eq!(world.refusal(C, &token)?, None);
+    Ok(())
+}
+
+#[test]
+fn the_token_of_a_wide_write_is_honoured_only_with_all_its_keys() -> Result<()> {
+    let mut world = settled(6)?;
+    world.save(A, vec![add(99)])?;
+    let stamp = world.prepare(A, (0..100).map(add).collect())?;
+    let routes = world.cut_off(&[A, B, C]);
+    let token = world.token_of_a_commit(D, stamp)?;
+    assert!(token.encode().len() < 200, "{token:?}");
+    for is_healed in [false, true] {
+        for edge in [D, EdgeId(4), A] {
+            let is_honoured = world.refusal(edge, &token)?.is_none();
+            let count = world.core(edge).replica().level(relation("impressions"), &199.into()).up;
+            assert!(if is_honoured { count == 2 } else { !is_healed }, "{count} at edge {edge}");
+        }
+        world.network.mend(&routes);
+        world.run_for(3000)?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "marks are left")]
+fn known_issue_each_prepared_add_leaves_a_mark() {
+    let mut world = settled(3).unwrap();
+    for _ in 0..200 {
+        let stamp = world.prepare(A, vec![add(0)]).unwrap();
+        world.token_of_a_commit(A, stamp).unwrap();
+    }
+    world.run_for(60_000).unwrap();
+    let marks = world.status(A).ledgers[0].writers;
+    assert!(marks < 100, "{marks} marks are left of adds to one key");
+}
