@@ -52,3 +52,4 @@ In two of those three runs, the same phone got a list with one campaign past its
 to notice a fault and route around it. We have not traced this answer, but the design cannot keep to that: 3.2 s to call a contact silent, a round or more of probes, and then up to
 three rounds through the tree. The check is unchanged. What would meet it is a second, standby contact in each subtree, at twice the hellos; or calling a contact silent after two
 hellos and passing its replacement's first report on at once. Both add work to an edge that is only slow, so neither was done in haste.
+Such a list is [no longer called current](bugs/stale-lists-called-current.md).

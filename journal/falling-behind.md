@@ -24,6 +24,7 @@ A device that must go elsewhere is told at once, and no longer waits to be made 
 
 **What it cannot tell.** That an edge further up the tree is starved, so that totals arrive late through a healthy neighbour. Or that a silent edge has accepted something.
 A restarted edge also serves until it hears what it lacks. And if every edge is starved, no device gets a list.
+(Since then [reports carry their age](bugs/stale-lists-called-current.md), and a restarted edge waits for its first hello.)
 
 ## Its memory had no useful bound
 

@@ -77,6 +77,8 @@ pub struct SyncReply {
     pub catching_up: bool,
     /// Whether the edge has the device's edits, and more for the device to carry.
     pub relay: RelayReply,
+    /// Its lists are the best that it has, but may lack what other edges took over five seconds ago.
+    pub may_be_stale: bool,
     /// The edge's version, unless that is the one that the device has.
     pub version: Option<Version>,
     /// One for each download, in order; none while catching up. One is empty if the edge's version

@@ -697,7 +697,7 @@ impl Device {
         let is_in_doubt =
             matches!(session.checking, Checking::Undecided) || self.losses.is_resetting();
         let is_served = session.downloads.is_empty() && !session.is_edge_behind && !is_in_doubt;
-        let is_served = is_served && !session.only_uploads;
+        let is_served = is_served && !session.only_uploads && !reply.may_be_stale;
         let (current, denied) = (is_served && !is_denied, is_served && is_denied);
         if settled && current {
             record.last_sync_ms = Some(now_ms);

@@ -168,9 +168,9 @@ mod tests {
             let edition = Edition { relation: RelationId(1), form: 0 };
             let cursor = Cursor { frontier, ..Cursor::default() };
             let downloads = vec![Request::first(edition, cursor, Request::PIECE_BYTES)];
-            let (version, uploads, check, takes_packs) = Default::default();
+            let (version, uploads, check, takes_packs, relay) = Default::default();
             SyncRequest::decode(
-                &SyncRequest { version, uploads, downloads, check, takes_packs }.encode(),
+                &SyncRequest { version, uploads, downloads, check, takes_packs, relay }.encode(),
             )
         };
         assert!(decode(400_000).is_ok());

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use driftwood_lattice::{DotSet, Lattice};
 
-use super::links::Links;
+use super::{links::Links, outage::Progress};
 use crate::{EdgeId, Millis};
 
 /// The part of a list's five seconds that one edge may use up by running late.
@@ -28,7 +28,17 @@ const BACKLOG_GAP_MS: u64 = 300;
 /// time, so that a pause of this process proves nothing about the others.
 const SILENT_ROUNDS: u32 = 3;
 
+/// After a start, an edge that is not cut off has had a hello within this time.
+const GREETING_MS: u64 = 1200;
+
 pub(super) struct Lag {
+    /// Until when it waits for its first hello.
+    greeting_until: Millis,
+    /// How far the first edge to say hello had come, and until when it may take to come as far.
+    start_target: Option<(Progress, Millis)>,
+    is_greeted: bool,
+    /// When the delay began that `behind_until` is for.
+    late_since: Millis,
     behind_until: Millis,
     wary_until: Millis,
     silent_rounds: u32,
@@ -48,12 +58,24 @@ impl Lag {
     /// It counts as cut off until it hears from another edge.
     pub fn new(now: Millis) -> Self {
         let (silent_rounds, announced) = (SILENT_ROUNDS, BTreeMap::new());
-        Self { behind_until: 0, wary_until: now + WARY_MS, silent_rounds, announced }
+        Self {
+            greeting_until: now + GREETING_MS,
+            start_target: None,
+            is_greeted: false,
+            late_since: now,
+            behind_until: 0,
+            wary_until: now + WARY_MS,
+            silent_rounds,
+            announced,
+        }
     }
 
     /// Something has been done `delay_ms` after it should have been.
     pub fn note_delay(&mut self, delay_ms: Millis, now: Millis) {
         if let Some(excess_ms) = delay_ms.checked_sub(DELAY_MAX_MS) {
+            let began = now.saturating_sub(delay_ms);
+            self.late_since =
+                if now < self.behind_until { self.late_since.min(began) } else { began };
             self.behind_until = self.behind_until.max(now + excess_ms.min(RECOVERY_MS));
             self.wary_until = now + WARY_MS;
         }
@@ -62,6 +84,7 @@ impl Lag {
     /// A mate has spoken of a batch of their ledger that this keeper lacks.
     pub fn note_missed_batch(&mut self, now: Millis) {
         if now < self.wary_until {
+            self.late_since = if now < self.behind_until { self.late_since } else { now };
             self.behind_until = self.behind_until.max(now + BACKLOG_GAP_MS);
         }
     }
@@ -84,6 +107,22 @@ impl Lag {
                 self.announced.insert(from, announced);
             }
         }
+    }
+
+    pub fn note_hello(&mut self, theirs: Progress, now: Millis) {
+        if !std::mem::replace(&mut self.is_greeted, true) && now < self.wary_until {
+            self.start_target = Some((theirs, now + RECOVERY_MS));
+        }
+    }
+
+    /// Whether it has only just started, and may still lack what happened while it was down.
+    pub fn is_starting(&mut self, mine: impl FnOnce() -> Progress, now: Millis) -> bool {
+        self.start_target.take_if(|&mut (due, until)| until <= now || mine().has_reached(due));
+        self.start_target.is_some() || !self.is_greeted && now < self.greeting_until
+    }
+
+    pub fn late_since(&self, now: Millis) -> Option<Millis> {
+        (now < self.behind_until).then_some(self.late_since)
     }
 
     pub fn note_round(&mut self) {

@@ -50,6 +50,7 @@ pub use ledger::{CellInDoubt, Doubts, StoredForm, StoredRun, stored_runs};
 use links::{Links, Neighbours, Silences};
 use message::{Answer, Envelope, Hello, Message, Topic};
 pub use outage::Outage;
+use outage::Progress;
 use parts::Parts;
 use quorum::Quorum;
 pub use read_token::ReadToken;
@@ -340,6 +341,7 @@ impl Edge {
         match message {
             Message::Hello(hello) => {
                 let is_first = io.links.hear_hello(from, &hello, now);
+                self.lag.note_hello(hello.progress, now);
                 amendments.on_digest(from, hello.charter_digest, io);
                 if !may_be_dead {
                     edits.on_hello(from, hello.edits_digest, is_first, io);
@@ -464,7 +466,7 @@ impl Edge {
             roll_call: self.parts.roll_call.stage(),
             watches: nodes
                 .into_iter()
-                .map(|node| self.reports.watch(node, session, tree))
+                .map(|node| self.reports.watch(node, session, tree, now))
                 .collect(),
             progress,
             is_caught_up: !self.identity.catching_up,
@@ -556,14 +558,20 @@ impl Edge {
         let changed = parts.step(now);
         parts.watch_surplus(identity.catching_up, io);
         self.reports.poll(&parts.tree, now);
+        self.reports.ages.set_late_since(self.lag.late_since(now));
         if is_new_round {
+            self.reports.ages.on_round(neighbours, now);
             parts.ledgers.send_summaries(neighbours, &mut parts.tree, io);
             self.reports.on_round(&mut parts.tree, io);
         }
 
         self.lag.poll(parts.edits.seen(), io.links, now);
+        let is_behind = has_missed_writes || self.lag.is_behind(now);
+        let is_starting =
+            !neighbours.members.is_empty() && self.lag.is_starting(|| Progress::of(parts), now);
+        let is_too_old = !is_cut_off && self.reports.ages.is_too_old(&parts.tree.shape, now);
         let footing =
-            Footing { is_cut_off, is_behind: has_missed_writes || self.lag.is_behind(now) };
+            Footing { is_cut_off, is_behind, is_starting, may_be_stale: is_starting || is_too_old };
         let replies = clients.answer(footing, identity, catch_up, parts, io);
         if !is_retired {
             let Parts { roll_call, ledgers, .. } = parts;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Edge, Io, Millis, Output,
+    Edge, Io, Millis, Output, Parts,
     clients::Footing,
     message::{Hello, Message},
     tuning::{POLL_MS, ROUND_MS, SILENCE_MS},
@@ -23,6 +23,16 @@ pub(super) struct Progress {
     edits: u64,
     /// The sum of its totals.
     totals: u128,
+}
+
+impl Progress {
+    pub fn of(parts: &Parts) -> Self {
+        Self { edits: parts.edits.seen().len(), totals: parts.tree.sum() }
+    }
+
+    pub fn has_reached(self, other: Self) -> bool {
+        self.edits >= other.edits && self.totals >= other.totals
+    }
 }
 
 /// What an edge has learned since its disk failed. It outlives a core that is opened again.
@@ -69,7 +79,12 @@ impl Edge {
     /// Does no work of its own, which could raise a total that is not on disk. It only answers
     /// those who wait for a read token, and asks its mates for hellos.
     pub(super) fn flush_in_outage(&mut self, now: Millis, disk: &mut dyn Storage) -> Vec<Output> {
-        let footing = Footing { is_cut_off: true, is_behind: self.is_behind() };
+        let footing = Footing {
+            is_cut_off: true,
+            is_behind: self.is_behind(),
+            is_starting: false,
+            may_be_stale: true,
+        };
         let Self { identity, catch_up, parts, clients, links, counts, .. } = self;
         let io = &mut Io { now, disk, links, counts };
         let replies = clients.answer(footing, identity, catch_up, parts, io);
@@ -84,7 +99,7 @@ impl Edge {
     }
 
     pub(super) fn progress(&self) -> Progress {
-        Progress { edits: self.parts.edits.seen().len(), totals: self.parts.tree.sum() }
+        Progress::of(&self.parts)
     }
 
     pub(super) fn note_progress(&mut self, peer: EdgeId, hello: &Hello, now: Millis) {
@@ -120,7 +135,7 @@ impl Edge {
         }
         let mine = self.progress();
         self.outage.ahead.retain(|&peer, due| {
-            let is_short = mine.edits < due.edits || mine.totals < due.totals;
+            let is_short = !mine.has_reached(*due);
             let was_heard = self.outage.heard_at.get(&peer).is_some_and(|at| now < at + SILENCE_MS);
             is_short && (was_heard || self.links.is_alive(peer, now))
         });

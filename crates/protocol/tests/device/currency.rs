@@ -61,6 +61,22 @@ fn an_edge_that_was_paused_gives_no_list_until_it_has_what_it_missed() {
 }
 
 #[test]
+fn an_edge_that_has_just_started_calls_no_list_current_that_lacks_what_it_missed() {
+    let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
+    cluster.paused.insert(1);
+    cluster.set_campaign(1, 10);
+    cluster.run(6_000);
+    cluster.paused.clear();
+    cluster.cut_off.insert(1);
+    cluster.restart(1);
+    cluster.run(100);
+    // Its links take a moment to come up.
+    cluster.cut_off.clear();
+    sync_until_current(&mut phone, &mut cluster, 1);
+    assert_eq!(phone.ids("ads"), [1]);
+}
+
+#[test]
 fn an_edge_that_wakes_to_find_itself_cut_off_soon_serves_what_it_has() {
     let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
     cluster.set_campaign(1, 10);

@@ -13,6 +13,7 @@ mod pacts;
 mod safe;
 mod sealed;
 mod slow;
+mod staleness;
 mod tokens;
 
 use anyhow::{Context, Result, bail};
@@ -104,6 +105,7 @@ fn without_faults_a_sync_reflects_its_own_batch_and_all_that_is_five_seconds_old
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
     assert!(summary.paths.contains_key("fresh_totals_checked"));
     assert_eq!(summary.paths.get("syncs_while_behind"), None, "a sync was sent elsewhere");
+    assert_eq!(summary.paths.get("syncs_perhaps_stale"), None, "a list was not called current");
 }
 
 #[test]

@@ -39,6 +39,10 @@ const REPLIES_BYTES_MAX: usize = 32 << 20;
 pub(super) struct Footing {
     pub is_cut_off: bool,
     pub is_behind: bool,
+    /// It will soon know what it missed while it was down, so lists are worth waiting for.
+    pub is_starting: bool,
+    /// It gives lists, but cannot call them current.
+    pub may_be_stale: bool,
 }
 
 pub(super) struct Clients {
@@ -170,7 +174,7 @@ impl Clients {
     /// Answers the requests that are ready, or out of time. The replicas must have been stepped.
     pub fn answer(
         &mut self,
-        Footing { is_cut_off, is_behind }: Footing,
+        Footing { is_cut_off, is_behind, is_starting, may_be_stale }: Footing,
         identity: &Identity,
         catch_up: &mut CatchUp,
         parts: &mut Parts,
@@ -184,7 +188,9 @@ impl Clients {
             let gives_up = is_late || is_cut_off;
             let response = match open {
                 Open::Settled(response) => Some(response),
-                Open::Sync(sync) if gives_up || sync.is_ready(has_lists, parts, io.now) => {
+                Open::Sync(sync)
+                    if gives_up || sync.is_ready(has_lists, is_starting, parts, io.now) =>
+                {
                     if built_bytes >= REPLIES_BYTES_MAX {
                         self.has_ready = true;
                         self.waiting.push((id, deadline, Open::Sync(sync)));
@@ -192,9 +198,11 @@ impl Clients {
                     }
                     if is_behind {
                         io.note("syncs_while_behind");
+                    } else if may_be_stale && !is_starting {
+                        io.note("syncs_perhaps_stale");
                     }
                     sync.charge_for_gaps(&mut self.debts, &parts.ledgers, io);
-                    let chunks = sync.finish(has_lists, parts, io);
+                    let chunks = sync.finish(has_lists, may_be_stale, parts, io);
                     built_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
                     Some(Ok(Response::Synced(chunks)))
                 }

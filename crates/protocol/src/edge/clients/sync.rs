@@ -133,9 +133,12 @@ impl OpenSync {
     }
 
     /// A device that must go elsewhere for its lists is told at once. It will be made safe there.
-    pub fn is_ready(&self, has_lists: bool, parts: &Parts, now: Millis) -> bool {
+    pub fn is_ready(&self, has_lists: bool, is_starting: bool, parts: &Parts, now: Millis) -> bool {
         if !has_lists && (!self.downloads.is_empty() || self.check.is_some()) {
             return true;
+        }
+        if is_starting && !self.downloads.is_empty() {
+            return false;
         }
         self.deliveries.iter().all(|delivery| delivery.is_published(&parts.ledgers))
             && self.check.as_ref().is_none_or(OpenCheck::is_ready)
@@ -188,7 +191,13 @@ impl OpenSync {
         }
     }
 
-    pub fn finish(&self, has_lists: bool, parts: &mut Parts, io: &mut Io) -> Vec<Bytes> {
+    pub fn finish(
+        &self,
+        has_lists: bool,
+        may_be_stale: bool,
+        parts: &mut Parts,
+        io: &mut Io,
+    ) -> Vec<Bytes> {
         let relay = if has_lists { self.relay(parts, io) } else { RelayReply::default() };
         let wants_edits = matches!(relay.coverage, Coverage::Wants(_));
         let version = &parts.amendments.safe_version;
@@ -212,6 +221,7 @@ impl OpenSync {
             verdict: self.check.as_ref().filter(|_| has_lists).map(OpenCheck::verdict),
             catching_up: !has_lists,
             relay,
+            may_be_stale,
             version: (is_news && has_lists).then(|| version.clone()),
             pieces: Vec::new(),
         };

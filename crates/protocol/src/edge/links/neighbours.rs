@@ -49,6 +49,8 @@ pub(in crate::edge) struct Sibling {
     /// The one of them that is in use.
     pub contact: Option<EdgeId>,
     probed: usize,
+    /// Rounds in a row in which it has had no contact.
+    silent_rounds: usize,
 }
 
 impl Neighbours {
@@ -64,7 +66,7 @@ impl Neighbours {
             // Edges at the same place in two subtrees choose each other: even load, half the links.
             let place = usize::from(me.0) % edges.len();
             edges.rotate_left(place);
-            Sibling { node, edges, contact: None, probed: 0 }
+            Sibling { node, edges, contact: None, probed: 0, silent_rounds: 0 }
         };
         let mates = BTreeSet::from_iter(keepers.copied().filter(|&edge| edge != me));
         let siblings = Vec::from_iter(shape.siblings(me).map(sibling));
@@ -103,6 +105,13 @@ impl Neighbours {
                 sibling.edges[..1].iter().chain(&sibling.contact).chain(&sibling.edges);
             sibling.contact = choices.find(|&&edge| links.is_alive(edge, now)).copied();
         }
+    }
+
+    /// Whether a subtree has no contact, and the burst of probes for another is over. Members need none.
+    pub fn has_given_up(&self, sibling: &Sibling) -> bool {
+        let others = sibling.edges.iter().filter(|edge| !self.members.contains(edge)).count();
+        let rounds = if others == 0 { 0 } else { FIRST_PROBES.len().min(1 + others) };
+        sibling.contact.is_none() && sibling.silent_rounds > rounds
     }
 
     /// Who should report the totals of each sibling. A mate stands in for a silent subtree, since
@@ -144,6 +153,9 @@ impl Neighbours {
     /// The next few edges to try in the silent subtrees, which take turns.
     pub fn probes(&mut self) -> Vec<EdgeId> {
         let mut probes = Vec::new();
+        for Sibling { contact, silent_rounds, .. } in &mut self.siblings {
+            *silent_rounds = if contact.is_some() { 0 } else { *silent_rounds + 1 };
+        }
         if self.siblings.iter().all(|sibling| sibling.contact.is_some()) {
             // A round at a time, so that links which come and go earn no new burst.
             self.silent_rounds = self.silent_rounds.clamp(2, 2 * FIRST_PROBES.len()) - 1;

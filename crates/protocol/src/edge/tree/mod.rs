@@ -7,6 +7,7 @@
 //! Cost: a total that is heard touches two numbers. Reports wait for each other, so that the rest
 //! (the levels above, the views, the disk) is paid once a round and not once a report.
 
+mod ages;
 mod carried;
 mod cells;
 mod entries;

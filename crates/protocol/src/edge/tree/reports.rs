@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Buckets, Entries, Node, Tree};
+use super::{Buckets, Entries, Node, Tree, ages::Ages};
 use crate::{
     EdgeId, Millis,
     edge::{
@@ -34,6 +34,8 @@ pub(in crate::edge) struct Watch {
     node: Node,
     session: Session,
     has: Has,
+    /// On the watcher's clock.
+    sent_at: Millis,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ pub(in crate::edge) struct Report {
     /// The entries are those that changed after this tick; 0 if they answer digests.
     after: u32,
     up_to: u32,
+    /// On the watcher's clock: the totals are [no older](super::ages) than this.
+    as_of: Millis,
     entries: Entries,
 }
 
@@ -63,6 +67,7 @@ pub(in crate::edge) struct Reports {
     quiet_at: Millis,
     /// How many it has begun in this round.
     comparisons: u32,
+    pub ages: Ages,
 }
 
 struct Watcher {
@@ -74,10 +79,12 @@ struct Watcher {
     /// Its last acknowledgement, and how many rounds ago it was first sent anything beyond that.
     acknowledged: u32,
     owed_rounds: u32,
+    /// When it sent its last hello, on its clock.
+    hello_sent_at: Millis,
 }
 
 impl Reports {
-    pub fn watch(&mut self, node: Node, session: Session, tree: &mut Tree) -> Watch {
+    pub fn watch(&mut self, node: Node, session: Session, tree: &mut Tree, now: Millis) -> Watch {
         let (known, up_to) = self.watching.entry(node).or_insert((session, 0));
         if std::mem::replace(known, session) != session {
             *up_to = 0;
@@ -86,7 +93,7 @@ impl Reports {
             0 => Has::Totals(tree.digests(node).0.clone()),
             tick => Has::UpTo(tick),
         };
-        Watch { node, session, has }
+        Watch { node, session, has, sent_at: now }
     }
 
     /// A digest of what `peer` holds too, once the totals have stopped changing.
@@ -112,7 +119,7 @@ impl Reports {
     }
 
     fn on_watch(&mut self, from: EdgeId, watch: &Watch, tree: &mut Tree, io: &mut Io) {
-        let &Watch { node, session, ref has } = watch;
+        let &Watch { node, session, ref has, sent_at: hello_sent_at } = watch;
         let Some(&place) = tree.places.get(&node) else { return };
         let known = self.watchers.remove(&(from, node)).filter(|known| known.session == session);
         let acknowledged = if let Has::UpTo(tick) = *has { tick } else { 0 };
@@ -129,7 +136,9 @@ impl Reports {
                     (tree.tick, tree.nodes[place].unlike(theirs, &mut tree.cells));
                 tree.nodes[place].follow(up_to);
                 tree.tick += 1;
-                let report = Report { node, session, after: 0, up_to, entries };
+                let as_of =
+                    hello_sent_at.saturating_sub(self.ages.age_ms(node, &tree.shape, io.now));
+                let report = Report { node, session, after: 0, up_to, as_of, entries };
                 io.links.send_totals(from, Message::Report(report));
                 (up_to, None)
             }
@@ -145,7 +154,8 @@ impl Reports {
         };
         let awaited = awaited.unwrap_or((sent, io.now + OVERDUE_MS));
         let expires = io.now + SILENCE_MS;
-        let watcher = Watcher { session, sent, awaited, expires, acknowledged, owed_rounds };
+        let watcher =
+            Watcher { session, sent, awaited, expires, acknowledged, owed_rounds, hello_sent_at };
         self.watchers.insert((from, node), watcher);
     }
 
@@ -156,6 +166,7 @@ impl Reports {
             && report.after <= *up_to
         {
             *up_to = report.up_to.max(*up_to);
+            self.ages.on_report(report.node, report.as_of, io.now);
         }
     }
 
@@ -165,7 +176,7 @@ impl Reports {
         }
     }
 
-    /// Tells each watcher what has changed. Those that are equally far share one encoding.
+    /// Tells each watcher what has changed, if only that nothing has. Those that are equally far share one encoding.
     pub fn on_round(&mut self, tree: &mut Tree, io: &mut Io) {
         self.watchers.retain(|_, watcher| io.now < watcher.expires);
         self.comparisons = 0;
@@ -186,13 +197,16 @@ impl Reports {
                 let totals = &mut tree.nodes[*tree.places.get(&node)?];
                 totals.changed_since(watcher.sent, tree.tick, &mut tree.cells)
             });
-            if let Some(entries) = changed.clone() {
-                let after = std::mem::replace(&mut watcher.sent, tree.tick);
-                let session = watcher.session;
-                watcher.owed_rounds = watcher.owed_rounds.max(1);
-                let report = Report { node, session, after, up_to: tree.tick, entries };
-                io.links.send_totals(edge, Message::Report(report));
+            let after = watcher.sent;
+            if changed.is_some() {
+                (watcher.sent, watcher.owed_rounds) = (tree.tick, watcher.owed_rounds.max(1));
             }
+            let (session, entries) = (watcher.session, changed.clone().unwrap_or_default());
+            let their_now =
+                watcher.hello_sent_at.saturating_add(io.now + SILENCE_MS - watcher.expires);
+            let as_of = their_now.saturating_sub(self.ages.age_ms(node, &tree.shape, io.now));
+            let report = Report { node, session, after, up_to: watcher.sent, as_of, entries };
+            io.links.send_totals(edge, Message::Report(report));
         }
         tree.tick += 1;
     }
@@ -201,6 +215,13 @@ impl Reports {
 #[cfg(test)]
 impl Report {
     pub fn empty(node: Node) -> Self {
-        Self { node, session: Session::default(), after: 0, up_to: 0, entries: Entries::default() }
+        Self {
+            node,
+            session: Session::default(),
+            after: 0,
+            up_to: 0,
+            as_of: 0,
+            entries: Entries::default(),
+        }
     }
 }

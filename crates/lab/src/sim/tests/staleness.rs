@@ -1,0 +1,88 @@
+//! A list that lacks a count from five seconds ago is not called current, wherever that is held up.
+
+use driftwood_protocol::{SyncReply, SyncRequest};
+
+use super::{slow::operator, *};
+
+/// With as many levels as a tree of 1,000 edges.
+fn tall() -> Result<World> {
+    let mut world = settled_with(102, Tuning { fan_out: 4, ..Tuning::default() })?;
+    world.mix.weather.delay_ms = 1;
+    world.run_for(10_000)?;
+    Ok(world)
+}
+
+impl World {
+    fn calls_lists_current(&mut self, edge: EdgeId) -> Result<bool> {
+        let (version, uploads, downloads, check, takes_packs, relay) = Default::default();
+        let request = SyncRequest { version, uploads, downloads, check, takes_packs, relay };
+        let Response::Synced(chunks) = self.request(edge, Request::Sync(operator(), request))?
+        else {
+            bail!("that answers no sync");
+        };
+        let reply = SyncReply::decode(&chunks.concat().into())?;
+        Ok(!reply.catching_up && !reply.may_be_stale)
+    }
+
+    /// Counts a new key at each of the `writers` in turn, for twenty seconds. Says how often one of
+    /// the `readers` lacked an old one, and said so.
+    fn watch_lists(&mut self, writers: &[EdgeId], readers: &[EdgeId]) -> Result<usize> {
+        let (tally, began) = (relation("impressions"), self.now);
+        let (mut written, mut admissions) = (Vec::new(), 0);
+        for (key, &writer) in (100_i64..).zip(writers.iter().cycle()) {
+            if self.now > began + 20_000 {
+                break;
+            }
+            self.save(writer, vec![Write::Tally(tally, key.into(), TallyOp::Add(1))])?;
+            written.push((key, self.now));
+            self.run_for(100)?;
+            for &reader in readers {
+                let lacks_one = |world: &Self| {
+                    let mut old = written.iter().filter(|&&(_, at)| at + 5000 <= world.now);
+                    old.any(|&(key, _)| {
+                        world.core(reader).replica().level(tally, &key.into()).up == 0
+                    })
+                };
+                if lacks_one(self) {
+                    let is_wrong = self.calls_lists_current(reader)? && lacks_one(self);
+                    assert!(!is_wrong, "edge {reader} is stale after {} ms", self.now - began);
+                    admissions += 1;
+                }
+            }
+        }
+        Ok(admissions)
+    }
+}
+
+fn every(step: usize, first: u16) -> Vec<EdgeId> {
+    (first..102).step_by(step).map(EdgeId).collect()
+}
+
+#[test]
+fn every_list_is_current_without_faults() -> Result<()> {
+    let (mut world, all) = (tall()?, every(1, 0));
+    assert_eq!(world.watch_lists(&every(3, 0), &all)?, 0);
+    all.into_iter().try_for_each(|edge| world.calls_lists_current(edge).map(|it| assert!(it)))
+}
+
+#[test]
+fn no_stale_list_is_current_just_after_a_split_and_each_side_soon_has_current_ones() -> Result<()> {
+    let (mut world, side) = (tall()?, every(2, 0));
+    world.cut_off(&side);
+    // Each writer has a mate on its side.
+    assert!(world.watch_lists(&every(6, 0), &side)? > 0, "no list was stale");
+    every(1, 0)
+        .into_iter()
+        .try_for_each(|edge| world.calls_lists_current(edge).map(|it| assert!(it)))
+}
+
+#[test]
+fn no_stale_list_is_current_beyond_an_edge_that_is_starved() -> Result<()> {
+    let mut world = tall()?;
+    let (starved, readers): (Vec<_>, Vec<_>) =
+        every(1, 0).into_iter().partition(|it| it.0 % 5 == 1);
+    // Just short of seeming dead.
+    starved.into_iter().for_each(|edge| world.node(edge).commit_ms = 2800);
+    assert!(world.watch_lists(&readers, &readers)? > 0, "no list was stale");
+    Ok(())
+}
