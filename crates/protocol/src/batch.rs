@@ -37,7 +37,7 @@ impl WriterId {
     }
 
     /// The writer under which carriers add what a ledger's keepers have skipped of their sums.
-    pub(crate) fn of_shortfalls() -> Self {
+    pub fn of_shortfalls() -> Self {
         Self::derive("driftwood shortfalls", &[], 0)
     }
 

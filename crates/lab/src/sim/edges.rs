@@ -268,10 +268,6 @@ impl World {
         else {
             return Ok(());
         };
-        if !self.record.forked.is_empty() && !self.record.has_made_up {
-            self.record.has_made_up =
-                process.edge.status(0).events.contains_key("shortfalls_made_up");
-        }
         for (request, wrote) in process.wrote.drain(..) {
             let claim = self.record.requests.get(&request).map(|&it| &mut self.record.claims[it]);
             claim.filter(|it| it.name.is_none()).map_or(Ok(()), |it| it.name_after(&wrote))?;
@@ -279,6 +275,7 @@ impl World {
         let contents = disk.contents().clone();
         if !Arc::ptr_eq(before, &contents) || process.was_alone || is_alone(&process.edge, id) {
             self.note_stored(id, &contents);
+            self.record.note_made_up(&contents)?;
         }
         Ok(())
     }

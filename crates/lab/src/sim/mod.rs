@@ -13,6 +13,7 @@ mod edges;
 mod faults;
 mod ghosts;
 mod holdings;
+mod made_up;
 mod mix;
 mod network;
 mod operators;

@@ -11,6 +11,7 @@ use driftwood_protocol::{
 
 use super::{
     copies::{Copies, Name},
+    made_up::MadeUp,
     operators::OPERATOR,
     schema::{WIDEST, relation},
 };
@@ -43,8 +44,7 @@ pub(super) struct Record {
     pub doubts: Vec<Doubts>,
     /// Phones that were cloned with their witness, and so may write twice under one stamp.
     pub forked: BTreeSet<String>,
-    /// Some carrier has made up what its keepers skipped under such a stamp.
-    pub has_made_up: bool,
+    pub made_up: MadeUp,
     /// Every version of the application that has been applied, and in force at some edge.
     pub versions: BTreeSet<VersionId>,
     /// The first edge that stored each version.
@@ -217,13 +217,6 @@ impl Record {
             && (claim.copies.has_left_the_edges || self.shares_stamp(claim))
     }
 
-    /// Whether a carrier may have added a difference of two clones' totals here. That is no sum of
-    /// probes, so its digits prove nothing. The ceiling still binds it.
-    fn may_be_made_up(&self, place: Place) -> bool {
-        let is_here = |claim: &&Claim| matches!(claim.effect, Effect::Adds(at, _) if at == place);
-        self.has_made_up && self.claims.iter().filter(is_here).any(|it| self.shares_stamp(it))
-    }
-
     /// Whether `claim` adds to a key whose total may count an add that has left the edges' disks.
     pub fn may_be_under_a_lost_total(&self, claim: &Claim) -> bool {
         let Effect::Adds(place, _) = claim.effect else { return false };
@@ -262,8 +255,7 @@ impl Record {
                 ceiling.covers(&level),
                 "{name}[{key}] is {level:?}, above all written: {ceiling:?}"
             );
-            let is_doubled = tally == probes && level.up & 0xaaaa_aaaa_aaaa_aaaa != 0;
-            let is_doubled = is_doubled && !self.may_be_made_up((tally, key));
+            let is_doubled = tally == probes && !self.made_up.explains((tally, key), level.up);
             ensure!(!is_doubled, "{name}[{key}] counts a write twice: {:#b}", level.up);
             reading.levels.insert((tally, key), level);
         }

@@ -1,0 +1,73 @@
+//! What carriers have added for updates that their keepers skipped under a shared stamp.
+//!
+//! Such an amount is a difference of two totals, and no sum of probes. So it is read from the disks,
+//! and taken off a total before the total's digits are read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use driftwood_lattice::Lane;
+use driftwood_protocol::{LedgerId, StoredForm, Update, Updates, WriterId};
+
+use super::{
+    copies::Contents,
+    record::{Claim, Effect, Place, Record},
+};
+
+/// For each key and ledger, and each place in the sequence of what is made up: the amounts that
+/// carriers have put there. A keeper counts at most one of those.
+#[derive(Default)]
+pub(super) struct MadeUp(BTreeMap<(Place, LedgerId), BTreeMap<u64, BTreeSet<u64>>>);
+
+impl MadeUp {
+    /// Whether a total of probes is one of distinct probes, and of made-up amounts, each at most once.
+    pub fn explains(&self, place: Place, total: u64) -> bool {
+        let mut rests = BTreeSet::from([total]);
+        let here = self.0.iter().filter(|((at, _), _)| *at == place);
+        for rivals in here.flat_map(|(_, stamps)| stamps.values()) {
+            let less =
+                rests.iter().flat_map(|rest| rivals.iter().filter_map(|&it| rest.checked_sub(it)));
+            rests.extend(Vec::from_iter(less));
+        }
+        rests.iter().any(|rest| rest & 0xaaaa_aaaa_aaaa_aaaa == 0)
+    }
+}
+
+impl Record {
+    /// Notes what a disk has of it. In all, no more may be made up than a keeper can have skipped.
+    pub fn note_made_up(&mut self, disk: &Contents) -> Result<()> {
+        let writer = WriterId::of_shortfalls();
+        for run in disk.runs.iter().filter(|run| run.writer == writer) {
+            let StoredForm::Batch(body) = &run.form else { continue };
+            for Update { cell, amount } in Updates::decode(body)?.unpack() {
+                let place = (cell.tally, cell.key[0].as_int().context("keys are numbers")?);
+                if amount == 0 || cell.lane != Lane::Up {
+                    continue;
+                }
+                let stamps = self.made_up.0.entry((place, run.ledger)).or_default();
+                if stamps.entry(run.after).or_default().insert(amount) {
+                    let made_up: u64 = stamps.values().filter_map(BTreeSet::first).sum();
+                    let skipped = self.may_be_skipped(place, run.ledger);
+                    ensure!(
+                        skipped.is_none_or(|skipped| made_up.max(amount) <= skipped),
+                        "{made_up:#b} is made up at {place:?}, where keepers skipped {skipped:?} at most"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The adds at `place` that some keeper may have passed over. `None` if it is no counter.
+    fn may_be_skipped(&self, place: Place, ledger: LedgerId) -> Option<u64> {
+        let amount = |claim: &Claim| match claim.effect {
+            Effect::Adds(at, level) if at == place => {
+                let is_there = claim.stamp().is_some_and(|stamp| stamp.ledger == ledger);
+                let is_passed = self.shares_stamp(claim) || claim.copies.is_skipped;
+                Some(if is_there && is_passed { level.up } else { 0 })
+            }
+            _ => None,
+        };
+        self.claims.iter().filter_map(amount).reduce(u64::saturating_add)
+    }
+}
