@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::RangeBounds, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use driftwood_flow::{App, Catalog, RelationId, Replica, TallyOp};
+use driftwood_flow::{App, Catalog, RelationId, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
     Caller, Coverage, Edge, EdgeId, Refusal, Request, RequestId, Response, Start, SyncReply,
@@ -286,14 +286,11 @@ impl World {
     pub fn note_offer(&mut self, edge: EdgeId, id: RequestId) {
         if let Some(Call::Phone(sync)) = self.calls.get_mut(&id) {
             let core = self.edges[usize::from(edge.0)].process.as_ref().map(|it| &it.edge);
-            let is_known = |it: &&Edge| {
-                let version = it.charter().versions.current().map(|version| version.id());
-                it.status(0).unsafe_edits == 0 && version == Some(sync.exchange.request.version)
+            let tables = |it: &Edge| Tables {
+                app: it.app_for_devices().clone(),
+                catalog: it.replica().catalog().clone(),
             };
-            let replica = core.filter(is_known).map(Edge::replica);
-            let tables =
-                |it: &Replica| Tables { app: it.app().clone(), catalog: it.catalog().clone() };
-            sync.tables.push(replica.map(tables));
+            sync.tables.push(core.filter(|it| it.status(0).unsafe_edits == 0).map(tables));
             let edits = &self.edges[usize::from(edge.0)].reading.dots;
             self.phones[sync.attempt.phone].folder.offered.merge(edits);
         }

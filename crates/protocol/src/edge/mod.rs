@@ -635,6 +635,11 @@ impl Edge {
         &self.parts.edits.latest
     }
 
+    /// The application by which devices are served: the latest version that a second disk has.
+    pub fn app_for_devices(&self) -> &Arc<App> {
+        &self.parts.amendments.safe_version.app
+    }
+
     /// Has [`Output::Changed`] include `relation` from now on.
     pub fn watch(&mut self, relation: RelationId) {
         self.parts.edits.latest.watch(relation);
