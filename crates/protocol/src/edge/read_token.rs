@@ -23,7 +23,7 @@ pub struct ReadToken {
     pub(crate) totals: Option<TotalsAt>,
     /// Follows the rest, since the first release's tokens lack it.
     #[serde(skip)]
-    pub(crate) more: More,
+    pub(crate) more: Box<More>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +62,7 @@ impl ReadToken {
     /// The token as bytes, whose length does not depend on its totals.
     pub fn encode(&self) -> Bytes {
         let padding = vec![0; stored::padding_for(self.levels.values().copied())];
-        let more = (self.more != More::default()).then(|| stored::encode(&self.more));
+        let more = (*self.more != More::default()).then(|| stored::encode(&self.more));
         [stored::encode(self), more.unwrap_or_default(), padding.into()].concat().into()
     }
 
