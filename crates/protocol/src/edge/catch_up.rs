@@ -56,6 +56,8 @@ pub(super) struct CatchUp {
     /// word can come from a copy of the seat's first files, so any edge that knows better overrules it.
     pub is_founding: bool,
     pub gathered: Gathered,
+    /// The nonce of the last question from each peer.
+    asked_by: BTreeMap<EdgeId, u64>,
 }
 
 #[derive(Default)]
@@ -91,6 +93,18 @@ impl CatchUp {
     pub fn request(&mut self, peer: EdgeId) {
         if self.peers.get(&peer).is_none_or(|peer| peer.open.is_none()) {
             self.requested.insert(peer);
+        }
+    }
+
+    /// A peer asks a later question only when it is done with the last answer. Its word of that may
+    /// be lost or overtaken, and a question is dropped while an answer is on its way.
+    pub fn on_ask(&mut self, from: EdgeId, ask: &Ask, io: &mut Io) {
+        // The nonces of one run count up, and those of two runs are far apart.
+        let last = self.asked_by.entry(from).or_insert(ask.nonce);
+        let is_old = last.wrapping_sub(ask.nonce) < 1 << 32;
+        if !is_old {
+            *last = ask.nonce;
+            io.links.withdraw(from, Topic::Answer);
         }
     }
 

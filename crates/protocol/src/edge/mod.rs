@@ -413,6 +413,7 @@ impl Edge {
                 ledgers.on_summary_kept(from, ledger, changes, io)
             }
             Message::Ask(ask) => {
+                self.catch_up.on_ask(from, &ask, io);
                 let credit = self.catch_up.credit(&self.identity, &self.neighbours, ledgers);
                 catch_up::answer(from, &ask, &self.identity, credit, &mut self.parts, io)
             }

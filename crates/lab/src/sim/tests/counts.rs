@@ -392,3 +392,26 @@ fn a_wiped_keeper_gets_a_long_backlog_a_page_at_a_time_and_all_before_it_answers
     assert_eq!(held, BATCHES);
     Ok(())
 }
+
+#[test]
+fn no_page_of_a_backlog_waits_for_its_question_to_be_repeated() -> Result<()> {
+    let mut world =
+        with_a_campaign(6, Tuning { piece_bytes: 100, page_bytes: 1, ..Tuning::default() })?;
+    let routes = world.split();
+    for _ in 0..20 {
+        let phone = world.install_phone("ads")?;
+        (0..3).try_for_each(|_| world.hand_over_impressions(phone, D, 1))?;
+    }
+    world.network.drops_batches = true;
+    world.wipe(A);
+    world.run_for(1000)?;
+    world.network.mend(&routes);
+    let began = world.now;
+    while world.status(A).catching_up {
+        world.run_for(10)?;
+    }
+    let (pages, took_ms) = (world.status(A).events["carried_pages_asked"], world.now - began);
+    println!("{pages} pages took {took_ms} ms");
+    assert!(pages >= 59 && took_ms < 3000 + 150 * pages, "{pages} pages took {took_ms} ms");
+    Ok(())
+}

@@ -163,7 +163,7 @@ impl Ledgers {
         io: &mut Io,
     ) {
         let padded = lacking.iter().copied().chain(std::iter::repeat((lacking[0].0, 0)));
-        let update = |(slot, amount)| Update { cell: tree.cells.cell(slot).clone(), amount };
+        let update = |(slot, lack)| Update { cell: tree.cells.cell(slot).clone(), amount: lack };
         let updates = Updates::pack(&Vec::from_iter(padded.take(PAGE_CELLS).map(update)));
         let writer = WriterId::of_shortfalls();
         let batch = Batch::stamp(ledger, writer, base, &updates, updates.encode(), false);

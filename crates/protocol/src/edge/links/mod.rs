@@ -297,6 +297,11 @@ impl Links {
         self.parcels.on_arrived(from, arrived);
     }
 
+    /// Stops sending the pieces of the last message of `topic` to `edge`, which has no more use for it.
+    pub fn withdraw(&mut self, edge: EdgeId, topic: Topic) {
+        self.parcels.withdraw(edge, topic);
+    }
+
     /// Whether the last message of `topic` to `edge` is still withheld, or going in pieces.
     pub fn is_sending(&self, edge: EdgeId, topic: Topic) -> bool {
         let mut waiting = self.withheld.iter().flat_map(|held| &held.messages).chain(&self.counted);

@@ -119,6 +119,10 @@ impl Parcels {
         self.parked.contains_key(&(to, topic))
     }
 
+    pub fn withdraw(&mut self, to: EdgeId, topic: Topic) {
+        self.parked.remove(&(to, topic));
+    }
+
     pub fn is_receiving(&self, from: EdgeId, topic: Topic) -> bool {
         let is_moving = |it: &Arriving| !it.bytes.is_empty() && it.silent_rounds <= SILENT_ROUNDS;
         self.arriving.get(&(from, topic)).is_some_and(is_moving)
