@@ -411,7 +411,6 @@ fn no_page_of_a_backlog_waits_for_its_question_to_be_repeated() -> Result<()> {
         world.run_for(10)?;
     }
     let (pages, took_ms) = (world.status(A).events["carried_pages_asked"], world.now - began);
-    println!("{pages} pages took {took_ms} ms");
-    assert!(pages >= 59 && took_ms < 3000 + 150 * pages, "{pages} pages took {took_ms} ms");
+    assert!(pages >= 59 && took_ms < 3000 + 125 * pages, "{pages} pages took {took_ms} ms");
     Ok(())
 }
