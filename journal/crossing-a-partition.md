@@ -62,13 +62,18 @@ The edits are of Pinecrest's kinds, at its 500 an hour. Times are the core's, in
 
 | | More bytes for a return | More of the edge's CPU |
 |---|---|---|
-| All edges well | 108 (one edit) | Too little to measure |
-| One edge dead for an hour | 68 KB | About 0.15 ms |
-| One edge dead for eight hours or more | 259 KB, the bound | About 0.15 ms, which is within the noise |
-| The sync that hands over an hour's edits | 68 KB up, and one more request | 14 to 22 ms for all edges and the phone together, once for each side |
+| All edges well | 159 (one edit) | Too little to measure |
+| One edge dead for an hour | 91 KB | 0.05 to 0.15 ms |
+| One edge dead for three hours or more | 261 KB, the bound, which is 15% of a return | The same, within the noise |
+| The sync that hands over an hour's edits | 91 KB up, and one more request | 11 to 22 ms for all edges and the phone together, once for each side |
 
 A phone that syncs often is given each edit once. The crossing itself downloads only the rows that differ, where the overlay fetched all the rows again (181 KB) and then made two requests for each sync.
 While an edge is dead, a return's reply can exceed 128 KB, and so shares the edge's bounded memory for replies. When that is short, the edits go 32 KB at a time.
+
+## Checks
+
+The simulator played 2,000 new seeds of each kind but `--changes`, and compared some 570,000 current phones with their edges' tables. None had a wrong row. The check itself was wrong once, about a game that was ahead of its edge.
+Each of the six bugs that are planted in the relay fails a test in `crossing.rs`.
 
 ## What is left
 

@@ -124,7 +124,15 @@ impl World {
             replica.raise(tally, &key.into(), device.holder().level(tally, &key.into()));
         }
         replica.step();
-        device.subscribed().try_for_each(|id| compare_rows(device, &replica, id))?;
+        // A game that is ahead of its edge may have a column for which there is nothing to compare.
+        let built = device.holder().app();
+        let has_columns = |&id: &RelationId| {
+            built[id].columns.iter().all(|it| app[id].column(&it.name).is_some())
+        };
+        device
+            .subscribed()
+            .filter(has_columns)
+            .try_for_each(|id| compare_rows(device, &replica, id))?;
         self.note_path("current_phones_compared");
         Ok(())
     }
