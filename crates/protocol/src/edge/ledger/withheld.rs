@@ -306,14 +306,19 @@ impl Ledgers {
     /// Reads what that and [`Self::withhold_former`] have stored. It matters only which cells
     /// a batch has, so each is taken whole.
     pub(super) fn load_former(&mut self, tree: &mut Tree, disk: &mut dyn Storage) {
-        let mut ids = Vec::new();
+        let (mut ids, mut is_damaged) = (Vec::new(), false);
         disk.scan(&Space::Withheld.key(&[]), &mut |key, record| {
             ids.extend(parse_key(key));
             // A book that is gone leaves no totals.
-            for (slot, total) in tree.cells.resolve(&stored::decode(record).unwrap_or_default()) {
+            let totals = stored::decode(record);
+            is_damaged |= totals.is_err() && !record.is_empty();
+            for (slot, total) in tree.cells.resolve(&totals.unwrap_or_default()) {
                 *self.former_safe.entry(slot) = total.max(self.former_safe.get(slot));
             }
         });
+        if is_damaged {
+            disk.report_damage("withheld totals");
+        }
         self.former = Withheld::default();
         for &id in &ids {
             if self.pile.get(id).is_none() {
