@@ -434,7 +434,7 @@ impl Edge {
     /// Nothing on a doubtful disk shows that, or even that the cluster has not grown since. So the
     /// shell must know it from elsewhere. A commit must follow.
     pub fn found(&mut self, now: Millis, disk: &mut dyn Storage) {
-        self.catch_up.is_founding = self.identity.catching_up
+        self.catch_up.is_founding |= self.identity.catching_up
             && !self.is_unfounded()
             && !self.parts.roll_call.has_a_predecessor();
         if self.is_unfounded() {

@@ -537,7 +537,8 @@ impl Edge {
             parts.quorum.resume(|mate| catch_up.absences_at(mate), io);
         }
         if is_new_round && !is_retired {
-            parts.quorum.on_round(neighbours, &self.silences, parts.edits.seen(), io);
+            let held = (parts.edits.seen(), &parts.ledgers);
+            parts.quorum.on_round(neighbours, &self.silences, held, io);
         }
         clients.resume(has_departed, identity, catch_up, parts, io);
         if is_new_round {

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     Io,
+    ledger::Ledgers,
     links::{Neighbours, Silences},
     message::Message,
 };
@@ -180,7 +181,7 @@ impl Quorum {
         &mut self,
         neighbours: &Neighbours,
         silences: &Silences,
-        seen: &DotSet,
+        (seen, ledgers): (&DotSet, &Ledgers),
         io: &mut Io,
     ) {
         let Some(own) = &self.record.own else { return };
@@ -191,8 +192,13 @@ impl Quorum {
         let silent = self.members.iter().copied().filter(|&it| !io.links.is_alive(it, io.now));
         let silent =
             silent.chain(neighbours.outsiders.iter().copied().filter(|&it| silences.has(it)));
-        let mut left_out =
-            BTreeSet::from_iter(silent.filter(|it| has_mate || own.left_out.contains(it)));
+        let mut left_out = BTreeSet::from_iter(silent);
+        // A mate holds a note back until it has the edits. For batches, this edge holds it back.
+        let is_awaited = |peer| io.links.is_alive(peer, io.now) && self.counts_on(peer);
+        let may_leave_out = || has_mate && ledgers.are_copied_to(is_awaited, io);
+        if !left_out.is_subset(&own.left_out) && !may_leave_out() {
+            left_out.retain(|it| own.left_out.contains(it));
+        }
         // A mate that is away cannot hear that an edge is back. That edge stays left out, so that a
         // successor which does without the mate does not count on it either.
         let away = Vec::from_iter(self.mates.intersection(&left_out).copied());

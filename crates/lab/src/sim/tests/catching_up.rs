@@ -241,6 +241,25 @@ fn a_mate_takes_no_edge_to_be_left_out_until_it_has_what_that_edge_confirmed() -
 }
 
 #[test]
+fn an_edge_is_not_left_out_while_it_has_the_only_other_copy_of_a_safe_batch() -> Result<()> {
+    for (edges, holder) in [(3, C), (6, D)] {
+        let (mut world, mut routes) = (settled(edges)?, Vec::new());
+        world.split_off(&[A, holder], &mut routes);
+        world.run_for(8000)?;
+        let stamp = world.prepare_add(A, 30)?;
+        assert_eq!(world.commit(A, &stamp)?, Told::Safe);
+        // B is back, but the batch is slow to reach it, as behind a long backlog.
+        world.network.drops_batches = true;
+        world.split_off(&[holder], &mut routes);
+        world.run_for(10_000)?;
+        world.wipe(A);
+        world.run_for(10_000)?;
+        assert_eq!(world.status(A).waits_for, [holder]);
+    }
+    Ok(())
+}
+
+#[test]
 fn wiped_edges_do_not_vouch_for_each_other_however_many_they_are() -> Result<()> {
     // In the last, A's whole quorum is wiped with it.
     for (edges, wiped) in [(5, 2), (6, 3), (6, 4), (30, 29)] {

@@ -52,6 +52,19 @@ impl Ledgers {
         }
     }
 
+    /// Whether each batch of its own ledgers that a client may have been told is safe has a copy that `counts`.
+    pub fn are_copied_to(&self, counts: impl Fn(EdgeId) -> bool, io: &Io) -> bool {
+        let has_copy = |id, counts: &dyn Fn(EdgeId) -> bool| {
+            io.links.confirmations.any(Written::Batch(id), counts)
+        };
+        let kept = self.books.keys().flat_map(|&ledger| self.pile.of_ledger(ledger));
+        let confirmed = kept.filter(|&id| has_copy(id, &|_| true));
+        // Others have had their confirmations forgotten, when this edge or a peer started again.
+        let forgotten = self.recopies.iter().map(|it| it.id);
+        let forgotten = forgotten.filter(|&id| self.keeps(id.ledger) && self.holds(id));
+        confirmed.chain(forgotten).all(|id| has_copy(id, &counts))
+    }
+
     pub fn is_lone(&self, id: BatchId) -> bool {
         self.pile.is_lone(id)
     }
