@@ -114,7 +114,12 @@ impl World {
         let is_same =
             |it: &Tables| it.catalog.seen() == catalog.seen() && it.app.digest() == app.digest();
         let Phone { device, folder, .. } = &self.phones[number];
-        let follows = device.subscribed().all(|id| app.get(id).is_some());
+        // A game that is ahead of its edge may have views, or columns, that the edge cannot fill.
+        let is_served = |id| {
+            let mut columns = device.holder().app()[id].columns.iter();
+            app.get(id).is_some_and(|served| columns.all(|it| served.column(&it.name).is_some()))
+        };
+        let follows = device.subscribed().all(is_served);
         if !follows || !served.iter().all(|it| it.as_ref().is_some_and(is_same)) {
             return Ok(());
         }
