@@ -8,8 +8,8 @@ use bytes::Bytes;
 use driftwood_flow::Replica;
 use driftwood_lattice::{DotSet, Lattice};
 use driftwood_protocol::{
-    Durability, EdgeId, Mark, Millis, RequestId, Response, SyncReply, SyncRequest, Updates, Write,
-    WriterId, device::Stage,
+    Charter, Durability, EdgeId, Mark, Millis, RequestId, Response, SyncReply, SyncRequest,
+    Updates, Write, WriterId, device::Stage,
 };
 
 use super::{
@@ -32,8 +32,6 @@ pub(super) struct Debt {
     readings: Vec<Reading>,
     /// How many disks each had lost.
     losses: Vec<u32>,
-    /// The charter's, if every edge had come that far.
-    revision: Option<u64>,
 }
 
 impl Debt {
@@ -210,14 +208,8 @@ impl World {
 
     pub fn debt(&self) -> Debt {
         let readings = self.edges.iter().map(|node| node.reading.clone()).collect();
-        let revision = self.administration.charter.revision();
-        let is_current = |edge: EdgeId| {
-            let process = self.edges[usize::from(edge.0)].process.as_ref();
-            process.is_none_or(|process| process.edge.charter().revision() >= revision)
-        };
-        let revision = self.present_edges().all(is_current).then_some(revision);
         let losses = self.edges.iter().map(|node| node.losses).collect();
-        Debt { since: self.now, disks_lost: self.record.disks_lost, readings, losses, revision }
+        Debt { since: self.now, disks_lost: self.record.disks_lost, readings, losses }
     }
 
     fn note_safe_edit(&mut self, edge: EdgeId, claim: usize) {
@@ -303,18 +295,15 @@ impl World {
     /// before: then it `is_first`, and has promised nothing.
     pub fn check_caught_up(&mut self, edge: EdgeId, debt: &Debt, is_first: bool) -> Result<()> {
         self.check_safe_edits_are_back(edge, debt)?;
-        if self.layout.is_alone(edge) {
+        // Its mates are those of the layout that it knows, however that has moved meanwhile.
+        let node = &self.edges[usize::from(edge.0)];
+        let process = node.process.as_ref().context("it has just committed")?;
+        let layout = &process.edge.charter().layout;
+        if layout.is_alone(edge) || layout.is_retired(edge) {
             return Ok(());
         }
-        // Who its mates are is clear only while the layout stays as it was, and it knows that layout.
-        let revision = self.administration.charter.revision();
-        let process = self.edges[usize::from(edge.0)].process.as_ref();
-        let is_current = process.is_some_and(|it| it.edge.charter().revision() >= revision);
-        if debt.revision != Some(revision) || !is_current || self.layout.is_retired(edge) {
-            return Ok(());
-        }
-        let mine = &self.edges[usize::from(edge.0)].reading;
-        let covers = |other: &EdgeId| mine.covers(&debt.readings[usize::from(other.0)]);
+        let had = |other: &EdgeId| debt.readings.get(usize::from(other.0));
+        let covers = |other: &EdgeId| had(other).is_none_or(|it| node.reading.covers(it));
         // An edge with a full disk answers no question.
         let has_had_room = |other: EdgeId| {
             let node = &self.edges[usize::from(other.0)];
@@ -322,24 +311,24 @@ impl World {
         };
         let is_untroubled = |other: EdgeId| self.is_untroubled((edge, other), debt.since);
         let is_silent = |other: EdgeId| !is_untroubled(other) || !has_had_room(other);
-        let may_do_without = |other: EdgeId| {
-            is_first || process.is_some_and(|it| it.edge.may_catch_up_without(other))
-        };
-        let shares_ledger =
-            |a, b| self.layout.ledgers_of(a).any(|l| self.layout.keepers(l).contains(&b));
-        let others = self.layout.edges().filter(|&other| other != edge);
+        let may_do_without = |other: EdgeId| is_first || process.edge.may_catch_up_without(other);
+        let shares_ledger = |a, b| layout.ledgers_of(a).any(|l| layout.keepers(l).contains(&b));
+        let others = layout.edges().filter(|&other| other != edge);
         let (mates, mut rest): (Vec<_>, Vec<_>) = others.partition(|&it| shares_ledger(edge, it));
 
         let may_all_be_lost = self.record.disks_lost > debt.disks_lost;
         ensure!(may_all_be_lost || mates.iter().chain(&rest).any(covers), "it has no edge's state");
         for &mate in &mates {
             let seat = usize::from(mate.0);
-            let is_excused = self.edges[seat].losses != debt.losses[seat]
+            // If it has not heard that its mate was replaced, it has asked the earlier machine.
+            let tenure = |charter: &Charter| charter.roster.tenure(mate);
+            let is_excused = tenure(process.edge.charter()) != tenure(&self.administration.charter)
+                || Some(&self.edges[seat].losses) != debt.losses.get(seat)
                 || is_silent(mate) && may_do_without(mate);
             ensure!(is_excused || covers(&mate), "it lacks something that its mate {mate} had");
         }
         // An edge that keeps no ledger is in no subtree.
-        rest.retain(|&it| self.layout.ledgers_of(it).next().is_some());
+        rest.retain(|&it| layout.ledgers_of(it).next().is_some());
         // A mate that keeps a second ledger may answer for that one's subtree.
         let is_apart = rest.iter().all(|&it| mates.iter().all(|&mate| !shares_ledger(mate, it)));
         let is_reachable =

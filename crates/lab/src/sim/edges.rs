@@ -139,8 +139,8 @@ impl World {
         self.kill(edge);
         let node = self.node(edge);
         (node.is_damaged, node.was_whole) = (true, false);
-        // That file is not on the data's disk. Odd seats lose the whole machine, and get no new file.
-        node.is_founded |= !edge.0.is_multiple_of(2);
+        // Its witness overrules the file, or else the whole machine is lost, and gets no new one.
+        node.is_founded = true;
         self.swap_disk(edge, disk);
         let is_unfounded = |&ledger: &_| {
             // A keeper of a new ledger may have been whole only in its older ones.

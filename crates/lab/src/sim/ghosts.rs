@@ -48,7 +48,6 @@ impl World {
         // A disk that moves to the new machine may bring a witness that vouches for it.
         self.replace_disk(seat, if keeps_disk { disk } else { Disk::default() });
         self.node(seat).file = self.administration.charter.clone();
-        self.node(seat).is_founded = true;
         Ok(())
     }
 
