@@ -182,10 +182,16 @@ impl World {
 fn compare_rows(device: &Device, replica: &Replica, id: RelationId) -> Result<()> {
     let (app, built) = (replica.app(), device.holder().app());
     let Some(rows) = device.holder().read(id) else { return Ok(()) };
-    let places = built[id].columns.iter().filter_map(|it| app[id].column(&it.name));
-    let shown = |row: Row| Row::new(Vec::from_iter(places.clone().map(|at| row[at].clone())));
-    let theirs = BTreeSet::from_iter(replica.read(id).iter().map(shown));
-    let (mine, theirs) = (Vec::from_iter(rows.iter()), Vec::from_iter(theirs));
+    // A game that is ahead of its edge has columns that the edge lacks.
+    let columns = built[id].columns.iter().enumerate();
+    let (my_places, places): (Vec<_>, Vec<_>) =
+        columns.filter_map(|(at, it)| Some((at, app[id].column(&it.name)?))).unzip();
+    let shown = |row: Row, places: &[usize]| {
+        Row::new(Vec::from_iter(places.iter().map(|&at| row[at].clone())))
+    };
+    let theirs =
+        Vec::from_iter(BTreeSet::from_iter(replica.read(id).iter().map(|it| shown(it, &places))));
+    let mine = Vec::from_iter(rows.iter().map(|it| shown(it, &my_places)));
     let name = &built[id].name;
     ensure!(mine == theirs, "its {name} is {mine:?}, and the edges' {theirs:?}");
     Ok(())
