@@ -13,6 +13,7 @@ and its seal keeps every published total. A total that still gets above the seal
 The verdict now requires the very write, and not only the sum, if a phone that knew of the seal called it safe. It also blames a write that the total lacks.
 
 **The cost.** Between the loss and the seal, a large ledger's keepers do not show the adds that they save.
+So no roll call ends meanwhile, or a phone would be reset for an add that they hold (seed 27000800). A phone that needs one is told that it is not current.
 
 **A wrong guess.** That it was enough for the seal to keep such a total. Later adds were then rightly in doubt, but for no good reason, and the count lacked what had been published before the loss.
 And another keeper goes on counting after the seal is made.

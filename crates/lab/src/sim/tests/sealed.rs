@@ -452,3 +452,24 @@ fn a_keeper_counts_the_batch_that_it_holds_in_the_middle_of_a_gap() -> Result<()
     world.upload_above(A, (1, fourth, Some(fourth)), &[100])?;
     world.assert_count(111)
 }
+
+/// Seed 27000800 of `--seals --coarse-summaries`.
+#[test]
+fn a_phone_is_not_reset_for_an_add_that_a_destroyed_ledger_holds_and_does_not_show() -> Result<()> {
+    let mut world = with_a_coarse_summary()?;
+    let Phone { device, folder, .. } = &mut world.phones[0];
+    device.subscribe(&mut folder.disk, relation("impressions"))?;
+    world.sync(0, A)?;
+    world.run_for(1000)?;
+    // The add becomes safe before the keepers know that their ledger is destroyed.
+    world.lose_the_keepers();
+    world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(7)))?;
+    world.drain_phone(0, D)?;
+    assert_eq!(world.phones[0].device.status().safe, 1, "the script has gone astray");
+    world.drain_phone(0, D)?;
+    assert_eq!(world.phones[0].device.status().resets, 0);
+    world.seal_and_succeed()?;
+    world.drain_phone(0, D)?;
+    assert_eq!(world.read_level(D, "impressions")?, 7);
+    Ok(())
+}
