@@ -13,7 +13,8 @@ So that outlives a lost reply, and a keeper's disk. They are counted as ever. An
 **The tests.** The two cases; `sim/tests/excesses.rs`; and `sim --double-losses` now requires the count to rise by the adds that are called safe after a loss.
 
 **The cost.** A pass over the totals in a round in which an own node was raised. A keeper that hears its ledger's totals but not its mates says "saved" for the keys that it is short of.
-Doubt is kept by writer, so it covers the whole batch. A lost update that its phone sends again is in doubt too, though it counts once.
+Doubt is kept by writer, so it also covers that writer's unfolded updates before the hidden one.
+At first it covered the rest of the batch too, which the simulator found as doubts for no reason. A lost update that its phone sends again is in doubt too, though it counts once.
 
 **What is left.** A phone's updates cannot be moved to another ledger, since a copy of the phone may have delivered them. If new updates pass a suspected total before the roll call ends, they are called safe:
 they may be the very batches that were missing. The count then has every update that survives.

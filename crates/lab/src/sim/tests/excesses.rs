@@ -172,3 +172,14 @@ fn a_backup_from_a_pact_whose_two_disks_were_lost_merges_with_what_came_after() 
     assert_eq!(world.impressions()?, [35; 3]);
     Ok(())
 }
+
+#[test]
+fn doubt_ends_at_the_last_update_that_a_lost_total_hides() -> Result<()> {
+    let mut world = with_a_lost_total_of_five()?;
+    for key in [0, 1] {
+        world.write_on_phone(0, (relation("impressions"), key, TallyOp::Add(1)))?;
+    }
+    assert_eq!(world.visit(&[A, A])?, Stage::Folded);
+    assert_eq!(world.phones[0].device.status().in_doubt, 1);
+    Ok(())
+}

@@ -456,17 +456,23 @@ fn a_keeper_counts_the_batch_that_it_holds_in_the_middle_of_a_gap() -> Result<()
 /// Seed 27000800 of `--seals --coarse-summaries`.
 #[test]
 fn a_phone_is_not_reset_for_an_add_that_a_destroyed_ledger_holds_and_does_not_show() -> Result<()> {
-    let mut world = with_a_coarse_summary()?;
+    let mut world = settled_with(6, Tuning { summary_writers: 0, ..Tuning::default() })?;
+    world.write_over_http(A, "budget", TallyOp::Add(1))?;
+    world.run_for(5000)?;
     let Phone { device, folder, .. } = &mut world.phones[0];
     device.subscribe(&mut folder.disk, relation("impressions"))?;
     world.sync(0, A)?;
     world.run_for(1000)?;
-    // The add becomes safe before the keepers know that their ledger is destroyed.
-    world.lose_the_keepers();
+    // The keepers are lost just after a stand-in has the add, before any total has left.
+    let routes = [world.isolate(B), world.isolate(C)].concat();
+    world.run_for(5000)?;
     world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(7)))?;
-    world.drain_phone(0, D)?;
+    world.sync(0, A)?;
+    world.run_for(100)?;
     assert_eq!(world.phones[0].device.status().safe, 1, "the script has gone astray");
-    world.drain_phone(0, D)?;
+    world.lose_the_keepers();
+    world.network.mend(&routes);
+    (0..3).try_for_each(|_| world.drain_phone(0, D))?;
     assert_eq!(world.phones[0].device.status().resets, 0);
     world.seal_and_succeed()?;
     world.drain_phone(0, D)?;

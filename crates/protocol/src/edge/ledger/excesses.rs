@@ -22,7 +22,7 @@ use driftwood_flow::Combine;
 
 use super::{Ledgers, book::Book, pile::Pile, slice::Slice};
 use crate::{
-    LedgerId, Ticket, Updates, WriterId,
+    LedgerId, Storage, Ticket, Updates, WriterId,
     batch::BatchId,
     edge::{
         Io,
@@ -98,12 +98,12 @@ impl Excesses {
         self.held_back.get(&writer).map(|it| it.run.after)
     }
 
-    /// Returns the batches that were just counted under a lost total. They `are_new` unless they came
+    /// Returns the runs that were just counted under a lost total. They `are_new` unless they came
     /// from a mate, whose totals may be the ones that overtook them.
-    fn take_hidden(&mut self, are_new: bool) -> Vec<BatchId> {
+    fn take_hidden(&mut self, are_new: bool, disk: &mut dyn Storage) -> Vec<BatchId> {
         let mut hidden = Vec::new();
         for (id, slice) in std::mem::take(&mut self.counted) {
-            let (mut is_lost, mut suspected) = (false, Vec::new());
+            let (mut lost, mut suspected) = (BTreeSet::new(), Vec::new());
             for (&slot, &amount) in slice.slots.iter().zip(slice.amounts()) {
                 let mut rest = amount;
                 let excesses = self.all.range_mut((slot, LedgerId(0).into())..);
@@ -116,18 +116,20 @@ impl Excesses {
                             excess.added = excess.added.saturating_add(rest * u64::from(are_new));
                             suspected.push(at);
                         }
-                        Suspicion::Lost => is_lost = true,
+                        Suspicion::Lost => _ = lost.insert(slot),
                     }
                     (rest, excess.left) = (rest - under, excess.left - under);
                 }
             }
-            if is_lost {
-                hidden.push(id);
-            } else if !suspected.is_empty() {
-                let run = BatchId { after: slice.start.seq, ..id };
+            if !lost.is_empty() {
+                hidden.push(run_up_to_last(id, &slice, &lost, disk));
+            }
+            if !suspected.is_empty() {
+                let slots = suspected.iter().map(|&(slot, _)| slot).collect();
+                let run = run_up_to_last(id, &slice, &slots, disk);
                 let held = self.held_back.entry(id.writer);
                 let held = held.or_insert(HeldBack { run, under: BTreeSet::new() });
-                held.run.last = id.last;
+                held.run.last = run.last;
                 held.under.extend(suspected);
             }
         }
@@ -146,6 +148,26 @@ impl Excesses {
     fn has(&self, standing: Suspicion) -> bool {
         self.all.values().any(|it| it.standing == standing)
     }
+}
+
+/// The counted part of a batch, as far as its last update to one of `slots`. Doubt is kept as a place
+/// in a writer's sequence, so it covers the updates before that one too, but need not cover later ones.
+fn run_up_to_last(
+    id: BatchId,
+    slice: &Slice,
+    slots: &BTreeSet<Slot>,
+    disk: &mut dyn Storage,
+) -> BatchId {
+    let (mut seq, mut last) = (id.after, id.last);
+    if let Some((_, updates)) = Pile::load_updates(id, disk) {
+        updates.each(0..updates.len(), |position, _| {
+            seq += 1;
+            if slots.contains(&slice.slots[position]) {
+                last = seq;
+            }
+        });
+    }
+    BatchId { after: slice.start.seq, last, ..id }
 }
 
 impl Book {
@@ -306,7 +328,8 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        let hidden = self.books.get_mut(&ledger).map(|book| book.excesses.take_hidden(are_new));
+        let hidden =
+            self.books.get_mut(&ledger).map(|book| book.excesses.take_hidden(are_new, io.disk));
         self.put_in_doubt(hidden.unwrap_or_default(), tree, io);
     }
 
