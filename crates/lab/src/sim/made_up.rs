@@ -17,13 +17,17 @@ use super::{
 /// For each key and ledger, and each place in the sequence of what is made up: the amounts that
 /// carriers have put there. A keeper counts at most one of those.
 #[derive(Default)]
-pub(super) struct MadeUp(BTreeMap<(Place, LedgerId), BTreeMap<u64, BTreeSet<u64>>>);
+pub(super) struct MadeUp {
+    amounts: BTreeMap<(Place, LedgerId), BTreeMap<u64, BTreeSet<u64>>>,
+    /// The keys of each rival batch, by its ledger and its place in that sequence.
+    rivals: BTreeMap<(LedgerId, u64), BTreeSet<BTreeSet<Place>>>,
+}
 
 impl MadeUp {
     /// Whether a total of probes is one of distinct probes, and of made-up amounts, each at most once.
     pub fn explains(&self, place: Place, total: u64) -> bool {
         let mut rests = BTreeSet::from([total]);
-        let here = self.0.iter().filter(|((at, _), _)| *at == place);
+        let here = self.amounts.iter().filter(|((at, _), _)| *at == place);
         for rivals in here.flat_map(|(_, stamps)| stamps.values()) {
             let less =
                 rests.iter().flat_map(|rest| rivals.iter().filter_map(|&it| rest.checked_sub(it)));
@@ -39,14 +43,29 @@ impl Record {
         let writer = WriterId::of_shortfalls();
         for run in disk.runs.iter().filter(|run| run.writer == writer) {
             let StoredForm::Batch(body) = &run.form else { continue };
+            let mut amounts = BTreeMap::new();
             for Update { cell, amount } in Updates::decode(body)?.unpack() {
                 let place = (cell.tally, cell.key[0].as_int().context("keys are numbers")?);
-                if amount == 0 || cell.lane != Lane::Up {
-                    continue;
+                if amount > 0 && cell.lane == Lane::Up {
+                    amounts.insert(place, amount);
                 }
-                let stamps = self.made_up.0.entry((place, run.ledger)).or_default();
+            }
+            let rivals = &mut self.made_up.rivals;
+            rivals
+                .entry((run.ledger, run.after))
+                .or_default()
+                .insert(amounts.keys().copied().collect());
+            for (place, amount) in amounts {
+                let stamps = self.made_up.amounts.entry((place, run.ledger)).or_default();
                 if stamps.entry(run.after).or_default().insert(amount) {
-                    let made_up: u64 = stamps.values().filter_map(BTreeSet::first).sum();
+                    // A rival for other keys may have won, and then nothing was added to this one.
+                    let is_in_all = |after| {
+                        self.made_up.rivals[&(run.ledger, after)]
+                            .iter()
+                            .all(|it| it.contains(&place))
+                    };
+                    let certain = stamps.iter().filter(|&(&after, _)| is_in_all(after));
+                    let made_up: u64 = certain.filter_map(|(_, amounts)| amounts.first()).sum();
                     let skipped = self.may_be_skipped(place, run.ledger);
                     ensure!(
                         skipped.is_none_or(|skipped| made_up.max(amount) <= skipped),
