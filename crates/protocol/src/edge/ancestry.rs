@@ -48,6 +48,10 @@ impl Ancestry {
     pub fn open(lineage: u64, disk: &mut dyn Storage) -> Result<Self, OpenError> {
         let fresh = Revision { lineage, number: 0 };
         let stored: Option<Revision> = load(OWN, disk)?;
+        // No edge makes so many commits, and such a number would cover every token.
+        if stored.is_some_and(|it| it.number > u64::MAX / 2) {
+            return Err(OpenError::Damaged("revision"));
+        }
         let mut forebears: Forebears = load(FOREBEARS, disk)?.unwrap_or_default();
         let own = stored.filter(|it| it.lineage == lineage).unwrap_or(fresh);
         if stored != Some(own) {
