@@ -194,8 +194,8 @@ fn what_keepers_were_handed_between_the_loss_and_the_seal_is_counted() -> Result
     world.assert_count(9)
 }
 
-#[test]
-fn an_update_is_in_doubt_where_more_was_published_than_the_summary_has() -> Result<()> {
+/// A sealed ledger that has published 112, and whose summary has 110.
+fn with_more_published_than_summarized() -> Result<World> {
     // The budget allows one summary in about half a minute.
     let mut world = settled_with(6, Tuning { log_bytes: 1, ..Tuning::default() })?;
     world.add_on_phone(1, 100)?;
@@ -209,6 +209,12 @@ fn an_update_is_in_doubt_where_more_was_published_than_the_summary_has() -> Resu
     }
     world.lose_the_keepers();
     world.seal_and_succeed()?;
+    Ok(world)
+}
+
+#[test]
+fn an_update_is_in_doubt_where_more_was_published_than_the_summary_has() -> Result<()> {
+    let mut world = with_more_published_than_summarized()?;
     let write = world.add_on_phone(0, 7)?;
     world.drain_phone(0, A)?;
     assert_eq!(world.phones[0].device.stage(write), Stage::InDoubt);
