@@ -80,3 +80,20 @@ answer that it awaits, so it never recovers under steady writes.
 When all 142 bugs of that time were run, six survived. In three, a later fix had added a second guard that covered for the planted bug in every history that we had. One had been caught only by two seeds, whose histories had shifted. No history reached another.
 And one was caught by a test that `cargo xtask mutants` did not run. Four now have a scripted history of their own. `write-safe-at-one-copy` now removes both of its guards. Neither is redundant: one asks whose disk has the edit, and the other whether the edge's earlier edits have
 a second copy too. `edit-safe-before-an-earlier-one` removes only the latter, and has a scripted history.
+
+## Eight survivors of a later run
+
+| Bug | What catches it now |
+|---|---|
+| member-counts-before-every-mate-knows | A safe edit is missing, after the mates' acknowledgements of an absence were lost |
+| member-vouches-for-an-edge-in-doubt | A safe edit is missing, after a wiped edge restarts and asks its wiped mate again |
+| tie-of-lineages-leaves-no-trace | A safe edit is missing, when a seat's second edge is founded by mistake and wins the tie |
+| founding-is-never-overruled | The same script, and an older one. The simulator had been setting the flag afresh at each step, which covered for the bug |
+| seal-subtracts-unfolded-updates | A count is short. It had only seeds as its checks |
+| writer-changes-ledger | An add is only "saved" while an edge is silent, since it waits behind a gap that needs a roll call |
+| move-settles-early | The steward's own test, which its `checks` did not name. No simulated history shows a loss from it |
+| hidden-updates-begin-no-epoch | A script that watches the epoch itself |
+
+The last guard may be redundant. Keepers now begin an epoch themselves when they put an update under a lost total in doubt. They do not
+in a sealed ledger, and the script uses that. But in 20 variants of that history, six of which hid its update, a phone ended with the edges' count, with or without the
+bug: a seal begins an epoch too, and a phone is told that the update is in doubt. We have no proof that this always suffices, so the guard stays.

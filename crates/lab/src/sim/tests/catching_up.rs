@@ -1,6 +1,7 @@
 //! Whom an edge waits for after it has lost its disk. [`World::check_caught_up`] judges each step.
 
 use driftwood_protocol::{Charter, Goal};
+use rand::RngExt;
 
 use super::{changes::more, *};
 use crate::sim::{disk::Disk, upgrades::Shape};
@@ -13,6 +14,7 @@ const REPORT: u8 = 8;
 const TOTALS: u8 = 10;
 const ASK: u8 = 11;
 const ANSWER: u8 = 12;
+const NOTED: u8 = 21;
 
 impl World {
     /// Ends any split, and cuts `side` off from all the other edges.
@@ -526,6 +528,55 @@ fn three_hundred_edges_recover_from_a_power_cut_though_none_can_vouch_for_anothe
     while world.layout.edges().any(|edge| world.status(edge).catching_up) {
         assert!(world.now < began + 30_000);
         world.run_for(250)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_edge_is_not_counted_on_while_a_mate_may_have_noted_its_absence_unheard() -> Result<()> {
+    let (mut world, mut routes) = (settled(4)?, Vec::new());
+    // B and C note that D is left out, but A never hears that they have.
+    world.split_off(&[D], &mut routes);
+    world.run_losing(&[NOTED], &[(B, A), (C, A)])?;
+    world.split_off(&[A, D], &mut routes);
+    world.run_for(8000)?;
+    let told = world.insert_safely(A)?;
+    world.wipe(A);
+    world.split_off(&[D], &mut routes);
+    world.run_for(20_000)?;
+    assert!(!world.status(A).catching_up, "the script has gone astray");
+    assert_eq!(told, Told::Saved);
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_member_that_has_asked_only_a_wiped_edge_does_not_vouch_for_it() -> Result<()> {
+    for (mut world, third) in [(with_d_joining()?, D), (settled(30)?, EdgeId(29))] {
+        let routes = lose_both_confirming_disks(&mut world, third, 0)?;
+        // By now B has had A's answer. A restart has A ask B again.
+        world.kill(A);
+        world.run_for(20_000)?;
+        assert!(world.status(A).waits_for.contains(&third));
+        world.network.mend(&routes);
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
+/// Only a seat's second edge has the same rank as its predecessor, and it must also win the tie.
+#[test]
+fn the_second_edge_in_a_seat_is_not_founded_again_whichever_lineage_is_greater() -> Result<()> {
+    for draws in 0..8 {
+        let (mut world, mut routes) = (settled(3)?, Vec::new());
+        world.split_off(&[A, B], &mut routes);
+        assert_eq!(world.insert_safely(A)?, Told::Safe);
+        (0..draws).for_each(|_| _ = world.rng.random::<u128>());
+        world.wipe(A);
+        world.node(A).has_first_files = true;
+        world.split_off(&[B], &mut routes);
+        world.run_for(20_000)?;
+        assert_eq!(world.status(A).waits_for, [B]);
     }
     Ok(())
 }

@@ -183,3 +183,17 @@ fn doubt_ends_at_the_last_update_that_a_lost_total_hides() -> Result<()> {
     assert_eq!(world.phones[0].device.status().in_doubt, 1);
     Ok(())
 }
+
+/// A writer that went on in the other ledger would leave a gap there, which only a roll call fills.
+#[test]
+fn an_edge_that_turns_to_another_ledger_counts_its_adds_while_an_edge_is_silent() -> Result<()> {
+    let mut world = with_a_lost_total_of_five()?;
+    let elsewhere = world.tally_write((relation("impressions"), 1, TallyOp::Add(1)));
+    world.write_safely_at(A, elsewhere)?;
+    world.run_for(5000)?;
+    let routes = world.isolate(F);
+    assert_eq!(world.add_and_wait(A, 3)?, Told::Safe);
+    assert_eq!(world.impressions()?, [8, 8, 8, 8, 8, 5]);
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
+}

@@ -485,3 +485,42 @@ fn a_phone_is_not_reset_for_an_add_that_a_destroyed_ledger_holds_and_does_not_sh
     assert_eq!(world.read_level(D, "impressions")?, 7);
     Ok(())
 }
+
+#[test]
+fn a_seal_takes_no_folded_update_for_an_unfolded_one_that_its_summary_has() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[1])?;
+    // The summary has an update that only the edge which made the seal had.
+    world.network.drops_batches = true;
+    world.upload(C, 1, &[100])?;
+    let sealed = world.lose_a_seal()?;
+    world.network.drops_batches = false;
+    world.upload(A, 0, &[1, 10])?;
+    // Every keeper is handed that update again, and none can fold it before the seal comes.
+    let routes = [A, B, C].map(|edge| world.isolate(edge)).concat();
+    for edge in [A, B, C] {
+        world.upload(edge, 1, &[100])?;
+        assert_eq!(world.status(edge).ledgers[0].unfolded_batches, 1);
+        world.ask(edge, Request::Amend(sealed.clone().into()))??;
+    }
+    world.network.mend(&routes);
+    world.succeed(LEDGER, sealed)?;
+    // The published 111 would hide the loss, but for a later update.
+    world.upload(D, 2, &[1000])?;
+    world.assert_count(1111)
+}
+
+/// In a new epoch, devices check the counts that they have raised by their own updates.
+#[test]
+fn an_update_that_a_sealed_total_hides_begins_an_epoch() -> Result<()> {
+    let mut world = with_more_published_than_summarized()?;
+    let mut epoch_after = |amounts: &[u64]| {
+        world.upload(A, 0, amounts)?;
+        world.assert_count(112)?;
+        world.upload(A, 0, amounts).map(|reply| reply.epoch)
+    };
+    let first = epoch_after(&[1])?;
+    assert_eq!(epoch_after(&[1])?, first);
+    assert_ne!(epoch_after(&[1, 1])?, first);
+    Ok(())
+}
