@@ -1,7 +1,7 @@
 # The journal
 
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. "The starting
-design" is the document that the project began from. Entries say which of its choices they confirm or overturn.
+design" is the document that the project began from, which is not in this repository. Entries say which of its choices they confirm or overturn.
 
 **What is merged and derived**
 - [reading](reading.md): what we take from Lasp, delta CRDTs and dotted version vectors
@@ -44,6 +44,7 @@ design" is the document that the project began from. Entries say which of its ch
 - [fetching-packs](fetching-packs.md): a device between a cache, an edge and a link that drops
 
 **Checks, and the bugs that they found**
+- [bugs](bugs/README.md): one file for each bug of the last round, what the fixes cost, and the last runs
 - [checking-flow](checking-flow.md), [checking-replies](checking-replies.md), [large-loads](large-loads.md), [simulation](simulation.md), [excuses](excuses.md), [model-checking](model-checking.md)
 - [slow-links](slow-links.md): playing a phone's link, and what that showed
 - [serving-packs](serving-packs.md): `sendfile` against TLS, and thousands of slow readers in bounded memory

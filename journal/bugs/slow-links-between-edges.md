@@ -21,3 +21,5 @@ each scripted history of `sim/tests/slow.rs` failed before, and `--slow-links` p
 **Cost.** About 8 bytes in each message, and one small answer for each 32 KB. A link that was idle starts at 128 KB a round trip. An unfinished message is held for a minute, not 3 s.
 
 **Wrong guess.** Smaller pieces and a window seemed enough. Random histories at 24 kbit/s showed that questions about batches, repeated each second, could fill a link by themselves. At that rate 500 histories now agree, the slowest after 58 s.
+
+**Still open.** The slow disk's case was first written with a limit of 70 s, and failed: the edge now gets there, but in 80 to 104 s. That case is kept as an expected failure, beside one that allows 120 s.

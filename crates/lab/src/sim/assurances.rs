@@ -146,10 +146,8 @@ impl World {
                     is_cloned |= !phone.folder.wrote.contains(&number);
                     is_skipped |= other.copies.is_skipped && stamp.seq <= theirs.seq;
                     // Doubt is kept for a writer's updates up to a place, and not for each.
-                    let is_new =
-                        doubted.contains(&number) && !phone.folder.doubted.contains(&number);
-                    is_hidden |= (is_new || stamp.seq <= theirs.seq)
-                        && self.record.may_be_under_a_lost_total(other);
+                    is_hidden |=
+                        stamp.seq <= theirs.seq && self.record.may_be_under_a_lost_total(other);
                 }
             }
             is_cloned &= self.record.forked.contains(&claim.writer);

@@ -104,7 +104,9 @@ impl World {
         let safe = self.record.claims[first..].iter().filter(is_safe).count() as u64;
         let after = count(self)?;
         ensure!(before + safe <= after, "{safe} safe adds take {place:?} from {before} to {after}");
-        self.note_path("adds_after_a_loss_checked");
+        if safe > 0 {
+            self.note_path("adds_after_a_loss_checked");
+        }
         Ok(())
     }
 

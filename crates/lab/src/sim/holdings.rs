@@ -114,12 +114,7 @@ impl World {
         let is_same =
             |it: &Tables| it.catalog.seen() == catalog.seen() && it.app.digest() == app.digest();
         let Phone { device, folder, .. } = &self.phones[number];
-        // A game that is ahead of its edge may have views, or columns, that the edge cannot fill.
-        let is_served = |id| {
-            let mut columns = device.holder().app()[id].columns.iter();
-            app.get(id).is_some_and(|served| columns.all(|it| served.column(&it.name).is_some()))
-        };
-        let follows = device.subscribed().all(is_served);
+        let follows = device.subscribed().all(|id| app.get(id).is_some());
         if !follows || !served.iter().all(|it| it.as_ref().is_some_and(is_same)) {
             return Ok(());
         }
@@ -129,15 +124,7 @@ impl World {
             replica.raise(tally, &key.into(), device.holder().level(tally, &key.into()));
         }
         replica.step();
-        // A game that is ahead of its edge may have a column for which there is nothing to compare.
-        let built = device.holder().app();
-        let has_columns = |&id: &RelationId| {
-            built[id].columns.iter().all(|it| app[id].column(&it.name).is_some())
-        };
-        device
-            .subscribed()
-            .filter(has_columns)
-            .try_for_each(|id| compare_rows(device, &replica, id))?;
+        device.subscribed().try_for_each(|id| compare_rows(device, &replica, id))?;
         self.note_path("current_phones_compared");
         Ok(())
     }

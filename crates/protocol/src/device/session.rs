@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use driftwood_flow::{Definition, RelationId};
+use driftwood_flow::{Definition, RelationId, Withheld};
 use driftwood_lattice::{DotSet, Lattice};
 
 use super::{
@@ -681,6 +681,9 @@ impl Device {
 
     fn end_sync(&mut self, now_ms: u64, session: &Session, reply: &SyncReply) -> Outcome {
         let is_denied = self.denial().is_some();
+        // Another edge may have this game's SQL file.
+        let lacks_column = |id| matches!(self.holder().withheld(id), Some(Withheld::Column { .. }));
+        let is_readable = !self.subscribed().any(lacks_column);
         let record = &mut self.record;
         let folding = match (record.outbox.open_stream(record.homing.home), &session.before) {
             (None, _) => Folding::NoWriter,
@@ -698,7 +701,7 @@ impl Device {
             matches!(session.checking, Checking::Undecided) || self.losses.is_resetting();
         let is_served = session.downloads.is_empty() && !session.is_edge_behind && !is_in_doubt;
         let is_served = is_served && !session.only_uploads && !reply.may_be_stale;
-        let (current, denied) = (is_served && !is_denied, is_served && is_denied);
+        let (current, denied) = (is_served && !is_denied && is_readable, is_served && is_denied);
         if settled && current {
             record.last_sync_ms = Some(now_ms);
         }

@@ -336,3 +336,19 @@ fn versions_are_a_lattice() {
     let both = after(&left.joined(&right), with_column("x TEXT", CLICKS));
     laws::check(&[first, left, right, back, wiped, both]).unwrap();
 }
+
+#[test]
+fn a_new_game_is_not_current_at_an_edge_whose_rows_cannot_fill_its_view() {
+    let mut cluster = Cluster::with_campaigns();
+    let later = file("c.id, c.payload", "c.id, c.payload, c.contract", "");
+    let mut game = Phone::new("a");
+    game.update(later.clone());
+    game.subscribe("ads").unwrap();
+    let outcome = game.sync(&mut cluster, 0);
+    assert!(game.device.holder().withheld(id("ads")).is_some());
+    assert!(outcome.safe && !outcome.current, "{outcome:?}");
+
+    cluster.apply(0, later);
+    assert!(game.sync(&mut cluster, 0).current);
+    assert_eq!(game.ids("ads"), [1, 2]);
+}
