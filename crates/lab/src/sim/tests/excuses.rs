@@ -327,3 +327,11 @@ fn phones_that_synced_between_two_losses_end_as_the_edges_do() {
         assert!(summary.paths.get(path) >= Some(&10), "few histories reached {path}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a write is in doubt that no total hides")]
+fn known_issue_doubt_reaches_beyond_the_last_hidden_add() {
+    let paths = play(69, Mix::with_double_losses(69)).paths;
+    let is_reached = paths.contains_key("doubts_beyond_the_hidden");
+    assert!(!is_reached, "a write is in doubt that no total hides");
+}
