@@ -1,6 +1,6 @@
 # What the fixes cost
 
-`33c14bf` is before this round, and `e02f75e` has its fixes but for the last few. They ran alternately, three times each, on a 32-core EPYC virtual machine that ran nothing else.
+`33c14bf` is before this round, and `3765a90` has its fixes but for the last few. They ran alternately, three times each, on a 32-core EPYC virtual machine that ran nothing else.
 [Packs](../packs.md) came between the two, and each commit ran its own load tool. So the table shows the sum of all that, and not the fixes alone.
 
 ```sh
@@ -8,7 +8,7 @@ cargo build --release --workspace
 target/release/driftwood-lab load workloads/storm.toml --seed 9101 --json
 ```
 
-| Each run, and the **median** | Before, `33c14bf` | After, `e02f75e` | Change |
+| Each run, and the **median** | Before, `33c14bf` | After, `3765a90` | Change |
 |---|---|---|---|
 | Returns per CPU-second | 236, 259, 242: **242** | 361, 361, 408: **361** | +49% |
 | A return's wait, p99, ms (under 250) | 120, 111, 114: **114** | 183, 180, 173: **180** | +58% |

@@ -1,6 +1,6 @@
 # A wiped keeper lost a second on every other page of its backlog
 
-**How it showed.** 5 of 1,000 new histories of `driftwood-lab sim --absences` had not settled 30 s after healing (seeds 20000267, 20000356, 20000608, 20000809 and 20000904, at `e02f75e`). A keeper was still asking for pages of batches.
+**How it showed.** 5 of 1,000 new histories of `driftwood-lab sim --absences` had not settled 30 s after healing (seeds 20000267, 20000356, 20000608, 20000809 and 20000904, at `3765a90`). A keeper was still asking for pages of batches.
 
 **Cause.** An edge drops a question while its last answer to that peer is still being sent. The question for the next page leaves together with the word that the last page has arrived. If it came first it was dropped, and repeated only after a second.
 
