@@ -16,3 +16,5 @@ The planted bugs `age-of-totals-ignored` and `started-edge-is-current` undo the 
 **Wrong guess.** At first a report gave its age when it was made. The test with starved edges failed: a report can wait seconds for its sender's commit. It now gives a time on the watcher's clock, reckoned from the watcher's last hello, so that all delay on the way counts.
 
 **Not taken.** Refusing the list, as an edge does that knows it is behind. After a split every edge would refuse at once.
+
+**Still open.** The fix holds in the simulator. With 1,000 real processes on one machine, [stale lists were still called current](last-runs.md).

@@ -1,0 +1,109 @@
+# Bugs
+
+One file for each bug, or for each group with one cause: how it showed, the cause, the fix, its test and its cost. Those that are still open are in [the known issues](../../docs/known-issues.md).
+See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
+
+- [A request whose client had hung up counted against nobody](abandoned-requests.md)
+- [A lone edge that did as `grow` advised stopped answering reads](advice-of-grow.md)
+- [A keeper on a backup from a pact never merged with its mates](backup-from-a-lost-pact.md)
+- [`check` and `apply` passed mistakes in silence](check-was-silent.md)
+- [A wiped edge waited for data that only makes downloads smaller](checkpoints-delay-catching-up.md)
+- [Two SQL files with one id for two variables would have mixed their data](clashing-ids.md)
+- [An edge or a phone whose clock said 1970 refused the cluster's certificates](clock-at-1970.md)
+- [A cloned phone was told "safe" of an add that was lost](cloned-phone-told-safe.md)
+- [`replace` did not say whom it waited for, and `cluster up` gave up on an edge that was catching up](commands-that-waited-in-silence.md)
+- [A phone that crossed a partition listed the wrong ads, and was told that it was current](crossing-a-partition.md)
+- [A sync said "current" of a view that it had never fetched](current-without-a-new-subscription.md)
+- [A cut-off edge refused reads for seconds after its disk had room again](cut-off-after-a-full-disk.md)
+- [A cut-off edge did not show a stamp that it had saved](cut-off-edge-hid-a-stamp.md)
+- [A flipped bit in a downloaded ad locked the folder, with its unsent writes](damaged-download-strands-writes.md)
+- [Damage in the database's log dropped later commits without a word](damaged-log-passed-over.md)
+- [A damaged record of safe totals was read as an empty one](damaged-withheld-totals.md)
+- [A phone whose uploads were delayed stopped downloading](delayed-phone-downloads-nothing.md)
+- [A view that took a dropped one's name broke old games](dropped-views-name.md)
+- [An edge on its earlier folder undid a restore](earlier-folder-undid-a-restore.md)
+- [A lone edge took any missing witness for a reboot](erased-witness-taken-for-a-reboot.md)
+- [A balance of zero, and an empty table, did not survive an export and an import](export-and-import-differ.md)
+- [A keeper skipped a batch that it held](filler-passed-a-held-batch.md)
+- [`rotate --finish` reported success while the old key was still good](finish-did-nothing.md)
+- [Two of a new cluster's three edges could not retire the third](first-edge-has-no-vote.md)
+- [A forked child wrote to its parent's folder, or unlocked it by exiting](forked-child-shares-the-folder.md)
+- [Two bodies under one stamp left a total that hid later counts](forked-stamp.md)
+- [An empty or old disk passed for current, on a word that was meant for another disk](founding-used-twice.md)
+- [After a seal or a restore, any token could leave marks without limit](free-writers.md)
+- [A phone that claimed a huge loss stopped its ledger's summary](frozen-summary.md)
+- [A full btrfs killed games and edges, and an edge that started on a full disk gave no backups](full-btrfs-kills-the-process.md)
+- [A phone with a full disk did not hand over its writes](full-disk-strands-uploads.md)
+- [An edge that was retired as gone could not hand over after a rotation](gone-edge-after-a-rotation.md)
+- [An import misnumbered the lines of a CSV file with CRLF](import-line-numbers.md)
+- [A damaged count of commits overflowed](impossible-revision.md)
+- [`cluster init` overwrote the keys of a folder that had no `cluster.toml`](init-overwrote-keys.md)
+- [An insert at an edge that was catching up was called safe, and never showed](insert-without-a-past.md)
+- [An interrupted import did not say where to go on from](interrupted-import.md)
+- [A large join stopped every edge, or used up its memory](join-that-grows.md)
+- [One phone could add keys at every edge at once, and every edge kept them all](keys-at-every-edge.md)
+- [Large batches that add nothing were nearly free, and could fill a cut-off keeper](large-batches-that-add-nothing.md)
+- [One large row kept a whole view from phones](large-computed-row.md)
+- [A table of large rows could not be watched, and a stream's feed was never dropped](large-rows-in-streams.md)
+- [Checks that let a wrong answer pass, or that hung](lax-checks.md)
+- [An edge was left out while it had the only other copy of a safe add](left-out-with-a-safe-batch.md)
+- [The library killed a game as it exited, lost a change, or stopped syncing in silence](library-ends-its-host.md)
+- [`LIKE` could stop an edge for many seconds](like-is-quadratic.md)
+- [A listener got corrupt rows when its view became a product, or stopped being one](listener-across-shapes.md)
+- [A listener on a huge product would have used up the game's memory](listener-on-a-huge-product.md)
+- [On a busy machine the load tool let no phone leave between two stops](load-skips-every-step.md)
+- [A lone edge did not get over a start on a full disk](lone-edge-on-a-full-disk.md)
+- [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
+- [A view with large values could not be paged](next-too-large.md)
+- [An offline phone was refused a write that it could have made online](offline-write-refused.md)
+- [Damage to a page's header hid rows from a running replica](page-header-hides-rows.md)
+- [A `PN_COUNTER` stopped counting in silence](pn-counter-stops.md)
+- [After a power cut, edges waited for one that had died long before](power-cut-with-witnesses-in-memory.md)
+- [A wiped keeper lost a second on every other page of its backlog](question-overtakes-an-acknowledgement.md)
+- [One write that a new role might not make held up all later ones](refused-write-blocks-later-ones.md)
+- [An edge that had taken many edits alone froze when it rejoined](rejoining-with-many-edits.md)
+- [A replaced machine's saved writes were shut out, and its advice lost them](replaced-machines-writes.md)
+- [A phone was told "current" without counts that its edge had called safe](resent-batch-holds-back-a-safe-one.md)
+- [A stamp that was sent again was free, whatever keys were under it](resent-stamp.md)
+- [A phone could be reset while a retired edge still held what it had been shown](reset-without-a-retired-edge.md)
+- [`restore` dropped edits and batches that its backup had](restore-dropped-edits.md)
+- [A cluster that was restored with an older folder never became ready](restore-with-old-keys.md)
+- [`retire` dropped adds that were waiting for a ledger that did not exist yet](retire-after-an-interrupted-seal.md)
+- [One `revoke` on a fast clock undid all revocations, and later ones too](revoke-with-a-fast-clock.md)
+- [`rotate` went on waiting for an edge that had been retired](rotation-waited-for-a-retired-edge.md)
+- [A phone was sent rows that its view leaves out](rows-outside-a-view.md)
+- [A batch was called safe on a copy that was gone, or that nobody would wait for](safe-decided-in-two-ways.md)
+- [As a cluster shrank, an add was called safe on one disk](safe-on-one-edge-as-the-cluster-shrinks.md)
+- [After a seal, an add was called safe and did not count](seal-hid-a-safe-add.md)
+- [A dropped seal key came back](seal-key-went-back.md)
+- [The length of a sealed edit showed the length of its values](sealed-edit-length.md)
+- [A second `replace` handed out the lost machine's keys again](second-replace.md)
+- [Refusals told a writer which keys were in a set](set-refusals.md)
+- [A seventh `rotate authority` locked out old clients](seventh-authority.md)
+- [On a slow link a phone's sync timed out for ever](slow-link-never-syncs.md)
+- [A transfer that was slower than a timer began again from nothing, for ever](slow-links-between-edges.md)
+- [Six small wrong answers](small-wrong-answers.md)
+- [A SQL file that only one disk had reached phones](sql-file-on-one-disk.md)
+- [A list was called current though its counts were over five seconds old](stale-lists-called-current.md)
+- [A wiped edge believed a mate's stale note, and listed a safely deleted row](stale-note-of-an-absence.md)
+- [The length of a stamp told a writer the total](stamp-length.md)
+- [A write could be prepared, and then not committed](stamp-too-long-to-commit.md)
+- [A stolen administrator's token could outlast every rotation](stolen-token-changed-keys.md)
+- [A stranger could hold twice the documented memory on each connection](strangers-headers.md)
+- [Subscribing to a view that the phone computed emptied it](subscribing-empties-a-view.md)
+- [A test of the load tool's slow link counted the sender's buffer as the phone's](test-counts-the-senders-buffer.md)
+- [A wiped edge answered without a safe delete that a joining edge still had](third-copy-on-a-joining-edge.md)
+- [A waiting read was answered after its role had lost the grant](threshold-after-revoke.md)
+- [A read token died when its edge lost power](token-after-a-power-cut.md)
+- [OpenSSL could not read `token.key`](token-key-format.md)
+- [A write's read token covered only 64 of its keys](token-of-a-wide-write.md)
+- [Abandoned stamps made every read token longer, until none was accepted](tokens-after-abandoned-stamps.md)
+- [A total that had outlived its batches hid adds that were called safe](total-without-its-batches.md)
+- [A restore that was never used stopped the live cluster](unused-restore.md)
+- [Open: an update behind a destroyed one never counts](update-behind-a-destroyed-one.md)
+- [An updated game showed an empty view until its next sync](updated-game-offline.md)
+- [A device's folder from the last release would not have opened](version-3-folders.md)
+- [One `why` could use up an edge's memory](why-memory.md)
+- [One update of a wide row stopped its edge for half a minute](wide-update.md)
+- [An edge that went back to its former data folder was vouched for](witness-of-a-former-folder.md)
+- [A witness without room emptied a phone, doubled a write, or locked the folder](witness-without-room.md)
