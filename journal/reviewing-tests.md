@@ -209,3 +209,26 @@ The row now stays if the deleting side lists it on a new owner. Seed 3918 is lef
 - **`is_founded`.** It excuses no more edges than before, and even seats are still founded after a wipe.
 - **The load tool's labels.** Each exclusion is checked as before. The other labels are not read there, as those of caps were not.
 - **The shared bucket** keeps its assertions, under a setting that still reaches that path. The story of a ledger that had published nothing drops `--anyway`, which is stricter. The planted bugs follow their code.
+
+## A seventh reading: the tests that went
+
+An independent check read two late changes to the simulator's checks, and the 16 tests that exist at `33c14bf` and not at `6b96433`. Verdicts come from reading. The three additions were run.
+
+- **`05935dd` is stricter throughout.** Every current phone is compared again, an add after a loss counts as checked only if one was safe, and the slow disk has its 70 s back.
+- **`9da9923` is looser than its parent.** It puts back exactly the excuse that `05935dd` took out, for doubts that follow a hidden add. That excuses a real bug, which it lists as a known issue with a test. It should go with that bug.
+
+| Test that went | Verdict |
+|---|---|
+| `nothing_is_read_while_the_witness_cannot_follow…` | **Weaker.** The store's new test is as strict for edges. But a device now saves without the witness, and relies on one call before each request, which no test of its own covered. The case `write_leaves_before_its_witness` does now, and fails without that call. |
+| `only_distinct_keys_count…`, `the_amount_is_bounded…` | The refusal is gone, since it was a bug. But the same sums now cut a backlog into batches, and nothing showed that a repeated key is free, or that a negative amount is not. `a_batch_is_cut_only_where…` does now. |
+| `an_edge_that_is_founded_again…by_a_mate` | Its successor has more histories, but no longer showed that the edge stops waiting for one that it hears. It does again. |
+| `a_write_made_during_a_sync…` | Gone with the allowance between syncs. No count is kept from one batch to the next. |
+| `replies_share_their_bytes…` | Segments are gone. `a_removed_payload_is_not_sent_again` has its other half, and `returns_from_all_over_a_day_share_a_few_packs…` tests what is shared now. |
+| `shared_chunks_are_charged_once…` | Gone with segments. `a_large_reply_is_charged_until…` keeps the refusal and the release. Two documents still described the sharing, and are corrected. |
+| Both `a_row_that_both_sides_list_stays…` | Stricter: `crossing.rs` requires the exact merge after every sync, with conflicts too. Beyond the bound on what a phone carries, a removal no longer arrives. That is listed as a known issue. |
+| `crossing_costs_the_rows_again…` | `crossing_costs_one_request…` allows 1/20 of an install for 1/6, and 10% more disk for 20%, on a smaller history. |
+| `each_simpler_way_gives_wrong_answers` | It showed that the crossing test can fail. Six planted bugs now name that test. |
+| `an_exclusion_that_is_the_wrong_way_round…`, `…one_death_and_one_exclusion…` | Exclusions are gone. The second is now `…is_one_death…`, and allows none. |
+| `a_replaced_row_may_come_back_only_if…` | Stricter: `a_replaced_row_that_comes_back_is_caught…` fails the histories that it excused. |
+| `every_route_but_the_probes…` | The same, but for packs, which need no token by design. An unknown one must give 404. |
+| `the_rivals_that_are_installed…` | Stricter: no rival is skipped. |

@@ -1,7 +1,10 @@
 //! A device refuses what an edge would, so that no edge has to.
 
 use driftwood_flow::TallyOp::{self, Add};
-use driftwood_protocol::device::{DeviceError, Identity, Stage};
+use driftwood_protocol::{
+    Updates,
+    device::{DeviceError, Identity, Stage},
+};
 
 use crate::{
     cluster::{Cluster, id},
@@ -33,6 +36,30 @@ fn a_backlog_of_many_allowances_is_saved_offline_and_delivered_in_batches_that_f
     assert!(phone.sync(&mut cluster, 0).safe);
     cluster.run(5_000);
     assert_eq!(cluster.edge(0).replica().level(id("votes"), &"a".into()).up, 180);
+}
+
+/// The limits are 3 keys, and 100 in amounts of either sign.
+#[test]
+fn a_batch_is_cut_only_where_its_distinct_keys_or_its_amounts_pass_the_limits() {
+    let keys = ["a", "b", "a", "c", "b", "d"].map(|song| (song, 1));
+    let amounts = [60, -40, -1].map(|amount| ("a", amount));
+    for (votes, fitting) in [(&keys[..], 5), (&amounts[..], 2)] {
+        let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("a"));
+        for &(song, amount) in votes {
+            assert!(!is_over_limit(&mut phone, song, Add(amount)));
+            phone.restart();
+        }
+        let session = phone.device.begin_sync();
+        let (exchange, _lost_reply) = phone.send(&mut cluster, 0, &session);
+        assert_eq!(Updates::decode(&exchange.request.uploads[0].updates).unwrap().len(), fitting);
+        assert!(phone.sync(&mut cluster, 0).safe);
+        cluster.run(5_000);
+        for (song, _) in votes {
+            let level = cluster.edge(0).replica().level(id("votes"), &(*song).into());
+            let sum: i64 = votes.iter().filter(|it| it.0 == *song).map(|it| it.1).sum();
+            assert_eq!(level.up as i64 - level.down as i64, sum, "{song}");
+        }
+    }
 }
 
 #[test]

@@ -460,7 +460,8 @@ fn an_edge_that_is_founded_again_by_mistake_is_corrected_by_any_edge_that_knew_i
             world.split_off(&[A, heard], &mut routes);
             world.network.mend(&alone);
             world.run_for(20_000)?;
-            assert!(world.status(A).waits_for.contains(&B));
+            let awaited = world.status(A).waits_for;
+            assert!(awaited.contains(&B) && !awaited.contains(&heard), "{awaited:?}");
             world.split_off(&[], &mut routes);
             world.run_for(8000)?;
         }
