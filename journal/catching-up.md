@@ -140,7 +140,7 @@ a witness that is present and disagrees overrules it. So does the loss of a witn
 - The guarantee is for the edits that an edge itself called safe, under a layout that it has heard of again. What it only showed is as fresh as its quorum's. Batches [have since been covered too](bugs/safe-decided-in-two-ways.md).
 - Two lost disks can still end a ledger whose third keeper has never run. Founding does not change that: no other disk has the batches behind its published totals.
 
-**Open:** an edge that answers one that is catching up sends every batch that it carries for that edge's ledgers, in one message (`Ledgers::carried_for`). After a minute of storm with those keepers away, we reckon that at 100 MB or more. It should go in pieces.
+An edge that answered one that was catching up used to send every batch that it carried for that edge's ledgers in one message, which could be 100 MB or more. Those now go in pages (`Ledgers::carried_for`).
 
 ## Gathering must outlast an epoch
 

@@ -1,6 +1,6 @@
 # Packs and a tail
 
-**Overturns** the choice in [shared-segments](shared-segments.md) for large downloads. Segments still serve the small ones, the tails, and whatever has no pack.
+**Overturns** the choice in [shared-segments](shared-segments.md) for large downloads. Segments then went altogether: a small download, a tail, and whatever has no pack are built for each phone.
 
 ## The problem
 
@@ -58,4 +58,3 @@ The shell keeps the newest 192 MB, and the core names only packs in the newer ha
 - A pack is made on the core's thread. That took 39 ms, half of it in set differences that a hash map has since replaced. The first returns after a start make about 16 packs, and others wait meanwhile.
 - A pack keeps a removed row until it is made again. The tail removes it before anything shows, but the phone has had its bytes.
 - A phone does not keep the payloads of rows that have left, so its fourth return is as large as its first.
-- The segments' lists of absences now repeat what the checkpoints know.

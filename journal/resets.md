@@ -75,7 +75,7 @@ Listeners get the reset event that they already had. No SDK changed.
 
 ## What is left
 
-- A surplus that no recovering edge heard of is not watched: one that only a cut-off edge held at the time. A phone can then stay above the edges on that key until the next epoch.
+- A surplus that only a cut-off edge held at the time was not watched, so a phone could stay above the edges. Its keepers [now find it](bugs/total-without-its-batches.md).
 - A check costs about seven bytes a key, and a quarter of them are the positions that a batch's format needs and a check does not.
 
 ## A check that a new version makes incomplete
