@@ -3,8 +3,8 @@
 use driftwood_flow::{Key, TallyOp};
 use driftwood_lattice::{Actor, Dot, DotSet, Lane};
 use driftwood_protocol::{
-    Caller, Cell, Durability, LedgerId, Mark, Refusal, Request, Response, SyncRequest, Update,
-    Updates, Upload, VersionId, WireError, Write,
+    Caller, Cell, Durability, LedgerId, Mark, Refusal, Request, Response, SyncRequest, Tuning,
+    Update, Updates, Upload, VersionId, WireError, Write,
     download::{Course, Cursor},
 };
 
@@ -343,16 +343,14 @@ fn with_forked_keepers() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "the ledger is short")]
-fn known_issue_two_bodies_at_keepers_leave_a_ledger_short_though_no_disk_was_lost() {
+fn two_bodies_at_keepers_leave_no_keeper_short() {
     let cluster = with_forked_keepers();
     let uncounted = |seat| cluster.edge(seat).status(cluster.now_ms).ledgers[0].uncounted;
-    assert_eq!((0..3).map(uncounted).min(), Some(0), "the ledger is short");
+    assert_eq!((0..3).map(uncounted).max(), Some(0), "the ledger is short");
 }
 
 #[test]
-#[should_panic(expected = "an honest add is in doubt")]
-fn known_issue_two_bodies_at_keepers_put_honest_adds_in_doubt_though_no_disk_was_lost() {
+fn two_bodies_at_keepers_put_no_honest_add_in_doubt() {
     let (mut cluster, mut phone) = (with_forked_keepers(), Phone::new("honest"));
     phone.show(7, 5);
     phone.sync(&mut cluster, 0);
@@ -361,14 +359,75 @@ fn known_issue_two_bodies_at_keepers_put_honest_adds_in_doubt_though_no_disk_was
 }
 
 #[test]
-#[should_panic(expected = "an honest add is hidden")]
-fn known_issue_two_bodies_at_keepers_and_one_lost_disk_hide_later_counts() {
+fn two_bodies_at_keepers_and_one_lost_disk_hide_no_later_count() {
     let (mut cluster, mut phone) = (with_forked_keepers(), Phone::new("honest"));
     cluster.wipe(0);
     let before = cluster.settled_count(7);
     phone.show(7, 5);
     phone.sync(&mut cluster, 1);
     assert_eq!(cluster.settled_count(7), before + 5, "an honest add is hidden");
+}
+
+/// An honest phone adds 5 to campaign 7, which must be called safe, and show.
+fn assert_an_honest_add_shows(cluster: &mut Cluster, before: u64) {
+    let mut phone = Phone::new("honest");
+    assert_eq!(cluster.settled_count(7), before);
+    phone.show(7, 5);
+    let outcome = phone.sync(cluster, 1);
+    assert_eq!(cluster.settled_count(7), before + 5, "an honest add is hidden");
+    assert!(outcome.safe && phone.device.status().in_doubt == 0, "an honest add is in doubt");
+}
+
+#[test]
+fn keepers_compare_their_totals_though_these_never_rest_and_an_edge_is_silent() {
+    let mut cluster = Cluster::new(6);
+    cluster.cut_off.insert(5);
+    let story = |seat| (seat, sync([upload(1, 0, "impressions", [(7 + i64::from(seat), 1000)])]));
+    cluster.ask_at_once([0, 1, 2].map(story));
+    for n in 0..100 {
+        cluster.try_ask(n % 3, sync([upload(2, n.into(), "impressions", [(7, 1)])])).unwrap();
+    }
+    cluster.wipe(0);
+    assert_an_honest_add_shows(&mut cluster, 1100);
+}
+
+#[test]
+fn two_bodies_with_one_hash_put_no_honest_add_in_doubt() {
+    let mut amounts = std::collections::BTreeMap::new();
+    let collision = (1..AMOUNT_MAX).find_map(|amount| {
+        let updates = Updates::decode(&upload(1, 0, "impressions", [(7, amount)]).updates).unwrap();
+        Some((amounts.insert(updates.end(Mark::default()).chain, amount)?, amount))
+    });
+    let (less, more) = collision.expect("a hash of 32 bits collides");
+    let mut cluster = Cluster::new(6);
+    let story = |(seat, amount)| (seat, sync([upload(1, 0, "impressions", [(7, amount)])]));
+    cluster.ask_at_once([(0, more), (1, less), (2, less)].map(story));
+    assert_an_honest_add_shows(&mut cluster, more);
+}
+
+#[test]
+fn a_keeper_that_was_left_out_of_a_pact_keeps_the_body_that_it_has_shown() {
+    let mut cluster =
+        Cluster::running(APP.clone(), 6, Tuning { unfolded_bytes: 0, ..Tuning::default() });
+    cluster.cut_off.insert(0);
+    cluster.run(6000);
+    cluster.try_ask(0, sync([upload(1, 0, "impressions", [(7, 1000)])])).unwrap();
+    cluster.try_ask(1, sync([upload(1, 0, "impressions", [(8, 1), (8, 1)])])).unwrap();
+    cluster.run(6000);
+    assert_an_honest_add_shows(&mut cluster, 1000);
+}
+
+#[test]
+#[should_panic(expected = "an honest add is hidden")]
+fn known_issue_a_body_that_is_lost_before_its_keepers_compare_hides_later_counts() {
+    let mut cluster = Cluster::new(6);
+    // Nothing folds, and so nothing is compared, while the third keeper is away.
+    cluster.cut_off.insert(2);
+    let story = |seat| (seat, sync([upload(1, 0, "impressions", [(7 + i64::from(seat), 1000)])]));
+    cluster.ask_at_once([0, 1].map(story));
+    cluster.run(10_000);
+    cluster.wipe(0);
+    assert_an_honest_add_shows(&mut cluster, 1000);
 }
 
 #[test]

@@ -11,7 +11,8 @@
 //! A mate that is in doubt itself may have folded something on the word of this keeper's lost
 //! disk, *after* the other mate answered, and then lost it. So the other is asked once more.
 //!
-//! A keeper covers a mate in the same way to make a [pact](super::pact), or to catch up after one.
+//! A keeper covers a mate in the same way to make a [pact](super::pact), to catch up after one,
+//! and to [compare](super::comparison) their totals.
 //!
 //! Cost: the marks in the buckets that differ, and the totals once.
 
@@ -31,7 +32,7 @@ use crate::{
     EdgeId, LedgerId, Mark, Millis, WriterId,
     edge::{
         Io,
-        tree::{Cells, Entries, Tree},
+        tree::{Cells, Entries, Tree, Vector},
     },
 };
 
@@ -66,8 +67,8 @@ pub(in crate::edge) struct FoldedAnswer {
     behind: BTreeSet<EdgeId>,
     differs: Vec<bool>,
     /// All the marks in the buckets that differ.
-    marks: BTreeMap<WriterId, Mark>,
-    totals: Entries,
+    pub(super) marks: BTreeMap<WriterId, Mark>,
+    pub(super) totals: Entries,
     doubts: Entries,
     /// For the writers of `marks`.
     doubts_by_writer: BTreeMap<WriterId, u64>,
@@ -81,7 +82,9 @@ pub(in crate::edge) struct FoldedAnswer {
 impl Book {
     pub(super) fn ask(&self) -> FoldedAsk {
         let (ledger, generation) = (self.id, self.generation);
-        let (digests, at_least) = (self.folded_marks.digests(), self.ahead.clone());
+        let (digests, mut at_least) =
+            (self.folded_marks.digests(), self.comparison.at_least.clone());
+        at_least.extend(&self.ahead);
         FoldedAsk { ledger, generation, ticket: self.talks.ticket, digests, at_least }
     }
 
@@ -117,27 +120,20 @@ impl Book {
         let (mut totals, mut doubts) = (self.folded_totals.to_vector(), self.folded_doubts.clone());
         let mut doubts_by_writer = self.doubts_by_writer.clone();
         doubts_by_writer.retain(|writer, _| marks.contains_key(writer));
-        let seal = self.seal.as_deref();
         for (&writer, wanted) in ask.at_least.iter().filter(|&(&w, _)| differs[Marks::bucket(w)]) {
             let mut mark = self.folded(writer);
-            for (id, _) in pile.of_writer(self.id, writer) {
-                let last = id.last.min(wanted.seq);
-                if (id.after..last).contains(&mark.seq)
-                    && let Some(slice) = Slice::load(id, mark.seq, last, seal, cells, io.disk)
-                {
-                    slice.add_to(&mut totals);
-                    slice.add_doubts_to(&mut doubts);
-                    if slice.updates_in_doubt > 0 {
-                        *doubts_by_writer.entry(writer).or_default() +=
-                            u64::from(slice.updates_in_doubt);
-                    }
-                    mark = slice.mark_after(mark);
-                    marks.insert(writer, mark);
+            for slice in self.unfolded(writer, wanted.seq, pile, cells, io) {
+                slice.add_to(&mut totals);
+                slice.add_doubts_to(&mut doubts);
+                if slice.updates_in_doubt > 0 {
+                    *doubts_by_writer.entry(writer).or_default() +=
+                        u64::from(slice.updates_in_doubt);
                 }
+                mark = slice.mark_after(mark);
+                marks.insert(writer, mark);
             }
         }
-        let [totals, doubts] = [totals, doubts]
-            .map(|sums| cells.entries(|slot| if marks.is_empty() { 0 } else { sums.get(slot) }));
+        let [totals, doubts] = [totals, doubts].map(|sums| cells.entries(|slot| sums.get(slot)));
         FoldedAnswer {
             ledger: self.id,
             generation: ask.generation,
@@ -153,6 +149,48 @@ impl Book {
             is_in_doubt: !self.awaited.is_empty(),
             past: self.past,
         }
+    }
+
+    /// The writer's updates from its folded mark up to `end`, as far as the pile has them. Of two
+    /// bodies under one stamp, it is the one that this keeper has counted.
+    fn unfolded(
+        &self,
+        writer: WriterId,
+        end: u64,
+        pile: &Pile,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) -> Vec<Slice> {
+        let (mut slices, mut seq) = (Vec::new(), self.folded(writer).seq);
+        let held = pile.of_writer(self.id, writer);
+        let held = held.map(|(id, held)| (held.counted_from.unwrap_or(u64::MAX), id));
+        for (_, id) in BTreeSet::from_iter(held) {
+            let (last, seal) = (id.last.min(end), self.seal.as_deref());
+            if (id.after..last).contains(&seq)
+                && let Some(slice) = Slice::load(id, seq, last, seal, cells, io.disk)
+            {
+                slices.push(slice);
+                seq = last;
+            }
+        }
+        slices
+    }
+
+    /// The folded totals, with what the pile has up to `marks`.
+    pub(super) fn totals_at(
+        &self,
+        marks: &BTreeMap<WriterId, Mark>,
+        pile: &Pile,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) -> Vector<u64> {
+        let mut totals = self.folded_totals.to_vector();
+        for &writer in self.applied_marks.keys() {
+            let end = marks.get(&writer).map_or(0, |mark| mark.seq);
+            let slices = self.unfolded(writer, end, pile, cells, io);
+            slices.iter().for_each(|slice| slice.add_to(&mut totals));
+        }
+        totals
     }
 
     /// Takes in a mate's answer.
@@ -180,11 +218,18 @@ impl Book {
                 return;
             }
             io.note("ledgers_adopted");
-            self.leave_behind(
-                self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)),
-            );
             self.replace_folded(answer, pile, tree, io);
+        } else if self.may_fold() && answer.past == self.past && !self.is_provisional {
+            let ahead = self.marks_ahead_of(answer);
+            if self.must_ask_further(mate, &ahead) {
+                return;
+            }
+            if ahead.is_empty() && self.is_short_of(answer, pile, &mut tree.cells, io) {
+                io.note("totals_raised_to_a_mates");
+                self.replace_folded(answer, pile, tree, io);
+            }
         }
+        self.end_comparison(mate, io.now);
         if self.is_provisional {
             // The mate is not covered until it has all that this book kept. The next ask tells it so.
             let mut lacked = self.marks_ahead_of(answer);
@@ -237,7 +282,7 @@ impl Book {
         answer.marks.iter().any(|(&writer, mark)| mark.seq > self.applied(writer).seq)
     }
 
-    /// Only for an answer whose totals count all that this keeper's do.
+    /// Only for an answer whose marks are all at or above this keeper's folded ones.
     fn replace_folded(
         &mut self,
         answer: &FoldedAnswer,
@@ -245,6 +290,9 @@ impl Book {
         tree: &mut Tree,
         io: &mut Io,
     ) {
+        self.leave_behind(self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)));
+        // It may have published a body that the mate has not counted.
+        *self.folded_totals.settle() = self.totals_at(&answer.marks, pile, &mut tree.cells, io);
         for (&writer, &mark) in &answer.marks {
             let doubts = answer.doubts_by_writer.get(&writer).copied().unwrap_or(0);
             self.set_folded(writer, mark, doubts);

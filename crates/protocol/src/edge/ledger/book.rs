@@ -3,6 +3,7 @@
 //! It is a grow-only set of updates, compressed. Invariant: the *folded* totals are exactly the
 //! updates up to the folded marks, and every update between those and the *applied* marks is in a
 //! batch of the pile. Only the folded part is checkpointed; the rest is counted again on a start.
+//! Where a stamp has had several bodies, a total is the [greatest](super::comparison) that a keeper came to.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     adoption::Closing,
+    comparison::Comparison,
     excesses::Excesses,
     marks::Marks,
     pact::{Pact, Talks},
@@ -76,6 +78,7 @@ pub(super) struct Book {
     pub withheld: Withheld,
     pub unshown: Unshown,
     pub excesses: Excesses,
+    pub comparison: Comparison,
     pub recent: RecentSlices,
     /// Batches that start above their writer's applied mark.
     early: BTreeSet<BatchId>,
@@ -227,6 +230,7 @@ impl Book {
             withheld: Withheld::default(),
             unshown: Unshown::default(),
             excesses: Excesses::default(),
+            comparison: Comparison::default(),
             recent: RecentSlices::default(),
             early: BTreeSet::new(),
             unsaved: Unsaved::default(),
@@ -425,6 +429,9 @@ impl Book {
                 let doubts = self.doubts_of(writer) + u64::from(slice.updates_in_doubt);
                 self.set_folded(writer, slice.mark_after(self.folded(writer)), doubts);
                 slice.add_doubts_to(&mut self.folded_doubts);
+                if slice.is_filler() {
+                    self.plan_comparison();
+                }
                 self.folded_totals.add(slice);
                 if let Some(partner) = partner {
                     io.note("batches_folded_at_two");

@@ -76,7 +76,8 @@ enum Suspicion {
 #[derive(Clone, Copy)]
 enum Search {
     Calling(Ticket),
-    /// The roll call is over. Mates may have folded the batches without this keeper, in a pact.
+    /// The roll call is over. Mates may have folded the batches without this keeper, in a pact, or
+    /// have counted other bodies under the same stamps.
     CoveringMates,
 }
 
@@ -145,6 +146,13 @@ impl Excesses {
         lost
     }
 
+    /// The slots at which `node` has an excess that has not merely overtaken its batches.
+    fn suspected_at(&self, node: Node) -> BTreeSet<Slot> {
+        let here = self.all.iter().filter(|(at, _)| at.1 == node);
+        let suspected = here.filter(|(_, it)| !matches!(it.standing, Suspicion::Overtaking(_)));
+        suspected.map(|(at, _)| at.0).collect()
+    }
+
     fn has(&self, standing: Suspicion) -> bool {
         self.all.values().any(|it| it.standing == standing)
     }
@@ -187,6 +195,7 @@ impl Book {
         self.show_all(tree);
         let mut excesses = std::mem::take(&mut self.excesses);
         let count = excesses.all.len();
+        let suspected = excesses.suspected_at(self.id.into());
         excesses.all.retain(|&(slot, node), excess| {
             let under = self.under(node, slot, tree);
             excess.left = excess.total.saturating_sub(under);
@@ -218,6 +227,10 @@ impl Book {
                 }
             }
         }
+        if !excesses.suspected_at(self.id.into()).is_subset(&suspected) {
+            // A mate may have counted another body under some stamp. To ask takes no roll call.
+            self.plan_comparison();
+        }
         excesses.is_watching = true;
         self.excesses = excesses;
     }
@@ -240,8 +253,12 @@ impl Book {
                 roll_call.want(ticket);
                 *search = Some(Search::Calling(ticket));
                 if roll_call.has_reached(ticket) && has_mates {
-                    self.talks.pursued.extend(&self.mates);
                     *search = Some(Search::CoveringMates);
+                    self.talks.pursued.extend(&self.mates);
+                    self.plan_comparison();
+                    // Answers from before the roll call's end do not count.
+                    self.closing.clear();
+                    self.generation += 1;
                 }
             }
             // A silent mate is no longer pursued.
@@ -306,6 +323,9 @@ impl Ledgers {
                 }
             }
             book.excesses.is_watching = true;
+            if is_new_round {
+                book.begin_comparison(io);
+            }
             if book.search(is_new_round, roll_call, io) && !book.awaits_filler(&self.pile, tree) {
                 self.has_hidden |= !book.excesses.held_back.is_empty();
                 book.end_search(tree, io);

@@ -12,6 +12,7 @@ mod adoption;
 mod book;
 mod carried;
 mod claimed_gaps;
+mod comparison;
 mod copying;
 mod courier;
 mod draining;

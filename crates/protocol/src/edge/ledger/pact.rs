@@ -71,8 +71,8 @@ pub(super) struct Talks {
     pub behind_ticket: u64,
     /// The ticket of each mate that has said that this keeper is behind.
     told: BTreeMap<EdgeId, u64>,
-    /// The mates that it has yet to cover, for that or for a search for [excesses](super::excesses). It has
-    /// lost nothing, so it is not in doubt.
+    /// The mates that it has yet to cover, for that, for a search for [excesses](super::excesses) or for a
+    /// [comparison](super::comparison). It has lost nothing, so it is not in doubt.
     pub pursued: BTreeSet<EdgeId>,
     /// From when it wishes for a pact, if one mate stays silent.
     wish_at: Option<Millis>,

@@ -92,12 +92,15 @@ impl Slice {
         Some(Self::cut(&batch, &updates, after, last, seal, cells))
     }
 
+    pub fn is_filler(&self) -> bool {
+        self.slots.is_empty()
+    }
+
     /// Where it takes a writer that was at `mark`.
     pub fn mark_after(&self, mark: Mark) -> Mark {
         // The hash is of what was really counted, so a fork shows in every later receipt, and not
         // only in one that may be lost. A filler has no updates, and brings its own hash.
-        let is_filler = self.slots.is_empty();
-        if is_filler || mark.lacks_hash() {
+        if self.is_filler() || mark.lacks_hash() {
             self.end
         } else {
             mark.then(self.end.since(self.start))
