@@ -133,7 +133,7 @@ impl World {
     }
 
     /// A phone may doubt a write only if its ledger is sealed, or a clone has written under its
-    /// writer, or the ledger has skipped it or a later one, or a lost total may hide an add in its batch.
+    /// writer, or the ledger has skipped it or a later one, or a lost total may hide it or a later one.
     pub fn check_new_doubts(&mut self, number: usize) -> Result<()> {
         let phone = &self.phones[number];
         let doubted = phone.claims_at(Stage::InDoubt..=Stage::InDoubt);
@@ -141,7 +141,6 @@ impl World {
             let claim = &self.record.claims[at];
             let stamp = claim.stamp().context("a phone's write has a stamp")?;
             let (mut is_cloned, mut is_skipped, mut is_hidden) = (false, false, false);
-            let mut follows_hidden = false;
             for (number, other) in self.record.claims.iter().enumerate() {
                 if let Some(theirs) = other.stamp().filter(|it| it.writer == stamp.writer) {
                     is_cloned |= !phone.folder.wrote.contains(&number);
@@ -149,19 +148,11 @@ impl World {
                     // Doubt is kept for a writer's updates up to a place, and not for each.
                     let may_be_hidden = self.record.may_be_under_a_lost_total(other);
                     is_hidden |= may_be_hidden && stamp.seq <= theirs.seq;
-                    follows_hidden |= may_be_hidden
-                        && doubted.contains(&number)
-                        && !phone.folder.doubted.contains(&number);
                 }
             }
             is_cloned &= self.record.forked.contains(&claim.writer);
             let is_sealed =
                 phone.folder.knows_seal && self.record.sealed.is_none_or(|it| it == stamp.ledger);
-            // A known issue, which is counted apart: the doubt may reach beyond the last hidden add.
-            if follows_hidden && !(is_sealed || is_cloned || is_skipped || is_hidden) {
-                *self.paths.entry("doubts_beyond_the_hidden").or_default() += 1;
-            }
-            is_hidden |= follows_hidden;
             ensure!(
                 is_sealed || is_cloned || is_skipped || is_hidden,
                 "phone {number} doubts {:?} for no reason",

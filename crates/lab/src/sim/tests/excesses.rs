@@ -184,6 +184,17 @@ fn doubt_ends_at_the_last_update_that_a_lost_total_hides() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn doubt_ends_at_the_update_that_passes_a_lost_total() -> Result<()> {
+    let mut world = with_a_lost_total_of_five()?;
+    for amount in [3, 3, 1, 10] {
+        world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(amount)))?;
+    }
+    assert_eq!(world.visit(&[A, A])?, Stage::Folded);
+    assert_eq!(world.phones[0].device.status().in_doubt, 2);
+    Ok(())
+}
+
 /// A writer that went on in the other ledger would leave a gap there, which only a roll call fills.
 #[test]
 fn an_edge_that_turns_to_another_ledger_counts_its_adds_while_an_edge_is_silent() -> Result<()> {

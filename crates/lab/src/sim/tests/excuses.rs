@@ -329,9 +329,6 @@ fn phones_that_synced_between_two_losses_end_as_the_edges_do() {
 }
 
 #[test]
-#[should_panic(expected = "a write is in doubt that no total hides")]
-fn known_issue_doubt_reaches_beyond_the_last_hidden_add() {
-    let paths = play(69, Mix::with_double_losses(69)).paths;
-    let is_reached = paths.contains_key("doubts_beyond_the_hidden");
-    assert!(!is_reached, "a write is in doubt that no total hides");
+fn a_history_in_which_doubt_reached_beyond_the_last_hidden_add() {
+    assert_eq!(play(69, Mix::with_double_losses(69)).failed_seeds, [0; 0]);
 }

@@ -47,10 +47,12 @@ pub(super) struct Excesses {
     search: Option<Search>,
 }
 
-/// A run of a writer's updates that excesses which are still suspected may hide.
+/// A writer's updates that excesses which are still suspected may hide.
 struct HeldBack {
+    /// The first of them.
     run: BatchId,
-    under: BTreeSet<(Slot, Node)>,
+    /// For each excess, the place of the last update that it would hide.
+    under: BTreeMap<(Slot, Node), u64>,
 }
 
 struct Excess {
@@ -104,45 +106,51 @@ impl Excesses {
     fn take_hidden(&mut self, are_new: bool, disk: &mut dyn Storage) -> Vec<BatchId> {
         let mut hidden = Vec::new();
         for (id, slice) in std::mem::take(&mut self.counted) {
-            let (mut lost, mut suspected) = (BTreeSet::new(), Vec::new());
+            // Each excess that the slice is under, and how much of its amount lies above that.
+            let mut covers = Vec::new();
             for (&slot, &amount) in slice.slots.iter().zip(slice.amounts()) {
                 let mut rest = amount;
                 let excesses = self.all.range_mut((slot, LedgerId(0).into())..);
                 for (&at, excess) in excesses.take_while(|(at, _)| at.0 == slot) {
                     let under = rest.min(excess.left);
-                    match excess.standing {
-                        _ if under == 0 => {}
-                        Suspicion::Overtaking(_) => {}
-                        Suspicion::Suspected | Suspicion::Sought => {
+                    if under > 0 && !matches!(excess.standing, Suspicion::Overtaking(_)) {
+                        if excess.standing != Suspicion::Lost {
                             excess.added = excess.added.saturating_add(rest * u64::from(are_new));
-                            suspected.push(at);
                         }
-                        Suspicion::Lost => _ = lost.insert(slot),
+                        covers.push((at, rest - under));
                     }
                     (rest, excess.left) = (rest - under, excess.left - under);
                 }
             }
-            if !lost.is_empty() {
-                hidden.push(run_up_to_last(id, &slice, &lost, disk));
+            if covers.is_empty() {
+                continue;
             }
-            if !suspected.is_empty() {
-                let slots = suspected.iter().map(|&(slot, _)| slot).collect();
-                let run = run_up_to_last(id, &slice, &slots, disk);
-                let held = self.held_back.entry(id.writer);
-                let held = held.or_insert(HeldBack { run, under: BTreeSet::new() });
-                held.run.last = run.last;
-                held.under.extend(suspected);
+            let (adds, run) = (adds_of(id, &slice, disk), BatchId { after: slice.start.seq, ..id });
+            let mut last_lost = None;
+            for (at, above) in covers {
+                let last = adds.get(&at.0).and_then(|it| last_under(it, above)).unwrap_or(id.last);
+                if self.all[&at].standing == Suspicion::Lost {
+                    last_lost = last_lost.max(Some(last));
+                } else {
+                    let held = self.held_back.entry(id.writer);
+                    held.or_insert(HeldBack { run, under: BTreeMap::new() }).under.insert(at, last);
+                }
             }
+            hidden.extend(last_lost.map(|last| BatchId { last, ..run }));
         }
         hidden
     }
 
-    /// Lets go of the runs whose excesses are all explained. Returns those that are under a lost one.
+    /// Lets go of the runs whose excesses are all settled. Returns the parts that are under lost ones.
     fn settle_held_back(&mut self) -> Vec<BatchId> {
-        let is_lost = |at| self.all.get(&at).is_some_and(|it| it.standing == Suspicion::Lost);
-        let lost = self.held_back.extract_if(.., |_, it| it.under.iter().any(|&at| is_lost(at)));
-        let lost = lost.map(|(_, it)| it.run).collect();
-        self.held_back.retain(|_, it| it.under.iter().any(|at| self.all.contains_key(at)));
+        let mut lost = Vec::new();
+        self.held_back.retain(|_, HeldBack { run, under }| {
+            under.retain(|at, _| self.all.contains_key(at));
+            let is_lost = |at: &_, _: &mut _| self.all[at].standing == Suspicion::Lost;
+            let last = under.extract_if(.., is_lost).map(|(_, last)| last).max();
+            lost.extend(last.map(|last| BatchId { last, ..*run }));
+            !under.is_empty()
+        });
         lost
     }
 
@@ -158,24 +166,24 @@ impl Excesses {
     }
 }
 
-/// The counted part of a batch, as far as its last update to one of `slots`. Doubt is kept as a place
-/// in a writer's sequence, so it covers the updates before that one too, but need not cover later ones.
-fn run_up_to_last(
-    id: BatchId,
-    slice: &Slice,
-    slots: &BTreeSet<Slot>,
-    disk: &mut dyn Storage,
-) -> BatchId {
-    let (mut seq, mut last) = (id.after, id.last);
+/// For each slot, the place and the amount of each update in the counted part of a batch.
+fn adds_of(id: BatchId, slice: &Slice, disk: &mut dyn Storage) -> BTreeMap<Slot, Vec<(u64, u64)>> {
+    let (mut adds, mut seq) = (BTreeMap::<_, Vec<_>>::new(), slice.start.seq);
     if let Some((_, updates)) = Pile::load_updates(id, disk) {
-        updates.each(0..updates.len(), |position, _| {
+        updates.each((seq - id.after) as usize..updates.len(), |position, amount| {
             seq += 1;
-            if slots.contains(&slice.slots[position]) {
-                last = seq;
-            }
+            adds.entry(slice.slots[position]).or_default().push((seq, amount));
         });
     }
-    BatchId { after: slice.start.seq, last, ..id }
+    adds
+}
+
+/// The place of the last of `adds` that a total hides, if they take the count `above` it by so much.
+/// Doubt is kept as a place in a writer's sequence, so it covers the updates before that one too.
+fn last_under(adds: &[(u64, u64)], mut above: u64) -> Option<u64> {
+    let is_hidden =
+        |&&(_, amount): &&(u64, u64)| above.checked_sub(amount).map(|it| above = it).is_none();
+    adds.iter().rev().find(is_hidden).map(|&(seq, _)| seq)
 }
 
 impl Book {
