@@ -14,5 +14,5 @@ All carriers use one writer and batches of one length for that, so two that find
 
 **Wrong guesses,** not built. To compare hashes: a writer chooses its own, and a keeper that is further on has none for that place. To count the carrier's body under another writer: clones share their first updates, which would count twice.
 
-**What is left.** The sums are only in memory, so a carrier that restarts between the heal and the comparison makes up nothing. Nor does one that has summed over 65,536 writers of the ledger, or has become its keeper.
-And a batch behind a gap that never closes is shown and never counted. To add it would count it twice if the gap did close, so that is [a known issue](../../docs/known-issues.md).
+**What is left.** A carrier makes up nothing if it has summed over 65,536 writers of the ledger, or has become its keeper.
+At first the sums were only in memory, and a batch behind any gap was summed. Those are [fixed](carried-batch-behind-a-gap.md).

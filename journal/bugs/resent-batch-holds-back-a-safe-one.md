@@ -8,7 +8,7 @@ The phone sent the first again, and was told "safe". The keeper counted all elev
 **The fix.** A phone that sends safe updates again says so, and sends them apart from newer ones. If they hold back a later batch that has a second copy, the edge releases them to devices.
 It still calls them safe only on a confirmation of its own.
 
-**The tests.** The case, and `a_batch_that_is_sent_again_does_not_hold_back_a_safe_one_behind_it`.
+**Since replaced,** because a phone could [lie](false-claim-of-safe.md). That has the present tests.
 
 **The cost.** A byte in each upload, and one more request when a phone fills a gap. A phone that lies can have its own counts sent out while one disk has them.
 

@@ -133,6 +133,8 @@ pub(crate) struct Batch {
     /// Its writer has let go of all that comes before it. If a keeper lacks some of that, only
     /// other edges can still bring it.
     pub follows_folded: bool,
+    /// Its writer has shown a [`Voucher`](crate::Voucher) for all that comes before it.
+    pub is_vouched: bool,
 }
 
 /// A batch in a [`Stamp`](crate::Stamp), whose form clients keep. It is its writer's first, and so
@@ -148,11 +150,16 @@ pub(crate) mod in_stamp {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Batch>, D::Error> {
         let parts = Option::<(BatchId, u32, Bytes)>::deserialize(from)?;
-        Ok(parts.map(|(id, chain, body)| Batch { id, chain, body, follows_folded: false }))
+        Ok(parts.map(|(id, chain, body)| Batch::new(id, chain, body)))
     }
 }
 
 impl Batch {
+    /// One that says nothing of what comes before it.
+    pub fn new(id: BatchId, chain: u32, body: Bytes) -> Self {
+        Self { id, chain, body, follows_folded: false, is_vouched: false }
+    }
+
     /// Stamps `updates`, whose encoding is `body`, from `base` on.
     pub fn stamp(
         ledger: LedgerId,
@@ -164,7 +171,7 @@ impl Batch {
     ) -> Result<Self, WireError> {
         let last = base.seq.checked_add(updates.len() as u64).ok_or(WireError::Malformed)?;
         let id = BatchId { ledger, writer, after: base.seq, last };
-        Ok(Self { id, chain: base.chain, body, follows_folded })
+        Ok(Self { follows_folded, ..Self::new(id, base.chain, body) })
     }
 
     /// Whether it only stands for updates that were lost with a ledger's disks. It holds none, and

@@ -20,6 +20,7 @@ mod stored;
 mod sync;
 mod updates;
 mod version;
+mod voucher;
 mod wire;
 
 pub use batch::{Mark, Update, WriterId};
@@ -42,4 +43,5 @@ pub use storage::{MemoryStorage, OpenError, Start, Storage};
 pub use sync::{Home, InDoubt, Receipt, Standing, SyncReply, SyncRequest, Upload};
 pub use updates::Updates;
 pub use version::{Version, VersionId};
+pub use voucher::Voucher;
 pub use wire::{PROTOCOL_VERSION, WireError};

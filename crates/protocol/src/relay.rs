@@ -66,8 +66,8 @@ pub(crate) struct SealedEdit<'a> {
     ciphertext: &'a [u8],
 }
 
-/// The keys of the edits that devices relay. The first seals, and any opens. With none, an edge
-/// gives devices no edits, and takes none.
+/// The keys of the edits that devices relay, and of [vouchers](crate::Voucher). The first seals, and
+/// any opens. With none, an edge gives devices neither, and takes neither.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct RelayKeys(Vec<[u8; 32]>);
 
@@ -103,6 +103,10 @@ impl RelayKeys {
     pub fn new<'a>(secrets: impl IntoIterator<Item = &'a str>) -> Self {
         let key = |secret: &str| blake3::derive_key("Driftwood relayed edits", secret.as_bytes());
         Self(secrets.into_iter().map(key).collect())
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &[u8; 32]> {
+        self.0.iter()
     }
 
     /// Encodes a [`SealedEdit`]. It opens only under the same [`restoration`](crate::Charter::restoration).

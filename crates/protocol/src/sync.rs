@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Verdict, Version, VersionId, WireError,
-    download, wire,
+    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Verdict, Version, VersionId, Voucher,
+    WireError, download, wire,
 };
 
 /// One request of a sync.
@@ -50,8 +50,8 @@ pub struct Upload {
     /// The device was told that all before `base` is folded, and has let go of it. If a keeper lacks
     /// some of that, the device cannot send it again.
     pub follows_folded: bool,
-    /// The device was told that these updates are safe. It sends them again to a keeper that lacks them.
-    pub was_safe: bool,
+    /// The last that a receipt has brought for this writer.
+    pub voucher: Option<Voucher>,
 }
 
 /// An edge's answer to a [`SyncRequest`].
@@ -98,6 +98,8 @@ pub struct Receipt {
     /// What another keeper has counted, if that is more. It may have a clone's updates under the
     /// same stamps, which only the device can tell.
     pub further: Option<Mark>,
+    /// If they are safe, and the edge knows that no gap comes before them.
+    pub voucher: Option<Voucher>,
 }
 
 /// A run of an upload's updates, of which nobody can tell whether the counts have them.

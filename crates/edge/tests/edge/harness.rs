@@ -284,7 +284,7 @@ pub fn impressions(campaign: i64, count: u64) -> SyncRequest {
         updates,
         lost_up_to: None,
         follows_folded: false,
-        was_safe: false,
+        voucher: None,
     };
     SyncRequest {
         version: driftwood_protocol::VersionId::first(&app),

@@ -64,7 +64,7 @@ fn request(app: &App, writers: Range<u64>, amount: u64) -> Result<SyncRequest> {
             updates,
             lost_up_to: None,
             follows_folded: false,
-            was_safe: false,
+            voucher: None,
         }
     };
     let uploads = writers.map(upload).collect();

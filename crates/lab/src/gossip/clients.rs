@@ -169,7 +169,7 @@ impl Clients {
         let uploads = vec![Upload {
             lost_up_to: None,
             follows_folded: false,
-            was_safe: false,
+            voucher: None,
             ledger,
             nonce,
             base: Mark::default(),

@@ -107,6 +107,7 @@ impl Outbox {
         if receipt.safe && base <= stream.safe && !has_gap {
             stream.safe = end.clamp(stream.safe, stream.head.seq);
         }
+        receipt.voucher.inspect(|&voucher| stream.keep_voucher(disk, voucher));
         let (offset, safe) = (stream.offset, stream.safe);
         let place = |seq: u64| seq.clamp(safe_before, safe);
         let mut runs = Vec::from_iter(in_doubt.map(|(after, last)| (place(after), place(last))));

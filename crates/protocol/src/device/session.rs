@@ -282,9 +282,7 @@ impl Device {
                 return Err(OpenError::Damaged("outbox").into());
             }
             let from = delivery.next.max(stream.folded);
-            let was_safe = from < stream.safe;
-            let to = if was_safe { stream.safe.min(delivery.goal) } else { delivery.goal };
-            let (base, mut updates) = stream.read(disk, from, to)?;
+            let (base, mut updates) = stream.read(disk, from, delivery.goal)?;
             updates.truncate(session.carried(&updates));
             let batch = Updates::pack(&updates[..self.batch_len(&updates)]);
             let is_allowed = updates.first().is_none_or(|it| self.is_allowed(it));
@@ -292,8 +290,9 @@ impl Device {
             is_last &= end >= delivery.goal;
             let &Stream { ledger, nonce, lost_up_to, .. } = stream;
             let follows_folded = base.seq == stream.folded;
+            let voucher = stream.voucher(disk);
             let upload =
-                Upload { ledger, nonce, base, updates, lost_up_to, follows_folded, was_safe };
+                Upload { ledger, nonce, base, updates, lost_up_to, follows_folded, voucher };
             if is_allowed {
                 bytes += upload.updates.len();
                 uploads.push(upload);

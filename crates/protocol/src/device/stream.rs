@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LedgerId, Mark, OpenError, Receipt, Storage, Update, Updates,
+    LedgerId, Mark, OpenError, Receipt, Storage, Update, Updates, Voucher,
     storage::{Space, require},
     stored, wire,
 };
@@ -174,6 +174,23 @@ impl Stream {
     /// Removes the last page of a stream that is closed and folded.
     pub fn erase(&self, disk: &mut dyn Storage) {
         disk.delete(&self.page_key(self.head.seq));
+        disk.delete(&self.voucher_key());
+    }
+
+    /// Without one, an edge that reaches no keeper only shows the next updates later.
+    pub fn voucher(&self, disk: &mut dyn Storage) -> Option<Voucher> {
+        stored::decode(&disk.get(&self.voucher_key())?).ok()
+    }
+
+    /// Stores a voucher, unless it is a late one, or an upload's `follows_folded` will do as well.
+    pub fn keep_voucher(&self, disk: &mut dyn Storage, voucher: Voucher) {
+        if self.safe <= voucher.seq && self.folded < voucher.seq {
+            disk.put(&self.voucher_key(), &stored::encode(&voucher));
+        }
+    }
+
+    fn voucher_key(&self) -> Vec<u8> {
+        Space::Outbox.key(&[&self.nonce.to_be_bytes(), b"v"])
     }
 
     /// The page in which the update after `seq` lies, or will lie.

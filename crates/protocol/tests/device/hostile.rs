@@ -41,7 +41,7 @@ fn upload(
         updates,
         lost_up_to: None,
         follows_folded: false,
-        was_safe: false,
+        voucher: None,
     }
 }
 
@@ -327,10 +327,68 @@ fn a_carrier_adds_nothing_that_one_keeper_has_counted() {
 }
 
 #[test]
-#[should_panic(expected = "an honest add is hidden")]
-fn known_issue_a_carried_batch_behind_a_gap_that_never_closes_hides_later_counts() {
+fn a_carried_batch_behind_a_gap_that_never_closes_hides_no_later_count() {
     let uploads = vec![(3, upload(1, 5, "impressions", [(7, 1000)]))];
-    counts_after_a_split(&[0, 1, 2], uploads);
+    assert_eq!(counts_after_a_split(&[0, 1, 2], uploads), [0, 5]);
+}
+
+#[test]
+fn a_gap_that_only_a_carrier_is_told_to_be_folded_is_filled() {
+    let batch = upload(1, 5, "impressions", [(7, 1000)]);
+    let uploads = vec![(0, batch.clone()), (3, Upload { follows_folded: true, ..batch })];
+    assert_eq!(counts_after_a_split(&[0, 1, 2], uploads), [1000, 1005]);
+}
+
+#[test]
+fn a_batch_behind_a_gap_earns_no_voucher() {
+    let mut cluster = Cluster::new(9);
+    for (seat, is_split) in [(0, false), (3, false), (3, true)] {
+        cluster.apart.extend([0, 1, 2].into_iter().filter(|_| is_split));
+        cluster.run(4000);
+        for seq in [0, 5] {
+            let nonce = cluster.now_ms;
+            let Request::Sync(caller, request) =
+                sync([upload(nonce, seq, "impressions", [(7, 1)])])
+            else {
+                unreachable!()
+            };
+            let receipt = cluster.sync(seat, caller, &request).receipts[0];
+            assert_eq!(receipt.voucher.is_some(), seq == 0, "{receipt:?}");
+        }
+    }
+}
+
+#[test]
+fn a_carrier_shows_what_follows_updates_that_another_edge_has_called_safe() {
+    let (mut cluster, mut phone) = (Cluster::new(9), Phone::new("honest"));
+    phone.show(7, 1);
+    phone.sync(&mut cluster, 0);
+    cluster.apart.extend([0, 1, 2]);
+    cluster.run(4000);
+    for (campaign, seat) in [(8, 0), (9, 3), (10, 6)] {
+        phone.show(campaign, 5);
+        assert!(phone.sync(&mut cluster, seat).safe);
+        phone.restart();
+        cluster.run(3000);
+        assert_eq!(cluster.edge(seat).replica().level(id("impressions"), &campaign.into()).up, 5);
+    }
+}
+
+#[test]
+fn carriers_that_restart_as_a_split_heals_still_make_up_what_they_have_shown() {
+    for healed_ms in [0, 500, 1000, 1500, 2000, 3000] {
+        let mut cluster = Cluster::new(9);
+        cluster.apart.extend([0, 1, 2]);
+        cluster.run(4000);
+        for (seat, key) in [(0, 8), (3, 7)] {
+            cluster.try_ask(seat, sync([upload(1, 0, "impressions", [(key, 1000)])])).unwrap();
+        }
+        cluster.run(5000);
+        cluster.apart.clear();
+        cluster.run(healed_ms);
+        (3..9).for_each(|seat| cluster.restart(seat));
+        assert_an_honest_add_shows(&mut cluster, 1000);
+    }
 }
 
 /// Gives each keeper of ledger 0 another body under one stamp, in the same moment.
@@ -431,16 +489,13 @@ fn known_issue_a_body_that_is_lost_before_its_keepers_compare_hides_later_counts
 }
 
 #[test]
-#[should_panic(expected = "a phone is sent a count that one disk has")]
-fn known_issue_a_false_claim_that_a_batch_was_safe_has_it_sent_to_other_phones() {
+fn a_batch_is_not_sent_to_other_phones_because_a_later_one_has_a_second_copy() {
     let (mut cluster, mut phone) = (Cluster::new(6), Phone::new("honest"));
     cluster.set_campaign(7, 500);
-    // The claim is believed only if a later batch of its writer has a second copy.
     cluster.try_ask(0, sync([upload(1, 1, "impressions", [(8, 1)])])).unwrap();
     cluster.cut_off.insert(0);
     cluster.run(4000);
-    let claim = Upload { was_safe: true, ..upload(1, 0, "impressions", [(7, 1000)]) };
-    cluster.try_ask(0, sync([claim])).unwrap();
+    cluster.try_ask(0, sync([upload(1, 0, "impressions", [(7, 1000)])])).unwrap();
     assert!(phone.sync(&mut cluster, 0).current);
     assert_eq!(phone.ids("ads"), [7], "a phone is sent a count that one disk has");
 }

@@ -4,7 +4,7 @@
 //! Cost: a batch is kept as the sync that drew it, and drawn again when it must be sent again.
 
 use driftwood_lattice::Lane;
-use driftwood_protocol::{Cell, LedgerId, Mark, Receipt, Update, Updates, Upload};
+use driftwood_protocol::{Cell, LedgerId, Mark, Receipt, Update, Updates, Upload, Voucher};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -25,6 +25,7 @@ struct Writer {
     nonce: u64,
     folded: Mark,
     safe: Mark,
+    voucher: Option<Voucher>,
     head: u64,
     /// The batches that end above `folded`, each with the place where it ends.
     batches: Vec<(u64, PlannedSync)>,
@@ -51,6 +52,7 @@ impl Outbox {
                 nonce,
                 folded: start,
                 safe: start,
+                voucher: None,
                 head: 0,
                 batches: vec![],
             });
@@ -113,7 +115,7 @@ impl Outbox {
             updates: updates.encode(),
             lost_up_to: None,
             follows_folded: false,
-            was_safe: false,
+            voucher: writer.voucher,
         }
     }
 
@@ -137,7 +139,7 @@ impl Outbox {
             }
         }
         if receipt.safe && base.seq <= writer.safe.seq && writer.safe.seq < delivery.end.seq {
-            writer.safe = delivery.end;
+            (writer.safe, writer.voucher) = (delivery.end, receipt.voucher);
         }
         Ok(delivery.next.seq < writer.head)
     }

@@ -318,7 +318,7 @@ fn a_stand_in_does_not_take_a_batch_that_follows_a_lone_one() -> Result<()> {
             updates,
             lost_up_to: None,
             follows_folded: false,
-            was_safe: false,
+            voucher: None,
         }];
         let caller = Caller { subject: "another phone".into(), role: "phone".into() };
         // Only the second gets through to a stand-in, in between the retries of the first.

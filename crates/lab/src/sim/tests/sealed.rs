@@ -88,7 +88,7 @@ impl World {
                 updates,
                 lost_up_to,
                 follows_folded: false,
-                was_safe: false,
+                voucher: None,
             }],
             ..device.request(&mut folder.disk, &device.begin_download())?.request
         };

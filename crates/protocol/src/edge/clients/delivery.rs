@@ -1,7 +1,7 @@
 //! One client's batch, from its arrival until there is something to tell the client.
 
 use crate::{
-    EdgeId, Mark, Millis, Receipt, Standing, Updates,
+    EdgeId, Mark, Millis, Receipt, Standing, Updates, Voucher,
     batch::{Batch, BatchId},
     edge::{
         Io, Parts,
@@ -157,6 +157,16 @@ impl Delivery {
             && ledgers.needs_no_earlier(self.id, self.answer)
     }
 
+    /// The receipt for a device.
+    pub fn vouched_receipt(&self, parts: &Parts) -> Receipt {
+        let receipt = self.receipt(&parts.ledgers);
+        let is_due = receipt.safe && parts.ledgers.follows_no_gap(self.id, receipt.standing);
+        let (restoration, keys) =
+            (parts.amendments.charter.restoration, parts.edits.unsettled.keys());
+        let voucher = is_due.then(|| Voucher::issue(self.id, restoration, keys)).flatten();
+        Receipt { voucher, ..receipt }
+    }
+
     pub fn receipt(&self, ledgers: &Ledgers) -> Receipt {
         if self.was_sealed != ledgers.is_sealed(self.id.ledger) {
             // A keeper's answer from before the seal would pass for one from after it.
@@ -171,6 +181,6 @@ impl Delivery {
         // A device takes what is folded for safe.
         let folded_max = if safe { u64::MAX } else { self.id.after };
         let standing = standing.map(|it| Standing { folded: it.folded.min(folded_max), ..it });
-        Receipt { safe, standing, further: self.further }
+        Receipt { safe, standing, further: self.further, voucher: None }
     }
 }

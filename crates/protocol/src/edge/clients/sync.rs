@@ -1,7 +1,6 @@
 //! The return: a device's updates are taken, made safe, and answered with its views.
 
 use bytes::Bytes;
-use driftwood_flow::App;
 use driftwood_lattice::Lattice;
 
 use super::{
@@ -61,8 +60,7 @@ impl OpenSync {
         let claimed = request.check.as_ref().map(|it| Updates::decode(&it.claims.totals));
         let claimed = claimed.transpose()?;
         let losses = Vec::from_iter(request.uploads.iter().map(|upload| upload.lost_up_to));
-        let were_safe = Vec::from_iter(request.uploads.iter().map(|upload| upload.was_safe));
-        let stamp = |upload| stamp(upload, caller, &parts.edits.vocabulary, &parts.ledgers);
+        let stamp = |upload| stamp(upload, caller, parts);
         let batches = request.uploads.into_iter().map(stamp).collect::<Result<Vec<_>, _>>();
         let mut batches = batches.map_err(|refusal| match refusal {
             Refusal::MayNotWrite(_) | Refusal::OverLimit(_) if request.version > version => {
@@ -114,9 +112,6 @@ impl OpenSync {
         }
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, parts, io);
         let deliveries = Vec::from_iter(batches.into_iter().map(start));
-        for (delivery, _) in deliveries.iter().zip(were_safe).filter(|&(_, was_safe)| was_safe) {
-            parts.ledgers.note_resent(delivery.id, &mut parts.tree, io.disk);
-        }
         behind_gaps.into_iter().for_each(|id| parts.ledgers.note_early(id));
         Ok(Self {
             deliveries,
@@ -203,7 +198,7 @@ impl OpenSync {
         let version = &parts.amendments.safe_version;
         let is_news = self.version != version.id();
         let reply = SyncReply {
-            receipts: self.deliveries.iter().map(|d| d.receipt(&parts.ledgers)).collect(),
+            receipts: self.deliveries.iter().map(|d| d.vouched_receipt(parts)).collect(),
             in_doubt: (0..)
                 .zip(&self.deliveries)
                 .flat_map(|(upload, delivery)| {
@@ -251,13 +246,9 @@ fn is_loss_believed(lost: Mark, id: BatchId, role: &str, parts: &Parts) -> bool 
         && app.relations().any(|(relation, _)| app.may_write(role, relation).is_some())
 }
 
-fn stamp(
-    upload: Upload,
-    caller: &Caller,
-    app: &App,
-    ledgers: &Ledgers,
-) -> Result<(Batch, Updates), Refusal> {
-    let Upload { ledger, nonce, base, updates: body, follows_folded, .. } = upload;
+fn stamp(upload: Upload, caller: &Caller, parts: &Parts) -> Result<(Batch, Updates), Refusal> {
+    let Upload { ledger, nonce, base, updates: body, follows_folded, voucher, .. } = upload;
+    let (app, ledgers) = (&parts.edits.vocabulary, &parts.ledgers);
     if !ledgers.has_room_for(ledger) {
         return Err(Refusal::UnknownLedger(ledger));
     }
@@ -267,5 +258,8 @@ fn stamp(
     }
     updates.check(app, &caller.role)?;
     let writer = WriterId::of_device(&caller.subject, nonce);
-    Ok((Batch::stamp(ledger, writer, base, &updates, body, follows_folded)?, updates))
+    let batch = Batch::stamp(ledger, writer, base, &updates, body, follows_folded)?;
+    let (restoration, keys) = (parts.amendments.charter.restoration, parts.edits.unsettled.keys());
+    let is_vouched = voucher.is_some_and(|it| it.leads_to(batch.id, restoration, keys));
+    Ok((Batch { is_vouched, ..batch }, updates))
 }

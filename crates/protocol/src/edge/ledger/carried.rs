@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledgers, slice::Slice};
 use crate::{
-    Epoch, LedgerId, Updates, WriterId,
+    Epoch, LedgerId, Standing, Updates, WriterId,
     batch::BatchId,
     edge::{
         Io,
@@ -72,6 +72,7 @@ impl Ledgers {
         let sum = self.carried_sums.entry(tree.shape.nearest(self.me, ledger)).or_default();
         if sum.ledgers.insert(ledger) {
             io.note("ledgers_found_silent");
+            self.shown.entry(ledger).or_default().is_unsaved = true;
             let writers = BTreeSet::from_iter(self.pile.of_ledger(ledger).map(|id| id.writer));
             sum.due.extend(writers.into_iter().map(|writer| (ledger, writer)));
         }
@@ -81,6 +82,23 @@ impl Ledgers {
     /// same node still be silent, its next retry begins a sum of its own.
     pub(super) fn note_answering(&mut self, ledger: LedgerId, tree: &Tree) {
         self.end_sums(|sum| sum.ledgers.contains(&ledger), tree);
+    }
+
+    pub(super) fn is_summing(&self, ledger: LedgerId) -> bool {
+        self.carried_sums.values().any(|sum| sum.ledgers.contains(&ledger))
+    }
+
+    /// Sums a ledger's batches again after a start, to be compared. An earlier run may have shown them.
+    pub(super) fn recall_sum(&mut self, ledger: LedgerId, tree: &mut Tree, io: &mut Io) {
+        let (mut sums, mut reach) = (Vector::default(), Vec::new());
+        for writer in BTreeSet::from_iter(self.pile.of_ledger(ledger).map(|id| id.writer)) {
+            let mut summed = Ranges::default();
+            for slice in self.unsummed((ledger, writer), &mut summed, tree, io) {
+                slice.add_to(&mut sums);
+            }
+            reach.extend(summed.0.last().map(|it| (writer, it.end)));
+        }
+        self.shown.entry(ledger).or_default().merge(&sums, reach.into_iter(), &tree.cells);
     }
 
     pub(super) fn end_sums(&mut self, has_ended: impl Fn(&CarriedSum) -> bool, tree: &Tree) {
@@ -172,16 +190,12 @@ impl Ledgers {
             let mut changed = SlotSet::default();
             while let Some((ledger, writer)) = sum.due.pop_front_if(|_| batches < TURN_BATCHES) {
                 let summed = sum.summed.entry((ledger, writer)).or_default();
-                for id in self.countable(ledger, writer) {
-                    for Range { start, end } in summed.insert(id.after..id.last) {
-                        let slice = Slice::load(id, start, end, None, &mut tree.cells, io.disk);
-                        let Some(slice) = slice else { continue };
-                        io.note("carried_batches_summed");
-                        slice.add_to(&mut sum.totals);
-                        slice.add_to(sum.parts.entry(ledger).or_default());
-                        slice.slots.iter().for_each(|&slot| changed.insert(slot));
-                        batches += 1;
-                    }
+                for slice in self.unsummed((ledger, writer), summed, tree, io) {
+                    io.note("carried_batches_summed");
+                    slice.add_to(&mut sum.totals);
+                    slice.add_to(sum.parts.entry(ledger).or_default());
+                    slice.slots.iter().for_each(|&slot| changed.insert(slot));
+                    batches += 1;
                 }
             }
             if changed.len() > 0 {
@@ -193,11 +207,29 @@ impl Ledgers {
         self.carried_sums = sums;
     }
 
+    /// A writer's countable updates that are not yet `summed`. They are then.
+    fn unsummed(
+        &self,
+        (ledger, writer): (LedgerId, WriterId),
+        summed: &mut Ranges,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) -> Vec<Slice> {
+        let mut slices = Vec::new();
+        for id in self.countable(ledger, writer) {
+            for Range { start, end } in summed.insert(id.after..id.last) {
+                slices.extend(Slice::load(id, start, end, None, &mut tree.cells, io.disk));
+            }
+        }
+        slices
+    }
+
     /// A writer's batches that its keepers are sure to count: each is safe or withheld, with all
     /// before it.
     ///
-    /// What lies before a batch and is not here is safe. A device starts from what it was told is
-    /// safe, and a stand-in takes a batch on [no other terms](Self::may_stand_in).
+    /// What lies before a batch and is not here must be safe, as a voucher shows, or be claimed as a
+    /// [gap](super::claimed_gaps), which the keepers fill. A device's word alone would let it have a
+    /// batch shown that never counts.
     fn countable(&self, ledger: LedgerId, writer: WriterId) -> Vec<BatchId> {
         let (mut countable, mut safe_up_to, mut has_unsafe) = (Vec::new(), 0, false);
         if self.is_sealed(ledger) || !self.can_count(ledger) || self.is_behind_gap(ledger, writer) {
@@ -207,9 +239,12 @@ impl Ledgers {
         if writer == WriterId::of_shortfalls() {
             return countable;
         }
-        for (id, _) in self.pile.of_writer(ledger, writer) {
+        for (id, held) in self.pile.of_writer(ledger, writer) {
             if has_unsafe && id.after > safe_up_to {
                 break;
+            }
+            if id.after > safe_up_to && !held.is_vouched && !held.follows_folded {
+                continue;
             }
             let is_safe = !self.pile.is_lone(id) || self.former.has_shown_batch(id);
             safe_up_to = safe_up_to.max(if is_safe { id.last } else { id.after });
@@ -217,6 +252,14 @@ impl Ledgers {
             countable.extend(is_safe.then_some(id));
         }
         countable
+    }
+
+    /// Whether no gap before the batch can stay open, unless disks are lost. `answer` is a keeper's.
+    pub fn follows_no_gap(&self, id: BatchId, answer: Option<Standing>) -> bool {
+        let is_counted = answer.is_some_and(|it| id.last <= it.applied.seq) && !self.withholds(id);
+        is_counted
+            || self.pile.get(id).is_some_and(|held| held.is_vouched)
+            || self.countable(id.ledger, id.writer).contains(&id)
     }
 
     /// Whether a keeper is known to lack updates from before all of the writer's that are here.

@@ -217,15 +217,6 @@ impl Ledgers {
         self.note_carried(id);
     }
 
-    /// Takes a device's word that a batch which it has sent again has been called safe, if that
-    /// holds back a later batch with a second copy. This edge may have called that one safe.
-    pub fn note_resent(&mut self, id: BatchId, tree: &mut Tree, disk: &mut dyn Storage) {
-        let is_held_back = |(it, _): (BatchId, _)| id.after < it.after && !self.pile.is_lone(it);
-        if self.pile.of_writer(id.ledger, id.writer).any(is_held_back) {
-            self.note_copy(id, tree, disk);
-        }
-    }
-
     fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, tree: &mut Tree, io: &mut Io) {
         let &Holding { id, on_disk, folded, .. } = holding;
         if on_disk {
@@ -245,6 +236,9 @@ impl Ledgers {
             self.ask_keeper(id, next, Errand::Ask, io.now);
         } else if folded < id.last {
             if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
+                // The keeper may have the batch from before its writer claimed the gap.
+                let is_claim = self.pile.get(id).is_some_and(|it| it.is_early && it.follows_folded);
+                let errand = if is_claim { Errand::Deliver } else { errand };
                 self.ask_keeper(id, keeper, errand, io.now + 2 * pause_ms);
             }
         } else if let Some(held) = self.pile.remove(id) {

@@ -109,7 +109,7 @@ impl Ledgers {
         let after = self.books[&ledger].applied(writer).seq;
         if after < end.seq {
             let id = BatchId { ledger, writer, after, last: end.seq };
-            let filler = Batch { id, chain: end.chain, body: Bytes::new(), follows_folded: false };
+            let filler = Batch::new(id, end.chain, Bytes::new());
             self.take(&filler, &Updates::default(), None, tree, io);
         }
     }

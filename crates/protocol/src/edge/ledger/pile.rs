@@ -60,6 +60,8 @@ pub(super) struct Held {
     pub is_early: bool,
     /// As in its [`Batch`].
     pub follows_folded: bool,
+    /// Likewise.
+    pub is_vouched: bool,
     weight_bytes: usize,
 }
 
@@ -67,7 +69,7 @@ pub(super) struct Held {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header {
     chain: u32,
-    /// [`IS_COPY`] and [`FOLLOWS_FOLDED`]. Version 2 had only the first, as a `bool` of the same byte.
+    /// [`IS_COPY`], [`FOLLOWS_FOLDED`] and [`IS_VOUCHED`]. Version 2 had only the first, as a `bool` of the same byte.
     flags: u8,
     counted_from: Option<u64>,
 }
@@ -75,6 +77,7 @@ pub(super) struct Header {
 /// The batch came from another edge's disk.
 const IS_COPY: u8 = 1;
 const FOLLOWS_FOLDED: u8 = 2;
+const IS_VOUCHED: u8 = 4;
 
 impl Pile {
     pub fn open(disk: &mut dyn Storage, now: Millis) -> Result<Self, OpenError> {
@@ -124,28 +127,32 @@ impl Pile {
         }
     }
 
-    /// Notes that a batch has come again, and its writer has meanwhile let go of all before it.
-    pub fn note_follows_folded(&mut self, id: BatchId, disk: &mut dyn Storage) {
+    /// Notes what a batch that has come again says of the updates before it.
+    pub fn note_again(&mut self, again: &Batch, disk: &mut dyn Storage) {
+        let Some(held) = self.held.get_mut(&again.id) else { return };
+        let follows_folded = held.follows_folded || again.follows_folded;
+        let is_vouched = held.is_vouched || again.is_vouched;
         // The stored body stays: a clone's may differ.
-        if let Some(held) = self.held.get_mut(&id).filter(|it| !it.follows_folded)
-            && let Some(batch) = Self::load(id, disk)
+        if (follows_folded, is_vouched) != (held.follows_folded, held.is_vouched)
+            && let Some(batch) = Self::load(again.id, disk)
         {
-            held.follows_folded = true;
-            self.store(&Batch { follows_folded: true, ..batch }, disk);
+            (held.follows_folded, held.is_vouched) = (follows_folded, is_vouched);
+            self.store(&Batch { follows_folded, is_vouched, ..batch }, disk);
         }
     }
 
     fn store(&self, batch: &Batch, disk: &mut dyn Storage) {
         let counted_from = self.get(batch.id).and_then(|held| held.counted_from);
         let flags = if self.is_lone(batch.id) { 0 } else { IS_COPY }
-            | if batch.follows_folded { FOLLOWS_FOLDED } else { 0 };
+            | if batch.follows_folded { FOLLOWS_FOLDED } else { 0 }
+            | if batch.is_vouched { IS_VOUCHED } else { 0 };
         let header = Header { chain: batch.chain, flags, counted_from };
         disk.put(&key(batch.id), &stored::encode(&(header, &batch.body)));
     }
 
     fn index(
         &mut self,
-        &Batch { id, follows_folded, .. }: &Batch,
+        &Batch { id, follows_folded, is_vouched, .. }: &Batch,
         bytes: usize,
         counted_from: Option<u64>,
         stand_in_at: Option<Millis>,
@@ -158,7 +165,14 @@ impl Pile {
         });
         let weight_bytes = bytes + OVERHEAD_BYTES;
         *self.weights_bytes.entry(id.ledger).or_default() += weight_bytes;
-        let held = Held { place, counted_from, follows_folded, weight_bytes, ..Held::default() };
+        let held = Held {
+            place,
+            counted_from,
+            follows_folded,
+            is_vouched,
+            weight_bytes,
+            ..Held::default()
+        };
         self.held.insert(id, held);
     }
 
@@ -326,7 +340,8 @@ pub(in crate::edge) fn store_if_new(batch: &Batch, disk: &mut dyn Storage) {
 fn decode(id: BatchId, record: &[u8]) -> Option<(Header, Batch)> {
     let (header, body): (Header, Bytes) = stored::decode(record).ok()?;
     let follows_folded = header.flags & FOLLOWS_FOLDED != 0;
-    let batch = Batch { id, chain: header.chain, body, follows_folded };
+    let is_vouched = header.flags & IS_VOUCHED != 0;
+    let batch = Batch { id, chain: header.chain, body, follows_folded, is_vouched };
     Some((header, batch))
 }
 

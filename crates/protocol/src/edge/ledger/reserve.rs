@@ -41,7 +41,8 @@ impl Book {
                 && let Some(batch) = Pile::load(id, disk)
             {
                 let place = [BATCHES, &(weight_bytes as u64).to_be_bytes()].concat();
-                disk.put(&key(self.id, &place), &stored::encode(&batch));
+                let record = (batch.id, batch.chain, &batch.body, batch.follows_folded);
+                disk.put(&key(self.id, &place), &stored::encode(&record));
                 weight_bytes += batch.body.len() + OVERHEAD_BYTES;
             }
         }
@@ -52,7 +53,11 @@ impl Book {
     pub(super) fn take_reserve(&self, disk: &mut dyn Storage) -> Vec<Batch> {
         let mut batches = Vec::new();
         disk.scan(&key(self.id, BATCHES), &mut |_, record| {
-            batches.push(stored::decode(record).ok().filter(|it: &Batch| it.updates().is_ok()))
+            let batch = stored::decode(record).map(|(id, chain, body, follows_folded)| Batch {
+                follows_folded,
+                ..Batch::new(id, chain, body)
+            });
+            batches.push(batch.ok().filter(|it| it.updates().is_ok()))
         });
         disk.delete_prefix(&key(self.id, &[]));
         require(Option::from_iter(batches), "reserve", disk).unwrap_or_default()

@@ -10,7 +10,7 @@
 //! under one writer, from the mark at which they compared, in batches of one length. So of two that
 //! find the same shortfall, a keeper counts one.
 //!
-//! Cost: after a partition, a carrier sends each sum to one keeper. Nothing is stored.
+//! Cost: after a partition, a carrier sends each sum to one keeper. It stores the sum until then.
 
 use std::collections::BTreeMap;
 
@@ -19,14 +19,16 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledgers, past::Past};
 use crate::{
-    Cell, EdgeId, LedgerId, Mark, Millis, Update, Updates, WriterId,
+    Cell, EdgeId, LedgerId, Mark, Millis, OpenError, Update, Updates, WriterId,
     batch::Batch,
     edge::{
         Io,
         message::Message,
-        tree::{Cells, Slot, Tree, Vector},
+        tree::{Cells, Entries, Slot, Tree, Vector},
         tuning::RETRY_MS,
     },
+    storage::Space,
+    stored,
 };
 
 /// The cells in one question, and the updates in each batch that makes up a shortfall.
@@ -44,6 +46,12 @@ pub(super) struct Shown {
     ask_at: Millis,
     /// Questions about this page so far. Each waits twice as long, since only the last counts.
     questions: u32,
+    pub is_unsaved: bool,
+}
+
+/// `ledger` is empty for the prefix of them all. The record is there from when a sum begins.
+fn key(ledger: &[u8]) -> Vec<u8> {
+    Space::Edge.key(&[b"shown sum", ledger])
 }
 
 struct Question {
@@ -79,20 +87,48 @@ impl Shown {
         for (writer, seq) in reach {
             self.reach.entry(writer).and_modify(|it| *it = seq.max(*it)).or_insert(seq);
         }
-        self.question = None;
+        (self.question, self.is_unsaved) = (None, true);
     }
 }
 
 impl Ledgers {
+    /// Takes up the sums that an earlier run has shown, and not compared.
+    pub(super) fn load_shown(&mut self, tree: &mut Tree, io: &mut Io) -> Result<(), OpenError> {
+        let mut records = Vec::new();
+        io.disk.scan(&key(&[]), &mut |_, record| records.push(stored::decode(record)));
+        for record in records {
+            let (ledger, sums, reach): (_, Entries, _) =
+                record.map_err(|_| OpenError::Damaged("carried sum"))?;
+            let sums = tree.cells.resolve(&sums).collect();
+            self.shown.insert(ledger, Shown { sums, reach, ..Shown::default() });
+            self.recall_sum(ledger, tree, io);
+        }
+        Ok(())
+    }
+
     /// Asks about the next page of each sum whose batches have been folded.
-    pub(super) fn compare_shown(&mut self, tree: &Tree, io: &mut Io) {
+    pub(super) fn compare_shown(&mut self, tree: &mut Tree, io: &mut Io) {
         let mut all = std::mem::take(&mut self.shown);
         all.retain(|&ledger, shown| {
             let is_open = !self.keeps(ledger) && !self.is_sealed(ledger);
-            is_open && !shown.sums.is_empty() && shown.reach.len() <= WRITERS_MAX
+            let has_sums = !shown.sums.is_empty() && shown.reach.len() <= WRITERS_MAX;
+            let is_kept = is_open && (has_sums || self.is_summing(ledger));
+            if !has_sums {
+                (shown.sums, shown.reach) = Default::default();
+            }
+            if !is_kept {
+                io.disk.delete(&key(&ledger.0.to_be_bytes()));
+            } else if std::mem::take(&mut shown.is_unsaved) {
+                let sums = tree.cells.entries_of(shown.sums.clone().into_iter().collect());
+                let record = stored::encode(&(ledger, sums, &shown.reach));
+                io.disk.put(&key(&ledger.0.to_be_bytes()), &record);
+            }
+            is_kept
         });
         let now = io.now;
-        for (&ledger, shown) in all.iter_mut().filter(|(_, shown)| shown.ask_at <= now) {
+        for (&ledger, shown) in
+            all.iter_mut().filter(|it| it.1.ask_at <= now && !it.1.sums.is_empty())
+        {
             shown.ask_at = now + 2 * RETRY_MS;
             let is_held = |(&writer, &seq): (&WriterId, &u64)| {
                 self.pile.of_writer(ledger, writer).next().is_some_and(|(id, _)| id.after < seq)

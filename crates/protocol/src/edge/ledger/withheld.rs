@@ -24,10 +24,13 @@ use super::{
     slice::Slice,
 };
 use crate::{
-    LedgerId, Storage, WriterId,
+    LedgerId, Millis, Storage, WriterId,
     batch::BatchId,
     cell::CellList,
-    edge::tree::{Cells, Slot, Tree, Vector},
+    edge::{
+        tree::{Cells, Slot, Tree, Vector},
+        tuning::RETRY_MS,
+    },
     storage::Space,
     stored,
 };
@@ -213,6 +216,25 @@ impl Ledgers {
     /// Whether devices are not yet sent all that has been counted of this batch's writer.
     pub fn withholds(&self, id: BatchId) -> bool {
         self.books.get(&id.ledger).is_some_and(|book| book.withheld.has_writer_of(id))
+    }
+
+    /// Notes a lone batch if it holds back a later one that has a second copy, and a voucher. A device
+    /// sends a keeper such a batch again, but only another edge can tell that it is the one that was safe.
+    pub(super) fn note_if_resent(&mut self, id: BatchId, now: Millis) {
+        if self.keeps(id.ledger) && self.pile.is_lone(id) {
+            let of_writer = self.pile.of_writer(id.ledger, id.writer);
+            let mut later = of_writer.rev().take_while(|(it, _)| id.after < it.after);
+            if later.any(|(it, held)| held.is_vouched && !self.pile.is_lone(it)) {
+                self.resent.insert(id, now);
+            }
+        }
+    }
+
+    /// Whether devices are not sent some count that this edge may have called safe. With a link, that
+    /// nearly always ends within a round trip.
+    pub fn withholds_safe_counts(&mut self, is_cut_off: bool, now: Millis) -> bool {
+        self.resent.retain(|&id, _| self.pile.is_lone(id));
+        self.resent.values().any(|&since| is_cut_off || since + RETRY_MS <= now)
     }
 
     /// Whether a safe total may have risen where the tree has not, since the last call.
