@@ -107,7 +107,7 @@ fn a_phones_batch_is_not_safe_on_an_edge_that_a_successor_would_not_wait_for() -
 }
 
 #[test]
-fn a_batch_that_is_sent_again_does_not_hold_back_a_safe_one_behind_it() -> Result<()> {
+fn no_phone_is_current_while_a_batch_that_is_sent_again_holds_back_a_safe_one() -> Result<()> {
     // The phone may have written more by then, which is not safe.
     for writes_more in [false, true] {
         let mut world = settled(4)?;
@@ -119,14 +119,20 @@ fn a_batch_that_is_sent_again_does_not_hold_back_a_safe_one_behind_it() -> Resul
         world.sync(0, A)?;
         world.relaunch(0)?;
         world.run_for(2000)?;
-        world.isolate(A);
+        let routes = world.isolate(A);
         if writes_more {
             world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(100)))?;
         }
         world.sync(0, A)?;
         world.run_for(6000)?;
         assert!(writes_more || world.phones[0].device.stage(WriteId(2)) == Stage::Safe);
-        assert_eq!(world.sent_level(A, "impressions")?, 11);
+        // A cannot tell that the first batch is the one that was safe.
+        world.sync(1, A)?;
+        world.run_for(3000)?;
+        assert!(!world.phones[1].is_syncing && world.phones[1].current_from.is_none());
+        world.network.mend(&routes);
+        world.run_for(15_000)?;
+        assert_eq!(world.sent_level(A, "impressions")?, if writes_more { 111 } else { 11 });
     }
     Ok(())
 }
