@@ -100,6 +100,8 @@ pub struct Receipt {
     pub further: Option<Mark>,
     /// If they are safe, and the edge knows that no gap comes before them.
     pub voucher: Option<Voucher>,
+    /// The ledger has lost all its disks, and calls nothing safe until it is sealed or restored.
+    pub is_destroyed: bool,
 }
 
 /// A run of an upload's updates, of which nobody can tell whether the counts have them.

@@ -300,7 +300,12 @@ fn a_ledger_that_is_restored_alone_is_found_short_and_sealed_without_masking() {
     site.desk.run("restore saved --edge 1");
     site.start(0..3);
     eventually(|| site.ledger(0)["uncounted"] == 40 && site.ledger(0)["copies"] == 3);
-    assert_says(&site.desk.run("status --wait 60"), "`driftwood ledger seal 0 --anyway`");
+    let status = site.desk.run("status --wait 60");
+    assert_says(&status, "`driftwood ledger seal 0 --anyway`");
+    assert!(
+        status.starts_with("Ledgers that are short") && !status.contains("is whole"),
+        "{status}"
+    );
     site.desk.run("ledger seal 0 --anyway");
     site.desk.run("write add impressions 7 --at 1");
     site.assert_counts(7, 61);
@@ -312,6 +317,31 @@ fn a_ledger_that_is_restored_alone_is_found_short_and_sealed_without_masking() {
     bytes[5000] ^= 1;
     fs::write(&file, bytes).unwrap();
     site.desk.fails("restore saved --edge 2 --data elsewhere", "is damaged");
+}
+
+#[test]
+fn status_and_the_phone_say_why_a_write_waits_for_a_seal() {
+    let mut site = Site::new(6);
+    let phone = site.phone("early", 0);
+    add_singly(&site.desk.profile(), 0, 20);
+    site.assert_counts(7, 20);
+    site.desk.run("backup saved");
+    phone.add("impressions", 7, 40).unwrap();
+    drain(&phone);
+    site.assert_counts(7, 60);
+
+    // The keepers know their past, so they do not take the ledger for destroyed.
+    site.destroy(0..3);
+    site.desk.run("restore saved --edge 1");
+    site.start(0..3);
+    eventually(|| site.ledger(0)["uncounted"] == 40 && site.ledger(0)["copies"] == 3);
+    phone.add("impressions", 8, 1).unwrap();
+    eventually(|| phone.sync().is_ok_and(|it| !it.safe && it.short_ledger == Some(0)));
+    site.desk.fails("status", "ledger 0 has lost updates, and later writes wait");
+
+    site.desk.run("ledger seal 0 --anyway");
+    eventually(|| phone.sync().is_ok_and(|it| it.safe && it.short_ledger.is_none()));
+    assert_says(&site.desk.run("status --wait 60"), "every ledger is whole");
 }
 
 #[test]

@@ -42,6 +42,10 @@ pub struct SyncReport {
     /// How many of all the device's writes are [in doubt](crate::Stage::InDoubt). Syncing again
     /// does not change them.
     pub in_doubt: u64,
+    /// The writes are not safe because this ledger lacks updates that it had counted. If that lasts,
+    /// it has lost its disks, and they wait until an operator seals it. None is lost meanwhile.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub short_ledger: Option<u16>,
     /// Every subscription is as current as the edge's. If not, the edge is catching up, or cannot yet
     /// tell whether something that the device has is lost; or see `denied`.
     pub current: bool,
@@ -398,7 +402,18 @@ impl<'a> Run<'a> {
         let denied = denial.map(|denial| denial.to_string());
         let (bytes_up, bytes_down) = (self.meter.bytes_up(), self.meter.bytes_down());
         let attempts = self.attempts;
-        SyncReport { edge, safe, in_doubt, current, denied, attempts, bytes_up, bytes_down }
+        let short_ledger = outcome.short_ledger.map(|ledger| ledger.0);
+        SyncReport {
+            edge,
+            safe,
+            in_doubt,
+            short_ledger,
+            current,
+            denied,
+            attempts,
+            bytes_up,
+            bytes_down,
+        }
     }
 }
 

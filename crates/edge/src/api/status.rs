@@ -115,6 +115,9 @@ pub struct LedgerStatus {
     pub behind: Vec<u16>,
     /// By how much, summed over its keys, its published totals exceed what this keeper has counted.
     pub uncounted: u64,
+    /// Writes wait behind updates that its totals count and this keeper lacks.
+    #[serde(default)]
+    pub awaits_seal: bool,
     /// It counts nothing more. Its writers are those that have handed over updates in doubt.
     pub sealed: bool,
     /// All its keepers' disks were lost. Its totals survive, but nothing written to it is safe.

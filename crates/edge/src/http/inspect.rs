@@ -147,6 +147,7 @@ impl Service {
             folding: ledger.is_folding(),
             behind: seats(&ledger.behind),
             uncounted: ledger.uncounted,
+            awaits_seal: ledger.awaits_seal,
             sealed: ledger.sealed,
             destroyed: ledger.destroyed,
         });

@@ -16,8 +16,8 @@ use super::{
     stream::Stream,
 };
 use crate::{
-    Check, Coverage, Epoch, OpenError, Receipt, RelayRequest, Storage, SyncReply, SyncRequest,
-    Update, Updates, Upload, Verdict, Version, VersionId,
+    Check, Coverage, Epoch, LedgerId, OpenError, Receipt, RelayRequest, Storage, SyncReply,
+    SyncRequest, Update, Updates, Upload, Verdict, Version, VersionId,
     download::{self, DownloadError, Fetch, Progress},
     wire,
 };
@@ -46,6 +46,8 @@ pub struct Session {
     before: Option<Stream>,
     /// The edge could not serve some download, as it has an earlier version or fewer edits.
     is_edge_behind: bool,
+    /// A ledger in which some write is not safe, and which lacks what it once had.
+    short_ledger: Option<LedgerId>,
     /// What the edge's last answer to a download said of the edits that the device has.
     coverage: Coverage,
     /// How many answers in a row have left more edits to carry.
@@ -104,6 +106,9 @@ pub struct Outcome {
     pub settled: bool,
     /// How many of all the device's writes are [in doubt](super::Stage::InDoubt).
     pub in_doubt: u64,
+    /// It is not settled, and this ledger lacks updates that it had counted. If that is not only so of
+    /// one keeper, the writes wait for an operator.
+    pub short_ledger: Option<LedgerId>,
     /// Every subscription is as current as the edge's, and none is known to hold what may be lost.
     pub current: bool,
     /// It is not current only because of a [`Denial`], so no other edge would do better.
@@ -214,6 +219,7 @@ impl Device {
             subscription_mark: self.record.subscription_mark,
             only_uploads: false,
             is_edge_behind: false,
+            short_ledger: None,
             coverage: Coverage::Whole,
             edit_pages: 0,
             before: None,
@@ -574,6 +580,10 @@ impl Device {
             if stream.is_sealed || stream.forked || is_overtaken {
                 self.losses.epoch = None;
             }
+            let has_gap = receipt.standing.is_some_and(|it| it.applied.seq < stream.folded);
+            if has_gap || receipt.is_destroyed {
+                session.short_ledger = Some(stream.ledger);
+            }
             // What was safe can still be lost, one disk after another. Then only the device has it.
             let is_lacking = receipt.standing.is_some_and(|it| it.applied.seq < upload.base.seq)
                 && stream.folded < upload.base.seq;
@@ -706,6 +716,7 @@ impl Device {
         }
         let (in_doubt, stranded) =
             (record.outbox.in_doubt(), record.homing.has_long_stalled(now_ms));
-        Outcome { safe, settled, in_doubt, current, denied, stranded }
+        let short_ledger = session.short_ledger.filter(|_| !settled);
+        Outcome { safe, settled, in_doubt, short_ledger, current, denied, stranded }
     }
 }

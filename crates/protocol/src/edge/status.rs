@@ -71,6 +71,8 @@ pub struct LedgerStatus {
     pub behind: Vec<EdgeId>,
     /// By how much, summed over its keys, the ledger's published totals exceed what is counted here.
     pub uncounted: u64,
+    /// Writes wait behind updates that the ledger has lost, and for that reason it does not skip those.
+    pub awaits_seal: bool,
     /// It counts nothing more. Its writers and batches are those in doubt.
     pub sealed: bool,
     /// All its disks were lost: other edges have totals from it that no keeper can account for.

@@ -127,7 +127,7 @@ fn a_clone_stops_showing_updates_that_are_in_doubt_though_they_never_became_safe
     let (mut twin, mut clone) = (phone.copy(true), phone.copy(true));
     cluster.cut_off.insert(2);
     phone.show(2, 5);
-    phone.sync(&mut cluster, 0);
+    assert_eq!(phone.sync(&mut cluster, 0).short_ledger, Some(LedgerId(0)));
     twin.show(3, 5);
     twin.sync(&mut cluster, 2);
     cluster.cut_off.clear();

@@ -52,7 +52,12 @@ pub fn text(survey: &ClusterStatus, shows_all: bool) -> String {
 fn summary(survey: &ClusterStatus) -> String {
     let answering = || survey.edges.iter().filter(|edge| edge.status.is_some());
     let agreeing = answering().filter(|edge| edge.differs_in.is_empty()).count();
-    match (&survey.shortfall, survey.edges.len()) {
+    let short =
+        Vec::from_iter(survey.ledgers.iter().filter(|it| it.1.uncounted > 0).map(|it| it.0));
+    let of_short = (!short.is_empty())
+        .then(|| format!("Ledgers that are short of their published totals: {}.", seats(short)));
+    let of_all = match (&survey.shortfall, survey.edges.len()) {
+        (None, count) if of_short.is_some() => format!("All {} agree.", counted(count, "edge")),
         (None, 1) => "The one edge is well.".into(),
         (None, count) => {
             format!("All {} agree, and every ledger is whole.", counted(count, "edge"))
@@ -69,7 +74,8 @@ fn summary(survey: &ClusterStatus) -> String {
                 ledgers().filter(|it| !it.folding).count(),
             )
         }
-    }
+    };
+    Vec::from_iter(of_short.into_iter().chain([of_all])).join("\n")
 }
 
 /// No shortfall, since any device can make one up.
@@ -149,12 +155,14 @@ fn ledger_line(id: u16, ledger: &LedgerReport) -> Line {
         ledger.copies.to_string(),
         HumanCount(ledger.writers as u64).to_string(),
         DecimalBytes(ledger.unfolded_bytes as u64).to_string(),
-        ledger
-            .trouble
-            .clone()
-            .unwrap_or_else(|| if ledger.sealed { "sealed" } else { "whole" }.into()),
+        match &ledger.trouble {
+            Some(trouble) => trouble.clone(),
+            None if ledger.sealed => "sealed".into(),
+            None if ledger.uncounted > 0 => "short".into(),
+            None => "whole".into(),
+        },
     ];
-    (cells, ledger.trouble.is_some())
+    (cells, ledger.trouble.is_some() || ledger.uncounted > 0)
 }
 
 fn seats<'a>(seats: impl IntoIterator<Item = &'a u16>) -> String {

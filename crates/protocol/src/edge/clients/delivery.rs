@@ -181,6 +181,7 @@ impl Delivery {
         // A device takes what is folded for safe.
         let folded_max = if safe { u64::MAX } else { self.id.after };
         let standing = standing.map(|it| Standing { folded: it.folded.min(folded_max), ..it });
-        Receipt { safe, standing, further: self.further, voucher: None }
+        let is_destroyed = ledgers.is_destroyed(self.id.ledger);
+        Receipt { safe, standing, further: self.further, voucher: None, is_destroyed }
     }
 }

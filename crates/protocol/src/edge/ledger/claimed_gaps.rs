@@ -43,6 +43,13 @@ pub(in crate::edge) enum GapWord {
     Lacking(BatchId, Ticket),
 }
 
+impl Book {
+    /// Whether some batch waits behind updates that its writer has let go of.
+    pub(super) fn has_claim(&self, pile: &Pile) -> bool {
+        self.early().any(|id| pile.get(id).is_some_and(|held| held.follows_folded))
+    }
+}
+
 impl Ledgers {
     /// Takes up the claims of the batches that wait behind gaps. A writer's next claim waits until the
     /// first is settled, and then gets a roll call of its own.

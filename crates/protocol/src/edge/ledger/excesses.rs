@@ -282,8 +282,7 @@ impl Book {
 
     /// Whether it will count some batch once it has filled a gap. A carrier may have summed that one.
     fn awaits_filler(&self, pile: &Pile, tree: &Tree) -> bool {
-        let is_claim = |id| pile.get(id).is_some_and(|held| held.follows_folded);
-        self.early().any(is_claim) && self.uncounted(tree) == 0
+        self.has_claim(pile) && self.uncounted(tree) == 0
     }
 
     /// Takes what the search has not explained for lost.

@@ -411,7 +411,7 @@ impl Ledgers {
         self.exists(ledger) && !self.is_destroyed(ledger)
     }
 
-    fn is_destroyed(&self, ledger: LedgerId) -> bool {
+    pub fn is_destroyed(&self, ledger: LedgerId) -> bool {
         let is_said_to_be = self.destroyed.contains(&ledger) && !self.is_sealed(ledger);
         self.books.get(&ledger).map_or(is_said_to_be, Book::is_destroyed)
     }
@@ -570,6 +570,7 @@ impl Ledgers {
             is_behind: !book.talks.pursued.is_empty(),
             behind: book.behind.iter().copied().collect(),
             uncounted: book.uncounted(tree),
+            awaits_seal: book.has_claim(&self.pile) && book.uncounted(tree) > 0,
             sealed: self.is_sealed(book.id),
             destroyed: book.is_destroyed(),
         };
