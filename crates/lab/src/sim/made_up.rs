@@ -77,16 +77,23 @@ impl Record {
         Ok(())
     }
 
-    /// The adds at `place` that some keeper may have passed over. `None` if it is no counter.
+    /// The most that a carrier's sum at `place` can be above a keeper's total. `None` if it is no counter.
+    ///
+    /// Under each stamp the carrier has at most the greatest add, and the keeper at least the least,
+    /// unless a filler has skipped it. An update of another key adds nothing here.
     fn may_be_skipped(&self, place: Place, ledger: LedgerId) -> Option<u64> {
         let amount = |claim: &Claim| match claim.effect {
-            Effect::Adds(at, level) if at == place => {
-                let is_there = claim.stamp().is_some_and(|stamp| stamp.ledger == ledger);
-                let is_passed = self.shares_stamp(claim) || claim.copies.is_skipped;
-                Some(if is_there && is_passed { level.up } else { 0 })
-            }
+            Effect::Adds(at, level) if at == place => Some(level.up),
             _ => None,
         };
-        self.claims.iter().filter_map(amount).reduce(u64::saturating_add)
+        self.claims.iter().find_map(amount)?;
+        let mut stamps = BTreeMap::new();
+        for claim in self.claims_for(ledger) {
+            let added = amount(claim).unwrap_or(0);
+            let kept = if claim.copies.is_skipped { 0 } else { added };
+            let (least, most) = stamps.entry(claim.stamp()).or_insert((kept, added));
+            (*least, *most) = (kept.min(*least), added.max(*most));
+        }
+        Some(stamps.values().map(|(least, most)| most - least).fold(0, u64::saturating_add))
     }
 }
