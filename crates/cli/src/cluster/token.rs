@@ -1,12 +1,18 @@
 //! `driftwood token`. It needs the cluster's signing key, and the network only for a role that
 //! the cluster's folder has not heard of.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Result, bail};
 use driftwood::flow::{App, closest};
 use driftwood_client::Client;
-use driftwood_edge::cluster::{ADMINISTRATOR_ROLE, ClusterFolder, MONITOR_ROLE, OPERATOR_ROLE};
+use driftwood_edge::cluster::{
+    ADMINISTRATOR_ROLE, ClusterFolder, MONITOR_ROLE, OPERATOR_ROLE, Profile,
+};
 use driftwood_protocol::LedgerId;
 use rand::seq::IteratorRandom;
 use serde_json::json;
@@ -71,12 +77,22 @@ impl TokenOptions {
         let Some(file) = save else {
             return Answer::new(&token, json!({ "token": token })).print(json);
         };
-        folder.profile(token)?.save(&file)?;
         let (shown, days) = (file.display(), counted(days, "day"));
+        anyhow::ensure!(
+            may_replace(&file),
+            "{shown} exists, and is not a profile; give --save another name"
+        );
+        folder.profile(token)?.save(&file)?;
         let text =
             format!("{shown} is the profile of {subject}, with the role {role}, for {days}.");
         Answer::new(text, json!({ "profile": file })).print(json)
     }
+}
+
+/// Whether saving a profile there loses nothing that cannot be minted again.
+fn may_replace(file: &Path) -> bool {
+    let Ok(found) = file.symlink_metadata() else { return true };
+    found.is_file() && found.len() == 0 || file.is_file() && Profile::load(file).is_ok()
 }
 
 fn check_role(folder: &ClusterFolder, role: &str) -> Result<()> {

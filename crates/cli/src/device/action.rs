@@ -13,6 +13,7 @@ use serde_json::json;
 use super::{Folder, sync};
 use crate::answer::Answer;
 use crate::table::{rows_table, table};
+use crate::text::counted;
 
 #[derive(Subcommand)]
 pub enum Action {
@@ -136,7 +137,8 @@ fn list(device: &Device, name: &str, limit: usize) -> Result<Answer> {
     let (rows, count, digest): (Vec<_>, _, _) =
         device.read(name, |rows| (rows.iter().take(limit).collect(), rows.len(), rows.digest()))?;
     let relation = relation(device, name)?;
-    let text = format!("{}\n{} of {count} rows", rows_table(relation, &rows), rows.len());
+    let text =
+        format!("{}\n{} of {}", rows_table(relation, &rows), rows.len(), counted(count, "row"));
     let digest = format!("{digest:016x}");
     Ok(Answer::new(
         text,
@@ -171,7 +173,7 @@ fn status(device: &Device) -> Result<Answer> {
     json["holds"] = json!({});
     for name in device.subscriptions()? {
         let count = device.read(&name, |rows| rows.len())?;
-        text += &format!("\nHolds {name}: {count} rows.");
+        text += &format!("\nHolds {name}: {}.", counted(count, "row"));
         json["holds"][name] = count.into();
     }
     if status.in_doubt > 0 {

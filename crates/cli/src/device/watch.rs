@@ -10,6 +10,7 @@ use super::action::{json_rows, relation};
 use super::sync;
 use crate::answer::Answer;
 use crate::table::value_cell;
+use crate::text::counted;
 
 /// Runs until it is interrupted.
 pub fn run(device: &Device, name: &str, sync_every: Duration, as_json: bool) -> Result<()> {
@@ -19,7 +20,7 @@ pub fn run(device: &Device, name: &str, sync_every: Duration, as_json: bool) -> 
     while let Some(event) = listener.next(Duration::MAX)? {
         let answer = match event {
             Event::Reset(rows) => Answer::new(
-                format!("{name} has {} rows. Changes follow.", rows.len()),
+                format!("{name} has {}. Changes follow.", counted(rows.len(), "row")),
                 json!({ "reset": json_rows(relation, &rows) }),
             ),
             Event::Changed(changes) => {

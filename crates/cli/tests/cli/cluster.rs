@@ -1,6 +1,10 @@
 //! `driftwood cluster up`, `cluster init` and `token`.
 
-use std::{fs::File, net::TcpListener, process::Command};
+use std::{
+    fs::{self, File},
+    net::TcpListener,
+    process::Command,
+};
 
 use driftwood_edge::cluster::Addresses;
 use rustix::process::{Pid, Signal, test_kill_process};
@@ -118,6 +122,14 @@ fn a_minted_profile_has_its_roles_rights_and_no_more() {
     desk.fails("token phone-1 --role phone", "--cluster DIR");
     let _cluster = desk.up(1);
     desk.fails("token phone-1 --role phone --home 1", "there is no ledger 1");
+    // It replaces an empty file or a profile, and nothing else.
+    for file in ["app.sql", "driftwood-cluster/authority/ca.key"] {
+        let before = fs::read(desk.path(file)).unwrap();
+        desk.fails(&format!("token phone-1 --role phone --save {file}"), "is not a profile");
+        assert_eq!(fs::read(desk.path(file)).unwrap(), before);
+    }
+    File::create(desk.path("phone.toml")).unwrap();
+    desk.run("token phone-0 --role phone --save phone.toml");
     desk.run("token phone-1 --role phone --save phone.toml");
     let mode = File::open(desk.path("phone.toml")).unwrap().metadata().unwrap().permissions();
     assert_eq!(std::os::unix::fs::PermissionsExt::mode(&mode) & 0o077, 0);
