@@ -167,8 +167,11 @@ impl Phone {
     }
 
     /// But for its two copies of the SQL file: the cluster's, and the one that `ads` is read by.
+    /// And but for the second copy of its record, as long as that equals the first.
     pub fn disk_bytes(&self) -> usize {
-        let all: usize = self.disk.0.iter().map(|(key, value)| key.len() + value.len()).sum();
+        let is_spare = |key: &[u8], value| key == [60] && self.disk.0.get(&[16][..]) == Some(value);
+        let entries = self.disk.0.iter().filter(|(key, value)| !is_spare(key, *value));
+        let all: usize = entries.map(|(key, value)| key.len() + value.len()).sum();
         all - 2 * APP.source().len()
     }
 }
