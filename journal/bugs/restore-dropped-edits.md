@@ -10,7 +10,7 @@ Batches that an edge only carried, for a ledger that it could not reach, were dr
 each keeper also gets every snapshot's batches of its ledger, uncounted, and its marks decide. The simulator restores the same way.
 
 **Wrong guess.** That every batch could be added. With those behind a gap, 2 of 600 simulated restores failed: in one, the ledger skipped a batch that
-it held, with the rest of what its writer had let go of. So only batches that follow on from a writer's mark are added.
+it held, with the rest of what its writer had let go of. So only batches that follow on from a writer's mark were added, which was [a bug too](restore-dropped-a-batch-behind-a-gap.md).
 
 **Tests.** `restore_drops_edits_that_the_backup_has`, `a_restore_counts_a_safe_batch_that_the_backup_has_only_at_a_carrier`.
 

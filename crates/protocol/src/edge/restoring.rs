@@ -11,7 +11,7 @@ use driftwood_lattice::Lattice;
 
 use super::{
     edits::{store_tables, stored_tables},
-    ledger::{store_if_new, stored_batches, stored_runs},
+    ledger::{store_if_new, stored_batches},
     tree::Tree,
 };
 use crate::{
@@ -57,24 +57,10 @@ impl Salvage {
     /// Gives a keeper of `ledger`, once that is copied, the batches that only other snapshots hold.
     /// A carrier's may be safe writes that never reached a keeper. Marks keep them from counting twice.
     ///
-    /// One behind a gap is left out. Either its writer still holds it, with what comes before it, or
-    /// the gap is lost, and the ledger will skip all that the writer has let go of.
+    /// One behind a gap waits there, until its writer sends what comes before it, or has let go of that.
     pub fn add_batches(&self, ledger: LedgerId, disk: &mut dyn Storage) {
-        let mut runs = stored_runs(disk);
-        runs.sort_by_key(|run| run.after);
-        let mut marks = BTreeMap::new();
-        let mut extends = |writer, after, last| {
-            let mark = marks.entry(writer).or_insert(0);
-            (after..last).contains(mark).then(|| *mark = last).is_some()
-        };
-        for run in runs.iter().filter(|run| run.ledger == ledger) {
-            extends(run.writer, run.after, run.last);
-        }
-        for (id, batch) in self.batches.iter().filter(|(id, _)| id.ledger == ledger) {
-            if extends(id.writer, id.after, id.last) {
-                store_if_new(batch, disk);
-            }
-        }
+        let batches = self.batches.values().filter(|batch| batch.id.ledger == ledger);
+        batches.for_each(|batch| store_if_new(batch, disk));
     }
 }
 

@@ -225,3 +225,23 @@ fn a_carriers_sum_does_not_put_its_own_batch_in_doubt_while_that_waits_behind_a_
     }
     Ok(())
 }
+
+#[test]
+fn a_restore_counts_a_batch_that_the_backup_has_only_at_a_carrier_and_behind_a_gap() -> Result<()> {
+    let mut world = settled(6)?;
+    let earlier = world.node(A).disk.backup();
+    assert_eq!(world.add_and_keep_syncing(3, A)?, Stage::Folded);
+    let across = world.cut_the_keepers_off();
+    assert_eq!(world.add_and_keep_syncing(20, D)?, Stage::Safe);
+    let mut snapshots = [earlier, world.node(D).disk.backup()];
+    world.network.mend(&across);
+    // The phone lets go of it, so only the backup has it.
+    assert_eq!(world.keep_syncing(A)?, Stage::Folded);
+    world.layout.edges().for_each(|edge| world.kill(edge));
+    for edge in world.layout.edges() {
+        world.restore_edge(edge, &mut snapshots)?;
+    }
+    world.run_for(8000)?;
+    world.keep_syncing(A)?;
+    world.assert_all_count(20)
+}
