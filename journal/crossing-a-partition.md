@@ -62,11 +62,12 @@ The edits are of Pinecrest's kinds, at its 500 an hour. Times are the core's, in
 
 | | More bytes for a return | More of the edge's CPU |
 |---|---|---|
-| All edges well | 159 (one edit) | Too little to measure |
-| One edge dead for an hour | 91 KB | 0.05 to 0.15 ms |
+| All edges well | 159 (one edit) | Within the noise, which is about 0.1 ms |
+| One edge dead for an hour | 91 KB | 0.05 to 0.25 ms |
 | One edge dead for three hours or more | 261 KB, the bound, which is 15% of a return | The same, within the noise |
 | The sync that hands over an hour's edits | 91 KB up, and one more request | 11 to 22 ms for all edges and the phone together, once for each side |
 
+In one later run the same sync took 0.93 ms with the edits and 0.81 ms without while all were well, 1.03 and 0.78 ms after an hour, and 1.12 and 0.89 ms at the bound.
 A phone that syncs often is given each edit once. The crossing itself downloads only the rows that differ, where the overlay fetched all the rows again (181 KB) and then made two requests for each sync.
 While an edge is dead, a return's reply can exceed 128 KB, and so shares the edge's bounded memory for replies. When that is short, the edits go 32 KB at a time.
 

@@ -12,4 +12,4 @@ it is lost, the stream ends there, the rest is in doubt, and the application is 
 **Tests.** The cases `damaged_ad_strands_intact_writes`, `damage_under_a_running_game_strands_writes` and `damaged_download_keeps_saved_impressions`; `damage_anywhere_in_a_download_costs_no_write_and_no_subscription`
 and `damage_to_writes_is_reported_once_and_those_before_it_are_delivered`.
 
-**Cost.** Every view is fetched again, and is empty until then. Damage to the device's record still locks the folder.
+**Cost.** Every view is fetched again, and is empty until then. Damage to the device's record was [mended later](damaged-record-locked-the-folder.md).

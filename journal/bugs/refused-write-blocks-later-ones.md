@@ -10,3 +10,7 @@ Writes that were already behind it cannot be moved: a backup may have sent them,
 **Tests.** The case `refused_write_blocks_later_ones`; `a_write_that_the_new_role_may_not_make_holds_up_none_that_is_made_later`.
 
 **Cost.** One more writer. If some tally is closed to the role, opening reads the open stream once.
+
+**What stays open.** A game that is opened with the lesser token cannot be refused, and its writes behind the forbidden one wait. To have the ledger skip the forbidden write would lose a saved write
+for good, to spare others a delay. To honour the old token would undo the demotion. A real fix needs marks with holes, or a writer for each set of grants.
+`known_issue_a_write_waits_behind_one_that_the_role_of_a_reopened_game_may_not_make` shows it.

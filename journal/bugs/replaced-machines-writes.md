@@ -13,3 +13,6 @@ merged as any old disk is, but nothing tested it.
 beside the successor's own write.
 
 **Cost.** It takes an operator, and one restart.
+
+**Why it stays open.** A machine could hand over by itself only if its certificate stayed good for that. `replace` would then need to be told whether the machine was lost or stolen, and a wrong
+guess would let a thief plant writes. `known_issue_a_replaced_machine_does_not_hand_over_by_itself` shows it.

@@ -177,6 +177,12 @@ impl State {
                 Err(Error::Store(StoreError::Damaged(_)) | Error::Open(OpenError::Damaged(_))) => {
                     self.salvage()
                 }
+                // SQLite has many other words for a damaged first page.
+                Err(Error::Store(StoreError::Database(_) | StoreError::Format { .. }))
+                    if self.store.is_none() && self.folder.mends_head() =>
+                {
+                    self.salvage()
+                }
                 loaded => loaded,
             },
         };
@@ -206,8 +212,10 @@ impl State {
             return Err(StoreError::DamagedLog.into());
         }
         let wreck = Wreck::open(&self.folder.path)?;
-        let (version, entries) = wreck.read()?;
-        let salvaged = Core::salvage(self.app.clone(), &self.token.identity, version, entries)?;
+        wreck.mend_head()?;
+        let ((version, entries), strays) = (wreck.read()?, wreck.strays()?);
+        let (app, identity) = (self.app.clone(), &self.token.identity);
+        let salvaged = Core::salvage(app, identity, version, entries, &strays)?;
         wreck.replace(&salvaged.disk)?;
         tracing::warn!("the folder was damaged; its views will be fetched again");
         self.is_damaged = false;
@@ -217,6 +225,10 @@ impl State {
 }
 
 impl Folder {
+    fn mends_head(&self) -> bool {
+        Wreck::open(&self.path).and_then(|wreck| wreck.mend_head()).unwrap_or(false)
+    }
+
     fn open(&self) -> Result<Store, StoreError> {
         let mut store = Store::open(&self.path, self.options.clone())?;
         store.limit_cache(CACHE_KIB)?;

@@ -84,6 +84,8 @@ pub(crate) enum Space {
     Checkpoints = 20,
     /// The large debts of subjects that write fast.
     Debts = 40,
+    /// The second copy of a device's record. It sorts far from the first, so it is on another page.
+    SpareRecord = 60,
 }
 
 impl Space {

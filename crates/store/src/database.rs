@@ -109,6 +109,16 @@ impl Database {
     /// Finds damage before the replica has said anything, by looking at every entry once.
     fn verify(&self) -> Result<(), StoreError> {
         check_pages(&self.0)?;
+        // The first page has no checksum. A flipped bit there can change a trigger, or forbid writes.
+        let mut schema = self.0.prepare("SELECT sql FROM sqlite_schema")?;
+        let is_ours = |row: &Row| Ok(row.get_ref(0)?.as_str().is_ok_and(|it| SCHEMA.contains(it)));
+        let statements = schema.query_map([], is_ours)?.collect::<Result<Vec<_>, _>>()?;
+        if statements != vec![true; SCHEMA.matches("CREATE").count()] {
+            return Err(damaged("its schema has changed"));
+        }
+        if self.0.is_readonly("main")? {
+            return Err(StoreError::Database("it is read-only".into()));
+        }
         self.select("SELECT key, value FROM entries", [], &mut |_, _| {})
     }
 
@@ -317,7 +327,23 @@ pub(crate) fn check_pages(connection: &Connection) -> Result<(), StoreError> {
     if verdict == "ok" { Ok(()) } else { Err(StoreError::Damaged(verdict.replace('\n', " "))) }
 }
 
-fn unless_damaged<T>(read: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+/// The small entry that `bytes` begin with, if they do. It is a record of two blobs, as in
+/// <https://sqlite.org/fileformat.html#record_format>.
+pub(crate) fn entry_at(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (header, body) = bytes.split_at_checked(usize::from(*bytes.first()?))?;
+    let mut types = header.get(1..)?.iter().map(|&byte| usize::from(byte));
+    let mut blob_bytes = || {
+        let first = types.next()?;
+        let serial_type = if first < 0x80 { first } else { (first - 0x80) << 7 | types.next()? };
+        serial_type.checked_sub(12).map(|twice| twice / 2)
+    };
+    let (key_bytes, sealed_bytes) = (blob_bytes()?, blob_bytes()?);
+    let entry = body.get(..key_bytes + sealed_bytes).filter(|_| types.next().is_none())?;
+    let (key, sealed) = entry.split_at(key_bytes);
+    Some((key, unseal(key, sealed).ok()?))
+}
+
+pub(crate) fn unless_damaged<T>(read: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
     match read {
         Err(StoreError::Damaged(_)) => Ok(None),
         read => read.map(Some),

@@ -1,13 +1,24 @@
 //! Starting again from what is left of a damaged folder. Only a device does: an edge has its mates.
 
 use std::fs;
-use std::path::Path;
+use std::io::Write;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
-use driftwood_protocol::MemoryStorage;
+use driftwood_protocol::device::{Device, Strays};
+use driftwood_protocol::{MemoryStorage, STORAGE_VERSION};
 
-use crate::database::{Database, FILE_NAME};
+use crate::database::{Database, FILE_NAME, entry_at, unless_damaged};
 use crate::lock::{self, LockedFile};
-use crate::{StoreError, folder, log};
+use crate::{StoreError, folder, log, pages};
+
+const PAGE_BYTES: usize = pages::PAGE_BYTES as usize;
+
+// Places in the first page: see <https://sqlite.org/fileformat.html#the_database_header>.
+const PAGE_COUNT: Range<usize> = 28..32;
+const VERSION: Range<usize> = 60..64;
+/// All else in that page is the same in every database of ours.
+const VARYING: [Range<usize>; 3] = [24..40, VERSION, 92..100];
 
 /// A damaged folder, locked.
 pub struct Wreck<'a> {
@@ -26,6 +37,43 @@ impl<'a> Wreck<'a> {
         log::cut(self.folder)
     }
 
+    /// The small entries that the file has, whatever has become of the pages that lead to them.
+    pub fn strays(&self) -> Result<Strays, StoreError> {
+        Ok(strays_in(&read_database(self.folder)?))
+    }
+
+    /// Writes a new first page over a damaged one, so that [`Self::read`] can find the entries, and says
+    /// whether it did. It leaves alone a file that is not a device's, or may be a later release's.
+    pub fn mend_head(&self) -> Result<bool, StoreError> {
+        let file = read_database(self.folder)?;
+        let Some(found) = file.get(..PAGE_BYTES) else { return Ok(false) };
+        let version = match found[VERSION] {
+            [0, 0, 0, version @ 1..=u8::MAX] => u32::from(version),
+            _ => STORAGE_VERSION,
+        };
+        if version > STORAGE_VERSION || !Device::has_left(&strays_in(&file)) {
+            return Ok(false);
+        }
+        let beside = self.build_beside(&MemoryStorage::default())?;
+        let mut head = read_database(&beside)?;
+        _ = fs::remove_dir_all(&beside);
+        head.truncate(PAGE_BYTES);
+        VARYING.into_iter().for_each(|at| head[at.clone()].copy_from_slice(&found[at]));
+        if !log::path(self.folder).exists() {
+            head[PAGE_COUNT].copy_from_slice(&((file.len() / PAGE_BYTES) as u32).to_be_bytes());
+        }
+        if head == found {
+            return Ok(false);
+        }
+        // SQLite then goes by the size of the file, or by the log.
+        head[PAGE_COUNT].fill(0);
+        head[VERSION].copy_from_slice(&version.to_be_bytes());
+        let path = self.folder.join(FILE_NAME);
+        let file = fs::File::options().write(true).open(&path);
+        let written = file.and_then(|mut it| it.write_all(&head).and_then(|()| it.sync_all()));
+        written.map(|()| true).map_err(StoreError::at(path))
+    }
+
     /// The storage version, and every entry that can be found. A damaged one has an empty value, and its
     /// key may be wrong.
     pub fn read(&self) -> Result<(u32, MemoryStorage), StoreError> {
@@ -33,8 +81,9 @@ impl<'a> Wreck<'a> {
             return Err(StoreError::DamagedLog);
         }
         let (database, mut entries) = (Database::connect(self.folder)?, MemoryStorage::default());
-        database.rescue(&mut entries.0)?;
-        Ok((database.version()?, entries))
+        // SQLite reads nothing of a file that has been cut very short.
+        unless_damaged(database.rescue(&mut entries.0))?;
+        Ok((unless_damaged(database.version())?.unwrap_or(STORAGE_VERSION), entries))
     }
 
     /// Puts a new database with these `entries` in the place of the old, in one step. No witness vouches for it.
@@ -43,6 +92,15 @@ impl<'a> Wreck<'a> {
         if log::path(self.folder).exists() {
             return Err(StoreError::Full);
         }
+        let beside = self.build_beside(entries)?;
+        let moved = fs::rename(beside.join(FILE_NAME), self.folder.join(FILE_NAME));
+        moved.and_then(|()| folder::sync(self.folder)).map_err(StoreError::at(self.folder))?;
+        _ = fs::remove_dir_all(&beside);
+        Ok(())
+    }
+
+    /// Makes a database with these `entries`, and gives its folder.
+    fn build_beside(&self, entries: &MemoryStorage) -> Result<PathBuf, StoreError> {
         let beside = self.folder.join("salvaged");
         _ = fs::remove_dir_all(&beside);
         fs::create_dir(&beside).map_err(StoreError::at(&beside))?;
@@ -53,10 +111,19 @@ impl<'a> Wreck<'a> {
         }
         database.commit()?;
         database.empty_log()?;
-        drop(database);
-        let moved = fs::rename(beside.join(FILE_NAME), self.folder.join(FILE_NAME));
-        moved.and_then(|()| folder::sync(self.folder)).map_err(StoreError::at(self.folder))?;
-        _ = fs::remove_dir_all(&beside);
-        Ok(())
+        Ok(beside)
     }
+}
+
+fn read_database(folder: &Path) -> Result<Vec<u8>, StoreError> {
+    let path = folder.join(FILE_NAME);
+    fs::read(&path).map_err(StoreError::at(path))
+}
+
+fn strays_in(file: &[u8]) -> Strays {
+    let mut strays = Strays::new();
+    for (key, value) in (0..file.len()).filter_map(|at| entry_at(&file[at..])) {
+        strays.entry(key.to_vec()).or_default().push(value.to_vec());
+    }
+    strays
 }

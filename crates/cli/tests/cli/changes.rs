@@ -126,22 +126,42 @@ fn machines_that_others_run_are_added_replaced_and_kept_out_once_replaced() {
     desk.counts(7);
 }
 
-#[test]
-fn what_only_a_replaced_machine_had_saved_is_handed_over_as_its_last_words_say() {
-    let desk = Desk::new(PINECREST);
-    drop(machines(&desk));
+/// Replaces edge 2, whose old machine alone has saved 5 impressions and a contract. Gives its mates,
+/// and the new machine, which has saved 2 impressions.
+fn replace_a_machine_with_lone_writes(desk: &Desk) -> ([Running; 2], Running) {
+    drop(machines(desk));
     let mut alone = desk.serve("m2", 2);
     desk.run("write add impressions 7 --amount 5 --at 2");
     desk.run("write insert contracts id=1 active=true --at 2");
     alone.child.kill().unwrap();
     drop(alone);
-    let _mates = [0, 1].map(|seat| desk.serve(&format!("m{seat}"), seat));
+    let mates = [0, 1].map(|seat| desk.serve(&format!("m{seat}"), seat));
     desk.fails("cluster replace 2 --timeout 0", "--edge 2");
     let new = desk.machine("new", 2);
     desk.run("cluster replace 2");
     desk.run("write add impressions 7 --amount 2 --at 2");
     desk.counts(2);
+    (mates, new)
+}
 
+#[test]
+#[should_panic(expected = "the old machine's writes are not handed over")]
+fn known_issue_a_replaced_machine_does_not_hand_over_by_itself() {
+    let desk = Desk::new(PINECREST);
+    let (_mates, new) = replace_a_machine_with_lone_writes(&desk);
+    // The two share a port.
+    drop(new);
+    desk.fails("serve app.sql --cluster m2 --edge 2", "start that on a copy of this data folder");
+    let _new = desk.serve("new", 2);
+    assert_says(&desk.run("status --wait 60"), "All 3 edges agree");
+    let contracts = desk.json("read contracts --at 0");
+    assert_eq!(contracts["rows"][0]["id"], 1, "the old machine's writes are not handed over");
+}
+
+#[test]
+fn what_only_a_replaced_machine_had_saved_is_handed_over_as_its_last_words_say() {
+    let desk = Desk::new(PINECREST);
+    let (_mates, new) = replace_a_machine_with_lone_writes(&desk);
     drop(new);
     desk.fails("serve app.sql --cluster m2 --edge 2", "start that on a copy of this data folder");
     desk.shell("rm -r new/data && cp -r m2/data new");

@@ -4,7 +4,7 @@ use std::fs;
 
 use driftwood::{Device, Error, StoreError, Value, Write};
 
-use crate::cluster::{Cluster, play};
+use crate::cluster::{Cluster, eventually, play};
 
 #[test]
 fn a_thousand_launches_add_no_writer() {
@@ -117,13 +117,9 @@ fn damage_anywhere_in_a_download_costs_no_write_and_no_subscription() {
     cluster.assert_count(50);
 }
 
-#[test]
-fn damage_to_writes_is_reported_once_and_those_before_it_are_delivered() {
-    let cluster = Cluster::running(1);
-    let phone = cluster.phone("a");
-    play(&phone, 128);
-    phone.add("plays", 0x0123_4567_89ab, 1).unwrap();
-    drop(phone);
+const DAMAGED_SONG: i64 = 0x0123_4567_89ab;
+
+fn damage_the_song(cluster: &Cluster) {
     let path = cluster.path("a/driftwood.db");
     let mut file = fs::read(&path).unwrap();
     // That key's first bytes, as they are stored.
@@ -131,6 +127,32 @@ fn damage_to_writes_is_reported_once_and_those_before_it_are_delivered() {
         file.windows(4).enumerate().filter(|(_, bytes)| *bytes == [0xd6, 0xa6, 0xbc, 0xd6]);
     Vec::from_iter(places.map(|(at, _)| at)).into_iter().for_each(|at| file[at] ^= 1);
     fs::write(&path, file).unwrap();
+}
+
+#[test]
+fn damage_to_writes_that_are_safe_costs_none_of_those_behind_them() {
+    let mut cluster = Cluster::running(3);
+    cluster.stop(2);
+    let phone = cluster.phone("a");
+    phone.add("plays", DAMAGED_SONG, 1).unwrap();
+    play(&phone, 100);
+    assert!(phone.sync().unwrap().safe);
+    play(&phone, 100);
+    drop(phone);
+    damage_the_song(&cluster);
+
+    assert!(cluster.phone("a").sync().unwrap().safe);
+    cluster.assert_count(200);
+}
+
+#[test]
+fn damage_to_writes_is_reported_once_and_those_before_it_are_delivered() {
+    let cluster = Cluster::running(1);
+    let phone = cluster.phone("a");
+    play(&phone, 128);
+    phone.add("plays", DAMAGED_SONG, 1).unwrap();
+    drop(phone);
+    damage_the_song(&cluster);
 
     let error = Device::open(cluster.path("a"), cluster.config("a")).err().unwrap();
     assert!(error.to_string().contains("keep the folder"), "{error}");
@@ -180,5 +202,124 @@ fn a_flipped_bit_anywhere_is_reported_or_costs_no_write() {
                 "byte {at}"
             );
         }
+    }
+}
+
+/// Makes 200 plays, and gives the database that they leave. The folder `sound` has a copy.
+fn database_with_200_plays(cluster: &Cluster) -> Vec<u8> {
+    let phone = cluster.phone("a");
+    (0..4).for_each(|_| _ = play(&phone, 50));
+    drop(phone);
+    cluster.copy("a", "sound");
+    fs::read(cluster.path("a/driftwood.db")).unwrap()
+}
+
+/// Opens the folder on `database`, at the second try if the first reports the damage. It must still
+/// have its subscription and its 200 plays, and take another.
+fn assert_outlives(cluster: &Cluster, database: Vec<u8>, damage: &str) -> Device {
+    cluster.copy("sound", "a");
+    fs::write(cluster.path("a/driftwood.db"), database).unwrap();
+    let open = || Device::open(cluster.path("a"), cluster.config("a"));
+    let phone = open().or_else(|_| open()).unwrap_or_else(|error| panic!("{damage}: {error}"));
+    let write = phone.add("plays", 1, 1).unwrap_or_else(|error| panic!("{damage}: {error}"));
+    let (in_doubt, count) = (phone.status().unwrap().in_doubt, phone.value("plays", 1).unwrap());
+    assert_eq!((write.0, in_doubt, count), (201, 0, Value::Int(201)), "{damage}");
+    assert_eq!(phone.subscriptions().unwrap(), ["plays"], "{damage}");
+    phone
+}
+
+#[test]
+fn damage_to_the_devices_record_costs_no_write_and_uses_no_stamp_twice() {
+    let cluster = Cluster::running(1);
+    let sound = database_with_200_plays(&cluster);
+    // In the record the subject is followed by the number of streams, and the first one's ledger.
+    let places = (0..sound.len()).filter(|&at| sound[at..].starts_with(b"\x01a\x01\x00"));
+    let mut count = 200;
+    for at in places {
+        let mut damaged = sound.clone();
+        damaged[at + 1] ^= 1;
+        assert!(assert_outlives(&cluster, damaged, &format!("byte {at}")).sync().unwrap().safe);
+        count += 1;
+        cluster.assert_count(count);
+    }
+    assert!(count > 200);
+}
+
+#[test]
+fn damage_to_the_head_of_the_database_costs_no_write() {
+    let cluster = Cluster::stopped(1);
+    let sound = database_with_200_plays(&cluster);
+    // The first page has the header and the schema. The third is the root of all entries.
+    let is_head = |&at: &usize| at < 120 || (3500..4096).contains(&at) && at % 3 == 0;
+    let places = (0..4096).filter(is_head).chain(2 * 4096..2 * 4096 + 32);
+    // With another storage version, it is another release's folder.
+    for at in places.filter(|at| !(60..64).contains(at)) {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1 << (at % 8);
+        assert_outlives(&cluster, damaged, &format!("byte {at}"));
+    }
+    for (bytes, filling) in [(100, 0), (512, 0xa5), (4096, 0), (2 * 4096 + 16, 0xff)] {
+        let mut damaged = sound.clone();
+        damaged[..bytes].fill(filling);
+        assert_outlives(&cluster, damaged, &format!("{bytes} bytes of {filling}"));
+    }
+}
+
+#[test]
+fn damage_to_the_head_of_the_database_costs_no_write_that_is_still_in_the_log() {
+    let cluster = Cluster::running(1);
+    drop(cluster.phone("a"));
+    let phone = cluster.phone("a");
+    (0..4).for_each(|_| _ = play(&phone, 50));
+    cluster.copy("a", "sound");
+    drop(phone);
+    let mut damaged = fs::read(cluster.path("sound/driftwood.db")).unwrap();
+    damaged[..512].fill(0);
+    assert!(assert_outlives(&cluster, damaged, "a sector").sync().unwrap().safe);
+    cluster.assert_count(201);
+}
+
+#[test]
+fn a_database_that_has_lost_its_end_keeps_its_subscription_and_the_writes_that_are_left() {
+    let cluster = Cluster::running(1);
+    let mut small = database_with_200_plays(&cluster);
+    small.truncate(3 * 4096);
+    assert!(assert_outlives(&cluster, small, "three pages").sync().unwrap().safe);
+
+    let phone = cluster.phone("b");
+    phone.write(&Vec::from_iter((2..1000).map(|song| Write::add("plays", song, 1)))).unwrap();
+    drop(phone);
+    let file = fs::File::options().write(true).open(cluster.path("b/driftwood.db")).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 4 * 4096).unwrap();
+    let open = || Device::open(cluster.path("b"), cluster.config("b"));
+    assert_eq!(open().or_else(|_| open()).unwrap().subscriptions().unwrap(), ["plays"]);
+}
+
+#[test]
+fn writes_behind_damaged_ones_are_in_doubt_and_are_still_counted_once() {
+    for (before, edges) in [(0, 1), (128, 3)] {
+        let cluster = Cluster::running(edges);
+        let phone = cluster.phone("a");
+        // Two pages are damaged, and each has only writes to other songs.
+        let page = vec![Write::add("plays", DAMAGED_SONG, 1); 64];
+        for plays in [before, 64] {
+            play(&phone, plays);
+            phone.write(&page).unwrap();
+        }
+        play(&phone, 10);
+        drop(phone);
+        damage_the_song(&cluster);
+
+        let opened = Device::open(cluster.path("a"), cluster.config("a"));
+        assert!(matches!(opened, Err(Error::WritesLost)));
+        let (phone, reader) = (cluster.phone("a"), cluster.phone("b"));
+        assert_eq!(phone.status().unwrap().in_doubt, 202);
+        play(&phone, 1);
+        let count = before as i64 + 75;
+        eventually(|| {
+            assert!(phone.sync().unwrap().safe);
+            reader.sync().is_ok() && reader.value("plays", 1).unwrap() >= count.into()
+        });
+        cluster.assert_count(count);
     }
 }

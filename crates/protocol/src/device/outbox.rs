@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Stage, WriteId, stream::Stream};
+use super::{Stage, Strays, WriteId, stream::Stream};
 use crate::{LedgerId, OpenError, Receipt, Storage, Update};
 
 /// The record is rewritten with every write, so beyond this many runs a stream's are joined.
@@ -149,15 +149,16 @@ impl Outbox {
     }
 
     /// Ends each stream before its first page that cannot be read. Says whether that has cost any
-    /// update that was not safe. Those are in doubt, since an edge may have them.
-    pub fn cut_at_damage(&mut self, disk: &mut dyn Storage) -> bool {
+    /// update that was not safe. Those are in doubt, since an edge may have them, and
+    /// though those on later pages are still [sent](Stream::resume).
+    pub fn cut_at_damage(&mut self, disk: &mut dyn Storage, strays: &Strays) -> bool {
         let mut lost = Vec::new();
         self.streams.retain_mut(|stream| {
             let (safe, end) = (stream.safe, stream.head.seq);
-            let has_pages = stream.cut_at_damage(disk);
+            let has_pages = stream.cut_at_damage(disk, strays);
             let kept = if has_pages { safe.max(stream.head.seq) } else { safe };
             lost.extend((kept < end).then_some((stream.offset + kept, stream.offset + end)));
-            has_pages
+            has_pages || stream.resume(disk)
         });
         lost.iter().for_each(|&run| self.add_doubts(run.0, vec![run]));
         !lost.is_empty()
@@ -166,8 +167,13 @@ impl Outbox {
     /// Forgets the streams that are folded, and will take no more writes.
     pub fn sweep(&mut self, disk: &mut dyn Storage) {
         let kept = self.streams.last().filter(|it| it.open).map(|it| it.nonce);
-        let spent = self.streams.extract_if(.., |it| Some(it.nonce) != kept && it.is_folded());
-        spent.for_each(|stream| stream.erase(disk));
+        self.streams.retain_mut(|stream| {
+            let is_kept = Some(stream.nonce) == kept || !stream.is_folded() || stream.resume(disk);
+            if !is_kept {
+                stream.erase(disk);
+            }
+            is_kept
+        });
     }
 
     pub fn streams(&self) -> &[Stream] {
@@ -237,7 +243,12 @@ impl Outbox {
             let is_recorded = !it.is_sealed
                 || self.in_doubt_within(it.offset + it.folded, it.offset + it.safe) == 0;
             let safe = if is_recorded { it.safe } else { it.folded };
-            safe == it.head.seq || it.offset + safe >= count
+            // What follows damage waits for a roll call, and stays in doubt.
+            let is_given_up = !it.is_sealed
+                && it.lost_up_to.is_some()
+                && self.in_doubt_within(it.offset + safe, it.offset + it.head.seq)
+                    == it.head.seq - safe;
+            safe == it.head.seq || it.offset + safe >= count || is_given_up
         })
     }
 

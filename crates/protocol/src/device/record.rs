@@ -1,11 +1,13 @@
 //! All that a device remembers besides its updates, levels and views: about a hundred bytes.
+//!
+//! Without it no update can be sent, so it is stored twice, in one commit.
 
 use std::collections::BTreeMap;
 
 use driftwood_flow::{App, RelationId};
 use serde::{Deserialize, Serialize};
 
-use super::{Identity, homing::Homing, outbox::Outbox};
+use super::{Identity, Strays, homing::Homing, outbox::Outbox};
 use crate::{LedgerId, Mark, OpenError, Storage, storage::Space, stored};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,13 +55,38 @@ impl Record {
             disk.scan(&Space::Edge.key(&[]), &mut |_, _| is_an_edge = true);
             return if is_an_edge { Err(OpenError::Foreign("kind of replica")) } else { Ok(None) };
         };
-        let record = stored::decode::<Self>(&bytes).ok().filter(|record| record.outbox.is_sound());
-        let record = record.ok_or(OpenError::Damaged("record of the device"))?;
+        let record = Self::decode(&bytes).ok_or(OpenError::Damaged("record of the device"))?;
         if record.variables.iter().all(|&id| app.get(id).is_none()) {
             return Err(OpenError::Foreign("application"));
         }
         record.check_subject(subject)?;
         Ok(Some(record))
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        stored::decode::<Self>(bytes).ok().filter(|record| record.outbox.is_sound())
+    }
+
+    /// Where the two copies are stored.
+    pub fn keys() -> [Vec<u8>; 2] {
+        [Space::Device, Space::SpareRecord].map(|space| space.key(&[]))
+    }
+
+    /// Puts a sound copy of the record where [`Self::load`] looks. Says whether it had to take one of
+    /// the `strays`, which may be old.
+    pub fn recover(disk: &mut dyn Storage, strays: &Strays) -> bool {
+        let keys = Self::keys();
+        let copy = keys.iter().find_map(|key| Self::decode(&disk.get(key)?));
+        let is_stray = copy.is_none();
+        let strays = keys.iter().filter_map(|key| strays.get(key)).flatten();
+        let progress = |Self { outbox, .. }: &Self| {
+            (outbox.saved, outbox.in_doubt(), outbox.count(|stream| stream.folded))
+        };
+        let latest = || strays.filter_map(|bytes| Self::decode(bytes)).max_by_key(progress);
+        if let Some(record) = copy.or_else(latest) {
+            disk.put(&keys[0], &stored::encode(&record));
+        }
+        is_stray
     }
 
     pub fn check_subject(&self, subject: &str) -> Result<(), OpenError> {
@@ -68,7 +95,8 @@ impl Record {
 
     pub fn save(&mut self, disk: &mut dyn Storage) {
         self.outbox.sweep(disk);
-        disk.put(&Space::Device.key(&[]), &stored::encode(self));
+        let bytes = stored::encode(self);
+        Self::keys().iter().for_each(|key| disk.put(key, &bytes));
     }
 }
 

@@ -7,7 +7,7 @@ use driftwood_lattice::{Lattice, Level};
 
 use super::{
     DeviceError, Stage, Status, WriteId, allowance, losses::Losses, own_levels::OwnLevel,
-    record::Record,
+    record::Record, salvage::note_subscription,
 };
 use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, download::Subscriptions};
 
@@ -127,6 +127,7 @@ impl Device {
         }
         if !self.subscriptions.holds(relation) {
             self.subscriptions.subscribe(disk, relation);
+            note_subscription(disk, relation, true);
             self.record.subscription_mark = self.record.subscription_mark.wrapping_add(1);
             self.conclude(disk);
         }
@@ -136,6 +137,7 @@ impl Device {
     /// Forgets all that was downloaded of `relation`. Commit, and open the device again.
     pub fn unsubscribe(mut self, disk: &mut dyn Storage, relation: RelationId) {
         self.subscriptions.unsubscribe(disk, relation);
+        note_subscription(disk, relation, false);
         self.record.save(disk);
     }
 

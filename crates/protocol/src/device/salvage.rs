@@ -2,10 +2,15 @@
 //!
 //! Nearly all its bytes are downloads, which any edge can send again. So it drops those, as in a reset,
 //! and keeps what nobody else may have: its record and its outbox.
+//!
+//! Invariant: every stream of the result is closed. So even an old record gives no stamp out twice.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use driftwood_flow::App;
+use driftwood_flow::{App, RelationId};
 use driftwood_lattice::Lattice;
 
 use super::{Device, Identity, carried, losses::Losses, own_levels::OwnLevel, record::Record};
@@ -13,33 +18,51 @@ use crate::{
     MemoryStorage, OpenError, Start, Storage, download::Subscriptions, migrate, storage::Space,
 };
 
+/// Each key's values that lie anywhere in a damaged database's file, and fit their checksums. Any of
+/// them may have been replaced or deleted since.
+pub type Strays = BTreeMap<Vec<u8>, Vec<Vec<u8>>>;
+
 /// A sound disk, made from a damaged one.
 pub struct Salvaged {
     /// All its entries. No witness may vouch for it.
     pub disk: MemoryStorage,
-    /// Whether the damage has cost updates that were not yet safe. They are in doubt.
+    /// Whether the damage has cost updates that were not yet safe, or may have. Those that the record
+    /// knows of are in doubt.
     pub has_lost_writes: bool,
 }
 
 impl Device {
+    /// Whether `strays` are from a device's folder.
+    pub fn has_left(strays: &Strays) -> bool {
+        Record::keys().iter().any(|key| strays.contains_key(key))
+    }
+
     /// Makes a disk from the entries that are left of one of storage `version`, among which a damaged
-    /// one has an empty value. Fails if the device's record is among those.
+    /// one has an empty value. Fails if no copy of the device's record is sound.
     pub fn salvage(
         app: Arc<App>,
         identity: &Identity,
         version: u32,
         mut disk: MemoryStorage,
+        strays: &Strays,
     ) -> Result<Salvaged, OpenError> {
-        let held =
+        let mut held =
             BTreeSet::from_iter(disk.0.keys().filter_map(|key| Subscriptions::owner_of(key)));
         disk.0.retain(|_, value| !value.is_empty());
         disk.delete_prefix(&Space::Views.key(&[]));
         carried::erase(&mut disk);
         migrate(version, &mut disk)?;
 
+        let may_be_old = Record::recover(&mut disk, strays);
+        disk.scan(&subscription_key(&[]), &mut |key, _| {
+            held.extend(key.last_chunk().map(|&id| RelationId(u32::from_be_bytes(id))));
+        });
+        if may_be_old {
+            held.extend(strays.keys().filter_map(|key| Subscriptions::owner_of(key)));
+        }
         let record = Record::load(&mut disk, &app, &identity.subject)?;
         let mut record = record.ok_or(OpenError::Damaged("record of the device"))?;
-        let has_lost_writes = record.outbox.cut_at_damage(&mut disk);
+        let has_lost_writes = record.outbox.cut_at_damage(&mut disk, strays) || may_be_old;
         record.subscription_mark = record.subscription_mark.wrapping_add(1);
         record.save(&mut disk);
         Losses::note_salvage(&mut disk);
@@ -56,4 +79,15 @@ impl Device {
         }
         Ok(Salvaged { disk, has_lost_writes })
     }
+}
+
+/// Notes beside the record whether `relation` is held, since damage may take all of its download.
+pub(super) fn note_subscription(disk: &mut dyn Storage, relation: RelationId, is_held: bool) {
+    let key = subscription_key(&relation.0.to_be_bytes());
+    // An empty value would pass for a damaged one.
+    if is_held { disk.put(&key, &[1]) } else { disk.delete(&key) }
+}
+
+fn subscription_key(relation: &[u8]) -> Vec<u8> {
+    Space::Device.key(&[b"s", relation])
 }

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Strays;
 use crate::{
     LedgerId, Mark, OpenError, Receipt, Storage, Update, Updates, Voucher,
     storage::{Space, require},
@@ -150,20 +151,68 @@ impl Stream {
         self.safe = self.safe.max(folded);
     }
 
-    /// Ends the stream before its first page that cannot be read, and says whether any is left.
-    pub fn cut_at_damage(&mut self, disk: &mut dyn Storage) -> bool {
+    /// Ends the stream before its first page that cannot be read, and says whether any is left. But if
+    /// edges have all of that page, and lack some later update, it lets go of the page instead.
+    pub fn cut_at_damage(&mut self, disk: &mut dyn Storage, strays: &Strays) -> bool {
+        // An old record knows nothing of later pages, and would give their write ids out again.
+        let (end, mut unknown) = (self.page_key(self.head.seq + PAGE_UPDATES - 1), Vec::new());
+        self.scan_pages(disk, &mut |key, _| unknown.extend((*key >= *end).then(|| key.to_vec())));
+        unknown.iter().for_each(|key| disk.delete(key));
+        if self.safe < self.head.seq {
+            let safe_pages = self.folded / PAGE_UPDATES..self.safe / PAGE_UPDATES;
+            let is_damaged = |page: &u64| !self.recover_page(disk, page * PAGE_UPDATES, strays);
+            if let Some(damaged) = safe_pages.rev().find(is_damaged) {
+                self.fold(disk, (damaged + 1) * PAGE_UPDATES);
+            }
+        }
         let first = self.folded - self.folded % PAGE_UPDATES;
-        let mut places = (first..self.head.seq).step_by(PAGE_UPDATES as usize);
-        let Some(damaged) = places.find(|&seq| self.page_at(disk, seq).is_err()) else {
-            return true;
-        };
-        [damaged].into_iter().chain(places).for_each(|seq| disk.delete(&self.page_key(seq)));
-        let last = (damaged > first).then(|| self.page_at(disk, damaged - 1).ok()).flatten();
-        let Some(Page { base, updates }) = last else { return false };
-        self.head = updates.iter().fold(base, Mark::after);
-        (self.safe, self.verified) = (self.safe.min(damaged), self.verified.min(damaged));
+        let places = (first..self.head.seq).step_by(PAGE_UPDATES as usize);
+        let (sound, damaged): (Vec<_>, _) =
+            places.partition(|&seq| self.recover_page(disk, seq, strays));
+        let Some(&cut) = damaged.first() else { return true };
+        // Later pages stay for `resume`, unless edges have them all.
+        let is_needed = |seq: u64| seq < cut || self.safe < self.head.seq;
+        let spent = sound.into_iter().filter(|&seq| !is_needed(seq)).chain(damaged);
+        spent.for_each(|seq| disk.delete(&self.page_key(seq)));
+        let last = (cut > first).then(|| self.page_at(disk, cut - 1).ok()).flatten();
         self.open = false;
+        let Some(Page { base, updates }) = last else {
+            self.head.seq = first;
+            return false;
+        };
+        self.head = updates.iter().fold(base, Mark::after);
+        (self.safe, self.verified) = (self.safe.min(cut), self.verified.min(cut));
         true
+    }
+
+    /// Takes up the next run of pages that damage has cut off, as if all before it were folded, and
+    /// says whether there is one. Keepers skip the gap once no edge can fill it. The stream must have
+    /// nothing else to send.
+    pub fn resume(&mut self, disk: &mut dyn Storage) -> bool {
+        let mut run: Option<(Mark, Mark)> = None;
+        self.scan_pages(disk, &mut |_, page| {
+            if let Ok(Page { base, updates }) = stored::decode(page)
+                && run.map_or(base.seq > self.head.seq, |(_, end)| end == base)
+            {
+                let start = run.map_or(base, |(start, _)| start);
+                run = Some((start, updates.iter().fold(base, Mark::after)));
+            }
+        });
+        let Some((start, end)) = run else { return false };
+        (self.folded, self.safe, self.head) = (start.seq, start.seq, end);
+        (self.lost_up_to, self.verified) = (Some(start), start.seq);
+        true
+    }
+
+    /// Says whether the page at `seq` is on `disk`, or is now. A page only grows, so a stray one of
+    /// the right length is the right one.
+    fn recover_page(&self, disk: &mut dyn Storage, seq: u64, strays: &Strays) -> bool {
+        let key = self.page_key(seq);
+        self.page_at(disk, seq).is_ok()
+            || strays.get(&key).into_iter().flatten().any(|page| {
+                disk.put(&key, page);
+                self.page_at(disk, seq).is_ok()
+            })
     }
 
     /// Whether the ledger has no more need of this device.
@@ -171,10 +220,9 @@ impl Stream {
         self.folded == self.head.seq
     }
 
-    /// Removes the last page of a stream that is closed and folded.
+    /// Removes what is left of a stream that is closed and folded.
     pub fn erase(&self, disk: &mut dyn Storage) {
-        disk.delete(&self.page_key(self.head.seq));
-        disk.delete(&self.voucher_key());
+        disk.delete_prefix(&self.prefix());
     }
 
     /// Without one, an edge that reaches no keeper only shows the next updates later.
@@ -190,7 +238,7 @@ impl Stream {
     }
 
     fn voucher_key(&self) -> Vec<u8> {
-        Space::Outbox.key(&[&self.nonce.to_be_bytes(), b"v"])
+        [&self.prefix()[..], b"v"].concat()
     }
 
     /// The page in which the update after `seq` lies, or will lie.
@@ -207,7 +255,16 @@ impl Stream {
         require(page, "outbox", disk).ok_or(OpenError::Damaged("outbox"))
     }
 
+    fn scan_pages(&self, disk: &mut dyn Storage, visit: &mut dyn FnMut(&[u8], &[u8])) {
+        // A page's number starts with a zero, and the voucher's key does not.
+        disk.scan(&[&self.prefix()[..], &[0]].concat(), visit);
+    }
+
+    fn prefix(&self) -> Vec<u8> {
+        Space::Outbox.key(&[&self.nonce.to_be_bytes()])
+    }
+
     fn page_key(&self, seq: u64) -> Vec<u8> {
-        Space::Outbox.key(&[&self.nonce.to_be_bytes(), &(seq / PAGE_UPDATES).to_be_bytes()])
+        [&self.prefix()[..], &(seq / PAGE_UPDATES).to_be_bytes()].concat()
     }
 }

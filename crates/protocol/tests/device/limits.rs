@@ -131,3 +131,20 @@ fn a_write_that_the_new_role_may_not_make_holds_up_none_that_is_made_later() {
     assert!(phone.sync(&mut cluster, 0).safe);
     assert_eq!(cluster.settled_count(1), 1);
 }
+
+#[test]
+#[should_panic(expected = "it waits behind the forbidden write")]
+fn known_issue_a_write_waits_behind_one_that_the_role_of_a_reopened_game_may_not_make() {
+    let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("a"));
+    phone.show(1, 1);
+    let write = phone.write("likes", 1, TallyOp::Insert).unwrap();
+    phone.identity.role = "visitor".into();
+    phone.restart();
+    for _ in 0..3 {
+        let mut session = phone.device.begin_sync();
+        while session.outcome().is_none()
+            && phone.try_exchange(&mut cluster, 0, &mut session).is_ok()
+        {}
+    }
+    assert!(phone.device.stage(write) >= Stage::Safe, "it waits behind the forbidden write");
+}
