@@ -181,6 +181,11 @@ impl Light {
                     fetched = download.receive(run, sync, view, &piece, floor)?;
                 }
             }
+            // As a real phone does, it keeps a list that is not called current, and tries another edge.
+            if reply.may_be_stale && fetched.take().is_some() {
+                sync.download = Some(Download::new(run, disk.view.cursor()));
+                return Err(Setback::Retry("not current", None));
+            }
             // With a resend ahead, the list does not yet reflect the phone's own impressions.
             if deliveries.is_empty() && (fetched.is_some() || only_uploads) {
                 break fetched;
