@@ -17,4 +17,4 @@ The planted bugs `age-of-totals-ignored` and `started-edge-is-current` undo the 
 
 **Not taken.** Refusing the list, as an edge does that knows it is behind. After a split every edge would refuse at once.
 
-**Still open.** The fix holds in the simulator. With 1,000 real processes on one machine, [stale lists were still called current](last-runs.md).
+**Later.** The load tool [ignored this flag](light-phones-ignored-not-current.md), and the age [did not cover edits](late-edit-called-current.md).

@@ -71,6 +71,8 @@ pub(super) struct EdgeNode {
     /// How long a commit that writes takes. Nothing leaves the edge, and it takes nothing, meanwhile.
     pub commit_ms: u64,
     pub commits_until: Millis,
+    /// The same for every turn, whether it writes or not: the edge is starved of its core.
+    pub turn_ms: u64,
 }
 
 pub(super) struct Process {
@@ -241,9 +243,9 @@ impl World {
                 if dies {
                     outputs.truncate(self.rng.random_range(0..=outputs.len()));
                 }
-                if has_written {
-                    self.node(id).commits_until = now + self.node(id).commit_ms;
-                }
+                let node = self.node(id);
+                node.commits_until =
+                    now + node.turn_ms + if has_written { node.commit_ms } else { 0 };
                 self.note_commit(id, &before)?;
                 if has_written || is_starting {
                     self.check_edge(id)?;

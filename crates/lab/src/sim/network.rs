@@ -30,6 +30,8 @@ pub(super) struct Network {
     cuts: BTreeMap<Route, u32>,
     /// Batches are lost, while gossip gets through.
     pub drops_batches: bool,
+    /// Routes that lose every message of more than so many bytes.
+    pub chokes: BTreeMap<Route, usize>,
     /// Routes on which a script holds messages back.
     pub held: BTreeMap<Route, Vec<Bytes>>,
     /// When the last message on each route that was lost or late can no longer turn up.
@@ -70,6 +72,7 @@ impl World {
         } else {
             let arrival = || Event::Message(route, message.clone());
             !self.network.is_cut(route)
+                && self.network.chokes.get(&route).is_none_or(|&most| message.len() <= most)
                 && self.queue(route, message.len()).is_some_and(|ms| self.travel_after(ms, arrival))
         };
         if !is_on_time {

@@ -396,6 +396,7 @@ pub(super) fn answer(
     io: &mut Io,
 ) {
     if !io.links.is_sending(from, Topic::Answer) {
+        io.note("questions_answered");
         parts.ledgers.show_all(&mut parts.tree);
         let page = ask.carried_from.map(|first| parts.ledgers.carried_for(from, first, io));
         let (carried, next_carried) = page.unwrap_or_default();

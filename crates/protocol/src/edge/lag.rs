@@ -37,6 +37,8 @@ pub(super) struct Lag {
     /// How far the first edge to say hello had come, and until when it may take to come as far.
     start_target: Option<(Progress, Millis)>,
     is_greeted: bool,
+    /// Something has been done late in this round.
+    was_late: bool,
     /// When the delay began that `behind_until` is for.
     late_since: Millis,
     behind_until: Millis,
@@ -62,6 +64,7 @@ impl Lag {
             greeting_until: now + GREETING_MS,
             start_target: None,
             is_greeted: false,
+            was_late: false,
             late_since: now,
             behind_until: 0,
             wary_until: now + WARY_MS,
@@ -77,7 +80,7 @@ impl Lag {
             self.late_since =
                 if now < self.behind_until { self.late_since.min(began) } else { began };
             self.behind_until = self.behind_until.max(now + excess_ms.min(RECOVERY_MS));
-            self.wary_until = now + WARY_MS;
+            (self.wary_until, self.was_late) = (now + WARY_MS, true);
         }
     }
 
@@ -121,12 +124,20 @@ impl Lag {
         self.start_target.is_some() || !self.is_greeted && now < self.greeting_until
     }
 
+    /// Since when it has been running late, or has lacked edits that a peer still offers.
     pub fn late_since(&self, now: Millis) -> Option<Millis> {
-        (now < self.behind_until).then_some(self.late_since)
+        self.offered(now).chain((now < self.behind_until).then_some(self.late_since)).min()
     }
 
-    pub fn note_round(&mut self) {
+    /// When each peer that still speaks announced the oldest edits that this edge lacks.
+    fn offered(&self, now: Millis) -> impl Iterator<Item = Millis> {
+        self.announced.values().filter(move |it| now < it.heard_at + HEARD_MS).map(|it| it.first.1)
+    }
+
+    /// Says whether anything was done late in the round that has ended.
+    pub fn note_round(&mut self) -> bool {
         self.silent_rounds = self.silent_rounds.saturating_add(1);
+        std::mem::take(&mut self.was_late)
     }
 
     /// Forgets the announcements that are among `seen`, or whose edits cannot be asked for.
@@ -141,9 +152,7 @@ impl Lag {
     }
 
     pub fn is_behind(&self, now: Millis) -> bool {
-        let is_overdue =
-            |it: &Announced| it.first.1 + FETCH_MAX_MS <= now && now < it.heard_at + HEARD_MS;
         self.silent_rounds < SILENT_ROUNDS
-            && (now < self.behind_until || self.announced.values().any(is_overdue))
+            && (now < self.behind_until || self.offered(now).any(|at| at + FETCH_MAX_MS <= now))
     }
 }

@@ -139,6 +139,8 @@ pub(super) struct Hello {
     /// The sender needs this link, so the receiver should say hello on it too.
     pub needs_you: bool,
     pub hears_you: bool,
+    /// The receiver is in the sender's [quorum](super::quorum).
+    pub counts_on_you: bool,
     #[serde(with = "postcard::fixint::le")]
     pub charter_digest: u64,
     /// Of the edits that the sender has.

@@ -350,8 +350,8 @@ impl Edge {
                 roll_call.on_stage(from, hello.roll_call, io.disk);
                 self.reports.on_hello(from, &hello, tree, io);
                 self.silences.on_hello(from, &hello.silent);
-                // An edge that needs this link may count this edge's copies as safe.
-                let is_needed = hello.needs_you && hello.hears_you && !is_retired;
+                // Such an edge may count this edge's copies as safe.
+                let is_needed = hello.counts_on_you && hello.hears_you && !is_retired;
                 if is_needed && hello.is_caught_up && !quorum.vouches_for(from) {
                     self.catch_up.request(from);
                 }
@@ -360,7 +360,7 @@ impl Edge {
                     io.send(from, Message::Gathered(gathered.clone()));
                 }
                 if is_first {
-                    tree.retell_carried();
+                    tree.retell_carried(from);
                 }
                 if is_first || !hello.hears_you {
                     self.neighbours.choose(&self.links, now);
@@ -461,6 +461,7 @@ impl Edge {
         let hello = Hello {
             needs_you,
             hears_you: self.links.is_heard(to, now),
+            counts_on_you: self.neighbours.members.contains(&to),
             charter_digest: self.parts.amendments.digest,
             edits_digest: self.parts.edits.digest(),
             totals_digest: self.reports.digest(to, tree, now).map(u64::to_le_bytes),
@@ -502,8 +503,7 @@ impl Edge {
         }
         let is_new_round = self.hello_at <= now;
         if is_new_round {
-            self.lag.note_round();
-            self.links.on_round(now);
+            self.links.on_round(self.lag.note_round(), now);
             let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
             self.parts.edits.settle(&self.neighbours, io);
             self.say_hellos(now);
@@ -560,6 +560,7 @@ impl Edge {
         let changed = parts.step(now);
         parts.watch_surplus(identity.catching_up, io);
         self.reports.poll(&parts.tree, now);
+        self.lag.poll(parts.edits.seen(), io.links, now);
         self.reports.ages.set_late_since(self.lag.late_since(now));
         if is_new_round {
             self.reports.ages.on_round(neighbours, now);
@@ -567,7 +568,6 @@ impl Edge {
             self.reports.on_round(&mut parts.tree, io);
         }
 
-        self.lag.poll(parts.edits.seen(), io.links, now);
         let is_behind = has_missed_writes || self.lag.is_behind(now);
         let is_starting =
             !neighbours.members.is_empty() && self.lag.is_starting(|| Progress::of(parts), now);

@@ -20,7 +20,7 @@ fn time_ms(bytes: usize) -> u64 {
     1000 * bytes as u64 / SLOW.bytes_per_s
 }
 
-fn campaigns(ids: std::ops::Range<i64>) -> Vec<Write> {
+pub(super) fn campaigns(ids: std::ops::Range<i64>) -> Vec<Write> {
     let insert = |id: i64| {
         let payload = Value::from(&id.to_le_bytes().repeat(ROW_BYTES / 8)[..]);
         let row = Row::new([id.into(), 0.into(), 10.into(), 1.into(), payload]);

@@ -1,8 +1,12 @@
-//! A list that lacks a count from five seconds ago is not called current, wherever that is held up.
+//! A list that lacks a count from five seconds ago is not called current, wherever that is held up. And
+//! neither a split nor slow edges set off so much work that edges get slower.
 
 use driftwood_protocol::{SyncReply, SyncRequest};
 
-use super::{slow::operator, *};
+use super::{
+    slow::{campaigns, operator},
+    *,
+};
 
 /// With as many levels as a tree of 1,000 edges.
 fn tall() -> Result<World> {
@@ -84,5 +88,126 @@ fn no_stale_list_is_current_beyond_an_edge_that_is_starved() -> Result<()> {
     // Just short of seeming dead.
     starved.into_iter().for_each(|edge| world.node(edge).commit_ms = 2800);
     assert!(world.watch_lists(&readers, &readers)? > 0, "no list was stale");
+    Ok(())
+}
+
+#[test]
+fn no_stale_list_is_current_at_an_edge_that_keeps_no_ledger() -> Result<()> {
+    let (mut world, guest, absent) = (tall()?, EdgeId(102), EdgeId(103));
+    world.mix.duration_ms = u64::MAX;
+    // No newcomer is given a ledger until both run.
+    world
+        .network
+        .cut(&Vec::from_iter((0..103).flat_map(|it| [(EdgeId(it), absent), (absent, EdgeId(it))])));
+    world.appoint_beside(A, super::changes::more("east", 2));
+    world.run_for(20_000)?;
+    assert!(world.status(guest).ledgers.is_empty() && world.calls_lists_current(guest)?);
+    let (starved, writers): (Vec<_>, Vec<_>) =
+        every(1, 0).into_iter().partition(|it| it.0 % 5 == 1);
+    starved.into_iter().for_each(|edge| world.node(edge).commit_ms = 2800);
+    assert!(world.watch_lists(&writers, &[guest])? > 0, "no list was stale");
+    Ok(())
+}
+
+#[test]
+fn no_list_is_current_without_an_edit_that_is_held_up_several_edges_away() -> Result<()> {
+    let (mut world, others) = (tall()?, every(1, 3));
+    for route in [A, B, C].into_iter().flat_map(|from| others.iter().map(move |&to| (from, to))) {
+        world.network.chokes.insert(route, 4000);
+    }
+    world.save(A, campaigns(0..5))?;
+    // Five seconds, and the two hellos after which the writer's mates announce it.
+    world.run_for(6600)?;
+    for _ in 0..5 {
+        for &edge in &others {
+            assert!(!world.calls_lists_current(edge)?, "edge {edge} lacks the edit");
+        }
+    }
+    world.network.chokes.clear();
+    world.run_for(10_000)?;
+    others.into_iter().try_for_each(|edge| world.calls_lists_current(edge).map(|it| assert!(it)))
+}
+
+impl World {
+    /// How often all edges together note `event` while `story` is played.
+    fn count(&mut self, event: &str, story: impl FnOnce(&mut Self) -> Result<()>) -> Result<u64> {
+        let noted = |world: &mut Self| -> u64 {
+            let count = |edge| world.status(edge).events.get(event).copied().unwrap_or(0);
+            every(1, 0).into_iter().map(count).sum()
+        };
+        let before = noted(self);
+        story(self)?;
+        Ok(noted(self) - before)
+    }
+
+    fn starve_all(&mut self, turn_ms: u64) {
+        self.edges.iter_mut().for_each(|node| node.turn_ms = turn_ms);
+    }
+
+    /// Has `CARRIER` take an add for a ledger whose keepers are cut off. Says how many messages tell
+    /// of `rises` more, one in each round.
+    fn carry_adds(&mut self, rises: usize, turn_ms: u64) -> Result<u64> {
+        let stamps = (0..=rises).map(|_| self.prepare_add(A, 1)).collect::<Result<Vec<_>>>()?;
+        self.cut_off(&[A, B, C]);
+        self.run_for(15_000)?;
+        self.commit(CARRIER, &stamps[0])?;
+        self.starve_all(turn_ms);
+        self.node(CARRIER).turn_ms = 0;
+        self.run_for(30_000)?;
+        self.count("carried_bounds_told", |world| {
+            for stamp in &stamps[1..] {
+                world.commit(CARRIER, stamp)?;
+            }
+            Ok(())
+        })
+    }
+}
+
+const CARRIER: EdgeId = EdgeId(60);
+
+#[test]
+fn edges_that_all_run_late_keep_their_links() -> Result<()> {
+    let mut world = tall()?;
+    world.starve_all(4000);
+    world.run_for(30_000)?;
+    for _ in 0..300 {
+        world.run_for(100)?;
+        assert!(world.status(CARRIER).links.iter().all(|link| link.1), "a link is given up");
+    }
+    world.starve_all(0);
+    world.run_for(10_000)?;
+    every(1, 0)
+        .into_iter()
+        .try_for_each(|edge| world.calls_lists_current(edge).map(|it| assert!(it)))
+}
+
+#[test]
+fn a_new_contact_after_a_split_does_not_ask_for_the_whole_state() -> Result<()> {
+    let mut world = tall()?;
+    world.cut_off(&every(2, 0));
+    // The two keepers that make each of the 34 ledgers' pacts ask each other.
+    assert_eq!(world.count("questions_answered", |world| world.run_for(20_000))?, 68);
+    Ok(())
+}
+
+#[test]
+fn a_link_that_comes_back_is_the_only_one_to_be_told_of_carried_counts_again() -> Result<()> {
+    let mut world = tall()?;
+    world.carry_adds(0, 0)?;
+    let routes = [(CARRIER, EdgeId(61)), (EdgeId(61), CARRIER)];
+    world.network.cut(&routes);
+    world.run_for(5000)?;
+    world.network.mend(&routes);
+    assert_eq!(world.count("carried_bounds_told", |world| world.run_for(5000))?, 2);
+    Ok(())
+}
+
+#[test]
+fn edges_that_run_late_tell_of_carried_counts_seldom_and_in_the_end() -> Result<()> {
+    let mut world = tall()?;
+    let (on_time, late) = (tall()?.carry_adds(30, 0)?, world.carry_adds(30, 2000)?);
+    assert!(late < on_time / 4, "{late} messages when late, and {on_time} on time");
+    world.run_for(120_000)?;
+    assert_eq!(world.read_level(EdgeId(100), "impressions")?, 31);
     Ok(())
 }

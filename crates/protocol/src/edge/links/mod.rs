@@ -31,6 +31,11 @@ use crate::{EdgeId, Millis, Output, wire};
 const WHOLE_OFFER_PIECES: usize = 8;
 /// Even batches that clients wait for are held back once this many windows are on their way.
 const CLOGGED_WINDOWS: usize = 4;
+/// What each round in which this edge runs late adds to its patience, what each other round takes
+/// off, and the most.
+const PATIENCE_UP_MS: Millis = 2000;
+const PATIENCE_DOWN_MS: Millis = 400;
+const PATIENCE_MAX_MS: Millis = 16_000;
 
 /// Names the time during which one run of this edge has known one run of a peer.
 ///
@@ -44,6 +49,7 @@ pub(super) struct Links {
     era: u64,
     nonces: u64,
     piece_bytes: usize,
+    patience_ms: Millis,
     peers: BTreeMap<EdgeId, Peer>,
     pub confirmations: Confirmations,
     parcels: Parcels,
@@ -62,6 +68,7 @@ struct Peer {
     heard_until: Millis,
     /// Until when it is known to hear us too.
     alive_until: Millis,
+    fresh_until: Millis,
     needs_us_until: Millis,
     suspect_until: Millis,
     window: Window,
@@ -81,6 +88,7 @@ impl Links {
             era,
             nonces: 0,
             piece_bytes,
+            patience_ms: 0,
             peers: BTreeMap::new(),
             confirmations: Confirmations::default(),
             parcels: Parcels::new(piece_bytes),
@@ -111,11 +119,19 @@ impl Links {
         self.run.wrapping_add(self.nonces)
     }
 
+    /// How much longer than usual this edge waits for a peer, because it has lately run late itself.
+    ///
+    /// A slow edge would otherwise blame its links. Each that it gave up would cost probes,
+    /// handshakes and whole vectors of totals at both ends, and make more edges slow.
+    pub fn patience_ms(&self) -> Millis {
+        self.patience_ms
+    }
+
     /// Notes a message, and says whether it begins a new session.
     pub fn hear(&mut self, from: EdgeId, run: u64, now: Millis) -> bool {
         let fresh = Session(self.nonce());
         let peer = self.peers.entry(from).or_default();
-        peer.heard_until = now + SILENCE_MS;
+        peer.heard_until = now + SILENCE_MS + self.patience_ms;
         peer.suspect_until = 0;
         let previous = peer.run.replace(run);
         let is_new = previous != Some(run);
@@ -124,7 +140,7 @@ impl Links {
             // The first run to be heard needs no proof: a connection does not outlive this process,
             // so that run was alive after this one began.
             peer.may_be_dead = previous.is_some();
-            peer.alive_until = 0;
+            (peer.alive_until, peer.fresh_until) = (0, 0);
             if previous.is_some() {
                 self.parcels.forget(from);
             }
@@ -160,10 +176,11 @@ impl Links {
         let was_alive = self.is_alive(from, now);
         let peer = self.peers.entry(from).or_default();
         if hello.needs_you {
-            peer.needs_us_until = now + SILENCE_MS;
+            peer.needs_us_until = now + SILENCE_MS + self.patience_ms;
         }
         if hello.hears_you {
-            peer.alive_until = now + SILENCE_MS;
+            peer.alive_until = now + SILENCE_MS + self.patience_ms;
+            peer.fresh_until = now + 2 * ROUND_MS;
         }
         hello.hears_you && !was_alive
     }
@@ -183,7 +200,7 @@ impl Links {
 
     /// Whether one of the last two rounds has shown the link to be alive.
     pub fn is_fresh(&self, edge: EdgeId, now: Millis) -> bool {
-        self.is_alive(edge, now + SILENCE_MS - 2 * ROUND_MS)
+        self.peers.get(&edge).is_some_and(|peer| now < peer.fresh_until)
     }
 
     pub fn alive(&self, now: Millis) -> impl Iterator<Item = EdgeId> + '_ {
@@ -313,7 +330,12 @@ impl Links {
         self.parcels.is_receiving(edge, topic)
     }
 
-    pub fn on_round(&mut self, now: Millis) {
+    /// Begins a round. This edge `was_late` with something in the last.
+    pub fn on_round(&mut self, was_late: bool, now: Millis) {
+        self.patience_ms = match was_late {
+            true => PATIENCE_MAX_MS.min(self.patience_ms + PATIENCE_UP_MS),
+            false => self.patience_ms.saturating_sub(PATIENCE_DOWN_MS),
+        };
         for (to, question) in self.parcels.on_round() {
             self.send(to, question, now);
         }

@@ -6,9 +6,11 @@
 //! Invariant: the bound never enters the node itself. A keeper takes its ledger's node for what the
 //! ledger has counted, and would think itself destroyed if that were more than its book.
 
-use super::{Entries, Node, SlotSet, Tree, pass_up, vector::Counts};
+use std::collections::BTreeSet;
+
+use super::{Entries, Node, Slot, SlotSet, Tree, pass_up, vector::Counts};
 use crate::{
-    Storage,
+    EdgeId, Millis, Storage,
     edge::{
         Io,
         message::{Message, Topic},
@@ -21,6 +23,13 @@ pub(super) struct Carried {
     pub values: Counts,
     /// The slots that have risen since the links were last told.
     untold: SlotSet,
+}
+
+#[derive(Default)]
+pub(super) struct Telling {
+    told_at: Millis,
+    /// The links that have come up since, and are to be told every bound.
+    new_links: BTreeSet<EdgeId>,
 }
 
 impl Tree {
@@ -53,31 +62,47 @@ impl Tree {
 
     /// Tells every link of the bounds that have risen, so that they spread through this edge's side
     /// of a partition. If a message is lost, the next rise or a comparison of roots makes up for it.
+    ///
+    /// Keepers that are only slow seem silent too, so bounds abound when edges can least afford them.
+    /// An edge that runs late therefore tells them seldom, and each rise then goes with the later ones.
     pub fn tell_carried(&mut self, io: &mut Io) {
+        if io.now < self.telling.told_at + io.links.patience_ms() {
+            return;
+        }
+        self.telling.told_at = io.now;
+        let new_links = std::mem::take(&mut self.telling.new_links);
         for (&node, &place) in &self.places {
-            // What has risen since the last message waits for it, or it would be dropped.
-            if io.links.alive(io.now).any(|edge| io.links.is_sending(edge, Topic::Carried(node))) {
+            let totals = &mut self.nodes[place];
+            let is_above = |&(slot, sum): &(Slot, u64)| sum > totals.values.get(slot);
+            if !totals.carried.values.iter().any(|it| is_above(&it)) {
+                totals.carried = Carried::default();
                 continue;
             }
-            let totals = &mut self.nodes[place];
+            let links = io.links.alive(io.now).filter(|&edge| self.shape.holds(edge, node));
+            let links = Vec::from_iter(links);
+            // What has risen since the last message waits for it, or it would be dropped.
+            if links.iter().any(|&edge| io.links.is_sending(edge, Topic::Carried(node))) {
+                let waiting = new_links.iter().filter(|edge| links.contains(edge));
+                self.telling.new_links.extend(waiting);
+                continue;
+            }
+            let (new, old): (Vec<_>, _) = links.into_iter().partition(|it| new_links.contains(it));
             let untold = totals.carried.untold.take();
-            if totals.carried.values.iter().all(|(slot, sum)| sum <= totals.values.get(slot)) {
-                totals.carried = Carried::default();
-            } else if !untold.is_empty() {
-                let sums = untold.into_iter().map(|slot| (slot, totals.carried.values.get(slot)));
-                let sums = self.cells.entries_of(sums.collect());
-                let links = io.links.alive(io.now).filter(|&edge| self.shape.holds(edge, node));
-                for edge in Vec::from_iter(links) {
+            let risen = untold.into_iter().map(|slot| (slot, totals.carried.values.get(slot)));
+            let all = totals.carried.values.iter().take_while(|_| !new.is_empty());
+            let lists = [risen.filter(is_above).collect(), Vec::from_iter(all.filter(is_above))];
+            for (edges, sums) in [&old, &new].into_iter().zip(lists).filter(|it| !it.1.is_empty()) {
+                let sums = self.cells.entries_of(sums);
+                for &edge in edges {
+                    io.note("carried_bounds_told");
                     io.links.send_totals(edge, Message::Carried(node, sums.clone()));
                 }
             }
         }
     }
 
-    /// Has every bound told again, because a link has come up.
-    pub fn retell_carried(&mut self) {
-        for Carried { values, untold } in self.nodes.iter_mut().map(|node| &mut node.carried) {
-            values.iter().filter(|&(_, sum)| sum > 0).for_each(|(slot, _)| untold.insert(slot));
-        }
+    /// Has `edge` told every bound, because its link has come up.
+    pub fn retell_carried(&mut self, edge: EdgeId) {
+        self.telling.new_links.insert(edge);
     }
 }

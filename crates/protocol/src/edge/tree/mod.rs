@@ -21,6 +21,7 @@ mod vector;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use carried::Telling;
 pub(super) use cells::{Cells, Slot};
 use driftwood_flow::{App, Combine};
 pub(crate) use entries::Entries;
@@ -58,6 +59,7 @@ pub(super) struct Tree {
     touched: SlotSet,
     /// The slots at which the root has risen since the last `take_risen`.
     risen: SlotSet,
+    telling: Telling,
     floor: Floor,
     saving: Saving,
 }
@@ -87,6 +89,7 @@ impl Tree {
             waiting: Vec::new(),
             touched: SlotSet::default(),
             risen: SlotSet::default(),
+            telling: Telling::default(),
             saving: Saving::new(tuning),
         };
         tree.lay_out(me);

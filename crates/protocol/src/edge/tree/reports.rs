@@ -75,7 +75,7 @@ struct Watcher {
     sent: u32,
     /// A tick that was sent, and when its acknowledgement will be overdue.
     awaited: (u32, Millis),
-    expires: Millis,
+    heard_at: Millis,
     /// Its last acknowledgement, and how many rounds ago it was first sent anything beyond that.
     acknowledged: u32,
     owed_rounds: u32,
@@ -152,10 +152,10 @@ impl Reports {
             },
             (&Has::UpTo(tick), None) => (tick, None),
         };
-        let awaited = awaited.unwrap_or((sent, io.now + OVERDUE_MS));
-        let expires = io.now + SILENCE_MS;
+        let awaited = awaited.unwrap_or((sent, io.now + OVERDUE_MS + io.links.patience_ms()));
+        let heard_at = io.now;
         let watcher =
-            Watcher { session, sent, awaited, expires, acknowledged, owed_rounds, hello_sent_at };
+            Watcher { session, sent, awaited, heard_at, acknowledged, owed_rounds, hello_sent_at };
         self.watchers.insert((from, node), watcher);
     }
 
@@ -178,7 +178,8 @@ impl Reports {
 
     /// Tells each watcher what has changed, if only that nothing has. Those that are equally far share one encoding.
     pub fn on_round(&mut self, tree: &mut Tree, io: &mut Io) {
-        self.watchers.retain(|_, watcher| io.now < watcher.expires);
+        let patience_ms = io.links.patience_ms();
+        self.watchers.retain(|_, watcher| io.now < watcher.heard_at + SILENCE_MS + patience_ms);
         self.comparisons = 0;
         tree.tell_carried(io);
         let mut changes = BTreeMap::new();
@@ -188,7 +189,7 @@ impl Reports {
             let is_sending = io.links.is_sending(edge, Topic::Report(node));
             if is_sending {
                 // No acknowledgement is due before the report has arrived.
-                watcher.awaited.1 = io.now + ROUND_MS + OVERDUE_MS;
+                watcher.awaited.1 = io.now + ROUND_MS + OVERDUE_MS + patience_ms;
             }
             if rests || is_sending {
                 continue;
@@ -202,8 +203,7 @@ impl Reports {
                 (watcher.sent, watcher.owed_rounds) = (tree.tick, watcher.owed_rounds.max(1));
             }
             let (session, entries) = (watcher.session, changed.clone().unwrap_or_default());
-            let their_now =
-                watcher.hello_sent_at.saturating_add(io.now + SILENCE_MS - watcher.expires);
+            let their_now = watcher.hello_sent_at.saturating_add(io.now - watcher.heard_at);
             let as_of = their_now.saturating_sub(self.ages.age_ms(node, &tree.shape, io.now));
             let report = Report { node, session, after, up_to: watcher.sent, as_of, entries };
             io.links.send_totals(edge, Message::Report(report));

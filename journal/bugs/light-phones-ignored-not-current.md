@@ -1,0 +1,11 @@
+# The load tool counted a list as wrong that its edge had not called current
+
+**How it showed.** Seven seconds after 1,000 edges were split, a light phone reported an ad at its cap. That is the fault which [ages](stale-lists-called-current.md) were meant to have cured.
+
+**Cause.** A reply says `may_be_stale` in that case, and the library then tries another edge. The tool's real phones did so, but its light phones ignored the flag.
+
+**Fix.** A light phone keeps such a list and tries another edge, which the report counts as a retry for "not current". Its sync must still end with a current list, and that list is checked.
+
+**Test.** Only `split-light.toml` reaches this on real processes: 1,729 such retries, and no wrong answer. No test in CI splits a cluster that is large enough.
+
+**Cost.** The tool now puts more load on a cluster that has just been split.
