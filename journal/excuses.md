@@ -98,7 +98,7 @@ Each failed a sound history. Each was first loosened too far, and then narrowed 
 
 - Disks are searched by stamp. Both updates under a shared stamp are excused, though one of them counts. The other's phone is told "safe", and
   learns of the loss from `Status::forks` and a reset.
-- A published total can outlive its update, and hide later ones of no greater sum. For that key alone, the verdict compares sums
-  and not digits.
+- A published total can outlive its update, and hide later ones of no greater sum. For that key alone, the verdict compares the sum
+  that reads show, and not its digits. It looks for each digit in the keepers' own books, where only a fork's greater update may stand in for one.
 - An update behind a destroyed one has a copy, and still never counts, because a writer's mark has no holes.
 - The audit cannot see disks, so it loses one a round, and excuses nothing that is safe and nothing on a phone.

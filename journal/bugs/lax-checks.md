@@ -8,6 +8,7 @@ An independent review read these in the source. No bug of the runtime was behind
 | The audit | Any sync as `unavailable`, and any request as `overloaded` | Only within 15 s of a fault, after an edge was destroyed or retired, or at an edge that has yet to serve. `a_busy_answer_with_no_fault_to_explain_it_is_caught` |
 | The audit | A round that needed `stop-waiting` was reported as agreement | It is reported apart, as `agree_with_operator_s` |
 | The simulator | After a restore, every reset of every phone | Only until that phone's first current sync |
+| The simulator | Any lost write to a key at which a greater total had outlived its update | Each write must be in its own keepers' totals. `a_total_from_lost_disks_does_not_cover_for_a_smaller_write_that_is_lost` |
 | The stories | 90 s for what is promised in 60 | 60 s |
 | The stories | A list that was current and wrong, if a later one was right | The first current list must be right |
 | The stories | An old build of the `driftwood` command | It is built again if its source is newer |

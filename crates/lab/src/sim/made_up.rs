@@ -26,6 +26,11 @@ pub(super) struct MadeUp {
 impl MadeUp {
     /// Whether a total of probes is one of distinct probes, and of made-up amounts, each at most once.
     pub fn explains(&self, place: Place, total: u64) -> bool {
+        self.readings(place, total).next().is_some()
+    }
+
+    /// Each sum of distinct probes that a total may be, once made-up amounts are taken off it.
+    pub fn readings(&self, place: Place, total: u64) -> impl Iterator<Item = u64> {
         let mut rests = BTreeSet::from([total]);
         let here = self.amounts.iter().filter(|((at, _), _)| *at == place);
         for rivals in here.flat_map(|(_, stamps)| stamps.values()) {
@@ -33,7 +38,7 @@ impl MadeUp {
                 rests.iter().flat_map(|rest| rivals.iter().filter_map(|&it| rest.checked_sub(it)));
             rests.extend(Vec::from_iter(less));
         }
-        rests.iter().any(|rest| rest & 0xaaaa_aaaa_aaaa_aaaa == 0)
+        rests.into_iter().filter(|rest| rest & 0xaaaa_aaaa_aaaa_aaaa == 0)
     }
 }
 

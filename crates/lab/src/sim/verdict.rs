@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_flow::Replica;
-use driftwood_lattice::{Lattice, Level};
-use driftwood_protocol::{Edge, LedgerId, Millis, VersionId};
+use driftwood_lattice::{Lane, Lattice, Level};
+use driftwood_protocol::{Cell, Edge, LedgerId, Millis, VersionId};
 
 use super::{
     copies::Name,
     mix::Weather,
-    record::{Effect, Reading},
+    record::{Effect, Probe, Reading},
     schema::relation,
     world::World,
 };
@@ -27,6 +27,15 @@ struct Agreement {
     since: Millis,
     reading: Reading,
     version: Option<VersionId>,
+}
+
+/// The adds to one key that one ledger has been sent.
+#[derive(Default)]
+struct Due {
+    /// Of those that are required.
+    sum: Level,
+    /// The probes that share their stamps with a fork's updates.
+    forked: u64,
 }
 
 impl World {
@@ -111,6 +120,7 @@ impl World {
         self.judge_batches(&edges, lost)?;
         judge_views(replica, &reading)?;
         self.judge_claims(&reading)?;
+        self.judge_books(&edges)?;
         let version = edges[0].charter().versions.current().map(|it| it.id());
         Ok(Agreement { since: self.now, reading, version })
     }
@@ -205,6 +215,7 @@ impl World {
                 None => required.push(claim),
                 // A total that outlived its update hides others of no greater sum, so that the
                 // writes to its key show only as a sum. Totals leave an edge only once they are safe.
+                // `judge_books` looks for each of them where nothing hides it.
                 Some(_) if claim.copies.has_been_safe() => blurred.extend(claim.effect.place()),
                 Some(_) => {}
             }
@@ -243,6 +254,45 @@ impl World {
                 claim.name,
                 claim.copies
             );
+        }
+        Ok(())
+    }
+
+    /// A total that outlived its update may hide a required write from reads, but not from the write's
+    /// own keepers. So each of those must have counted it, whatever else is excused at its key.
+    fn judge_books(&self, edges: &[&Edge]) -> Result<()> {
+        let mut all = BTreeMap::<_, Due>::new();
+        for (number, claim) in self.record.claims.iter().enumerate() {
+            let (Some(stamp), Effect::Adds(place, added)) = (claim.stamp(), claim.effect) else {
+                continue;
+            };
+            let due = all.entry((stamp.ledger, place)).or_default();
+            if self.excuse(number)?.is_none() {
+                due.sum = Level { up: due.sum.up + added.up, down: due.sum.down + added.down };
+            } else if self.record.shares_stamp(claim) {
+                due.forked |= added.up;
+            }
+        }
+        for (&(ledger, place @ (tally, key)), Due { sum, forked }) in &all {
+            for edge in edges {
+                let total = |lane| edge.counted(ledger, &Cell { tally, lane, key: key.into() });
+                let Some((up, down)) = total(Lane::Up).zip(total(Lane::Down)) else { continue };
+                // Keepers that have counted different forks merge their totals by max. A fork's
+                // update can then stand in for smaller ones, but for no greater one.
+                let has_all = |probes: u64| {
+                    let lacking = sum.up & !probes;
+                    lacking == 0 || lacking < probes & forked
+                };
+                let is_counted = Level { up, down }.covers(sum)
+                    && (!Probe::are_at(place)
+                        || self.record.made_up.readings(place, up).any(has_all));
+                ensure!(
+                    is_counted,
+                    "edge {} has counted {up:#b} at {place:?} of ledger {ledger}, short of {:#b}",
+                    edge.status(self.now).id,
+                    sum.up
+                );
+            }
         }
         Ok(())
     }

@@ -688,6 +688,12 @@ impl Edge {
         self.parts.ledgers.carried().into_iter()
     }
 
+    /// What its own copy of `ledger` has counted of `cell`, if it keeps that ledger. Reads show more
+    /// if a total has outlived its updates. For checks only: it takes a pass over all the cells.
+    pub fn counted(&self, ledger: crate::LedgerId, cell: &Cell) -> Option<u64> {
+        self.parts.ledgers.counted(ledger, cell, &self.parts.tree)
+    }
+
     /// How the edge is doing.
     pub fn status(&self, now: Millis) -> Status {
         let links = &self.neighbours.needed() | &self.links.needing_us(now).collect();

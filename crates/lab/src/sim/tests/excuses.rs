@@ -281,6 +281,25 @@ fn a_phone_whose_update_is_hidden_by_a_total_from_lost_disks_takes_the_edges_cou
     world.heal_and_judge().map(drop)
 }
 
+#[test]
+fn a_total_from_lost_disks_does_not_cover_for_a_smaller_write_that_is_lost() -> Result<()> {
+    let mut world = settled(6)?;
+    // It is called folded, though it was never sent.
+    let (tally, key, op) = world.record.next_probe();
+    let effect = world.record.allow(tally, key, op).context("it adds")?;
+    let claim = world.record.claim(effect, "nobody");
+    let (ledger, writer) = (LedgerId(1), WriterId::of_device("nobody", 0));
+    world.record.claims[claim].name = Some(Name::Update(UpdateStamp { ledger, writer, seq: 1 }));
+    world.record.tell(claim, Told::Folded, 0);
+    let routes = world.isolate(C);
+    world.add_a_probe_at(A)?;
+    world.run_for(3000)?;
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    assert!(world.heal_and_judge().is_err_and(|why| why.to_string().contains("has counted 0b0")));
+    Ok(())
+}
+
 /// Seed 700399 of `--upgrades`.
 #[test]
 fn a_row_whose_delete_was_lost_returns_to_a_phone_though_its_view_has_changed_too() -> Result<()> {

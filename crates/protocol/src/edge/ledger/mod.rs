@@ -577,6 +577,11 @@ impl Ledgers {
         self.books.values().map(status).collect()
     }
 
+    pub fn counted(&self, ledger: LedgerId, cell: &crate::Cell, tree: &Tree) -> Option<u64> {
+        let totals = self.books.get(&ledger)?.counted_totals(&tree.cells);
+        Some(tree.cells.find(cell).map_or(0, |slot| totals.get(slot)))
+    }
+
     pub fn carried(&self) -> BTreeSet<LedgerId> {
         self.pile.ids().map(|id| id.ledger).filter(|id| !self.books.contains_key(id)).collect()
     }
