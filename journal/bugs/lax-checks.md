@@ -17,4 +17,6 @@ An independent review read these in the source. No bug of the runtime was behind
 
 **Wrong guess.** The first form of the rule for `unavailable` forgot that `--changes` gives phones the addresses of edges that have not started.
 
-**Still so.** The tests of `load`, `attach` and `compare` judge freshness by the wall clock, so a starved machine can fail them. They also need a real disk, as the README says.
+**Tests that the other tests could starve.** Those of `load`, `attach` and `compare` hold real processes to 5 s by the wall clock, as they must. They are now a program of their own, `lab/tests/timed`,
+in which each run that must pass has the machine to itself. They still need a real disk, as the README says. And `roam`, in the stories, took an edge that gave no list for one that gave a wrong list.
+It now repeats a sync only if the edge itself counts that it withheld a list, or the phone's adds are not safe yet. Every list that is given must be right, current or not.

@@ -19,7 +19,7 @@ const SWITCH: &str = "DRIFTWOOD_MUTANT";
 const TEST: &str = "test --no-fail-fast --package driftwood-lab --package driftwood-edge \
                     --package driftwood-protocol --package driftwood-store --package driftwood-flow \
                     --lib --test lab --test edge --test device --test download --test flow --test sql \
-                    --test store --test stories --package driftwood --package driftwood-cli --test cli";
+                    --test store --test stories --test timed --package driftwood --package driftwood-cli --test cli";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -9,7 +9,7 @@ use driftwood::Value;
 use driftwood_client::api::{Durability, Operation};
 use serde_json::json;
 
-use crate::{phone::Phone, scene::*};
+use crate::{phone::Phone, scene::*, waiting::until};
 
 /// Splits `AB|CD`. A edits campaign 3. C inserts its contract again, and deletes campaign 4.
 fn diverge(scene: &mut Scene, edit_at_a: Operation) {
@@ -23,12 +23,21 @@ fn raise_cap() -> Operation {
     update_campaign(3, json!({ "cap": 20 }))
 }
 
-/// The phone must show `ads` after one sync at each edge in turn.
+/// The phone must show `ads` after the first list from each edge in turn, current or not.
+///
+/// Each side is a pair, so both its edges have every safe write. A starved edge may give no list, or
+/// be late to make the phone's adds safe, and only for those two reasons is a sync repeated.
 #[track_caller]
-fn roam(phone: &mut Phone, edges: &[Edge], ads: &[i64]) {
+fn roam(scene: &Scene, phone: &mut Phone, edges: &[Edge], ads: &[i64]) {
     for &edge in edges {
-        let report = phone.sync(edge);
-        assert_eq!(phone.ads(), ads, "after {report:?} at edge {edge}");
+        let lists_withheld = || scene.status(edge).events.get("syncs_while_behind").copied();
+        let sync = || {
+            let (before, report) = (lists_withheld(), phone.sync(edge));
+            let has_list = report.current || lists_withheld() == before;
+            assert!(!has_list || phone.ads() == ads, "{:?} after {report:?}", phone.ads());
+            has_list && report.safe
+        };
+        until(sync, |&is_done| is_done);
     }
 }
 
@@ -51,8 +60,8 @@ fn a_phone_that_crosses_a_partition_hears_of_a_delete_and_keeps_a_row_that_both_
     let mut phone = scene.phone();
     phone.sync_fully(A);
     diverge(&mut scene, raise_cap());
-    roam(&mut phone, &[A], &ALL_ADS);
-    roam(&mut phone, &[C, C, D, A, B, C], &[1, 2, 3]);
+    roam(&scene, &mut phone, &[A], &ALL_ADS);
+    roam(&scene, &mut phone, &[C, C, D, A, B, C], &[1, 2, 3]);
     heal_and_check(&mut scene, &mut phone, &[1, 2, 3]);
 }
 
@@ -62,8 +71,8 @@ fn a_phone_that_crosses_the_other_way_hears_of_that_sides_delete_too() {
     diverge(&mut scene, raise_cap());
     scene.write_safely(A, [delete_campaign(1)]);
     let mut phone = scene.phone();
-    roam(&mut phone, &[C], &[1, 2, 3]);
-    roam(&mut phone, &[A, A, B, C, D, A], &[2, 3]);
+    roam(&scene, &mut phone, &[C], &[1, 2, 3]);
+    roam(&scene, &mut phone, &[A, A, B, C, D, A], &[2, 3]);
     heal_and_check(&mut scene, &mut phone, &[2, 3]);
 }
 
@@ -74,9 +83,9 @@ fn a_phone_that_crosses_a_partition_keeps_the_newer_payload() {
     phone.sync_fully(A);
     diverge(&mut scene, update_campaign(3, json!({ "payload": "bmV3" })));
     let payload = |phone: &Phone| phone.device.get("ads", 3).unwrap().unwrap()[1].clone();
-    roam(&mut phone, &[A], &ALL_ADS);
+    roam(&scene, &mut phone, &[A], &ALL_ADS);
     for edge in [C, D, B, C] {
-        roam(&mut phone, &[edge], &[1, 2, 3]);
+        roam(&scene, &mut phone, &[edge], &[1, 2, 3]);
         assert_eq!(payload(&phone), Value::from(&b"new"[..]));
     }
     heal_and_check(&mut scene, &mut phone, &[1, 2, 3]);
@@ -89,13 +98,13 @@ fn a_phone_that_crosses_a_partition_keeps_a_lowered_cap() {
     let mut phone = scene.phone();
     phone.sync_fully(A);
     diverge(&mut scene, update_campaign(3, json!({ "cap": 5 })));
-    roam(&mut phone, &[A], &ALL_ADS);
-    roam(&mut phone, &[C], &[1, 2, 3]);
+    roam(&scene, &mut phone, &[A], &ALL_ADS);
+    roam(&scene, &mut phone, &[C], &[1, 2, 3]);
     phone.add(3, 4);
-    roam(&mut phone, &[C, A], &[1, 2, 3]);
+    roam(&scene, &mut phone, &[C, A], &[1, 2, 3]);
     // C still has the cap of 10, and lists the campaign.
     phone.add(3, 1);
-    roam(&mut phone, &[C, D, A, C], &[1, 2]);
+    roam(&scene, &mut phone, &[C, D, A, C], &[1, 2]);
     heal_and_check(&mut scene, &mut phone, &[1, 2]);
 }
 
@@ -104,10 +113,10 @@ fn a_phone_that_restarts_as_it_crosses_a_partition_shows_the_same() {
     let mut scene = Scene::new(4);
     diverge(&mut scene, raise_cap());
     let mut phone = scene.phone();
-    roam(&mut phone, &[A], &ALL_ADS);
+    roam(&scene, &mut phone, &[A], &ALL_ADS);
     for edge in [C, C, A, D] {
         phone.restart();
-        roam(&mut phone, &[edge], &[1, 2, 3]);
+        roam(&scene, &mut phone, &[edge], &[1, 2, 3]);
     }
     phone.restart();
     heal_and_check(&mut scene, &mut phone, &[1, 2, 3]);
@@ -118,13 +127,13 @@ fn a_phone_that_stays_across_a_partition_goes_on_hearing_of_removals() {
     let mut scene = Scene::new(4);
     diverge(&mut scene, raise_cap());
     let mut phone = scene.phone();
-    roam(&mut phone, &[A], &ALL_ADS);
-    roam(&mut phone, &[C], &[1, 2, 3]);
+    roam(&scene, &mut phone, &[A], &ALL_ADS);
+    roam(&scene, &mut phone, &[C], &[1, 2, 3]);
     scene.write_safely(C, [delete_campaign(1)]);
-    roam(&mut phone, &[C], &[2, 3]);
+    roam(&scene, &mut phone, &[C], &[2, 3]);
     // Campaign 3 is the row that neither side has as the phone has it.
     scene.write_safely(C, [delete_campaign(3)]);
-    roam(&mut phone, &[C, A, D], &[2]);
+    roam(&scene, &mut phone, &[C, A, D], &[2]);
     heal_and_check(&mut scene, &mut phone, &[2]);
     assert_eq!(phone.dropped, BTreeSet::from([1, 3, 4]));
 }
@@ -135,10 +144,10 @@ fn a_device_that_holds_the_tables_merges_the_columns_that_each_side_changed() {
     let mut device = scene.device("operator", 0, &["contracts", "campaigns", "impressions"]);
     diverge(&mut scene, update_campaign(2, json!({ "payload": "bmV3" })));
     scene.write_safely(C, [update_campaign(2, json!({ "cap": 0 }))]);
-    roam(&mut device, &[A], &ALL_ADS);
-    roam(&mut device, &[C], &[1, 3]);
+    roam(&scene, &mut device, &[A], &ALL_ADS);
+    roam(&scene, &mut device, &[C], &[1, 3]);
     device.restart();
-    roam(&mut device, &[B, D], &[1, 3]);
+    roam(&scene, &mut device, &[B, D], &[1, 3]);
     heal_and_check(&mut scene, &mut device, &[1, 3]);
 }
 
@@ -152,9 +161,9 @@ fn a_contract_that_one_side_switches_off_as_the_other_switches_it_on_leaves_in_e
     scene.write_safely(C, [switch(true)]);
     scene.write_safely(C, [switch(false)]);
     let [mut first, mut second] = [scene.phone(), scene.phone()];
-    roam(&mut first, &[A], &ALL_ADS);
-    roam(&mut first, &[C, A, D], &[1, 2, 4]);
-    roam(&mut second, &[C, A, B, D], &[1, 2, 4]);
+    roam(&scene, &mut first, &[A], &ALL_ADS);
+    roam(&scene, &mut first, &[C, A, D], &[1, 2, 4]);
+    roam(&scene, &mut second, &[C, A, B, D], &[1, 2, 4]);
     heal_and_check(&mut scene, &mut first, &[1, 2, 4]);
 }
 
@@ -165,12 +174,12 @@ fn a_campaign_that_one_side_adds_stays_though_the_other_writes_its_contract_agai
     scene.write_safely(A, [insert_campaign(9), update_campaign(9, json!({ "contract": 1 }))]);
     scene.write_safely(C, [insert_contract(1)]);
     let mut phone = scene.phone();
-    roam(&mut phone, &[A, C, D], &[1, 2, 3, 4, 9]);
+    roam(&scene, &mut phone, &[A, C, D], &[1, 2, 3, 4, 9]);
     scene.write_safely(C, [switch_contract(1, true)]);
-    roam(&mut phone, &[C, A, D], &[1, 2, 3, 4, 9]);
+    roam(&scene, &mut phone, &[C, A, D], &[1, 2, 3, 4, 9]);
     assert!(phone.dropped.is_empty());
     scene.write_safely(C, [switch_contract(1, false)]);
-    roam(&mut phone, &[C, A], &[2, 3, 4]);
+    roam(&scene, &mut phone, &[C, A], &[2, 3, 4]);
     heal_and_check(&mut scene, &mut phone, &[2, 3, 4]);
 }
 
@@ -184,7 +193,7 @@ fn a_phone_counts_up_to_the_newer_cap_whichever_side_it_visits_first() {
     let mut phones = [scene.phone(), scene.phone()];
     for (phone, [first, second]) in phones.iter_mut().zip([[A, C], [C, A]]) {
         phone.sync(first);
-        roam(phone, &[second], &[1, 2, 3]);
+        roam(&scene, phone, &[second], &[1, 2, 3]);
     }
     for phone in &mut phones {
         phone.add(2, 2);
@@ -202,12 +211,12 @@ fn a_row_stays_at_an_edge_that_has_an_update_of_it_but_not_its_insert() {
     scene.split("AB|CD");
     scene.write_safely(A, [insert_campaign(9), update_campaign(9, json!({ "contract": 1 }))]);
     let mut phone = scene.phone();
-    roam(&mut phone, &[A], &[1, 2, 3, 4, 9]);
+    roam(&scene, &mut phone, &[A], &[1, 2, 3, 4, 9]);
     let update = update_campaign(9, json!({ "payload": "bmV3" }));
     let stamp = scene.client(A).prepare(vec![update]).unwrap();
     scene.client(C).commit(stamp, Durability::Saved).unwrap();
     scene.write_safely(C, [delete_campaign(4)]);
-    roam(&mut phone, &[C, D, A, C], &[1, 2, 3, 9]);
+    roam(&scene, &mut phone, &[C, D, A, C], &[1, 2, 3, 9]);
     heal_and_check(&mut scene, &mut phone, &[1, 2, 3, 9]);
 }
 
@@ -219,8 +228,8 @@ fn a_cap_that_wins_reaches_a_phone_from_a_side_whose_contract_is_old() {
     scene.write_safely(A, [update_campaign(3, json!({ "cap": 0 }))]);
     scene.write_safely(C, [update_campaign(3, json!({ "cap": 30 }))]);
     let mut phone = scene.phone();
-    roam(&mut phone, &[C], &[1, 2, 3]);
-    roam(&mut phone, &[A, C, B], &[1, 2]);
+    roam(&scene, &mut phone, &[C], &[1, 2, 3]);
+    roam(&scene, &mut phone, &[A, C, B], &[1, 2]);
     heal_and_check(&mut scene, &mut phone, &[1, 2]);
 }
 
@@ -232,12 +241,12 @@ fn a_cap_that_one_side_has_reached_holds_though_it_deleted_the_contract_and_the_
     scene.split("AB|CD");
     scene.write_safely(A, [insert_contract(2), insert_contract(3)]);
     counter.add(3, 10);
-    roam(&mut counter, &[C], &[1, 2, 4]);
+    roam(&scene, &mut counter, &[C], &[1, 2, 4]);
     scene.write_safely(C, [delete_contract(2), delete_contract(3)]);
     // The split may hide the count from A, or the phone's ledger may be on that side.
     phone.sync(A);
     // An insert beats a delete, so only the count takes a row away.
-    roam(&mut phone, &[C, D, A], &[1, 2, 4]);
+    roam(&scene, &mut phone, &[C, D, A], &[1, 2, 4]);
     heal_and_check(&mut scene, &mut phone, &[1, 2, 4]);
 }
 
@@ -247,13 +256,13 @@ fn a_count_that_passes_a_raised_cap_reaches_the_phone_from_an_edge_that_has_the_
     let [mut counter, mut phone] = [scene.phone(), scene.phone()];
     scene.split("AB|CD");
     scene.write_safely(A, [raise_cap(), update_campaign(2, json!({ "cap": 20 }))]);
-    roam(&mut phone, &[A], &ALL_ADS);
+    roam(&scene, &mut phone, &[A], &ALL_ADS);
     counter.add(2, 15);
     counter.add(3, 25);
-    roam(&mut counter, &[C], &[1, 4]);
-    roam(&mut phone, &[C], &[1, 2, 4]);
+    roam(&scene, &mut counter, &[C], &[1, 4]);
+    roam(&scene, &mut phone, &[C], &[1, 2, 4]);
     phone.restart();
-    roam(&mut phone, &[A, D], &[1, 2, 4]);
+    roam(&scene, &mut phone, &[A, D], &[1, 2, 4]);
     heal_and_check(&mut scene, &mut phone, &[1, 2, 4]);
 }
 
@@ -262,10 +271,10 @@ fn a_row_that_one_side_has_removed_comes_back_when_that_side_lists_it_again() {
     let mut scene = Scene::new(4);
     let mut phone = scene.phone();
     diverge(&mut scene, insert_contract(4));
-    roam(&mut phone, &[A], &ALL_ADS);
-    roam(&mut phone, &[C], &[1, 2, 3]);
+    roam(&scene, &mut phone, &[A], &ALL_ADS);
+    roam(&scene, &mut phone, &[C], &[1, 2, 3]);
     scene.write_safely(C, [insert_campaign(4)]);
-    roam(&mut phone, &[C, A, D], &ALL_ADS);
+    roam(&scene, &mut phone, &[C, A, D], &ALL_ADS);
 }
 
 #[test]
@@ -297,10 +306,10 @@ fn a_campaign_that_moves_back_to_a_contract_that_the_other_side_has_ended_leaves
     scene.split("AB|CD");
     scene.write_safely(A, [delete_contract(3)]);
     scene.write_safely(C, [to(1)]);
-    roam(&mut phone, &[A], &[1, 2, 4]);
-    roam(&mut phone, &[C], &ALL_ADS);
+    roam(&scene, &mut phone, &[A], &[1, 2, 4]);
+    roam(&scene, &mut phone, &[C], &ALL_ADS);
     scene.write_safely(C, [to(3)]);
-    roam(&mut phone, &[C, A, D], &[1, 2, 4]);
+    roam(&scene, &mut phone, &[C, A, D], &[1, 2, 4]);
     heal_and_check(&mut scene, &mut phone, &[1, 2, 4]);
 }
 
@@ -312,8 +321,8 @@ fn a_row_that_each_side_lists_leaves_if_the_insert_that_wins_is_of_an_inactive_c
     scene.write_safely(A, [insert_campaign(3)]);
     scene
         .write_safely(C, [update_campaign(3, json!({ "contract": 2 })), switch_contract(3, false)]);
-    roam(&mut phone, &[A], &ALL_ADS);
-    roam(&mut phone, &[C, A, D], &[1, 2, 4]);
+    roam(&scene, &mut phone, &[A], &ALL_ADS);
+    roam(&scene, &mut phone, &[C, A, D], &[1, 2, 4]);
     heal_and_check(&mut scene, &mut phone, &[1, 2, 4]);
 }
 
@@ -326,8 +335,8 @@ fn a_row_stays_whose_contract_one_side_has_deleted_and_another_has_made_anew() {
     scene.write_safely(C, [delete_contract(3)]);
     scene.write_safely(C, [insert_contract(3)]);
     scene.write_safely(E, [insert_campaign(3)]);
-    roam(&mut phone, &[A], &[1, 2, 4]);
-    roam(&mut phone, &[C, E, D], &ALL_ADS);
+    roam(&scene, &mut phone, &[A], &[1, 2, 4]);
+    roam(&scene, &mut phone, &[C, E, D], &ALL_ADS);
     heal_and_check(&mut scene, &mut phone, &ALL_ADS);
 }
 
@@ -340,8 +349,8 @@ fn a_new_contract_that_a_campaign_was_moved_to_is_not_taken_for_the_deleted_one(
     let moved = update_campaign(3, json!({ "contract": 5 }));
     scene.write_safely(A, [insert_contract(5), moved, delete_contract(3)]);
     scene.write_safely(E, [insert_campaign(3)]);
-    roam(&mut phone, &[C], &[1, 2, 4]);
-    roam(&mut phone, &[A], &ALL_ADS);
-    roam(&mut phone, &[E, B, D], &[1, 2, 4]);
+    roam(&scene, &mut phone, &[C], &[1, 2, 4]);
+    roam(&scene, &mut phone, &[A], &ALL_ADS);
+    roam(&scene, &mut phone, &[E, B, D], &[1, 2, 4]);
     heal_and_check(&mut scene, &mut phone, &[1, 2, 4]);
 }

@@ -203,6 +203,7 @@ fn go_back(history: &mut History) {
 
 #[test]
 fn phones_play_at_edges_that_keep_no_ledger() {
+    let _turn = crate::alone();
     // There are two ledgers, and each has one keeper in zone a.
     let world = World::in_domains(&["a", "a", "a", "a", "b", "c"], 2, &[]);
     world.end(world.start());
@@ -211,6 +212,7 @@ fn phones_play_at_edges_that_keep_no_ledger() {
 
 #[test]
 fn an_honest_run_passes_and_each_doctored_record_of_it_fails() {
+    let _turn = crate::alone();
     let (world, all) = (World::new(4, 3, &[]), &[0, 1, 2]);
     world.end(world.start());
     let report = world.check(all, &[], |_, _| {});
@@ -256,6 +258,7 @@ fn an_honest_run_passes_and_each_doctored_record_of_it_fails() {
 
 #[test]
 fn phones_that_keep_their_old_lists_fail_the_check() {
+    let _turn = crate::in_company();
     let world = World::new(2, 2, &["--sabotage", "stale-list"]);
     world.end(world.start());
     let report = world.check(&[0, 1], &[], |histories, _| {
@@ -268,6 +271,7 @@ fn phones_that_keep_their_old_lists_fail_the_check() {
 
 #[test]
 fn a_machine_that_crashes_resumes_and_one_that_is_destroyed_hides_no_error() {
+    let _turn = crate::alone();
     let world = World::new(5, 5, &[]);
     let inject = |kind, edge| world.cluster.inject(&Fault::new(kind, [edge])).unwrap();
     let (from_s, paused) = (now_s(), inject(FaultKind::Pause, 1));

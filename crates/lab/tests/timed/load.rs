@@ -62,6 +62,7 @@ fn assert_wrong(sabotage: &str, finding: &str) {
 
 #[test]
 fn a_small_run_passes_and_measures_everything() {
+    let _turn = crate::alone();
     let report = load(&[]);
     assert_eq!(report["passed"], true, "{report}");
     assert_eq!(report["syncs_finished"], report["syncs_due"]);
@@ -80,6 +81,7 @@ fn a_small_run_passes_and_measures_everything() {
 
 #[test]
 fn a_run_over_slow_links_that_drop_passes_and_no_phone_outruns_its_link() {
+    let _turn = crate::alone();
     let report = play("slow-links.toml", &[]);
     assert_eq!(report["passed"], true, "{report}");
     assert!(report["edge_memory_max_mb"].as_f64() > Some(1.0) && report["refusals"].is_number());
@@ -91,6 +93,7 @@ fn a_run_over_slow_links_that_drop_passes_and_no_phone_outruns_its_link() {
 
 #[test]
 fn behind_nginx_most_bytes_are_hits_and_cut_downloads_resume_by_range() {
+    let _turn = crate::alone();
     let report = play("packs.toml", &["--cache"]);
     assert_eq!(report["passed"], true, "{report}");
     // A fifth of the phones are real, and their hits are not counted.
@@ -103,6 +106,7 @@ fn behind_nginx_most_bytes_are_hits_and_cut_downloads_resume_by_range() {
 
 #[test]
 fn one_flipped_bit_in_a_part_that_was_checked_before_fails_the_run() {
+    let _turn = crate::in_company();
     let report = play("packs.toml", &["--sabotage", "flip-wire-bit"]);
     // Every part is damaged, so phones must stop at their first, and not at one that is new to the tool.
     let count = |text| report["findings"].to_string().matches(text).count();
@@ -111,6 +115,7 @@ fn one_flipped_bit_in_a_part_that_was_checked_before_fails_the_run() {
 
 #[test]
 fn a_run_under_every_kind_of_fault_gives_no_wrong_answer() {
+    let _turn = crate::alone();
     let report = play("every-fault.toml", &[]);
     assert_eq!(report["passed"], true, "{report}");
     assert_eq!(report["faults_skipped"], 0);
@@ -120,17 +125,20 @@ fn a_run_under_every_kind_of_fault_gives_no_wrong_answer() {
 
 #[test]
 fn faults_do_not_excuse_a_lost_impression() {
+    let _turn = crate::in_company();
     let report = play("every-fault.toml", &["--sabotage", "lose-impression"]);
     assert!(report["passed"] == false && report["lost"].as_u64() > Some(0), "{report}");
 }
 
 #[test]
 fn one_edge_alone_passes() {
+    let _turn = crate::alone();
     assert_eq!(load(&["--edges", "1", "--scale", "1/2"])["passed"], true);
 }
 
 #[test]
 fn a_crowd_finishes_within_a_low_limit_on_files() {
+    let _turn = crate::alone();
     let dir = folder();
     let lab = command("small.toml", &dir);
     let mut limited = Command::new("sh");
@@ -143,36 +151,43 @@ fn a_crowd_finishes_within_a_low_limit_on_files() {
 
 #[test]
 fn a_flipped_payload_bit_fails_the_run() {
+    let _turn = crate::in_company();
     assert_wrong("flip-payload", "payload");
 }
 
 #[test]
 fn a_dropped_row_fails_the_run() {
+    let _turn = crate::in_company();
     assert_wrong("drop-row", "is missing");
 }
 
 #[test]
 fn a_dropped_removal_fails_the_run() {
+    let _turn = crate::in_company();
     assert_wrong("drop-removal", "is listed");
 }
 
 #[test]
 fn a_dropped_bound_fails_the_run() {
+    let _turn = crate::in_company();
     assert_wrong("drop-bound", "is listed");
 }
 
 #[test]
 fn one_flipped_bit_in_bytes_that_were_checked_before_fails_the_run() {
+    let _turn = crate::in_company();
     assert_wrong("flip-wire-bit", "payload");
 }
 
 #[test]
 fn a_stale_list_fails_the_run() {
+    let _turn = crate::in_company();
     assert_wrong("stale-list", "sync 1: campaign");
 }
 
 #[test]
 fn a_lost_impression_fails_the_run() {
+    let _turn = crate::in_company();
     let report = load(&["--sabotage", "lose-impression"]);
     assert!(
         report["passed"] == false && report["lost"].as_u64() > Some(0) && report["doubled"] == 0
@@ -181,6 +196,7 @@ fn a_lost_impression_fails_the_run() {
 
 #[test]
 fn a_doubled_impression_fails_the_run() {
+    let _turn = crate::in_company();
     let report = load(&["--sabotage", "double-impression"]);
     assert!(
         report["passed"] == false && report["doubled"].as_u64() > Some(0) && report["lost"] == 0
@@ -189,6 +205,7 @@ fn a_doubled_impression_fails_the_run() {
 
 #[test]
 fn an_interrupted_run_leaves_nothing_behind() {
+    let _turn = crate::in_company();
     let dir = folder();
     let mut lab = command("small.toml", &dir).stderr(Stdio::piped()).spawn().unwrap();
     let mut progress = BufReader::new(lab.stderr.take().unwrap()).lines();

@@ -23,6 +23,7 @@ fn compare(arguments: &[&str]) -> Json {
 
 #[test]
 fn the_floor_plays_the_same_syncs_as_driftwood_with_replies_of_the_same_size() {
+    let _turn = crate::alone();
     let plot = tempfile::NamedTempFile::new().unwrap();
     let report = compare(&["--only", "driftwood,floor", "--plot", plot.path().to_str().unwrap()]);
     let (ours, floor) = (&report["driftwood"]["points"][0], &report["floor"]["points"][0]);
@@ -39,6 +40,7 @@ fn the_floor_plays_the_same_syncs_as_driftwood_with_replies_of_the_same_size() {
 /// `compare` installs a rival that is missing.
 #[test]
 fn the_rivals_count_each_impression_once_and_give_right_lists() {
+    let _turn = crate::alone();
     for name in ["redis", "postgres"] {
         let point = &compare(&["--only", name])[name]["points"][0];
         assert!(point["syncs_finished"].as_u64() > Some(0), "{point}");
