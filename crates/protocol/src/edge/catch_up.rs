@@ -373,6 +373,9 @@ impl Peer {
         // Once is enough: what the peer takes on later was never on the disk that is lost.
         let carried_from = (is_catching_up && self.answered.is_none())
             .then(|| self.next_carried.unwrap_or(BatchId::first_of(LedgerId(0))));
+        // Each page takes a round trip, and the backlog may be on this disk already, or have come
+        // by the usual way meanwhile.
+        let held = self.next_carried.map(|first| parts.ledgers.held_from(first));
         let ask = Ask {
             nonce,
             charter_digest,
@@ -381,6 +384,7 @@ impl Peer {
             ledgers,
             summaries,
             carried_from,
+            held: held.unwrap_or_default(),
             is_catching_up,
         };
         io.send(edge, Message::Ask(ask));
@@ -398,7 +402,8 @@ pub(super) fn answer(
     if !io.links.is_sending(from, Topic::Answer) {
         io.note("questions_answered");
         parts.ledgers.show_all(&mut parts.tree);
-        let page = ask.carried_from.map(|first| parts.ledgers.carried_for(from, first, io));
+        let page =
+            ask.carried_from.map(|first| parts.ledgers.carried_for(from, first, &ask.held, io));
         let (carried, next_carried) = page.unwrap_or_default();
         // A retired edge takes nothing in, so its state says nothing of what the others have.
         let is_retired = parts.amendments.charter.layout.is_retired(identity.seat);

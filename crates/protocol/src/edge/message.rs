@@ -169,6 +169,8 @@ pub(super) struct Ask {
     pub summaries: Vec<LedgerId>,
     /// From an edge that is catching up: "Send what you carry for my ledgers, from this batch on."
     pub carried_from: Option<BatchId>,
+    /// "But not these, which I have." They are in order.
+    pub held: Vec<BatchId>,
     pub is_catching_up: bool,
 }
 

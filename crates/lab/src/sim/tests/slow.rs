@@ -202,6 +202,37 @@ fn totals_spread_while_every_batch_takes_seconds_to_become_safe() -> Result<()> 
     Ok(())
 }
 
+/// Each pause between questions that were answered "not yet" used to come on top of the wait itself.
+#[test]
+fn batches_that_have_waited_long_are_let_go_soon_after_their_keepers_recover() -> Result<()> {
+    for away_ms in (20_000..30_000).step_by(2000) {
+        let mut world = cluster(6, None)?;
+        let stamps = Vec::from_iter((0..5).map(|_| world.prepare_add(A, 1)));
+        // A and B are in doubt, and give each other no evidence until they have heard C.
+        let routes = world.isolate(C);
+        [A, B].into_iter().try_for_each(|edge| world.inject(Fault::PowerLoss, edge, 0, 1))?;
+        stamps.into_iter().try_for_each(|stamp| world.commit(D, &stamp?).map(drop))?;
+        world.run_for(away_ms)?;
+        assert_eq!(world.status(D).carried_batches, 5, "the script has gone astray");
+        world.network.mend(&routes);
+        let is_whole = |it: &World, edge| it.core(edge).status(0).ledgers[0].awaited.is_empty();
+        world.within(10_000, |it| [A, B, C].into_iter().all(|edge| is_whole(it, edge)))?;
+        world.within(4000, |it| it.core(D).status(0).carried_batches == 0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_keeper_in_doubt_is_not_sent_the_backlog_that_is_on_its_own_disk() -> Result<()> {
+    let mut world = settled_with(3, Tuning { page_bytes: 400, ..Tuning::default() })?;
+    world.isolate(C);
+    (0..100).try_for_each(|_| world.save(A, adds(1)))?;
+    world.run_for(5000)?;
+    world.mix.capacity = Some(Capacity { latency_ms: 400, ..SLOW });
+    world.inject(Fault::PowerLoss, B, 0, 1)?;
+    world.within(10_000, |it| !it.core(B).is_catching_up())
+}
+
 #[test]
 fn every_promise_holds_on_links_where_messages_queue() {
     let mix = |seed| Mix::draw(seed).with_slow_links(seed);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::SETTLE_MS;
 use crate::{
-    EdgeId, Millis,
+    EdgeId, LedgerId, Millis,
     batch::BatchId,
     edge::{links::Links, tuning::RETRY_MS},
 };
@@ -49,6 +49,16 @@ impl Courier {
         let arrived_at =
             self.unanswered.get(&id).map(|(lost_at, _)| lost_at - RETRY_MS + SETTLE_MS);
         self.plan(id, Errand::Ask, arrived_at.unwrap_or(0).max(now));
+    }
+
+    /// Makes every errand for `ledger` due now.
+    pub fn hasten(&mut self, ledger: LedgerId, now: Millis) {
+        let planned = self.planned.range_mut(BatchId::first_of(ledger)..);
+        for (&id, (at, _)) in planned.take_while(|(id, _)| id.ledger == ledger) {
+            self.by_time.remove(&(*at, id));
+            *at = now.min(*at);
+            self.by_time.insert((*at, id));
+        }
     }
 
     pub fn cancel(&mut self, id: BatchId) {

@@ -20,6 +20,10 @@ use crate::{
 
 /// A message of offers is closed once it is this long.
 const MESSAGE_BYTES: usize = 64 << 10;
+/// How often the pause between questions about a batch doubles: to 4.8 s, and to 0.6 s for a probe.
+/// A carrier pauses twice as long.
+const WAITS_MAX: u8 = 5;
+const PROBE_WAITS_MAX: u8 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::edge) enum Offered {
@@ -241,9 +245,12 @@ impl Ledgers {
                 let errand = if is_claim { Errand::Deliver } else { errand };
                 self.ask_keeper(id, keeper, errand, io.now + 2 * pause_ms);
             }
-        } else if let Some(held) = self.pile.remove(id) {
-            self.cancel(id, held.asking);
-            Pile::erase(id, io.disk);
+        } else {
+            self.end_wait(id, &self.mates_in(id.ledger), io.now);
+            if let Some(held) = self.pile.remove(id) {
+                self.cancel(id, held.asking);
+                Pile::erase(id, io.disk);
+            }
         }
     }
 
@@ -265,6 +272,7 @@ impl Ledgers {
         } else if let Some(held) = self.pile.get_mut(id) {
             if !held.counted_by.contains(&mate) {
                 held.counted_by.push(mate);
+                self.end_wait(id, &[mate], io.now);
             }
             self.cancel(id, [mate]);
             self.fold(id.ledger, id.writer, tree, io);
@@ -273,12 +281,24 @@ impl Ledgers {
 
     /// What follows an answer that does not settle a batch, and after how long.
     fn next_errand(&mut self, id: BatchId, is_on_their_disk: bool) -> Option<(Errand, u64)> {
+        let is_first = self.pile.of_ledger(id.ledger).next() == Some(id);
         let held = self.pile.get_mut(id)?;
         if !is_on_their_disk {
             return Some((Errand::Deliver, 0));
         }
-        held.waits = (held.waits + 1).min(5);
-        Some((Errand::Ask, SETTLE_MS << held.waits))
+        held.waits = (held.waits + 1).min(WAITS_MAX);
+        // One batch of each ledger does not back off as far, and finds out when the wait is over.
+        held.is_probe = is_first && held.waits > PROBE_WAITS_MAX;
+        Some((Errand::Ask, SETTLE_MS << if held.is_probe { PROBE_WAITS_MAX } else { held.waits }))
+    }
+
+    /// If the batch that an answer has settled was the probe, asks `peers` about all the rest now.
+    fn end_wait(&mut self, id: BatchId, peers: &[EdgeId], now: Millis) {
+        if self.pile.get(id).is_some_and(|held| held.is_probe) {
+            for &peer in peers {
+                self.couriers.entry(peer).and_modify(|courier| courier.hasten(id.ledger, now));
+            }
+        }
     }
 
     /// Sends whatever is due, and checkpoints.

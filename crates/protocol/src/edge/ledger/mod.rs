@@ -82,6 +82,8 @@ use crate::{
 const SETTLE_MS: u64 = 150;
 /// Batches held for ledgers that this edge has not heard of. Some may never exist.
 const STRAYS_MAX: usize = 1024;
+/// Batches that an edge names in one question, which makes about 100 KB.
+const LISTED_MAX: usize = 4096;
 
 pub(super) struct Ledgers {
     me: EdgeId,
@@ -447,10 +449,13 @@ impl Ledgers {
         &self,
         keeper: EdgeId,
         first: BatchId,
+        held: &[BatchId],
         io: &mut Io,
     ) -> (Vec<Batch>, Option<BatchId>) {
         let is_for_keeper = |id: &BatchId| self.is_keeper(keeper, id.ledger);
-        let mut ids = self.pile.starting_at(first).filter(is_for_keeper).peekable();
+        let is_lacked = |id: &BatchId| held.binary_search(id).is_err();
+        let mut ids =
+            self.pile.starting_at(first).filter(is_for_keeper).filter(is_lacked).peekable();
         let (mut page, mut bytes) = (Vec::new(), 0);
         while let Some(id) = ids.next_if(|_| bytes < 2 * self.tuning.page_bytes) {
             let batch = Pile::load(id, io.disk);
@@ -458,6 +463,11 @@ impl Ledgers {
             page.extend(batch);
         }
         (page, ids.next())
+    }
+
+    /// Some of the batches of its own ledgers, from `first` on, that no page need bring.
+    pub fn held_from(&self, first: BatchId) -> Vec<BatchId> {
+        self.pile.starting_at(first).filter(|id| self.keeps(id.ledger)).take(LISTED_MAX).collect()
     }
 
     /// Whether some book may lack what its mates have folded, because its disk is in doubt or is new.

@@ -56,6 +56,8 @@ pub(super) struct Held {
     pub asking: Option<EdgeId>,
     /// How often the answer has been "not yet".
     pub waits: u8,
+    /// It is asked about more often than the other waiting batches of its ledger.
+    pub is_probe: bool,
     /// For a carried batch: a keeper is known to lack what comes before it.
     pub is_early: bool,
     /// As in its [`Batch`].
