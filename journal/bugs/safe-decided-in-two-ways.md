@@ -14,6 +14,6 @@ A wiped keeper also fetches its mates' unfolded batches before it answers. It us
 
 **The cost.** About 80 bytes for each batch held. A batch that is sent again waits for one round trip to a mate. An edge that is catching up, or is cut off just after a restart, says "saved" where it said "safe".
 
-**What is left.** Beyond nine edges, the keeper of another edge's ledger is usually outside the quorum. Its copy still counts, and a wiped carrier gets that count back only through the tree.
+**What was left.** Beyond nine edges, the keeper of another edge's ledger is usually outside the quorum. That was [mended later](distant-keeper.md).
 
 **A wrong guess.** We first meant to make the batch lone again. But its totals have left by then, and cannot be withheld a second time.

@@ -131,6 +131,11 @@ pub(super) enum Message {
 
     /// About whether a ledger has counted what a carrier once summed for it.
     Sum(LedgerId, SumWord),
+
+    /// "A keeper has sent me these totals for this batch. Keep them, in case I lose my disk."
+    KeepTotals(BatchId, Node, Entries),
+    /// The answer.
+    TotalsKept(BatchId),
 }
 
 /// The heartbeat of a link.
@@ -297,11 +302,13 @@ impl Message {
                 | Self::Pact(..)
                 | Self::Gap(_)
                 | Self::Marks(..)
+                | Self::TotalsKept(_)
         )
     }
 
     pub fn is_batches(&self) -> bool {
         matches!(self, Self::Offer(..) | Self::Have(..) | Self::Marks(..))
+            || matches!(self, Self::KeepTotals(..) | Self::TotalsKept(_))
             || matches!(self, Self::Piece(Piece { topic: Topic::Offer(_), .. }))
     }
 }

@@ -404,6 +404,11 @@ impl Edge {
                 tree.hear(&totals, io.disk);
                 self.clients.reflected.note(batch);
             }
+            Message::KeepTotals(batch, node, totals) => {
+                tree.hear(&[(node, totals)], io.disk);
+                io.send(from, Message::TotalsKept(batch));
+            }
+            Message::TotalsKept(batch) => io.links.confirmations.note_totals(from, batch),
             Message::Carried(node, sums) => tree.hear_carried(node, &sums, io.disk),
             Message::Summary { ledger, changes, summary } => {
                 summary.keep(ledger, io.disk);

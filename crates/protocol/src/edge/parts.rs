@@ -21,7 +21,7 @@ use super::{
     tree::{SlotSet, Tree},
     tuning::SHOW_MS,
 };
-use crate::Storage;
+use crate::{EdgeId, Storage};
 
 pub(super) struct Parts {
     pub amendments: Amendments,
@@ -89,17 +89,25 @@ impl Parts {
     /// Whether another edge has the write on disk now, and this one would get it back before it
     /// answered, if it lost its own disk.
     pub fn would_recover(&self, written: Written, links: &Links) -> bool {
-        // Beyond nine edges, most keepers of other ledgers are in no quorum of this edge's. Their
-        // counts come back through the tree.
+        let is_awaited = |peer| self.is_awaited(peer, links);
+        // Beyond nine edges, most keepers of other ledgers are in no quorum of this edge's. Such a
+        // keeper has the second copy, and the count comes back from a member that has its totals.
         let is_distant_keeper = |peer| match written {
-            Written::Batch(id) => !self.quorum.has(peer) && self.ledgers.is_keeper(peer, id.ledger),
+            Written::Batch(id) => {
+                !self.quorum.has(peer)
+                    && self.ledgers.is_keeper(peer, id.ledger)
+                    && !links.may_be_dead(peer)
+                    && links.confirmations.any_totals(id, is_awaited)
+            }
             Written::Edits(_) => false,
         };
-        let counts = |peer| {
-            let is_awaited = self.quorum.counts_on(peer) && !self.ledgers.has_left_out(peer);
-            (is_awaited || is_distant_keeper(peer)) && !links.may_be_dead(peer)
-        };
+        let counts = |peer| is_awaited(peer) || is_distant_keeper(peer);
         self.ledgers.is_alone() || written.is_empty() || links.confirmations.any(written, counts)
+    }
+
+    /// Whether this edge would wait for the present run of `peer`, if it lost its own disk.
+    pub fn is_awaited(&self, peer: EdgeId, links: &Links) -> bool {
+        self.quorum.counts_on(peer) && !self.ledgers.has_left_out(peer) && !links.may_be_dead(peer)
     }
 
     /// Has the next step show everything, safe or not.

@@ -126,6 +126,10 @@ impl Quorum {
         self.members.contains(&edge)
     }
 
+    pub fn has_mate(&self, edge: EdgeId) -> bool {
+        self.mates.contains(&edge)
+    }
+
     /// Whether a write may be called safe on this edge's word.
     pub fn counts_on(&self, member: EdgeId) -> bool {
         self.record.own.is_some()

@@ -172,21 +172,39 @@ fn a_cut_off_edge_shows_the_stamps_that_it_has_saved_and_sends_them_to_nobody() 
 
 /// Beyond nine edges, a keeper of another ledger may be outside an edge's quorum.
 #[test]
-#[should_panic(expected = "answers without an add that it called safe")]
-fn known_issue_a_wiped_edge_does_not_wait_for_a_distant_keeper() {
-    let story = || {
-        let mut world = settled(12)?;
-        let distant = [10, 11].map(EdgeId);
-        let stamp = world.prepare_add(distant[0], 30)?;
-        let routes = world.cut_off(&[A, distant[0], distant[1]]);
-        assert_eq!(world.commit(A, &stamp)?, Told::Safe);
-        world.cut_off(&distant);
-        world.wipe(A);
-        world.network.mend(&routes);
-        world.run_for(10_000)?;
-        anyhow::Ok(world.status(A).catching_up || world.read_level(A, "impressions")? == 30)
-    };
-    assert!(story().unwrap(), "it answers without an add that it called safe");
+fn a_distant_keeper_alone_does_not_make_a_carried_batch_safe() -> Result<()> {
+    let mut world = settled(12)?;
+    let distant = [10, 11].map(EdgeId);
+    let stamp = world.prepare_add(distant[0], 30)?;
+    let routes = world.cut_off(&[A, distant[0], distant[1]]);
+    assert_eq!(world.commit(A, &stamp)?, Told::Saved);
+    world.network.mend(&routes);
+    world.run_for(5000)?;
+    assert_eq!(world.commit(A, &stamp)?, Told::Safe);
+    Ok(())
+}
+
+#[test]
+fn a_wiped_edge_answers_with_a_safe_count_that_it_had_carried_to_a_distant_keeper() -> Result<()> {
+    let mut world = settled(12)?;
+    let keepers = [9, 10, 11].map(EdgeId);
+    let Prepared { stamp, claim } = world.prepare_add(keepers[1], 30)?;
+    // The keepers reach only A, and the one of them that is in its quorum is gone.
+    world.isolate(keepers[0]);
+    let others = (1..9).map(EdgeId).flat_map(|it| keepers.map(|keeper| (keeper, it)));
+    world.network.cut(&Vec::from_iter(others));
+    world.run_for(8000)?;
+    let request = Request::Commit(stamp, Durability::Safe);
+    world.call(A, request, Call::Operator(Job::Write(vec![claim])));
+    while world.told() != [Told::Safe] {
+        world.run_for(1)?;
+    }
+    world.cut_off(&keepers);
+    world.wipe(A);
+    world.run_for(10_000)?;
+    assert!(!world.status(A).catching_up, "the script has gone astray");
+    assert_eq!(world.read_level(A, "impressions")?, 30);
+    Ok(())
 }
 
 #[test]

@@ -7,6 +7,8 @@ use crate::{
         Io, Parts,
         ledger::{Answers, Ledgers},
         links::Written,
+        message::Message,
+        tree::{Entries, Node},
         tuning::DETOUR_MS,
     },
 };
@@ -21,6 +23,8 @@ pub(super) struct Delivery {
     /// For another ledger's batch: this edge's totals reflect it only once a keeper has answered.
     inquiry: Option<Inquiry>,
     answer: Option<Standing>,
+    /// The totals that came with it.
+    totals: Option<KeepersTotals>,
     /// That keeper has said that a total may hide it.
     is_held_back: bool,
     /// The last mark that a mate has given, of those above this keeper's.
@@ -30,6 +34,15 @@ pub(super) struct Delivery {
     /// When to seek a confirmation next, and how often it has.
     seek_at: Millis,
     seeks: usize,
+}
+
+/// A keeper outside this edge's quorum makes a batch safe only once a member has stored these.
+struct KeepersTotals {
+    node: Node,
+    entries: Entries,
+    /// When to send them to a member next, and how many have been tried.
+    send_at: Millis,
+    tries: usize,
 }
 
 struct Inquiry {
@@ -83,6 +96,7 @@ impl Delivery {
             in_doubt,
             inquiry,
             answer,
+            totals: None,
             is_held_back,
             further,
             is_confirmed,
@@ -94,6 +108,13 @@ impl Delivery {
     /// Takes its keeper's answer if that is among `answers`, or else tries the next keeper in time.
     pub fn poll(&mut self, answers: &Answers, parts: &mut Parts, io: &mut Io) {
         self.is_confirmed = parts.would_recover(Written::Batch(self.id), io.links);
+        if let Some((_, node, entries)) = answers.totals.iter().find(|it| it.0 == self.id) {
+            let (node, entries) = (*node, entries.clone());
+            self.totals.get_or_insert(KeepersTotals { node, entries, send_at: io.now, tries: 0 });
+        }
+        if let Some(totals) = self.totals.as_mut().filter(|_| !self.is_confirmed) {
+            totals.send_if_due(self.id, parts, io);
+        }
         let Parts { ledgers, quorum, .. } = parts;
         if !self.is_confirmed && self.seek_at <= io.now && !ledgers.is_lone(self.id) {
             ledgers.seek_confirmation(self.id, self.seeks, |edge| quorum.counts_on(edge), io);
@@ -183,5 +204,31 @@ impl Delivery {
         let standing = standing.map(|it| Standing { folded: it.folded.min(folded_max), ..it });
         let is_destroyed = ledgers.is_destroyed(self.id.ledger);
         Receipt { safe, standing, further: self.further, voucher: None, is_destroyed }
+    }
+}
+
+impl KeepersTotals {
+    fn send_if_due(&mut self, id: BatchId, parts: &Parts, io: &mut Io) {
+        if io.now < self.send_at {
+            return;
+        }
+        let shape = &parts.tree.shape;
+        // A keeper that heard totals ahead of their batch would search for that batch.
+        let is_fit = |&edge: &EdgeId| {
+            parts.is_awaited(edge, io.links)
+                && shape.holds(edge, self.node)
+                && !parts.ledgers.is_keeper(edge, id.ledger)
+                && !io.links.is_clogged(edge, io.now)
+        };
+        let mut members = Vec::from_iter(io.links.alive(io.now).filter(is_fit));
+        // Best is a mate that sees the ledger as this edge does.
+        members.sort_by_key(|&edge| {
+            (shape.nearest(edge, id.ledger) != self.node, !parts.quorum.has_mate(edge))
+        });
+        if let Some(&member) = members.iter().cycle().nth(self.tries) {
+            io.note("totals_sent_to_member");
+            io.send(member, Message::KeepTotals(id, self.node, self.entries.clone()));
+            (self.send_at, self.tries) = (io.now + DETOUR_MS, self.tries + 1);
+        }
     }
 }

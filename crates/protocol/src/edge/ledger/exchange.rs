@@ -194,7 +194,9 @@ impl Ledgers {
                 self.answers.held_back.extend(holding.may_be_hidden.then_some(id));
             }
             if let Some(totals) = totals {
-                tree.hear(&[(tree.shape.nearest(self.me, id.ledger), totals.clone())], io.disk);
+                let node = tree.shape.nearest(self.me, id.ledger);
+                tree.hear(&[(node, totals.clone())], io.disk);
+                self.answers.totals.push((id, node, totals.clone()));
             }
             if !self.keeps(id.ledger) {
                 self.note_answering(id.ledger, tree);

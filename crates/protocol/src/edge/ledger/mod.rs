@@ -69,7 +69,7 @@ use withheld::Withheld;
 use super::{
     Io, Tuning,
     links::Links,
-    tree::{Node, Tree, Vector},
+    tree::{Entries, Node, Tree, Vector},
     tuning::{DETOUR_MS, RETRY_MS},
 };
 use crate::{
@@ -127,6 +127,8 @@ pub(super) struct Ledgers {
 pub(super) struct Answers {
     /// Keepers' answers to inquiries.
     pub standings: Vec<(BatchId, Standing)>,
+    /// The totals in those answers, at the node through which this edge sees the batch's ledger.
+    pub totals: Vec<(BatchId, Node, Entries)>,
     /// Those of their batches that a total [may hide](excesses).
     pub held_back: Vec<BatchId>,
     /// Mates' marks that are above this keeper's.

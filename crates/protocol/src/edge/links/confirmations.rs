@@ -5,7 +5,7 @@
 //!
 //! Cost: a set of dots for each peer, and about 80 bytes for each batch that this edge holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_lattice::{DotSet, Lattice};
 
@@ -15,6 +15,7 @@ use crate::{EdgeId, batch::BatchId};
 pub(in crate::edge) struct Confirmations {
     edits: BTreeMap<EdgeId, DotSet>,
     batches: BTreeMap<BatchId, Vec<EdgeId>>,
+    totals: BTreeMap<BatchId, BTreeSet<EdgeId>>,
 }
 
 /// What a client has written.
@@ -56,6 +57,16 @@ impl Confirmations {
         }
     }
 
+    /// Notes that `peer` has stored totals which count a batch, though not the batch.
+    pub fn note_totals(&mut self, peer: EdgeId, id: BatchId) {
+        self.totals.entry(id).or_default().insert(peer);
+    }
+
+    /// Whether some peer that `counts` has done so.
+    pub fn any_totals(&self, id: BatchId, counts: impl Fn(EdgeId) -> bool) -> bool {
+        self.totals.get(&id).into_iter().flatten().any(|&it| counts(it))
+    }
+
     pub fn has_edits(&self, peer: EdgeId, dots: &DotSet) -> bool {
         self.edits.get(&peer).is_some_and(|it| it.covers(dots))
     }
@@ -63,6 +74,7 @@ impl Confirmations {
     /// Forgets what `peer` has said. Returns the batches that no other has confirmed.
     pub fn forget(&mut self, peer: EdgeId) -> Vec<BatchId> {
         self.edits.remove(&peer);
+        self.totals.values_mut().for_each(|peers| _ = peers.remove(&peer));
         let unconfirmed = self.batches.extract_if(.., |_, peers| {
             peers.retain(|&it| it != peer);
             peers.is_empty()
@@ -72,5 +84,6 @@ impl Confirmations {
 
     pub fn retain_batches(&mut self, is_needed: impl Fn(BatchId) -> bool) {
         self.batches.retain(|&id, _| is_needed(id));
+        self.totals.retain(|&id, _| is_needed(id));
     }
 }
