@@ -296,10 +296,7 @@ impl World {
         // The first version is in every edge's file, so no lost disk takes it along.
         self.record.versions.extend(version.filter(|it| it.number > 1));
         if let Some(version) = *version {
-            let holder = *self.record.first_holders.entry(version).or_insert(id);
-            if holder != id || *is_noted_alone {
-                self.record.safe_versions.insert(version);
-            }
+            self.record.note_version(version, id, *is_noted_alone);
         }
         if layout.version() > file.layout.version() && id.0.is_multiple_of(2) {
             *file = Charter { roster: roster.clone(), ..layout.clone().into() };

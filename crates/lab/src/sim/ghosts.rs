@@ -69,6 +69,8 @@ impl World {
             return self.end_ghost();
         }
         let contents = disk.contents().clone();
+        let version = edge.charter().versions.current().map(|it| it.id());
+        version.into_iter().for_each(|it| self.record.note_version(it, seat, false));
         self.note_stored(seat, &contents);
         self.note_path("messages_to_ghosts");
         for output in outputs {

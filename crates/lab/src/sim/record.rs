@@ -159,6 +159,13 @@ impl Record {
         self.claims.len() - 1
     }
 
+    /// Notes that a machine in `seat` has stored `version`.
+    pub fn note_version(&mut self, version: VersionId, seat: EdgeId, is_alone: bool) {
+        if *self.first_holders.entry(version).or_insert(seat) != seat || is_alone {
+            self.safe_versions.insert(version);
+        }
+    }
+
     pub fn tell(&mut self, claim: usize, told: Told, now: Millis) {
         let claim = &mut self.claims[claim];
         claim.told = told.max(claim.told);

@@ -470,3 +470,22 @@ fn a_new_edge_does_not_catch_up_from_a_retired_one_alone() -> Result<()> {
     world.network.mend(&routes);
     finish(world).map(drop)
 }
+
+/// Seed 50000181 of `--changes --upgrades`.
+#[test]
+fn a_replaced_machine_that_still_runs_is_a_second_disk_for_a_sql_file() -> Result<()> {
+    let mut world = settled(2)?;
+    while world.ghost.is_none() {
+        world.run_for(5000)?;
+        world.replace_machine(A)?;
+    }
+    // The new machine is late to start, so B knows only the old one.
+    world.inject(Fault::Pause, A, 0, 5000)?;
+    world.apply(B, crate::sim::upgrades::Shape::WIDEST)?;
+    world.run_for(500)?;
+    let is_sent = world.core(B).app_for_devices().find("clicks").is_some();
+    assert!(is_sent, "the script has gone astray");
+    world.sync(0, B)?;
+    world.run_for(2000)?;
+    world.heal_and_judge().map(drop)
+}
