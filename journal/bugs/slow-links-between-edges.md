@@ -22,4 +22,4 @@ each scripted history of `sim/tests/slow.rs` failed before, and `--slow-links` p
 
 **Wrong guess.** Smaller pieces and a window seemed enough. Random histories at 24 kbit/s showed that questions about batches, repeated each second, could fill a link by themselves. At that rate 500 histories now agree, the slowest after 58 s.
 
-**Still open.** The slow disk's case was first written with a limit of 70 s, and failed: the edge now gets there, but in 80 to 104 s. That case is kept as an expected failure, beside one that allows 120 s.
+**Later.** On the slow disk the edge got there, but only in 80 to 104 s. That [had causes of its own](slow-disk.md).

@@ -9,6 +9,7 @@
 //! it checks the entries on both sides, and damage never passes for absence.
 
 use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::path::Path;
 
 use driftwood_protocol::{STORAGE_VERSION, STORAGE_VERSIONS};
@@ -16,7 +17,7 @@ use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, Params, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{StoreError, pages};
+use crate::{StoreError, folder, log, pages};
 
 pub(crate) const FILE_NAME: &str = "driftwood.db";
 
@@ -58,28 +59,42 @@ pub(crate) struct Database(Connection);
 impl Database {
     /// Opens or creates the database, and checks all of it.
     pub(crate) fn open(folder: &Path) -> Result<Self, StoreError> {
+        // SQLite discards a log whose database is missing. It would play it onto a new one.
+        if !folder.join(FILE_NAME).exists() && !log::path(folder).exists() {
+            Self::create(folder)?;
+        }
         let database = Self::connect(folder)?;
-        let is_new = database.number("SELECT count(*) FROM sqlite_schema")? == 0;
-        if is_new {
-            let pages =
-                format!("PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = INCREMENTAL");
-            database.0.execute_batch(&pages)?;
+        if database.number("SELECT count(*) FROM sqlite_schema")? == 0 {
+            lay_out(&database.0)?;
         } else if let found = database.version()?
             && !STORAGE_VERSIONS.contains(&found)
         {
             return Err(StoreError::Format { found });
         }
         database.0.execute_batch(SETTINGS)?;
-        if is_new {
-            let create = format!("BEGIN; {SCHEMA} PRAGMA user_version = {STORAGE_VERSION}; COMMIT");
-            database.0.execute_batch(&create)?;
-        }
         // The check reads each page about once, so a cache would only take memory.
         database.limit_cache(CHECK_CACHE_KIB)?;
         database.verify()?;
         database.limit_cache(CACHE_KIB)?;
         database.checkpoint();
         Ok(database)
+    }
+
+    /// Makes an empty database under another name, and renames it. That takes two syncs, where
+    /// SQLite takes thirteen to make one in its place.
+    fn create(folder: &Path) -> Result<(), StoreError> {
+        let path = folder.join(FILE_NAME);
+        let draft = path.with_added_extension("new");
+        // This empties any draft that a crash has left.
+        let file = File::create(&draft).map_err(StoreError::at(&draft))?;
+        let connection =
+            Connection::open_with_flags_and_vfs(&draft, OpenFlags::default(), pages::UNCHECKED)?;
+        connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA journal_mode = MEMORY")?;
+        lay_out(&connection)?;
+        connection.execute_batch("PRAGMA journal_mode = WAL")?;
+        drop(connection);
+        let placed = file.sync_all().and_then(|()| fs::rename(&draft, &path));
+        placed.and_then(|()| folder::sync(folder)).map_err(StoreError::at(&path))
     }
 
     /// Checks nothing.
@@ -319,6 +334,14 @@ impl Database {
     fn number(&self, sql: &str) -> Result<u32, StoreError> {
         Ok(self.0.prepare_cached(sql)?.query_row([], |row| row.get(0))?)
     }
+}
+
+/// Gives an empty database its tables.
+fn lay_out(connection: &Connection) -> Result<(), StoreError> {
+    Ok(connection.execute_batch(&format!(
+        "PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = INCREMENTAL;
+        BEGIN; {SCHEMA} PRAGMA user_version = {STORAGE_VERSION}; COMMIT"
+    ))?)
 }
 
 /// Checks SQLite's own structures.

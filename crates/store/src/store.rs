@@ -136,12 +136,17 @@ impl Store {
     /// After an error, drop whatever was built on the transaction and read it again from the
     /// store. The transaction is gone, unless the disk failed after taking it: then it is whole.
     pub fn commit(&mut self) -> Result<(), StoreError> {
+        self.commit_for(Term::Lasting)
+    }
+
+    /// The same, with a witness that lasts for `term`, as in [`Self::save`].
+    pub fn commit_for(&mut self, term: Term) -> Result<(), StoreError> {
         // A disk that got two commits ahead of its witness would look like another disk.
         if let Err(error) = self.witness.catch_up() {
             self.roll_back();
             return Err(error);
         }
-        self.save(Term::Lasting)?;
+        self.save(term)?;
         self.witness.catch_up()
     }
 

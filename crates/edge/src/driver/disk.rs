@@ -5,7 +5,7 @@
 //! after which the same core carries on, with no second rebuild.
 
 use driftwood_protocol::{Start, Storage};
-use driftwood_store::{Held, Store, StoreError, WitnessFlaw};
+use driftwood_store::{Held, Store, StoreError, Term, WitnessFlaw};
 
 /// The shell's keys lie beyond the protocol's spaces.
 pub(super) const CLUSTER_KEY: &[u8] = b"\xffcluster";
@@ -60,8 +60,8 @@ impl Disk {
     }
 
     /// While frozen, this only checks that the reads were sound.
-    pub fn commit(&mut self) -> Result<(), StoreError> {
-        self.store.commit()
+    pub fn commit(&mut self, term: Term) -> Result<(), StoreError> {
+        self.store.commit_for(term)
     }
 
     /// Commits the held writes, if there is room for them and for `spare_bytes` more.
@@ -150,7 +150,7 @@ mod tests {
                 apply(&mut disk, write);
                 apply(&mut model, write);
             }
-            disk.commit().unwrap();
+            disk.commit(Term::Lasting).unwrap();
             let stored = contents(&mut model, &[]);
 
             disk.freeze();

@@ -27,7 +27,7 @@ pub(crate) use committed::{Committed, weight_bytes};
 use disk::Disk;
 use driftwood_flow::RelationId;
 use driftwood_protocol::{Edge, Millis, Output, Request, RequestId};
-use driftwood_store::{Store, StoreError};
+use driftwood_store::{Store, StoreError, Term};
 pub(crate) use feed::{Cursor, Feed, Step};
 use founding::Founding;
 pub(crate) use inbox::Inbox;
@@ -65,6 +65,8 @@ struct Shell {
     events: Events,
     backlog: Backlog,
     pace: Pace,
+    /// How long the next turn waits for answers to the last, because that one's commit was slow.
+    linger: Duration,
     hurry: Hurry,
     outbox: Outbox,
     packs: Arc<Packs>,
@@ -96,6 +98,7 @@ impl Driver {
             events,
             backlog: Backlog::default(),
             pace: Pace::new(Instant::now()),
+            linger: Duration::ZERO,
             hurry: Hurry::default(),
             outbox,
             packs,
@@ -122,8 +125,16 @@ impl Driver {
             self.take_requests();
             self.shell.found_if_allowed(&mut self.edge);
             let outputs = self.edge.flush(self.shell.now(), &mut self.shell.disk);
-            match self.shell.disk.commit() {
+            // An edge that is catching up is in doubt anyway, and need not pay for a witness that
+            // outlives a reboot. One that has a founding to use must not seem to have lost a disk.
+            let is_in_doubt = self.edge.is_catching_up()
+                && !self.edge.is_unfounded()
+                && self.shell.founding.honoured.is_none();
+            let term = if is_in_doubt { Term::Provisional } else { Term::Lasting };
+            let commit_began = Instant::now();
+            match self.shell.disk.commit(term) {
                 Ok(()) => {
+                    self.shell.linger = pace::linger(commit_began.elapsed());
                     self.shell.publish_charter(&self.edge)?;
                     self.shell.note_standing(&self.edge);
                     self.shell.release(outputs);
@@ -160,6 +171,8 @@ impl Driver {
     /// Sleeps until an event or a timer, then handles all that waits. Returns when it woke.
     fn handle_group(&mut self) -> (Instant, ControlFlow<()>) {
         self.shell.hurry = Hurry::default();
+        let linger = std::mem::take(&mut self.shell.linger);
+        std::thread::sleep(linger);
         let mut next = self.shell.events.queue.next(self.rest());
         let (began, mut count) = (Instant::now(), 0);
         if next.is_some() {
@@ -170,7 +183,7 @@ impl Driver {
                 return (began, ControlFlow::Break(()));
             }
             count += 1;
-            if began.elapsed() >= GROUP_LIMIT {
+            if began.elapsed() >= GROUP_LIMIT + linger {
                 // More is waiting, so the next turn has nothing to pause for.
                 self.shell.pace = Pace::new(began);
                 break;

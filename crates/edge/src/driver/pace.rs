@@ -4,7 +4,8 @@
 //! can wait for company, so under load turns are [`GAP`] apart. A server that writes in a loop
 //! cannot, so its request starts a turn at once, here and at the edges that it waits for.
 //!
-//! Invariant: pacing delays an event by at most [`GAP`], and a lone one not at all.
+//! Invariant: pacing delays an event by at most [`GAP`], and a lone one not at all. Only a disk that
+//! is very slow makes a turn [`linger`] besides.
 
 use std::{
     collections::BTreeMap,
@@ -17,6 +18,16 @@ use driftwood_protocol::EdgeId;
 const GAP: Duration = Duration::from_millis(40);
 /// How many turns may follow one another at once, after a quiet time.
 const BURST: u32 = 4;
+
+/// A commit that takes less is followed by the next turn at once.
+const SLOW_COMMIT: Duration = Duration::from_secs(1);
+const LINGER_MAX: Duration = Duration::from_millis(300);
+
+/// How long to wait after a commit, so that peers' answers to its messages make the next turn.
+/// Otherwise they just miss it, and each round trip takes two commits.
+pub(super) fn linger(commit: Duration) -> Duration {
+    if commit < SLOW_COMMIT { Duration::ZERO } else { LINGER_MAX.min(commit / 10) }
+}
 
 /// A token bucket of turns.
 pub(super) struct Pace {

@@ -13,7 +13,7 @@ use std::{
 
 use driftwood_flow::App;
 use driftwood_protocol::{Charter, Edge, EdgeId, OpenError, RequestId, Storage};
-use driftwood_store::StoreError;
+use driftwood_store::{StoreError, Term};
 use tokio::sync::watch;
 
 use super::{
@@ -91,7 +91,7 @@ impl Shell {
         let edge = claim(&mut self.disk, folder.file().id)
             .and_then(|()| Edge::open(app.clone(), charter, *seat, start, &mut self.disk, now));
         // First, because a read that failed looks like damage to the core.
-        self.disk.commit()?;
+        self.disk.commit(Term::Lasting)?;
         let mut edge = edge?;
         self.founding.honoured = None;
         self.found_if_allowed(&mut edge);
