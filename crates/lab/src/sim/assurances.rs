@@ -170,7 +170,10 @@ impl World {
             claim.has_other_doubt |= has_other_doubt;
             *self.paths.entry("doubts_explained").or_default() += 1;
         }
-        self.phones[number].folder.doubted = doubted;
+        // An earlier sync's "current" was said of a phone whose write was still on its way.
+        let phone = &mut self.phones[number];
+        phone.current_from.take_if(|_| !doubted.is_subset(&phone.folder.doubted));
+        phone.folder.doubted = doubted;
         Ok(())
     }
 

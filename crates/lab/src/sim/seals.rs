@@ -18,6 +18,7 @@ use super::{
     faults::Fault,
     record::{Probe, Told},
     schema::relation,
+    verdict::AGREEMENT_MS,
     world::World,
 };
 
@@ -57,7 +58,13 @@ impl World {
 
         for edge in self.layout.edges() {
             self.replace_disk(edge, Disk::default());
+            let began = self.now;
             self.run_for(4000)?;
+            // A slow link adds the time that its bytes need.
+            let limit_ms = if self.mix.capacity.is_some() { AGREEMENT_MS } else { 0 };
+            while self.node(edge).is_damaged && self.now < began + limit_ms {
+                self.run_for(500)?;
+            }
             ensure!(!self.node(edge).is_damaged, "edge {edge} does not recover");
         }
         self.inject(Fault::TotalPowerCut, keepers[0], 0, 400)?;

@@ -16,7 +16,7 @@ use super::{
 };
 
 /// The promise is 60 s. Stragglers take ten, and phones need a few syncs more.
-const AGREEMENT_MS: u64 = 30_000;
+pub(super) const AGREEMENT_MS: u64 = 30_000;
 const ROUND_MS: u64 = 1000;
 
 type Ledgers = BTreeSet<LedgerId>;
