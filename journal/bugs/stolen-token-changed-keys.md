@@ -12,5 +12,5 @@ raise a floor, and so drop the operator's key, cut every link, or disable `revok
 
 **Tests.** `lasting_token_key`, `a_stolen_administrators_token_changes_no_key_and_cannot_make_the_leak_last`.
 
-**Cost.** `rotate` needs `ca.key` for every kind of key, and keys can no longer be posted with a token alone. Edges still trust each other, so a stolen
-edge that is still linked can spread a key. `--finish` then fails, and does not claim success.
+**Cost.** `rotate` needs `ca.key` for every kind of key, and keys can no longer be posted with a token alone. Edges still trusted each other, which was
+[another bug](stolen-edge-planted-a-key.md).

@@ -144,7 +144,7 @@ impl Client {
         self.endpoint.stream("/v1/backup", Vec::new())
     }
 
-    /// Shows the edge that is asked next what `ClusterFolder::endorse` gave, for a change of keys.
+    /// Shows the edge that is asked next what `ClusterFolder::endorse` gave, for a change of keys or seats.
     pub fn endorsed(&mut self, endorsement: Option<String>) -> &mut Self {
         self.endpoint.endorsement = endorsement;
         self

@@ -65,6 +65,11 @@ impl Keyring {
         self.replace(new, |new| self.folder.store(self.seat.0, new))
     }
 
+    /// Whether `proof` shows that the CA which this edge trusts asks for `subject`.
+    pub fn is_endorsed(&self, subject: impl AsRef<[u8]>, proof: &str) -> bool {
+        tls::is_endorsed(&self.keys().credentials.ca, subject.as_ref(), proof)
+    }
+
     /// The seal keys that the charter names and this edge has, for an edge that lacks them.
     pub fn named_seal_keys(&self) -> String {
         self.named(&self.keys().credentials.seal)

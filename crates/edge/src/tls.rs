@@ -8,9 +8,7 @@ use rustls::{
     client::{Resumption, verify_server_name},
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
-    server::{
-        NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier, danger::ClientCertVerifier,
-    },
+    server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
     time_provider::TimeProvider,
     version::TLS13,
 };
@@ -33,7 +31,6 @@ pub(crate) struct Tls {
     pub clients: TlsAcceptor,
     pub accept_links: TlsAcceptor,
     pub dial_links: TlsConnector,
-    verifier: Arc<dyn ClientCertVerifier>,
 }
 
 /// Edges check certificates at a fixed time, since those of earlier versions are good only from 1975.
@@ -83,7 +80,7 @@ impl Tls {
         let mut accept_links =
             ServerConfig::builder_with_details(provider.clone(), Arc::new(AnyTime))
                 .with_protocol_versions(&[&TLS13])?
-                .with_client_cert_verifier(edges.clone())
+                .with_client_cert_verifier(edges)
                 .with_single_cert(chain.clone(), key.clone_key())?;
         accept_links.alpn_protocols = vec![SEAL_KEYS_ALPN.to_vec()];
 
@@ -97,20 +94,25 @@ impl Tls {
             clients: acceptor(clients),
             accept_links: acceptor(accept_links),
             dial_links: Arc::new(dial_links).into(),
-            verifier: edges,
         })
     }
+}
 
-    /// Whether `header` proves that the CA, or one that it has introduced, asks for `subject`.
-    pub fn is_endorsed(&self, subject: &[u8], header: &str) -> bool {
-        let pem = header.replace('|', "\n");
-        let chain = Vec::from_iter(CertificateDer::pem_slice_iter(pem.as_bytes()).flatten());
-        let Some((first, introductions)) = chain.split_first() else { return false };
-        let name = cluster::endorsement_name(subject);
-        // An edge's certificate is public, and could be made to name this too, but not only this.
-        webpki::EndEntityCert::try_from(first).is_ok_and(|it| it.valid_dns_names().eq([&*name]))
-            && self.verifier.verify_client_cert(first, introductions, AnyTime::NOW).is_ok()
-    }
+/// Whether `proof` shows that the CA whose certificate is `ca`, or one that it has introduced, asks
+/// for `subject`.
+pub fn is_endorsed(ca: &str, subject: &[u8], proof: &str) -> bool {
+    let pem = proof.replace('|', "\n");
+    let chain = Vec::from_iter(CertificateDer::pem_slice_iter(pem.as_bytes()).flatten());
+    let Some((first, introductions)) = chain.split_first() else { return false };
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::from_pem_slice(ca.as_bytes()));
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider().into());
+    let name = cluster::endorsement_name(subject);
+    // An edge's certificate is public, and could be made to name this too, but not only this.
+    webpki::EndEntityCert::try_from(first).is_ok_and(|it| it.valid_dns_names().eq([&*name]))
+        && verifier
+            .build()
+            .is_ok_and(|it| it.verify_client_cert(first, introductions, AnyTime::NOW).is_ok())
 }
 
 /// TLS exactly as the edge in `seat` offers it to clients, so that another server can match it.

@@ -16,9 +16,9 @@ use driftwood_client::{
     Client, Error, Profile,
     api::{AmendQuery, ErrorCode},
 };
-use driftwood_edge::cluster::{ClusterFolder, Credentials};
+use driftwood_edge::cluster::{ClusterFolder, Credentials, Rotation, is_endorsed};
 use driftwood_lattice::Lattice;
-use driftwood_protocol::{Charter, EdgeId, Goal, Progress, Steward, Testimony};
+use driftwood_protocol::{Charter, EdgeId, Endorsement, Goal, Progress, Steward, Testimony};
 use indicatif::ProgressBar;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use serde::{Serialize, de::DeserializeOwned};
@@ -54,12 +54,16 @@ pub struct Change {
     /// The greatest that it has met.
     pub charter: Charter,
     profile: Profile,
+    /// The CA that the folder trusted at first. A rotation must still hear of what that one endorsed.
+    first_ca: String,
     threads: ThreadPool,
     spinner: ProgressBar,
     deadline: Option<Instant>,
     json: bool,
     /// The edges that run, but whose keys do not match the folder's, each with how they differ.
     strangers: Mutex<BTreeMap<EdgeId, &'static str>>,
+    /// The edges whose last answer had keys that the CA has not endorsed.
+    suspects: Mutex<BTreeSet<EdgeId>>,
 }
 
 impl Change {
@@ -70,12 +74,14 @@ impl Change {
         let mut change = Self {
             charter: folder.file().charter(),
             folder,
+            first_ca: profile.ca.clone(),
             profile,
             threads: ThreadPoolBuilder::new().num_threads(THREADS).build()?,
             spinner: ProgressBar::new_spinner(),
             deadline: options.timeout.and_then(|timeout| Instant::now().checked_add(timeout)),
             json: options.json,
             strangers: Mutex::default(),
+            suspects: Mutex::default(),
         };
         change.spinner.enable_steady_tick(Duration::from_millis(100));
         if change.hear_some()? {
@@ -115,7 +121,7 @@ impl Change {
         );
         self.folder.forget_restoration()?;
         self.charter.restoration = 0;
-        self.amend(earlier).map(drop)
+        self.exchange(&self.within_rights(&self.charter), earlier).map(drop)
     }
 
     /// Takes the cluster to `goal`. `on_progress` is told what it waits for.
@@ -157,7 +163,9 @@ impl Change {
             is_current.then(|| heard.merge(&testimony.charter))
         })?;
         self.learn(&heard.into_inner().unwrap_or_else(PoisonError::into_inner))?;
-        Ok(answers.into_iter().filter_map(|(edge, merged)| merged.map(|_| edge)).collect())
+        let suspects = self.suspects.lock().unwrap_or_else(PoisonError::into_inner);
+        let takers = answers.into_iter().filter_map(|(edge, merged)| merged.map(|_| edge));
+        Ok(takers.filter(|edge| !suspects.contains(edge)).collect())
     }
 
     fn exchange(
@@ -181,18 +189,58 @@ impl Change {
         edges: impl IntoIterator<Item = EdgeId>,
         digest: impl Fn(Testimony) -> T + Sync,
     ) -> Result<Vec<(EdgeId, T)>> {
-        // Only a change of keys needs it, and then the edge says so.
-        let endorsement = self.folder.endorse(&charter.guarded_parts()).ok();
+        // Only a change of keys or seats needs it, and then the edge says so.
+        let endorsement = self.folder.endorse_charter(charter).ok().map(|it| it.proof);
         self.ask(edges, |client| {
             let client = client.endorsed(endorsement.clone());
-            client.amend_with(charter, AmendQuery::RELAY).map(&digest)
+            let testimony = client.amend_with(charter, AmendQuery::RELAY)?;
+            let charter = self.vet(EdgeId(client.seat() as u16), &testimony.charter);
+            Ok(digest(Testimony { charter, ..testimony }))
         })
+    }
+
+    /// What may be believed of the charter that `edge` gave. The next post endorses all that is
+    /// learned, so a stolen edge's keys must not be among it.
+    pub fn vet(&self, edge: EdgeId, charter: &Charter) -> Charter {
+        let is_good = |Endorsement { subject, proof }: &Endorsement| {
+            [&self.first_ca, &self.profile.ca]
+                .iter()
+                .any(|ca| is_endorsed(ca, subject.as_bytes(), proof))
+        };
+        let vetted = self.charter.vet(charter, is_good);
+        let is_suspect = self.charter.joined(&vetted).lacks_keys_of(charter);
+        let mut suspects = self.suspects.lock().unwrap_or_else(PoisonError::into_inner);
+        if !is_suspect {
+            suspects.remove(&edge);
+        } else if suspects.insert(edge) {
+            self.say(&format!(
+                "Edge {edge} has keys that the CA has not endorsed, and may have been stolen. They \
+                 are ignored; replace or retire that edge."
+            ));
+        }
+        vetted
+    }
+
+    /// As much of `charter` as this folder may pass on to an edge that lacks it.
+    pub fn within_rights(&self, charter: &Charter) -> Charter {
+        match self.folder.has_present_key(Rotation::Authority, charter) {
+            true => charter.clone(),
+            false => charter.unguarded_parts(),
+        }
+    }
+
+    /// Fails, before anything is changed, if the folder cannot endorse a change of seats.
+    pub fn check_has_authority(&self) -> Result<()> {
+        let endorsed = self.folder.endorse_charter(&self.charter);
+        endorsed.map(drop).context("changing the layout or the roster needs authority/ca.key")
     }
 
     /// Takes in what some edges know, and says whether one of them has caught up.
     pub fn hear_some(&mut self) -> Result<bool> {
         for some in Vec::from_iter(self.charter.layout.edges()).chunks(THREADS) {
-            if self.amend(some.iter().copied())?.iter().any(|it| it.is_caught_up) {
+            let answers =
+                self.exchange(&self.within_rights(&self.charter), some.iter().copied())?;
+            if answers.iter().any(|it| it.is_caught_up) {
                 return Ok(true);
             }
         }

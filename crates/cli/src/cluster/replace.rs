@@ -31,6 +31,7 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let (mut change, edge) = (Change::open(&options.change)?, EdgeId(options.edge));
+    change.check_has_authority()?;
     let note = format!("replace-{edge}");
     if let Some(noted) = change.noted(&note)
         && !may_carry_on(&mut change, options, &noted, &note)?

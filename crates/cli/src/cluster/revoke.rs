@@ -66,7 +66,7 @@ impl RevokeOptions {
             charter.revoked.iter().count() <= SUBJECTS_MAX,
             "at most {SUBJECTS_MAX} subjects can be revoked; use `driftwood rotate token-key`"
         );
-        let answers = change.offer(&charter, charter.layout.edges())?;
+        let answers = change.offer(&change.within_rights(&charter), charter.layout.edges())?;
         ensure!(!answers.is_empty(), "no edge has taken it; see `driftwood status`, and try again");
         // This is the merge of what those edges answered.
         let is_unchanged = |it: &&String| change.charter.revoked.contains(it) == self.undo;

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use driftwood_client::{Client, Profile, api::ClusterStatus};
+use driftwood_edge::cluster::is_endorsed;
 use driftwood_store::{SNAPSHOT_FILE, verify_snapshot};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use rayon::{ThreadPoolBuilder, prelude::*};
@@ -57,7 +58,12 @@ pub fn run(Options { backup, anyway, site }: &Options) -> Result<()> {
     let snapshots = snapshots?;
     ensure!(client.charter()?.era() == charter.era(), "the cluster changed meanwhile; try again");
 
-    folder.record(&charter)?;
+    folder.record(
+        &folder
+            .file()
+            .charter()
+            .vet(&charter, |it| is_endorsed(&profile.ca, it.subject.as_bytes(), &it.proof)),
+    )?;
     fs::copy(folder.path().join("cluster.toml"), backup.join("cluster.toml"))?;
     let text = format!(
         "{} has {} in {}: {}, in {:.1?}. It has none of the cluster's keys.",

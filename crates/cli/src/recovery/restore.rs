@@ -158,6 +158,10 @@ fn renew_keys(
     if has_new_authority {
         folder.trust_authority()?;
     }
+    if !lacking.is_empty() {
+        let endorsement = folder.endorse_charter(charter)?;
+        charter.endorsements.merge(&endorsement.into());
+    }
     Ok(!lacking.is_empty() || !seats.is_empty())
 }
 

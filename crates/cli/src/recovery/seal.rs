@@ -21,12 +21,13 @@ pub struct Options {
 
 pub fn run(&Options { ledger, anyway, ref change }: &Options) -> Result<()> {
     let (mut change, id) = (Change::open(change)?, LedgerId(ledger));
+    change.check_has_authority()?;
     let keepers = change.charter.layout.keepers(id).to_vec();
     let &first = keepers.first().with_context(|| format!("there is no ledger {ledger}"))?;
     while !change.charter.seals.contains(id) {
         keepers.iter().try_for_each(|&keeper| check_is_lost(&change, keeper, ledger, anyway))?;
         match change.ask([first], |client| client.seal(SealRequest { ledger, anyway }))?.pop() {
-            Some((_, testimony)) => change.learn(&testimony.charter)?,
+            Some((_, testimony)) => change.learn(&change.vet(first, &testimony.charter))?,
             None => change.wait_for(&format!("edge {first} to seal it"))?,
         }
     }

@@ -12,7 +12,8 @@ use driftwood_client::{
     Client, Error, Profile,
     api::{Durability, ErrorCode, Operation, ReadRequest},
 };
-use driftwood_edge::cluster::ClusterFolder;
+use driftwood_edge::cluster::{ClusterFile, ClusterFolder};
+use driftwood_protocol::{EdgeId, Layout};
 use serde_json::json;
 
 use crate::{
@@ -163,6 +164,10 @@ fn a_stolen_administrators_token_changes_no_key_and_cannot_make_the_leak_last() 
         json!({ "keys": { "expelled": [1] } }),
         json!({ "secrets": { "sealing": [1, "key"] } }),
         json!({ "revoked": { "floor_s": u64::MAX } }),
+        json!({ "roster": { "2": { "tenure": u64::MAX, "client": "a:1", "peer": "a:2" } } }),
+        json!({ "started": { "2": { "tenure": u64::MAX, "client": "a:1", "peer": "a:2" } } }),
+        json!({ "layout": Layout::for_edges(3).without(EdgeId(2)).unwrap() }),
+        json!({ "election": { "promised": { "version": 0, "round": u32::MAX, "proposer": 0 } } }),
     ];
     let is_forbidden = |error| matches!(error, Error::Refused { code: ErrorCode::Forbidden, .. });
     let folder = ClusterFolder::open(&desk.path("m0")).unwrap();
@@ -185,6 +190,61 @@ fn a_stolen_administrators_token_changes_no_key_and_cannot_make_the_leak_last() 
     desk.run("rotate token-key");
     desk.run("rotate token-key --finish");
     assert!((0..3).all(|seat| is_refused(client(&stolen, seat).charter())));
+}
+
+/// Starts edge 2 on an empty disk, with what `edit` makes of its cluster.toml.
+fn wipe_with_file(desk: &Desk, edit: impl FnOnce(&mut ClusterFile)) -> Running {
+    let mut file = ClusterFolder::open(&desk.path("m2")).unwrap().file().clone();
+    edit(&mut file);
+    fs::write(desk.path("m2/cluster.toml"), toml::to_string(&file).unwrap()).unwrap();
+    fs::remove_dir_all(desk.path("m2/data")).unwrap();
+    desk.serve("m2", 2)
+}
+
+#[test]
+fn a_stolen_edges_key_reaches_neither_the_other_edges_nor_the_folder_and_is_gone_once_it_is_replaced()
+ {
+    let desk = Desk::new(PINECREST);
+    let mut machines = machines(&desk);
+    drop(machines.pop());
+    let stolen = wipe_with_file(&desk, |file| file.keys.add_token_key("thief"));
+    desk.run("status --wait 60");
+    desk.fails("rotate token-key --timeout 2", "Edge 2 has keys that the CA has not endorsed");
+    drop(stolen);
+    desk.fails("cluster replace 2 --timeout 0", "--edge 2");
+    machines.push(desk.machine("new", 2));
+    desk.run("cluster replace 2");
+    desk.run("rotate token-key");
+    for seat in 0..3 {
+        let keys = client(&desk.profile(), seat).charter().unwrap().keys;
+        assert!(keys.token_keys().all(|key| key != "thief"));
+    }
+}
+
+#[test]
+fn an_edge_with_an_empty_disk_and_its_first_file_learns_of_a_rotation_from_the_others() {
+    let desk = Desk::new(PINECREST);
+    let mut machines = machines(&desk);
+    let (first, dropped) = (desk.folder().file().clone(), mint(&desk, "old", "operator"));
+    desk.run("rotate token-key");
+    desk.run("rotate token-key --finish");
+    drop(machines.pop());
+    let _wiped = wipe_with_file(&desk, |file| *file = first);
+    desk.run("status --wait 60");
+    assert!(is_refused(client(&dropped, 2).schema()));
+}
+
+#[test]
+fn a_folder_without_the_cas_key_revokes_and_changes_no_seat() {
+    let desk = Desk::new(PINECREST);
+    let _machines = machines(&desk);
+    desk.shell("cp -r driftwood-cluster second && rm second/authority/ca.key");
+    for line in ["cluster retire 2", "cluster replace 2 --force", "ledger seal 0 --anyway"] {
+        desk.fails(&format!("{line} --cluster second --timeout 60"), "authority/ca.key");
+    }
+    desk.run("revoke phone-1 --cluster second");
+    assert_says(&desk.run("revoke"), "phone-1");
+    assert_says(&desk.run("status --wait 60"), "All 3 edges agree");
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::{fs, io, path::PathBuf};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use driftwood_protocol::{EdgeId, Secrets, Stage};
+use driftwood_protocol::{Charter, EdgeId, Endorsement, Secrets, Stage};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -80,9 +80,15 @@ impl ClusterFolder {
     }
 
     /// Proof that the holder of `authority/ca.key` asks for `subject`, fit for a header. Edges want
-    /// that for a change of keys, since a token may have been stolen.
+    /// that for a change of keys or seats, since a token may have been stolen.
     pub fn endorse(&self, subject: &[u8]) -> Result<String, ClusterError> {
         Ok(self.authority()?.endorse(subject)?.replace('\n', "|"))
+    }
+
+    /// The same for a charter.
+    pub fn endorse_charter(&self, charter: &Charter) -> Result<Endorsement, ClusterError> {
+        let subject = charter.guarded_parts();
+        Ok(Endorsement { proof: self.endorse(subject.as_bytes())?, subject })
     }
 
     /// Gives `seat` a new key and certificate, whoever made its last ones, and returns them.

@@ -4,7 +4,9 @@
 
 use std::{collections::BTreeSet, io};
 
-use driftwood_protocol::{Charter, EdgeId, Keys, Layout, LedgerId, Residence, Secrets};
+use driftwood_protocol::{
+    Charter, EdgeId, Endorsements, Keys, Layout, LedgerId, Residence, Secrets,
+};
 use serde::{Deserialize, Serialize};
 
 use super::ports;
@@ -31,6 +33,9 @@ pub struct ClusterFile {
     /// The fingerprints of the seal keys and the CA that are good, once either has been rotated.
     #[serde(default, skip_serializing_if = "Secrets::is_empty")]
     pub secrets: Secrets,
+    /// The CA's word for the keys. Without any, edges are believed about theirs.
+    #[serde(default, skip_serializing_if = "Endorsements::is_empty")]
+    pub endorsements: Endorsements,
     /// The keepers of each ledger, by seat.
     #[serde(rename = "layout")]
     pub ledgers: Layout,
@@ -43,7 +48,8 @@ impl ClusterFile {
         let roster = (0..).map(EdgeId).zip(&self.edges).map(residence).collect();
         let restoration = self.restoration.unwrap_or(0);
         let (keys, secrets) = (self.keys.clone(), self.secrets.clone());
-        Charter { roster, restoration, keys, secrets, ..self.ledgers.clone().into() }
+        let endorsements = self.endorsements.clone();
+        Charter { roster, restoration, keys, secrets, endorsements, ..self.ledgers.clone().into() }
     }
 
     /// What the machine in `seat` starts from. If it replaces another, it lets the cluster know
@@ -61,7 +67,8 @@ impl ClusterFile {
 
     /// The file with what `charter` says in place of what it said.
     pub(super) fn under(&self, charter: Charter) -> Self {
-        let Charter { layout, roster, seals, keys, secrets, restoration, .. } = charter;
+        let Charter { layout, roster, seals, keys, secrets, restoration, endorsements, .. } =
+            charter;
         let addresses =
             |it: &Residence| Addresses { client: it.client.clone(), peer: it.peer.clone() };
         let tenures = roster.iter().map(|(seat, residence)| (seat, residence.tenure));
@@ -72,6 +79,7 @@ impl ClusterFile {
             restoration: (restoration > 0).then_some(restoration),
             keys,
             secrets,
+            endorsements,
             ledgers: layout,
             ..self.clone()
         }

@@ -86,16 +86,19 @@ impl ClusterFolder {
             id: rand::random_range(1..1 << 53),
             keys,
             secrets: Default::default(),
+            endorsements: Default::default(),
             ledgers: layout,
             sealed: Default::default(),
             restoration: None,
             tenures: Vec::new(),
             edges,
         };
-        let folder = Self::new(path, file)?;
+        let mut folder = Self::new(path, file)?;
         folder.save_as(UNFINISHED_FILE)?;
         write_secret(&path.join(TOKEN_KEY), &token_key)?;
         folder.write_certificates()?;
+        folder.file.endorsements = folder.endorse_charter(&folder.file.charter())?.into();
+        folder.save_as(UNFINISHED_FILE)?;
         folder.mint_operator()?;
         folder.set_all_standings(Standing::First)?;
         // Last, so that a folder with this file is complete.

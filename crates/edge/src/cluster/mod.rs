@@ -20,6 +20,7 @@ mod rotation;
 mod standing;
 mod token;
 
+pub use crate::tls::is_endorsed;
 pub(crate) use certificates::{endorsement_name, fingerprint, generation_named, seat_name};
 pub use credentials::{Credentials, ENDORSEMENT_HEADER};
 pub(crate) use credentials::{good_seal_keys, new_seal_key};

@@ -92,7 +92,8 @@ impl Shell {
             .and_then(|()| Edge::open(app.clone(), charter, *seat, start, &mut self.disk, now));
         // First, because a read that failed looks like damage to the core.
         self.disk.commit(Term::Lasting)?;
-        let mut edge = edge?;
+        let (mut edge, keyring) = (edge?, self.identity.keyring.clone());
+        edge.check_endorsements_with(move |it| keyring.is_endorsed(&it.subject, &it.proof));
         self.founding.honoured = None;
         self.found_if_allowed(&mut edge);
         self.publish_charter(&edge)?;

@@ -10,7 +10,7 @@ use axum::{
 };
 use driftwood_flow::{App, LargeJoin};
 use driftwood_lattice::Lattice;
-use driftwood_protocol::{Caller, Charter, Request, Response, Testimony, Version};
+use driftwood_protocol::{Caller, Charter, Endorsement, Request, Response, Testimony, Version};
 use tokio::task::spawn_blocking;
 
 use super::{
@@ -46,7 +46,8 @@ pub(super) async fn charter(
 /// Needs the role `administrator`. It may be repeated, and may leave parts out. Change the layout
 /// only with the `driftwood cluster` commands, which take the vote that it needs. A new SQL file
 /// is refused with `conflict` if one of its joins is too large for the present data. A change of
-/// keys needs proof of the CA's key too, which the commands send. `restoration` is ignored.
+/// keys, of the layout or of the roster needs proof of the CA's key too, which the commands send.
+/// `restoration` and `endorsements` are ignored.
 #[utoipa::path(
     post, path = "/v1/charter", tag = "operate", request_body = Object, params(AmendQuery),
     responses((status = OK, description = "The merged charter, saved, and how the edge stands", body = Object)),
@@ -65,13 +66,20 @@ pub(super) async fn amend(
     // It would stop every edge. Only a restored disk shows that a restore was really used.
     charter.restoration = 0;
     let mut known = Charter::clone(&service.charter.borrow());
-    let guarded = known.guarded_parts();
+    let (guarded, subject) = (known.guarded_parts(), charter.guarded_parts());
+    // Other edges will ask for the same proof, so it goes into the charter.
+    let proof = service.check_endorsement(subject.as_bytes(), &headers);
+    let is_good = |it: &Endorsement| service.keyring.is_endorsed(&it.subject, &it.proof);
+    let endorsement = proof.as_ref().ok().map(|&it| Endorsement { subject, proof: it.into() });
+    let endorsement = endorsement.filter(|it| known.wants(it, is_good));
+    charter.endorsements = Default::default();
     if known.merge(&charter) {
         service.check_keys_are_current().await?;
     }
     if known.guarded_parts() != guarded {
-        service.check_endorsement(&charter.guarded_parts(), &headers)?;
+        proof?;
     }
+    charter.endorsements = endorsement.map(Into::into).unwrap_or_default();
     let is_new = |version: &Version| version.id() != service.version().id();
     if let Some(version) = known.versions.current().filter(|it| is_new(it) && !force) {
         service.check_joins(version.app).await?;
@@ -160,15 +168,18 @@ impl Service {
         self.inbox.read(|committed| committed.check_stale(false).map(drop)).await
     }
 
-    /// A token alone changes no key, or its thief could add one that outlasts every rotation.
-    fn check_endorsement(&self, subject: &[u8], headers: &HeaderMap) -> Result<(), Failure> {
+    /// A token alone changes no key and no seat, or its thief could do harm that outlasts every
+    /// rotation. Returns the proof.
+    fn check_endorsement<'a>(
+        &self,
+        subject: &[u8],
+        headers: &'a HeaderMap,
+    ) -> Result<&'a str, Failure> {
         let header = headers.get(ENDORSEMENT_HEADER).and_then(|it| it.to_str().ok());
-        if header.is_some_and(|it| self.keyring.keys().tls.is_endorsed(subject, it)) {
-            return Ok(());
-        }
-        let message = "changing keys needs the present authority/ca.key; use the folder from which \
-                       the authority was last rotated";
-        Err(Failure::new(ErrorCode::Forbidden, message))
+        let message = "changing keys, the layout or the roster needs the present authority/ca.key; \
+                       use the folder from which the authority was last rotated";
+        let proof = header.filter(|it| self.keyring.is_endorsed(subject, it));
+        proof.ok_or_else(|| Failure::new(ErrorCode::Forbidden, message))
     }
 
     /// Fails while the edge would refuse good stamps and read tokens.

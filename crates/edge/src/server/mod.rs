@@ -228,14 +228,10 @@ async fn keep_file_current(folder: ClusterFolder, mut charters: watch::Receiver<
     while charters.changed().await.is_ok() {
         let (charter, mut folder) = (charters.borrow_and_update().clone(), folder.clone());
         let before = std::mem::replace(&mut known, charter.clone());
-        if (&before.layout, &before.roster, &before.keys, &before.secrets, before.restoration)
-            != (
-                &charter.layout,
-                &charter.roster,
-                &charter.keys,
-                &charter.secrets,
-                charter.restoration,
-            )
+        if (&before.layout, &before.roster, before.restoration)
+            != (&charter.layout, &charter.roster, charter.restoration)
+            || (&before.keys, &before.secrets, &before.endorsements)
+                != (&charter.keys, &charter.secrets, &charter.endorsements)
         {
             tracing::info!(
                 layout = charter.layout.version(),

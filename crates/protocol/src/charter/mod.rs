@@ -8,6 +8,7 @@
 //! and `save`. It travels as postcard between edges and as JSON over HTTP.
 
 mod election;
+mod endorsement;
 mod roster;
 mod seals;
 mod steward;
@@ -16,6 +17,7 @@ mod versions;
 
 use driftwood_lattice::Lattice;
 pub use election::Election;
+pub use endorsement::{Endorsement, Endorsements};
 pub use roster::{Residence, Roster};
 pub use seals::Seals;
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,8 @@ use crate::{Layout, OpenError, Storage, storage::Space, stored};
 
 /// The record of the parts that came after the first release. It is absent while they are empty.
 const LATER_PARTS: &[u8] = b"secrets";
+/// The record of the endorsements. It is absent while there are none.
+const ENDORSEMENTS: &[u8] = b"endorsements";
 
 /// The cluster's settings. The default is empty, so a change may leave out the other parts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,6 +57,8 @@ pub struct Charter {
     pub secrets: Secrets,
     /// For each seat that was replaced, the latest machine that is known to have run in it.
     pub started: Roster,
+    /// The CA's word for `keys`, `secrets` and the floor of `revoked`.
+    pub endorsements: Endorsements,
 }
 
 impl Charter {
@@ -64,6 +70,8 @@ impl Charter {
             stored::decode(&record).map_err(damaged)?;
         let later = disk.get(&Space::Charter.key(&[LATER_PARTS])).map(|it| stored::decode(&it));
         let (secrets, started) = later.transpose().map_err(damaged)?.unwrap_or_default();
+        let endorsed = disk.get(&Space::Charter.key(&[ENDORSEMENTS])).map(|it| stored::decode(&it));
+        let endorsements = endorsed.transpose().map_err(damaged)?.unwrap_or_default();
         Ok(Some(Self {
             layout,
             roster,
@@ -75,6 +83,7 @@ impl Charter {
             restoration,
             secrets,
             started,
+            endorsements,
         }))
     }
 
@@ -90,20 +99,16 @@ impl Charter {
             restoration,
             secrets,
             started,
+            endorsements,
         } = self;
         let first = (layout, roster, election, versions, seals, keys, revoked, restoration);
         disk.put(&Space::Charter.key(&[]), &stored::encode(&first));
         if !secrets.is_empty() || *started != Roster::default() {
             disk.put(&Space::Charter.key(&[LATER_PARTS]), &stored::encode(&(secrets, started)));
         }
-    }
-
-    /// The parts by which a stolen token could outlast its key, or make a leak impossible to end,
-    /// encoded. Only the holder of the CA's key may change them.
-    pub fn guarded_parts(&self) -> bytes::Bytes {
-        let mut keys = self.keys.clone();
-        keys.expelled.retain(|&edge| !self.layout.is_retired(edge));
-        stored::encode(&(keys, &self.secrets, self.revoked.floor_s()))
+        if !endorsements.is_empty() {
+            disk.put(&Space::Charter.key(&[ENDORSEMENTS]), &stored::encode(endorsements));
+        }
     }
 
     /// Equal for equal charters.
@@ -144,6 +149,7 @@ impl Lattice for Charter {
             | self.keys.merge(&other.keys)
             | self.secrets.merge(&other.secrets)
             | self.started.merge(&other.started)
+            | self.endorsements.merge(&other.endorsements)
             | self.revoked.merge(&other.revoked)
             | self.seals.merge(&other.seals)
             | self.election.merge_after(&self.layout, &other.election)

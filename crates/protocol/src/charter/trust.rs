@@ -1,6 +1,6 @@
 //! Whom the cluster believes: which keys sign tokens, which certificates link, and who is revoked.
 //!
-//! Nothing here is secret, and the core reads none of it. Each list has a floor that only rises, and
+//! Nothing here is secret, and the core only passes it on. Each list has a floor that only rises, and
 //! drops what lies below it. So nothing that was dropped comes back, and no list grows for ever.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -164,6 +164,11 @@ impl Revocations {
     /// No subject can be revoked until this time or an earlier one.
     pub fn floor_s(&self) -> u64 {
         self.floor_s
+    }
+
+    /// The same subjects over another floor, which may be lower.
+    pub(super) fn with_floor(&self, floor_s: u64) -> Self {
+        Self { subjects: self.subjects.clone(), floor_s }
     }
 
     /// Whether the tokens of `subject` are refused.

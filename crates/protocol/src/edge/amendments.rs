@@ -18,8 +18,8 @@ use super::{
     tuning::DETOUR_MS,
 };
 use crate::{
-    Charter, EdgeId, Election, Layout, LedgerId, OpenError, Refusal, Response, Storage, Version,
-    Versions, storage::Space, stored,
+    Charter, EdgeId, Election, Endorsement, Layout, LedgerId, OpenError, Refusal, Response,
+    Storage, Version, Versions, storage::Space, stored,
 };
 
 /// How many digests of lesser charters are remembered. Forgetting one costs a needless fetch.
@@ -39,6 +39,7 @@ pub(super) struct Amendments {
     foreign: Option<u64>,
     covered: VecDeque<u64>,
     fetch_at: Millis,
+    is_endorsed: Box<dyn Fn(&Endorsement) -> bool + Send + Sync>,
 }
 
 /// It has a record only while the safe version is not the one in force.
@@ -81,6 +82,7 @@ impl Amendments {
             foreign,
             covered,
             fetch_at: 0,
+            is_endorsed: Box::new(|_| false),
         })
     }
 
@@ -146,13 +148,30 @@ impl Edge {
     }
 
     /// Takes another edge's charter, unless it is from before the last restore. That one may have the
-    /// very SQL file or seal which the restore was meant to undo.
+    /// very SQL file or seal which the restore was meant to undo. Its keys count only if endorsed.
     pub(super) fn hear_charter(&mut self, other: &Charter, now: Millis, disk: &mut dyn Storage) {
         if other.restoration < self.charter().restoration {
             self.parts.amendments.note_covered(other.digest());
-        } else {
-            self.amend(other, now, disk);
+            return;
         }
+        let vetted = self.charter().vet(other, &self.parts.amendments.is_endorsed);
+        self.amend(&vetted, now, disk);
+        if vetted != *other {
+            // Its sender's hellos name the charter as it was sent.
+            let amendments = &mut self.parts.amendments;
+            match amendments.foreign == Some(vetted.digest()) {
+                true => amendments.foreign = Some(other.digest()),
+                false => amendments.note_covered(other.digest()),
+            }
+        }
+    }
+
+    /// Has `check` say whether the CA has made an endorsement. None is good until this is called.
+    pub fn check_endorsements_with(
+        &mut self,
+        check: impl Fn(&Endorsement) -> bool + Send + Sync + 'static,
+    ) {
+        self.parts.amendments.is_endorsed = Box::new(check);
     }
 
     /// No stored data changes with the application, and nothing that peers have said stops being true.

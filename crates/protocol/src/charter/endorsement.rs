@@ -1,0 +1,207 @@
+//! Proof that the holder of the CA's key asked for the keys in a charter.
+//!
+//! Invariant: an edge or a folder that has one endorsement takes no change of keys without one, so a
+//! stolen edge cannot spread a key of its own. A cluster from before endorsements has none until its
+//! first command, and its edges believe each other until then.
+
+use std::collections::BTreeSet;
+
+use driftwood_lattice::Lattice;
+use serde::{Deserialize, Serialize};
+
+use super::{Charter, Keys, Secrets};
+use crate::stored;
+
+/// Sets a charter's subject apart from anything else that the CA endorses.
+const PREFIX: &str = "charter ";
+
+/// The CA's signature on a charter. The core cannot check one, and is told whether it is good.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endorsement {
+    /// The charter's [`guarded_parts`](Charter::guarded_parts).
+    pub subject: String,
+    /// Certificates that name the subject.
+    pub proof: String,
+}
+
+/// The endorsements that no other makes needless. That is one, except after two rotations at once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsements(BTreeSet<Endorsement>);
+
+/// The parts by which a thief could outlast a rotation, or make a leak impossible to end.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Trust {
+    keys: Keys,
+    secrets: Secrets,
+    revocation_floor_s: u64,
+}
+
+impl Charter {
+    /// The parts that a client may change only with the CA's key: the keys in full, and a hash of
+    /// the layout, the roster and the vote.
+    pub fn guarded_parts(&self) -> String {
+        let trust = stored::encode(&self.trust());
+        let trust = String::from_iter(trust.iter().map(|byte| format!("{byte:02x}")));
+        let seats = stored::encode(&(&self.layout, &self.roster, &self.election, &self.started));
+        format!("{PREFIX}{trust} {}", blake3::hash(&seats).to_hex())
+    }
+
+    /// The rest, which a token alone may change.
+    pub fn unguarded_parts(&self) -> Self {
+        let (versions, seals) = (self.versions.clone(), self.seals.clone());
+        let mut parts = Self { versions, seals, revoked: self.revoked.clone(), ..Self::default() };
+        parts.set_trust(Trust::default(), self);
+        parts
+    }
+
+    /// What may be believed of `other`, which an edge gave: its keys only as far as they are endorsed.
+    pub fn vet(&self, other: &Self, is_good: impl Fn(&Endorsement) -> bool) -> Self {
+        let mut vetted = other.clone();
+        vetted.endorsements.0.retain(|it| self.endorsements.0.contains(it) || is_good(it));
+        if !self.endorsements.is_empty() {
+            let endorsed = Vec::from_iter(vetted.endorsements.iter().map(Endorsement::trust));
+            vetted.set_trust(Trust::join_all(&endorsed), other);
+        }
+        vetted
+    }
+
+    /// Whether merging `other` would change a key.
+    pub fn lacks_keys_of(&self, other: &Self) -> bool {
+        self.keys.clone().merge(&other.keys) || self.secrets.clone().merge(&other.secrets)
+    }
+
+    /// Whether `endorsement`, of a charter that is about to be merged, is worth keeping: it brings
+    /// a change, or stands for all the present keys. And no good one stands for as much already.
+    pub fn wants(&self, endorsement: &Endorsement, is_good: impl Fn(&Endorsement) -> bool) -> bool {
+        let (own, endorsed) = (self.trust(), endorsement.trust());
+        (endorsed.covers(&own) || !own.covers(&endorsed))
+            && !self.endorsements.iter().any(|it| it.trust().covers(&endorsed) && is_good(it))
+    }
+
+    /// Shutting out an edge that has retired needs no endorsement.
+    fn trust(&self) -> Trust {
+        let (mut keys, secrets) = (self.keys.clone(), self.secrets.clone());
+        keys.expelled.retain(|&edge| !self.layout.is_retired(edge));
+        Trust { keys, secrets, revocation_floor_s: self.revoked.floor_s() }
+    }
+
+    /// Takes `trust`, and the retired edges that `source` shuts out.
+    fn set_trust(&mut self, Trust { mut keys, secrets, revocation_floor_s }: Trust, source: &Self) {
+        let expelled = source.keys.expelled.iter();
+        keys.expelled.extend(expelled.filter(|&&edge| source.layout.is_retired(edge)));
+        (self.keys, self.secrets) = (keys, secrets);
+        self.revoked = self.revoked.with_floor(revocation_floor_s);
+    }
+}
+
+impl Endorsement {
+    /// A subject that is no charter's stands for nothing.
+    fn trust(&self) -> Trust {
+        let decode = || {
+            let (hex, _) = self.subject.strip_prefix(PREFIX)?.split_once(' ')?;
+            let byte = |at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
+            stored::decode(&(0..hex.len()).step_by(2).map(byte).collect::<Option<Vec<_>>>()?).ok()
+        };
+        Trust::default().joined(&decode().unwrap_or_default())
+    }
+
+    /// Of two for the same keys, the longer proof wins. It is a later CA's, with its introduction.
+    fn supersedes(&self, other: &Self) -> bool {
+        let (own, theirs) = (self.trust(), other.trust());
+        own.covers(&theirs)
+            && (own != theirs || (self.proof.len(), self) > (other.proof.len(), other))
+    }
+}
+
+impl Endorsements {
+    /// Whether the cluster's keys have never been endorsed.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Endorsement> {
+        self.0.iter()
+    }
+}
+
+impl From<Endorsement> for Endorsements {
+    fn from(endorsement: Endorsement) -> Self {
+        Self([endorsement].into())
+    }
+}
+
+impl Lattice for Endorsements {
+    fn merge(&mut self, other: &Self) -> bool {
+        let all = &self.0 | &other.0;
+        let kept = all.iter().filter(|it| !all.iter().any(|rival| rival.supersedes(it)));
+        std::mem::replace(&mut self.0, kept.cloned().collect()) != self.0
+    }
+}
+
+impl Trust {
+    fn covers(&self, other: &Self) -> bool {
+        !self.clone().merge(other)
+    }
+}
+
+impl Lattice for Trust {
+    fn merge(&mut self, other: &Self) -> bool {
+        let has_risen = self.revocation_floor_s < other.revocation_floor_s;
+        self.revocation_floor_s = self.revocation_floor_s.max(other.revocation_floor_s);
+        has_risen | self.keys.merge(&other.keys) | self.secrets.merge(&other.secrets)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_lattice::laws;
+
+    use super::*;
+    use crate::{EdgeId, Layout};
+
+    fn is_good(endorsement: &Endorsement) -> bool {
+        endorsement.proof.starts_with("ca")
+    }
+
+    /// `before` with one more token key, and an endorsement by `signer`.
+    fn rotated(before: &Charter, key: &str, signer: &str) -> Charter {
+        let mut charter = before.clone();
+        charter.keys.add_token_key(key);
+        let endorsement = Endorsement { subject: charter.guarded_parts(), proof: signer.into() };
+        charter.endorsements.merge(&endorsement.into());
+        charter
+    }
+
+    #[test]
+    fn another_edge_is_believed_about_keys_only_as_far_as_the_ca_has_endorsed_them() {
+        let first = rotated(&Layout::for_edges(3).into(), "first", "ca");
+        let [left, right] = ["left", "right"].map(|key| rotated(&first, key, "ca"));
+        let both = left.joined(&right);
+        assert_eq!(first.joined(&first.vet(&both, is_good)), both);
+
+        let mut planted = both.clone();
+        planted.keys.add_token_key("thief");
+        planted.keys.drop_token_keys_before("thief");
+        planted.keys.expelled.insert(EdgeId(1));
+        planted.secrets.set_authority("thief");
+        planted.revoked = planted.revoked.with_floor(u64::MAX);
+        assert_eq!(first.joined(&first.vet(&planted, is_good)), both);
+        let forged = rotated(&both, "thief", "thief");
+        assert_eq!(both.joined(&both.vet(&forged, is_good)), both);
+
+        let again = rotated(&first, "left", "ca that came later");
+        laws::check(&[first, left, right, both, again].map(|it| it.endorsements)).unwrap();
+    }
+
+    #[test]
+    fn a_cluster_from_before_endorsements_spreads_its_keys_until_all_of_them_are_endorsed() {
+        let mut old = Charter::default();
+        old.keys.add_token_key("first");
+        let mut present = old.clone();
+        present.keys.add_token_key("second");
+        assert_eq!(old.vet(&present, is_good), present);
+        let by = |it: &Charter| Endorsement { subject: it.guarded_parts(), proof: "ca".into() };
+        assert!(!present.wants(&by(&old), is_good) && present.wants(&by(&present), is_good));
+    }
+}
