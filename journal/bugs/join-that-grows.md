@@ -16,6 +16,6 @@ a new file runs the same operators aside, with half the room, and covers new gra
 
 **Cost.** A join whose result passes 160 MB, and twenty times its data, no longer runs, however large the machine and even if it was forced. Each change of a join's
 input costs one more probe. Crossing the bound costs up to 10,000,000 pairs each time. The bound is for each chain of joins, so many large views can still add up,
-and text that a view computes is not counted.
+and text that a view computes was not counted, which was [another bug](computed-text.md).
 
 **Wrong guess.** The journal had proposed a join that yields to other work. That bounds the pause, but not the memory.

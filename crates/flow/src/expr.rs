@@ -5,6 +5,7 @@
 mod display;
 mod function;
 mod like;
+mod text;
 mod typing;
 
 use std::cmp::Ordering;

@@ -4,13 +4,14 @@
 //! the top of a view is never built, so it is neither.
 //!
 //! A join that outgrows its room is suspended (`graph/room.rs`), and its views cannot be read until
-//! it fits again. A new file is checked by deriving its views aside, within the same bounds.
+//! it fits again. A new file is checked by deriving its views aside, within the same bounds. All
+//! its views together get one room. Text that a view computes is bounded as a join is.
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use crate::{
     App, Catalog, Plan, RelationId, Rows,
-    graph::{Excess, Purpose},
+    graph::{Excess, Purpose, ROOM},
     inputs::tallies::Tallies,
     plan::Keys,
     read::Sorted,
@@ -26,6 +27,7 @@ pub struct JoinName {
     /// The view that it is in.
     pub view: String,
     /// The variables that its left side and its right side scan, each as `a` or `(a, b)`.
+    /// Computed text has only the first.
     pub sides: [String; 2],
 }
 
@@ -36,6 +38,10 @@ pub struct LargeJoin {
     pub name: JoinName,
     /// Whether it has a key, which too many rows then share.
     pub has_key: bool,
+    /// Whether it is no join, but the text that the view computes for each row of the first side.
+    pub is_text: bool,
+    /// Whether it passes the limit only together with what the other views take.
+    pub is_with_others: bool,
     /// How many rows each side has.
     pub rows: [u64; 2],
     /// How many pairs it would look at.
@@ -46,16 +52,24 @@ pub struct LargeJoin {
     pub bytes_max: u64,
 }
 
-/// The views that a new application adds, changes or opens to devices, and a copy of the data that they would read.
+/// The views of a new application, and a copy of the data that they would read.
 /// [`Replica::check_joins`](crate::Replica::check_joins) makes one, and any thread may run it.
 pub struct JoinCheck {
     app: Arc<App>,
-    /// Those that edges would derive anew.
-    changed: Vec<RelationId>,
-    /// Those that they would publish anew. That pairs derivations, so equal rows count once for each.
-    published: Vec<RelationId>,
+    /// The new ones first.
+    trials: Vec<Trial>,
     catalog: Arc<Catalog>,
     tallies: Tallies,
+}
+
+/// One way in which edges would compute a view.
+#[derive(Clone, Copy)]
+struct Trial {
+    view: RelationId,
+    /// For devices. That pairs derivations, so equal rows count once for each.
+    is_published: bool,
+    /// Edges do not compute it already.
+    is_new: bool,
 }
 
 impl App {
@@ -63,7 +77,7 @@ impl App {
     pub fn keyless_joins(&self) -> Vec<JoinName> {
         let mut found = Vec::new();
         for (view, _) in self.relations() {
-            for join in joins_of(self, view) {
+            for join in parts_of(self, view).into_iter().filter(|plan| is_join(plan)) {
                 let is_one_row = |side: &Arc<Plan>| Keys::of(side, self).is_key([]);
                 let name = JoinName::new(self, view, &join);
                 if !has_key(&join)
@@ -80,25 +94,35 @@ impl App {
 
 impl JoinName {
     fn new(app: &App, view: RelationId, join: &Plan) -> Self {
-        let side = |side: usize| {
-            let scanned = join.inputs()[side].scanned();
-            let names = app.relations().filter(|(id, _)| scanned.contains(id));
-            match &Vec::from_iter(names.map(|(_, variable)| variable.name.as_str()))[..] {
-                [only] => (*only).to_owned(),
-                several => format!("({})", several.join(", ")),
-            }
-        };
-        Self { view: app[view].name.clone(), sides: [side(0), side(1)] }
+        let sides = [0, 1].map(|side| scanned_names(app, join.inputs()[side]));
+        Self { view: app[view].name.clone(), sides }
+    }
+}
+
+fn scanned_names(app: &App, plan: &Plan) -> String {
+    let scanned = plan.scanned();
+    let names = app.relations().filter(|(id, _)| scanned.contains(id));
+    match &Vec::from_iter(names.map(|(_, variable)| variable.name.as_str()))[..] {
+        [only] => (*only).to_owned(),
+        several => format!("({})", several.join(", ")),
     }
 }
 
 impl LargeJoin {
     pub(crate) fn new(app: &App, view: RelationId, excess: Excess) -> Self {
-        let Excess { plan, rows, size, room } = excess;
-        let (name, has_key) = (JoinName::new(app, view, &plan), has_key(&plan));
+        let Excess { plan, is_text, rows, size, room } = excess;
+        let name = match is_text {
+            true => JoinName {
+                view: app[view].name.clone(),
+                sides: [scanned_names(app, &plan), String::new()],
+            },
+            false => JoinName::new(app, view, &plan),
+        };
         Self {
             name,
-            has_key,
+            has_key: has_key(&plan),
+            is_text,
+            is_with_others: false,
             rows,
             pairs: size.pairs,
             pairs_max: room.pairs,
@@ -112,10 +136,18 @@ impl fmt::Display for LargeJoin {
         let JoinName { view, sides: [left, right] } = &self.name;
         let [left_rows, right_rows, pairs, pairs_max] =
             [self.rows[0], self.rows[1], self.pairs, self.pairs_max].map(with_commas);
+        let others = if self.is_with_others { " together with the other views" } else { "" };
+        let limit = format!("the limit of {} MB{others}", self.bytes_max / 1_000_000);
+        if self.is_text {
+            return write!(
+                f,
+                "`{view}` computes text for {left_rows} rows of {left}, which passes {limit}"
+            );
+        }
         let how = if self.has_key { "on a key that many rows share" } else { "without a key" };
         let excess = match self.pairs > self.pairs_max {
             true => format!("over the limit of {pairs_max}"),
-            false => format!("whose rows pass the limit of {} MB", self.bytes_max / 1_000_000),
+            false => format!("whose rows pass {limit}"),
         };
         write!(
             f,
@@ -134,51 +166,81 @@ fn with_commas(number: u64) -> String {
 
 impl JoinCheck {
     pub(crate) fn new(app: Arc<App>, old: &App, catalog: &Arc<Catalog>, levels: &Tallies) -> Self {
-        let views =
-            || app.relations().map(|(id, _)| id).filter(|&id| !joins_of(&app, id).is_empty());
-        let changed = Vec::from_iter(views().filter(|&id| !app.reads_alike(old, id)));
-        let was_published = |id| old.has_edition(app.edition(id)) && old.is_for_devices(id);
-        let published =
-            Vec::from_iter(views().filter(|&id| app.is_for_devices(id) && !was_published(id)));
+        let mut trials = Vec::new();
+        for (view, _) in app.relations().filter(|&(id, _)| is_bounded(&app, id)) {
+            trials.push(Trial { view, is_published: false, is_new: !app.reads_alike(old, view) });
+            let is_new = !(old.has_edition(app.edition(view)) && old.is_for_devices(view));
+            trials.extend(app.is_for_devices(view).then_some(Trial {
+                view,
+                is_published: true,
+                is_new,
+            }));
+        }
+        trials.sort_by_key(|it| (!it.is_new, it.is_published));
+        if !trials.iter().any(|it| it.is_new) {
+            trials.clear();
+        }
         let mut tallies = Tallies::new(&app);
-        for id in BTreeSet::from_iter(changed.iter().flat_map(|&view| app.variables_of(view))) {
+        for id in BTreeSet::from_iter(trials.iter().flat_map(|it| app.variables_of(it.view))) {
             for (key, level) in levels.get(id).into_iter().flat_map(|it| it.levels_from(&[])) {
                 tallies.raise(id, key, level);
             }
         }
-        Self { app, changed, published, catalog: catalog.clone(), tallies }
+        Self { app, trials, catalog: catalog.clone(), tallies }
     }
 
-    /// Fails at the first join that is too large.
+    /// Fails at the first new join that is too large, alone or together with all the others.
     pub fn run(mut self) -> Result<(), LargeJoin> {
         let (app, catalog) = (&*self.app, &*self.catalog);
-        let refuse = |view, excess| Err(LargeJoin::new(app, view, excess));
         let rows_of = |id| {
             let rows = Sorted::Table { table: catalog.table(id), relation: &app[id], census: None };
             Rows::of_variable(rows, app[id].columns.len())
         };
-        for &view in &self.changed {
-            let derived =
-                Maintained::of_variables(app, &[view], Purpose::Trial, &mut self.tallies, rows_of);
-            derived.join_beyond(view, NEW_JOIN_PARTS).map_or(Ok(()), |it| refuse(view, it))?;
-        }
-        for &view in &self.published {
-            let publication =
-                Publication::new(app, view, Purpose::Trial, catalog, &mut self.tallies);
-            publication.join_beyond(NEW_JOIN_PARTS).map_or(Ok(()), |it| refuse(view, it))?;
+        let (mut total_bytes, mut last_new) = (0, None);
+        for Trial { view, is_published, is_new } in self.trials {
+            // The old views matter only beside a new one that is large, so most files skip them.
+            if !is_new && last_new.is_none() {
+                break;
+            }
+            let tallies = &mut self.tallies;
+            let (beyond, taken) = if is_published {
+                let trial = Publication::new(app, view, Purpose::Trial, catalog, tallies);
+                (trial.join_beyond(NEW_JOIN_PARTS), trial.disproportion(NEW_JOIN_PARTS))
+            } else {
+                let trial =
+                    Maintained::of_variables(app, &[view], Purpose::Trial, tallies, rows_of);
+                (trial.join_beyond(view, NEW_JOIN_PARTS), trial.disproportion(view, NEW_JOIN_PARTS))
+            };
+            if let Some(excess) = beyond.filter(|_| is_new) {
+                return Err(LargeJoin::new(app, view, excess));
+            }
+            let Some((bytes, largest)) = taken else { continue };
+            total_bytes += bytes;
+            if is_new {
+                last_new = Some(LargeJoin::new(app, view, largest));
+            }
+            if let Some(join) = last_new.take_if(|_| total_bytes > ROOM.bytes) {
+                return Err(LargeJoin { is_with_others: true, ..join });
+            }
         }
         Ok(())
     }
 }
 
-/// The joins that are computed for `view`.
-fn joins_of(app: &App, view: RelationId) -> Vec<Arc<Plan>> {
-    let (mut waiting, mut joins) = (Factors::of(app, view).plans, Vec::new());
+/// The plans that are computed for `view`.
+fn parts_of(app: &App, view: RelationId) -> Vec<Arc<Plan>> {
+    let (mut waiting, mut parts) = (Factors::of(app, view).plans, Vec::new());
     while let Some(plan) = waiting.pop() {
         waiting.extend(plan.inputs().into_iter().cloned());
-        joins.extend(is_join(&plan).then_some(plan));
+        parts.push(plan);
     }
-    joins
+    parts
+}
+
+/// Whether `view` has a join, or computes text.
+fn is_bounded(app: &App, view: RelationId) -> bool {
+    let computes_text = |plan: &Plan| plan.kept_expressions(0).iter().any(|it| it.computes_text());
+    parts_of(app, view).iter().any(|plan| is_join(plan) || computes_text(plan))
 }
 
 /// An intersection is a join whose key is the whole row.

@@ -80,6 +80,17 @@ impl Plan {
         }
     }
 
+    /// The expressions whose values it keeps for each row of one of its [inputs](Self::inputs).
+    pub(crate) fn kept_expressions(&self, side: usize) -> Vec<&Expr> {
+        match self {
+            Self::Map { columns: kept, .. } | Self::Lookup { key: kept, .. } => {
+                kept.iter().collect()
+            }
+            Self::Join { on, .. } => on.iter().map(|(left, right)| [left, right][side]).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// How many columns its rows have.
     pub(crate) fn width(&self, app: &App) -> usize {
         match self {

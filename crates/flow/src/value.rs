@@ -42,6 +42,15 @@ pub enum Type {
 }
 
 impl Value {
+    /// The length of a text or a byte string.
+    pub(crate) fn text_bytes(&self) -> Option<u64> {
+        match self {
+            Self::Text(text) => Some(text.len() as u64),
+            Self::Bytes(bytes) => Some(bytes.len() as u64),
+            _ => None,
+        }
+    }
+
     /// The value's type; null has none.
     pub fn type_of(&self) -> Option<Type> {
         match self {

@@ -201,9 +201,18 @@ impl Service {
 }
 
 fn too_large(join: LargeJoin) -> Failure {
-    let message = format!(
-        "{join}. Join on an equality that fewer pairs meet, or use `driftwood apply --force`. A \
-         view whose join passes twice the limit is suspended"
-    );
+    let cure = match join.is_text {
+        true => "Leave long texts for the client to compute",
+        false => "Join on an equality that fewer pairs meet",
+    };
+    let message = match join.is_with_others {
+        true => {
+            format!("{join}. {cure}, drop another large view, or use `driftwood apply --force`")
+        }
+        false => format!(
+            "{join}. {cure}, or use `driftwood apply --force`. A view whose join passes twice the \
+             limit is suspended"
+        ),
+    };
     Failure::new(ErrorCode::Conflict, message)
 }

@@ -46,7 +46,7 @@ pub enum Function {
     Upper,
 }
 
-const CONCAT_BYTES_MAX: usize = 1 << 20;
+pub(super) const CONCAT_BYTES_MAX: usize = 1 << 20;
 const PATTERN_BYTES_MAX: usize = 1 << 10;
 
 impl Function {

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use super::{Batch, BoundedJoin, Graph, Load, Node, NodeId, Operator, Purpose, Tuple};
+use super::{Batch, Bounded, BoundedJoin, Graph, Load, Node, NodeId, Operator, Purpose, Tuple};
 use crate::{
-    App, Derivation, Plan, Row,
+    App, Derivation, Expr, Plan, Row,
     inputs::tallies::Tallies,
-    operators::{Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Union},
+    operators::{Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Meter, Union},
 };
 
 /// Builds a [`Graph`]. Declare its sources first: compiling stops at them.
@@ -58,20 +58,33 @@ impl<'a, T: Tuple> Compiler<'a, T> {
         plan: &Arc<Plan>,
         compile: fn(&mut Self, &Arc<Plan>) -> NodeId,
     ) -> NodeId {
-        let inputs: Vec<_> = plan.inputs().into_iter().map(|input| compile(self, input)).collect();
+        let mut inputs = Vec::new();
+        for (side, input) in plan.inputs().into_iter().enumerate() {
+            let node = compile(self, input);
+            inputs.push(self.metered(node, input, plan.kept_expressions(side)));
+        }
         match &**plan {
             Plan::Map { columns, .. } => self.operator(Map::new(columns), &inputs),
             Plan::Filter { condition, .. } => self.operator(Filter::new(condition), &inputs),
             Plan::Product { .. } | Plan::Join { .. } | Plan::Intersect { .. } => {
-                let beneath = self.graph.sources_and_joins(&inputs);
-                let join = BoundedJoin { join: Join::new(plan), plan: plan.clone(), beneath };
-                self.push(Node::Join { join: join.into(), left: inputs[0], right: inputs[1] })
+                self.bounded(Bounded::Join(Join::new(plan).into()), plan, &inputs)
             }
             Plan::Union { .. } => self.operator(Union, &inputs),
             Plan::Scan(_) | Plan::Fold { .. } | Plan::Lookup { .. } => {
                 unreachable!("scans are sources, and folds and lookups are above the cut")
             }
         }
+    }
+
+    /// `node`, which gives the rows of `plan`, behind a meter if `kept` computes text from them.
+    fn metered(&mut self, node: NodeId, plan: &Arc<Plan>, kept: Vec<&Expr>) -> NodeId {
+        Meter::new(kept).map_or(node, |meter| self.bounded(Bounded::Text(meter), plan, &[node]))
+    }
+
+    fn bounded(&mut self, join: Bounded<T>, plan: &Arc<Plan>, inputs: &[NodeId]) -> NodeId {
+        let beneath = self.graph.sources_and_joins(inputs);
+        let join = BoundedJoin { join, plan: plan.clone(), beneath }.into();
+        self.push(Node::Join { join, left: inputs[0], right: inputs[inputs.len() - 1] })
     }
 
     fn operator(&mut self, operator: impl Operator<T> + 'static, inputs: &[NodeId]) -> NodeId {
@@ -105,7 +118,8 @@ impl Compiler<'_, Row> {
                 this.operator(Fold::new(group, aggregates), &[distinct])
             }
             (Plan::Lookup { input, tally, key }, _) => {
-                let input = this.rows(input);
+                let node = this.rows(input);
+                let input = this.metered(node, input, plan.kept_expressions(0));
                 let kind = this.app[*tally].tally_kind().expect("only tallies are looked up");
                 this.tallies.follow(*tally);
                 this.operator(Lookup::new(*tally, kind, key), &[input])
@@ -119,6 +133,7 @@ impl Compiler<'_, Row> {
         for condition in &gate.other_conditions {
             node = self.operator(Filter::new(condition), &[node]);
         }
+        let node = self.metered(node, gate.input, gate.key.iter().chain(gate.columns).collect());
         self.operator(Gate::new(gate), &[node])
     }
 }

@@ -17,8 +17,8 @@ pub(crate) use compile::Compiler;
 pub use dense_map::DenseMap;
 use foldhash::HashMap;
 pub(crate) use index::{Bag, Index};
-use room::{BoundedJoin, Load};
-pub(crate) use room::{Excess, Purpose};
+use room::{Bounded, BoundedJoin, Load};
+pub(crate) use room::{Excess, Purpose, ROOM};
 
 use crate::{
     Plan, Row, Value,
@@ -50,7 +50,7 @@ enum Node<T> {
     Source(Load),
     /// An operator with one input has it on both sides, and reads the left.
     Operator { operator: Box<dyn Operator<T>>, left: NodeId, right: NodeId },
-    /// The one operator whose output can be far larger than its inputs.
+    /// A join, whose output can be far larger than its inputs, or the meter of text that can be.
     Join { join: Box<BoundedJoin<T>>, left: NodeId, right: NodeId },
 }
 

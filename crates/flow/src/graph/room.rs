@@ -2,38 +2,52 @@
 //!
 //! Invariant: a join's room depends only on its plan and on the data under it, and not on which
 //! other views share its graph. So replicas with the same data suspend the same joins.
+//!
+//! Computed text is bounded in the same way, by a meter, which counts as a join with one side.
 
 use std::sync::Arc;
 
 use super::{Batch, Graph, Node, NodeId, Tuple};
 use crate::{
-    Plan,
-    operators::{Join, JoinSize},
+    Plan, Value,
+    operators::{Join, JoinSize, Meter},
 };
 
 /// About a second's work, and memory that an edge of 1 GiB can spare for a view that devices hold.
-const ROOM: JoinSize = JoinSize { pairs: 10_000_000, bytes: 160_000_000 };
+pub(crate) const ROOM: JoinSize = JoinSize { pairs: 10_000_000, bytes: 160_000_000 };
 /// A join may also be this many times as large as the data under it. Then it is the data that is large.
 const TIMES_DATA_MAX: u64 = 20;
+/// Computed text may also be this many times as long as the stored text under it.
+const TIMES_TEXT_MAX: u64 = 4;
 
 /// How much a source holds.
 #[derive(Default)]
 pub(super) struct Load {
     rows: u64,
     bytes: u64,
+    text_bytes: u64,
 }
 
 /// A join, with what decides its room.
 pub(super) struct BoundedJoin<T> {
-    pub join: Join<T>,
+    pub join: Bounded<T>,
+    /// The join, or the input of the meter.
     pub plan: Arc<Plan>,
     /// The sources and the joins that feed it, however indirectly.
     pub beneath: Vec<NodeId>,
 }
 
+/// An operator that can be suspended.
+pub(super) enum Bounded<T> {
+    Join(Box<Join<T>>),
+    Text(Meter<T>),
+}
+
 /// A join that is larger than some share of its room.
 pub(crate) struct Excess {
     pub plan: Arc<Plan>,
+    /// It is the text computed from the rows of `plan` that is too large.
+    pub is_text: bool,
     pub rows: [u64; 2],
     pub size: JoinSize,
     pub room: JoinSize,
@@ -51,6 +65,7 @@ impl Load {
     fn add(&mut self, other: &Self) {
         self.rows += other.rows;
         self.bytes += other.bytes;
+        self.text_bytes += other.text_bytes;
     }
 
     fn room(&self) -> JoinSize {
@@ -60,33 +75,78 @@ impl Load {
         }
     }
 
+    /// What is in proportion to this data, for rows and computed text alike.
+    fn proportion_bytes(&self) -> u64 {
+        TIMES_DATA_MAX * self.bytes + TIMES_TEXT_MAX * self.text_bytes
+    }
+
     pub fn count<T: Tuple>(&mut self, changes: &Batch<T>) {
         for (tuple, sign) in changes.iter() {
             self.rows = sign.applied_to(self.rows);
             self.bytes = sign.applied_by(tuple.weight_bytes(), self.bytes);
+            let text_bytes = tuple.row().iter().filter_map(Value::text_bytes).sum();
+            self.text_bytes = sign.applied_by(text_bytes, self.text_bytes);
         }
     }
 }
 
+impl<T: Tuple> Bounded<T> {
+    /// Runs a pass, and says whether it was suspended at any point of it.
+    pub fn run(&mut self, inputs: [&Batch<T>; 2], room: JoinSize, output: &mut Batch<T>) -> bool {
+        match self {
+            Self::Join(join) => join.run(inputs, room, output),
+            Self::Text(meter) => meter.run(inputs[0], room.bytes, output),
+        }
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        match self {
+            Self::Join(join) => join.is_suspended(),
+            Self::Text(meter) => meter.is_suspended,
+        }
+    }
+
+    fn size(&self) -> JoinSize {
+        match self {
+            Self::Join(join) => join.size(),
+            Self::Text(meter) => JoinSize { pairs: 0, bytes: meter.bytes },
+        }
+    }
+
+    fn is_text(&self) -> bool {
+        matches!(self, Self::Text(_))
+    }
+}
+
 impl<T: Tuple> BoundedJoin<T> {
-    /// Its room, given the nodes before it. The joins beneath it have taken their share of memory.
+    /// Its room, given the nodes before it. Those of its kind beneath it have taken their share of memory.
     pub fn room(&self, nodes: &[Node<T>]) -> JoinSize {
         let (mut taken_bytes, mut data) = (0, Load::default());
         for node in &self.beneath {
             match &nodes[node.0] {
                 Node::Source(load) => data.add(load),
-                Node::Join { join, .. } if !join.join.is_suspended() => {
+                Node::Join { join, .. }
+                    if !join.join.is_suspended() && join.join.is_text() == self.join.is_text() =>
+                {
                     taken_bytes += join.join.size().bytes;
                 }
                 _ => {}
             }
         }
-        let room = data.room();
+        let mut room = data.room();
+        if self.join.is_text() {
+            room.bytes = room.bytes.max(data.proportion_bytes());
+        }
         JoinSize { bytes: room.bytes.saturating_sub(taken_bytes), ..room }
     }
 
     fn excess(&self, room: JoinSize) -> Excess {
-        Excess { plan: self.plan.clone(), rows: self.join.rows(), size: self.join.size(), room }
+        let rows = match &self.join {
+            Bounded::Join(join) => join.rows(),
+            Bounded::Text(meter) => [meter.rows, 0],
+        };
+        let (plan, is_text) = (self.plan.clone(), self.join.is_text());
+        Excess { plan, is_text, rows, size: self.join.size(), room }
     }
 }
 
@@ -125,6 +185,23 @@ impl<T: Tuple> Graph<T> {
         beyond.or_else(|| self.failed_trial())
     }
 
+    /// The memory that the joins under `tops` take, and the largest of them, if that is more than one
+    /// of `parts` of what is in proportion to their data.
+    pub fn disproportion(&self, tops: &[NodeId], parts: u64) -> Option<(u64, Excess)> {
+        let (mut data, mut joins) = (Load::default(), Vec::new());
+        for node in self.sources_and_joins(tops) {
+            match &self.nodes[node.0] {
+                Node::Source(load) => data.add(load),
+                Node::Join { join, .. } if !join.join.is_suspended() => joins.push(join),
+                _ => {}
+            }
+        }
+        let bytes = joins.iter().map(|it| it.join.size().bytes).sum();
+        let largest = joins.iter().max_by_key(|it| it.join.size().bytes)?;
+        let room = JoinSize { bytes: ROOM.bytes, ..data.room() };
+        (bytes > data.proportion_bytes() / parts).then(|| (bytes, largest.excess(room)))
+    }
+
     /// In a trial, the join whose sides, with those of the joins before it, fill the room.
     pub(super) fn failed_trial(&self) -> Option<Excess> {
         let nodes = if self.purpose == Purpose::Trial { &self.nodes[..] } else { &[] };
@@ -134,7 +211,8 @@ impl<T: Tuple> Graph<T> {
                 // The sources come first.
                 Node::Source(load) => data.add(load),
                 Node::Join { join, .. } => {
-                    sides_bytes += join.join.sides_bytes();
+                    let Bounded::Join(sides) = &join.join else { continue };
+                    sides_bytes += sides.sides_bytes();
                     if sides_bytes > data.room().bytes {
                         return Some(join.excess(data.room()));
                     }

@@ -1,6 +1,6 @@
 //! The operators, one a file. Each turns changes of its inputs into changes of its output.
 //!
-//! Map, filter, join (which also intersects) and union are monotone, and work on rows and derivations alike.
+//! Map, filter, meter, join (which also intersects) and union are monotone, and work on rows and derivations alike.
 //! Distinct, fold, lookup and gate are not, and work on rows, above a view's cut.
 
 mod distinct;
@@ -10,6 +10,7 @@ mod gate;
 mod join;
 mod lookup;
 mod map;
+mod meter;
 mod union;
 
 pub(crate) use distinct::Distinct;
@@ -19,4 +20,5 @@ pub(crate) use gate::{Gate, GatePlan, Limit};
 pub(crate) use join::{Join, JoinSize};
 pub(crate) use lookup::Lookup;
 pub(crate) use map::Map;
+pub(crate) use meter::Meter;
 pub(crate) use union::Union;

@@ -103,6 +103,11 @@ impl Maintained {
         self.graph.join_beyond(&self.sinks_of(view), parts)
     }
 
+    /// What the joins of `view` take, if that is [out of proportion](Graph::disproportion).
+    pub fn disproportion(&self, view: RelationId, parts: u64) -> Option<(u64, Excess)> {
+        self.graph.disproportion(&self.sinks_of(view), parts)
+    }
+
     fn sinks_of(&self, view: RelationId) -> Vec<NodeId> {
         let sinks = self.sinks.iter().zip(&self.outputs);
         sinks.filter(|(_, (owner, ..))| *owner == view).map(|(sink, _)| *sink).collect()

@@ -140,6 +140,11 @@ impl Publication {
         self.graph.join_beyond(&self.carriers, parts)
     }
 
+    /// What its joins take, if that is [out of proportion](Graph::disproportion).
+    pub fn disproportion(&self, parts: u64) -> Option<(u64, Excess)> {
+        self.graph.disproportion(&self.carriers, parts)
+    }
+
     /// Whether a join has been suspended at any time since this was last called. The delta then
     /// lacks derivations, or repeats some.
     pub fn take_interruption(&mut self) -> bool {

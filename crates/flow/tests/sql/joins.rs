@@ -161,14 +161,84 @@ fn a_chain_of_small_joins_is_refused_for_what_they_take_together() {
 
 /// Each of the 10,000 pairs gets its own copy of a text of 20 KB.
 #[test]
-#[should_panic(expected = "200 MB of text passes the check")]
-fn known_issue_text_that_a_view_computes_for_each_pair_is_not_counted() {
+fn text_that_a_view_computes_for_each_pair_is_counted() {
     let text = "x".repeat(20_000);
     let query = format!(
         "SELECT CAST(k * 100 + j AS TEXT) || '{text}' AS t FROM a, b WHERE k < 100 AND j < 100"
     );
     let checked = loaded().check_joins(Arc::new(app(&query))).run();
     assert!(checked.is_err(), "200 MB of text passes the check");
+}
+
+#[test]
+fn computed_text_is_counted_wherever_it_is_kept_and_shared_text_is_not() {
+    let (replica, text) = (loaded(), "x".repeat(30_000));
+    let long = format!("CAST(k AS TEXT) || '{text}'");
+    let cases = [
+        (format!("SELECT {long} AS t FROM a"), true),
+        (format!("SELECT COUNT(*) AS n FROM a GROUP BY UPPER({long})"), true),
+        (format!("SELECT a.id FROM a JOIN b ON {long} = CAST(j AS TEXT)"), true),
+        (format!("SELECT {long} AS t FROM a LEFT JOIN hits ON hits.id = a.id WHERE n < k"), true),
+        (format!("SELECT id, CASE WHEN k < 9 THEN {long} ELSE '{text}' END AS t FROM a"), false),
+        (format!("SELECT CAST(LENGTH({long}) AS TEXT) AS t FROM a"), false),
+        (
+            format!("SELECT t, y FROM (SELECT x, MAX({long}) AS t FROM a WHERE k < 9 GROUP BY x) JOIN b ON x = y"),
+            false,
+        ),
+    ];
+    for (query, is_refused) in cases {
+        let refusal = replica.check_joins(Arc::new(app(&query))).run().err();
+        assert_eq!(
+            refusal.map(|it| it.is_text),
+            is_refused.then_some(true),
+            "{}",
+            query.replace(&text, "…")
+        );
+    }
+}
+
+#[test]
+fn a_view_whose_text_outgrows_its_room_is_suspended_until_it_fits_again() {
+    let app =
+        Arc::new(app(&format!("SELECT CAST(k AS TEXT) || '{}' AS t FROM a", "x".repeat(50_000))));
+    let (mut replica, [table, view]) = (loaded(), ["a", "v"].map(|it| app.find(it).unwrap()));
+    replica.upgrade(app);
+    let message = replica.large_join(view).unwrap().to_string();
+    assert_eq!(message, "`v` computes text for 4,000 rows of a, which passes the limit of 160 MB");
+    let deletes = Vec::from_iter((100..4_000).map(|id| Edit::Delete { table, key: id.into() }));
+    replica.merge(&replica.prepare(&mut Author::new(2), &deletes).unwrap());
+    replica.step();
+    assert_eq!(replica.read(view).len(), 100);
+}
+
+/// So many views, each of which takes 58 MB with the 4,000 rows of `b`.
+fn large_views(count: usize) -> Arc<App> {
+    let view = |n| {
+        format!("CREATE VIEW v{n} AS SELECT a.id * {n} + b.id AS n FROM a, b WHERE a.id < 150;")
+    };
+    Arc::new(compile(&format!("{SCHEMA} {}", String::from_iter((2..2 + count).map(view)))))
+}
+
+#[test]
+fn views_that_each_fit_are_refused_for_what_they_take_together_even_if_added_one_by_one() {
+    let mut replica = loaded();
+    assert_eq!(replica.check_joins(large_views(2)).run(), Ok(()));
+    assert!(replica.check_joins(large_views(3)).run().is_err_and(|it| it.is_with_others));
+    replica.upgrade(large_views(2));
+    let refusal = replica.check_joins(large_views(3)).run().unwrap_err();
+    assert!(refusal.is_with_others && refusal.name.view == "v4", "{refusal}");
+    // A file that adds no large view is taken, whatever the others have grown to.
+    replica.upgrade(large_views(3));
+    assert_eq!(replica.check_joins(large_views(3)).run(), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "none of them is suspended")]
+fn known_issue_views_that_grow_after_their_file_was_applied_are_bounded_only_one_by_one() {
+    let (mut replica, app) = (loaded(), large_views(6));
+    replica.upgrade(app.clone());
+    let mut views = app.relations().filter(|(_, it)| it.is_view());
+    assert!(views.any(|(view, _)| replica.large_join(view).is_some()), "none of them is suspended");
 }
 
 /// The join of the first `rows` rows of `a` with the 4,000 of `b`, whose pairs weigh 96 bytes each.

@@ -1,0 +1,71 @@
+//! How much text an expression computes for a row, found without building it. Bytes count as text.
+
+use super::{Expr, Function, function::CONCAT_BYTES_MAX};
+use crate::{Type, Value};
+
+/// About what a number takes as text.
+const NUMBER_BYTES: u64 = 20;
+
+impl Expr {
+    /// Whether its value may be a new text, and not one that it shares with a row or with the plan.
+    pub(crate) fn computes_text(&self) -> bool {
+        match self {
+            Self::Call(function, arguments) if chooses(*function) => {
+                arguments.iter().any(Self::computes_text)
+            }
+            Self::Call(function, _) => builds(*function),
+            _ => false,
+        }
+    }
+
+    /// About how long that new text is for `row`.
+    pub(crate) fn computed_bytes(&self, row: &[Value]) -> u64 {
+        match self {
+            Self::Call(function, _) if chooses(*function) => {
+                self.choices(row).iter().map(|it| it.computed_bytes(row)).max().unwrap_or(0)
+            }
+            Self::Call(function, _) if builds(*function) => self.length(row).unwrap_or(0),
+            _ => 0,
+        }
+    }
+
+    /// About how long its value is as text. `None` if that is known to be null.
+    fn length(&self, row: &[Value]) -> Option<u64> {
+        let of = |value: &Value| {
+            (*value != Value::Null).then(|| value.text_bytes().unwrap_or(NUMBER_BYTES))
+        };
+        match self {
+            Self::Column(index) => of(&row[*index]),
+            Self::Literal(value) => of(value),
+            Self::Call(Function::Concat, parts) => {
+                Some((parts[0].length(row)? + parts[1].length(row)?).min(CONCAT_BYTES_MAX as u64))
+            }
+            Self::Call(function, _) if builds(*function) || chooses(*function) => {
+                self.choices(row).iter().filter_map(|it| it.length(row)).max()
+            }
+            _ => Some(NUMBER_BYTES),
+        }
+    }
+
+    /// The arguments that a call's value may come from.
+    fn choices(&self, row: &[Value]) -> &[Self] {
+        match self {
+            Self::Call(Function::Case, arguments) => {
+                let arm = arguments.chunks_exact(2).find(|arm| arm[0].holds(row));
+                arm.map_or(&arguments[arguments.len() - 1..], |arm| &arm[1..])
+            }
+            Self::Call(_, arguments) => arguments,
+            _ => &[],
+        }
+    }
+}
+
+fn builds(function: Function) -> bool {
+    use Function::{Cast, Concat, Lower, Upper};
+    matches!(function, Concat | Lower | Upper | Cast(Type::Text | Type::Bytes))
+}
+
+fn chooses(function: Function) -> bool {
+    use Function::{Case, Coalesce, Greatest, Least, NullIf};
+    matches!(function, Case | Coalesce | Greatest | Least | NullIf)
+}
