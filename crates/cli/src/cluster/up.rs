@@ -138,11 +138,8 @@ fn wait_until_ready(
     for seat in seats {
         let mut client = Client::only_at(&profile, seat.into())?.with_patience(Duration::ZERO);
         let (started, mut has_explained) = (Instant::now(), false);
-        let mut heard_at = started;
+        let mut silence = Silence { since: started };
         while let Err(error) = client.ready() {
-            if let Error::Refused { code: ErrorCode::CatchingUp, .. } = error {
-                heard_at = Instant::now();
-            }
             if started.elapsed() > EXPLAIN_AFTER && !std::mem::replace(&mut has_explained, true) {
                 let advice = format!("`{} status` says for whom, and what to do", program());
                 progress.suspend(|| eprintln!("Waiting for edge {seat}: {error}. {advice}."));
@@ -167,7 +164,7 @@ fn wait_until_ready(
             );
             let log = processes.log_path(seat);
             ensure!(
-                heard_at.elapsed() < SILENCE_MAX,
+                !silence.is_too_long(&error, Instant::now()),
                 "edge {seat} is not ready: {error}; see {}",
                 log.display()
             );
@@ -175,6 +172,21 @@ fn wait_until_ready(
         progress.inc(1);
     }
     Ok(())
+}
+
+/// The time since an edge last said that it was catching up.
+struct Silence {
+    since: Instant,
+}
+
+impl Silence {
+    /// Whether to give up on an edge whose latest answer is `error`.
+    fn is_too_long(&mut self, error: &Error, now: Instant) -> bool {
+        if let Error::Refused { code: ErrorCode::CatchingUp, .. } = error {
+            self.since = now;
+        }
+        now - self.since >= SILENCE_MAX
+    }
 }
 
 fn how_to_connect(
@@ -234,4 +246,22 @@ fn how_to_connect(
         "warnings": warnings,
     });
     Answer::new(text, json)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edge_is_given_up_for_its_silence_and_never_for_how_long_it_catches_up() {
+        let started = Instant::now();
+        let mut silence = Silence { since: started };
+        let mut gives_up = |code, seconds| {
+            let error = Error::Refused { code, message: String::new() };
+            silence.is_too_long(&error, started + Duration::from_secs(seconds))
+        };
+        assert!((0..=3_600).all(|second| !gives_up(ErrorCode::CatchingUp, second)));
+        assert!(!gives_up(ErrorCode::Unavailable, 3_600 + 119));
+        assert!(gives_up(ErrorCode::Unavailable, 3_600 + 120));
+    }
 }

@@ -213,6 +213,14 @@ mod tests {
     }
 
     #[test]
+    fn files_that_give_one_columns_id_two_meanings_are_not_merged() {
+        let table = |number| format!("CREATE TABLE u (id BIGINT PRIMARY KEY, c{number} BIGINT);");
+        let [one, another] = [table(30089), table(34126)].map(|it| after(&founded(), &it).unwrap());
+        assert!(one.clash_with(&another).is_some() && !one.admits(&another));
+        assert!(one.admits(&after(&founded(), &table(0)).unwrap()));
+    }
+
+    #[test]
     fn a_view_that_devices_once_read_comes_back_to_them_only_as_they_read_it() {
         let view = |columns| format!("CREATE VIEW v AS SELECT {columns} FROM t;");
         let granted = |columns| view(columns) + "GRANT SELECT ON v TO phone;";
