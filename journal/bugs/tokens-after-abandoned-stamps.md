@@ -10,5 +10,5 @@
 
 **Cost.** With so many gaps, a read hashes the set once for the token that it brings, and once for the one that it gets.
 
-**What is left.** The gaps themselves, and the mark that each prepared add leaves. Both are [known issues](../../docs/known-issues.md). To drop either, an old stamp must be refused, and yet every stamp that some
+**What is left.** The gaps themselves, which [also broke cursors](cursor-outgrew-a-sync.md), and the mark that each prepared add leaves. Both are [known issues](../../docs/known-issues.md). To drop either, an old stamp must be refused, and yet every stamp that some
 edge has called saved must count. That needs every edge to promise to take no more of a generation of stamps, and to hand over those that it has. We did not build that. A lifetime by the clock would lose saved writes in a long partition.

@@ -18,7 +18,7 @@ use crate::{download::apply_keystream, wire};
 /// The device's part of the relay, in a request. The default takes no part in it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RelayRequest {
-    /// The edits that it has shown, and that the cursors of its downloads do not tell.
+    /// The edits that it has shown, and that the cursors of its downloads do not tell. Of very many, only some.
     pub shown: DotSet,
     /// The edits that it carries.
     pub carried: DotSet,

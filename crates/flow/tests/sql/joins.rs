@@ -182,7 +182,9 @@ fn computed_text_is_counted_wherever_it_is_kept_and_shared_text_is_not() {
         (format!("SELECT id, CASE WHEN k < 9 THEN {long} ELSE '{text}' END AS t FROM a"), false),
         (format!("SELECT CAST(LENGTH({long}) AS TEXT) AS t FROM a"), false),
         (
-            format!("SELECT t, y FROM (SELECT x, MAX({long}) AS t FROM a WHERE k < 9 GROUP BY x) JOIN b ON x = y"),
+            format!(
+                "SELECT t, y FROM (SELECT x, MAX({long}) AS t FROM a WHERE k < 9 GROUP BY x) JOIN b ON x = y"
+            ),
             false,
         ),
     ];

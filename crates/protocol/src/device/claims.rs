@@ -12,6 +12,8 @@ use crate::{Cell, Check, Claims, OpenError, Storage, Update, Updates, wire};
 
 /// About the most bytes of totals in one check.
 const CHECK_BYTES: usize = 256 << 10;
+/// The most runs of edits in one check.
+const CHECK_RUNS: usize = 16_384;
 
 /// A level for each of some keys of tallies.
 pub(super) type Levels = BTreeMap<(RelationId, Key), Level>;
@@ -38,9 +40,10 @@ impl Device {
             }
         }
 
-        let (version, mut edits) = (self.followed_id(), self.subscriptions.shown_frontier());
+        let (version, shown) = (self.followed_id(), self.subscriptions.shown_frontier());
+        let mut runs = shown.runs();
         let (mut checks, mut rest) = (Vec::new(), &totals[..]);
-        while checks.is_empty() || !rest.is_empty() {
+        while checks.is_empty() || !rest.is_empty() || runs.len() > 0 {
             let mut bytes = 0;
             let page = Updates::pack(rest.iter().take_while(|total| {
                 let has_room = bytes < CHECK_BYTES;
@@ -48,8 +51,8 @@ impl Device {
                 has_room
             }));
             rest = &rest[page.len().max(1).min(rest.len())..];
-            let claims =
-                Claims { version, edits: std::mem::take(&mut edits), totals: page.encode() };
+            let edits = runs.by_ref().take(CHECK_RUNS).collect();
+            let claims = Claims { version, edits, totals: page.encode() };
             checks.push(Check { claims, ticket: None });
         }
         Ok(checks)

@@ -29,6 +29,8 @@ const EDIT_PAGES_MAX: u8 = 16;
 
 /// About the most that one batch of updates takes on a link that drops.
 const SMALL_BATCH_BYTES: usize = 32 << 10;
+/// About the most that a request says of the edits that were shown, beside its cursors.
+const SHOWN_BYTES_MAX: usize = 128 << 10;
 
 /// What is left of one sync. Alternate [`Device::request`] and [`Device::receive`], but whenever
 /// there is a [`Session::fetch`], get that first for [`Device::receive_part`].
@@ -314,7 +316,12 @@ impl Device {
         is_last &= !session.only_uploads;
         let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
-        let downloads = Vec::from_iter(due.map(|&relation| self.subscriptions.request(relation)));
+        let mut downloads =
+            Vec::from_iter(due.map(|&relation| self.subscriptions.request(relation)));
+        // Long cursors take turns.
+        while downloads.len() > 1 && wire::size(&downloads) > download::Request::TOLD_BYTES_MAX {
+            downloads.pop();
+        }
         let mut sent = downloads.clone();
         let mut relay = self.relay_request(disk, session, &downloads);
         if session.has_small_pieces {
@@ -343,9 +350,13 @@ impl Device {
         // What a reset replaces may rest on edits that no edge will ever have.
         let kept = downloads.iter().filter(|it| !self.losses.is_outdated(it.relation));
         let untold = Vec::from_iter(kept.map(|it| self.subscriptions.untold(it.relation)));
+        let (untold, carried) = (DotSet::join_all(&untold), carried::dots(disk));
+        // An edge that lacks one of those which are left out is found out by its answer.
+        let shown =
+            carried.intersection(&untold).joined(&download::abridge(untold, SHOWN_BYTES_MAX));
         RelayRequest {
-            shown: DotSet::join_all(&untold),
-            carried: carried::dots(disk),
+            shown,
+            carried,
             offers: session.coverage == Coverage::Whole,
             room_bytes: RelayRequest::EDITS_BYTES_MAX as u32,
             edits: match &session.coverage {

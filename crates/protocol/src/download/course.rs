@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Cursor, Piece, Request,
-    request::{Told, Wanted},
+    request::{Told, Wanted, abridge},
 };
 
 /// The downloads of one relation by one device, without the rows.
@@ -77,8 +77,8 @@ impl Course {
     }
 
     fn open(edition: Edition, cursor: Cursor, piece_bytes: u32) -> Self {
-        let (from, request) =
-            (cursor.frontier.clone(), Request::first(edition, cursor.clone(), piece_bytes));
+        let request = Request::first(edition, cursor.clone(), piece_bytes);
+        let from = told_by(&request, cursor.frontier.clone());
         Self {
             cursor,
             piece_bytes,
@@ -106,6 +106,7 @@ impl Course {
     /// not have, and that this download's derivations need, unless one of their dots has died.
     pub fn advance(&mut self, piece: &Piece<'_>, lacking: impl FnOnce() -> Vec<Dot>) -> Next {
         let Some(reached) = piece.reached(&self.from) else {
+            self.from = abridge(std::mem::take(&mut self.from), Request::TOLD_BYTES_MAX);
             self.request.cursor.frontier = Told::Whole(self.from.clone());
             return Next::Continue;
         };
@@ -172,8 +173,9 @@ impl Course {
     }
 
     fn begin_round(&mut self, cursor: Cursor) {
-        self.from = cursor.frontier.clone();
+        let frontier = cursor.frontier.clone();
         self.request = Request::first(self.request.edition(), cursor, self.request.piece_bytes);
+        self.from = told_by(&self.request, frontier);
         // Later rounds take values as they come, or constant edits would leave one lacking for ever.
         self.request.has_values = self.has_values && self.from.is_empty();
     }
@@ -181,6 +183,14 @@ impl Course {
     fn double_pieces(&mut self) {
         let doubled = self.request.piece_bytes.max(1).saturating_mul(2);
         self.request.piece_bytes = doubled.min(Request::PIECE_BYTES_MAX);
+    }
+}
+
+/// What `request`, which was made from `frontier`, tells of it.
+fn told_by(request: &Request, frontier: DotSet) -> DotSet {
+    match &request.cursor.frontier {
+        Told::Whole(told) => told.clone(),
+        Told::Digest(_) => frontier,
     }
 }
 

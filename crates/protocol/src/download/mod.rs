@@ -26,6 +26,7 @@ pub use format::{Bundle, Field, Item, Part, Piece};
 pub(crate) use pack::apply_keystream;
 pub use pack::{Fetch, PACKS_KEPT_BYTES, PackId, PackSizes};
 pub use publisher::Publisher;
+pub(crate) use request::abridge;
 pub use request::{Cursor, Request};
 pub(crate) use subscriptions::migrate_views;
 pub use subscriptions::{Progress, Subscriptions};

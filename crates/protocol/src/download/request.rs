@@ -1,5 +1,7 @@
 //! What a device asks for. Every part of it means the same at every edge.
 
+use std::cmp::Reverse;
+
 use driftwood_flow::{Edition, RelationId};
 use driftwood_lattice::{Actor, Dot, DotSet};
 use serde::{Deserialize, Serialize};
@@ -40,6 +42,9 @@ impl Request {
     /// A frontier of more bytes than this, or than a piece, is told by its digest if that will do.
     const FRONTIER_BYTES_MAX: u32 = 512;
 
+    /// The most bytes of frontiers that a sync's request tells. Abandoned stamps can make one longer.
+    pub(crate) const TOLD_BYTES_MAX: usize = 448 << 10;
+
     /// The edition that is asked for.
     pub fn edition(&self) -> Edition {
         Edition { relation: self.relation, form: self.form }
@@ -61,7 +66,7 @@ impl Request {
         let frontier = if is_long && position.is_some() {
             Told::Digest(digest(&frontier))
         } else {
-            Told::Whole(frontier)
+            Told::Whole(abridge(frontier, Self::TOLD_BYTES_MAX))
         };
         let cursor = Cursor { frontier, position, bounds };
         Self {
@@ -79,9 +84,29 @@ impl Request {
 /// A frontier, as a request tells it. It grows with the number of edges that have ever edited.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Told {
+    /// All of it, or as much as [fits](abridge).
     Whole(DotSet),
     /// Enough for the edge that had it, and for any other that remembers having the same.
     Digest([u8; 8]),
+}
+
+/// As many of `dots` as fit in `bytes_max`: each actor's latest, which an edge is likeliest to lack,
+/// and then the longest runs.
+///
+/// A device that tells only part of its frontier is sent some of what it has already. It still shows
+/// a download only if that covers all that it has shown, which it checks itself.
+pub(crate) fn abridge(dots: DotSet, bytes_max: usize) -> DotSet {
+    if wire::size(&dots) <= bytes_max {
+        return dots;
+    }
+    let mut runs = Vec::from_iter(dots.runs());
+    runs.sort_by_cached_key(|it| Reverse((it.last == dots.last_seq(it.actor), it.last - it.first)));
+    let mut part = dots;
+    while wire::size(&part) > bytes_max {
+        runs.truncate(runs.len() * 3 / 4);
+        part = runs.iter().copied().collect();
+    }
+    part
 }
 
 pub(super) fn digest(frontier: &DotSet) -> [u8; 8] {
@@ -159,10 +184,9 @@ mod tests {
     use super::*;
     use crate::SyncRequest;
 
-    /// Each abandoned stamp leaves a gap, and a new edge is told the whole frontier.
+    /// Each abandoned stamp leaves a gap, and a new edge knows no digest of the frontier.
     #[test]
-    #[should_panic(expected = "the request is refused")]
-    fn known_issue_a_cursor_outgrows_a_sync_after_half_a_million_abandoned_stamps() {
+    fn a_cursor_fits_in_a_sync_after_half_a_million_abandoned_stamps() {
         let decode = |gaps: u64| {
             let frontier = (1..gaps).map(|it| Dot { actor: Actor(1), seq: 2 * it }).collect();
             let edition = Edition { relation: RelationId(1), form: 0 };

@@ -100,7 +100,8 @@ pub struct Stamp {
     pub(crate) edit: Option<Bytes>,
     #[serde(with = "crate::batch::in_stamp")]
     pub(crate) batch: Option<Batch>,
-    /// The edits that the stamping edge had. A read that reflects the write has them too.
+    /// The edits that the stamping edge had. A read that reflects the write has them too. Beyond
+    /// [`Self::SEEN_BYTES_MAX`] some are left out, though none that the write rests on.
     pub(crate) seen: DotSet,
     /// Those of them without which its edit might not show. It is safe only when they are.
     #[serde(skip)]
@@ -115,6 +116,8 @@ pub struct Stamp {
 impl Stamp {
     /// The most bytes that the edits of one request may encode to.
     pub const EDIT_BYTES_MAX: usize = 8 << 20;
+    /// Abandoned stamps leave gaps in the set of edits, which must not make later stamps too long to commit.
+    pub(crate) const SEEN_BYTES_MAX: usize = 512 << 10;
 
     /// The stamp as bytes, whose length depends neither on totals nor on the lengths in a set.
     pub fn encode(&self) -> Bytes {

@@ -5,6 +5,7 @@ mod crossing;
 mod currency;
 mod delivery;
 mod forks;
+mod gaps;
 mod histories;
 mod hostile;
 mod identity;

@@ -113,6 +113,19 @@ fn the_token_of_a_wide_write_is_honoured_only_with_all_its_keys() -> Result<()> 
 }
 
 #[test]
+#[should_panic(expected = "gaps are left")]
+fn known_issue_each_abandoned_edit_leaves_a_gap() {
+    let mut world = settled(3).unwrap();
+    for _ in 0..200 {
+        world.prepare(A, vec![note(0)]).unwrap();
+        world.save(A, vec![note(0)]).unwrap();
+    }
+    world.run_for(60_000).unwrap();
+    let gaps = world.core(A).replica().catalog().seen().runs().len();
+    assert!(gaps < 100, "{gaps} gaps are left of edits to one row");
+}
+
+#[test]
 #[should_panic(expected = "marks are left")]
 fn known_issue_each_prepared_add_leaves_a_mark() {
     let mut world = settled(3).unwrap();

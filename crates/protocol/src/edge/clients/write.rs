@@ -18,6 +18,7 @@ use crate::{
     Caller, Cell, Durability, Mark, Refusal, Response, Stamp, Update, Updates, Write,
     batch::Batch,
     device::DeviceError,
+    download::abridge,
     edge::{
         Io, Parts,
         identity::Identity,
@@ -105,6 +106,9 @@ pub(super) fn stamp(
         // An edge keeps its own batches only as it keeps anyone's, until they are folded.
         let follows_folded = base.seq > 0;
         stamp.batch = Some(Batch::stamp(home, writer, base, &packed, body, follows_folded)?);
+    }
+    if commit == Commit::PerhapsLater {
+        stamp.seen = abridge(stamp.seen, Stamp::SEEN_BYTES_MAX).joined(&stamp.rests_on);
     }
     identity.author = author;
     identity.save(io.disk);
