@@ -537,12 +537,14 @@ fn a_small_request_cannot_ask_for_one_view_many_times() {
 fn a_cursor_that_would_decode_to_millions_of_runs_is_refused() {
     let request = |runs: u32| {
         let dots = (0..runs).map(|n| Dot { actor: Actor(1), seq: 2 * u64::from(n) });
-        let cursor = postcard::to_stdvec(&(DotSet::from_iter(dots), [None::<()>; 2])).unwrap();
-        let course = Course::new(APP.edition(id("ads")), postcard::from_bytes(&cursor).unwrap());
+        // An honest device tells only a part of such a cursor, so this request is made by hand: its
+        // relation and form, a whole frontier, and nothing in its other fields.
+        let download = (id("ads"), [0_u8; 5], DotSet::from_iter(dots), [0_u8; 6]);
+        let download = postcard::from_bytes(&postcard::to_stdvec(&download).unwrap()).unwrap();
         SyncRequest {
             version: VersionId::default(),
             uploads: vec![],
-            downloads: vec![course.request().clone()],
+            downloads: vec![download],
             check: None,
             takes_packs: false,
             relay: Default::default(),
