@@ -158,7 +158,7 @@ mod tests {
     use driftwood_lattice::laws;
 
     use super::*;
-    use crate::{EdgeId, Layout};
+    use crate::{EdgeId, Layout, Residence};
 
     fn is_good(endorsement: &Endorsement) -> bool {
         endorsement.proof.starts_with("ca")
@@ -192,6 +192,16 @@ mod tests {
 
         let again = rotated(&first, "left", "ca that came later");
         laws::check(&[first, left, right, both, again].map(|it| it.endorsements)).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "the seat has its last tenure")]
+    fn known_issue_a_stolen_edge_is_believed_about_the_roster() {
+        let own = rotated(&Layout::for_edges(3).into(), "first", "ca");
+        let mut planted = own.clone();
+        planted.roster.raise(EdgeId(2), &Residence { tenure: u64::MAX, ..Residence::default() });
+        let tenure = own.vet(&planted, is_good).roster.tenure(EdgeId(2));
+        assert!(tenure == 0, "the seat has its last tenure");
     }
 
     #[test]
