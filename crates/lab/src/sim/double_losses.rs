@@ -13,6 +13,7 @@ use rand::{
 use super::{
     faults::Fault,
     network::Route,
+    phones::Folder,
     record::{Claim, Place, Told},
     schema::{KEYS, relation},
     world::World,
@@ -57,6 +58,9 @@ impl World {
                 visited.map_or(Ok(()), |&edge| self.sync(number, edge))?;
             }
         }
+        if self.rng.random_bool(0.3) {
+            self.strand_an_update(&pair)?;
+        }
         // A backup from now is an old disk that has some of what is about to be lost.
         let backup = self.node(pair[0]).disk.backup();
         self.node(pair[0]).backups.push(backup.clone());
@@ -85,6 +89,23 @@ impl World {
         self.heal_and_judge()?;
         self.run_for(2000)?;
         self.count_what_is_called_safe((tally, key), pair[0])
+    }
+
+    /// Has a phone leave one update with the `pair` and the next with another edge, and then lose both.
+    fn strand_an_update(&mut self, pair: &[EdgeId]) -> Result<()> {
+        let other = self.layout.edges().filter(|it| !pair.contains(it)).choose(&mut self.rng);
+        let other = other.context("no third edge")?;
+        let number = self.rng.random_range(0..self.phones.len());
+        let folder = &self.phones[number].folder;
+        let backup = Folder { disk: folder.disk.backup(), ..folder.clone() };
+        self.phones[number].backups = vec![backup];
+        for (edge, wait_ms) in [(pair[0], 1500), (other, 25)] {
+            let probe = self.record.next_probe();
+            self.write_on_phone(number, probe)?;
+            self.sync(number, edge)?;
+            self.run_for(wait_ms)?;
+        }
+        self.inject(Fault::PhoneRestored, other, number, 0)
     }
 
     /// Adds 1 on each phone, once all agree. A total may hide those adds, but
