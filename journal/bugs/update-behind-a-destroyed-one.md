@@ -1,14 +1,18 @@
-# Open: an update behind a destroyed one never counts
+# An update behind a destroyed one never counted
 
-**How it shows.** A phone's first add is safe on two edges, and its second reaches a third. Both disks are lost, and the phone is restored from before either. The second add is on three healthy disks, and never counts.
+**How it showed.** A phone's first add is safe on two edges, and its second reaches a third. Both disks are lost, and the phone is restored from before either. The second add was on three healthy disks, and never counted.
 
-**The cause.** A writer's mark has no holes. Keepers skip a gap only when the writer says that it has let go of it, and this phone never did.
+**Cause.** A writer's mark has no holes. Keepers skip a gap only when the writer says that it has let go of it, and this phone never did.
 
-**Why it is open.** We weighed two fixes, and each is worse than the bug.
+**Fix** (`ledger/stranded.rs`). The mark stays, and the keepers show the sum of the batches behind the gap beside their totals. If the phone comes back, those leave that sum and count as ever.
+It takes [a voucher](carried-batch-behind-a-gap.md) that the missing updates were safe, and a roll call that does not find them. A keeper then notes how far the batches reach, under a mark of its own, which its mates copy.
 
-- *Skip the gap after a roll call.* The phone may only be offline, and have the last copy of the first add. That was called safe, and would be lost.
-- *Count the later batch out of order.* A hostile phone could then close its gap with other, smaller updates under the same stamps. The total would stand above the book and hide honest counts, with no fault at all.
+**Tests.** `an_update_behind_a_destroyed_one_counts_and_hides_nothing_whatever_is_lost_next` and `both_count_once_if_the_phone_comes_back_with_the_first`.
+`sim --double-losses` now plays this history, and the simulator excuses an update behind a destroyed one only if that one was never called safe.
 
-A real fix needs marks with holes, in the book, its summary and its adoption.
+**Cost.** The batches stay on the keepers' disks, as they did, and their sums in memory. In a cluster that has ever lost a disk, a gap that lasts 5 s begins a roll call.
 
-**The test.** `known_issue_an_update_behind_a_destroyed_one_never_counts`.
+**Wrong guesses.** To skip the gap after a roll call: the phone may only be offline, with the last copy of a safe add. To count any early batch: a hostile phone could close its gap with smaller updates,
+and hide honest counts with no fault at all. With a voucher it can have such a gap only if disks are really lost.
+
+**What is left.** A batch with no voucher waits as before. It is a later piece of an upload whose earlier piece was only saved, so it was not safe either. Or its phone has had no safe sync since Driftwood was upgraded, or since its voucher's seal key was dropped.

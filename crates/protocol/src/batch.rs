@@ -36,6 +36,11 @@ impl WriterId {
         Self::derive("driftwood gaps of a writer", &self.0, 0)
     }
 
+    /// The writer under whose mark a ledger notes how far this one's updates count, though a gap precedes them.
+    pub(crate) fn of_stranded(self) -> Self {
+        Self::derive("driftwood stranded updates of a writer", &self.0, 0)
+    }
+
     /// The writer under which carriers add what a ledger's keepers have skipped of their sums.
     pub fn of_shortfalls() -> Self {
         Self::derive("driftwood shortfalls", &[], 0)

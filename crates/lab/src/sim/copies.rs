@@ -67,7 +67,7 @@ pub(super) enum Excuse {
     /// Its request was lost or refused, or it was only prepared.
     NeverStored,
     Destroyed,
-    /// A writer's updates count in order, and every copy of an earlier one was destroyed.
+    /// A writer's updates count in order, and every copy of an earlier one was destroyed before that was safe.
     BehindDestroyed,
     /// A phone that was cloned with its witness wrote another update under the same stamp.
     SharesStamp,
@@ -346,7 +346,9 @@ impl World {
             _ if is_sealed && !claim.outlives_seal && !is_promised && is_doubtful() => {
                 return Ok(Some(Excuse::LedgerSealed));
             }
-            Some(hole) if !self.is_on_a_phone(number) => (Excuse::BehindDestroyed, hole),
+            Some(hole) if !self.is_on_a_phone(number) && hole.told < Told::Safe => {
+                (Excuse::BehindDestroyed, hole)
+            }
             _ => return Ok(None),
         };
         let Copies { lost_at, .. } = &destroyed.copies;

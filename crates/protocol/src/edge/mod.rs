@@ -560,7 +560,9 @@ impl Edge {
             parts.edits.fetch(io);
         }
         parts.edits.poll(neighbours, io);
+        let is_restored = parts.amendments.charter.restoration > 0;
         let Parts { ledgers, roll_call, tree, .. } = parts;
+        ledgers.watch_stranded(is_restored, roll_call, tree, io);
         ledgers.watch_excesses(identity.catching_up, is_new_round, roll_call, tree, io);
         let changed = parts.step(now);
         parts.watch_surplus(identity.catching_up, io);

@@ -241,22 +241,60 @@ fn with_an_update_behind_a_destroyed_one() -> Result<World> {
 
 /// Seeds 688, 849 and 894.
 #[test]
-fn a_phones_updates_wait_behind_one_whose_copies_were_all_destroyed() -> Result<()> {
+fn an_update_behind_one_whose_copies_were_all_destroyed_is_required() -> Result<()> {
     let mut world = with_an_update_behind_a_destroyed_one()?;
-    assert_eq!(world.excuses()?, [Excuse::Destroyed, Excuse::BehindDestroyed].map(Some));
+    assert_eq!(world.excuses()?, [Some(Excuse::Destroyed), None]);
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "an update on three disks is not counted")]
-fn known_issue_an_update_behind_a_destroyed_one_never_counts() {
-    let mut world = with_an_update_behind_a_destroyed_one().unwrap();
-    world.run_for(60_000).unwrap();
-    assert_eq!(
-        world.read_level(C, "probes").unwrap(),
-        4,
-        "an update on three disks is not counted"
-    );
+fn an_update_behind_a_destroyed_one_counts_and_hides_nothing_whatever_is_lost_next() -> Result<()> {
+    let mut world = with_an_update_behind_a_destroyed_one()?;
+    world.run_for(60_000)?;
+    let mut count = 4;
+    for (edge, amount) in [(C, 16), (A, 64), (B, 256)] {
+        assert_eq!(
+            world.read_level(C, "probes")?,
+            count,
+            "an update on three disks is not counted"
+        );
+        assert_eq!(world.status(edge).ledgers[0].uncounted, 0);
+        world.wipe(edge);
+        world.run_for(10_000)?;
+        world.hand_over_a_probe(1, edge)?;
+        world.run_for(3000)?;
+        [A, B, C].into_iter().for_each(|edge| world.kill(edge));
+        world.run_for(5000)?;
+        count += amount;
+    }
+    assert_eq!(world.phones[1].device.status().in_doubt, 0);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn both_count_once_if_the_phone_comes_back_with_the_first() -> Result<()> {
+    for is_cut_off in [false, true] {
+        let mut world = settled(3)?;
+        let routes = world.cut_off(&[A, B]);
+        world.hand_over_a_probe(0, A)?;
+        world.run_for(1000)?;
+        world.hand_over_a_probe(0, C)?;
+        world.relaunch(0)?;
+        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+        world.network.mend(&routes);
+        world.run_for(60_000)?;
+        assert_eq!(world.read_level(A, "probes")?, 4);
+        let routes = if is_cut_off { world.isolate(A) } else { Vec::new() };
+        world.sync(0, A)?;
+        world.run_for(5000)?;
+        world.kill(A);
+        world.run_for(3000)?;
+        assert_eq!(world.read_level(A, "probes")?, 5);
+        world.network.mend(&routes);
+        assert_eq!(world.excuses()?, [None; 2]);
+        assert_eq!(world.phones[0].device.status().in_doubt, 0);
+    }
+    Ok(())
 }
 
 /// Seed 237 of `--double-losses`.

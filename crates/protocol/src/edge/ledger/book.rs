@@ -10,6 +10,7 @@ use std::{
     sync::Arc,
 };
 
+use driftwood_flow::Combine;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
@@ -23,6 +24,7 @@ use super::{
     sealing::Seal,
     showing::Unshown,
     slice::{RecentSlices, Slice},
+    stranded::Stranded,
     summary::{Sending, Summary},
     totals::Totals,
     withheld::Withheld,
@@ -32,7 +34,7 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        tree::{Cells, Entries, Tree, Vector},
+        tree::{Cells, Entries, Slot, Tree, Vector},
     },
     storage::Space,
     stored,
@@ -76,6 +78,7 @@ pub(super) struct Book {
     /// Of the updates up to the applied marks, but for those that are `withheld`.
     pub applied_totals: Totals,
     pub withheld: Withheld,
+    pub stranded: Stranded,
     pub unshown: Unshown,
     pub excesses: Excesses,
     pub comparison: Comparison,
@@ -228,6 +231,7 @@ impl Book {
             applied_marks: BTreeMap::new(),
             applied_totals: Totals::default(),
             withheld: Withheld::default(),
+            stranded: Stranded::default(),
             unshown: Unshown::default(),
             excesses: Excesses::default(),
             comparison: Comparison::default(),
@@ -270,6 +274,7 @@ impl Book {
         self.applied_totals = Totals::followed(totals);
         self.sending.changes += 1;
         self.withheld = Withheld::default();
+        self.stranded.clear();
         self.publish_all(tree);
         let counted_from = |id| pile.get(id).and_then(|held| held.counted_from);
         self.early = pile.of_ledger(self.id).filter(|&id| counted_from(id).is_none()).collect();
@@ -280,6 +285,7 @@ impl Book {
         for writer in BTreeSet::from_iter(self.early.iter().map(|id| id.writer)) {
             self.apply_early(writer, pile, tree, disk);
         }
+        self.sum_stranded(pile, tree, disk);
         self.excesses.note_recounted();
         self.show_all(tree);
     }
@@ -289,6 +295,12 @@ impl Book {
         let mut totals = self.applied_totals.to_vector();
         self.withheld.add_to(&mut totals, cells);
         totals
+    }
+
+    /// What it has counted of the batches that have a second copy, without the slices that wait.
+    #[inline]
+    pub fn safe_at_least(&self, slot: Slot, combine: Combine) -> u64 {
+        combine.apply(self.applied_totals.at_least(slot), self.stranded.total(slot))
     }
 
     pub fn early(&self) -> impl ExactSizeIterator<Item = BatchId> {
@@ -352,6 +364,7 @@ impl Book {
         let forked = slice.start.contradicts(mark) && !batch.is_filler();
         if mark.seq < batch.id.last {
             let slice = Arc::new(slice);
+            self.stranded.note_counted(batch.id, batch.is_filler());
             if self.withheld.is_full() {
                 self.show_all(tree);
             }

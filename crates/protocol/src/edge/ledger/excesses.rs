@@ -193,7 +193,7 @@ impl Book {
             return tree.sum_under(node, slot);
         }
         let counted =
-            self.applied_totals.at_least(slot).saturating_add(self.withheld.shown_total(slot));
+            self.safe_at_least(slot, Combine::Sum).saturating_add(self.withheld.shown_total(slot));
         // A seal has its own rule for the totals that it has kept.
         counted.max(self.seal.as_ref().map_or(0, |seal| seal.published.get(slot)))
     }

@@ -101,8 +101,19 @@ impl Ledgers {
     }
 
     pub(super) fn note_skipped(&mut self, id: BatchId, seq: u64, tree: &mut Tree, io: &mut Io) {
-        let end = Mark { seq, chain: NOTE_CHAIN };
-        self.move_mark(Gap { ledger: id.ledger, writer: id.writer.of_gaps(), end }, tree, io);
+        self.move_note(id.ledger, id.writer.of_gaps(), seq, tree, io);
+    }
+
+    /// Raises the mark of a `writer` that has no updates, and only holds a number.
+    pub(super) fn move_note(
+        &mut self,
+        ledger: LedgerId,
+        writer: WriterId,
+        seq: u64,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        self.move_mark(Gap { ledger, writer, end: Mark { seq, chain: NOTE_CHAIN } }, tree, io);
     }
 
     fn move_mark(&mut self, Gap { ledger, writer, end }: Gap, tree: &mut Tree, io: &mut Io) {

@@ -31,6 +31,7 @@ mod sealing;
 mod shortfall;
 mod showing;
 mod slice;
+mod stranded;
 mod summary;
 mod totals;
 mod withheld;

@@ -78,9 +78,13 @@ impl Book {
     /// What other edges know of and this book lacks, summed over the cells.
     pub(super) fn uncounted(&self, tree: &Tree) -> u64 {
         let counted = self.counted_totals(&tree.cells);
-        let published = tree.published(self.id.into()).filter(|_| self.past != Past::Sealed);
+        let published =
+            tree.published(self.id.into()).filter(|it| it.1 > 0 && self.past != Past::Sealed);
         published
-            .map(|(slot, total)| total.saturating_sub(counted.get(slot)))
+            .map(|(slot, total)| {
+                let combine = tree.cells.combine(slot);
+                total.saturating_sub(combine.apply(counted.get(slot), self.stranded.total(slot)))
+            })
             .fold(0, u64::saturating_add)
     }
 

@@ -8,6 +8,8 @@
 
 use std::collections::BTreeSet;
 
+use driftwood_flow::Combine;
+
 use super::{
     Ledgers,
     book::Book,
@@ -114,7 +116,8 @@ impl Ledgers {
 
     /// What this edge's own books have counted and shown of a sum.
     pub fn shown_total(&self, slot: Slot) -> u64 {
-        let shown = |it: &Book| [it.applied_totals.at_least(slot), it.withheld.shown_total(slot)];
+        let shown =
+            |it: &Book| [it.safe_at_least(slot, Combine::Sum), it.withheld.shown_total(slot)];
         self.books.values().flat_map(shown).fold(0, u64::saturating_add)
     }
 
@@ -192,7 +195,7 @@ impl Book {
         if self.is_publishing() && !self.is_muted {
             let totals = Vec::from_iter(amounts.map(|(slot, amount)| {
                 let combine = tree.cells.combine(slot);
-                let safe = combine.apply(self.applied_totals.at_least(slot), amount);
+                let safe = combine.apply(self.safe_at_least(slot, combine), amount);
                 (slot, combine.apply(safe, self.withheld.shown_total(slot)))
             }));
             tree.count(self.id.into(), totals.into_iter());

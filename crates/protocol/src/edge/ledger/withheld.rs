@@ -196,7 +196,7 @@ impl Ledgers {
         let combine = tree.cells.combine(slot);
         let own = self.books.values().map(|book| {
             let leaf = tree.total_of(book.id.into(), slot);
-            let safe = book.applied_totals.at_least(slot);
+            let safe = book.safe_at_least(slot, combine);
             let withheld = book.withheld.shown_total(slot);
             // A book that has lost its past is below a leaf that other edges remember, which is safe.
             // Any other may have shown more than it now counts, if it has adopted a clone's updates.
