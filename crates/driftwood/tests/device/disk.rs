@@ -228,16 +228,29 @@ fn assert_outlives(cluster: &Cluster, database: Vec<u8>, damage: &str) -> Device
     phone
 }
 
+/// In the record the subject is followed by the number of streams, and the first one's ledger.
+fn places_of_the_record(database: &[u8]) -> Vec<usize> {
+    (0..database.len()).filter(|&at| database[at..].starts_with(b"\x01a\x01\x00")).collect()
+}
+
+#[test]
+#[should_panic(expected = "both copies: the stored record of the device is damaged")]
+fn known_issue_damage_to_every_copy_of_the_devices_record_locks_its_folder() {
+    let cluster = Cluster::stopped(1);
+    let mut database = database_with_200_plays(&cluster);
+    let subjects = (0..database.len()).filter(|&at| database[at..].starts_with(b"\x01a"));
+    Vec::from_iter(subjects).into_iter().for_each(|at| database[at] ^= 1);
+    assert_outlives(&cluster, database, "both copies");
+}
+
 #[test]
 fn damage_to_the_devices_record_costs_no_write_and_uses_no_stamp_twice() {
     let cluster = Cluster::running(1);
     let sound = database_with_200_plays(&cluster);
-    // In the record the subject is followed by the number of streams, and the first one's ledger.
-    let places = (0..sound.len()).filter(|&at| sound[at..].starts_with(b"\x01a\x01\x00"));
     let mut count = 200;
-    for at in places {
+    for at in places_of_the_record(&sound) {
         let mut damaged = sound.clone();
-        damaged[at + 1] ^= 1;
+        damaged[at] ^= 1;
         assert!(assert_outlives(&cluster, damaged, &format!("byte {at}")).sync().unwrap().safe);
         count += 1;
         cluster.assert_count(count);
@@ -322,4 +335,20 @@ fn writes_behind_damaged_ones_are_in_doubt_and_are_still_counted_once() {
         });
         cluster.assert_count(count);
     }
+}
+
+#[test]
+fn a_phone_stops_counting_writes_that_damage_took_before_its_first_sync() {
+    let cluster = Cluster::running(1);
+    let phone = cluster.phone("a");
+    play(&phone, 70);
+    phone.add("plays", DAMAGED_SONG, 1).unwrap();
+    drop(phone);
+    damage_the_song(&cluster);
+
+    assert!(Device::open(cluster.path("a"), cluster.config("a")).is_err());
+    let phone = cluster.phone("a");
+    assert!(phone.sync().unwrap().current);
+    cluster.assert_count(64);
+    assert_eq!(phone.value("plays", 1).unwrap(), Value::Int(64));
 }

@@ -87,9 +87,10 @@ impl Device {
         reply: &SyncReply,
     ) -> Result<bool, OpenError> {
         let record = &mut self.record;
-        let is_first_reply = record.restoration.is_none();
+        // Before its first reply a device has nothing to check, unless damage has taken some of its writes.
+        let is_new = record.restoration.is_none() && self.losses.resets == 0;
         self.losses.epoch =
-            (is_first_reply || self.losses.epoch == Some(reply.epoch)).then_some(reply.epoch);
+            (is_new || self.losses.epoch == Some(reply.epoch)).then_some(reply.epoch);
         record.homing.flee(&reply.sealed, &reply.homes);
         let is_restored = record.restoration.is_some_and(|known| known < reply.restoration);
         if is_restored {

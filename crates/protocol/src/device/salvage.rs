@@ -71,6 +71,7 @@ impl Device {
             Self::open(app, identity, Start { vouched: false, entropy: 0 }, &mut disk)?;
         for relation in held.into_iter().filter(|&it| device.app.get(it).is_some()) {
             device.subscriptions.subscribe(&mut disk, relation);
+            note_subscription(&mut disk, relation, true);
         }
         // A number that was damaged is at least what is still on its way.
         for ((tally, key), level) in device.unsafe_totals(&mut disk)? {
