@@ -6,9 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftwood_edge::cluster::{ClusterFolder, Rotation};
+use driftwood_edge::cluster::{ClusterFolder, Rotation, is_endorsed};
 use driftwood_lattice::Lattice;
-use driftwood_protocol::{Charter, EdgeId, Salvage, copy_ledger};
+use driftwood_protocol::{Charter, EdgeId, Endorsement, Salvage, copy_ledger};
 use driftwood_store::{Options as StoreOptions, Store};
 use indicatif::{ProgressBar, ProgressIterator};
 use serde_json::json;
@@ -71,14 +71,18 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
     }
     let scratch = Scratch::beside(&targets[0], backup)?;
     let mut salvage = Salvage::default();
+    // A snapshot may be of a stolen edge, so its keys count only as far as they are endorsed.
+    let (known, ca) = (known_keys(&folder, backup)?, folder.profile(String::new())?.ca);
+    let is_good = |it: &Endorsement| is_endorsed(&ca, it.subject.as_bytes(), &it.proof);
+    let mut vetted = known.clone();
     for snapshot in &manifest.snapshots {
         let (mut store, _copy) = scratch.open(snapshot)?;
-        let added = salvage.add(&mut store);
+        let added = salvage.add(&mut store).and_then(|()| Charter::load(&mut store));
         // That is how a store reports a read that failed.
         store.commit()?;
-        added?;
+        vetted.merge(&known.vet(&added?.unwrap_or_default(), is_good));
     }
-    salvage.charter.merge(&since);
+    salvage.charter = vetted.joined(&since);
     let mut renewed = String::new();
     if *all && renew_keys(&mut folder, &mut salvage.charter, *new_keys)? {
         renewed = format!(
@@ -107,6 +111,17 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         format!("Wrote {count}, from {first} on. Start each edge on its own.\n{next}{renewed}");
     Answer::new(text, json!({ "folders": targets, "backup_ms": manifest.began_ms }))
         .print(site.json)
+}
+
+/// The keys that the folder has, and those that it had when the backup was taken. This folder may be
+/// too old to check those. Without that copy of `cluster.toml`, only the snapshots can say.
+fn known_keys(folder: &ClusterFolder, backup: &Path) -> Result<Charter> {
+    if !ClusterFolder::exists(backup) {
+        return Ok(Charter::default());
+    }
+    let then = ClusterFolder::open(backup)?.file().charter();
+    let Charter { keys, secrets, endorsements, .. } = then.joined(&folder.file().charter());
+    Ok(Charter { keys, secrets, endorsements, ..Charter::default() })
 }
 
 /// Has the folder's keys fit `charter`, or no edge could link or be commanded. Says whether it made

@@ -222,6 +222,26 @@ fn a_stolen_edges_key_reaches_neither_the_other_edges_nor_the_folder_and_is_gone
 }
 
 #[test]
+fn a_backup_of_a_stolen_edge_restores_none_of_its_keys() {
+    let desk = Desk::new(PINECREST);
+    let mut machines = machines(&desk);
+    drop(machines.pop());
+    machines.push(wipe_with_file(&desk, |file| {
+        file.keys.add_token_key("thief");
+        file.secrets.add_seal_key("thief");
+    }));
+    desk.run("status --wait 60");
+    assert_eq!(desk.json("backup saved")["snapshots"][0]["edge"], 2);
+    machines.clear();
+
+    desk.run("restore saved --all");
+    let _restored = desk.up(3);
+    for charter in [desk.folder().file().charter(), client(&desk.profile(), 0).charter().unwrap()] {
+        assert!(charter.keys.token_keys().all(|key| key != "thief") && charter.secrets.is_empty());
+    }
+}
+
+#[test]
 fn an_edge_with_an_empty_disk_and_its_first_file_learns_of_a_rotation_from_the_others() {
     let desk = Desk::new(PINECREST);
     let mut machines = machines(&desk);

@@ -45,6 +45,7 @@ impl Salvage {
     /// Leaves only the merged tables and charter on `disk`, which is a copy of one of the snapshots.
     /// Then [copy](copy_ledger) each ledger that the seat keeps, and commit. No witness may vouch for it.
     pub fn prepare(&self, disk: &mut dyn Storage) {
+        disk.delete_prefix(&Space::Charter.key(&[]));
         self.charter.save(disk);
         store_tables(&self.tables, disk);
         let others = [Space::Edge, Space::Summaries, Space::Withheld];
