@@ -701,6 +701,11 @@ impl Edge {
         self.parts.ledgers.counted(ledger, cell, &self.parts.tree)
     }
 
+    /// Whether it has heard of a total above what is counted, and cannot yet tell if its updates are lost.
+    pub fn is_seeking_updates(&self) -> bool {
+        self.parts.ledgers.has_open_excesses()
+    }
+
     /// How the edge is doing.
     pub fn status(&self, now: Millis) -> Status {
         let links = &self.neighbours.needed() | &self.links.needing_us(now).collect();

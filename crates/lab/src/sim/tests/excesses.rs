@@ -63,6 +63,25 @@ fn an_edge_stamps_its_adds_for_another_ledger_than_the_one_with_a_lost_total() -
     world.heal_and_judge().map(drop)
 }
 
+/// Seed 50020227 of `--double-losses --slow-links`.
+#[test]
+#[should_panic(expected = "an add is called safe, and a lost total hides some of it")]
+fn known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe() {
+    let story = || {
+        let mut world = settled(6)?;
+        // The roll call waits for F.
+        let away = world.isolate(F);
+        let routes = world.outlive_a_batch(&[C])?;
+        world.network.mend(&routes);
+        world.run_for(12_000)?;
+        assert_eq!(world.add_and_visit(7, &[C])?, Stage::Saved, "the script has gone astray");
+        world.network.mend(&away);
+        let stage = world.visit(&[C; 4])?;
+        anyhow::Ok(stage == Stage::InDoubt || world.impressions()? == [12; 6])
+    };
+    assert!(story().unwrap(), "an add is called safe, and a lost total hides some of it");
+}
+
 #[test]
 fn a_phone_is_told_that_an_add_under_a_lost_total_is_in_doubt() -> Result<()> {
     for (amount, edge) in [(3, A), (7, C), (3, D)] {

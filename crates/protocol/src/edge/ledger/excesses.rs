@@ -342,6 +342,11 @@ impl Ledgers {
         self.put_in_doubt(hidden, tree, io);
     }
 
+    pub fn has_open_excesses(&self) -> bool {
+        let mut excesses = self.books.values().flat_map(|book| book.excesses.all.values());
+        excesses.any(|it| it.standing != Suspicion::Lost)
+    }
+
     /// Whether updates may have been hidden since the last call.
     pub fn take_has_hidden(&mut self) -> bool {
         std::mem::take(&mut self.has_hidden)
