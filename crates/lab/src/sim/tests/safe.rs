@@ -188,22 +188,25 @@ fn a_distant_keeper_alone_does_not_make_a_carried_batch_safe() -> Result<()> {
 fn a_wiped_edge_answers_with_a_safe_count_that_it_had_carried_to_a_distant_keeper() -> Result<()> {
     let mut world = settled(12)?;
     let keepers = [9, 10, 11].map(EdgeId);
+    let earlier = world.prepare_add(keepers[1], 5)?;
     let Prepared { stamp, claim } = world.prepare_add(keepers[1], 30)?;
     // The keepers reach only A, and the one of them that is in its quorum is gone.
     world.isolate(keepers[0]);
     let others = (1..9).map(EdgeId).flat_map(|it| keepers.map(|keeper| (keeper, it)));
     world.network.cut(&Vec::from_iter(others));
+    // From then on A tries that keeper last, and so needs no stand-in.
+    world.commit(A, &earlier)?;
     world.run_for(8000)?;
     let request = Request::Commit(stamp, Durability::Safe);
     world.call(A, request, Call::Operator(Job::Write(vec![claim])));
-    while world.told() != [Told::Safe] {
+    while world.told()[claim] != Told::Safe {
         world.run_for(1)?;
     }
     world.cut_off(&keepers);
     world.wipe(A);
     world.run_for(10_000)?;
     assert!(!world.status(A).catching_up, "the script has gone astray");
-    assert_eq!(world.read_level(A, "impressions")?, 30);
+    assert_eq!(world.read_level(A, "impressions")?, 35);
     Ok(())
 }
 
