@@ -5,7 +5,7 @@
 **Cause.** Beyond nine edges, most keepers are outside an edge's quorum. Their copy made a batch safe all the same, on the assumption that its count would come back through the tree.
 
 **Fix.** The keeper's answer has totals that count the batch. The carrier hands them to a member of its quorum, a mate if it can, and says "safe" once that member has stored them.
-If it reaches no member, it says "saved", as it does of an edit.
+If it reaches no member, it says "saved", as it does of an edit. An independent check found that the first fix also took totals that lacked a batch behind a gap.
 
 **Tests.** `a_wiped_edge_answers_with_a_safe_count_that_it_had_carried_to_a_distant_keeper` and `a_distant_keeper_alone_does_not_make_a_carried_batch_safe`.
 

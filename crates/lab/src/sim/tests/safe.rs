@@ -211,6 +211,29 @@ fn a_wiped_edge_answers_with_a_safe_count_that_it_had_carried_to_a_distant_keepe
 }
 
 #[test]
+fn totals_that_lack_a_batch_behind_a_gap_are_not_kept_for_it() -> Result<()> {
+    let mut world = settled(12)?;
+    // Of the phone's keepers, only B is in the quorum of the carrier.
+    let (carrier, apart) = (EdgeId(4), [6, 7].map(EdgeId));
+    world.isolate(B);
+    world.cut_off(&apart);
+    world.run_for(8000)?;
+    world.hand_over_a_probe(0, apart[0])?;
+    // From then on the carrier tries B last.
+    world.hand_over_a_probe(1, carrier)?;
+    world.run_for(3000)?;
+    let sent = |it: &mut World| it.status(carrier).events.get("totals_sent_to_member").copied();
+    let before = sent(&mut world);
+    // The reply is lost, or the phone would close the gap.
+    world.hand_over_a_probe(0, carrier)?;
+    world.relaunch(0)?;
+    world.run_for(3000)?;
+    assert_eq!(world.status(C).ledgers[0].early_batches, 1, "the script has gone astray");
+    assert_eq!(sent(&mut world), before);
+    Ok(())
+}
+
+#[test]
 fn a_wiped_keeper_answers_with_both_adds_of_which_each_mate_has_one() -> Result<()> {
     let mut world = settled(3)?;
     world.network.cut(&[(B, C), (C, B)]);

@@ -196,7 +196,10 @@ impl Ledgers {
             if let Some(totals) = totals {
                 let node = tree.shape.nearest(self.me, id.ledger);
                 tree.hear(&[(node, totals.clone())], io.disk);
-                self.answers.totals.push((id, node, totals.clone()));
+                // Those of a batch that waits behind a gap do not count it.
+                if id.last <= standing.applied.seq {
+                    self.answers.totals.push((id, node, totals.clone()));
+                }
             }
             if !self.keeps(id.ledger) {
                 self.note_answering(id.ledger, tree);
