@@ -17,7 +17,7 @@ class Load:
     def __init__(self, world):
         self.world, self.stamps, self.running = world, [], False
         self._marks, self._sent = itertools.count(), collections.Counter()
-        self._streams = itertools.count()
+        self._streams, self.replays = itertools.count(), False
 
     def add(self, random):
         key, amount = _skewed(random, CAMPAIGNS), random.randint(1, 6)
@@ -167,8 +167,10 @@ class Load:
                 phone._call("record", update["amounts"], update=update)
             self.look(phone)
             if random.random() < 0.7:
-                phone.sync(self._any_edge(random), drop_replies=random.random() < 0.1)
+                _, errand = phone.sync(self._any_edge(random), drop_replies=random.random() < 0.1)
                 self.look(phone)
+                if self.replays and random.random() < 0.3:
+                    self.world.replay(errand.requests, self._any_edge(random))
             time.sleep(random.uniform(0.1, 0.8))
 
     def _any_edge(self, random):

@@ -105,8 +105,27 @@ def refuse_a_phone(history):
 
 
 def call_one_disk_safe(history):
-    cut = [["A", other] for other in "BCDEFG"]
+    cut = [["A", other] for other in "BCDEFGHIJKL"]
     history.append({"op": "fault", "kind": "network", "cut": cut, "start": 0, "end": 0})
+
+
+def call_a_phones_one_disk_safe(history):
+    """The phone's add and the cut come just before its last sync."""
+    sync, add = _last(history, op="sync", node="p"), _last(history, op="record", node="p", ok=True)
+    at = dict.fromkeys(("start", "end"), sync["start"] - 1e-6)
+    cut = [[sync["edge"], other] for other in "ABCDEFGHIJKL"]
+    history.append({**add, **at, "life": sync["life"]})
+    history.append({"op": "fault", "kind": "network", "cut": cut, **at})
+
+
+def double_an_add_for_a_moment(history):
+    reads = (e for e in history if e["op"] == "read" and e["ok"] and e.get("before"))
+    next(e for e in reads if e["before"]["impressions"])["before"]["impressions"][-1]["count"] *= 2
+
+
+def fail_a_command(history):
+    failure = {"kind": "command", "status": 1, "is_last": True, "said": ""}
+    history.append({"op": "fault", **failure, "start": 0, "end": 0})
 
 
 def skip_a_change(history):
@@ -131,7 +150,7 @@ def agree_late(history):
 
 LIES = {
     "nothing_lost": (lose_an_add, lose_a_member),
-    "nothing_doubled": (double_an_add,),
+    "nothing_doubled": (double_an_add, double_an_add_for_a_moment),
     "all_or_none": (count_half_a_write,),
     "nothing_invented": (invent_a_row, invent_a_count),
     "never_backward": (lower_a_count,),
@@ -142,7 +161,8 @@ LIES = {
     "current_is_right": (empty_a_current_list, keep_an_old_ad),
     "stops_at_cap": (run_past_a_cap,),
     "never_refused": (refuse_a_write, refuse_a_phone),
-    "only_safe": (call_one_disk_safe,),
+    "only_safe": (call_one_disk_safe, call_a_phones_one_disk_safe),
+    "commands_end": (fail_a_command,),
     "streams": (skip_a_change,),
     "no_crash": (crash,),
     "no_doubt": (report_doubt,),

@@ -10,9 +10,12 @@ from dataclasses import dataclass, field
 TABLES = ("contracts", "campaigns", "members")
 VARIABLES = (*TABLES, "impressions")
 FIRST_MARK, DIGITS, NEVER = 1000, 16, float("inf")
+HIGH_BITS = int("2" * DIGITS, 4)
 WRITES = ("write", "commit", "record")
 # The checks that need a copy of each safe write to survive. Two lost disks may destroy them all.
 NEED_A_COPY = {"nothing_lost", "nothing_doubled", "all_or_none", "current_is_right", "no_doubt"}
+# The checks that do not hold of a phone which may be reset, or may have writes in doubt.
+NEED_NO_RESET = {"never_backward", "nothing_comes_back", "nothing_vanishes", "no_doubt"}
 
 
 def tag(row):
@@ -43,10 +46,23 @@ def same_state(reads):
     return all(plain(name, rows) == plain(name, first[name]) for name, rows in pairs)
 
 
+def adds_of_twins(history):
+    """The numbers of the adds whose stamp a clone may have used too (stop 5)."""
+    twins, adds = set(), set()
+    for entry in history:
+        if entry.get("kind") == "cloned":
+            twins.add(entry["node"])
+        if entry["op"] == "record" and entry["node"] in twins:
+            adds.add(entry["update"]["id"])
+    return adds
+
+
 def lasting(history, now):
     """The updates that must have taken effect by an agreement at `now`, by number."""
     past = [entry for entry in history if entry["start"] < now]
-    losses = [entry for entry in past if entry.get("kind") in ("wipe", "restore")]
+    losses = [entry for entry in past if entry.get("kind") in ("wipe", "restore", "damage")]
+    restores = [entry["start"] for entry in past if entry.get("kind") == "restore_all"]
+    twins = adds_of_twins(past)
     quiet = [entry["start"] for entry in past if entry["op"] == "quiet"]
     safe_syncs = [e for e in past if e["op"] == "sync" and e.get("safe")]
     prepared = {e["update"]["id"]: e for e in past if e["op"] == "prepare"}
@@ -62,7 +78,16 @@ def lasting(history, now):
             for loss in losses
         )
 
+    def is_undone(entry):
+        """A backup is only known to have what was agreed before it."""
+        return any(
+            entry["start"] < restore and not any(entry["end"] < time < restore for time in quiet)
+            for restore in restores
+        )
+
     def lasts(entry):
+        if is_undone(entry) or entry["update"]["id"] in twins:
+            return False
         if entry["op"] == "record":
             syncs = [sync["start"] for sync in safe_syncs if replica(sync) == replica(entry)]
             return not may_be_lost(entry, syncs)
@@ -139,6 +164,7 @@ class Judge:
         self.versions = defaultdict(list)  # The edits of each (table, key).
         self.began, self.made_by = {}, {}  # When an update was first sent, and surely stamped.
         self.full_until, self.was_full, self.behind = {}, set(), {}
+        self.suspects, self.damaged, self.restored_all, self.unsent = set(), set(), False, {}
         self.current, self.was_current = (
             {},
             {},
@@ -159,6 +185,9 @@ class Judge:
     def expect(self, holds, check, entry, otherwise):
         may_reset = entry.get("phone") and check in ("never_backward", "nothing_comes_back")
         if entry["end"] > self.two_disks_lost_at and (may_reset or check in NEED_A_COPY):
+            return
+        is_suspect = self.restored_all or entry.get("node") in self.suspects
+        if entry.get("phone") and is_suspect and check in NEED_NO_RESET:
             return
         self.judged[check] += 1
         if not holds:
@@ -198,6 +227,8 @@ class Judge:
             had.merge(self.agreed)
             for number in self.has[entry["edge"], max(lives)].edits & self.called_safe:
                 self.learn(had, number)
+        if entry["op"] == "sync":
+            had.has_unsent = self.unsent.pop((node, entry["life"]), False)
         had.cut, had.was_behind = self.cut, node in self.behind
         return had
 
@@ -232,6 +263,19 @@ class Judge:
             if entry["start"] < self.two_disks_lost_at:
                 self.has[next_life].merge(self.safe[next_life])
                 self.has[next_life].merge(self.agreed)
+        if kind in ("cloned", "damage"):
+            self.suspects.add(node)
+        if kind == "damage":
+            self.damaged.add(node)
+        if kind == "command" and entry["is_last"]:
+            self.expect(not entry["status"], "commands_end", entry, entry["said"][-300:])
+        if kind == "restore_all":
+            self.restored_all, self.called_safe = True, set()
+            for name, life in {name: life for name, life in sorted(self.has)}.items():
+                if name.isupper():
+                    self.has[name, life + 1].merge(self.agreed)
+                    self.behind[name] = entry["start"]
+            self.current, self.was_current = {}, {}
         if kind == "full":
             self.full_until[node] = NEVER
             self.was_full.add(node)
@@ -245,6 +289,9 @@ class Judge:
         if node.islower():
             excused = error == "down" or (op == "sync" and "Unavailable" in error)
             excused |= op in ("sync", "record") and full_until > entry["start"]
+            if "Storage" in error and not excused:  # It may report each damage once.
+                excused = node in self.damaged
+                self.damaged.discard(node)
         else:
             needs_past = op in ("read", "token_read") or (op != "commit" and kind != "add")
             excused = (
@@ -272,6 +319,7 @@ class Judge:
 
     def record(self, entry, _):
         self.replica(entry).adds[entry["update"]["id"]] = entry["update"]
+        self.unsent[entry["node"], entry["life"]] = True
 
     def write(self, entry, had):
         update, node = entry["update"], entry["node"]
@@ -286,15 +334,19 @@ class Judge:
                 bound.adds[update["id"]] = update
         if update["kind"] == "add":  # The total that an edge knows may have a stamp's adds already.
             self.replica(entry).counts |= total([update])
-        others = {name for name, _ in self.has if name.isupper() and name != node}
-        alone = had.cut is self.cut and all((node, other) in self.cut for other in others)
         # A delete of no row changes nothing, so it needs no second disk.
-        if alone and entry["op"] == "write" and update["kind"] != "delete":
+        if self.is_alone(node, had) and entry["op"] == "write" and update["kind"] != "delete":
             self.expect(not entry["safe"], "only_safe", entry, f"{update} is safe, on one disk")
 
     commit = write
 
+    def is_alone(self, edge, had):
+        others = {name for name, _ in self.has if name.isupper() and name != edge}
+        return had.cut is self.cut and all((edge, other) in self.cut for other in others)
+
     def sync(self, entry, had):
+        if had.has_unsent and self.is_alone(entry["edge"], had):
+            self.expect(not entry["safe"], "only_safe", entry, "a new add is safe, on one disk")
         if entry["current"]:  # It must show the edits of every edge at which it has been current.
             if earlier := self.was_current.get((entry["node"], entry["life"])):
                 had.merge(Bound(earlier.edits, earlier.dead))
@@ -355,6 +407,8 @@ class Judge:
                 else:
                     versions = had.edits.intersection(self.versions[table, key])
                     found.dead |= {n for n in versions if self.updates[n]["kind"] == "insert"}
+        twice = [key for key, n in found.counts.items() if key >= FIRST_MARK and n & HIGH_BITS]
+        self.expect(not twice, "nothing_doubled", entry, f"a digit of {twice} is above 1")
         floor = had.floor()
         for key in floor.keys() | found.counts.keys():
             self.check_count(key, found.counts[key], floor[key], entry, check or "never_backward")
@@ -489,6 +543,8 @@ class Judge:
         self.agreed.merge(self.check_variables(rows, self.agreed, entry, "nothing_lost"))
         self.check_sums(counts_in(rows["impressions"]), must, entry)
         for read in reads:
+            if self.restored_all and read.get("phone"):
+                del self.has[read["node"], read["life"]]
             if "rows" in read:  # An edge's later adds must show on top of the agreed counts.
                 self.replica(read).adds = {0: {"amounts": self.agreed.counts.copy()}}
             if "campaigns" in shown(read):
@@ -496,6 +552,7 @@ class Judge:
             else:
                 self.replica(read).dead |= self.agreed.dead
         self.was_full.clear()
+        self.restored_all = False
 
     def check_sums(self, counts, must, entry):
         adds = [
@@ -507,7 +564,10 @@ class Judge:
             times = times_counted(add, counts)
             self.expect(times < 2, "nothing_doubled", entry, f"{add} counts {times} times")
             self.expect(times or add["id"] not in must, "nothing_lost", entry, f"{add} is lost")
-        sums = total(add for add in adds if times_counted(add, counts))
+        # Keepers that counted different twins merge key by key, but must hide no other add.
+        twins = adds_of_twins(self.history)
+        sums = total(add for add in adds if times_counted(add, counts) and add["id"] not in twins)
+        doubt = total(add for add in adds if add["id"] in twins)
         for key in sums.keys() | counts.keys():
             told = f"count {key} is {counts[key]}, but its adds make {sums[key]}"
-            self.expect(counts[key] == sums[key], "all_or_none", entry, told)
+            self.expect(0 <= counts[key] - sums[key] <= doubt[key], "all_or_none", entry, told)

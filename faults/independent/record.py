@@ -3,11 +3,13 @@
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from pathlib import Path
 from random import Random
 
 from clients import Load
 from judge import VARIABLES, missing_adds, same_state
+from mixes import MIXES
 from nodes import Phone
 from world import World, faketime_library
 
@@ -92,18 +94,21 @@ class Faults:
         edge.set_clock(offset_s)
         yield
 
-    def plan(self):
+    def plan(self, mix):
         """One round's steps, as (time, fault). Each fault is there twice: to begin and to end."""
-        random, edges, steps, busy = self.random, self.world.edges, [], {}
+        random, edges, steps, busy = self.random, self.world.edges, [], defaultdict(list)
 
         def add(at, length_s, fault, *needs):
-            if any(busy.get(need, -1) >= at for need in needs):
+            spans = (span for need in needs for span in busy[need])
+            if any(start <= at + length_s and at <= end for start, end in spans):
                 return False
-            busy.update(dict.fromkeys(needs, at + length_s))
+            for need in needs:
+                busy[need].append((at, at + length_s))
             steps.extend([(at, fault), (at + length_s, fault)])
             return True
 
-        at, losses = 0, sorted(random.uniform(3, ROUND_S - 5) for _ in range(self.disks))
+        disks = self.disks - mix.plan(add, ROUND_S)
+        at, losses = 0, sorted(random.uniform(3, ROUND_S - 5) for _ in range(disks))
         while (at := at + random.uniform(0.3, 2)) < ROUND_S:
             length_s = min(random.choice((0.3, 2, 5, 8, 14)), ROUND_S - at)
             node = random.choice(edges if random.random() < 0.6 else self.world.phones)
@@ -132,9 +137,9 @@ class Faults:
                 add(at, length_s, random.choice(kinds)(node), node)
         return sorted(steps, key=lambda step: step[0])
 
-    def play(self):
+    def play(self, mix):
         began = time.monotonic()
-        for at, fault in self.plan():
+        for at, fault in self.plan(mix):
             time.sleep(max(0, began + at - time.monotonic()))
             for node in self.world.nodes.values():
                 if node.process and not node.running:
@@ -156,7 +161,10 @@ def agree(world, load):
     while True:
         turn, finished = turn + 1, True
         for seat, phone in enumerate(world.phones, turn):
-            finished &= phone.sync(world.edges[seat % len(world.edges)])[0]["finished"]
+            sync = phone.sync(world.edges[seat % len(world.edges)])[0]
+            # No sync is safe while the latest writes are in doubt. `no_doubt` judges who may say so.
+            doubts = not sync["finished"] and sync.get("current") and load.look(phone).get("in_doubt")
+            finished &= sync["finished"] or bool(doubts)
         reads = [*map(load.read, world.edges), *map(load.look, world.phones)]
         rows = reads[0].get("rows")
         same = finished and same_state(reads)
@@ -174,10 +182,12 @@ def agree(world, load):
 
 def record(args, seed):
     random = Random(seed)
-    names, skews = "ABCDEFG"[: 3 + seed % 5], random.random() < 0.3
+    size = 10 + seed % 3 if args.mix == "wide" else 3 + seed % 5
+    names, skews = "ABCDEFGHIJKL"[:size], random.random() < 0.3
     sql, faketime = Path(__file__).with_name("app.sql"), faketime_library() if skews else None
     with World(args, f"seed-{seed}", names, faketime, sql) as world:
         load, faults = Load(world), Faults(world, random, args.disks)
+        mix = MIXES[args.mix](faults, load)
         while not all(load.read(edge)["ok"] for edge in world.edges) and world.now() < AGREE_S:
             time.sleep(0.2)
         load.stock(random)
@@ -198,8 +208,9 @@ def record(args, seed):
             load.running = True
             for thread in threads:
                 thread.start()
-            faults.play()
+            faults.play(mix)
             load.running = False
             for thread in threads:
                 thread.join()
+            mix.after_round()
         agree(world, load)
