@@ -162,9 +162,10 @@ def agree(world, load):
         turn, finished = turn + 1, True
         for seat, phone in enumerate(world.phones, turn):
             sync = phone.sync(world.edges[seat % len(world.edges)])[0]
-            # No sync is safe while the latest writes are in doubt. `no_doubt` judges who may say so.
-            doubts = not sync["finished"] and sync.get("current") and load.look(phone).get("in_doubt")
-            finished &= sync["finished"] or bool(doubts)
+            # No sync is safe while the latest writes are in doubt. `no_doubt` judges that doubt.
+            finished &= bool(
+                sync.get("current") and (sync["safe"] or load.look(phone).get("in_doubt"))
+            )
         reads = [*map(load.read, world.edges), *map(load.look, world.phones)]
         rows = reads[0].get("rows")
         same = finished and same_state(reads)
