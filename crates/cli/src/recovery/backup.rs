@@ -42,7 +42,13 @@ pub fn run(Options { backup, anyway, site }: &Options) -> Result<()> {
     let mut client = Client::starting_at(&profile, 0)?;
     let charter = client.charter()?;
     ensure!(charter.layout.is_settled(), "seats are moving; finish that change first");
-    let sources = choose_sources(&survey::take(&profile, &ProgressBar::hidden())?, *anyway)?;
+    let survey = survey::take(&profile, &ProgressBar::hidden())?;
+    // A survey that no edge has answered knows of no ledger, and so finds none wanting.
+    ensure!(
+        charter.layout.ledgers().all(|ledger| survey.ledgers.contains_key(&ledger.0)),
+        "the edges have not said how every ledger stands; see `driftwood status`, and try again"
+    );
+    let sources = choose_sources(&survey, *anyway)?;
     fs::create_dir(backup).with_context(|| format!("cannot make {}", backup.display()))?;
 
     let style = ProgressStyle::with_template("{bar:40} {pos} of {len} snapshots, {eta} left")?;
