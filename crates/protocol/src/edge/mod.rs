@@ -701,9 +701,11 @@ impl Edge {
         self.parts.ledgers.counted(ledger, cell, &self.parts.tree)
     }
 
-    /// Whether it has heard of a total above what is counted, and cannot yet tell if its updates are lost.
-    pub fn is_seeking_updates(&self) -> bool {
-        self.parts.ledgers.has_open_excesses()
+    /// Whether it has heard of a total of `cell` above what is counted, and cannot yet tell if the
+    /// updates are lost. For checks only.
+    pub fn is_seeking_updates(&self, cell: &Cell) -> bool {
+        let slot = self.parts.tree.cells.find(cell);
+        slot.is_some_and(|slot| self.parts.ledgers.has_open_excess(slot))
     }
 
     /// How the edge is doing.

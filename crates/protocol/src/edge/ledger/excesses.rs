@@ -342,9 +342,9 @@ impl Ledgers {
         self.put_in_doubt(hidden, tree, io);
     }
 
-    pub fn has_open_excesses(&self) -> bool {
-        let mut excesses = self.books.values().flat_map(|book| book.excesses.all.values());
-        excesses.any(|it| it.standing != Suspicion::Lost)
+    pub fn has_open_excess(&self, slot: Slot) -> bool {
+        let mut excesses = self.books.values().flat_map(|book| &book.excesses.all);
+        excesses.any(|(at, it)| at.0 == slot && it.standing != Suspicion::Lost)
     }
 
     /// Whether updates may have been hidden since the last call.
