@@ -11,4 +11,8 @@ may have called it safe. It then gives its lists, and does not call them current
 
 **Cost.** In that history, phones get the counts only when the keeper has a link again.
 
+At first any longer batch over safe ones had the keeper say "not current", as an independent check found. Now only one that closes a gap does (`a_longer_batch_over_safe_ones_keeps_no_phone_from_being_current`).
+
+**What is left.** Without a voucher the keeper cannot tell the honest phone from the hostile one, and calls its lists current without the later batch.
+
 **A wrong guess,** not built. To release the batch on the voucher alone. That proves that some body was safe under the stamp, and not that this one was.

@@ -501,6 +501,22 @@ fn a_batch_is_not_sent_to_other_phones_because_a_later_one_has_a_second_copy() {
 }
 
 #[test]
+fn a_longer_batch_over_safe_ones_keeps_no_phone_from_being_current() {
+    let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("honest"));
+    cluster.cut_off.insert(2);
+    let mut voucher = None;
+    for seq in [0, 1] {
+        let batch = Upload { voucher, ..upload(1, seq, "impressions", [(7, 1)]) };
+        let Request::Sync(caller, request) = sync([batch]) else { unreachable!() };
+        voucher = Some(cluster.sync(0, caller, &request).receipts[0].voucher.unwrap());
+    }
+    cluster.cut_off.insert(0);
+    cluster.run(4000);
+    cluster.try_ask(0, sync([upload(1, 0, "impressions", [(7, 1); 3])])).unwrap();
+    assert!(phone.sync(&mut cluster, 0).current);
+}
+
+#[test]
 fn no_phone_can_put_a_key_in_a_set_for_ever() {
     let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("honest"));
     let refusal = cluster.try_ask(0, sync([upload(1, 0, "likes", [(7, u64::MAX)])])).unwrap_err();

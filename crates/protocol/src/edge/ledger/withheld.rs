@@ -221,9 +221,11 @@ impl Ledgers {
     /// Notes a lone batch if it holds back a later one that has a second copy, and a voucher. A device
     /// sends a keeper such a batch again, but only another edge can tell that it is the one that was safe.
     pub(super) fn note_if_resent(&mut self, id: BatchId, now: Millis) {
-        if self.keeps(id.ledger) && self.pile.is_lone(id) {
+        let counted_from = self.pile.get(id).and_then(|held| held.counted_from);
+        if let Some(from) = counted_from.filter(|_| self.keeps(id.ledger) && self.pile.is_lone(id))
+        {
             let of_writer = self.pile.of_writer(id.ledger, id.writer);
-            let mut later = of_writer.rev().take_while(|(it, _)| id.after < it.after);
+            let mut later = of_writer.rev().take_while(|(it, _)| from < it.after);
             if later.any(|(it, held)| held.is_vouched && !self.pile.is_lone(it)) {
                 self.resent.insert(id, now);
             }
