@@ -591,8 +591,11 @@ impl Ledgers {
     }
 
     pub fn counted(&self, ledger: LedgerId, cell: &crate::Cell, tree: &Tree) -> Option<u64> {
-        let totals = self.books.get(&ledger)?.counted_totals(&tree.cells);
-        Some(tree.cells.find(cell).map_or(0, |slot| totals.get(slot)))
+        let book = self.books.get(&ledger)?;
+        let totals = book.counted_totals(&tree.cells);
+        let total =
+            |slot| tree.cells.combine(slot).apply(totals.get(slot), book.stranded.total(slot));
+        Some(tree.cells.find(cell).map_or(0, total))
     }
 
     pub fn carried(&self) -> BTreeSet<LedgerId> {
