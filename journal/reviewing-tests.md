@@ -215,7 +215,7 @@ The row now stays if the deleting side lists it on a new owner. Seed 3918 is lef
 An independent check read two late changes to the simulator's checks, and the 16 tests that exist at `33c14bf` and not at `6b96433`. Verdicts come from reading. The three additions were run.
 
 - **`05935dd` is stricter throughout.** Every current phone is compared again, an add after a loss counts as checked only if one was safe, and the slow disk has its 70 s back.
-- **`9da9923` is looser than its parent.** It puts back exactly the excuse that `05935dd` took out, for doubts that follow a hidden add. That excuses a real bug, which it lists as a known issue with a test. It should go with that bug.
+- **`9da9923` is looser than its parent.** It puts back exactly the excuse that `05935dd` took out, for doubts that follow a hidden add. That excuses a real bug, which it lists as a known issue with a test. The excuse has since gone, with that bug.
 
 | Test that went | Verdict |
 |---|---|
