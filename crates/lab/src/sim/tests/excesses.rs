@@ -82,6 +82,36 @@ fn known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe(
     assert!(story().unwrap(), "an add is called safe, and a lost total hides some of it");
 }
 
+/// Seed 50020548 of `--double-losses --slow-links`.
+#[test]
+#[should_panic(expected = "two safe adds show as one")]
+fn known_issue_a_stamp_on_top_of_a_lost_total_hides_safe_adds_after_a_restart() {
+    let story = || {
+        let mut world = settled(9)?;
+        let routes = world.outlive_a_batch(&[C])?;
+        world.run_for(5000)?;
+        // D cannot reach the keepers, and shows the stamp on top of the total that it was prepared on.
+        let stamp = world.prepare_add(A, 3)?;
+        let apart = world.cut_off(&[A, B, C]);
+        world.commit(D, &stamp)?;
+        world.run_for(5000)?;
+        world.network.mend(&[routes, apart].concat());
+        world.run_for(20_000)?;
+        world.layout.edges().for_each(|edge| world.kill(edge));
+        world.run_for(20_000)?;
+        assert_eq!(world.impressions()?, [8; 9], "the script has gone astray");
+        let mut claims = Vec::new();
+        for edge in [D, EdgeId(6)] {
+            let write = world.tally_write((relation("impressions"), 0, TallyOp::Add(1)));
+            claims.push(world.write_safely_at(edge, write)?);
+        }
+        world.run_for(20_000)?;
+        let safe = claims.iter().filter(|&&it| world.told()[it] == Told::Safe).count() as u64;
+        anyhow::Ok(world.read_level(D, "impressions")? >= 8 + safe)
+    };
+    assert!(story().unwrap(), "two safe adds show as one");
+}
+
 #[test]
 fn a_phone_is_told_that_an_add_under_a_lost_total_is_in_doubt() -> Result<()> {
     for (amount, edge) in [(3, A), (7, C), (3, D)] {
