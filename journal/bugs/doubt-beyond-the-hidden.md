@@ -7,6 +7,8 @@ And within a batch, doubt reached to the last add to the key, even if earlier on
 
 **Fix** (`ledger/excesses.rs`). The keeper notes, for each total, the last update that lies under it, and settles each total by itself. The simulator's excuse is gone.
 
+Without the excuse, seed 9353 of `sim --double-losses` failed. As we read it, a total was taken for lost though its batch only waited behind a gap. The search now waits until such a batch is [counted](update-behind-a-destroyed-one.md).
+
 **Tests.** `doubt_ends_at_the_update_that_passes_a_lost_total`, and every history of `sim --double-losses`.
 
 **Cost.** 8 bytes more for each suspected key of a writer. Doubt is still a place in a writer's sequence, so it covers that writer's unfolded updates before the hidden one.

@@ -387,5 +387,7 @@ fn phones_that_synced_between_two_losses_end_as_the_edges_do() {
 
 #[test]
 fn a_history_in_which_doubt_reached_beyond_the_last_hidden_add() {
-    assert_eq!(play(69, Mix::with_double_losses(69)).failed_seeds, [0; 0]);
+    for seed in [69, 9353] {
+        assert_eq!(play(seed, Mix::with_double_losses(seed)).failed_seeds, [0; 0]);
+    }
 }

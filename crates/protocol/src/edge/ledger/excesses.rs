@@ -280,9 +280,9 @@ impl Book {
         false
     }
 
-    /// Whether it will count some batch once it has filled a gap. A carrier may have summed that one.
+    /// Whether it will count some batch behind a gap. A carrier may have summed that one.
     fn awaits_filler(&self, pile: &Pile, tree: &Tree) -> bool {
-        self.has_claim(pile) && self.uncounted(tree) == 0
+        self.has_claim(pile) && self.uncounted(tree) == 0 || self.awaits_stranding(pile)
     }
 
     /// Takes what the search has not explained for lost.

@@ -121,6 +121,13 @@ impl Book {
         is_due.then_some(BatchId { ledger: self.id, writer, after, last })
     }
 
+    /// Whether it is about to sum some early batch. A total may count that one, and is then not lost.
+    pub(super) fn awaits_stranding(&self, pile: &Pile) -> bool {
+        let is_due = |writer| self.run_to_note(writer, pile).is_some();
+        let is_sought = self.stranded.search.is_some();
+        self.stranded.look_at == 0 || is_sought && self.early_writers().into_iter().any(is_due)
+    }
+
     /// Moves the search on. Returns the runs whose gaps have outlasted it.
     fn find_stranded(&mut self, pile: &Pile, roll_call: &mut RollCall, io: &Io) -> Vec<BatchId> {
         let mut search = self.stranded.search.take().unwrap_or_else(|| {
