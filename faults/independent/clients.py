@@ -11,18 +11,21 @@ from judge import DIGITS, FIRST_MARK, TABLES, VARIABLES
 from net import BROKEN
 
 CAMPAIGNS, CONTRACTS = range(1, 25), range(1, 9)
+FIRST_TWIN_MARK = 50_000
 
 
 class Load:
     def __init__(self, world):
         self.world, self.stamps, self.running = world, [], False
         self._marks, self._sent = itertools.count(), collections.Counter()
-        self._streams, self.replays = itertools.count(), False
+        self._streams, self.replays, self.twins = itertools.count(), False, ()
 
-    def add(self, random):
+    def add(self, random, by_twin=False):
+        """Twins' digits have keys of their own: a carrier may make up a part of such an add."""
         key, amount = _skewed(random, CAMPAIGNS), random.randint(1, 6)
         self._sent[key] += amount
         mark, digit = divmod(next(self._marks), DIGITS)
+        mark += FIRST_TWIN_MARK if by_twin else 0
         return self.world.update("add", amounts=[[key, amount], [FIRST_MARK + mark, 4**digit]])
 
     def edit(self, random, kind, table, key):
@@ -163,7 +166,7 @@ class Load:
     def roam(self, random, phone):
         while self.running:
             for _ in range(random.randint(0, 3)):
-                update = self.add(random)
+                update = self.add(random, phone in self.twins)
                 phone._call("record", update["amounts"], update=update)
             self.look(phone)
             if random.random() < 0.7:

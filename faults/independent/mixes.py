@@ -80,14 +80,16 @@ class Phones(Mix):
         return self.faults.disks  # A lost disk would meet a known issue of clones.
 
     def clone(self, original, twin):
+        for phone in (original, twin):
+            phone.fault("cloned")
+        self.load.twins = (original, twin)
+        time.sleep(0.2)  # For an add that was made just before.
         original.pause()
         twin.lose_disk(original.snapshot()[0])
         # A witness's file is named for its folder's path, so the twin's keeps its own name.
         (theirs,), (own,) = original.witness.iterdir(), twin.witness.iterdir()
         shutil.copyfile(theirs, own)
         twin.token = original.token
-        for phone in (original, twin):
-            phone.fault("cloned")
         original.resume()
         twin.start()
         self.faults.copies[twin] = twin.snapshot()[0], 0  # Older ones are another subject's.
