@@ -368,3 +368,33 @@ fn a_backup_from_before_a_seal_counts_the_phones_of_newer_ledgers_and_shuts_out_
     drain(&phone);
     site.assert_counts(7, 23);
 }
+
+#[test]
+#[should_panic(expected = "an interrupted backup cannot be run again")]
+fn known_issue_an_interrupted_backup_does_not_resume() {
+    let site = Site::new(1);
+    site.desk.run("backup saved");
+    // The manifest is written last, so this is what a kill just before the end leaves.
+    fs::remove_file(site.desk.path("saved/manifest.json")).unwrap();
+    if let Err(complaint) = site.desk.feed("backup saved", "") {
+        assert_says(&complaint, "cannot make saved");
+        panic!("an interrupted backup cannot be run again: {complaint}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "no backup is taken while a move waits")]
+fn known_issue_a_backup_is_refused_while_seats_move() {
+    let mut site = Site::new(4);
+    // A seat moves only when every keeper of its ledger answers, so this move never ends.
+    site.kill(1);
+    eventually(|| {
+        site.desk.feed("cluster retire 0 --timeout 1", "").unwrap_err();
+        let mut client = Client::only_at(&site.desk.profile(), 0).unwrap();
+        !client.charter().unwrap().layout.is_settled()
+    });
+    if let Err(complaint) = site.desk.feed("backup saved --anyway", "") {
+        assert_says(&complaint, "seats are moving");
+        panic!("no backup is taken while a move waits: {complaint}");
+    }
+}

@@ -250,6 +250,25 @@ fn a_large_download_without_a_pack_ends_on_a_link_that_drops() {
     assert_eq!((phone.rows("songs").unwrap().len(), link.plain_requests()), (30, 0));
 }
 
+#[test]
+#[should_panic(expected = "one drop cost")]
+fn known_issue_a_reply_without_a_pack_is_fetched_again_whole() {
+    let cluster = Cluster::running(1);
+    insert_songs(&cluster, 30, 30_000);
+    let steady = listener(&cluster, "steady", |_| {}).sync().unwrap();
+    let has_dropped = AtomicBool::new(false);
+    let link = Link::to(&cluster.url(0), move |chunk| {
+        has_dropped.load(SeqCst) || chunk.cut_at(600_000) || has_dropped.swap(true, SeqCst)
+    });
+    let phone = listener(&cluster, "dropping", |config| {
+        (config.edges, config.retry.patience) = (vec![link.url.clone()], LIMIT);
+    });
+    let report = phone.sync().unwrap();
+    assert_eq!((phone.rows("songs").unwrap().len(), link.plain_requests()), (30, 0));
+    let cost = report.bytes_down.saturating_sub(steady.bytes_down);
+    assert!(cost <= 128 << 10, "one drop cost {cost} bytes");
+}
+
 /// A link that goes down once a connection has brought `limit` bytes, until the flag is cleared.
 fn link_that_fails(url: &str, limit: usize) -> (Link, Arc<AtomicBool>) {
     let is_down = Arc::new(AtomicBool::new(false));

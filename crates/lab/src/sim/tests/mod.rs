@@ -15,6 +15,7 @@ mod sealed;
 mod slow;
 mod staleness;
 mod tokens;
+mod whole;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;

@@ -524,3 +524,33 @@ fn an_update_that_a_sealed_total_hides_begins_an_epoch() -> Result<()> {
     assert_ne!(epoch_after(&[1, 1])?, first);
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the sealed ledger's last counts hide later ones")]
+fn known_issue_a_lost_ledger_hides_later_counts_if_the_other_edges_restart_too() {
+    // Counts 7, seals, counts 3 more, and gives what each edge shows.
+    let story = |restarted: &[EdgeId]| {
+        // A short log makes edges store their siblings' totals as seldom as a large cluster does.
+        let mut world = settled_with(6, Tuning { log_bytes: 128, ..Tuning::default() })?;
+        for amount in [1, 1, 5] {
+            world.write_over_http(A, "impressions", TallyOp::Add(amount))?;
+            world.run_for(2500)?;
+        }
+        world.lose_the_keepers();
+        restarted.iter().try_for_each(|&edge| world.inject(Fault::Kill, edge, 0, 100))?;
+        world.run_for(8000)?;
+        world.seal_and_succeed()?;
+        world.run_for(8000)?;
+        assert_eq!(world.read_level(D, "impressions")?, 7, "the script has gone astray");
+        world.write_over_http(A, "impressions", TallyOp::Add(3))?;
+        world.run_for(60_000)?;
+        world
+            .layout
+            .edges()
+            .map(|it| world.read_level(it, "impressions"))
+            .collect::<Result<Vec<_>>>()
+    };
+    assert_eq!(story(&[]).unwrap(), [10; 6], "the script has gone astray");
+    let counts = story(&[3, 4, 5].map(EdgeId)).unwrap();
+    assert_eq!(counts, [10; 6], "the sealed ledger's last counts hide later ones");
+}

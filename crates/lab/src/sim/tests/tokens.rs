@@ -137,3 +137,22 @@ fn known_issue_each_prepared_add_leaves_a_mark() {
     let marks = world.status(A).ledgers[0].writers;
     assert!(marks < 100, "{marks} marks are left of adds to one key");
 }
+
+#[test]
+#[should_panic(expected = "a token is refused though its edge has lost nothing")]
+fn known_issue_a_token_for_many_counts_outlives_only_16_power_cuts() {
+    let story = || {
+        let mut world = settled(3)?;
+        world.save(A, vec![add(0)])?;
+        let token = world.token_of_a_read(A)?;
+        // An edge whose totals are still the token's very own honours it in any case.
+        world.save(A, vec![add(1)])?;
+        for _ in 0..17 {
+            assert_eq!(world.refusal(A, &token)?, None, "the script has gone astray");
+            world.inject(Fault::PowerLoss, A, 0, 100)?;
+            world.run_for(5000)?;
+        }
+        world.refusal(A, &token)
+    };
+    assert_eq!(story().unwrap(), None, "a token is refused though its edge has lost nothing");
+}
