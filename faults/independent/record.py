@@ -163,8 +163,9 @@ def agree(world, load):
         for seat, phone in enumerate(world.phones, turn):
             sync = phone.sync(world.edges[seat % len(world.edges)])[0]
             # No sync is safe while the latest writes are in doubt. `no_doubt` judges that doubt.
+            # None may still be only saved.
             finished &= bool(
-                sync.get("current") and (sync["safe"] or load.look(phone).get("in_doubt"))
+                sync.get("current") and (sync["safe"] or load.look(phone).get("is_settled"))
             )
         reads = [*map(load.read, world.edges), *map(load.look, world.phones)]
         rows = reads[0].get("rows")
