@@ -59,16 +59,28 @@ mod tests {
     /// They were the golden files of `33c14bf`, and never change.
     #[test]
     fn disks_of_storage_version_3_are_migrated_and_work() {
+        migrate_and_run(3);
+    }
+
+    /// And these were those of `6b96433`.
+    #[test]
+    fn disks_of_storage_version_4_work_and_are_then_closed_to_that_version() {
+        migrate_and_run(4);
+        assert_ne!(driftwood_protocol::STORAGE_VERSION, 4);
+    }
+
+    fn migrate_and_run(version: u32) {
         for (target, sample) in [
             ("device-disk", "new"),
             ("device-disk", "in-mid-download"),
             ("edge-disk", "folded"),
             ("edge-disk", "unfolded"),
         ] {
-            let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/version-3");
+            let folder =
+                Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/version-{version}"));
             let bytes = fs::read(folder.join(format!("{target}-{sample}"))).unwrap();
             let mut disk = frames::split_disk(&bytes);
-            driftwood_protocol::migrate(3, &mut disk).unwrap();
+            driftwood_protocol::migrate(version, &mut disk).unwrap();
             let run = Target::named(target).unwrap().run;
             assert!(run(&frames::join_disk(&disk)).is_some(), "{target}-{sample}");
         }
