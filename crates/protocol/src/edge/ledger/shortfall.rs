@@ -244,3 +244,21 @@ impl Shown {
         self.question.take_if(|_| is_agreed).map(|_| lacking)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Keepers differ only until they have compared their totals, so a history seldom shows this.
+    #[test]
+    fn nothing_is_made_up_that_the_last_keeper_to_answer_has_counted() {
+        let keepers = [0, 1, 2].map(EdgeId);
+        let question =
+            Question { nonce: 1, lacking: vec![(0, 1000)], marks: Some(BTreeMap::new()) };
+        let mut shown =
+            Shown { sums: [(0, 1000)].into(), question: Some(question), ..Shown::default() };
+        let mut hear =
+            |at: usize, total| shown.hear((keepers[at], Mark::default()), 1, &[total], &keepers);
+        assert_eq!([hear(0, 0), hear(1, 0), hear(2, 900)], [None, None, Some(vec![(0, 100)])]);
+    }
+}
