@@ -97,3 +97,7 @@ a second copy too. `edit-safe-before-an-earlier-one` removes only the latter, an
 The last guard may be redundant. Keepers now begin an epoch themselves when they put an update under a lost total in doubt. They do not
 in a sealed ledger, and the script uses that. But in 20 variants of that history, six of which hid its update, a phone ended with the edges' count, with or without the
 bug: a seal begins an epoch too, and a phone is told that the update is in doubt. We have no proof that this always suffices, so the guard stays.
+
+## Two that later fixes hid
+
+`shortfall-asks-one-keeper` survived once keepers compared their totals, since they then seldom differ. It has a unit test. `question-waits-behind-a-finished-answer` took 10.6 s against a limit of 11.1. The limit is now 8.3 s, and the sound code takes 6.3.
