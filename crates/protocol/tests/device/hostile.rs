@@ -310,6 +310,31 @@ fn what_only_carriers_had_under_a_stamp_counts_once_and_hides_nothing() {
     assert_eq!(counts_after_a_split(&[0, 1, 2], uploads), [1030, 1035]);
 }
 
+/// Seed 60500193 of `sim --changes --upgrades`, in which a carrier sent the batch again.
+#[test]
+#[should_panic(expected = "it counts twice")]
+fn known_issue_a_keeper_that_is_wiped_as_a_shortfall_is_made_up_counts_it_twice() {
+    let story = |key| sync([upload(1, 0, "impressions", [(key, 1000)])]);
+    let mut cluster = Cluster::new(9);
+    cluster.apart.extend([0, 1, 2]);
+    cluster.run(4000);
+    cluster.try_ask(0, story(8)).unwrap();
+    cluster.try_ask(3, story(7)).unwrap();
+    cluster.run(5000);
+    cluster.apart.clear();
+    let has_made_up = |cluster: &Cluster| {
+        let events = |seat| cluster.edge(seat).status(cluster.now_ms).events;
+        (3..9).any(|seat| events(seat).contains_key("shortfalls_made_up"))
+    };
+    while !has_made_up(&cluster) {
+        assert!(cluster.now_ms < 100_000, "the script has gone astray");
+        cluster.run(1);
+    }
+    cluster.wipe(2);
+    cluster.try_ask(2, story(7)).unwrap();
+    assert!(cluster.settled_count(7) <= 1000, "it counts twice");
+}
+
 #[test]
 fn a_carrier_adds_nothing_that_one_keeper_has_counted() {
     let story = |key| upload(1, 0, "impressions", [(key, 1000)]);
