@@ -182,7 +182,8 @@ impl Light {
                 }
             }
             // As a real phone does, it keeps a list that is not called current, and tries another edge.
-            if reply.may_be_stale && fetched.take().is_some() {
+            // Without a fault every list must be current, so it is judged as one.
+            if reply.may_be_stale && run.model.is_disturbed() && fetched.take().is_some() {
                 sync.download = Some(Download::new(run, disk.view.cursor()));
                 return Err(Setback::Retry("not current", None));
             }
