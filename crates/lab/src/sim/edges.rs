@@ -295,8 +295,9 @@ impl World {
         ensure!(before <= *version, "edge {id} goes back from version {before:?} to {version:?}");
         // The first version is in every edge's file, so no lost disk takes it along.
         self.record.versions.extend(version.filter(|it| it.number > 1));
-        if let Some(version) = *version {
-            self.record.note_version(version, id, *is_noted_alone);
+        // A version may have come and been outranked in one transaction. The disk has it all the same.
+        for version in versions.standing() {
+            self.record.note_version(version.id(), id, *is_noted_alone);
         }
         if layout.version() > file.layout.version() && id.0.is_multiple_of(2) {
             *file = Charter { roster: roster.clone(), ..layout.clone().into() };

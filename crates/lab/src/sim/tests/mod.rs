@@ -136,8 +136,8 @@ fn a_sealed_ledger_reports_each_doubt_once_and_masks_nothing() {
 #[test]
 fn new_files_among_every_fault_break_no_promise() {
     let mix = |seed| Mix { has_upgrades: true, ..Mix::draw(seed) };
-    // See `journal/catching-up.md` for what the last one showed.
-    let seeds = (0..150).into_par_iter().chain([1_007_319]);
+    // See `journal/catching-up.md` and `journal/bugs/last-runs.md` for what the last two showed.
+    let seeds = (0..150).into_par_iter().chain([1_007_319, 60_004_517]);
     let histories = seeds.map(|seed| play(seed, mix(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
