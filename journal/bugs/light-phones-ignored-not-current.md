@@ -5,7 +5,7 @@
 **Cause.** A reply says `may_be_stale` in that case, and the library then tries another edge. The tool's real phones did so, but its light phones ignored the flag.
 
 **Fix.** A light phone keeps such a list and tries another edge, which the report counts as a retry for "not current". Its sync must still end with a current list, and that list is checked.
-That holds only during a fault and for 15 s after it. At other times every list is judged as before: an independent check objected to a first version that had no such bound.
+The list that was not current is checked too, and may only be as old as one from an edge that the fault has hit. Independent checks objected to two earlier versions, which left it unchecked. `attach` still does not record such a list.
 
 **Test.** Only `split-light.toml` reaches this on real processes: 1,729 such retries, and no wrong answer. No test in CI splits a cluster that is large enough.
 

@@ -85,10 +85,6 @@ impl Horizon {
         stops.filter(|&stop| stop >= oldest).chain([self.when_calm(now)]).collect()
     }
 
-    pub fn is_disturbed(&self, at: Instant) -> bool {
-        self.disturbances.iter().any(|it| it.span.contains(&at))
-    }
-
     pub fn agreed(&mut self, at: Instant) {
         self.agreed_at = at;
     }

@@ -137,11 +137,6 @@ impl Model {
         self.edits.write().lose_disks(edges, clock::now() - STALENESS_MAX);
     }
 
-    /// Whether a fault is in force, or the edges still have time to recover from one.
-    pub fn is_disturbed(&self) -> bool {
-        self.past.lock().horizon.is_disturbed(clock::now())
-    }
-
     /// Whether a fault may hold up an update that these edges accept now.
     pub fn is_held_up(&self, via: Via<'_>) -> bool {
         let now = clock::now();

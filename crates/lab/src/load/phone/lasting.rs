@@ -81,7 +81,9 @@ impl Phone {
         // A real phone's reply is cut by a relay, for which only a certificate of loopback is good.
         let sync = PlannedSync { lose_reply: sync.lose_reply && !self.is_real(), ..*sync };
         let pass = self.pass(run, &sync, Instant::now()).await;
-        let Some((list, _)) = self.retry(run, &sync, pass, &link, note).await?.flatten() else {
+        let Some((list, _)) =
+            self.retry(run, &sync, pass, &link, note, |_, _, _| {}).await?.flatten()
+        else {
             return Ok(None);
         };
         // The library does not say what a failed attempt received.

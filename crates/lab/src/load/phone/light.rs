@@ -138,6 +138,7 @@ impl Light {
                 request.downloads.iter_mut().for_each(Request::shrink);
             }
             let (floor, body) = (run.model.floor_at(attempt.edge), request.encode());
+            let oldest_floor = run.model.floor();
             let body = Some(("application/octet-stream", body));
             let call = Call { path: "/v1/device/sync", token: &token, body };
             let (head, reply) = connection.respond(call).await?.into_parts();
@@ -182,10 +183,9 @@ impl Light {
                 }
             }
             // As a real phone does, it keeps a list that is not called current, and tries another edge.
-            // Without a fault every list must be current, so it is judged as one.
-            if reply.may_be_stale && run.model.is_disturbed() && fetched.take().is_some() {
+            if let Some((list, floor)) = fetched.take_if(|_| reply.may_be_stale) {
                 sync.download = Some(Download::new(run, disk.view.cursor()));
-                return Err(Setback::Retry("not current", None));
+                return Err(Setback::NotCurrent(list, floor.or_older(oldest_floor)));
             }
             // With a resend ahead, the list does not yet reflect the phone's own impressions.
             if deliveries.is_empty() && (fetched.is_some() || only_uploads) {

@@ -45,6 +45,7 @@ const SILENCE: Duration = Duration::from_secs(2);
 const BACK_OFF_FIRST: Duration = Duration::from_millis(100);
 const BACK_OFF_MAX: Duration = Duration::from_secs(5);
 const CATCHING_UP: &str = "catching up";
+const NOT_CURRENT: &str = "not current";
 
 /// One phone.
 pub struct Phone {
@@ -90,6 +91,8 @@ enum Setback {
     ReplyLost,
     /// It is worth trying another edge: why, and after how long if the edge said.
     Retry(&'static str, Option<Duration>),
+    /// The list is not called current. It may be as old as at an edge that a fault has hit, and no older.
+    NotCurrent(List, Floor),
     /// No honest edge would answer so.
     Wrong(Wrong),
     /// The tool itself failed.
@@ -164,7 +167,17 @@ impl Phone {
         run.model.send_impressions(&own);
 
         let (link, mut edges) = (Link::new(errand.link), Vec::new());
-        let got = self.retry(run, sync, pass, &link, |edge| edges.push(edge)).await?;
+        let name = self.to_string();
+        let judge = |edge, list: &List, floor: &Floor| {
+            let forward = |(old, at): &(List, _)| run.model.check_forward(old, list, *at);
+            let reader = format_args!("{name}, told by edge {edge} that it is not current");
+            if let Err(wrong) = run.model.check_list(list, floor, &Impressions::of(&[])) {
+                run.score.wrong(reader, wrong);
+            } else if let Some(Err(wrong)) = earlier.as_ref().map(forward) {
+                run.score.backward(reader, wrong);
+            }
+        };
+        let got = self.retry(run, sync, pass, &link, |edge| edges.push(edge), judge).await?;
         if sync.number > 0 && link.was_refused.load(Relaxed) {
             run.score.totals().refusals += 1;
         }
@@ -230,7 +243,8 @@ impl Phone {
         Via::Edges(tried)
     }
 
-    /// `None` if the sync is abandoned. Notes each edge that it tries.
+    /// `None` if the sync is abandoned. Notes each edge that it tries, and has each list judged that
+    /// is not called current.
     async fn retry<'a>(
         &mut self,
         run: &'a Arc<Run>,
@@ -238,6 +252,7 @@ impl Phone {
         mut pass: Pass<'a>,
         link: &Arc<Link>,
         mut note: impl FnMut(usize),
+        judge: impl Fn(usize, &List, &Floor),
     ) -> anyhow::Result<Option<Fetched>> {
         let mut attempt = Attempt { edge: sync.edge, lose_reply: sync.lose_reply, link };
         let (mut back_off, mut uploads_again) = (BACK_OFF_FIRST, false);
@@ -258,10 +273,21 @@ impl Phone {
                     return Ok(None);
                 }
                 Err(Setback::ReplyLost) => attempt.lose_reply = false,
-                Err(Setback::Retry(cause, named)) => {
+                Err(setback) => {
+                    let (cause, named) = match setback {
+                        Setback::Retry(cause, named) => (cause, named),
+                        Setback::NotCurrent(list, floor) => {
+                            judge(attempt.edge, &list, &floor);
+                            (NOT_CURRENT, None)
+                        }
+                        _ => unreachable!("the other arms take the rest"),
+                    };
                     run.score.retry(cause);
                     // A real phone's replies cannot be seen from here.
-                    link.was_refused.fetch_or(named.is_some() || cause == CATCHING_UP, Relaxed);
+                    link.was_refused.fetch_or(
+                        named.is_some() || [CATCHING_UP, NOT_CURRENT].contains(&cause),
+                        Relaxed,
+                    );
                     if let Kind::Light(light) = &mut self.kind
                         && sync.number > 0
                         && was_answered

@@ -410,6 +410,7 @@ fn no_page_of_a_backlog_waits_for_its_question_to_be_repeated() -> Result<()> {
     while world.status(A).catching_up && world.now < began + 60_000 {
         world.run_for(10)?;
     }
+    assert!(!world.status(A).catching_up);
     let (pages, took_ms) = (world.status(A).events["carried_pages_asked"], world.now - began);
     assert!(pages >= 59 && took_ms < 2000 + 100 * pages, "{pages} pages took {took_ms} ms");
     Ok(())
