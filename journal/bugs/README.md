@@ -6,24 +6,36 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A request whose client had hung up counted against nobody](abandoned-requests.md)
 - [A lone edge that did as `grow` advised stopped answering reads](advice-of-grow.md)
 - [A keeper on a backup from a pact never merged with its mates](backup-from-a-lost-pact.md)
+- [A cap once seemed to take 32 s to spread among 1,000 edges](cap-lag-of-32-s.md)
+- [A carrier showed a batch that its keepers would never count](carried-batch-behind-a-gap.md)
 - [`check` and `apply` passed mistakes in silence](check-was-silent.md)
 - [A wiped edge waited for data that only makes downloads smaller](checkpoints-delay-catching-up.md)
 - [Two SQL files with one id for two variables would have mixed their data](clashing-ids.md)
 - [An edge or a phone whose clock said 1970 refused the cluster's certificates](clock-at-1970.md)
 - [A cloned phone was told "safe" of an add that was lost](cloned-phone-told-safe.md)
+- [Edges that were short of CPU made each other slower, and never recovered from a split](collapse-after-a-split.md)
 - [`replace` did not say whom it waited for, and `cluster up` gave up on an edge that was catching up](commands-that-waited-in-silence.md)
+- [A file that passed the check of its joins could still use up an edge's memory](computed-text.md)
 - [A phone that crossed a partition listed the wrong ads, and was told that it was current](crossing-a-partition.md)
 - [A sync said "current" of a view that it had never fetched](current-without-a-new-subscription.md)
+- [After half a million abandoned stamps, a phone could not sync at another edge](cursor-outgrew-a-sync.md)
 - [A cut-off edge refused reads for seconds after its disk had room again](cut-off-after-a-full-disk.md)
 - [A cut-off edge did not show a stamp that it had saved](cut-off-edge-hid-a-stamp.md)
+- [A phone went on counting writes that damage had taken before its first sync](damage-before-the-first-sync.md)
 - [A flipped bit in a downloaded ad locked the folder, with its unsent writes](damaged-download-strands-writes.md)
 - [Damage in the database's log dropped later commits without a word](damaged-log-passed-over.md)
+- [Damage to a phone's record, or to the head of its database, locked its folder](damaged-record-locked-the-folder.md)
 - [A damaged record of safe totals was read as an empty one](damaged-withheld-totals.md)
 - [A phone whose uploads were delayed stopped downloading](delayed-phone-downloads-nothing.md)
+- [A wiped edge answered without a safe count that it had carried to a distant keeper](distant-keeper.md)
+- [Doubt reached beyond the last add that a lost total hides](doubt-beyond-the-hidden.md)
 - [A view that took a dropped one's name broke old games](dropped-views-name.md)
 - [An edge on its earlier folder undid a restore](earlier-folder-undid-a-restore.md)
+- [`backup` could succeed with no snapshot at all](empty-backup.md)
 - [A lone edge took any missing witness for a reboot](erased-witness-taken-for-a-reboot.md)
 - [A balance of zero, and an empty table, did not survive an export and an import](export-and-import-differ.md)
+- [The simulator failed sound histories](false-alarms-of-the-simulator.md)
+- [A cut-off keeper believed a phone which said that its batch had been safe](false-claim-of-safe.md)
 - [A keeper skipped a batch that it held](filler-passed-a-held-batch.md)
 - [`rotate --finish` reported success while the old key was still good](finish-did-nothing.md)
 - [Two of a new cluster's three edges could not retire the third](first-edge-has-no-vote.md)
@@ -41,18 +53,22 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An insert at an edge that was catching up was called safe, and never showed](insert-without-a-past.md)
 - [An interrupted import did not say where to go on from](interrupted-import.md)
 - [A large join stopped every edge, or used up its memory](join-that-grows.md)
+- [Keepers that had counted different bodies under one stamp differed for good](keepers-with-different-bodies.md)
 - [One phone could add keys at every edge at once, and every edge kept them all](keys-at-every-edge.md)
 - [Large batches that add nothing were nearly free, and could fill a cut-off keeper](large-batches-that-add-nothing.md)
 - [One large row kept a whole view from phones](large-computed-row.md)
 - [A table of large rows could not be watched, and a stream's feed was never dropped](large-rows-in-streams.md)
+- [A list was called current though an edit was held up several edges away](late-edit-called-current.md)
 - [Checks that let a wrong answer pass, or that hung](lax-checks.md)
 - [An edge was left out while it had the only other copy of a safe add](left-out-with-a-safe-batch.md)
 - [The library killed a game as it exited, lost a change, or stopped syncing in silence](library-ends-its-host.md)
+- [The load tool counted a list as wrong that its edge had not called current](light-phones-ignored-not-current.md)
 - [`LIKE` could stop an edge for many seconds](like-is-quadratic.md)
 - [A listener got corrupt rows when its view became a product, or stopped being one](listener-across-shapes.md)
 - [A listener on a huge product would have used up the game's memory](listener-on-a-huge-product.md)
 - [On a busy machine the load tool let no phone leave between two stops](load-skips-every-step.md)
 - [A lone edge did not get over a start on a full disk](lone-edge-on-a-full-disk.md)
+- [Open: a total that has outlived its disks can still hide a safe add](lost-totals-that-still-hide-adds.md)
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
 - [A view with large values could not be paged](next-too-large.md)
 - [An offline phone was refused a write that it could have made online](offline-write-refused.md)
@@ -66,6 +82,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A phone was told "current" without counts that its edge had called safe](resent-batch-holds-back-a-safe-one.md)
 - [A stamp that was sent again was free, whatever keys were under it](resent-stamp.md)
 - [A phone could be reset while a retired edge still held what it had been shown](reset-without-a-retired-edge.md)
+- [`restore --all` dropped a batch that lay behind a gap](restore-dropped-a-batch-behind-a-gap.md)
 - [`restore` dropped edits and batches that its backup had](restore-dropped-edits.md)
 - [A cluster that was restored with an older folder never became ready](restore-with-old-keys.md)
 - [`retire` dropped adds that were waiting for a ledger that did not exist yet](retire-after-an-interrupted-seal.md)
@@ -74,21 +91,30 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A phone was sent rows that its view leaves out](rows-outside-a-view.md)
 - [A batch was called safe on a copy that was gone, or that nobody would wait for](safe-decided-in-two-ways.md)
 - [As a cluster shrank, an add was called safe on one disk](safe-on-one-edge-as-the-cluster-shrinks.md)
+- [Salvage dropped intact writes, and could forget a subscription](salvage-dropped-what-was-intact.md)
 - [After a seal, an add was called safe and did not count](seal-hid-a-safe-add.md)
 - [A dropped seal key came back](seal-key-went-back.md)
 - [The length of a sealed edit showed the length of its values](sealed-edit-length.md)
 - [A second `replace` handed out the lost machine's keys again](second-replace.md)
 - [Refusals told a writer which keys were in a set](set-refusals.md)
 - [A seventh `rotate authority` locked out old clients](seventh-authority.md)
+- [`status` called a ledger whole while its phones waited for a seal](short-ledger-called-whole.md)
+- [Open: a clone's add can count twice at a keeper that has just lost its disk](shortfall-counted-twice.md)
+- [On a slow disk a wiped edge needed 80 to 104 s to catch up](slow-disk.md)
 - [On a slow link a phone's sync timed out for ever](slow-link-never-syncs.md)
 - [A transfer that was slower than a timer began again from nothing, for ever](slow-links-between-edges.md)
+- [After a long recovery on slow links, batches were held for many seconds more](slow-to-let-go.md)
 - [Six small wrong answers](small-wrong-answers.md)
 - [A SQL file that only one disk had reached phones](sql-file-on-one-disk.md)
 - [A list was called current though its counts were over five seconds old](stale-lists-called-current.md)
 - [A wiped edge believed a mate's stale note, and listed a safely deleted row](stale-note-of-an-absence.md)
+- [A game that was rolled back could leave its record's second copy stale](stale-spare-after-a-rollback.md)
 - [The length of a stamp told a writer the total](stamp-length.md)
 - [A write could be prepared, and then not committed](stamp-too-long-to-commit.md)
+- [A stolen edge could plant a token key, and lock the operator out](stolen-edge-planted-a-key.md)
 - [A stolen administrator's token could outlast every rotation](stolen-token-changed-keys.md)
+- [A stolen administrator's token could end a seat for good](stolen-token-ended-a-seat.md)
+- [Open: seven of the promises' stops were bugs, and not limits](stops-that-are-bugs.md)
 - [A stranger could hold twice the documented memory on each connection](strangers-headers.md)
 - [Subscribing to a view that the phone computed emptied it](subscribing-empties-a-view.md)
 - [A test of the load tool's slow link counted the sender's buffer as the phone's](test-counts-the-senders-buffer.md)
@@ -97,13 +123,15 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A read token died when its edge lost power](token-after-a-power-cut.md)
 - [OpenSSL could not read `token.key`](token-key-format.md)
 - [A write's read token covered only 64 of its keys](token-of-a-wide-write.md)
+- [`token --save` overwrote any file](token-overwrote-a-file.md)
 - [Abandoned stamps made every read token longer, until none was accepted](tokens-after-abandoned-stamps.md)
 - [A total that had outlived its batches hid adds that were called safe](total-without-its-batches.md)
 - [A restore that was never used stopped the live cluster](unused-restore.md)
-- [Open: an update behind a destroyed one never counts](update-behind-a-destroyed-one.md)
+- [An update behind a destroyed one never counted](update-behind-a-destroyed-one.md)
 - [An updated game showed an empty view until its next sync](updated-game-offline.md)
 - [A device's folder from the last release would not have opened](version-3-folders.md)
 - [One `why` could use up an edge's memory](why-memory.md)
 - [One update of a wide row stopped its edge for half a minute](wide-update.md)
 - [An edge that went back to its former data folder was vouched for](witness-of-a-former-folder.md)
 - [A witness without room emptied a phone, doubled a write, or locked the folder](witness-without-room.md)
+- [Open: a phone keeps its lost adds to a tally that it may only write](write-only-tally-keeps-lost-adds.md)

@@ -27,3 +27,21 @@ Every run passed, with no wrong answer, and no impression lost or doubled.
 A sync waits for three to five turns, which fits the 67 ms more at p99. A pack also needs a connection of its own. This is a reading of the code: we did not measure either alone.
 
 In the first series, cap lag and the installs' p99 rose by over 5% too, but their ranges overlap, so these runs cannot tell that from noise. An edge now also keeps 57 MB of packs on its disk, beside the same 32 MB as before.
+
+## The final runtime
+
+The same command and method, with `3b4591e`. Every run passed.
+
+| Each run, and the **median** | Before, `33c14bf` | After, `3b4591e` | Change |
+|---|---|---|---|
+| Returns per CPU-second | 284, 284, 304: **284** | 370, 420, 411: **411** | +45% |
+| A return's wait, p99, ms (under 250) | 107, 107, 102: **107** | 180, 174, 173: **174** | +63% |
+| The same, p50 | 48, 48, 47: **48** | 78, 76, 77: **77** | +62% |
+| An install's wait, p99, ms | 126, 137, 107: **126** | 125, 112, 106: **112** | -11% |
+| Down, MB a return | 1.79, 1.79, 1.79: **1.79** | 1.73, 1.73, 1.73: **1.73** | -3% |
+| Up, KB a return | 10.5, 10.5, 10.5: **10.5** | 10.6, 10.6, 10.6: **10.6** | +1% |
+| An edge's peak memory, MB | 123, 125, 123: **123** | 123, 123, 127: **123** | 0% |
+| Gossip, KB/s to an edge | 66.1, 66.6, 65.8: **66.1** | 64.6, 64.8, 64.0: **64.6** | -2% |
+| Cap lag p99, s (under 5) | 0.99, 1.07, 1.05: **1.05** | 1.10, 1.10, 0.97: **1.10** | +4% |
+
+The only loss of over 5% is the wait, which is as it was at `59f87a1`. This storm has five edges, so it does not show the further round trip that a carried batch now takes among more than nine.

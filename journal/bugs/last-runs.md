@@ -1,29 +1,45 @@
 # The last runs
 
-The runs after the last large fixes, the failed ones included. `25ea48d` has the final runtime. `114cc88` lacks two small fixes, [an impossible revision](impossible-revision.md) and
-[a view that cannot be read](updated-game-offline.md). All ran on one 32-core machine, and all but the 1,000 edges shared it with other runs.
+The runs after the last fixes, the failed ones included, all on one 32-core machine. `3b4591e` has the final runtime. `f4a8c7d` differs from it only in the number of the storage version.
+All but the 1,000 edges shared the machine with other runs. Seeds were chosen beforehand.
 
 | Check | Commit | Result |
 |---|---|---|
-| `faults/independent/run`, seeds 1001 to 1012, and 1101 to 1104 with `--disks 2` | `6107b79` | All 16 passed: 94,565 calls, 989 faults |
-| The same, seeds 2001 to 2012, and 2101 to 2104 | `25ea48d` | All 16 passed: 92,910 calls, 1,041 faults |
-| `storm-with-faults.toml`, seeds 41001 to 41003 | `25ea48d` | All 281,810 syncs finished, with nothing wrong, lost or doubled. Agreed in 5.0, 3.2 and 3.0 s. 195 MB an edge at most |
-| `sim --first-seed 40000000`, 2,000 each: plain, `--seals`, `--changes`, `--double-losses`, `--absences`, `--restores`, `--upgrades`, `--calm` | `114cc88` | None failed |
-| `--first-seed 40500000`, 500 each of `--upgrades` with `--seals`, `--double-losses`, `--absences`, `--restores` and `--calm` | `114cc88` | None failed |
-| 2,000 of `--slow-links` | `114cc88` | **Six failed** the simulator's limit of 30 s: 40000295, 40000459, 40000659, 40001218, 40001299 and 40001999. Given longer, they agree in 31 to 35 s, within the promised 60 |
-| 15 fuzz targets, five minutes each | Shortly before `114cc88` | `edge-disk` [crashed](impossible-revision.md), and was clean for five minutes after its fix. The rest were clean |
-| Every planted bug | Shortly before `114cc88` | Eight survived, and [now have tests](../mutants.md#eight-survivors-of-a-later-run). None hung. Those planted since were not in that run |
-| `scale/split-light.toml`, 1,000 edges | `25ea48d` | **Failed**, and is open |
+| `faults/independent/run`: 27 histories from seed 4001, of every `--mix`, and three with `--disks 2` | `3b4591e` | 26 passed: 145,661 calls, 2,393 faults. **Seed 4034 of `--mix starved` failed** |
+| `storm-with-faults.toml`, seeds 51001 to 51003 | `3b4591e` | All 282,624 syncs finished, with nothing wrong, lost or doubled. Agreed in 5.3, 7.0 and 4.9 s. 198 MB an edge at most |
+| `sim --first-seed 60000000`, 8,000 each: plain, `--seals`, `--double-losses`, `--absences`, `--restores`, `--upgrades`, `--calm`, `--slow-links`. 4,000 of `--changes` | `f4a8c7d` | **One failed:** 60004517 of `--upgrades` |
+| `--first-seed 60500000`, 1,000 each of the twelve pairs that can be combined | `f4a8c7d` | **One failed:** 60500193 of `--changes --upgrades` |
+| `scale/split-light.toml --tool-cores 2`, 1,000 edges | `3b4591e`, `b990e06` | [See below](#the-1000-edges) |
+| The 35 planted bugs that were new or had moved | `f4a8c7d` | Two survived, and [are now caught](../mutants.md#two-that-later-fixes-hid). The other 205 were last run before these fixes |
+| 15 fuzz targets, five minutes each | Before these fixes | One [crash](impossible-revision.md), since fixed. Not repeated, though messages have changed |
 
-The sweeps are a tenth of the 20,000 of each kind that we had meant to run, and `--changes` was not combined with `--upgrades`. With two disks lost in a round, the independent check does not judge losses or doubling.
-Before the last fixes, seed 27000146 of `--changes` once had batches stuck. It passes now, but the simulator's draws have moved, and we never found its cause.
+The sweeps are short of the 20,000 of each kind, and 5,000 of each pair, that we had meant to run. With two disks lost in a round, the independent check does not judge losses or doubling.
+
+## The failures
+
+- **60500193** is a real bug, and [is open](shortfall-counted-twice.md): a clone's add counted twice.
+- **60004517** was the checker's mistake. An edge had stored a SQL file and its rival in one transaction, and the simulator noted only the one in force. An independent check agreed with the correction, and the seed is in CI.
+- **4034** saw an ad whose contract was absent before the read and after it. The contract was inserted and deleted while the edge was cut off, and the edge took in its backlog during that read.
+  We infer that the check is wrong, since the state in between was not recorded. The check is unchanged, and the seed was not run again.
+- An earlier independent check, of 32 histories, found [an empty backup](empty-backup.md), which is fixed. Two more of those failed by that check's own mistakes.
+- Sweeps during the fixes found [two more bugs](lost-totals-that-still-hide-adds.md), which are open. The simulator excuses the first.
+- `a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exactly` failed once under a load average of 130: a phone had taken two writers, and not one. We suspect that it moved to another ledger, and have not shown that.
+- Seed 27000146 of `--changes` once had batches stuck. It has not recurred, and we never showed its cause.
 
 ## The 1,000 edges
 
-All was well until the first split, at 30 s: no retries, and waits under 1.5 s. Within 20 s nearly every sync met silence, `overloaded` or `catching_up`. None finished from 65 s to 120 s, though that split was to heal at 70 s.
-Two lists that were called current had an ad at its cap. During the second split, lists were called current that lacked edits made 35 s or more before, and the tool counted 13,191 wrong answers.
-It was itself late, with a kill 90 s behind its time, so some of those may be its own. The load average was above 1,000. Our time limit ended the run at 285 s, so nothing says whether the counts were exact in the end.
+Each is `split-light.toml` on a real disk. An asterisk marks a build without link-time optimisation, which is slower.
 
-The same workload [passed on a tmpfs, and all but passed on a disk](../a-thousand-edges.md), at `ed2b51a`. We did not run an earlier version on this machine, so we cannot tell a regression from a slower machine.
-The suspects are the fixes that add work to each round: [reports that go even when empty](stale-lists-called-current.md), [a record in each commit](token-after-a-power-cut.md), and [transfers that are no longer given up](slow-links-between-edges.md).
-The cap lag of 32 s at that size could not be traced in such a run.
+| Commit | Edges, and their cores | Result |
+|---|---|---|
+| `25ea48d` | 1,000 on 24 | [**Collapsed**](collapse-after-a-split.md) at the first split, and was ended by hand |
+| `6b96433`* | 1,000 on 30 | **Collapsed** likewise |
+| `33c14bf`* | 270 on 8 | Passed, and agreed in 15.4 s |
+| The fix for the collapse alone* | 270 on 8 | Passed, in 21.6 s |
+| The same | 1,000 on 30 | Passed, in 24.5 s |
+| The same | 270 on 6 | **Failed,** but recovered. Nine reads of a counter, 15 to 16 s after healing, lacked counts, where the tool allows 15 s. Agreed in 35.0 s |
+| `3b4591e` | 1,000 on 30 | Passed, in 27.2 s. Cap lag p99 was 3.3 s away from faults |
+| `b990e06`, whose tool also checks the lists that are not called current | 1,000 on 30 | Passed, in 30.7 s. Cap lag p99 was 3.3 s. The tool was at times late |
+
+No run that ended lost or doubled an impression. The times to agree include the wait for the last phones, which back off. They are within the promised 60 s, but above our target of 15, which earlier versions met with a tool whose light phones did not retry.
+The collapsed runs had fewer cores or a slower build than those that passed, so these runs alone do not measure the fix. Its parts have tests.

@@ -7,6 +7,6 @@
 **Fix.** A light phone keeps such a list and tries another edge, which the report counts as a retry for "not current". Its sync must still end with a current list, and that list is checked.
 The list that was not current is checked too, and may only be as old as one from an edge that the fault has hit. Independent checks objected to two earlier versions, which left it unchecked. `attach` still does not record such a list.
 
-**Test.** Only `split-light.toml` reaches this on real processes: 1,729 such retries, and no wrong answer. No test in CI splits a cluster that is large enough.
+**Test.** Only `split-light.toml` reaches this on real processes: 1,651 such retries, and no wrong answer. No test in CI splits a cluster that is large enough.
 
 **Cost.** The tool now puts more load on a cluster that has just been split.
