@@ -7,8 +7,8 @@ All but the 1,000 edges shared the machine with other runs. Seeds were chosen be
 |---|---|---|
 | `faults/independent/run`: 27 histories from seed 4001, of every `--mix`, and three with `--disks 2` | `3b4591e` | 26 passed: 145,661 calls, 2,393 faults. **Seed 4034 of `--mix starved` failed** |
 | `storm-with-faults.toml`, seeds 51001 to 51003 | `3b4591e` | All 282,624 syncs finished, with nothing wrong, lost or doubled. Agreed in 5.3, 7.0 and 4.9 s. 198 MB an edge at most |
-| `sim --first-seed 60000000`, 8,000 each: plain, `--seals`, `--double-losses`, `--absences`, `--restores`, `--upgrades`, `--calm`, `--slow-links`. 4,000 of `--changes` | `f4a8c7d` | **One failed:** 60004517 of `--upgrades` |
-| `--first-seed 60500000`, 1,000 each of the twelve pairs that can be combined | `f4a8c7d` | **One failed:** 60500193 of `--changes --upgrades` |
+| `sim --first-seed 60000000`, 8,000 each: plain, `--seals`, `--double-losses`, `--absences`, `--restores`, `--upgrades`, `--calm`, `--slow-links`, `--changes` | `f4a8c7d` | **Two failed:** 60004517 of `--upgrades`, and 60004169 of `--changes` |
+| `--first-seed 60500000`, 2,000 each of eight pairs of kinds, and 1,000 each of the other four | `f4a8c7d` | **Two failed:** 60500193 of `--changes --upgrades`, and 60501310 of `--double-losses --slow-links` |
 | `scale/split-light.toml --tool-cores 2`, 1,000 edges | `3b4591e`, `b990e06` | [See below](#the-1000-edges) |
 | The 35 planted bugs that were new or had moved | `f4a8c7d` | Two survived, and [are now caught](../mutants.md#two-that-later-fixes-hid). The other 205 were last run before these fixes |
 | 15 fuzz targets, five minutes each | Before these fixes | One [crash](impossible-revision.md), since fixed. Not repeated, though messages have changed |
@@ -18,6 +18,8 @@ The sweeps are short of the 20,000 of each kind, and 5,000 of each pair, that we
 ## The failures
 
 - **60500193** is a real bug, and [is open](shortfall-counted-twice.md): a clone's add counted twice.
+- **60501310** is a real bug too: after two disks were lost, three safe adds showed as two. It looks like [an open one](lost-totals-that-still-hide-adds.md), but we did not trace it.
+- **60004169** missed the simulator's limit of 30 s, since one cloned phone was not yet current. Given longer, it agrees in 32 s, within the promised 60. The limit is unchanged, and we did not find the cause.
 - **60004517** was the checker's mistake. An edge had stored a SQL file and its rival in one transaction, and the simulator noted only the one in force. An independent check agreed with the correction, and the seed is in CI.
 - **4034** saw an ad whose contract was absent before the read and after it. The contract was inserted and deleted while the edge was cut off, and the edge took in its backlog during that read.
   We infer that the check is wrong, since the state in between was not recorded. The check is unchanged, and the seed was not run again.
