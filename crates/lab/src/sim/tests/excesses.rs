@@ -63,7 +63,7 @@ fn an_edge_stamps_its_adds_for_another_ledger_than_the_one_with_a_lost_total() -
     world.heal_and_judge().map(drop)
 }
 
-/// Seed 50020227 of `--double-losses --slow-links`.
+/// Seeds 50020227 and 60501310 of `--double-losses --slow-links`.
 #[test]
 #[should_panic(expected = "an add is called safe, and a lost total hides some of it")]
 fn known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe() {

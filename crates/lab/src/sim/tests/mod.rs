@@ -134,15 +134,6 @@ fn a_sealed_ledger_reports_each_doubt_once_and_masks_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "safe adds take")]
-fn known_issue_a_random_history_with_two_lost_disks_hides_a_safe_add() {
-    let seed = 60_501_310;
-    let mix = Mix { has_upgrades: false, ..Mix::with_double_losses(seed) };
-    let summary = play(seed, mix.with_slow_links(seed).with_packs(seed));
-    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
-}
-
-#[test]
 fn new_files_among_every_fault_break_no_promise() {
     let mix = |seed| Mix { has_upgrades: true, ..Mix::draw(seed) };
     // See `journal/catching-up.md` and `journal/bugs/last-runs.md` for what the last two showed.
