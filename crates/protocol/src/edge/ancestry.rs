@@ -5,14 +5,14 @@
 //! commit that changes what reads see has a *revision*, which is stored in that commit. A disk with the
 //! token's lineage and at least its revision has all that the token stands for.
 //!
-//! Cost: a small record in each such commit.
+//! Cost: a small record in each such commit, and 17 bytes for each earlier lineage.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{OpenError, Storage, storage::Space, stored};
 
-/// A token is honoured across this many power cuts.
-const FOREBEARS_MAX: usize = 16;
+/// How many forebears an edge tells a peer that has not asked for all.
+const RECENT_MAX: usize = 16;
 
 /// The last revision of each lineage that has run on a disk, the latest last.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,6 +42,12 @@ impl Forebears {
     pub fn cover(&self, wanted: Revision) -> bool {
         self.0.iter().any(|it| it.lineage == wanted.lineage && it.number >= wanted.number)
     }
+
+    /// The latest few, if there are more than those.
+    pub fn abridged(&self) -> Option<Self> {
+        let first = self.0.len().saturating_sub(RECENT_MAX);
+        (first > 0).then(|| Self(self.0[first..].to_vec()))
+    }
 }
 
 impl Ancestry {
@@ -56,7 +62,6 @@ impl Ancestry {
         let own = stored.filter(|it| it.lineage == lineage).unwrap_or(fresh);
         if stored != Some(own) {
             forebears.0.extend(stored);
-            forebears.0.drain(..forebears.0.len().saturating_sub(FOREBEARS_MAX));
             disk.put(&Space::Edge.key(&[FOREBEARS]), &stored::encode(&forebears));
             disk.put(&Space::Edge.key(&[OWN]), &stored::encode(&own));
         }

@@ -69,6 +69,7 @@ struct Peer {
     answered: Option<Answered>,
     /// Where its next page of carried batches begins. It has not answered until it has sent the last.
     next_carried: Option<BatchId>,
+    wants_all_forebears: bool,
 }
 
 /// What is kept of a peer's last answer.
@@ -76,6 +77,7 @@ struct Answered {
     question: u64,
     lineage: u64,
     forebears: Forebears,
+    has_more_forebears: bool,
     credit: Credit,
     vouches: bool,
     absences: Option<Absences>,
@@ -94,6 +96,16 @@ impl CatchUp {
         if self.peers.get(&peer).is_none_or(|peer| peer.open.is_none()) {
             self.requested.insert(peer);
         }
+    }
+
+    /// Has `peer` asked for the forebears that its last answer left out. Says whether there are any.
+    pub fn request_more_forebears(&mut self, peer: EdgeId) -> bool {
+        let has_more = self.answered(peer).is_some_and(|it| it.has_more_forebears);
+        if has_more {
+            self.peers.entry(peer).or_default().wants_all_forebears = true;
+            self.request(peer);
+        }
+        has_more
     }
 
     /// A peer asks a later question only when it is done with the last answer. Its word of that may
@@ -345,7 +357,8 @@ impl CatchUp {
         if answer.is_caught_up {
             parts.quorum.vouch_for(from, io.disk);
         }
-        let &Answer { lineage, credit, vouches, .. } = answer;
+        let &Answer { lineage, has_more_forebears, credit, vouches, .. } = answer;
+        peer.wants_all_forebears &= has_more_forebears;
         let is_stuck =
             credit.hops < WHOLE && peer.answered.as_ref().is_some_and(|it| it.credit == credit);
         let absences = answer.absences.clone();
@@ -353,6 +366,7 @@ impl CatchUp {
             question: question.number,
             lineage,
             forebears: answer.forebears.clone(),
+            has_more_forebears,
             credit,
             vouches,
             absences,
@@ -386,6 +400,7 @@ impl Peer {
             carried_from,
             held: held.unwrap_or_default(),
             is_catching_up,
+            wants_all_forebears: self.wants_all_forebears,
         };
         io.send(edge, Message::Ask(ask));
     }
@@ -408,10 +423,13 @@ pub(super) fn answer(
         // A retired edge takes nothing in, so its state says nothing of what the others have.
         let is_retired = parts.amendments.charter.layout.is_retired(identity.seat);
         let credit = if is_retired { Credit { hops: 0, is_founding: false } } else { credit };
+        let forebears = parts.ancestry.forebears();
+        let recent = forebears.abridged().filter(|_| !ask.wants_all_forebears);
         let answer = Answer {
             nonce: ask.nonce,
             lineage: identity.lineage(),
-            forebears: parts.ancestry.forebears().clone(),
+            has_more_forebears: recent.is_some(),
+            forebears: recent.unwrap_or_else(|| forebears.clone()),
             charter: parts.amendments.unless(ask.charter_digest),
             edits: parts.edits.missing(&ask.seen, io),
             totals: parts.tree.differences(&ask.totals),

@@ -177,6 +177,8 @@ pub(super) struct Ask {
     /// "But not these, which I have." They are in order.
     pub held: Vec<BatchId>,
     pub is_catching_up: bool,
+    /// For a read token that is older than the recent ones.
+    pub wants_all_forebears: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -184,6 +186,7 @@ pub(super) struct Answer {
     pub nonce: u64,
     pub lineage: u64,
     pub forebears: Forebears,
+    pub has_more_forebears: bool,
     /// If it is not the asker's.
     pub charter: Option<Box<Charter>>,
     pub edits: Missing,

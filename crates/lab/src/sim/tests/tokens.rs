@@ -139,20 +139,23 @@ fn known_issue_each_prepared_add_leaves_a_mark() {
 }
 
 #[test]
-#[should_panic(expected = "a token is refused though its edge has lost nothing")]
-fn known_issue_a_token_for_many_counts_outlives_only_16_power_cuts() {
-    let story = || {
-        let mut world = settled(3)?;
-        world.save(A, vec![add(0)])?;
-        let token = world.token_of_a_read(A)?;
-        // An edge whose totals are still the token's very own honours it in any case.
-        world.save(A, vec![add(1)])?;
-        for _ in 0..17 {
-            assert_eq!(world.refusal(A, &token)?, None, "the script has gone astray");
-            world.inject(Fault::PowerLoss, A, 0, 100)?;
-            world.run_for(5000)?;
+fn a_token_for_many_counts_outlives_any_number_of_power_cuts() -> Result<()> {
+    let mut world = settled(3)?;
+    world.save(A, vec![add(0)])?;
+    let (token, backup) = (world.token_of_a_read(A)?, world.node(A).disk.backup());
+    // An edge whose totals are still the token's very own honours it in any case.
+    world.save(A, vec![add(1)])?;
+    let lost = world.token_of_a_read(A)?;
+    world.replace_disk(A, backup);
+    world.run_for(5000)?;
+    world.save(A, vec![add(2)])?;
+    for cuts in 0..40 {
+        world.inject(Fault::PowerLoss, A, 0, 100)?;
+        world.run_for(5000)?;
+        for edge in [A, B] {
+            assert_eq!(world.refusal(edge, &token)?, None, "at edge {edge}, after cut {cuts}");
+            assert_eq!(world.refusal(edge, &lost)?, Some(Refusal::IssuerReplaced(A)));
         }
-        world.refusal(A, &token)
-    };
-    assert_eq!(story().unwrap(), None, "a token is refused though its edge has lost nothing");
+    }
+    Ok(())
 }

@@ -249,7 +249,10 @@ impl OpenReach {
             return Err(Refusal::IssuerSilent(issuer));
         };
         if lineage != revision.lineage && !forebears.cover(revision) {
-            return Err(Refusal::IssuerReplaced(issuer));
+            return Err(match catch_up.request_more_forebears(issuer) {
+                true => Refusal::IssuerSilent(issuer),
+                false => Refusal::IssuerReplaced(issuer),
+            });
         }
         Ok(())
     }
