@@ -14,5 +14,5 @@ An independent check found that `restore` still merged the keys in a stolen edge
 `a_backup_of_a_stolen_edge_restores_none_of_its_keys`; `an_edge_with_an_empty_disk_and_its_first_file_learns_of_a_rotation_from_the_others`, which guards what worked before; and those in `endorsement.rs`.
 
 **Cost.** About 1 KB in the charter and in `cluster.toml`, and a check of a certificate for each post of a charter. A cluster from an earlier version is protected only once a command has endorsed
-its keys. Until then its edges must believe each other, or one with an empty disk and an old file would never hear that a key was dropped. A stolen edge is still believed about the layout and the roster.
+its keys. Until then its edges must believe each other, or one with an empty disk and an old file would never hear that a key was dropped. A stolen edge is still believed about the layout and [most of the roster](stolen-edge-ended-a-seat.md).
 Those decide which edges talk, so one missing endorsement would split the cluster.

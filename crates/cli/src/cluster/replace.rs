@@ -41,6 +41,11 @@ pub fn run(options: &Options) -> Result<()> {
     let residence = change.recall(&note, || successor(&change, options))?;
     let roster = [(edge, residence.clone())].into_iter().collect();
     change.learn(&Charter { roster, ..Charter::default() })?;
+    if residence.is_reserved() {
+        // The new machine may be the first to tell the others, and has only cluster.toml to show.
+        let endorsements = change.folder.endorse_charter(&change.charter)?.into();
+        change.learn(&Charter { endorsements, ..Charter::default() })?;
+    }
     let layout = change.charter.layout.clone();
     let mates = layout.ledgers_of(edge).flat_map(|ledger| layout.keepers(ledger));
     change.amend(mates.chain(Election::electors(&layout)).copied())?;

@@ -13,7 +13,7 @@ use driftwood_client::{
     api::{Durability, ErrorCode, Operation, ReadRequest},
 };
 use driftwood_edge::cluster::{ClusterFile, ClusterFolder};
-use driftwood_protocol::{EdgeId, Layout};
+use driftwood_protocol::{EdgeId, Layout, Residence};
 use serde_json::json;
 
 use crate::{
@@ -218,6 +218,35 @@ fn a_stolen_edges_key_reaches_neither_the_other_edges_nor_the_folder_and_is_gone
     for seat in 0..3 {
         let keys = client(&desk.profile(), seat).charter().unwrap().keys;
         assert!(keys.token_keys().all(|key| key != "thief"));
+    }
+}
+
+#[test]
+fn a_seat_is_replaced_whatever_tenure_a_stolen_edge_has_claimed_for_it() {
+    for (tenure, is_believed) in [(u64::MAX, false), (Residence::FIRST_RESERVED - 1, true)] {
+        let desk = Desk::new(PINECREST);
+        let mut machines = machines(&desk);
+        desk.run("write add impressions 7 --amount 5");
+        desk.counts(5);
+        drop(machines.remove(1));
+        drop(machines.pop());
+        let stolen = wipe_with_file(&desk, |file| file.tenures.push((EdgeId(1), tenure)));
+        let heard = || client(&desk.profile(), 0).charter().unwrap();
+        eventually(|| {
+            let events = client(&desk.profile(), 0).status().unwrap().events;
+            events.contains_key("messages_of_other_eras")
+        });
+        eventually(|| (heard().roster.tenure(EdgeId(1)) == tenure) == is_believed);
+        desk.fails("cluster replace 1 --timeout 0", "--edge 1");
+        drop(stolen);
+        desk.fails("cluster replace 2 --timeout 0", "--edge 2");
+        machines.extend([desk.machine("new1", 1), desk.machine("new2", 2)]);
+        desk.run("cluster replace 1 --timeout 60");
+        desk.run("cluster replace 2 --timeout 60");
+        desk.run("rotate authority --timeout 60");
+        desk.run("rotate authority --finish --timeout 60");
+        assert_says(&desk.run("status --wait 60"), "All 3 edges agree");
+        desk.counts(5);
     }
 }
 

@@ -3,13 +3,16 @@
 //! Invariant: an edge or a folder that has one endorsement takes no change of keys without one, so a
 //! stolen edge cannot spread a key of its own. A cluster from before endorsements has none until its
 //! first command, and its edges believe each other until then.
+//!
+//! Invariant: a [reserved](super::Residence::is_reserved) tenure always needs an endorsement, so the CA's
+//! holder can outbid whatever tenure a stolen edge has given a seat.
 
 use std::collections::BTreeSet;
 
 use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
-use super::{Charter, Keys, Secrets};
+use super::{Charter, Keys, Roster, Secrets};
 use crate::stored;
 
 /// Sets a charter's subject apart from anything else that the CA endorses.
@@ -35,13 +38,16 @@ struct Trust {
     keys: Keys,
     secrets: Secrets,
     revocation_floor_s: u64,
+    /// The reserved residences. In a subject they follow the rest, and only if there are any.
+    #[serde(skip)]
+    reserved: Roster,
 }
 
 impl Charter {
-    /// The parts that a client may change only with the CA's key: the keys in full, and a hash of
-    /// the layout, the roster and the vote.
+    /// The parts that a client may change only with the CA's key: the keys and the reserved tenures
+    /// in full, and a hash of the layout, the roster and the vote.
     pub fn guarded_parts(&self) -> String {
-        let trust = stored::encode(&self.trust());
+        let trust = self.trust().encode();
         let trust = String::from_iter(trust.iter().map(|byte| format!("{byte:02x}")));
         let seats = stored::encode(&(&self.layout, &self.roster, &self.election, &self.started));
         format!("{PREFIX}{trust} {}", blake3::hash(&seats).to_hex())
@@ -55,13 +61,19 @@ impl Charter {
         parts
     }
 
-    /// What may be believed of `other`, which an edge gave: its keys only as far as they are endorsed.
+    /// What may be believed of `other`, which an edge gave: its keys and its reserved tenures only as
+    /// far as they are endorsed.
     pub fn vet(&self, other: &Self, is_good: impl Fn(&Endorsement) -> bool) -> Self {
         let mut vetted = other.clone();
         vetted.endorsements.0.retain(|it| self.endorsements.0.contains(it) || is_good(it));
+        let endorsed = Vec::from_iter(vetted.endorsements.iter().map(Endorsement::trust));
+        let endorsed = Trust::join_all(&endorsed);
+        vetted.roster = other.roster.only(|_, it| !it.is_reserved()).joined(&endorsed.reserved);
+        vetted.started = other
+            .started
+            .only(|edge, it| !it.is_reserved() || it.tenure <= vetted.roster.tenure(edge));
         if !self.endorsements.is_empty() {
-            let endorsed = Vec::from_iter(vetted.endorsements.iter().map(Endorsement::trust));
-            vetted.set_trust(Trust::join_all(&endorsed), other);
+            vetted.set_trust(endorsed, other);
         }
         vetted
     }
@@ -83,11 +95,16 @@ impl Charter {
     fn trust(&self) -> Trust {
         let (mut keys, secrets) = (self.keys.clone(), self.secrets.clone());
         keys.expelled.retain(|&edge| !self.layout.is_retired(edge));
-        Trust { keys, secrets, revocation_floor_s: self.revoked.floor_s() }
+        let reserved = self.roster.only(|_, it| it.is_reserved());
+        Trust { keys, secrets, revocation_floor_s: self.revoked.floor_s(), reserved }
     }
 
-    /// Takes `trust`, and the retired edges that `source` shuts out.
-    fn set_trust(&mut self, Trust { mut keys, secrets, revocation_floor_s }: Trust, source: &Self) {
+    /// Takes the keys of `trust`, and the retired edges that `source` shuts out.
+    fn set_trust(
+        &mut self,
+        Trust { mut keys, secrets, revocation_floor_s, .. }: Trust,
+        source: &Self,
+    ) {
         let expelled = source.keys.expelled.iter();
         keys.expelled.extend(expelled.filter(|&&edge| source.layout.is_retired(edge)));
         (self.keys, self.secrets) = (keys, secrets);
@@ -101,7 +118,7 @@ impl Endorsement {
         let decode = || {
             let (hex, _) = self.subject.strip_prefix(PREFIX)?.split_once(' ')?;
             let byte = |at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
-            stored::decode(&(0..hex.len()).step_by(2).map(byte).collect::<Option<Vec<_>>>()?).ok()
+            Trust::decode(&(0..hex.len()).step_by(2).map(byte).collect::<Option<Vec<_>>>()?)
         };
         Trust::default().joined(&decode().unwrap_or_default())
     }
@@ -140,6 +157,18 @@ impl Lattice for Endorsements {
 }
 
 impl Trust {
+    fn encode(&self) -> Vec<u8> {
+        let reserved = (self.reserved != Roster::default()).then(|| stored::encode(&self.reserved));
+        [stored::encode(self), reserved.unwrap_or_default()].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        match stored::decode_front(bytes).ok()? {
+            (trust, []) => Some(trust),
+            (trust, rest) => Some(Self { reserved: stored::decode(rest).ok()?, ..trust }),
+        }
+    }
+
     fn covers(&self, other: &Self) -> bool {
         !self.clone().merge(other)
     }
@@ -149,7 +178,10 @@ impl Lattice for Trust {
     fn merge(&mut self, other: &Self) -> bool {
         let has_risen = self.revocation_floor_s < other.revocation_floor_s;
         self.revocation_floor_s = self.revocation_floor_s.max(other.revocation_floor_s);
-        has_risen | self.keys.merge(&other.keys) | self.secrets.merge(&other.secrets)
+        has_risen
+            | self.keys.merge(&other.keys)
+            | self.secrets.merge(&other.secrets)
+            | self.reserved.merge(&other.reserved)
     }
 }
 
@@ -194,14 +226,46 @@ mod tests {
         laws::check(&[first, left, right, both, again].map(|it| it.endorsements)).unwrap();
     }
 
+    fn with_tenure(before: &Charter, tenure: u64) -> Charter {
+        let mut charter = before.clone();
+        charter.roster.raise(EdgeId(2), &Residence { tenure, ..Residence::default() });
+        charter.started = charter.roster.clone();
+        charter
+    }
+
     #[test]
-    #[should_panic(expected = "the seat has its last tenure")]
-    fn known_issue_a_stolen_edge_is_believed_about_the_roster() {
+    fn a_stolen_edge_cannot_give_a_seat_a_tenure_that_the_ca_cannot_outbid() {
+        let unendorsed = Charter::from(Layout::for_edges(3));
+        for own in [rotated(&unendorsed, "first", "ca"), unendorsed] {
+            let heard = |own: &Charter, other: &Charter| own.joined(&own.vet(other, is_good));
+            let last = with_tenure(&own, u64::MAX);
+            assert_eq!(heard(&own, &last), own);
+            assert_eq!(heard(&own, &rotated(&last, "first", "thief")).roster, own.roster);
+
+            let planted = with_tenure(&own, Residence::FIRST_RESERVED - 1);
+            assert_eq!(heard(&own, &planted), planted);
+            let next = with_tenure(&planted, planted.roster.next_tenure(EdgeId(2), 7));
+            assert_eq!(heard(&planted, &next), planted);
+            let next = rotated(&next, "first", "ca");
+            assert_eq!([heard(&own, &next), heard(&planted, &next)], [next.clone(), next.clone()]);
+
+            let mut moved = next.clone();
+            let tenure = next.roster.tenure(EdgeId(2));
+            let elsewhere = Residence { tenure, client: "thief".into(), peer: "thief".into() };
+            moved.roster.raise(EdgeId(2), &elsewhere);
+            assert_eq!(heard(&next, &moved), next);
+            assert_eq!(heard(&next, &with_tenure(&next, tenure + 1)), next);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "an honest edge is put out of the cluster")]
+    fn known_issue_a_stolen_edge_is_believed_about_the_layout_and_ordinary_tenures() {
         let own = rotated(&Layout::for_edges(3).into(), "first", "ca");
-        let mut planted = own.clone();
-        planted.roster.raise(EdgeId(2), &Residence { tenure: u64::MAX, ..Residence::default() });
-        let tenure = own.vet(&planted, is_good).roster.tenure(EdgeId(2));
-        assert!(tenure == 0, "the seat has its last tenure");
+        let layout = own.layout.without(EdgeId(1)).unwrap();
+        let heard = own.vet(&Charter { layout, ..with_tenure(&own, 1) }, is_good);
+        let is_harmed = heard.layout.is_retired(EdgeId(1)) || heard.roster.tenure(EdgeId(2)) > 0;
+        assert!(!is_harmed, "an honest edge is put out of the cluster");
     }
 
     #[test]

@@ -57,7 +57,7 @@ pub struct Charter {
     pub secrets: Secrets,
     /// For each seat that was replaced, the latest machine that is known to have run in it.
     pub started: Roster,
-    /// The CA's word for `keys`, `secrets` and the floor of `revoked`.
+    /// The CA's word for `keys`, `secrets`, the floor of `revoked` and the reserved tenures.
     pub endorsements: Endorsements,
 }
 

@@ -23,6 +23,17 @@ pub struct Residence {
     pub peer: String,
 }
 
+impl Residence {
+    /// A seat comes to this by 65,536 replacements, or by a stolen edge's lie.
+    pub const FIRST_RESERVED: u64 = 1 << 48;
+
+    /// Whether only the CA's endorsement can give a seat this tenure. Lesser ones need none, since
+    /// earlier versions made them without, and edges that differ on a tenure do not talk.
+    pub fn is_reserved(&self) -> bool {
+        self.tenure >= Self::FIRST_RESERVED
+    }
+}
+
 impl Roster {
     /// Where `edge` is.
     pub fn get(&self, edge: EdgeId) -> Option<&Residence> {
@@ -57,6 +68,12 @@ impl Roster {
             self.0.insert(edge, residence.clone());
         }
         is_later
+    }
+
+    /// The part of it that `is_kept`.
+    pub(super) fn only(&self, is_kept: impl Fn(EdgeId, &Residence) -> bool) -> Self {
+        let kept = self.iter().filter(|&(edge, it)| is_kept(edge, it));
+        kept.map(|(edge, it)| (edge, it.clone())).collect()
     }
 
     /// The seats whose first machine has been replaced, with their tenures.
