@@ -2,15 +2,19 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
     time::Instant,
 };
 
-use anyhow::{Context, Result, ensure};
-use driftwood_client::{Client, Profile, api::ClusterStatus};
+use anyhow::{Context, Result, bail, ensure};
+use driftwood_client::{
+    Client, Profile,
+    api::{ClusterStatus, LedgerStatus},
+};
 use driftwood_edge::cluster::is_endorsed;
+use driftwood_protocol::{EdgeId, Layout, LedgerId};
 use driftwood_store::{SNAPSHOT_FILE, verify_snapshot};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use rayon::{ThreadPoolBuilder, prelude::*};
@@ -23,10 +27,12 @@ use super::{
 use crate::{answer::Answer, operator::status::survey, text::counted};
 
 const EDGES_AT_ONCE: usize = 8;
+/// Marks a folder as one that this command began, and is locked while the command writes there.
+const LOCK_FILE: &str = "backup.lock";
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// A folder that does not exist yet.
+    /// A new or empty folder, or one in which a backup was interrupted.
     #[arg(value_name = "DIR")]
     backup: PathBuf,
     /// Also copy keepers that reach no mate, and so may lack something that was folded.
@@ -41,20 +47,19 @@ pub fn run(Options { backup, anyway, site }: &Options) -> Result<()> {
     let profile = folder.administrator()?;
     let mut client = Client::starting_at(&profile, 0)?;
     let charter = client.charter()?;
-    ensure!(charter.layout.is_settled(), "seats are moving; finish that change first");
     let survey = survey::take(&profile, &ProgressBar::hidden())?;
     // A survey that no edge has answered knows of no ledger, and so finds none wanting.
     ensure!(
         charter.layout.ledgers().all(|ledger| survey.ledgers.contains_key(&ledger.0)),
         "the edges have not said how every ledger stands; see `driftwood status`, and try again"
     );
-    let sources = choose_sources(&survey, *anyway)?;
-    fs::create_dir(backup).with_context(|| format!("cannot make {}", backup.display()))?;
+    let sources = choose_sources(&survey, &charter.layout, *anyway)?;
+    let _lock = claim(backup).with_context(|| format!("cannot back up to {}", backup.display()))?;
 
     let style = ProgressStyle::with_template("{bar:40} {pos} of {len} snapshots, {eta} left")?;
     let progress = ProgressBar::new(sources.len() as u64).with_style(style);
     let take = |(edge, ledgers)| {
-        let snapshot = take(&profile, backup, edge, ledgers, began);
+        let snapshot = take(&profile, backup, edge, ledgers, &charter.layout, began);
         progress.inc(1);
         snapshot.with_context(|| format!("no snapshot of edge {edge}; try again"))
     };
@@ -85,8 +90,46 @@ pub fn run(Options { backup, anyway, site }: &Options) -> Result<()> {
     Answer::new(text, json!(manifest)).print(site.json)
 }
 
+/// Makes and locks the folder, and drops the snapshots that an interrupted run has left in it. They
+/// are of an earlier moment than the one that the new manifest will name.
+fn claim(backup: &Path) -> Result<File> {
+    match fs::create_dir(backup) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+        made => made?,
+    }
+    let check_is_unfinished = || {
+        ensure!(!Manifest::exists(backup)?, "it holds a finished backup; name another folder");
+        Ok(())
+    };
+    check_is_unfinished()?;
+    let path = backup.join(LOCK_FILE);
+    ensure!(
+        fs::read_dir(backup)?.next().is_none() || path.exists(),
+        "it holds other files; name another folder"
+    );
+    let lock = File::options().append(true).create(true).open(path)?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another backup is being written there"),
+        locked => locked?,
+    }
+    File::open(backup)?.sync_all()?;
+    // The run that had the lock may have finished just now.
+    check_is_unfinished()?;
+    for entry in fs::read_dir(backup)? {
+        let path = entry?.path();
+        if Snapshot::is_folder(&path) {
+            fs::remove_dir_all(path)?;
+        }
+    }
+    Ok(lock)
+}
+
 /// The edges to copy, each with the ledgers that it is chosen for.
-fn choose_sources(survey: &ClusterStatus, anyway: bool) -> Result<BTreeMap<u16, Vec<u16>>> {
+fn choose_sources(
+    survey: &ClusterStatus,
+    layout: &Layout,
+    anyway: bool,
+) -> Result<BTreeMap<u16, Vec<u16>>> {
     let well = survey.edges.iter().filter(|edge| edge.trouble.is_none());
     let books = well
         .flat_map(|edge| &edge.status)
@@ -94,9 +137,18 @@ fn choose_sources(survey: &ClusterStatus, anyway: bool) -> Result<BTreeMap<u16, 
     let books = Vec::from_iter(books);
     let mut sources = BTreeMap::<_, Vec<_>>::new();
     for (&id, ledger) in &survey.ledgers {
+        let established = Vec::from_iter(layout.established(LedgerId(id)));
+        // A keeper to which a ledger is moving may have none of it until it has covered its mates.
+        // A new ledger has only such keepers.
+        let has_arrived = |edge: u16, book: &LedgerStatus| {
+            established.contains(&EdgeId(edge)) || established.is_empty() || book.awaited.is_empty()
+        };
         // A keeper that is cut off cannot know that its mates have folded without it.
         let whole = books.iter().filter(|(edge, book)| {
-            book.ledger == id && (book.folding || anyway) && !ledger.behind.contains(edge)
+            book.ledger == id
+                && has_arrived(*edge, book)
+                && (book.folding || anyway)
+                && !ledger.behind.contains(edge)
         });
         let best = whole.max_by_key(|(edge, book)| {
             (book.folding, book.writers > 0, sources.contains_key(edge))
@@ -114,6 +166,7 @@ fn take(
     backup: &Path,
     edge: u16,
     ledgers: Vec<u16>,
+    layout: &Layout,
     began: Instant,
 ) -> Result<Snapshot> {
     let (mut client, folder) =
@@ -123,6 +176,8 @@ fn take(
     // An edge that has started since it was chosen may have done so on another disk.
     let chosen_s = began.elapsed().as_secs();
     ensure!(client.status()?.uptime_s >= chosen_s, "it has just started again");
+    // Under a later layout it may have given up a ledger, before the edge that we began at has heard.
+    ensure!(client.charter()?.layout <= *layout, "the cluster changed meanwhile");
     verify_snapshot(&folder)?;
     Snapshot::of(&folder, edge, ledgers)
 }

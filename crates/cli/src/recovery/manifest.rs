@@ -42,10 +42,17 @@ impl Manifest {
         serde_json::from_slice(&text).context("the backup's manifest is damaged")
     }
 
+    pub fn exists(backup: &Path) -> Result<bool> {
+        Ok(backup.join(FILE_NAME).try_exists()?)
+    }
+
+    /// It appears whole, or not at all. The caller has locked the folder.
     pub fn save(&self, backup: &Path) -> Result<()> {
-        let file = File::create_new(backup.join(FILE_NAME))?;
+        let draft = backup.join(FILE_NAME).with_extension("draft");
+        let file = File::create(&draft)?;
         serde_json::to_writer(&file, self)?;
         file.sync_all()?;
+        fs::rename(draft, backup.join(FILE_NAME))?;
         Ok(File::open(backup)?.sync_all()?)
     }
 }
@@ -53,6 +60,12 @@ impl Manifest {
 impl Snapshot {
     pub fn folder(backup: &Path, edge: u16) -> PathBuf {
         backup.join(format!("edge-{edge}"))
+    }
+
+    /// Whether `path` is named as [`Self::folder`] names one.
+    pub fn is_folder(path: &Path) -> bool {
+        let seat = path.file_name().and_then(|name| name.to_str()?.strip_prefix("edge-"));
+        seat.is_some_and(|seat| seat.parse::<u16>().is_ok())
     }
 
     /// Describes the snapshot in `folder`, and puts it on disk for good.

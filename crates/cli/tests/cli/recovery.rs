@@ -10,6 +10,7 @@ use std::{
 use driftwood::{App, Config, Device, Stage};
 use driftwood_client::{Client, Profile, api::Durability};
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
+use driftwood_protocol::LedgerId;
 use serde_json::{Value as Json, json};
 
 use crate::harness::{Desk, PINECREST, Running, assert_says, eventually};
@@ -370,31 +371,64 @@ fn a_backup_from_before_a_seal_counts_the_phones_of_newer_ledgers_and_shuts_out_
 }
 
 #[test]
-#[should_panic(expected = "an interrupted backup cannot be run again")]
-fn known_issue_an_interrupted_backup_does_not_resume() {
-    let site = Site::new(1);
+fn an_interrupted_backup_is_run_again_and_no_other_folder_is_overwritten() {
+    let mut site = Site::new(1);
     site.desk.run("backup saved");
+    site.desk.shell("cp -r saved copy && mkdir -p other/edge-0 && echo mine > other/edge-0/file");
+    site.desk.fails("backup saved", "holds a finished backup");
+    site.desk.fails("backup other", "holds other files");
+    site.desk.shell("diff -r saved copy && test -f other/edge-0/file");
+
     // The manifest is written last, so this is what a kill just before the end leaves.
-    fs::remove_file(site.desk.path("saved/manifest.json")).unwrap();
-    if let Err(complaint) = site.desk.feed("backup saved", "") {
-        assert_says(&complaint, "cannot make saved");
-        panic!("an interrupted backup cannot be run again: {complaint}");
-    }
+    site.desk.shell("mv saved/manifest.json saved/manifest.draft && mkdir saved/edge-9");
+    let running = fs::File::open(site.desk.path("saved/backup.lock")).unwrap();
+    running.lock().unwrap();
+    site.desk.fails("backup saved", "another backup is being written");
+    running.unlock().unwrap();
+    site.desk.run("write add impressions 7 --amount 5");
+    site.desk.run("backup saved");
+    assert!(!site.desk.path("saved/edge-9").exists());
+
+    site.destroy([0]);
+    site.desk.run("restore saved --all");
+    site.start([0]);
+    site.assert_counts(7, 5);
 }
 
 #[test]
-#[should_panic(expected = "no backup is taken while a move waits")]
-fn known_issue_a_backup_is_refused_while_seats_move() {
+fn a_backup_that_is_taken_while_a_move_waits_is_whole_and_the_move_ends_after_its_restore() {
     let mut site = Site::new(4);
+    let phones = [site.phone("first", 0), site.phone("second", 3)];
+    let add = |amount| {
+        for phone in &phones {
+            phone.add("impressions", 7, amount).unwrap();
+            drain(phone);
+        }
+    };
+    add(5);
     // A seat moves only when every keeper of its ledger answers, so this move never ends.
     site.kill(1);
+    let ask_layout = || Client::only_at(&site.desk.profile(), 0).unwrap().charter().unwrap().layout;
     eventually(|| {
         site.desk.feed("cluster retire 0 --timeout 1", "").unwrap_err();
-        let mut client = Client::only_at(&site.desk.profile(), 0).unwrap();
-        !client.charter().unwrap().layout.is_settled()
+        !ask_layout().is_settled()
     });
-    if let Err(complaint) = site.desk.feed("backup saved --anyway", "") {
-        assert_says(&complaint, "seats are moving");
-        panic!("no backup is taken while a move waits: {complaint}");
+    let layout = ask_layout();
+    let manifest = site.desk.json("backup saved --anyway");
+    for snapshot in manifest["snapshots"].as_array().unwrap() {
+        for ledger in snapshot["ledgers"].as_array().unwrap() {
+            let mut established = layout.established(LedgerId(ledger.as_u64().unwrap() as u16));
+            assert!(established.any(|edge| snapshot["edge"] == edge.0), "{manifest}");
+        }
     }
+
+    site.start([1]);
+    site.destroy(0..4);
+    site.desk.run("restore saved --all");
+    site.start(0..4);
+    eventually(|| (0..4).all(|seat| site.count_at(seat, 7) == Some(10)));
+    add(1);
+    site.desk.run("cluster retire 0 --timeout 60");
+    site.desk.run("status --wait 60");
+    eventually(|| (1..4).all(|seat| site.count_at(seat, 7) == Some(12)));
 }
