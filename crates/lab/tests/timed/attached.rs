@@ -201,6 +201,19 @@ fn go_back(history: &mut History) {
     }
 }
 
+/// Each phone is first given its list by an edge that does not call it current.
+fn try_twice(history: &mut History) {
+    let mut events = Vec::new();
+    for (at_ms, mut event) in std::mem::take(&mut history.events) {
+        if let Event::Finished { sync, tries, list } = &mut event {
+            let (sync, edge, list) = (*sync, tries[0].edge, std::mem::take(list));
+            events.push((at_ms, Event::NotCurrent { sync, edge, is_safe: true, list }));
+        }
+        events.push((at_ms, event));
+    }
+    history.events = events;
+}
+
 #[test]
 fn phones_play_at_edges_that_keep_no_ledger() {
     let _turn = crate::alone();
@@ -247,6 +260,15 @@ fn an_honest_run_passes_and_each_doctored_record_of_it_fails() {
     let unsure = &["--clock-error-ms", "60000"];
     let report = world.check(all, unsure, |histories, _| histories.iter_mut().for_each(go_back));
     assert!(report["backward_reads"].as_u64() > Some(0), "{report}");
+
+    // So must one that is not called current.
+    let report = world.check(all, &[], |histories, _| histories.iter_mut().for_each(try_twice));
+    assert_eq!(report["passed"], true, "{report}");
+    let report = world.check(all, unsure, |histories, _| {
+        histories.iter_mut().for_each(go_back);
+        histories.iter_mut().for_each(try_twice);
+    });
+    assert_finds(&report, "that it is not current");
 
     let report = world.check(all, &[], |histories, _| {
         let is_digest = |(_, event): &(_, Event)| matches!(event, Event::Digested { .. });

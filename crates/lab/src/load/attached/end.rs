@@ -73,6 +73,6 @@ async fn last_sync(
 ) -> anyhow::Result<()> {
     let (run, sync) = (&player.machine.run, PlannedSync::empty(phone.id(), u32::MAX, edge));
     phone.begin(run, &sync, Vec::new(), Errand::before(None)).await?;
-    let synced = phone.finish(run, &sync).await?.context("it gave up")?;
+    let synced = phone.finish(run, &sync, drop).await?.context("it gave up")?;
     Ok(synced.list.check_equals(list)?)
 }

@@ -70,6 +70,8 @@ pub enum Event {
     /// The [`hash`] of the tables that each edge ended with. The machine has compared its edges'
     /// lists, streams and phones with those.
     Ended { tables: Vec<(usize, u64)> },
+    /// A light phone kept a list that `edge` did not call current, and its sync goes on.
+    NotCurrent { sync: u32, edge: usize, is_safe: bool, list: Changes },
 }
 
 /// One attempt of a sync.
@@ -184,7 +186,9 @@ impl Event {
     /// How the machine's latest list changed, if this shows one.
     pub(super) fn list(&self) -> Option<&Changes> {
         match self {
-            Self::Finished { list, .. } | Self::Streamed { list, .. } => Some(list),
+            Self::Finished { list, .. }
+            | Self::NotCurrent { list, .. }
+            | Self::Streamed { list, .. } => Some(list),
             _ => None,
         }
     }

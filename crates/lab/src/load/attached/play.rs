@@ -32,7 +32,7 @@ use crate::{
     load::{
         https::CallError,
         operator::operation,
-        phone::{Errand, Installed, Phone, SavedView, Synced},
+        phone::{Errand, Installed, Phone, SavedView, StaleList, Synced},
     },
     workload::{PhoneId, PlannedSync},
 };
@@ -187,7 +187,16 @@ impl Player {
             self.journal.note_sent(index, phone.outbox());
             self.journal.sync().await?;
         }
-        let Synced { list, tries, link } = phone.finish(run, &sync).await?.context("it gave up")?;
+        let record = |StaleList { edge, list, is_safe, .. }| {
+            self.journal.note_list(&list, |list| Event::NotCurrent {
+                sync: index,
+                edge,
+                is_safe,
+                list,
+            });
+        };
+        let Synced { list, tries, link } =
+            phone.finish(run, &sync, record).await?.context("it gave up")?;
         let ago = |(edge, at, answered): (_, Instant, _)| Try {
             edge,
             ago_ms: at.elapsed().as_millis() as u32,

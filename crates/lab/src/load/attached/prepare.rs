@@ -108,7 +108,8 @@ pub async fn install(options: &Options) -> anyhow::Result<()> {
             let sync = PlannedSync::empty(planned.id, 0, planned.home);
             let mut phone = machine.real_phone(planned.id, 0)?;
             phone.begin(run, &sync, Vec::new(), Errand::before(None)).await?;
-            let synced = timeout(STEP_MAX, phone.finish(run, &sync)).await.unwrap_or(Ok(None))?;
+            let synced =
+                timeout(STEP_MAX, phone.finish(run, &sync, drop)).await.unwrap_or(Ok(None))?;
             synced.with_context(|| format!("{phone} cannot install"))?;
         }
     }

@@ -14,7 +14,8 @@ use driftwood_protocol::{SyncReply, SyncRequest, download::Cursor};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Kind, Phone, SILENCE, SavedView, home_ledger, light::Download, process::Process, token,
+    Kind, Phone, SILENCE, SavedView, StaleList, home_ledger, light::Download, process::Process,
+    token,
 };
 use crate::{
     load::{
@@ -68,11 +69,12 @@ impl Phone {
     }
 
     /// Finishes a sync that has [begun](Self::begin), and checks nothing that takes the model.
-    /// `None` if it was abandoned.
+    /// Each list that is not called current goes to `record`. `None` if the sync was abandoned.
     pub async fn finish(
         &mut self,
         run: &Arc<Run>,
         sync: &PlannedSync,
+        record: impl FnMut(StaleList),
     ) -> anyhow::Result<Option<Synced>> {
         // A sync numbered 0 is of the history, which ignores links.
         let link = run.plan.link(sync).filter(|_| sync.number > 0);
@@ -81,8 +83,7 @@ impl Phone {
         // A real phone's reply is cut by a relay, for which only a certificate of loopback is good.
         let sync = PlannedSync { lose_reply: sync.lose_reply && !self.is_real(), ..*sync };
         let pass = self.pass(run, &sync, Instant::now()).await;
-        let Some((list, _)) =
-            self.retry(run, &sync, pass, &link, note, |_, _, _| {}).await?.flatten()
+        let Some((list, _)) = self.retry(run, &sync, pass, &link, note, record).await?.flatten()
         else {
             return Ok(None);
         };

@@ -12,7 +12,7 @@ use driftwood_protocol::{
 use hyper::Uri;
 
 use super::{
-    Attempt, Errand, Fetched, SILENCE, Setback,
+    Attempt, Errand, Fetched, SILENCE, Setback, StaleList,
     bits::digest,
     holding::Holding,
     merging::{Reader, Received, open_part},
@@ -185,7 +185,9 @@ impl Light {
             // As a real phone does, it keeps a list that is not called current, and tries another edge.
             if let Some((list, floor)) = fetched.take_if(|_| reply.may_be_stale) {
                 sync.download = Some(Download::new(run, disk.view.cursor()));
-                return Err(Setback::NotCurrent(list, floor.or_older(oldest_floor)));
+                let (edge, floor) = (attempt.edge, floor.or_older(oldest_floor));
+                let is_safe = deliveries.is_empty() && disk.outbox.is_safe();
+                return Err(Setback::NotCurrent(StaleList { edge, list, floor, is_safe }));
             }
             // With a resend ahead, the list does not yet reflect the phone's own impressions.
             if deliveries.is_empty() && (fetched.is_some() || only_uploads) {

@@ -91,12 +91,22 @@ enum Setback {
     ReplyLost,
     /// It is worth trying another edge: why, and after how long if the edge said.
     Retry(&'static str, Option<Duration>),
-    /// The list is not called current. It may be as old as at an edge that a fault has hit, and no older.
-    NotCurrent(List, Floor),
+    /// The phone keeps the list, and tries another edge.
+    NotCurrent(StaleList),
     /// No honest edge would answer so.
     Wrong(Wrong),
     /// The tool itself failed.
     Tool(anyhow::Error),
+}
+
+/// A list that its edge did not call current. It may be as old as at an edge that a fault has hit,
+/// and no older. So without a fault it is judged as any other.
+pub struct StaleList {
+    pub edge: usize,
+    pub list: List,
+    floor: Floor,
+    /// Whether the phone's impressions had been called safe by then.
+    pub is_safe: bool,
 }
 
 /// How a sync ended.
@@ -156,7 +166,7 @@ impl Phone {
     ) -> anyhow::Result<Outcome> {
         // An older list than this is one that the new list's floor covers.
         let is_recent = |last: &LastList| last.at >= run.model.floor().settled_at();
-        let earlier = match self.last_list.filter(|last| is_recent(last) && !sync.restored) {
+        let last = match self.last_list.filter(|last| is_recent(last) && !sync.restored) {
             Some(last) => self.list(run).await?.ok().map(|list| (list, last.settled_at)),
             None => None,
         };
@@ -167,15 +177,23 @@ impl Phone {
         run.model.send_impressions(&own);
 
         let (link, mut edges) = (Link::new(errand.link), Vec::new());
-        let name = self.to_string();
-        let judge = |edge, list: &List, floor: &Floor| {
-            let forward = |(old, at): &(List, _)| run.model.check_forward(old, list, *at);
-            let reader = format_args!("{name}, told by edge {edge} that it is not current");
-            if let Err(wrong) = run.model.check_list(list, floor, &Impressions::of(&[])) {
+        // Each list must go forward from all that the phone has shown.
+        let (mut shown, nothing) = (Vec::from_iter(last), Impressions::default());
+        let mut check = |reader: fmt::Arguments, list: List, floor: &Floor, must_show| {
+            let forward = |(old, at): &(List, _)| run.model.check_forward(old, &list, *at);
+            if let Err(wrong) = run.model.check_list(&list, floor, must_show) {
                 run.score.wrong(reader, wrong);
-            } else if let Some(Err(wrong)) = earlier.as_ref().map(forward) {
+            } else if let Err(wrong) = shown.iter().try_for_each(forward) {
                 run.score.backward(reader, wrong);
             }
+            shown.push((list, floor.settled_at()));
+        };
+        let name = self.to_string();
+        let judge = |StaleList { edge, list, floor, is_safe }| {
+            let reader = format_args!("{name}, told by edge {edge} that it is not current");
+            let must_show =
+                if is_safe && !run.model.is_held_up(Via::Any) { &own } else { &nothing };
+            check(reader, list, &floor, must_show);
         };
         let got = self.retry(run, sync, pass, &link, |edge| edges.push(edge), judge).await?;
         if sync.number > 0 && link.was_refused.load(Relaxed) {
@@ -187,15 +205,8 @@ impl Phone {
         let via = self.via(run, &mut edges);
         if let Some((list, floor)) = got {
             let reader = format_args!("{self}, at edge {last_edge}, sync {}", sync.number);
-            let nothing = Impressions::of(&[]);
             let must_show = if run.model.is_held_up(via) { &nothing } else { &own };
-            if let Err(wrong) = run.model.check_list(&list, &floor, must_show) {
-                run.score.wrong(reader, wrong);
-            } else if let Some((old, settled_at)) = earlier
-                && let Err(wrong) = run.model.check_forward(&old, &list, settled_at)
-            {
-                run.score.backward(reader, wrong);
-            }
+            check(reader, list, &floor, must_show);
             self.last_list = Some(LastList { at: finished_at, settled_at: floor.settled_at() });
         }
         run.model.confirm_impressions(&own, via);
@@ -252,7 +263,7 @@ impl Phone {
         mut pass: Pass<'a>,
         link: &Arc<Link>,
         mut note: impl FnMut(usize),
-        judge: impl Fn(usize, &List, &Floor),
+        mut judge: impl FnMut(StaleList),
     ) -> anyhow::Result<Option<Fetched>> {
         let mut attempt = Attempt { edge: sync.edge, lose_reply: sync.lose_reply, link };
         let (mut back_off, mut uploads_again) = (BACK_OFF_FIRST, false);
@@ -276,8 +287,8 @@ impl Phone {
                 Err(setback) => {
                     let (cause, named) = match setback {
                         Setback::Retry(cause, named) => (cause, named),
-                        Setback::NotCurrent(list, floor) => {
-                            judge(attempt.edge, &list, &floor);
+                        Setback::NotCurrent(stale) => {
+                            judge(stale);
                             (NOT_CURRENT, None)
                         }
                         _ => unreachable!("the other arms take the rest"),

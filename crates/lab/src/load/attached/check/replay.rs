@@ -21,7 +21,9 @@ use crate::{
             history::{Changes, Try},
             share::first_list,
         },
-        model::{CapLags, Disturbance, Floor, Impressions, List, Model, SentEdit, Via, replay_at},
+        model::{
+            CapLags, Disturbance, Floor, Impressions, List, Model, SentEdit, Via, Wrong, replay_at,
+        },
     },
     workload::{CampaignId, Change, PayloadId, PhoneId},
 };
@@ -70,6 +72,8 @@ struct OpenSync {
     floor: Floor,
     /// A crash took the record of some attempts.
     was_interrupted: bool,
+    /// The lists that it has brought so far, which were not called current.
+    stale_lists: Vec<LastList>,
 }
 
 struct LastList {
@@ -154,7 +158,8 @@ impl<'a> Replay<'a> {
             Step::Send(sync) => {
                 self.model.send_impressions(&own);
                 let floor = self.model.floor();
-                memory.open.insert(sync, OpenSync { own, floor, was_interrupted: false });
+                let open = OpenSync { own, floor, was_interrupted: false, stale_lists: Vec::new() };
+                memory.open.insert(sync, open);
             }
             Step::Write(write) => {
                 let edits = &part.share.writes[write as usize];
@@ -186,6 +191,9 @@ impl<'a> Replay<'a> {
         match (event, floor) {
             (Event::Finished { sync, tries, .. }, Some(floor)) => {
                 self.finish(machine, *sync, tries, floor);
+            }
+            (&Event::NotCurrent { sync, edge, is_safe, .. }, _) => {
+                self.check_stale_list(machine, sync, edge, is_safe);
             }
             (&Event::Counted { edge, campaign, count, .. }, Some(floor)) => {
                 let before = memory.highest_counts.entry((edge, campaign)).or_default();
@@ -224,6 +232,7 @@ impl<'a> Replay<'a> {
             (Event::Resumed, _) => {
                 memory.open.values_mut().for_each(|open| open.was_interrupted = true);
                 // A light phone's view went with the process.
+                memory.open.values_mut().for_each(|open| open.stale_lists.clear());
                 let real = part.history.iter().flat_map(|history| &history.header.real);
                 memory.last_lists.retain(|phone, _| real.clone().any(|real| real == phone));
             }
@@ -236,7 +245,7 @@ impl<'a> Replay<'a> {
         let (part, memory) = (&self.record.machines[machine], &mut self.machines[machine]);
         let (sync, model) = (&part.share.syncs[index as usize], &self.model);
         let header = &part.history.as_ref().expect("it has an event").header;
-        let OpenSync { own, floor: first_floor, was_interrupted } =
+        let OpenSync { own, floor: first_floor, was_interrupted, stale_lists } =
             memory.open.remove(&index).expect("it was sent");
         let is_real = header.real.contains(&sync.phone);
         let keepers = &header.keepers[&self.record.plan.phone(sync.phone).home];
@@ -259,15 +268,34 @@ impl<'a> Replay<'a> {
         let must_show = if model.is_held_up(via) { &Impressions::default() } else { &own };
         if let Err(wrong) = model.check_list(&memory.list, &floor, must_show) {
             self.record.score.wrong(reader(), wrong);
-        } else if let Some(LastList { place, settled_at, .. }) = last
-            && let Err(wrong) =
-                model.check_forward(&memory.list_at(place), &memory.list, settled_at)
-        {
+        } else if let Err(wrong) = memory.check_forward(model, last.iter().chain(&stale_lists)) {
             self.record.score.backward(reader(), wrong);
         }
         let (place, at, settled_at) = (memory.replaced.len(), self.now, floor.settled_at());
         memory.last_lists.insert(sync.phone, LastList { place, at, settled_at });
         model.confirm_impressions(&own, via);
+    }
+
+    /// The same for a list that was not called current, which may be as old as at any edge.
+    fn check_stale_list(&mut self, machine: usize, index: u32, edge: usize, is_safe: bool) {
+        let (memory, model) = (&mut self.machines[machine], &self.model);
+        let sync = &self.record.machines[machine].share.syncs[index as usize];
+        let (open, nothing) = (&memory.open[&index], Impressions::default());
+        let (at, settled_at) = (self.now, open.floor.settled_at());
+        let last = memory.last_lists.get(&sync.phone);
+        let last = last.filter(|last| last.at >= settled_at && !sync.restored);
+        let reader =
+            format!("light phone {}, told by edge {edge} that it is not current", sync.phone);
+        let must_show = if is_safe && !model.is_held_up(Via::Any) { &open.own } else { &nothing };
+        if let Err(wrong) = model.check_list(&memory.list, &open.floor, must_show) {
+            self.record.score.wrong(reader, wrong);
+        } else if let Err(wrong) =
+            memory.check_forward(model, last.into_iter().chain(&open.stale_lists))
+        {
+            self.record.score.backward(reader, wrong);
+        }
+        let shown = LastList { place: memory.replaced.len(), at, settled_at };
+        memory.open.get_mut(&index).expect("it was sent").stale_lists.push(shown);
     }
 
     /// Checks that the edits explain the final tables.
@@ -295,6 +323,17 @@ impl Memory {
             self.replaced.push((id, self.list.get(id)));
             self.list.set(id, payload);
         }
+    }
+
+    /// Checks that the last list goes forward from each of the `earlier` ones.
+    fn check_forward<'a>(
+        &self,
+        model: &Model,
+        mut earlier: impl Iterator<Item = &'a LastList>,
+    ) -> Result<(), Wrong> {
+        earlier.try_for_each(|old| {
+            model.check_forward(&self.list_at(old.place), &self.list, old.settled_at)
+        })
     }
 
     fn list_at(&self, place: usize) -> List {
