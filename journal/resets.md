@@ -48,6 +48,7 @@ Real cores on a perfect network, with almost no data, in steps of 50 ms:
 
 So the sync that finds a loss also mends it. One wiped edge of 1,000 cost a distant edge 20 KB, and no roll call. Under load each answer also carries the totals that
 differ, which has not been measured. After a burst of nine, calls are held to two questions a second for each edge, whatever phones claim.
+The edge that wants a call sets its pace, and [owes for at most ten](bugs/roll-call-debt.md).
 
 **The verdict is one bit.** The first plan was for the edge to return its totals, and the phone to lower just those keys, with no download. That lets any phone
 read any total exactly, where a view grants only quarters of a cap. One bit still allows a search, so it is paced, and is never given of a tally that the role

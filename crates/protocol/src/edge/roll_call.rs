@@ -218,6 +218,9 @@ impl RollCall {
         self.swap_lineages(io);
         let pace_ms =
             PACE_PER_LINK_MS * (neighbours.mates.len() + neighbours.siblings.len()) as u64;
+        // Every edge pays for every call, but only the one that begins it can wait until it is
+        // affordable. So the others' debts have no bound but this, which delays one call by one pace.
+        self.paid_at = self.paid_at.min(io.now + (BURST_CALLS + 1) * pace_ms);
         let CallStage { called, completed, .. } = self.stage;
         let is_affordable = self.paid_at < io.now + BURST_CALLS * pace_ms + 1;
         if completed == called && called < self.wanted && is_affordable {

@@ -189,6 +189,27 @@ fn false_claims_get_few_roll_calls_and_few_answers() {
 }
 
 #[test]
+fn roll_calls_that_another_edge_began_hold_up_no_reset_for_long() {
+    // Edge 2 keeps both ledgers. It has more links than edge 0, and so a slower pace.
+    let (mut cluster, mut phone) = (Cluster::new(5), Phone::new("a"));
+    [1, 2].into_iter().for_each(|campaign| cluster.set_campaign(campaign, 10));
+    phone.show(1, 1);
+    let mut clone = phone.copy(true);
+    phone.show(1, 9);
+    phone.drain(&mut cluster, 0);
+    clone.show(2, 10);
+    while cluster.now_ms < 600_000 {
+        cluster.verdict_on_made_up("impressions", 1);
+    }
+
+    let start_ms = cluster.now_ms;
+    while !clone.sync(&mut cluster, 2).current {}
+    let waited_ms = cluster.now_ms - start_ms;
+    assert!(waited_ms < 15_000, "it was not current for {waited_ms} ms");
+    assert_eq!((clone.count(2), clone.device.resets()), (0, 1));
+}
+
+#[test]
 fn a_check_says_nothing_of_a_tally_that_the_role_may_only_write() {
     assert_eq!(Cluster::new(3).verdict_on_made_up("votes", "song"), Verdict::Held);
 }

@@ -28,6 +28,14 @@ fn fixed_seeds_change_the_layout_amid_faults_and_keep_every_promise() {
     }
 }
 
+/// See `journal/bugs/roll-call-debt.md`.
+#[test]
+fn a_cloned_phone_is_soon_current_after_many_changes_have_cut_roll_calls_short() {
+    let seed = 60_004_169;
+    let summary = play(seed, Mix::with_changes(seed).with_packs(seed));
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+}
+
 pub(super) fn more(name: &str, count: usize) -> Goal {
     let newcomer = |number| {
         let residence = Residence { client: format!("{name} {number}"), ..Residence::default() };
