@@ -19,13 +19,15 @@ The sweeps are short of the 20,000 of each kind, and 5,000 of each pair, that we
 
 - **60500193** is a real bug, and [is open](shortfall-counted-twice.md): a clone's add counted twice.
 - **60501310** is a real bug too: after two disks were lost, three safe adds showed as two. It looks like [an open one](lost-totals-that-still-hide-adds.md), but we did not trace it.
-- **60004169** missed the simulator's limit of 30 s, since one cloned phone was not yet current. Given longer, it agrees in 32 s, within the promised 60. The limit is unchanged, and we did not find the cause.
-- **60004517** was the checker's mistake. An edge had stored a SQL file and its rival in one transaction, and the simulator noted only the one in force. An independent check agreed with the correction, and the seed is in CI.
+- **60004169** missed the simulator's limit of 30 s, since one cloned phone was not yet current. Given longer, it agrees in 32 s, within the promised 60. The limit is unchanged. It was [a real bug](roll-call-debt.md), since fixed.
+- **60004517** was the checker's mistake. An edge had stored a SQL file and its rival in one transaction, and the simulator noted only the one in force. An independent check agreed with the correction, and the seed is in CI. A replaced machine that lives on is still noted only for its file in force, which is enough: it takes one message a transaction.
 - **4034** saw an ad whose contract was absent before the read and after it. The contract was inserted and deleted while the edge was cut off, and the edge took in its backlog during that read.
   We infer that the check is wrong, since the state in between was not recorded. The check is unchanged, and the seed was not run again.
 - An earlier independent check, of 32 histories, found [an empty backup](empty-backup.md), which is fixed. Two more of those failed by that check's own mistakes.
 - Sweeps during the fixes found [two more bugs](lost-totals-that-still-hide-adds.md), which are open. The simulator excuses the first.
-- `a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exactly` failed once under a load average of 130: a phone had taken two writers, and not one. We suspect that it moved to another ledger, and have not shown that.
+- `a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exactly` failed once under a load average of 130: a phone had taken two writers, and not one. The assertion was wrong.
+  A phone leaves a slow edge, and after three syncs in another ledger it moves there, which takes a writer. With one phone sent to the other ledger's edge, the test fails in just that way. Nothing else in that test takes a writer without a fork.
+  It now demands exactly one writer for each stay in a ledger, and so still none for the restore.
 - Seed 27000146 of `--changes` once had batches stuck. It has not recurred, and we never showed its cause.
 
 ## The 1,000 edges

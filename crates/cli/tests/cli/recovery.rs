@@ -2,7 +2,10 @@
 
 use std::{
     fs,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
@@ -210,15 +213,23 @@ fn a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exact
     let total = |figure: fn(driftwood::Status) -> u64| -> u64 {
         phones.iter().map(|phone| figure(phone.status().unwrap())).sum()
     };
+    // A phone leaves an edge that is slow, and may settle in the other ledger. Only that takes a writer.
+    let homes = phones.each_ref().map(|_| Mutex::new(Vec::new()));
+    let add = |number: usize, amount| {
+        let (phone, mut homes) = (&phones[number], homes[number].lock().unwrap());
+        homes.push(phone.status().unwrap().home);
+        homes.dedup();
+        phone.add("impressions", 7, amount).unwrap();
+    };
     let is_over = AtomicBool::new(false);
-    let play = |phone: &Device| {
+    let play = |number: usize| {
         while !is_over.load(Relaxed) {
-            phone.add("impressions", 7, 1).unwrap();
-            assert!(phone.sync().unwrap().safe);
+            add(number, 1);
+            assert!(phones[number].sync().unwrap().safe);
         }
     };
     let (folded_before, saved_after) = thread::scope(|scope| {
-        phones.iter().for_each(|phone| _ = scope.spawn(|| play(phone)));
+        (0..phones.len()).for_each(|number| _ = scope.spawn(move || play(number)));
         eventually(|| total(|it| it.folded) > 40);
         let folded_before = total(|it| it.folded);
         let said = site.desk.feed("backup saved", "");
@@ -233,7 +244,7 @@ fn a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exact
     phones.iter().for_each(drain);
     let mut listener = phones[0].listen("ads").unwrap();
     while listener.next(Duration::ZERO).unwrap().is_some() {}
-    phones.iter().for_each(|phone| _ = phone.add("impressions", 7, 1000).unwrap());
+    (0..phones.len()).for_each(|number| add(number, 1000));
 
     site.desk.fails("restore saved --all", "some edges still run");
     site.destroy(0..6);
@@ -247,14 +258,14 @@ fn a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exact
     let restored = site.count_at(0, 7).unwrap();
     assert!((folded_before..=saved_after).contains(&restored), "{folded_before} {restored}");
 
-    for phone in &phones {
+    for (number, phone) in phones.iter().enumerate() {
         drain(phone);
-        phone.add("impressions", 7, 1).unwrap();
+        add(number, 1);
         drain(phone);
         assert_eq!(phone.rows("ads").unwrap().len(), 1, "it keeps a campaign that was lost");
         assert_eq!(
             phone.status().map(|it| (it.writers, it.forks, it.in_doubt)).unwrap(),
-            (1, 0, 0)
+            (homes[number].lock().unwrap().len() as u64, 0, 0)
         );
     }
     assert!(listener.next(Duration::ZERO).unwrap().is_some());

@@ -69,6 +69,7 @@ impl World {
             return self.end_ghost();
         }
         let contents = disk.contents().clone();
+        // A ghost takes one message a transaction, so it can have spoken for no other new version.
         let version = edge.charter().versions.current().map(|it| it.id());
         version.into_iter().for_each(|it| self.record.note_version(it, seat, false));
         self.note_stored(seat, &contents);
