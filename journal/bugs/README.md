@@ -99,7 +99,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Refusals told a writer which keys were in a set](set-refusals.md)
 - [A seventh `rotate authority` locked out old clients](seventh-authority.md)
 - [`status` called a ledger whole while its phones waited for a seal](short-ledger-called-whole.md)
-- [Open: a clone's add can count twice at a keeper that has just lost its disk](shortfall-counted-twice.md)
+- [A clone's add counted twice at a keeper that had just lost its disk](shortfall-counted-twice.md)
 - [On a slow disk a wiped edge needed 80 to 104 s to catch up](slow-disk.md)
 - [On a slow link a phone's sync timed out for ever](slow-link-never-syncs.md)
 - [A transfer that was slower than a timer began again from nothing, for ever](slow-links-between-edges.md)

@@ -5,8 +5,8 @@ An honest phone added 7, and was told that it was safe. The count stayed 1,000. 
 
 **Cause.** A cut-off carrier shows the sum of what it carries, since the keepers will count those updates. They know a batch only by its stamp, so they skipped this one, and the sum stayed above their totals.
 
-**Fix.** Once its summed batches are folded, the carrier compares its sums with a keeper's totals. If all three keepers are past those stamps and still short, it adds the difference, as a batch.
-All carriers use one writer and batches of one length for that, so two that find the same shortfall count once (`ledger/shortfall.rs`).
+**Fix.** Once its summed batches are folded, the carrier compares its sums with a keeper's totals. If that is short, each keeper that has folded past those stamps raises its totals to the sums (`ledger/shortfall.rs`).
+At first the carrier added the difference, as a batch, which [could count twice](shortfall-counted-twice.md).
 
 **Tests.** The case `forked_stamp`; `what_only_carriers_had_under_a_stamp_counts_once_and_hides_nothing` and `a_carrier_adds_nothing_that_one_keeper_has_counted`.
 

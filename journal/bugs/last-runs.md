@@ -17,7 +17,7 @@ The sweeps are short of the 20,000 of each kind, and 5,000 of each pair, that we
 
 ## The failures
 
-- **60500193** is a real bug, and [is open](shortfall-counted-twice.md): a clone's add counted twice.
+- **60500193** was a real bug, [since fixed](shortfall-counted-twice.md): a clone's add counted twice.
 - **60501310** is a real bug too: after two disks were lost, three safe adds showed as two. It looks like [an open one](lost-totals-that-still-hide-adds.md), but we did not trace it.
 - **60004169** missed the simulator's limit of 30 s, since one cloned phone was not yet current. Given longer, it agrees in 32 s, within the promised 60. The limit is unchanged. It was [a real bug](roll-call-debt.md), since fixed.
 - **60004517** was the checker's mistake. An edge had stored a SQL file and its rival in one transaction, and the simulator noted only the one in force. An independent check agreed with the correction, and the seed is in CI. A replaced machine that lives on is still noted only for its file in force, which is enough: it takes one message a transaction.

@@ -41,8 +41,8 @@ impl WriterId {
         Self::derive("driftwood stranded updates of a writer", &self.0, 0)
     }
 
-    /// The writer under which carriers add what a ledger's keepers have skipped of their sums.
-    pub fn of_shortfalls() -> Self {
+    /// The writer under whose mark a ledger notes that a total was raised to a carrier's sum.
+    pub(crate) fn of_shortfalls() -> Self {
         Self::derive("driftwood shortfalls", &[], 0)
     }
 

@@ -277,7 +277,6 @@ impl World {
         let contents = disk.contents().clone();
         if !Arc::ptr_eq(before, &contents) || process.was_alone || is_alone(&process.edge, id) {
             self.note_stored(id, &contents);
-            self.record.note_made_up(&contents)?;
         }
         Ok(())
     }

@@ -38,9 +38,7 @@ impl World {
         for (place @ &(tally, key), level) in &next.levels {
             let ceiling = ceilings.get(place).copied().unwrap_or_default();
             // Each digit of a probe is one write, so a greater safe write cannot cover for it.
-            // What a carrier has made up is no sum of digits, and is taken off first.
-            let has_unsafe_digit = Probe::are_at(*place)
-                && self.record.made_up.readings(*place, level.up).all(|it| it & !ceiling.up != 0);
+            let has_unsafe_digit = Probe::are_at(*place) && level.up & !ceiling.up != 0;
             ensure!(
                 ceiling.covers(level) && !has_unsafe_digit,
                 "{}[{key}] is {level:?}, but its own writes and the safe ones come to {ceiling:?}",

@@ -13,7 +13,6 @@ mod edges;
 mod faults;
 mod ghosts;
 mod holdings;
-mod made_up;
 mod mix;
 mod network;
 mod operators;

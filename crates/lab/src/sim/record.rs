@@ -11,7 +11,6 @@ use driftwood_protocol::{
 
 use super::{
     copies::{Copies, Name},
-    made_up::MadeUp,
     operators::OPERATOR,
     schema::{WIDEST, relation},
 };
@@ -44,7 +43,6 @@ pub(super) struct Record {
     pub doubts: Vec<Doubts>,
     /// Phones that were cloned with their witness, and so may write twice under one stamp.
     pub forked: BTreeSet<String>,
-    pub made_up: MadeUp,
     /// Every version of the application that has been applied, and in force at some edge.
     pub versions: BTreeSet<VersionId>,
     /// The first edge that stored each version.
@@ -262,7 +260,7 @@ impl Record {
                 ceiling.covers(&level),
                 "{name}[{key}] is {level:?}, above all written: {ceiling:?}"
             );
-            let is_doubled = tally == probes && !self.made_up.explains((tally, key), level.up);
+            let is_doubled = tally == probes && level.up & 0xaaaa_aaaa_aaaa_aaaa != 0;
             ensure!(!is_doubled, "{name}[{key}] counts a write twice: {:#b}", level.up);
             reading.levels.insert((tally, key), level);
         }

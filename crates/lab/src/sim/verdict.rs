@@ -279,13 +279,10 @@ impl World {
                 let Some((up, down)) = total(Lane::Up).zip(total(Lane::Down)) else { continue };
                 // Keepers that have counted different forks merge their totals by max. A fork's
                 // update can then stand in for smaller ones, but for no greater one.
-                let has_all = |probes: u64| {
-                    let lacking = sum.up & !probes;
-                    lacking == 0 || lacking < probes & forked
-                };
-                let is_counted = Level { up, down }.covers(sum)
-                    && (!Probe::are_at(place)
-                        || self.record.made_up.readings(place, up).any(has_all));
+                let lacking = sum.up & !up;
+                let has_all = lacking == 0 || lacking < up & forked;
+                let is_counted =
+                    Level { up, down }.covers(sum) && (!Probe::are_at(place) || has_all);
                 ensure!(
                     is_counted,
                     "edge {} has counted {up:#b} at {place:?} of ledger {ledger}, short of {:#b}",

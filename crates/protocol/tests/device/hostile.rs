@@ -310,29 +310,74 @@ fn what_only_carriers_had_under_a_stamp_counts_once_and_hides_nothing() {
     assert_eq!(counts_after_a_split(&[0, 1, 2], uploads), [1030, 1035]);
 }
 
-/// Seed 60500193 of `sim --changes --upgrades`, in which a carrier sent the batch again.
-#[test]
-#[should_panic(expected = "it counts twice")]
-fn known_issue_a_keeper_that_is_wiped_as_a_shortfall_is_made_up_counts_it_twice() {
-    let story = |key| sync([upload(1, 0, "impressions", [(key, 1000)])]);
+/// Gives a keeper and a carrier different bodies in a split, and heals it. Stops at the moment at
+/// which the carrier's 1,000 for campaign 7 are made up.
+fn as_a_shortfall_is_made_up() -> Cluster {
     let mut cluster = Cluster::new(9);
     cluster.apart.extend([0, 1, 2]);
     cluster.run(4000);
-    cluster.try_ask(0, story(8)).unwrap();
-    cluster.try_ask(3, story(7)).unwrap();
+    for (seat, key) in [(0, 8), (3, 7)] {
+        cluster.try_ask(seat, sync([upload(1, 0, "impressions", [(key, 1000)])])).unwrap();
+    }
     cluster.run(5000);
     cluster.apart.clear();
     let has_made_up = |cluster: &Cluster| {
         let events = |seat| cluster.edge(seat).status(cluster.now_ms).events;
-        (3..9).any(|seat| events(seat).contains_key("shortfalls_made_up"))
+        (0..9).any(|seat| events(seat).contains_key("shortfalls_made_up"))
     };
     while !has_made_up(&cluster) {
         assert!(cluster.now_ms < 100_000, "the script has gone astray");
         cluster.run(1);
     }
-    cluster.wipe(2);
-    cluster.try_ask(2, story(7)).unwrap();
-    assert!(cluster.settled_count(7) <= 1000, "it counts twice");
+    cluster
+}
+
+/// Seed 60500193 of `sim --changes --upgrades`, in which a carrier sent the batch again.
+#[test]
+fn a_keeper_that_is_wiped_as_a_shortfall_is_made_up_counts_it_once() {
+    for (keeper, later_ms) in (0..3).flat_map(|it| [0, 20, 200, 2000].map(|ms| (it, ms))) {
+        let mut cluster = as_a_shortfall_is_made_up();
+        cluster.run(later_ms);
+        cluster.wipe(keeper);
+        cluster.try_ask(keeper, sync([upload(1, 0, "impressions", [(7, 1000)])])).unwrap();
+        assert_eq!(cluster.settled_count(7), 1000, "it counts twice");
+        assert_an_honest_add_shows(&mut cluster, 1000);
+    }
+}
+
+#[test]
+fn a_shortfall_stays_made_up_whichever_keeper_is_wiped() {
+    for keeper in 0..3 {
+        let mut cluster = as_a_shortfall_is_made_up();
+        cluster.wipe(keeper);
+        assert_an_honest_add_shows(&mut cluster, 1000);
+    }
+}
+
+#[test]
+fn a_keeper_that_has_yet_to_count_a_carried_batch_does_not_take_its_sum() {
+    let story = || sync([upload(1, 0, "impressions", [(7, 1000)])]);
+    // The carrier asks at fixed times, and must not do so in the moment in which the batch folds.
+    for split_ms in [5000, 5700, 6400] {
+        let mut cluster =
+            Cluster::running(APP.clone(), 9, Tuning { unfolded_bytes: 0, ..Tuning::default() });
+        cluster.apart.extend([0, 1, 2]);
+        cluster.cut_off.insert(2);
+        cluster.run(4000);
+        cluster.try_ask(3, story()).unwrap();
+        cluster.run(split_ms);
+        // Two keepers fold the batch in a pact. Then the carrier reaches only the third.
+        cluster.apart.clear();
+        while cluster.edge(3).carried_ledgers().count() > 0 {
+            assert!(cluster.now_ms < 100_000, "the script has gone astray");
+            cluster.run(1);
+        }
+        cluster.apart.extend([0, 1]);
+        cluster.cut_off = (4..9).collect();
+        cluster.run(20_000);
+        cluster.try_ask(2, story()).unwrap();
+        assert_eq!(cluster.settled_count(7), 1000, "it counts twice");
+    }
 }
 
 #[test]

@@ -497,3 +497,11 @@ fn a_replaced_machine_that_still_runs_is_a_second_disk_for_a_sql_file() -> Resul
     world.run_for(2000)?;
     world.heal_and_judge().map(drop)
 }
+
+/// See `journal/bugs/shortfall-counted-twice.md`.
+#[test]
+fn the_history_in_which_a_wiped_keeper_once_counted_a_shortfall_twice() {
+    let seed = 60_500_193;
+    let mix = Mix { has_upgrades: true, ..Mix::with_changes(seed) };
+    assert_eq!(play(seed, mix.with_packs(seed)).failed_seeds, [0; 0]);
+}

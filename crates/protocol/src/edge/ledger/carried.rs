@@ -235,7 +235,7 @@ impl Ledgers {
         if self.is_sealed(ledger) || !self.can_count(ledger) || self.is_behind_gap(ledger, writer) {
             return countable;
         }
-        // It stands for updates that a device may bring here again.
+        // Such a batch is from storage version 4, and stands for updates that a device may bring here again.
         if writer == WriterId::of_shortfalls() {
             return countable;
         }

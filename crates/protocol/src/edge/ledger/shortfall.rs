@@ -3,24 +3,23 @@
 //! A clone, or a hostile phone, can give a carrier and a keeper different updates under one stamp.
 //! The carrier's sum then stands above the ledger for good, and hides as many later counts. Hashes
 //! cannot find that: a writer chooses its own, and a keeper has only the last. So once its summed
-//! batches are folded, a carrier compares the totals, and adds what all three keepers lack.
+//! batches are folded, a carrier sends its sums to the keepers, which raise their totals to them.
 //!
-//! That counts nothing twice. Each keeper says that it is past every summed update, so none of them
-//! will be counted later, and the difference is made of updates that it has skipped. All carriers add
-//! under one writer, from the mark at which they compared, in batches of one length. So of two that
-//! find the same shortfall, a keeper counts one.
+//! That counts nothing twice. A keeper does so only once it has folded past every summed update. The
+//! sum is then one of distinct updates below its marks, as its own total is, and all that it counts later
+//! lies above them. So the two merge by max, as [keepers' totals](super::comparison) do. To add the
+//! difference instead would be wrong at a keeper that has since lost its disk, and counted the other body.
 //!
 //! Cost: after a partition, a carrier sends each sum to one keeper. It stores the sum until then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::Combine;
 use serde::{Deserialize, Serialize};
 
 use super::{Ledgers, past::Past};
 use crate::{
-    Cell, EdgeId, LedgerId, Mark, Millis, OpenError, Update, Updates, WriterId,
-    batch::Batch,
+    EdgeId, LedgerId, Millis, OpenError, WriterId,
     edge::{
         Io,
         message::Message,
@@ -31,10 +30,13 @@ use crate::{
     stored,
 };
 
-/// The cells in one question, and the updates in each batch that makes up a shortfall.
+/// The cells in one question.
 const PAGE_CELLS: usize = 256;
 /// A question with more writers would be too long for a message.
 const WRITERS_MAX: usize = 1 << 16;
+/// How far each shortfall moves the mark of its note. A folder of storage version 4 may hold a batch of
+/// this length that adds a difference, and a keeper that has made the note must skip all of that.
+const NOTE_STEP: u64 = 256;
 
 /// What a carrier has shown for one ledger, and does not yet know its keepers to have.
 #[derive(Default)]
@@ -56,19 +58,24 @@ fn key(ledger: &[u8]) -> Vec<u8> {
 
 struct Question {
     nonce: u64,
-    /// Each cell that was asked about, and the least that a keeper lacks of it.
-    lacking: Vec<(Slot, u64)>,
-    /// If all the keepers were asked: the mark in each one's answer.
-    marks: Option<BTreeMap<EdgeId, Mark>>,
+    /// If all the keepers were asked to make up the page: those that have.
+    made_up_by: Option<BTreeSet<EdgeId>>,
 }
 
 /// What a carrier and a keeper say about a sum. The carrier repeats its question.
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::edge) enum SumWord {
-    /// "What have you counted of these cells? Answer only if you have folded these writers this far."
-    Ask { nonce: u64, cells: Vec<Cell>, reach: BTreeMap<WriterId, u64> },
-    /// "This much, with the shortfalls up to this mark."
-    Counted { nonce: u64, totals: Vec<u64>, mark: Mark },
+    /// "Have you counted this much?" With `reach`: "Answer only if you have folded these writers this
+    /// far, and raise your totals first."
+    Ask {
+        nonce: u64,
+        sums: Entries,
+        reach: Option<BTreeMap<WriterId, u64>>,
+    },
+    Counted {
+        nonce: u64,
+        has_all: bool,
+    },
 }
 
 impl Shown {
@@ -133,26 +140,23 @@ impl Ledgers {
             let is_held = |(&writer, &seq): (&WriterId, &u64)| {
                 self.pile.of_writer(ledger, writer).next().is_some_and(|(id, _)| id.after < seq)
             };
-            if shown.reach.iter().any(is_held) || self.holds_any(ledger, WriterId::of_shortfalls())
-            {
+            if shown.reach.iter().any(is_held) {
                 continue;
             }
             shown.ask_at = now + ((2 * RETRY_MS) << shown.questions.min(4));
             shown.questions += 1;
             // One keeper's answer nearly always settles a page. All are asked if it has not.
             let asks_all = shown.question.is_some();
-            let lacking =
-                Vec::from_iter(shown.sums.iter().take(PAGE_CELLS).map(|(&at, &n)| (at, n)));
+            let page = shown.sums.iter().take(PAGE_CELLS).map(|(&at, &n)| (at, n));
+            let sums = tree.cells.entries_of(page.collect());
             let nonce = io.links.nonce();
             for keeper in
                 self.keepers_to_try(ledger, io).into_iter().take(if asks_all { 3 } else { 1 })
             {
-                let cells =
-                    lacking.iter().map(|&(slot, _)| tree.cells.cell(slot).clone()).collect();
-                let reach = if asks_all { shown.reach.clone() } else { BTreeMap::new() };
-                io.send(keeper, Message::Sum(ledger, SumWord::Ask { nonce, cells, reach }));
+                let (sums, reach) = (sums.clone(), asks_all.then(|| shown.reach.clone()));
+                io.send(keeper, Message::Sum(ledger, SumWord::Ask { nonce, sums, reach }));
             }
-            shown.question = Some(Question { nonce, lacking, marks: asks_all.then(BTreeMap::new) });
+            shown.question = Some(Question { nonce, made_up_by: asks_all.then(BTreeSet::new) });
         }
         self.shown = all;
     }
@@ -166,82 +170,72 @@ impl Ledgers {
         io: &mut Io,
     ) {
         match word {
-            SumWord::Ask { nonce, cells, reach } => {
+            SumWord::Ask { nonce, sums, reach } => {
                 let Some(book) = self.books.get(&ledger) else { return };
                 let is_whole = book.past == Past::Known
                     && book.awaited.is_empty()
                     && book.talks.pursued.is_empty();
-                if is_whole && reach.iter().all(|(&writer, &seq)| seq <= book.folded(writer).seq) {
-                    let counted = book.counted_totals(&tree.cells);
-                    let total = |cell| tree.cells.find(cell).map_or(0, |slot| counted.get(slot));
-                    let totals = cells.iter().map(total).collect();
-                    let mark = book.applied(WriterId::of_shortfalls());
-                    io.send(from, Message::Sum(ledger, SumWord::Counted { nonce, totals, mark }));
+                let is_folded = |(&writer, &seq): (&WriterId, &u64)| seq <= book.folded(writer).seq;
+                if !is_whole || !reach.iter().flatten().all(is_folded) {
+                    return;
                 }
+                let has_all = if reach.is_some() {
+                    self.make_up(ledger, &sums, tree, io)
+                } else {
+                    let counted = book.counted_totals(&tree.cells);
+                    tree.cells.resolve(&sums).all(|(slot, sum)| sum <= counted.get(slot))
+                };
+                io.send(from, Message::Sum(ledger, SumWord::Counted { nonce, has_all }));
             }
-            SumWord::Counted { nonce, totals, mark } => {
+            SumWord::Counted { nonce, has_all } => {
                 let keepers = self.layout.keepers(ledger);
                 let shown = self.shown.get_mut(&ledger).filter(|_| keepers.contains(&from));
-                let lacking = shown.and_then(|it| it.hear((from, mark), nonce, &totals, keepers));
-                if let Some(lacking) = lacking.filter(|_| !self.is_sealed(ledger)) {
-                    self.make_up(ledger, mark, &lacking, tree, io);
-                }
+                shown.into_iter().for_each(|it| it.hear(from, nonce, has_all, keepers.len()));
             }
         }
     }
 
-    fn make_up(
-        &mut self,
-        ledger: LedgerId,
-        base: Mark,
-        lacking: &[(Slot, u64)],
-        tree: &mut Tree,
-        io: &mut Io,
-    ) {
-        let padded = lacking.iter().copied().chain(std::iter::repeat((lacking[0].0, 0)));
-        let update = |(slot, lack)| Update { cell: tree.cells.cell(slot).clone(), amount: lack };
-        let updates = Updates::pack(&Vec::from_iter(padded.take(PAGE_CELLS).map(update)));
-        let writer = WriterId::of_shortfalls();
-        let batch = Batch::stamp(ledger, writer, base, &updates, updates.encode(), false);
-        if let Ok(batch) = batch
-            && updates.len() == PAGE_CELLS
-        {
-            io.note("shortfalls_made_up");
-            self.take(&batch, &updates, None, tree, io);
+    /// Raises the folded totals to `sums`, whose updates must all lie below the folded marks. Says
+    /// whether it has: an earlier shortfall's note must fold first.
+    fn make_up(&mut self, ledger: LedgerId, sums: &Entries, tree: &mut Tree, io: &mut Io) -> bool {
+        let Some(book) = self.books.get_mut(&ledger) else { return false };
+        let note = WriterId::of_shortfalls();
+        let (noted, is_note_folded) =
+            (book.folded(note).seq, book.applied(note) == book.folded(note));
+        let totals = book.folded_totals.settle();
+        let short = Vec::from_iter(tree.cells.resolve(sums).filter(|it| totals.get(it.0) < it.1));
+        if short.is_empty() || !is_note_folded {
+            return short.is_empty();
         }
+        io.note("shortfalls_made_up");
+        for (slot, sum) in short {
+            *totals.entry(slot) = sum;
+        }
+        book.generation += 1;
+        book.checkpoint(&mut tree.cells, io.disk);
+        book.recount(&mut self.pile, tree, io.disk);
+        // A mate may do this at other marks, or never. Each compares its totals when it folds the note.
+        self.move_note(ledger, note, noted + NOTE_STEP, tree, io);
+        true
     }
 }
 
 impl Shown {
-    /// Takes a keeper's totals. Gives what all the keepers lack, once all have answered from one mark.
-    fn hear(
-        &mut self,
-        (from, mark): (EdgeId, Mark),
-        nonce: u64,
-        totals: &[u64],
-        keepers: &[EdgeId],
-    ) -> Option<Vec<(Slot, u64)>> {
-        let is_answered =
-            |it: &&mut Question| it.nonce == nonce && it.lacking.len() == totals.len();
-        let question = self.question.as_mut().filter(is_answered)?;
-        for ((slot, lacking), &total) in question.lacking.iter_mut().zip(totals) {
-            *lacking = self.sums.get(slot).map_or(0, |sum| sum.saturating_sub(total)).min(*lacking);
-            if *lacking == 0 {
-                self.sums.remove(slot);
+    /// Takes the answer of one of so many `keepers`. What had to be made up is kept until two have it.
+    fn hear(&mut self, from: EdgeId, nonce: u64, has_all: bool, keepers: usize) {
+        let Some(question) = self.question.as_mut().filter(|it| it.nonce == nonce) else { return };
+        match &mut question.made_up_by {
+            None if !has_all => return self.ask_at = 0,
+            None => {}
+            Some(made_up_by) => {
+                made_up_by.extend(has_all.then_some(from));
+                if made_up_by.len() < keepers.min(2) {
+                    return;
+                }
             }
         }
-        let lacking = Vec::from_iter(question.lacking.iter().copied().filter(|it| it.1 > 0));
-        if lacking.is_empty() {
-            (self.question, self.ask_at, self.questions) = (None, 0, 0);
-            return None;
-        }
-        let Some(marks) = &mut question.marks else {
-            self.ask_at = 0;
-            return None;
-        };
-        marks.insert(from, mark);
-        let is_agreed = keepers.iter().all(|it| marks.get(it).is_some_and(|it| it.seq == mark.seq));
-        self.question.take_if(|_| is_agreed).map(|_| lacking)
+        (0..PAGE_CELLS).for_each(|_| _ = self.sums.pop_first());
+        (self.question, self.ask_at, self.questions) = (None, 0, 0);
     }
 }
 
@@ -251,14 +245,15 @@ mod tests {
 
     /// Keepers differ only until they have compared their totals, so a history seldom shows this.
     #[test]
-    fn nothing_is_made_up_that_the_last_keeper_to_answer_has_counted() {
-        let keepers = [0, 1, 2].map(EdgeId);
-        let question =
-            Question { nonce: 1, lacking: vec![(0, 1000)], marks: Some(BTreeMap::new()) };
+    fn a_sum_is_kept_until_two_keepers_have_made_it_up() {
+        let question = Question { nonce: 1, made_up_by: Some(BTreeSet::new()) };
         let mut shown =
             Shown { sums: [(0, 1000)].into(), question: Some(question), ..Shown::default() };
-        let mut hear =
-            |at: usize, total| shown.hear((keepers[at], Mark::default()), 1, &[total], &keepers);
-        assert_eq!([hear(0, 0), hear(1, 0), hear(2, 900)], [None, None, Some(vec![(0, 100)])]);
+        let is_kept_after = |(keeper, has_all)| {
+            shown.hear(EdgeId(keeper), 1, has_all, 3);
+            !shown.sums.is_empty()
+        };
+        let answers = [(0, true), (0, true), (1, false), (2, true)];
+        assert_eq!(answers.map(is_kept_after), [true, true, true, false]);
     }
 }
