@@ -558,6 +558,47 @@ fn known_issue_a_body_that_is_lost_before_its_keepers_compare_hides_later_counts
     assert_an_honest_add_shows(&mut cluster, 1000);
 }
 
+/// A clone's write, under the first stamps. It adds to a key of its own, and to campaign 7.
+fn twins_write(own_key: i64, amount: u64) -> Request {
+    sync([upload(1, 0, "impressions", [(own_key, 1), (7, amount)])])
+}
+
+/// Campaign 7 must have the `others`' adds, and that of each write whose own key shows.
+fn assert_whole_or_absent(cluster: &mut Cluster, others: u64, writes: &[(i64, u64)]) {
+    let shown: u64 = writes.iter().map(|&(key, amount)| cluster.settled_count(key) * amount).sum();
+    assert_eq!(cluster.settled_count(7), others + shown, "a write counts in part");
+}
+
+#[test]
+#[should_panic(expected = "a write counts in part")]
+fn known_issue_a_clones_write_counts_in_part_if_two_keepers_have_different_bodies() {
+    let mut cluster = Cluster::new(6);
+    cluster.ask_at_once([(0, twins_write(100, 5)), (1, twins_write(101, 6))]);
+    assert_whole_or_absent(&mut cluster, 0, &[(100, 5), (101, 6)]);
+}
+
+#[test]
+#[should_panic(expected = "a write counts in part")]
+fn known_issue_a_clones_write_counts_in_part_if_only_a_carrier_has_its_body() {
+    let mut cluster = Cluster::new(9);
+    cluster.apart.extend([0, 1, 2]);
+    cluster.run(4000);
+    cluster.try_ask(0, sync([upload(2, 0, "impressions", [(7, 20)])])).unwrap();
+    cluster.try_ask(0, sync([upload(1, 0, "impressions", [(8, 1), (9, 1)])])).unwrap();
+    cluster.try_ask(3, twins_write(100, 5)).unwrap();
+    cluster.run(5000);
+    assert_whole_or_absent(&mut cluster, 20, &[(100, 5)]);
+}
+
+#[test]
+#[should_panic(expected = "a write counts in part")]
+fn known_issue_a_clones_write_counts_in_part_if_its_twins_mark_is_in_the_middle_of_it() {
+    let mut cluster = Cluster::new(3);
+    cluster.try_ask(0, sync([upload(1, 0, "impressions", [(8, 1)])])).unwrap();
+    cluster.try_ask(0, twins_write(100, 5)).unwrap();
+    assert_whole_or_absent(&mut cluster, 0, &[(100, 5)]);
+}
+
 #[test]
 fn a_batch_is_not_sent_to_other_phones_because_a_later_one_has_a_second_copy() {
     let (mut cluster, mut phone) = (Cluster::new(6), Phone::new("honest"));
