@@ -21,11 +21,11 @@ class Load:
         self._streams, self.replays, self.twins = itertools.count(), False, ()
 
     def add(self, random, by_twin=False):
-        """Twins' digits have keys of their own: a carrier may make up a part of such an add."""
+        """A twin's digit has a key to itself, so it can be read even if totals merge by max."""
         key, amount = _skewed(random, CAMPAIGNS), random.randint(1, 6)
         self._sent[key] += amount
-        mark, digit = divmod(next(self._marks), DIGITS)
-        mark += FIRST_TWIN_MARK if by_twin else 0
+        number = next(self._marks)
+        mark, digit = (FIRST_TWIN_MARK + number, 0) if by_twin else divmod(number, DIGITS)
         return self.world.update("add", amounts=[[key, amount], [FIRST_MARK + mark, 4**digit]])
 
     def edit(self, random, kind, table, key):

@@ -2,21 +2,56 @@
 
 import copy
 
-from judge import Judge, lasting, shown, tag
+from judge import Judge, counts_in, lasting, shared_stamps, shown, tag, times_counted
 
 
 def _last(history, **wanted):
     return next(e for e in reversed(history) if all(e.get(k) == v for k, v in wanted.items()))
 
 
-def _change_final_count(history, which, times):
-    """Changes one key of a lasting add in the same way at every replica."""
-    quiet = _last(history, op="quiet")
-    add = next(u for u in reversed(lasting(history, quiet["start"]).values()) if "amounts" in u)
-    key, amount = add["amounts"][which]
-    for read in quiet["reads"]:
+def _raise_final_count(history, key, amount):
+    """In the same way at every replica."""
+    for read in _last(history, op="quiet")["reads"]:
         for row in shown(read).get("impressions", ()):
-            row["count"] += times * amount * (row["campaign"] == key)
+            row["count"] += amount * (row["campaign"] == key)
+
+
+def _change_final_count(history, which, times):
+    """Changes one key of a lasting add, to which no twins added under a shared stamp."""
+    taken = {add["amounts"][0][0] for add in _twins_adds(history)}
+    updates = reversed(lasting(history, _last(history, op="quiet")["start"]).values())
+    add = next(u for u in updates if "amounts" in u and u["amounts"][0][0] not in taken)
+    key, amount = add["amounts"][which]
+    _raise_final_count(history, key, times * amount)
+
+
+def _twins_adds(history):
+    """The adds under shared stamps that count in the end."""
+    numbers = set().union(*shared_stamps(history))
+    counts = counts_in(_last(history, op="quiet")["reads"][0]["rows"]["impressions"])
+    adds = (e["update"] for e in history if e["op"] == "record" and e["update"]["id"] in numbers)
+    return [add for add in adds if times_counted(add, counts)]
+
+
+def _lose_whole(history, add):
+    for key, amount in add["amounts"]:
+        _raise_final_count(history, key, -amount)
+
+
+def _pass_a_contract(history, kinds, times):
+    """Some reads lack an ad. Unanswered edits put an inactive contract beside its own."""
+    first = next(e for e in history if e["op"] == "write")
+    agreed = next(e for e in history if e["op"] == "quiet")
+    reads = [e for e in history if e["op"] == "read" and e["node"] == "A" and e["ok"]]
+    reads = [e for e in reads if e["end"] < agreed["start"]][-times - 1 : -1]
+    ad = reads[0]["rows"]["ads"][0]
+    key = next(row["contract"] for row in reads[0]["rows"]["campaigns"] if row["id"] == ad["id"])
+    for number, kind in enumerate(kinds, 10**9):
+        row = {"active": False, "tag": number} if kind == "insert" else {}
+        update = {"id": number, "kind": kind, "table": "contracts", "key": key, "row": row}
+        history.append({**first, "node": "B", "ok": None, "update": update})
+    for read in reads:
+        read["rows"]["ads"].remove(ad)
 
 
 def _replaced_edit(history, table):
@@ -31,7 +66,10 @@ def _edge_rows(history):
 
 
 def _phone(history):
-    return _last(history, op="read", node="p", ok=True)
+    """Its first read after its last sync."""
+    sync = _last(history, op="sync", node="p")
+    reads = (e for e in history if e["op"] == "read" and e["node"] == "p" and e["ok"])
+    return next(e for e in reads if e["start"] > sync["start"])
 
 
 def lose_an_add(history):
@@ -77,13 +115,65 @@ def drop_an_ad(history):
     _edge_rows(history)["ads"].pop()
 
 
+def change_a_budget(history):
+    _edge_rows(history)["budgets"][0]["caps"] += 1
+
+
+def list_a_stopped_ad(history):
+    rows = _edge_rows(history)
+    listed = {row["id"] for row in rows["ads"]}
+    rows["ads"].append(next(row for row in rows["campaigns"] if row["id"] not in listed))
+
+
+def pass_a_row_that_nothing_removed(history):
+    _pass_a_contract(history, ["insert"], 1)
+
+
+def pass_a_row_twice(history):
+    _pass_a_contract(history, ["insert", "delete"], 2)
+
+
+def pass_a_row_once(history):
+    """This is no lie."""
+    _pass_a_contract(history, ["insert", "delete"], 1)
+
+
+def hide_an_add_under_a_twins(history):
+    _raise_final_count(history, _twins_adds(history)[-1]["amounts"][0][0], -1)
+
+
+def lose_both_twins_adds(history):
+    for add in _twins_adds(history):
+        _lose_whole(history, add)
+
+
+def lose_an_add_that_only_one_twin_made(history):
+    must = lasting(history, _last(history, op="quiet")["start"])
+    adds = (e["update"] for e in reversed(history) if e["op"] == "record" and e["node"] in "pq")
+    _lose_whole(history, next(add for add in adds if add["id"] in must))
+
+
+def lower_a_twins_count(history):
+    max(_phone(history)["counts"], key=lambda pair: pair[1])[1] -= 1
+
+
+def reset_a_twin_that_lost_nothing(history):
+    add = next(e for e in history if e["op"] == "record" and e["node"] == "p" and e["ok"])
+    reads = (e for e in history if e["op"] == "read" and e["node"] == "p" and e["ok"])
+    read = next(e for e in reads if e["start"] > add["end"])
+    read.update(was_reset=True, counts=[[key, 0] for key, _ in read["counts"]])
+
+
 def ignore_a_token(history):
     reads = (e for e in history if e["op"] == "token_read" and e["ok"])
     next(e for e in reads if e["update"]["kind"] == "add")["found"] = []
 
 
 def empty_a_current_list(history):
-    _phone(history)["list"].clear()
+    """At the first agreement too: by the last, each ad may have met a concurrent delete."""
+    first = next(i for i, e in enumerate(history) if e["op"] == "quiet")
+    for part in (history[:first], history):
+        _phone(part)["list"].clear()
 
 
 def keep_an_old_ad(history):
@@ -113,6 +203,7 @@ def call_a_phones_one_disk_safe(history):
     """The phone's add and the cut come just before its last sync."""
     sync, add = _last(history, op="sync", node="p"), _last(history, op="record", node="p", ok=True)
     at = dict.fromkeys(("start", "end"), sync["start"] - 1e-6)
+    sync["safe"] = True
     cut = [[sync["edge"], other] for other in "ABCDEFGHIJKL"]
     history.append({**add, **at, "life": sync["life"]})
     history.append({"op": "fault", "kind": "network", "cut": cut, **at})
@@ -137,7 +228,7 @@ def crash(history):
 
 
 def report_doubt(history):
-    _phone(history)["in_doubt"] = 1
+    _last(history, op="read", node="t", ok=True)["in_doubt"] = 1
 
 
 def disagree(history):
@@ -156,7 +247,13 @@ LIES = {
     "never_backward": (lower_a_count,),
     "nothing_comes_back": (bring_a_row_back,),
     "nothing_vanishes": (drop_the_rows,),
-    "views_follow": (drop_an_ad,),
+    "views_follow": (
+        drop_an_ad,
+        list_a_stopped_ad,
+        change_a_budget,
+        pass_a_row_that_nothing_removed,
+        pass_a_row_twice,
+    ),
     "read_tokens": (ignore_a_token,),
     "current_is_right": (empty_a_current_list, keep_an_old_ad),
     "stops_at_cap": (run_past_a_cap,),
@@ -168,15 +265,26 @@ LIES = {
     "no_doubt": (report_doubt,),
     "agreement": (disagree, agree_late),
 }
+LIES_OF_TWINS = {
+    "twins_all_or_none": (hide_an_add_under_a_twins,),
+    "nothing_lost": (lose_both_twins_adds, lose_an_add_that_only_one_twin_made),
+    "never_backward": (lower_a_twins_count, reset_a_twin_that_lost_nothing),
+}
 
 
 def doctor(history):
-    """Returns whether each lie was caught, by the check that is meant for it."""
-    honest, caught = set(Judge(history).run().broken), []
-    for check, lies in LIES.items():
+    """Returns whether each lie was caught by the check that is meant for it, and the truth not."""
+    honest, right = set(Judge(history).run().broken), []
+
+    def alarms(change):
+        doctored = copy.deepcopy(history)
+        change(doctored)
+        return dict(set(Judge(doctored).run().broken) - honest)
+
+    for check, lies in [*LIES.items(), *(LIES_OF_TWINS.items() if shared_stamps(history) else ())]:
         for lie in lies:
-            doctored = copy.deepcopy(history)
-            lie(doctored)
-            caught.append(check in dict(set(Judge(doctored).run().broken) - honest))
-            print("caught" if caught[-1] else "MISSED", lie.__name__, "by", check, flush=True)
-    return all(caught)
+            right.append(check in alarms(lie))
+            print("caught" if right[-1] else "MISSED", lie.__name__, "by", check, flush=True)
+    right.append(not alarms(pass_a_row_once))
+    print("allowed" if right[-1] else "FALSE ALARM", pass_a_row_once.__name__, flush=True)
+    return all(right)

@@ -6,6 +6,7 @@ judged against the bound from when its call began, and against all that was sent
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from itertools import count as numbers, product
 
 TABLES = ("contracts", "campaigns", "members")
 VARIABLES = (*TABLES, "impressions")
@@ -14,7 +15,7 @@ HIGH_BITS = int("2" * DIGITS, 4)
 WRITES = ("write", "commit", "record")
 # The checks that need a copy of each safe write to survive. Two lost disks may destroy them all.
 NEED_A_COPY = {"nothing_lost", "nothing_doubled", "all_or_none", "current_is_right", "no_doubt"}
-# The checks that do not hold of a phone which may be reset, or may have writes in doubt.
+# The checks that do not hold of a phone whose disk was damaged, or whose cluster was restored.
 NEED_NO_RESET = {"never_backward", "nothing_comes_back", "nothing_vanishes", "no_doubt"}
 
 
@@ -46,23 +47,45 @@ def same_state(reads):
     return all(plain(name, rows) == plain(name, first[name]) for name, rows in pairs)
 
 
-def adds_of_twins(history):
-    """The numbers of the adds whose stamp a clone may have used too (stop 5)."""
-    twins, adds = set(), set()
+def shared_stamps(history):
+    """For each stamp that a phone and its clone both used (stop 5), the numbers of their adds.
+
+    A stamp is a writer and a place. A phone's status says how many writers it has taken and how
+    many writes it has saved. Twins share only the writers that the folder had when it was copied.
+    """
+    fresh, users = numbers(), defaultdict(dict)
+    writers = defaultdict(lambda: defaultdict(fresh.__next__))  # By phone, then by their number.
+    last, copied_from = {}, {}
     for entry in history:
-        if entry.get("kind") == "cloned":
-            twins.add(entry["node"])
-        if entry["op"] == "record" and entry["node"] in twins:
-            adds.add(entry["update"]["id"])
-    return adds
+        node = entry.get("node")
+        if entry.get("kind") == "copied":
+            copied_from[node] = writers[entry["original"]]
+        if "writers" in entry:
+            old = last.get(node, entry)
+            has_moved = (old["writers"], old["saved"]) != (entry["writers"], entry["saved"])
+            if node in copied_from:
+                theirs = copied_from.pop(node)
+                shared = {n: theirs[n] for n in range(entry["writers"] + 1)}
+                writers[node] = defaultdict(fresh.__next__, shared)
+            elif old["life"] != entry["life"] and has_moved:  # It was wiped or restored.
+                del writers[node]
+            last[node] = entry
+        if entry["op"] == "record" and entry["ok"] is not False and node in last:
+            place = last[node]["saved"] + (0 if entry["ok"] else len(entry["update"]["amounts"]))
+            stamp = writers[node][last[node]["writers"]], place
+            users[stamp][entry["update"]["id"]] = node, entry["life"]
+    return [set(adds) for adds in users.values() if len(set(adds.values())) > 1]
 
 
-def lasting(history, now):
-    """The updates that must have taken effect by an agreement at `now`, by number."""
+def lasting(history, now, but_for_twins=False):
+    """The updates that must have taken effect by an agreement at `now`, by number.
+
+    With `but_for_twins`, also those that must unless a twin's add under the same stamp has.
+    """
     past = [entry for entry in history if entry["start"] < now]
     losses = [entry for entry in past if entry.get("kind") in ("wipe", "restore", "damage")]
     restores = [entry["start"] for entry in past if entry.get("kind") == "restore_all"]
-    twins = adds_of_twins(past)
+    twins = set() if but_for_twins else set().union(*shared_stamps(past))
     quiet = [entry["start"] for entry in past if entry["op"] == "quiet"]
     safe_syncs = [e for e in past if e["op"] == "sync" and e.get("safe")]
     prepared = {e["update"]["id"]: e for e in past if e["op"] == "prepare"}
@@ -153,6 +176,23 @@ def total(adds):
     return sums
 
 
+def add_up_to(budgets, choices):
+    """Whether some choice of one row, or `None`, for each campaign gives these budgets."""
+    rests = {frozenset(budgets.items())}
+    for rows in sorted(choices, key=len):
+        earlier, rests = rests, set()
+        for rest, row in product(earlier, rows):
+            left = dict(rest)
+            if row:
+                number, caps = left.pop(row["contract"], (0, 0))
+                if (number, caps) != (1, row["cap"]):
+                    if number < 2 or caps <= row["cap"]:
+                        continue
+                    left[row["contract"]] = number - 1, caps - row["cap"]
+            rests.add(frozenset(left.items()))
+    return frozenset() in rests
+
+
 class Judge:
     def __init__(self, history):
         self.history, self.broken, self.judged = history, [], Counter()
@@ -165,6 +205,11 @@ class Judge:
         self.began, self.made_by = {}, {}  # When an update was first sent, and surely stamped.
         self.full_until, self.was_full, self.behind = {}, set(), {}
         self.suspects, self.damaged, self.restored_all, self.unsent = set(), set(), False, {}
+        self.twins, self.twins_adds = set(), set().union(*shared_stamps(history))
+        self.agreeing = {read["start"] for entry in history for read in entry.get("reads", ())}
+        self.since_agreement = set()  # The updates that were sent, or sent again, since the last.
+        self.spent = defaultdict(list)  # The reads that only a passing edit explains.
+        self.may_lose_adds = set()  # The twins that may hold an add under a shared stamp.
         self.current, self.was_current = (
             {},
             {},
@@ -204,11 +249,18 @@ class Judge:
                 at_start[index] = self.begin(entry)
             elif entry["op"] in ("fault", "quiet"):
                 getattr(self, entry["op"])(entry)
-            elif entry["ok"]:
-                getattr(self, entry["op"])(entry, at_start.pop(index))
             else:
-                self.refused(entry, at_start.pop(index))
+                had = at_start.pop(index)
+                self.allow_reset(entry, had)
+                (getattr(self, entry["op"]) if entry["ok"] else self.refused)(entry, had)
         return self
+
+    def allow_reset(self, entry, had):
+        """A twin that may have lost an add is reset. Its listener hears that. Only counts fall."""
+        was_killed = entry["op"] == "sync" and entry["ok"] is None
+        if entry["node"] in self.may_lose_adds and (entry.get("was_reset") or was_killed):
+            for bound in (had, self.replica(entry)):
+                bound.counts, bound.adds = Counter(), {}
 
     def replica(self, entry):
         return self.has[entry["node"], entry["life"]]
@@ -221,6 +273,10 @@ class Judge:
             self.note_what_it_replaces(update, had)
         if entry["op"] in WRITES and self.began.get(update["id"]) == entry["start"]:
             self.sent.update(dict(update.get("amounts", ())))
+        if entry["op"] in WRITES:
+            self.since_agreement.add(update["id"])
+        if entry["op"] == "record" and update["id"] in self.twins_adds:
+            self.may_lose_adds.add(node)
         if entry["op"] == "sync":  # A sync is judged by the safe writes that its edge had.
             lives = [life for name, life in self.has if name == entry["edge"]]
             had = self.safe[entry["edge"], max(lives)].copy()
@@ -263,9 +319,12 @@ class Judge:
             if entry["start"] < self.two_disks_lost_at:
                 self.has[next_life].merge(self.safe[next_life])
                 self.has[next_life].merge(self.agreed)
-        if kind in ("cloned", "damage"):
-            self.suspects.add(node)
+        if kind == "cloned":
+            self.twins.add(node)
+        if kind == "restore" and node in self.twins:  # The old folder, or the twin's, may have one.
+            self.may_lose_adds.add(node)
         if kind == "damage":
+            self.suspects.add(node)
             self.damaged.add(node)
         if kind == "command" and entry["is_last"]:
             self.expect(not entry["status"], "commands_end", entry, entry["said"][-300:])
@@ -419,42 +478,93 @@ class Judge:
         if entry["start"] > self.behind.get(entry["node"], NEVER):
             del self.behind[entry["node"]]
         if "campaigns" in rows:
+            first = had.copy()
             if "before" in entry:
-                has.merge(self.check_variables(entry["before"], had, entry))
+                first.merge(self.check_variables(entry["before"], had, entry))
+            has.merge(first)
             has.merge(self.check_variables(rows, had, entry))
-            self.check_views(entry.get("before", rows), rows, entry)
+            self.check_views(entry.get("before", rows), rows, first, entry)
         if entry.get("phone"):
             self.check_phone(entry, rows, had)
 
-    def check_views(self, before, after, entry):
-        """Judges each row of a view whose inputs were the same before it was read and after."""
+    def rows_between(self, table, key, old, new, had, entry):
+        """What a key may have held while the views were read. `had` is from just before that.
 
-        def ad(rows, key):
-            campaign = next((row for row in rows["campaigns"] if row["id"] == key), None)
-            contracts = (row for row in rows["contracts"] if row["id"] == campaign["contract"])
-            contract = campaign and next(contracts, None)
-            count = counts_in(rows["impressions"])[key]
+        That is what was read before and after, and each edit that may have passed in between.
+        """
+        rows = [old] if old == new else [old, new]
+        # A phone does not sync while it is read, and at an agreement no edit is on its way.
+        if entry.get("phone") or entry["start"] in self.agreeing:
+            return rows
+        versions, shows = self.sent_versions(table, key, entry), new and tag(new)
+
+        def may_arrive(n):
+            return n in self.since_agreement and n not in had.edits
+
+        def may_end(n, by):
             return (
-                campaign,
-                contract,
-                bool(contract and contract["active"] and count < campaign["cap"]),
+                by != n
+                and may_arrive(by)
+                and by not in self.replaces[n]
+                and self.made_by[by] > self.began[n]
+                and shows not in self.replaces[by]
+                and (new or self.updates[by]["kind"] == "delete")
             )
 
+        for n in versions:
+            is_live = self.updates[n]["kind"] != "delete" and n not in had.dead
+            if is_live and n not in (old and tag(old), shows) and shows not in self.replaces[n]:
+                came = old != new or may_arrive(n)
+                went = (new and old != new) or any(may_end(n, by) for by in versions)
+                rows += [{"id": key, **self.updates[n]["row"]}] if came and went else []
+        if old and new and old != new and self.may_be_absent(table, key, had, entry):
+            rows.append(None)
+        return rows
+
+    def check_views(self, before, after, had, entry):
+        """Each view must be what its SQL gives on rows that the replica may have had meanwhile."""
+        possible, passing = defaultdict(lambda: [None]), set()
+        for table in ("campaigns", "contracts"):
+            olds, news = ({row["id"]: row for row in rows[table]} for rows in (before, after))
+            for key in {*olds, *news} | {key for name, key in self.versions if name == table}:
+                old, new = olds.get(key), news.get(key)
+                rows = possible[table, key] = self.rows_between(table, key, old, new, had, entry)
+                passing |= {tag(row) for row in rows[1:] if old == new}
+
+        def judge(name, is_plain, needs, told):
+            self.expect(is_plain or self.spend(name, needs, entry), "views_follow", entry, told)
+
+        campaigns = {key: rows for (name, key), rows in possible.items() if name == "campaigns"}
+        counts = [counts_in(rows["impressions"]) for rows in (before, after)]
         listed = {row["id"]: tag(row) for row in after["ads"]}
-        for key in listed.keys() | {row["id"] for row in after["campaigns"]}:
-            campaign, _, runs = inputs = ad(after, key)
-            if inputs == ad(before, key):
-                right = listed.get(key) == (tag(campaign) if runs else None)
-                self.expect(
-                    right, "views_follow", entry, f"ad {key} is {listed.get(key)}: {inputs}"
-                )
-        if "budgets" in after and before["campaigns"] == after["campaigns"]:
-            caps = defaultdict(list)
-            for row in after["campaigns"]:
-                caps[row["contract"]].append(row["cap"])
+        for key in listed.keys() | campaigns.keys():
+            ways = [  # For each state that gives this ad, the passing edits in it.
+                passing & {tag(each) for each in (row, contract) if each}
+                for row in possible["campaigns", key]
+                for contract in (possible["contracts", row["contract"]] if row else [None])
+                for count in counts
+                for runs in [contract and contract["active"] and count[key] < row["cap"]]
+                if listed.get(key) == (tag(row) if runs else None)
+            ]
+            told = f"ad {key} is {listed.get(key)}, of {possible['campaigns', key]}"
+            judge(key, not all(ways), set().union(*ways), told)
+        if "budgets" in after:
             budgets = {r["contract"]: (r["campaigns"], r["caps"]) for r in after["budgets"]}
-            right = budgets == {key: (len(them), sum(them)) for key, them in caps.items()}
-            self.expect(right, "views_follow", entry, f"budgets are {budgets}")
+            edits = passing & {tag(row) for rows in campaigns.values() for row in rows if row}
+            choices = campaigns.values()
+            plain = [[row for row in rows if not row or tag(row) not in edits] for rows in choices]
+            is_plain = add_up_to(budgets, plain)
+            needs = edits if not is_plain and add_up_to(budgets, choices) else set()
+            judge("budgets", is_plain, needs, f"budgets are {budgets}")
+
+    def spend(self, name, edits, entry):
+        """Whether one of these edits can explain this row of a view. Each passes only once."""
+        if not edits:
+            return False
+        spent = self.spent[entry["node"], entry["life"], name]
+        if not spent or spent[-1][0] < entry["start"]:  # Reads that overlap may meet the same edit.
+            spent.append((entry["end"], edits))
+        return len(edits.union(*(earlier for _, earlier in spent))) >= len(spent)
 
     def check_phone(self, entry, rows, had):
         has, counts, listed = (
@@ -463,7 +573,9 @@ class Judge:
             dict(entry["list"]),
         )
         floor = had.floor()
-        self.expect(not entry["in_doubt"] + entry["forks"], "no_doubt", entry, "it reports doubt")
+        may_doubt = entry["node"] in self.twins
+        has_doubt = entry["in_doubt"] + entry["forks"]
+        self.expect(may_doubt or not has_doubt, "no_doubt", entry, "it reports doubt")
         for key, count in counts.items():
             self.check_count(key, count, floor[key], entry, "never_backward")
         has.counts |= counts
@@ -552,6 +664,8 @@ class Judge:
             else:
                 self.replica(read).dead |= self.agreed.dead
         self.was_full.clear()
+        self.may_lose_adds.clear()
+        self.since_agreement.clear()
         self.restored_all = False
 
     def check_sums(self, counts, must, entry):
@@ -564,10 +678,21 @@ class Judge:
             times = times_counted(add, counts)
             self.expect(times < 2, "nothing_doubled", entry, f"{add} counts {times} times")
             self.expect(times or add["id"] not in must, "nothing_lost", entry, f"{add} is lost")
-        # Keepers that counted different twins merge key by key, but must hide no other add.
-        twins = adds_of_twins(self.history)
-        sums = total(add for add in adds if times_counted(add, counts) and add["id"] not in twins)
+        stamps = shared_stamps([e for e in self.history if e["start"] < entry["start"]])
+        counted = {add["id"] for add in adds if times_counted(add, counts)}
+        due = lasting(self.history, entry["start"], but_for_twins=True)
+        for stamp in stamps:
+            told = f"none of the adds {sorted(stamp)} under one stamp counts"
+            self.expect(stamp & counted or stamp.isdisjoint(due), "nothing_lost", entry, told)
+        twins = set().union(*stamps)
+        sums = total(add for add in adds if add["id"] in counted)
+        honest = total(add for add in adds if add["id"] in counted - twins)
         doubt = total(add for add in adds if add["id"] in twins)
         for key in sums.keys() | counts.keys():
             told = f"count {key} is {counts[key]}, but its adds make {sums[key]}"
-            self.expect(0 <= counts[key] - sums[key] <= doubt[key], "all_or_none", entry, told)
+            # Together these ask for the exact sum. The second has the errors that twins explain.
+            is_near = 0 <= counts[key] - honest[key] <= doubt[key]
+            self.expect(is_near, "all_or_none", entry, told)
+            if is_near and doubt[key]:
+                told += f", or {honest[key]} without those under shared stamps"
+                self.expect(counts[key] == sums[key], "twins_all_or_none", entry, told)

@@ -11,6 +11,8 @@ COMMAND_S = 120
 class Mix:
     """The plain mix adds nothing."""
 
+    twins = ()
+
     def __init__(self, faults, load):
         self.faults, self.load = faults, load
         self.world, self.random = faults.world, faults.random
@@ -70,26 +72,27 @@ class Wide(Mix):
 class Phones(Mix):
     """Phone q becomes a clone of p, r and s are damaged, and all requests may be sent again."""
 
+    twins = ("p", "q")
+
     def plan(self, add, round_s):
         random, (p, q, r, s, _) = self.random, self.world.phones
         for phone in (r, s):
             for at in sorted(random.uniform(1, round_s - 1) for _ in range(2)):
                 add(at, 0.5, self.damage(phone), phone)
         add(random.uniform(1, 10), 0.5, self.clone(p, q), p, q)
-        self.load.replays = True
+        self.load.replays, self.load.twins = True, (p, q)
         return self.faults.disks  # A lost disk would meet a known issue of clones.
 
     def clone(self, original, twin):
         for phone in (original, twin):
             phone.fault("cloned")
-        self.load.twins = (original, twin)
-        time.sleep(0.2)  # For an add that was made just before.
         original.pause()
         twin.lose_disk(original.snapshot()[0])
         # A witness's file is named for its folder's path, so the twin's keeps its own name.
         (theirs,), (own,) = original.witness.iterdir(), twin.witness.iterdir()
         shutil.copyfile(theirs, own)
         twin.token = original.token
+        twin.fault("copied", original=original.name)
         original.resume()
         twin.start()
         self.faults.copies[twin] = twin.snapshot()[0], 0  # Older ones are another subject's.

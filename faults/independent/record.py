@@ -195,6 +195,7 @@ def record(args, seed):
         load.stock(random)
         for name in "pqrst":
             phone = Phone(world, name, VARIABLES if name == "t" else ("ads",), patience_s=2)
+            phone.listens = name in mix.twins
             role = "tablet" if name == "t" else "phone"
             phone.token = world.mint(name, role, random.randrange(len(names) // 3))
             world._launch(phone, world.phones)

@@ -22,7 +22,7 @@ The sweeps are short of the 20,000 of each kind, and 5,000 of each pair, that we
 - **60004169** missed the simulator's limit of 30 s, since one cloned phone was not yet current. Given longer, it agrees in 32 s, within the promised 60. The limit is unchanged. It was [a real bug](roll-call-debt.md), since fixed.
 - **60004517** was the checker's mistake. An edge had stored a SQL file and its rival in one transaction, and the simulator noted only the one in force. An independent check agreed with the correction, and the seed is in CI. A replaced machine that lives on is still noted only for its file in force, which is enough: it takes one message a transaction.
 - **4034** saw an ad whose contract was absent before the read and after it. The contract was inserted and deleted while the edge was cut off, and the edge took in its backlog during that read.
-  We infer that the check is wrong, since the state in between was not recorded. The check is unchanged, and the seed was not run again.
+  We infer that the check is wrong, since the state in between was not recorded. An independent check has since agreed that the promises allow it, and [now allows for such a state](../../faults/independent/README.md). The seed was not run again.
 - An earlier independent check, of 32 histories, found [an empty backup](empty-backup.md), which is fixed. Two more of those failed by that check's own mistakes.
 - Sweeps during the fixes found [two more bugs](lost-totals-that-still-hide-adds.md), which are open. The simulator excuses the first.
 - `a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exactly` failed once under a load average of 130: a phone had taken two writers, and not one. The assertion was wrong.
