@@ -91,7 +91,8 @@ pub struct SyncReply {
 /// What became of an [`Upload`]. Whatever it says, the updates are on this edge's disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
-    /// These updates are on two edges' disks. It says nothing of the writer's earlier ones.
+    /// These updates are on two edges' disks, and the edge knows of nothing that they wait behind. It
+    /// may know nothing of the writer's earlier ones.
     pub safe: bool,
     /// How the writer stands at one of its keepers, if one answered in time.
     pub standing: Option<Standing>,

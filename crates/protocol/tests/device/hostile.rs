@@ -628,6 +628,23 @@ fn a_longer_batch_over_safe_ones_keeps_no_phone_from_being_current() {
 }
 
 #[test]
+fn a_phone_with_a_voucher_keeps_no_other_from_being_current() {
+    let (mut cluster, mut phone) = (Cluster::new(6), Phone::new("honest"));
+    cluster.apart.extend([0, 3]);
+    cluster.run(4000);
+    let first = upload(1, 0, "impressions", [(7, 1)]);
+    let Request::Sync(caller, request) = sync([first.clone()]) else { unreachable!() };
+    let voucher = Some(cluster.sync(1, caller, &request).receipts[0].voucher.unwrap());
+    cluster
+        .try_ask(0, sync([Upload { voucher, ..upload(1, 1, "impressions", [(7, 1)]) }]))
+        .unwrap();
+    cluster.cut_off.insert(0);
+    cluster.run(4000);
+    cluster.try_ask(0, sync([first])).unwrap();
+    assert!(phone.sync(&mut cluster, 0).current);
+}
+
+#[test]
 fn no_phone_can_put_a_key_in_a_set_for_ever() {
     let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("honest"));
     let refusal = cluster.try_ask(0, sync([upload(1, 0, "likes", [(7, u64::MAX)])])).unwrap_err();

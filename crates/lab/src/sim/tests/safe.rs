@@ -106,9 +106,9 @@ fn a_phones_batch_is_not_safe_on_an_edge_that_a_successor_would_not_wait_for() -
     world.heal_and_judge().map(drop)
 }
 
-/// Has a phone send A, which is cut off, a batch that closes the gap before a safe one. Then another
-/// phone syncs there.
-fn resend_to_a_cut_off_keeper(writes_more: bool, rotates: bool) -> Result<(World, Vec<Route>)> {
+/// Has a phone give A a batch of 10, which A copies to D, though both lack the safe batch before it.
+/// The phone does not hear the reply.
+fn hand_over_behind_a_gap(rotates: bool) -> Result<World> {
     let mut world = settled(4)?;
     world.cut_off(&[A, D]);
     world.run_for(5000)?;
@@ -116,44 +116,51 @@ fn resend_to_a_cut_off_keeper(writes_more: bool, rotates: bool) -> Result<(World
     if let Some(process) = world.node(A).process.as_mut().filter(|_| rotates) {
         process.edge.set_relay_keys(&driftwood_protocol::RelayKeys::new(["a later secret"]));
     }
-    // A copies the next batch to D, but lacks the one before it.
     world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(10)))?;
     world.sync(0, A)?;
     world.relaunch(0)?;
     world.run_for(2000)?;
-    let routes = world.isolate(A);
-    if writes_more {
-        world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(100)))?;
-    }
-    world.sync(0, A)?;
-    world.run_for(6000)?;
-    assert!(writes_more || world.phones[0].device.stage(WriteId(2)) == Stage::Safe);
-    // A cannot tell that the first batch is the one that was safe.
-    world.sync(1, A)?;
-    world.run_for(3000)?;
-    Ok((world, routes))
+    Ok(world)
 }
 
 #[test]
-#[should_panic(expected = "it is current without a safe count")]
-fn known_issue_after_a_rotation_a_cut_off_keeper_is_current_without_a_safe_batch() {
-    let (mut world, _) = resend_to_a_cut_off_keeper(false, true).unwrap();
-    let has_all = world.sent_level(A, "impressions").unwrap() == 11;
-    assert!(
-        has_all || world.phones[1].current_from.is_none(),
-        "it is current without a safe count"
-    );
-}
-
-#[test]
-fn no_phone_is_current_while_a_batch_that_is_sent_again_holds_back_a_safe_one() -> Result<()> {
-    // The phone may have written more by then, which is not safe.
-    for writes_more in [false, true] {
-        let (mut world, routes) = resend_to_a_cut_off_keeper(writes_more, false)?;
-        assert!(!world.phones[1].is_syncing && world.phones[1].current_from.is_none());
+fn a_cut_off_keeper_does_not_call_safe_what_it_keeps_from_current_phones() -> Result<()> {
+    // The phone may have no good voucher, and may have written more by then.
+    for (rotates, writes_more) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut world = hand_over_behind_a_gap(rotates)?;
+        let routes = world.isolate(A);
+        if writes_more {
+            world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(100)))?;
+        }
+        // First the batch of 10 waits behind the gap. Then it waits behind what the phone has sent
+        // again, which A cannot tell from a batch that never had a second copy.
+        for _ in 0..2 {
+            world.sync(0, A)?;
+            world.run_for(6000)?;
+            assert_eq!(world.phones[0].device.stage(WriteId(2)), Stage::Saved);
+        }
+        world.sync(1, A)?;
+        world.run_for(3000)?;
+        assert!(world.phones[1].current_from.is_some());
+        assert_eq!(world.sent_level(A, "impressions")?, 0);
         world.network.mend(&routes);
         world.run_for(15_000)?;
         assert_eq!(world.sent_level(A, "impressions")?, if writes_more { 111 } else { 11 });
+        world.sync(0, A)?;
+        world.run_for(3000)?;
+        assert_eq!(world.phones[0].device.stage(WriteId(2)), Stage::Safe);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_batch_behind_a_gap_is_safe_and_shown_after_one_sync_at_a_keeper_with_a_link() -> Result<()> {
+    for rotates in [false, true] {
+        let mut world = hand_over_behind_a_gap(rotates)?;
+        world.sync(0, A)?;
+        world.run_for(3000)?;
+        assert_eq!(world.phones[0].device.stage(WriteId(2)), Stage::Safe);
+        assert_eq!(world.sent_level(A, "impressions")?, 11);
     }
     Ok(())
 }

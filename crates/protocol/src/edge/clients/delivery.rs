@@ -179,13 +179,20 @@ impl Delivery {
     }
 
     /// The receipt for a device.
+    ///
+    /// A batch that waits behind a gap or behind a lone batch is not called safe, though it has two
+    /// copies: other devices are not sent its counts, and are told that they are current. Its device
+    /// sees the gap in the receipt, and sends all that the keeper lacks.
     pub fn vouched_receipt(&self, parts: &Parts) -> Receipt {
-        let receipt = self.receipt(&parts.ledgers);
-        let is_due = receipt.safe && parts.ledgers.follows_no_gap(self.id, receipt.standing);
+        let ledgers = &parts.ledgers;
+        let receipt = self.receipt(ledgers);
+        let is_waiting = self.is_early(ledgers) || ledgers.withholds_up_to(self.id);
+        let safe = receipt.safe && !is_waiting;
+        let is_due = safe && ledgers.follows_no_gap(self.id, receipt.standing);
         let (restoration, keys) =
             (parts.amendments.charter.restoration, parts.edits.unsettled.keys());
         let voucher = is_due.then(|| Voucher::issue(self.id, restoration, keys)).flatten();
-        Receipt { voucher, ..receipt }
+        Receipt { safe, voucher, ..receipt }
     }
 
     pub fn receipt(&self, ledgers: &Ledgers) -> Receipt {

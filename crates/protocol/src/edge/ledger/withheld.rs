@@ -6,6 +6,7 @@
 //! the books have counted safely. All that is safe gets through, however long one batch stays lone.
 //!
 //! A writer's updates count in order, so a lone batch holds back that writer's later ones too.
+//! No device is told that those are safe meanwhile.
 //!
 //! Cost: nearly every batch is safe before a reader asks for it, and then it has only waited here.
 //! One that was shown first is added to one more vector, and later taken out of it.
@@ -24,13 +25,10 @@ use super::{
     slice::Slice,
 };
 use crate::{
-    LedgerId, Millis, Storage, WriterId,
+    LedgerId, Storage, WriterId,
     batch::BatchId,
     cell::CellList,
-    edge::{
-        tree::{Cells, Slot, Tree, Vector},
-        tuning::RETRY_MS,
-    },
+    edge::tree::{Cells, Slot, Tree, Vector},
     storage::Space,
     stored,
 };
@@ -82,10 +80,14 @@ impl Withheld {
     }
 
     /// Whether it holds anything of this batch's writer.
-    pub fn has_writer_of(&self, BatchId { ledger, writer, .. }: BatchId) -> bool {
+    pub fn has_writer_of(&self, id: BatchId) -> bool {
+        self.first_of_writer(id).is_some()
+    }
+
+    fn first_of_writer(&self, BatchId { ledger, writer, .. }: BatchId) -> Option<BatchId> {
         let parts = BatchId::all_of(ledger, writer);
-        self.shown.range(parts.clone()).next().is_some()
-            || self.unshown.range(parts).next().is_some()
+        let shown = self.shown.range(parts.clone()).next().map(|(&part, _)| part);
+        shown.or_else(|| self.unshown.range(parts).next().map(|(&part, _)| part))
     }
 
     /// Whether it has shown this batch, whole.
@@ -218,25 +220,10 @@ impl Ledgers {
         self.books.get(&id.ledger).is_some_and(|book| book.withheld.has_writer_of(id))
     }
 
-    /// Notes a lone batch if it holds back a later one that has a second copy, and a voucher. A device
-    /// sends a keeper such a batch again, but only another edge can tell that it is the one that was safe.
-    pub(super) fn note_if_resent(&mut self, id: BatchId, now: Millis) {
-        let counted_from = self.pile.get(id).and_then(|held| held.counted_from);
-        if let Some(from) = counted_from.filter(|_| self.keeps(id.ledger) && self.pile.is_lone(id))
-        {
-            let of_writer = self.pile.of_writer(id.ledger, id.writer);
-            let mut later = of_writer.rev().take_while(|(it, _)| from < it.after);
-            if later.any(|(it, held)| held.is_vouched && !self.pile.is_lone(it)) {
-                self.resent.insert(id, now);
-            }
-        }
-    }
-
-    /// Whether devices are not sent some count that this edge may have called safe. With a link, that
-    /// nearly always ends within a round trip.
-    pub fn withholds_safe_counts(&mut self, is_cut_off: bool, now: Millis) -> bool {
-        self.resent.retain(|&id, _| self.pile.is_lone(id));
-        self.resent.values().any(|&since| is_cut_off || since + RETRY_MS <= now)
+    /// The same, but only of the updates up to the end of this batch.
+    pub fn withholds_up_to(&self, id: BatchId) -> bool {
+        let first = self.books.get(&id.ledger).and_then(|book| book.withheld.first_of_writer(id));
+        first.is_some_and(|part| part.after < id.last)
     }
 
     /// Whether a safe total may have risen where the tree has not, since the last call.
