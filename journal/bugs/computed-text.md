@@ -12,6 +12,6 @@ as a join is (`operators/meter.rs`). The check of a new file also adds up all th
 
 **Cost.** A view that computes text keeps the rows that it computes it from, and is derived once more at `apply`. A file with a new large view has its old views derived for the check too. Neither was measured.
 
-**What is left.** Views that grow later are still bounded one by one, which is [a known issue](../../docs/known-issues.md#crashes-and-hangs).
+Views that grow later were still bounded one by one, until [a later fix](views-that-grow-together.md).
 
 **Wrong guess,** not built. Charging the join for the text above it. Views share joins, so one view's text would suspend another.

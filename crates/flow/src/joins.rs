@@ -5,7 +5,7 @@
 //!
 //! A join that outgrows its room is suspended (`graph/room.rs`), and its views cannot be read until
 //! it fits again. A new file is checked by deriving its views aside, within the same bounds. All
-//! its views together get one room. Text that a view computes is bounded as a join is.
+//! its views together get one room, which may double as they grow. Text that a view computes is bounded as a join is.
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
@@ -110,7 +110,7 @@ fn scanned_names(app: &App, plan: &Plan) -> String {
 
 impl LargeJoin {
     pub(crate) fn new(app: &App, view: RelationId, excess: Excess) -> Self {
-        let Excess { plan, is_text, rows, size, room } = excess;
+        let Excess { plan, is_text, is_with_others, rows, size, room } = excess;
         let name = match is_text {
             true => JoinName {
                 view: app[view].name.clone(),
@@ -122,7 +122,7 @@ impl LargeJoin {
             name,
             has_key: has_key(&plan),
             is_text,
-            is_with_others: false,
+            is_with_others,
             rows,
             pairs: size.pairs,
             pairs_max: room.pairs,

@@ -10,7 +10,7 @@ use driftwood_lattice::{DotSet, Level, table::Transition};
 use crate::{
     App, Author, Catalog, Definition, Edit, EditError, JoinCheck, Key, LargeJoin, Plan, RelationId,
     Row, Rows, Step, TallyKind, ViewState,
-    graph::{Batch, PASS_CHANGES_MAX, Purpose},
+    graph::{Batch, PASS_CHANGES_MAX, Purpose, SharedRoom},
     inputs::{
         Observer,
         tallies::{PREFETCH_MAX, Tallies, Tally},
@@ -71,6 +71,8 @@ struct Derived {
     table_changes: Batch<Row>,
     maintained: Vec<Maintained>,
     publications: BTreeMap<RelationId, Publication>,
+    /// Of all that is maintained or published.
+    room: SharedRoom,
     watches: Watches,
 }
 
@@ -90,6 +92,7 @@ impl Replica {
             table_changes: Batch::default(),
             maintained: Vec::new(),
             publications: BTreeMap::new(),
+            room: SharedRoom::default(),
             watches: Watches::default(),
             app,
         };
@@ -171,6 +174,7 @@ impl Replica {
     /// Finishes everything merged and raised since the last step, and reports it as one update.
     pub fn step(&mut self) -> Step {
         self.derived.pass_on_rises();
+        self.derived.resume_joins();
         let mut watches = std::mem::take(&mut self.derived.watches);
         let changes = watches.take(|relation| Some(self.read(relation)));
         self.derived.watches = watches;
@@ -203,7 +207,7 @@ impl Replica {
     }
 
     /// The join of `view` that is too large for the present data, if it has one. The view cannot be
-    /// read until the join is small enough again.
+    /// read until the join is small enough again, or other views have made room.
     pub fn large_join(&self, view: RelationId) -> Option<LargeJoin> {
         let excess = self.derived.maintained.iter().find_map(|views| views.suspended_join(view));
         Some(LargeJoin::new(self.app(), view, excess?))
@@ -254,9 +258,13 @@ impl Replica {
     /// From now on [`Step::deltas`] includes it.
     pub fn publish(&mut self, relation: RelationId) -> ViewState {
         self.derived.pass_on_rises();
-        let Derived { app, tallies, publications, .. } = &mut self.derived;
-        let mut publication =
-            Publication::new(app, relation, Purpose::Serving, &self.catalog, tallies);
+        let Derived { app, tallies, publications, room, .. } = &mut self.derived;
+        // A second one only gives its state, which must be whole if the first is not suspended.
+        let purpose = match publications.contains_key(&relation) {
+            true => Purpose::Serving,
+            false => Purpose::Sharing(room.clone()),
+        };
+        let mut publication = Publication::new(app, relation, purpose, &self.catalog, tallies);
         let state = publication.take_delta();
         // An earlier publication may have a delta waiting, which its holders still need.
         publications.entry(relation).or_insert(publication);
@@ -309,9 +317,10 @@ impl Replica {
     }
 
     fn maintain(&mut self, views: &[RelationId]) {
-        let Derived { app, tallies, censuses, maintained, .. } = &mut self.derived;
+        let Derived { app, tallies, censuses, maintained, room, .. } = &mut self.derived;
         let rows_of = |table| read_table(app, &self.catalog, censuses, table);
-        maintained.push(Maintained::of_variables(app, views, Purpose::Serving, tallies, rows_of));
+        let purpose = Purpose::Sharing(room.clone());
+        maintained.push(Maintained::of_variables(app, views, purpose, tallies, rows_of));
     }
 }
 
@@ -332,6 +341,15 @@ impl Derived {
         }
         for publication in self.publications.values_mut() {
             publication.levels_rose(&rises, &mut self.tallies);
+        }
+    }
+
+    fn resume_joins(&mut self) {
+        for views in &mut self.maintained {
+            views.resume(&mut self.tallies, &mut self.watches);
+        }
+        for publication in self.publications.values_mut() {
+            publication.resume(&mut self.tallies);
         }
     }
 

@@ -83,7 +83,8 @@ impl<'a, T: Tuple> Compiler<'a, T> {
 
     fn bounded(&mut self, join: Bounded<T>, plan: &Arc<Plan>, inputs: &[NodeId]) -> NodeId {
         let beneath = self.graph.sources_and_joins(inputs);
-        let join = BoundedJoin { join, plan: plan.clone(), beneath }.into();
+        let share = self.graph.purpose.new_share();
+        let join = BoundedJoin { join, plan: plan.clone(), beneath, share }.into();
         self.push(Node::Join { join, left: inputs[0], right: inputs[inputs.len() - 1] })
     }
 

@@ -18,7 +18,7 @@ pub use dense_map::DenseMap;
 use foldhash::HashMap;
 pub(crate) use index::{Bag, Index};
 use room::{Bounded, BoundedJoin, Load};
-pub(crate) use room::{Excess, Purpose, ROOM};
+pub(crate) use room::{Excess, Purpose, ROOM, SharedRoom};
 
 use crate::{
     Plan, Row, Value,
@@ -115,8 +115,8 @@ impl<T: Tuple> Graph<T> {
                     operator.run(Pass { left, right, tallies, rises, output });
                 }
                 Node::Join { join, left, right } => {
-                    let (inputs, room) = ([&earlier[left.0], &earlier[right.0]], join.room(nodes));
-                    was_interrupted |= join.join.run(inputs, room, output);
+                    let inputs = [&earlier[left.0], &earlier[right.0]];
+                    was_interrupted |= join.run(nodes, inputs, output);
                     self.has_suspended_join |= join.join.is_suspended();
                 }
             }

@@ -147,6 +147,13 @@ impl Maintained {
         }
     }
 
+    /// Resumes the joins for which other graphs have made room.
+    pub fn resume(&mut self, tallies: &mut Tallies, listener: &mut dyn Listener) {
+        if self.graph.has_suspended_join() {
+            self.run(tallies, &[], listener);
+        }
+    }
+
     /// Runs a pass, with `rises` and whatever has been fed.
     pub fn run(&mut self, tallies: &mut Tallies, rises: &[Rise], listener: &mut dyn Listener) {
         for (&tally, &source) in &self.scans {

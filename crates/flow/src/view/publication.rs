@@ -130,6 +130,13 @@ impl Publication {
         }
     }
 
+    /// Resumes the joins for which other graphs have made room.
+    pub fn resume(&mut self, tallies: &mut Tallies) {
+        if self.graph.has_suspended_join() {
+            self.run(tallies);
+        }
+    }
+
     /// The join that keeps the view from being published, if any does.
     pub fn suspended_join(&self) -> Option<Excess> {
         self.graph.suspended_join(&self.carriers)

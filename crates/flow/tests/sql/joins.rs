@@ -235,12 +235,32 @@ fn views_that_each_fit_are_refused_for_what_they_take_together_even_if_added_one
 }
 
 #[test]
-#[should_panic(expected = "none of them is suspended")]
-fn known_issue_views_that_grow_after_their_file_was_applied_are_bounded_only_one_by_one() {
+fn views_that_grow_after_their_file_was_applied_are_bounded_together() {
     let (mut replica, app) = (loaded(), large_views(6));
     replica.upgrade(app.clone());
-    let mut views = app.relations().filter(|(_, it)| it.is_view());
-    assert!(views.any(|(view, _)| replica.large_join(view).is_some()), "none of them is suspended");
+    replica.step();
+    let views = Vec::from_iter(app.relations().filter(|(_, it)| it.is_view()).map(|(id, _)| id));
+    let (large, served): (Vec<_>, _) =
+        views.iter().partition(|&&it| replica.large_join(it).is_some());
+    assert_eq!((large.len(), served.len()), (1, 5));
+    assert!(replica.read(large[0]).are_withheld());
+    let message = replica.large_join(large[0]).unwrap().to_string();
+    assert!(message.ends_with("the limit of 320 MB together with the other views"), "{message}");
+}
+
+#[test]
+fn a_published_view_waits_for_the_room_that_other_views_take_and_is_then_whole() {
+    let (mut replica, app) = (loaded(), large_views(5));
+    let view = app.find("v2").unwrap();
+    replica.upgrade(app);
+    replica.publish(view);
+    assert!(replica.large_published_join(view).is_some_and(|it| it.is_with_others));
+
+    // Nothing that it reads changes, and the room would not hold it twice.
+    replica.upgrade(large_views(3));
+    assert_eq!(replica.step().interrupted, [view]);
+    assert_eq!(replica.large_published_join(view), None);
+    assert_eq!(replica.publish(view).carriers().flatten().count(), 600_000);
 }
 
 /// The join of the first `rows` rows of `a` with the 4,000 of `b`, whose pairs weigh 96 bytes each.
