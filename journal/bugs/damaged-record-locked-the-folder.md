@@ -15,6 +15,6 @@ No stamp is used twice, whichever copy is taken: salvage closes every stream, as
 
 **Cost.** A commit writes up to one more page of 4 KB, and no more `fsync`s. A folder from an earlier release has one copy until its next write or sync.
 
-**What is left.** While all small entries fit one page, the copies may share a sector. That locked 5 of 320 random histories with several damages each, and is a known issue.
+**What was left.** While all small entries fit one page, the copies may share a sector. That locked 5 of 320 random histories with several damages each, and was [fixed later](one-sector-took-both-records.md).
 
 **Wrong guess.** That `BEGIN IMMEDIATE` fails on a database whose header forbids writes. SQLite quietly begins a read.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use driftwood_flow::RelationId;
 use driftwood_protocol::Storage;
 use driftwood_protocol::device::{Device as Core, DeviceError};
-use driftwood_store::{Held, Store, Term, Wreck};
+use driftwood_store::{Held, SpareFile, Store, Term, Wreck};
 
 use crate::listener::Queues;
 use crate::token::Token;
@@ -50,6 +50,7 @@ pub(crate) struct State {
     is_damaged: bool,
     store: Option<Store>,
     held: Held,
+    spare: SpareFile,
     core: Option<Box<Core>>,
     pub(crate) token: Token,
     pub(crate) queues: Queues,
@@ -58,8 +59,8 @@ pub(crate) struct State {
 impl State {
     /// The first call opens the folder.
     pub(crate) fn new(app: Arc<App>, folder: Folder, token: Token) -> Self {
-        let (ending, is_damaged, store, held, core, queues) = Default::default();
-        Self { app, folder, ending, is_damaged, store, held, core, token, queues }
+        let (ending, is_damaged, store, held, spare, core, queues) = Default::default();
+        Self { app, folder, ending, is_damaged, store, held, spare, core, token, queues }
     }
 
     /// The core, for a call that does not touch the disk.
@@ -77,6 +78,7 @@ impl State {
         let mut core = self.take_core()?;
         let resets = core.resets();
         let outcome = self.commit(commit, |disk| call(&mut core, disk))?;
+        self.keep_spare(&core);
         self.queues.publish(core.take_changes());
         if core.resets() != resets {
             self.queues.reset().for_each(|relation| core.watch(relation));
@@ -155,6 +157,13 @@ impl State {
         }
     }
 
+    /// The commit stands whatever becomes of this, and the next one tries again.
+    fn keep_spare(&mut self, core: &Core) {
+        if let Err(error) = self.spare.keep(&self.folder.path, core.spare()) {
+            tracing::debug!(%error, "cannot write the spare copy of the record");
+        }
+    }
+
     fn note(&mut self, error: StoreError) -> Error {
         self.is_damaged |= matches!(error, StoreError::Damaged(_));
         error.into()
@@ -200,6 +209,7 @@ impl State {
         let (start, app, identity) = (store.start(), self.app.clone(), self.token.identity.clone());
         let open = |disk: &mut dyn Storage| Core::open(app, &identity, start, disk);
         let mut core = Box::new(self.commit(Commit::WhenThereIsRoom, open)??);
+        self.keep_spare(&core);
         self.queues.reset().for_each(|relation| core.watch(relation));
         Ok(core)
     }
@@ -215,7 +225,8 @@ impl State {
         wreck.mend_head()?;
         let ((version, entries), strays) = (wreck.read()?, wreck.strays()?);
         let (app, identity) = (self.app.clone(), &self.token.identity);
-        let salvaged = Core::salvage(app, identity, version, entries, &strays)?;
+        let spare = wreck.spare();
+        let salvaged = Core::salvage(app, identity, version, entries, &strays, spare.as_deref())?;
         wreck.replace(&salvaged.disk)?;
         tracing::warn!("the folder was damaged; its views will be fetched again");
         self.is_damaged = false;

@@ -10,7 +10,7 @@ use driftwood_protocol::{MemoryStorage, STORAGE_VERSION};
 
 use crate::database::{Database, FILE_NAME, entry_at, unless_damaged};
 use crate::lock::{self, LockedFile};
-use crate::{StoreError, folder, log, pages};
+use crate::{StoreError, folder, log, pages, spare};
 
 const PAGE_BYTES: usize = pages::PAGE_BYTES as usize;
 
@@ -42,6 +42,11 @@ impl<'a> Wreck<'a> {
         Ok(strays_in(&read_database(self.folder)?))
     }
 
+    /// What a [`SpareFile`](crate::SpareFile) has kept, if that is sound.
+    pub fn spare(&self) -> Option<Vec<u8>> {
+        spare::read(self.folder)
+    }
+
     /// Writes a new first page over a damaged one, so that [`Self::read`] can find the entries, and says
     /// whether it did. It leaves alone a file that is not a device's, or may be a later release's.
     pub fn mend_head(&self) -> Result<bool, StoreError> {
@@ -51,7 +56,8 @@ impl<'a> Wreck<'a> {
             [0, 0, 0, version @ 1..=u8::MAX] => u32::from(version),
             _ => STORAGE_VERSION,
         };
-        if version > STORAGE_VERSION || !Device::has_left(&strays_in(&file)) {
+        let is_a_devices = || self.spare().is_some() || Device::has_left(&strays_in(&file));
+        if version > STORAGE_VERSION || !is_a_devices() {
             return Ok(false);
         }
         let beside = self.build_beside(&MemoryStorage::default())?;

@@ -233,14 +233,94 @@ fn places_of_the_record(database: &[u8]) -> Vec<usize> {
     (0..database.len()).filter(|&at| database[at..].starts_with(b"\x01a\x01\x00")).collect()
 }
 
-#[test]
-#[should_panic(expected = "both copies: the stored record of the device is damaged")]
-fn known_issue_damage_to_every_copy_of_the_devices_record_locks_its_folder() {
-    let cluster = Cluster::stopped(1);
-    let mut database = database_with_200_plays(&cluster);
+fn without_its_records(mut database: Vec<u8>) -> Vec<u8> {
     let subjects = (0..database.len()).filter(|&at| database[at..].starts_with(b"\x01a"));
     Vec::from_iter(subjects).into_iter().for_each(|at| database[at] ^= 1);
-    assert_outlives(&cluster, database, "both copies");
+    database
+}
+
+#[test]
+fn damage_to_every_copy_of_the_record_in_the_database_costs_no_write() {
+    let cluster = Cluster::running(1);
+    let database = without_its_records(database_with_200_plays(&cluster));
+    assert!(assert_outlives(&cluster, database, "both copies").sync().unwrap().safe);
+    cluster.assert_count(201);
+}
+
+/// A power cut may leave the spare behind the database, and a backup may leave it behind or ahead.
+#[test]
+fn a_spare_record_of_any_age_doubles_nothing_and_loses_nothing_new() {
+    let cluster = Cluster::running(1);
+    let phone = cluster.phone("a");
+    for (age, plays) in [10, 90, 100].into_iter().enumerate() {
+        play(&phone, plays);
+        cluster.copy("a", &format!("spare-{age}"));
+    }
+    drop(phone);
+    cluster.copy("a", "sound");
+    let database = without_its_records(fs::read(cluster.path("a/driftwood.db")).unwrap());
+    let take_spare_of = |folder: &str| {
+        let [from, to] = [folder, "sound"].map(|it| cluster.path(it).join("driftwood.spare"));
+        fs::copy(from, to).unwrap();
+    };
+    for age in 0..3 {
+        take_spare_of(&format!("spare-{age}"));
+        assert!(assert_outlives(&cluster, database.clone(), "an old spare").sync().unwrap().safe);
+        cluster.assert_count(201 + age);
+    }
+
+    // This one is of a folder that has since let go of the 200, and taken another writer.
+    take_spare_of("a");
+    cluster.copy("sound", "a");
+    fs::write(cluster.path("a/driftwood.db"), database).unwrap();
+    assert!(matches!(Device::open(cluster.path("a"), cluster.config("a")), Err(Error::WritesLost)));
+    let phone = cluster.phone("a");
+    play(&phone, 1);
+    assert!(phone.sync().unwrap().safe);
+    cluster.assert_count(204);
+}
+
+#[test]
+fn no_bad_sector_locks_the_folder_or_takes_a_subscription_or_a_write_in_silence() {
+    let cluster = Cluster::stopped(1);
+    let sound = database_with_200_plays(&cluster);
+    for (bytes, filling) in [(512, 0), (512, 0xa5), (4096, 0), (4096, 0xa5)] {
+        for at in (0..sound.len()).step_by(bytes) {
+            cluster.copy("sound", "a");
+            let mut damaged = sound.clone();
+            damaged[at..at + bytes].fill(filling);
+            fs::write(cluster.path("a/driftwood.db"), damaged).unwrap();
+            let damage = format!("{bytes} bytes of {filling} at {at}");
+            let open = || Device::open(cluster.path("a"), cluster.config("a"));
+            let first = open();
+            let is_told = matches!(first, Err(Error::WritesLost));
+            let phone = if is_told { open() } else { first }.expect(&damage);
+            let status = phone.status().unwrap();
+            assert!(status.saved == 200 && (is_told || status.in_doubt == 0), "{damage}");
+            assert_eq!(phone.subscriptions().unwrap(), ["plays"], "{damage}");
+        }
+    }
+}
+
+#[test]
+fn a_damaged_spare_is_not_believed_and_is_written_anew() {
+    let cluster = Cluster::stopped(1);
+    let database = database_with_200_plays(&cluster);
+    let path = cluster.path("a/driftwood.spare");
+    let sound = fs::read(&path).unwrap();
+    for at in 0..sound.len() {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1;
+        fs::write(&path, damaged).unwrap();
+        fs::write(cluster.path("a/driftwood.db"), without_its_records(database.clone())).unwrap();
+        let opened = Device::open(cluster.path("a"), cluster.config("a"));
+        assert!(matches!(opened, Err(Error::Open(_))), "byte {at}");
+    }
+    fs::write(cluster.path("a/driftwood.db"), database).unwrap();
+    drop(cluster.phone("a"));
+    cluster.copy("a", "sound");
+    let database = without_its_records(fs::read(cluster.path("a/driftwood.db")).unwrap());
+    assert_outlives(&cluster, database, "a new spare");
 }
 
 #[test]

@@ -29,6 +29,6 @@ mod stream;
 pub use error::{Denial, DeviceError};
 pub(crate) use record::migrate_record;
 pub use replica::{Device, Identity};
-pub use salvage::{Salvaged, Strays};
+pub use salvage::{Salvaged, Spare, Strays};
 pub use session::{Exchange, Outcome, Session};
 pub use status::{Stage, Status, WriteId};

@@ -148,6 +148,15 @@ impl Outbox {
         self.doubts.push((self.saved, self.saved));
     }
 
+    /// Takes in the writes that were made after this copy of the record, as far as their pages are
+    /// left. Those of a later writer are lost: nothing says which ledger is theirs.
+    pub fn catch_up(&mut self, disk: &mut dyn Storage, strays: &Strays) {
+        if let Some(stream) = self.streams.last_mut().filter(|it| it.open) {
+            stream.catch_up(disk, strays);
+            self.saved = self.saved.max(stream.offset + stream.head.seq);
+        }
+    }
+
     /// Ends each stream before its first page that cannot be read. Says whether that has cost any
     /// update that was not safe. Those are in doubt, since an edge may have them, and
     /// though those on later pages are still [sent](Stream::resume).

@@ -1,6 +1,6 @@
 //! All that a device remembers besides its updates, levels and views: about a hundred bytes.
 //!
-//! Without it no update can be sent, so it is stored twice, in one commit.
+//! Without it no update can be sent, so it is stored twice, in one commit, and again in a [spare](super::Spare).
 
 use std::collections::BTreeMap;
 
@@ -73,16 +73,17 @@ impl Record {
     }
 
     /// Puts a sound copy of the record where [`Self::load`] looks. Says whether it had to take one of
-    /// the `strays`, which may be old.
-    pub fn recover(disk: &mut dyn Storage, strays: &Strays) -> bool {
+    /// the `strays` or the `spare`, which may be old.
+    pub fn recover(disk: &mut dyn Storage, strays: &Strays, spare: &[u8]) -> bool {
         let keys = Self::keys();
         let copy = keys.iter().find_map(|key| Self::decode(&disk.get(key)?));
         let is_stray = copy.is_none();
         let strays = keys.iter().filter_map(|key| strays.get(key)).flatten();
+        let others = strays.map(Vec::as_slice).chain([spare]);
         let progress = |Self { outbox, .. }: &Self| {
             (outbox.saved, outbox.in_doubt(), outbox.count(|stream| stream.folded))
         };
-        let latest = || strays.filter_map(|bytes| Self::decode(bytes)).max_by_key(progress);
+        let latest = || others.filter_map(Self::decode).max_by_key(progress);
         if let Some(record) = copy.or_else(latest) {
             disk.put(&keys[0], &stored::encode(&record));
         }

@@ -10,12 +10,14 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use driftwood_flow::{App, RelationId};
 use driftwood_lattice::Lattice;
 
 use super::{Device, Identity, carried, losses::Losses, own_levels::OwnLevel, record::Record};
 use crate::{
-    MemoryStorage, OpenError, Start, Storage, download::Subscriptions, migrate, storage::Space,
+    MemoryStorage, OpenError, STORAGE_VERSION, Start, Storage, download::Subscriptions, migrate,
+    storage::Space, stored,
 };
 
 /// Each key's values that lie anywhere in a damaged database's file, and fit their checksums. Any of
@@ -31,20 +33,39 @@ pub struct Salvaged {
     pub has_lost_writes: bool,
 }
 
+/// The record and the subscriptions, to be kept outside the database. In it, one bad sector can take
+/// both copies of the one, or all trace of the other.
+pub struct Spare {
+    /// What to give [`Device::salvage`].
+    pub bytes: Bytes,
+    /// How many writers the device has taken, and what it holds. While those stay, an older spare
+    /// will do nearly as well, since the outbox shows how far a writer has come.
+    pub outline: (u64, Vec<RelationId>),
+}
+
 impl Device {
+    /// Take it after each commit.
+    pub fn spare(&self) -> Spare {
+        let held = Vec::from_iter(self.subscribed());
+        let bytes = stored::encode(&(STORAGE_VERSION, &held, stored::encode(&self.record)));
+        Spare { bytes, outline: (self.record.outbox.writers, held) }
+    }
+
     /// Whether `strays` are from a device's folder.
     pub fn has_left(strays: &Strays) -> bool {
         Record::keys().iter().any(|key| strays.contains_key(key))
     }
 
     /// Makes a disk from the entries that are left of one of storage `version`, among which a damaged
-    /// one has an empty value. Fails if no copy of the device's record is sound.
+    /// one has an empty value. Fails if no copy of the device's record is sound, among those, the
+    /// `strays` and the `spare`.
     pub fn salvage(
         app: Arc<App>,
         identity: &Identity,
         version: u32,
         mut disk: MemoryStorage,
         strays: &Strays,
+        spare: Option<&[u8]>,
     ) -> Result<Salvaged, OpenError> {
         let mut held =
             BTreeSet::from_iter(disk.0.keys().filter_map(|key| Subscriptions::owner_of(key)));
@@ -53,7 +74,12 @@ impl Device {
         carried::erase(&mut disk);
         migrate(version, &mut disk)?;
 
-        let may_be_old = Record::recover(&mut disk, strays);
+        let spare: Option<(u32, Vec<RelationId>, Bytes)> =
+            spare.and_then(|it| stored::decode(it).ok());
+        let (_, spare_held, spare_record) =
+            spare.filter(|&(version, ..)| version == STORAGE_VERSION).unwrap_or_default();
+        held.extend(spare_held);
+        let may_be_old = Record::recover(&mut disk, strays, &spare_record);
         disk.scan(&subscription_key(&[]), &mut |key, _| {
             held.extend(key.last_chunk().map(|&id| RelationId(u32::from_be_bytes(id))));
         });
@@ -62,6 +88,9 @@ impl Device {
         }
         let record = Record::load(&mut disk, &app, &identity.subject)?;
         let mut record = record.ok_or(OpenError::Damaged("record of the device"))?;
+        if may_be_old {
+            record.outbox.catch_up(&mut disk, strays);
+        }
         let has_lost_writes = record.outbox.cut_at_damage(&mut disk, strays) || may_be_old;
         record.subscription_mark = record.subscription_mark.wrapping_add(1);
         record.save(&mut disk);

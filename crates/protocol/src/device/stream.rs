@@ -151,6 +151,24 @@ impl Stream {
         self.safe = self.safe.max(folded);
     }
 
+    /// Moves the head on to the end of the last page, among those on `disk` and the `strays`.
+    pub fn catch_up(&mut self, disk: &mut dyn Storage, strays: &Strays) {
+        let mut head = self.head;
+        let mut visit = |key: &[u8], page: &[u8]| {
+            if let Ok(Page { base, updates }) = stored::decode(page)
+                && key == self.page_key(base.seq)
+                && base.seq + updates.len() as u64 > head.seq
+            {
+                head = updates.iter().fold(base, Mark::after);
+            }
+        };
+        self.scan_pages(disk, &mut visit);
+        for (key, pages) in strays {
+            pages.iter().filter(|_| key.starts_with(&self.prefix())).for_each(|it| visit(key, it));
+        }
+        self.head = head;
+    }
+
     /// Ends the stream before its first page that cannot be read, and says whether any is left. But if
     /// edges have all of that page, and lack some later update, it lets go of the page instead.
     pub fn cut_at_damage(&mut self, disk: &mut dyn Storage, strays: &Strays) -> bool {
