@@ -44,7 +44,7 @@ and not if the attempt then ends on something malformed, after which the downloa
 - **The tail follows the receipts,** and can be cut. TLS has vouched for the bytes that did arrive, so the device reads the head of a cut reply and keeps its receipts.
 - **An edge may have no pack for a device,** as when it is new. After a cut reply the device asks for pieces of a thirty-second of the size. Only the
   request on the wire changes, so nothing that is staged is lost. Torn rounds still double the size, and the largest is not shrunk, so a download still
-  ends however fast the view changes. The first reply that is cut is lost whole. To start small always would cost every such download 30 round trips.
+  ends however fast the view changes. The first reply that was cut was lost whole, until [a later fix](bugs/cut-reply-fetched-again.md). To start small always would cost every such download 30 round trips.
 
 ## What it comes to
 

@@ -9,6 +9,6 @@ piece.
 
 **Tests.** `one_large_row_does_not_keep_a_view_from_phones`.
 
-**Cost.** Such a piece is not resumed if it is cut.
+**Cost.** Such a piece was not resumed if it was cut, until [a later fix](cut-reply-fetched-again.md).
 
 **Wrong guess.** That `UPPER` could give `NULL` beyond 1 MiB, as `||` does. That would change the types of existing views, and so the ids of their versions.

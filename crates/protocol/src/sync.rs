@@ -204,9 +204,17 @@ impl SyncReply {
         [head].into_iter().chain(pieces.into_iter().flatten()).chain(edits).collect()
     }
 
-    /// Reads the start of a body that was cut short: all of the reply but its pieces.
-    pub fn decode_head(bytes: &[u8]) -> Result<Self, WireError> {
-        wire::decode_front(bytes).map(|((reply, _), _): ((Self, Vec<usize>), _)| reply)
+    /// Reads the start of a body that was cut short. Each piece has what arrived of it, and there
+    /// are no edits to relay.
+    pub fn decode_head(bytes: &Bytes) -> Result<Self, WireError> {
+        let ((mut reply, lengths), rest): ((Self, Vec<usize>), _) = wire::decode_front(bytes)?;
+        let mut rest = postcard::take_from_bytes::<usize>(rest).map_or(&[][..], |(_, rest)| rest);
+        for length in lengths {
+            let (piece, after) = rest.split_at(length.min(rest.len()));
+            reply.pieces.push(bytes.slice_ref(piece));
+            rest = after;
+        }
+        Ok(reply)
     }
 
     /// Reads the body of a reply. The pieces share its memory.

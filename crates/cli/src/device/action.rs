@@ -127,8 +127,14 @@ impl Target {
             self.keys.iter().map(|key| Some(&**key)).chain(self.keys.is_empty().then_some(None));
         let write = |key| Ok(Write::new(&self.tally, parse_key(relation, key)?, op));
         let writes = keys.map(write).collect::<Result<Vec<_>>>()?;
-        let (written, saved) = (writes.len(), device.write(&writes)?.0);
-        let text = format!("Saved {written} on this device, {saved} in all.");
+        let (before, saved) = (device.status()?.saved, device.write(&writes)?.0);
+        // A write that changes nothing, such as an add of 0, makes no update.
+        let written = saved.saturating_sub(before);
+        let mut text = format!("Saved {written} on this device, {saved} in all.");
+        if written < writes.len() as u64 {
+            text +=
+                &format!(" {} changed nothing.", counted(writes.len() - written as usize, "write"));
+        }
         Ok(Answer::new(text, json!({ "written": written, "saved": saved })))
     }
 }

@@ -86,6 +86,15 @@ fn one_device_writes_and_another_reads() {
 }
 
 #[test]
+fn an_add_of_nothing_is_not_called_saved() {
+    let site = Site::new();
+    let text = site.text("a add plays blue,1971 --amount 0");
+    assert_eq!(text, "Saved 0 on this device, 0 in all. 1 write changed nothing.\n");
+    assert_eq!(site.json("a add plays blue,1971 red,1"), json!({ "written": 2, "saved": 2 }));
+    assert_eq!(site.json("a add plays red,1 --amount 0"), json!({ "written": 0, "saved": 2 }));
+}
+
+#[test]
 fn a_mistake_fails_with_advice() {
     let site = Site::new();
     for (line, advice) in [

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::{SyncReply, SyncRequest, download};
+use driftwood_protocol::{Remnant, SyncReply, SyncRequest, download};
 use ureq::http::{Response, StatusCode, Uri, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, TlsConfigBuilder};
 use ureq::unversioned::resolver::DefaultResolver;
@@ -64,7 +64,7 @@ pub(super) enum Failure {
 /// What came back for a sync request.
 pub(super) enum Answer {
     Whole(SyncReply),
-    /// The link broke among the pieces. This is the reply without them.
+    /// The link broke among the pieces. This is the reply with what arrived of them.
     Cut(SyncReply, Error),
 }
 
@@ -168,12 +168,23 @@ impl<'a> Connection<'a> {
         self.turned_uploads_down.get()
     }
 
-    pub(super) fn send(&self, token: &str, request: &SyncRequest) -> Result<Answer, Error> {
-        let mut response = (self.agent.borrow().post(format!("{}/v1/device/sync", self.edge)))
+    /// The edge does not send what the `remnant` has. If the reply is cut, that becomes the remnant.
+    pub(super) fn send(
+        &self,
+        token: &str,
+        request: &SyncRequest,
+        remnant: &mut Remnant,
+    ) -> Result<Answer, Error> {
+        let mut post = (self.agent.borrow().post(format!("{}/v1/device/sync", self.edge)))
             .header(header::AUTHORIZATION, format!("Bearer {token}"))
-            .content_type("application/octet-stream")
-            .send(&request.encode()[..])
-            .map_err(|cause| self.failed(cause))?;
+            .content_type("application/octet-stream");
+        let mut content = request.encode();
+        let names = if request.downloads.is_empty() { Vec::new() } else { remnant.names() };
+        if !names.is_empty() {
+            post = post.header(Remnant::HEADER, names.len());
+            content = [&names[..], &content].concat().into();
+        }
+        let mut response = post.send(&content[..]).map_err(|cause| self.failed(cause))?;
         if response.status() != StatusCode::OK {
             let blames_content = matches!(response.status().as_u16(), 400 | 403 | 409 | 413 | 429);
             self.turned_uploads_down.set(blames_content && !request.uploads.is_empty());
@@ -188,11 +199,17 @@ impl<'a> Connection<'a> {
             Vec::with_capacity(response.body().content_length().unwrap_or(0).min(limit) as usize);
         let limit = limit + if request.downloads.is_empty() { 0 } else { ROW_BYTES_MAX };
         let mut reader = response.body_mut().with_config().limit(limit).reader();
-        if let Err(cause) = reader.read_to_end(&mut body) {
+        let read = reader.read_to_end(&mut body);
+        let mut body = Bytes::from(body);
+        if !names.is_empty() {
+            body = remnant.fill_in(&body, limit).map_err(|cause| self.unavailable(cause))?;
+        }
+        if let Err(cause) = read {
+            remnant.keep(&body);
             let head = SyncReply::decode_head(&body).map_err(|_| self.unavailable(&cause))?;
             return Ok(Answer::Cut(head, self.unavailable(cause)));
         }
-        let reply = SyncReply::decode(&Bytes::from(body));
+        let reply = SyncReply::decode(&body);
         reply.map(Answer::Whole).map_err(|cause| self.unavailable(cause))
     }
 

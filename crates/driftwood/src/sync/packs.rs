@@ -4,6 +4,7 @@
 //! Parts are committed as they arrive, and a link that drops costs only the bytes in flight.
 
 use std::io::Read;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -28,6 +29,9 @@ const RECONNECT_WAIT_MAX: Duration = Duration::from_millis(200);
 /// A cache that is slower is left, or it could hold a sync for ever by trickling. The edge's plain HTTP
 /// need only keep up with the slowest link, and over TLS there is no floor.
 const CACHE_BYTES_PER_S_MIN: f64 = 16_000.0;
+
+/// A part that is larger has a record which it could not split.
+const LARGE_PART_BYTES: usize = 128 << 10;
 
 /// While a commit is under way, up to this many reads of up to this size wait for the next.
 const WAITING_READS_MAX: usize = 16;
@@ -107,7 +111,11 @@ impl<'a, 'r> Transfer<'a, 'r> {
                 Failure::Broken(_) if !is_last => place + 1,
                 // Nothing answers, so it is the link: when that is back, any source may work.
                 Failure::Broken(_) if may_wait => 0,
-                Failure::Broken(error) => return Err(error),
+                Failure::Broken(error) => {
+                    let is_large = self.part_bytes().is_some_and(|it| it > LARGE_PART_BYTES);
+                    self.run.device.network().shuns_packs.fetch_or(is_large, Relaxed);
+                    return Err(error);
+                }
             };
             let wait = if next > place { Duration::ZERO } else { backoff.next_wait() };
             if !self.run.signal.sleep(wait, Call::Stop) {

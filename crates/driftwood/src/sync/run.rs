@@ -8,8 +8,8 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
-use driftwood_protocol::Storage;
 use driftwood_protocol::device::{Outcome, Session};
+use driftwood_protocol::{Remnant, Storage};
 use driftwood_store::Term;
 
 use super::backoff::Backoff;
@@ -82,6 +82,11 @@ pub(crate) struct Network {
     pub(super) sources: Mutex<Sources>,
     /// A reply or a large request has been cut short since a sync last ended, so the link may not last for a large piece.
     is_dropping: AtomicBool,
+    /// The link went down in a part of a pack that has a large record, since a sync last ended. What came
+    /// of a part is of no use at another edge, so downloads come in replies, whose remnants are.
+    pub(super) shuns_packs: AtomicBool,
+    /// What has arrived of the last reply that was cut.
+    remnant: Mutex<Remnant>,
     /// Held for an attempt: two at once would only fetch the same pieces twice.
     turn: Mutex<()>,
 }
@@ -94,6 +99,8 @@ pub(super) struct Run<'a> {
     attempts: u32,
     /// This attempt has done some of a long upload or download, which the next need not repeat.
     pub(super) has_advanced: bool,
+    /// The largest remnant since a large reply last came whole.
+    remnant_bytes: usize,
     /// Some edge has answered a request for the views.
     has_asked_for_views: bool,
 }
@@ -102,8 +109,17 @@ impl Network {
     pub(crate) fn new(config: &Config) -> Result<Self, Error> {
         let settings = Settings::new(config)?;
         let edges = Mutex::new(Edges::new(config.edges.clone())?);
-        let (sources, is_dropping, turn) = Default::default();
-        Ok(Self { settings, retry: config.retry, edges, sources, is_dropping, turn })
+        let (sources, is_dropping, shuns_packs, remnant, turn) = Default::default();
+        Ok(Self {
+            settings,
+            retry: config.retry,
+            edges,
+            sources,
+            is_dropping,
+            shuns_packs,
+            remnant,
+            turn,
+        })
     }
 
     /// Has the device learn of edges, starting from what it has learned before.
@@ -176,6 +192,7 @@ impl<'a> Run<'a> {
             meter: Meter::default(),
             attempts: 0,
             has_advanced: false,
+            remnant_bytes: 0,
             has_asked_for_views: false,
         }
     }
@@ -305,11 +322,14 @@ impl<'a> Run<'a> {
         session: Session,
         commit: Commit,
     ) -> Result<Outcome, Error> {
-        let is_dropping = &self.device.network().is_dropping;
-        let mut session = session.with_packs().with_small_pieces(is_dropping.load(Relaxed));
+        let Network { is_dropping, shuns_packs, remnant, .. } = self.device.network();
+        let session = if shuns_packs.load(Relaxed) { session } else { session.with_packs() };
+        let mut session = session.with_small_pieces(is_dropping.load(Relaxed));
         loop {
             if let Some(outcome) = session.outcome() {
                 is_dropping.store(false, Relaxed);
+                shuns_packs.store(false, Relaxed);
+                *lock(remnant) = Remnant::default();
                 self.device.state().trim_disk();
                 return Ok(outcome);
             }
@@ -337,7 +357,8 @@ impl<'a> Run<'a> {
         device.state().update_witness()?;
         let token = device.state().token.text.clone();
         let bytes_up = self.meter.bytes_up();
-        let answer = connection.send(&token, &exchange.request).inspect_err(|_| {
+        let mut remnant = lock(&device.network().remnant);
+        let answer = connection.send(&token, &exchange.request, &mut remnant).inspect_err(|_| {
             let is_large = self.meter.bytes_up() - bytes_up > LARGE_REQUEST_BYTES;
             let is_cut = is_large && !connection.turned_uploads_down();
             device.network().is_dropping.fetch_or(is_cut, Relaxed);
@@ -355,10 +376,16 @@ impl<'a> Run<'a> {
                 let piece_bytes: usize = reply.pieces.iter().map(|piece| piece.len()).sum();
                 let has_downloaded = piece_bytes >= LARGE_REPLY_BYTES && session.fetch().is_none();
                 self.has_advanced |= has_uploaded || has_downloaded;
+                if has_downloaded {
+                    self.remnant_bytes = 0;
+                }
                 Ok(())
             }
             Answer::Cut(head, error) => {
                 device.network().is_dropping.store(true, Relaxed);
+                if remnant.bytes() >= self.remnant_bytes + LARGE_REPLY_BYTES {
+                    (self.has_advanced, self.remnant_bytes) = (true, remnant.bytes());
+                }
                 let received = device.transact_with(commit, |core, disk| {
                     core.receive_head(now_ms(), disk, session.clone(), &exchange, &head)
                 });

@@ -12,15 +12,17 @@ use driftwood_edge::{ServeOptions, Server};
 /// How long a test waits for something that should happen.
 pub const LIMIT: Duration = Duration::from_secs(60);
 
-/// Phones can write all of this but `songs`, which is for large downloads.
+/// Phones can write all of this but `songs` and `pages`, which are for large downloads.
 const SQL: &str = "
     CREATE TABLE plays (song BIGINT PRIMARY KEY, count COUNTER);
     CREATE SET playlist (song BIGINT PRIMARY KEY);
     CREATE VIEW fresh AS
     SELECT l.song FROM playlist l LEFT JOIN plays p ON p.song = l.song WHERE p.count < 3;
     CREATE TABLE songs (song BIGINT PRIMARY KEY, audio BYTEA NOT NULL);
-    GRANT ALL ON songs TO operator;
-    GRANT SELECT ON plays, playlist, fresh, songs TO phone;
+    CREATE TABLE pages (id BIGINT PRIMARY KEY, head TEXT NOT NULL, body TEXT NOT NULL);
+    CREATE VIEW texts AS SELECT id, head || body AS text FROM pages;
+    GRANT ALL ON songs, pages TO operator;
+    GRANT SELECT ON plays, playlist, fresh, songs, texts TO phone;
     GRANT SELECT ON plays TO listener;
     GRANT INSERT ON plays, playlist TO phone WITH (max_keys = 100000);";
 

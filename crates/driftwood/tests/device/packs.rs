@@ -251,8 +251,7 @@ fn a_large_download_without_a_pack_ends_on_a_link_that_drops() {
 }
 
 #[test]
-#[should_panic(expected = "one drop cost")]
-fn known_issue_a_reply_without_a_pack_is_fetched_again_whole() {
+fn a_reply_without_a_pack_is_not_fetched_again_when_it_is_cut() {
     let cluster = Cluster::running(1);
     insert_songs(&cluster, 30, 30_000);
     let steady = listener(&cluster, "steady", |_| {}).sync().unwrap();
@@ -269,6 +268,53 @@ fn known_issue_a_reply_without_a_pack_is_fetched_again_whole() {
     assert!(cost <= 128 << 10, "one drop cost {cost} bytes");
 }
 
+#[test]
+fn what_arrived_of_a_reply_without_a_pack_outlives_a_restart_and_counts_at_another_edge() {
+    let cluster = Cluster::running(3);
+    insert_songs(&cluster, 30, 30_000);
+    let steady = listener(&cluster, "steady", |_| {});
+    for seat in 0..3 {
+        steady.unsubscribe("songs").and_then(|()| steady.subscribe("songs")).unwrap();
+        let has_all = || steady.rows("songs").unwrap().len() == 30;
+        eventually(|| steady.sync_at(&cluster.url(seat)).is_ok() && has_all());
+    }
+    let link = Link::to(&cluster.url(0), |chunk| chunk.cut_at(600_000));
+    assert!(listener(&cluster, "a", |_| {}).sync_at(&link.url).is_err());
+
+    let phone = listener(&cluster, "a", |_| {});
+    assert!(phone.rows("songs").unwrap().is_empty());
+    let report = phone.sync_at(&cluster.url(1)).unwrap();
+    assert_eq!(phone.rows("songs").unwrap(), steady.rows("songs").unwrap());
+    assert!(report.bytes_down <= 300_000 + (128 << 10), "{report:?}");
+}
+
+#[test]
+fn the_text_that_a_view_computes_for_one_row_arrives_over_links_that_always_drop_sooner() {
+    let cluster = Cluster::running(3);
+    let body = String::from_iter((0..100_000).map(|number| format!("{number} ")));
+    let row = json!({"id": 1, "head": "Numbers: ", "body": body});
+    let insert = serde_json::from_value(json!({"op": "insert", "variable": "pages", "row": row}));
+    cluster.operator().write(vec![insert.unwrap()], Durability::Safe).unwrap();
+    let text = format!("Numbers: {body}");
+    let has_text = |phone: &Device| {
+        phone.rows("texts").unwrap().iter().map(|row| row[1].clone()).eq([Value::from(&*text)])
+    };
+    for seat in 0..3 {
+        let probe = cluster.phone(&format!("probe-{seat}"));
+        probe.subscribe("texts").unwrap();
+        eventually(|| probe.sync_at(&cluster.url(seat)).is_ok() && has_text(&probe));
+    }
+
+    let links = [0, 1, 2].map(|seat| Link::to(&cluster.url(seat), |it| it.cut_at(128 << 10)));
+    let phone = listener(&cluster, "a", |config| {
+        config.edges = links.iter().map(|link| link.url.clone()).collect();
+        config.retry.patience = Duration::from_secs(5);
+    });
+    phone.subscribe("texts").unwrap();
+    let report = phone.sync().unwrap();
+    assert!(has_text(&phone) && report.bytes_down < 2 * text.len() as u64, "{report:?}");
+}
+
 /// A link that goes down once a connection has brought `limit` bytes, until the flag is cleared.
 fn link_that_fails(url: &str, limit: usize) -> (Link, Arc<AtomicBool>) {
     let is_down = Arc::new(AtomicBool::new(false));
@@ -278,6 +324,32 @@ fn link_that_fails(url: &str, limit: usize) -> (Link, Arc<AtomicBool>) {
         false => chunk.cut_at(limit) || is_down.swap(true, SeqCst),
     });
     (link, flag)
+}
+
+#[test]
+fn a_large_value_in_a_pack_arrives_over_a_link_that_always_goes_down_sooner() {
+    let cluster = Cluster::running(1);
+    insert_songs(&cluster, 200, 100);
+    insert_songs(&cluster, 1, 600_000);
+    let (link, is_down) = link_that_fails(&cluster.url(0), 200_000);
+    let phone = listener(&cluster, "a", |_| {});
+    let attempt = |_| {
+        is_down.store(false, SeqCst);
+        phone.sync_at(&link.url).is_ok()
+    };
+    assert!((0..8).any(attempt) && link.plain_requests() > 0);
+    assert_eq!(phone.rows("songs").unwrap()[0][1], Value::from(&audio(0, 600_000)[..]));
+}
+
+#[test]
+#[should_panic(expected = "one restart cost")]
+fn known_issue_the_start_of_a_large_value_is_fetched_again_after_a_restart() {
+    let cluster = Cluster::running(1);
+    insert_songs(&cluster, 1, 900_000);
+    let link = Link::to(&cluster.url(0), |chunk| chunk.cut_at(600_000));
+    assert!(listener(&cluster, "a", |_| {}).sync_at(&link.url).is_err());
+    let cost = listener(&cluster, "a", |_| {}).sync().unwrap().bytes_down - 300_000;
+    assert!(cost <= 128 << 10, "one restart cost {cost} bytes");
 }
 
 #[test]

@@ -11,17 +11,17 @@ use axum::{
     body::Body,
     extract::State,
     http::{
-        HeaderValue,
+        HeaderMap, HeaderValue,
         header::{CONTENT_LENGTH, CONTENT_TYPE},
     },
     response::IntoResponse,
 };
 use bytes::Bytes;
 use driftwood_protocol::{
-    Caller, Charter, Refusal, Request, Response, Stage, SyncRequest, download,
+    Caller, Charter, Refusal, Remnant, Request, Response, Stage, SyncRequest, WireError, download,
 };
 use rand::seq::SliceRandom;
-use tokio::time::sleep;
+use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{Service, Shared, turnstile::Turn};
 use crate::{
@@ -39,6 +39,7 @@ const CATCHING_UP_PATIENCE: Duration = Duration::from_millis(50);
 /// The device library speaks this. Any request may go to any edge, any number of times.
 #[utoipa::path(
     post, path = "/v1/device/sync", tag = "devices",
+    params(("remnant-bytes" = Option<u32>, Header, description = "So many bytes before the request name what the device has of a reply that was cut. This reply leaves that out.")),
     request_body(description = "An encoded `SyncRequest`", content(("application/octet-stream"))),
     responses((
         status = OK, description = "An encoded `SyncReply`", content(("application/octet-stream")),
@@ -49,10 +50,11 @@ pub(super) async fn sync(
     State(service): Shared,
     Extension(caller): Extension<Caller>,
     Extension(turn): Extension<Turn>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse, Failure> {
     let answered = match turn {
-        Turn::Taken => answer(&service, caller, body).await,
+        Turn::Taken => answer(&service, caller, &headers, body).await,
         Turn::Missed => Err(Failure::overloaded()),
     };
     let chunks = answered.map_err(|failure| match failure.detail.code {
@@ -94,9 +96,18 @@ pub(super) async fn edges(State(service): Shared) -> Json<EdgeList> {
     Json(EdgeList { revision: charter.revision(), serving, retired })
 }
 
-async fn answer(service: &Service, caller: Caller, body: Body) -> Result<Vec<Bytes>, Failure> {
-    let body = service.receive(body, SyncRequest::BYTES_MAX).await?;
-    let mut request = SyncRequest::decode(&body).map_err(Refusal::from)?;
+async fn answer(
+    service: &Service,
+    caller: Caller,
+    headers: &HeaderMap,
+    body: Body,
+) -> Result<Vec<Bytes>, Failure> {
+    let names_bytes = headers.get(Remnant::HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let names_bytes = names_bytes.unwrap_or(0).min(Remnant::NAMES_BYTES_MAX);
+    let body = service.receive(body, names_bytes + SyncRequest::BYTES_MAX).await?;
+    let (names, request) =
+        body.split_at_checked(names_bytes).ok_or(Refusal::from(WireError::Malformed))?;
+    let mut request = SyncRequest::decode(request).map_err(Refusal::from)?;
     let wants_lists = !request.downloads.is_empty();
     // With packs the reply is small as a rule, and needs no room.
     if wants_lists && !request.takes_packs && !service.inbox.replies().has_room() {
@@ -114,7 +125,11 @@ async fn answer(service: &Service, caller: Caller, body: Body) -> Result<Vec<Byt
         }
     };
     let Response::Synced(chunks) = response else { unreachable!("a sync is answered by Synced") };
-    Ok(chunks)
+    if names.is_empty() {
+        return Ok(chunks);
+    }
+    let names = names.to_vec();
+    spawn_blocking(move || Remnant::leave_out(&names, chunks)).await.or(Err(Failure::overloaded()))
 }
 
 /// Ends if a core that has no lists to give is slow to say so. Merging a whole state takes it a

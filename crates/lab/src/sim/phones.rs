@@ -334,8 +334,14 @@ impl World {
         let unsafe_before = phone.claims_at(..Stage::Safe);
         let (device, disk) = (&mut phone.device, &mut phone.folder.disk);
         if is_cut {
-            let head = SyncReply::decode_head(&body)?;
+            let after_head = reply.pieces.iter().chain([&reply.relay.edits]).map(Bytes::len);
+            let lost_bytes = clock as usize % (after_head.sum::<usize>() + 1);
+            let head = SyncReply::decode_head(&body.slice(..body.len() - lost_bytes))?;
+            let had_staged = device.has_partial_downloads();
             device.receive_head(clock, disk, attempt.session.clone(), &exchange, &head)?;
+            if device.has_partial_downloads() && !had_staged {
+                *self.paths.entry("cut_pieces_kept").or_default() += 1;
+            }
         } else {
             device.receive(clock, disk, &mut attempt.session, &exchange, &reply)?;
         }

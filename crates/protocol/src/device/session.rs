@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use driftwood_flow::{Definition, RelationId, Withheld};
 use driftwood_lattice::{DotSet, Lattice};
 
@@ -18,7 +19,7 @@ use super::{
 use crate::{
     Check, Coverage, Epoch, LedgerId, OpenError, Receipt, RelayRequest, Storage, SyncReply,
     SyncRequest, Update, Updates, Upload, Verdict, Version, VersionId,
-    download::{self, DownloadError, Fetch, Progress},
+    download::{self, DownloadError, Fetch, Piece, Progress},
     wire,
 };
 
@@ -455,7 +456,8 @@ impl Device {
     }
 
     /// Takes in what [`SyncReply::decode_head`] has read of a reply that was cut short, so that
-    /// updates whose receipts have arrived are not sent again. That ends the session.
+    /// updates whose receipts have arrived are not sent again, nor most of the rows that have arrived.
+    /// Those are only staged. That ends the session.
     pub fn receive_head(
         &mut self,
         now_ms: u64,
@@ -464,10 +466,15 @@ impl Device {
         exchange: &Exchange,
         head: &SyncReply,
     ) -> Result<(), DeviceError> {
-        // It is then like the reply to one of a long upload's earlier requests.
+        // It is then like the reply to a request for fewer downloads, in smaller pieces.
+        let shorten = |(request, start): (&download::Request, &Bytes)| {
+            Some((request.clone(), Bytes::from(Piece::shorten(start)?)))
+        };
+        let (downloads, pieces): (Vec<_>, _) =
+            exchange.downloads.iter().zip(&head.pieces).filter_map(shorten).unzip();
         let mut exchange = exchange.clone();
-        exchange.request.downloads.clear();
-        self.receive(now_ms, disk, &mut session, &exchange, head)
+        (exchange.request.downloads, exchange.downloads) = (downloads.clone(), downloads);
+        self.receive(now_ms, disk, &mut session, &exchange, &SyncReply { pieces, ..head.clone() })
     }
 
     /// Says whether the sync is over.

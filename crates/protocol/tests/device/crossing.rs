@@ -101,6 +101,18 @@ fn a_phone_that_takes_small_pieces_is_still_given_all_the_edits() {
 }
 
 #[test]
+fn a_phone_that_takes_small_pieces_is_sent_no_large_one() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    for id in 10..40 {
+        let row = [id.into(), 0.into(), 100.into(), body(10_000)];
+        scene.write(0, Write::Table(insert("items", row)));
+    }
+    let session = visitor.phone.device.begin_sync().with_small_pieces(true);
+    let (_, reply) = visitor.phone.send(&mut scene.cluster, 0, &session);
+    assert!((32 << 10..128 << 10).contains(&reply.pieces[0].len()));
+}
+
+#[test]
 fn an_edge_that_has_caught_up_on_a_whole_state_gives_the_edits_too() {
     let (mut scene, _) = apart(Tuning { log_bytes: 1, ..Tuning::default() });
     (0..20).for_each(|_| scene.write(0, Write::Table(update("items", 0, 3, body(100)))));

@@ -381,31 +381,3 @@ fn known_issue_a_game_with_an_earlier_protocol_cannot_sync() {
     let request = SyncRequest::decode(include_bytes!("request-of-protocol-3.bin"));
     request.expect("an edge cannot read the request of an earlier SDK");
 }
-
-#[test]
-#[should_panic(expected = "bytes cannot be resumed")]
-fn known_issue_the_text_that_a_view_computes_for_one_row_comes_in_one_piece() {
-    let more = "CREATE TABLE pages (id BIGINT PRIMARY KEY, head TEXT NOT NULL, body TEXT NOT NULL);
-        CREATE VIEW texts AS SELECT id, head || body AS text FROM pages;
-        GRANT ALL ON pages TO operator;
-        GRANT SELECT ON texts TO phone;";
-    let app = file("-- Pinecrest", "--", more);
-    let [pages, texts] = ["pages", "texts"].map(|name| app.find(name).unwrap());
-    let mut cluster = Cluster::running(app.clone(), 1, Default::default());
-    let body = String::from_iter((0..100_000).map(|number| format!("{number} ")));
-    let row = Row::new([1.into(), "Numbers: ".into(), body.as_str().into()]);
-    cluster.write(0, Write::Table(Edit::Insert { table: pages, row }));
-
-    let mut phone = Phone::built_with(app, "a", "phone");
-    phone.device.subscribe(&mut phone.disk, texts).unwrap();
-    // As on a link that has dropped, which asks for pieces of 64 KB.
-    let (mut session, mut largest) = (phone.device.begin_sync().with_small_pieces(true), 0);
-    while session.outcome().is_none() {
-        let (exchange, reply) = phone.send(&mut cluster, 0, &session);
-        largest = reply.pieces.iter().map(|piece| piece.len()).fold(largest, usize::max);
-        let (device, disk) = (&mut phone.device, &mut phone.disk);
-        device.receive(cluster.now_ms, disk, &mut session, &exchange, &reply).unwrap();
-    }
-    assert_eq!(phone.device.holder().read(texts).unwrap().len(), 1);
-    assert!(largest <= 128 << 10, "a piece of {largest} bytes cannot be resumed");
-}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use driftwood_flow::{App, Author, Catalog, Edit, Key, RelationId, Value, ViewState};
 use driftwood_lattice::{Lattice, Level};
-use driftwood_protocol::download::{DownloadError, Progress};
+use driftwood_protocol::download::{DownloadError, Piece, Progress};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::world::{Edge, Phone, delete, insert, update};
@@ -38,11 +38,20 @@ const STEPS: usize = 250;
 
 #[test]
 fn a_phone_holds_only_whole_states_and_ends_equal_to_the_edges() {
+    play_histories(false);
+}
+
+#[test]
+fn so_does_a_phone_that_keeps_the_start_of_each_piece_that_is_cut() {
+    play_histories(true);
+}
+
+fn play_histories(has_cuts: bool) {
     let app = Arc::new(App::from_sql(APP).unwrap());
     let seeds = std::env::var("HISTORIES").map_or(600, |count| count.parse().unwrap());
     for seed in 0..seeds {
         let (relation, _) = app.relations().nth(seed as usize % app.relations().len()).unwrap();
-        let mut history = History::new(&app, relation, seed);
+        let mut history = History { has_cuts, ..History::new(&app, relation, seed) };
         (0..STEPS).for_each(|_| history.step());
         history.settle();
     }
@@ -60,6 +69,8 @@ struct History {
     at: usize,
     /// The state of the answering edge, for each piece of the download under way.
     answered: Vec<ViewState>,
+    /// Whether the link drops within half of the pieces.
+    has_cuts: bool,
 }
 
 impl History {
@@ -69,8 +80,19 @@ impl History {
         let edges = (0..EDGES).map(edge).collect();
         let piece_bytes = *[1, 60, 300, 100_000].choose(&mut random).unwrap();
         let phone = Phone::new(app, relation).in_pieces_of(piece_bytes);
-        let (deltas, levels, answered) = Default::default();
-        Self { app: app.clone(), seed, random, edges, deltas, levels, phone, at: 0, answered }
+        let (deltas, levels, answered, has_cuts) = Default::default();
+        Self {
+            app: app.clone(),
+            seed,
+            random,
+            edges,
+            deltas,
+            levels,
+            phone,
+            at: 0,
+            answered,
+            has_cuts,
+        }
     }
 
     fn step(&mut self) {
@@ -134,7 +156,12 @@ impl History {
         let (seed, before, request) = (self.seed, self.held(), self.phone.request());
         let shown_before = self.phone.views.shown_frontier();
         let edge = &mut self.edges[self.at].0;
-        let piece = edge.answer(&request);
+        let mut piece = edge.answer(&request);
+        if self.has_cuts && self.random.random() {
+            let start = &piece[..self.random.random_range(0..=piece.len())];
+            let Some(shorter) = Piece::shorten(start) else { return Progress::More };
+            piece = shorter.into();
+        }
         self.answered.push(without_bounds(&edge.replica.publish(self.phone.relation)));
         let progress = self.phone.receive(&request, piece.clone());
         let after = self.held();

@@ -227,3 +227,16 @@ fn a_pack_is_made_again_once_its_tail_has_grown_and_a_removal_is_in_the_tail_at_
     let later = Trip::whole(&mut phone.reopened(), &mut network.edges[0]);
     assert!(later.packs != first.packs && later.cost.down_bytes < later.pack_bytes / 20);
 }
+
+#[test]
+fn a_long_tail_keeps_to_the_size_of_piece_that_is_asked_for() {
+    let (mut network, phone) = away(9);
+    let first = Trip::whole(&mut phone.reopened(), &mut network.edges[0]);
+    network.play(300);
+    let edge = &mut network.edges[0];
+    edge.is_crowded = true;
+    let mut small = phone.reopened().in_pieces_of(2 << 10);
+    let [long, short] = [&phone, &small].map(|it| edge.answer_with_pack(&it.request()).len());
+    assert!(long > 8 << 10 && short < 4 << 10, "replies of {long} and {short} bytes");
+    assert!(Trip::whole(&mut small, edge).packs.is_superset(&first.packs));
+}

@@ -39,3 +39,17 @@ fn packs_from_a_faulty_cache_over_links_that_drop_break_no_promise() {
         assert!(summary.paths.get(path) >= Some(&10), "few histories reached {path}");
     }
 }
+
+#[test]
+fn what_is_kept_of_replies_that_are_cut_breaks_no_promise() {
+    let mix = |seed| {
+        let mut mix =
+            Mix { download_piece_bytes: [40, 80, 160][seed as usize % 3], ..Mix::draw(seed) };
+        mix.weather.cuts = if mix.is_calm { 0.0 } else { 0.5 };
+        mix
+    };
+    let histories = (0..100).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    assert!(summary.paths.get("cut_pieces_kept") >= Some(&10), "{:?}", summary.paths);
+}

@@ -16,6 +16,9 @@ use crate::download::DownloadError::{self, Malformed};
 /// What begins a block, in place of a shape's number.
 pub(super) const MARK: u64 = 0;
 
+/// What begins a stop, which its step follows. No shape has the number of the mark.
+pub(super) const STOP: [u8; 2] = [MARK as u8; 2];
+
 /// A shape with more numbers than this has padding, and is not packed.
 const COLUMNS_MAX: u64 = 16;
 

@@ -10,6 +10,9 @@
 //!
 //! A record does not depend on its neighbours, so an edge encodes it once and sends it in any number
 //! of pieces. Records that many devices get together may be packed as a `block`.
+//!
+//! Among the records of a large piece are *stops*, each with the step of the round at which it could
+//! have ended. A device whose link drops keeps what came before the last: see [`Piece::shorten`].
 
 mod block;
 mod bundle;

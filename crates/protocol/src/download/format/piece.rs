@@ -106,6 +106,49 @@ impl<'a> Piece<'a> {
         Ok(Self { header, deaths, shapes, records, answers })
     }
 
+    /// Makes a smaller piece from the first `bytes` of one, whose rest did not arrive.
+    /// It is what the edge could have sent in less room, so any edge goes on from it. It never ends a round.
+    pub fn shorten(bytes: &[u8]) -> Option<Vec<u8>> {
+        let mut bytes = Reader(bytes);
+        let (mut header, lengths): (Header, [u64; 4]) = bytes.postcard().ok()?;
+        if !matches!(header.seen, Seen::Also(_) | Seen::Only(_)) {
+            return None;
+        }
+        let (shapes, deaths) = (bytes.take(lengths[0]).ok()?, bytes.take(lengths[1]).ok()?);
+        let (mut rest, mut answers) = (bytes, 0);
+        while answers < header.answers {
+            let mut next = rest;
+            let Ok(_) = read_large(&mut next) else { break };
+            (rest, answers) = (next, answers + 1);
+        }
+        let values = &bytes.0[..bytes.0.len() - rest.0.len()];
+        let (mut step, mut records) = (0, &[][..]);
+        if answers == header.answers {
+            let piece = Piece {
+                header: header.clone(),
+                deaths: Reader(deaths),
+                shapes: Reader(shapes),
+                records: rest,
+                answers: Vec::new(),
+            };
+            // It fails at the record that is cut.
+            _ = piece.walk_records::<DownloadError>(
+                |_| Ok(()),
+                |at, before| (step, records) = (at, &rest.0[..before]),
+            );
+        }
+        if values.is_empty() && records.is_empty() {
+            return None;
+        }
+        // A piece that has left out some deaths has no records.
+        let resume = Resume::Records(step);
+        header.resume = Some(header.resume.map_or(resume, |it| it.min(resume)));
+        header.answers = answers;
+        let sections = [shapes, deaths, values, records];
+        let head = postcard::to_stdvec(&(header, sections.map(<[u8]>::len))).ok()?;
+        Some([head, sections.concat()].concat())
+    }
+
     /// Visits the deaths, then the values that were asked for, then everything else. After an
     /// error, forget what was visited.
     pub fn visit(&self, mut visit: impl FnMut(Item<'_, 'a>)) -> Result<(), DownloadError> {
@@ -127,9 +170,24 @@ impl<'a> Piece<'a> {
         for &(name, value) in &self.answers {
             value.map_or(Ok(()), |value| step(Part::Item(Item::Value { name, value })))?;
         }
+        self.walk_records(step, |_, _| {})
+    }
+
+    /// Also tells `on_stop` the step of each stop, and how many bytes of records come before it.
+    fn walk_records<E: From<DownloadError>>(
+        &self,
+        mut step: impl FnMut(Part<'_, 'a>) -> Result<(), E>,
+        mut on_stop: impl FnMut(u16, usize),
+    ) -> Result<(), E> {
         let (patterns, mut records) = (self.read_shapes()?, self.records);
         let (mut dots, mut fields) = (Vec::new(), Vec::new());
         while !records.is_empty() {
+            if let Some(rest) = records.0.strip_prefix(&block::STOP) {
+                let before = self.records.0.len() - records.0.len();
+                records = Reader(rest);
+                on_stop(records.postcard()?, before);
+                continue;
+            }
             let (start, shape) = (records, records.varint()?);
             if shape == block::MARK {
                 let block = Block::decode(&mut records)?;

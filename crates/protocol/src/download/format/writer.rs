@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use driftwood_flow::Value;
 
-use super::{Codebook, Header, Numbers, string, varint};
+use super::{Codebook, Header, Numbers, block, string, varint};
 
 /// Fewer bytes than this are copied, which costs less than a chunk of their own.
 const CHUNK_BYTES_MIN: usize = 4 << 10;
@@ -19,7 +19,7 @@ pub struct Writer {
     pub records: Section,
 }
 
-/// Records whose order does not matter.
+/// Records whose order between two stops does not matter.
 #[derive(Debug, Default)]
 pub struct Section {
     /// At least those that the records use.
@@ -93,6 +93,12 @@ impl Section {
     pub fn pack(&mut self, records: Vec<(u32, &[u8])>, codebook: &Codebook) {
         records.iter().for_each(|&(shape, _)| self.shapes.insert(shape));
         self.copied.append(&mut codebook.pack(records));
+    }
+
+    /// Says that all records before `step` have been added, and no others.
+    pub fn stop(&mut self, step: u16) {
+        self.copied.extend_from_slice(&block::STOP);
+        varint::put(&mut self.copied, step.into());
     }
 
     fn bytes(&self) -> usize {

@@ -19,6 +19,12 @@ use crate::download::{
     request::{Position, Resume},
 };
 
+/// The most records between two stops of a piece, unless they are of one step: as much as a part of a pack.
+const STOP_BYTES: usize = 64 << 10;
+
+/// How long a stop itself may be.
+const STOP_LENGTH_MAX: usize = 4;
+
 /// The piece that answers `request`. The feed shows exactly the edits that `replica` has.
 pub(super) fn answer(feed: &Feed, run: u64, replica: &Replica, request: &Request) -> Vec<Bytes> {
     let seen = replica.catalog().seen();
@@ -120,17 +126,32 @@ impl<'a> Needs<'a> {
         if let Some(end) = end {
             records.retain(|record| record.step < end);
         }
-        let (values, rows) = records.split_at(records.partition_point(Record::is_value));
-        writer.values.reserve(length(values));
-        values.iter().for_each(|value| writer.values.copy(value.shape, value.bytes));
+        let rows = records.iter().filter(|record| !record.is_value()).count();
         // Packing rows into bits saves a third, but takes far longer than copying them. So it is only
         // for the rare large download that has no pack, and not for each small sync after a bulk edit.
-        if rows.len() < self.feed.rows.len() / 2 {
-            writer.records.reserve(length(rows));
-            rows.iter().for_each(|row| writer.records.copy(row.shape, row.bytes));
-        } else {
-            let rows = rows.iter().map(|row| (row.shape, row.bytes[0]));
-            writer.records.pack(rows.collect(), &self.feed.codebook);
+        let is_packed = rows >= self.feed.rows.len() / 2;
+        let stops = Vec::from_iter(cuts(&records, STOP_BYTES.min(room_bytes / 2)));
+        let stops_before = |record: &Record| stops.partition_point(|&stop| stop <= record.step);
+        if !stops.is_empty() {
+            records.sort_by_cached_key(stops_before);
+        }
+        let (values, rows) = records.split_at(records.partition_point(Record::is_value));
+        writer.values.reserve(length(values) + STOP_LENGTH_MAX * stops.len());
+        writer.records.reserve(length(rows) + STOP_LENGTH_MAX * stops.len());
+        let mut rest = &records[..];
+        for stop in stops.into_iter().map(Some).chain([None]) {
+            let before = rest.partition_point(|record| stop.is_none_or(|stop| record.step < stop));
+            let stretch = rest.split_off(..before).expect("it is within the records");
+            let (values, rows) = stretch.split_at(stretch.partition_point(Record::is_value));
+            values.iter().for_each(|value| writer.values.copy(value.shape, value.bytes));
+            if is_packed {
+                let rows = rows.iter().map(|row| (row.shape, row.bytes[0]));
+                writer.records.pack(rows.collect(), &self.feed.codebook);
+            } else {
+                rows.iter().for_each(|row| writer.records.copy(row.shape, row.bytes));
+            }
+            let section = if rows.is_empty() { &mut writer.values } else { &mut writer.records };
+            stop.inspect(|&step| section.stop(step));
         }
         end
     }
@@ -159,20 +180,26 @@ fn length(records: &[Record]) -> usize {
 }
 
 /// The most that the last piece of a round may hold: a little over is better than another request.
-fn stretch(room_bytes: usize) -> usize {
+pub(super) fn stretch(room_bytes: usize) -> usize {
     room_bytes + room_bytes / 4
 }
 
 /// The first step that does not fit. The first that has records always does.
 fn end_of_piece(records: &[Record], room_bytes: usize) -> Option<u16> {
-    if length(records) <= stretch(room_bytes) {
-        return None;
+    (length(records) > stretch(room_bytes)).then(|| cuts(records, room_bytes).next()).flatten()
+}
+
+/// The steps at which to cut `records` so that each part fits in `room_bytes`, or is only one step.
+fn cuts(records: &[Record], room_bytes: usize) -> impl Iterator<Item = u16> + use<> {
+    let mut sizes = Vec::new();
+    if length(records) > room_bytes {
+        sizes.resize(STEPS.into(), 0);
+        records.iter().for_each(|record| sizes[usize::from(record.step)] += record.len());
     }
-    let mut sizes = vec![0; STEPS.into()];
-    records.iter().for_each(|record| sizes[usize::from(record.step)] += record.len());
     let mut total = 0;
-    (0..STEPS).zip(sizes).filter(|&(_, size)| size > 0).find_map(|(step, size)| {
-        total += size;
-        (total > size && total > room_bytes).then_some(step)
+    (0..STEPS).zip(sizes).filter(|&(_, size)| size > 0).filter_map(move |(step, size)| {
+        let is_cut = total > 0 && total + size > room_bytes;
+        total = if is_cut { size } else { total + size };
+        is_cut.then_some(step)
     })
 }

@@ -170,7 +170,11 @@ impl Packs {
                 manifest.offset += u64::from(part.bytes);
             }
         }
-        let tail = pack.tail(request.edition(), source).iter().cloned();
+        let mut tail = pack.tail(request.edition(), source).to_vec();
+        // A link that drops asks for small pieces, and may never last for a long tail.
+        if length(&tail) > answer::stretch(request.piece_bytes as usize) {
+            tail = pack.build_tail(request.edition(), source, request.piece_bytes);
+        }
         Some([manifest.encode(request.relation)].into_iter().chain(tail).collect())
     }
 
@@ -218,17 +222,21 @@ impl Packs {
 
 impl Pack {
     /// The answer to a device that has just this pack.
-    fn tail(&mut self, edition: Edition, Source { feed, run, replica }: Source) -> &[Bytes] {
-        self.tail.take_if(|(tick, _)| *tick != feed.tick);
+    fn tail(&mut self, edition: Edition, source: Source) -> &[Bytes] {
+        let tick = source.feed.tick;
+        let kept = self.tail.take().filter(|&(built_at, _)| built_at == tick);
+        let build = || (tick, self.build_tail(edition, source, Request::PIECE_BYTES));
+        let tail = kept.unwrap_or_else(build);
+        &self.tail.insert(tail).1
+    }
+
+    fn build_tail(&self, edition: Edition, source: Source, piece_bytes: u32) -> Vec<Bytes> {
         let Manifest { also, position, bounds, .. } = &self.manifest;
-        let build = || {
-            let cursor = Cursor { frontier: also.clone(), position: None, bounds: Some(*bounds) };
-            // With its position from the start, a long frontier would be told by its digest.
-            let mut request = Request::first(edition, cursor, Request::PIECE_BYTES);
-            request.cursor.position = Some(*position);
-            (feed.tick, answer::answer(feed, run, replica, &request))
-        };
-        &self.tail.get_or_insert_with(build).1
+        let cursor = Cursor { frontier: also.clone(), position: None, bounds: Some(*bounds) };
+        // With its position from the start, a long frontier would be told by its digest.
+        let mut request = Request::first(edition, cursor, piece_bytes);
+        request.cursor.position = Some(*position);
+        answer::answer(source.feed, source.run, source.replica, &request)
     }
 }
 
