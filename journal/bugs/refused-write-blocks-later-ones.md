@@ -14,3 +14,7 @@ Writes that were already behind it cannot be moved: a backup may have sent them,
 **What stays open.** A game that is opened with the lesser token cannot be refused, and its writes behind the forbidden one wait. To have the ledger skip the forbidden write would lose a saved write
 for good, to spare others a delay. To honour the old token would undo the demotion. A real fix needs marks with holes, or a writer for each set of grants.
 `known_issue_a_write_waits_behind_one_that_the_role_of_a_reopened_game_may_not_make` shows it.
+
+**The same holds up a game that is ahead of the cluster** (`known_issue_a_game_that_is_ahead_of_the_cluster_holds_back_its_later_writes`). We weighed a new writer after each write to a new variable, and did not build it.
+A writer's write ids must be consecutive, so a game that alternates old and new variables would take a writer for each write. Each costs a mark on three edges for good, and lengthens the record that every write stores.
+A cap on those writers would only put off the wait. Two writers whose ids interleave would do, but stages, counts and doubts all assume that they do not. And a game that has never synced cannot tell which variables are new.
