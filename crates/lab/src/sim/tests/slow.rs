@@ -153,6 +153,29 @@ fn a_backlog_of_batches_drains_at_two_megabits_whatever_their_size() -> Result<(
 }
 
 #[test]
+fn late_messages_of_a_run_that_has_ended_make_no_room_on_a_slow_link() -> Result<()> {
+    let mut world = settled_with(3, Tuning { piece_bytes: 400, ..Tuning::default() })?;
+    world.hold((B, A));
+    world.run_for(1000)?;
+    let late = world.stop_holding((B, A)).pop().context("B has said nothing")?;
+    world.kill(B);
+    let routes = world.isolate(A);
+    (0..300).try_for_each(|_| world.save(A, adds(1)))?;
+    let capacity = Capacity { bytes_per_s: 10_000, latency_ms: 0 };
+    (world.mix.capacity, world.mix.weather.delay_ms) = (Some(capacity), 1);
+    world.network.sent_bytes.clear();
+    world.network.mend(&routes);
+    for elapsed_ms in (50..10_000).step_by(50) {
+        world.after(0, Event::Message((B, A), late.clone()));
+        world.run_for(50)?;
+        let bytes = world.network.sent_bytes.get(&(A, B)).copied().unwrap_or(0);
+        let queue_ms = (1000 * bytes / capacity.bytes_per_s).saturating_sub(elapsed_ms);
+        assert!(queue_ms < 2000, "{queue_ms} ms of messages are queued");
+    }
+    world.within(30_000, |world| world.count_at(B) == 300)
+}
+
+#[test]
 fn an_answer_counts_however_long_it_took_to_make() -> Result<()> {
     let mut world = cluster(2, None)?;
     world.save(A, campaigns(0..1))?;

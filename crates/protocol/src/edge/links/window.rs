@@ -74,10 +74,10 @@ impl Window {
         }
     }
 
-    /// The peer has started again, and counts from nothing.
+    /// The peer has started again, and counts from nothing. What is on its way to it still takes
+    /// room, until the new run acknowledges something later.
     pub fn on_new_session(&mut self) {
-        (self.places.received, self.acknowledged) = (0, self.places.sent);
-        self.sendings.clear();
+        self.places.received = 0;
     }
 
     pub fn unacknowledged_bytes(&self) -> usize {
