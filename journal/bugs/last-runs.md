@@ -28,6 +28,8 @@ The sweeps are short of the 20,000 of each kind, and 5,000 of each pair, that we
 - `a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exactly` failed once under a load average of 130: a phone had taken two writers, and not one. The assertion was wrong.
   A phone leaves a slow edge, and after three syncs in another ledger it moves there, which takes a writer. With one phone sent to the other ledger's edge, the test fails in just that way. Nothing else in that test takes a writer without a fork.
   It now demands exactly one writer for each stay in a ledger, and so still none for the restore.
+- Later sweeps failed on 72000151 of `--changes --slow-links`, [a real bug](window-forgot-its-queue.md) that is fixed, and on 72000008 of `--changes --upgrades`, which was the checker's mistake.
+  There a new edge reached only a machine that had been replaced, which neither of them knew, and caught up from it. The checker wanted it to have some edge's state, and did not count that machine as one. A script now shows it.
 - Seed 27000146 of `--changes` once had batches stuck. It has not recurred, and we never showed its cause.
 
 ## The 1,000 edges

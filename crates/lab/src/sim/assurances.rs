@@ -32,6 +32,8 @@ pub(super) struct Debt {
     readings: Vec<Reading>,
     /// How many disks each had lost.
     losses: Vec<u32>,
+    /// The seat and tenure of a replaced machine that still ran, and what it had.
+    ghost: Option<(EdgeId, u64, Reading)>,
 }
 
 impl Debt {
@@ -210,7 +212,8 @@ impl World {
     pub fn debt(&self) -> Debt {
         let readings = self.edges.iter().map(|node| node.reading.clone()).collect();
         let losses = self.edges.iter().map(|node| node.losses).collect();
-        Debt { since: self.now, disks_lost: self.record.disks_lost, readings, losses }
+        let ghost = self.ghost.as_ref().map(|it| (it.seat, it.tenure, it.reading.clone()));
+        Debt { since: self.now, disks_lost: self.record.disks_lost, readings, losses, ghost }
     }
 
     fn note_safe_edit(&mut self, edge: EdgeId, claim: usize) {
@@ -318,7 +321,12 @@ impl World {
         let (mates, mut rest): (Vec<_>, Vec<_>) = others.partition(|&it| shares_ledger(edge, it));
 
         let may_all_be_lost = self.record.disks_lost > debt.disks_lost;
-        ensure!(may_all_be_lost || mates.iter().chain(&rest).any(covers), "it has no edge's state");
+        // A new edge that has not heard of a replacement takes the earlier machine for that seat.
+        let covers_ghost = debt.ghost.as_ref().is_some_and(|(seat, tenure, reading)| {
+            process.edge.charter().roster.tenure(*seat) == *tenure && node.reading.covers(reading)
+        });
+        let has_a_state = is_first && covers_ghost || mates.iter().chain(&rest).any(covers);
+        ensure!(may_all_be_lost || has_a_state, "it has no edge's state");
         for &mate in &mates {
             let seat = usize::from(mate.0);
             // If it has not heard that its mate was replaced, it has asked the earlier machine.

@@ -10,6 +10,7 @@ use super::{
     disk::Disk,
     faults::Undo,
     network::Route,
+    record::Reading,
     world::{Event, World},
 };
 
@@ -17,7 +18,9 @@ pub(super) struct Ghost {
     pub seat: EdgeId,
     edge: Edge,
     pub disk: Disk,
-    tenure: u64,
+    pub tenure: u64,
+    /// What it showed when it was replaced.
+    pub reading: Reading,
     clock_ahead_ms: u64,
 }
 
@@ -40,8 +43,8 @@ impl World {
         let node = self.node(seat);
         let (disk, clock_ahead_ms) = (node.disk.clone(), node.clock_ahead_ms);
         if let Some(process) = node.process.take_if(|_| is_haunted) {
-            let (edge, disk) = (process.edge, disk.clone());
-            self.ghost = Some(Ghost { seat, edge, disk, tenure, clock_ahead_ms });
+            let (edge, disk, reading) = (process.edge, disk.clone(), node.reading.clone());
+            self.ghost = Some(Ghost { seat, edge, disk, tenure, reading, clock_ahead_ms });
             let for_ms = self.rng.random_range(1..8000);
             self.after(for_ms, Event::Undo(Undo::EndGhost));
         }

@@ -479,6 +479,35 @@ fn a_new_edge_does_not_catch_up_from_a_retired_one_alone() -> Result<()> {
     finish(world).map(drop)
 }
 
+/// Seed 72000008 of `--changes --upgrades`, where the checker took that for no edge's state.
+#[test]
+fn a_new_edge_may_catch_up_from_a_machine_that_it_does_not_know_to_be_replaced() -> Result<()> {
+    let (mut world, newcomer) = (settled(3)?, EdgeId(3));
+    let mut roster = Default::default();
+    while world.ghost.is_none() {
+        world.run_for(5000)?;
+        roster = world.administration.charter.roster.clone();
+        world.replace_machine(A)?;
+    }
+    // The old machine is cut off, and outlasts its planned end. All others have an edit that it lacks.
+    let ghost = world.ghost.take();
+    world.run_for(8000)?;
+    assert_eq!(world.insert_safely(B)?, Told::Safe);
+    world.inject(Fault::Pause, A, 0, 20_000)?;
+    world.ghost = ghost;
+    let routes = [(B, newcomer), (newcomer, B), (C, newcomer), (newcomer, C), (A, B), (A, C)];
+    world.network.cut(&routes);
+    world.impose(world.layout.enlisting(vec![String::new()])?, &[])?;
+    world.node(newcomer).file.roster = roster;
+    world.run_for(12_000)?;
+    assert!(!world.status(newcomer).catching_up);
+    assert!(world.core(newcomer).replica().catalog().seen().is_empty());
+
+    world.network.mend(&routes);
+    world.end_ghost();
+    finish(world).map(drop)
+}
+
 /// Seed 50000181 of `--changes --upgrades`.
 #[test]
 fn a_replaced_machine_that_still_runs_is_a_second_disk_for_a_sql_file() -> Result<()> {
