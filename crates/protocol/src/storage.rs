@@ -70,7 +70,7 @@ pub(crate) enum Space {
     Withheld = 13,
     /// The names of the batches that came from clients, and that another edge now has too.
     Copied = 14,
-    /// The sum of the totals heard, as it rises.
+    /// The sum of the totals heard. Only versions 3 and 4 wrote it.
     Floor = 15,
     /// A device's identity and streams.
     Device = 16,
@@ -82,6 +82,8 @@ pub(crate) enum Space {
     Views = 19,
     /// Where an edge's packs start from.
     Checkpoints = 20,
+    /// The totals heard since those in `Tree` were stored.
+    Heard = 21,
     /// The large debts of subjects that write fast.
     Debts = 40,
     /// The second copy of a device's record. It sorts far from the first, so it is on another page.

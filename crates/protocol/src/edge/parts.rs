@@ -124,7 +124,6 @@ impl Parts {
     /// Merges what other edges have reported, to be shown and reported in turn.
     pub fn on_round(&mut self, disk: &mut dyn Storage) {
         self.tree.settle(disk);
-        self.tree.save_some(disk);
         self.ledgers.save_copies(disk);
         self.edits.news.on_round();
         self.edits.safe.on_round();
@@ -134,7 +133,6 @@ impl Parts {
 
     /// Must end each transaction. Whatever it has shown to readers or devices outlives a restart.
     pub fn save_shown(&mut self, disk: &mut dyn Storage) {
-        self.tree.save_root_if_due(disk);
         self.edits.safe.save(disk);
         self.ancestry.save(self.extent(), disk);
         // Most batches change nothing that devices are sent, and need no commit of their own.

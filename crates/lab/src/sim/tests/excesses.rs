@@ -84,8 +84,7 @@ fn known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe(
 
 /// Seed 50020548 of `--double-losses --slow-links`.
 #[test]
-#[should_panic(expected = "two safe adds show as one")]
-fn known_issue_a_stamp_on_top_of_a_lost_total_hides_safe_adds_after_a_restart() {
+fn a_stamp_on_top_of_a_lost_total_hides_no_safe_add_after_a_restart() {
     let story = || {
         let mut world = settled(9)?;
         let routes = world.outlive_a_batch(&[C])?;

@@ -526,11 +526,9 @@ fn an_update_that_a_sealed_total_hides_begins_an_epoch() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the sealed ledger's last counts hide later ones")]
-fn known_issue_a_lost_ledger_hides_later_counts_if_the_other_edges_restart_too() {
+fn a_lost_ledger_hides_no_later_counts_if_the_other_edges_restart_too() {
     // Counts 7, seals, counts 3 more, and gives what each edge shows.
     let story = |restarted: &[EdgeId]| {
-        // A short log makes edges store their siblings' totals as seldom as a large cluster does.
         let mut world = settled_with(6, Tuning { log_bytes: 128, ..Tuning::default() })?;
         for amount in [1, 1, 5] {
             world.write_over_http(A, "impressions", TallyOp::Add(amount))?;

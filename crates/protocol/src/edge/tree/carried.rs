@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Entries, Node, Slot, SlotSet, Tree, pass_up, vector::Counts};
+use super::{Entries, Heard, Node, Slot, SlotSet, Tree, pass_up, vector::Counts};
 use crate::{
     EdgeId, Millis, Storage,
     edge::{
@@ -40,8 +40,17 @@ impl Tree {
             // An edge that keeps no ledger holds only the root.
             return self.merge_all(&[(place, sums.clone())], disk);
         }
+        let risen = self.merge_carried(place, sums);
+        if !risen.is_empty() {
+            self.climb(&risen);
+            self.log(&[Heard::Carried(node, sums.clone())], disk);
+        }
+    }
+
+    /// Returns the slots at which that has raised a sibling's bound.
+    pub(super) fn merge_carried(&mut self, place: usize, sums: &Entries) -> Vec<Slot> {
         let Some(parent) = self.nodes[place].parent.filter(|_| !self.nodes[place].is_own) else {
-            return;
+            return Vec::new();
         };
         let [sibling, parent] = self.nodes.get_disjoint_mut([place, parent]).expect("they differ");
         let mut risen = Vec::new();
@@ -54,10 +63,7 @@ impl Tree {
                 risen.push(slot);
             }
         }
-        if !risen.is_empty() {
-            self.climb(&risen);
-            self.raise_floor(&risen, disk);
-        }
+        risen
     }
 
     /// Tells every link of the bounds that have risen, so that they spread through this edge's side

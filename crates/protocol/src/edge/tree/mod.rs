@@ -25,9 +25,8 @@ use carried::Telling;
 pub(super) use cells::{Cells, Slot};
 use driftwood_flow::{App, Combine};
 pub(crate) use entries::Entries;
-use floor::Floor;
 pub(super) use reports::{Report, Reports, Watch};
-use saving::Saving;
+use saving::{Heard, Saving};
 pub(super) use shape::{Node, Shape};
 pub(super) use totals::Buckets;
 use totals::Totals;
@@ -60,7 +59,7 @@ pub(super) struct Tree {
     /// The slots at which the root has risen since the last `take_risen`.
     risen: SlotSet,
     telling: Telling,
-    floor: Floor,
+    floor: Counts,
     saving: Saving,
 }
 
@@ -76,7 +75,7 @@ impl Tree {
         let mut cells = Cells::new(app.clone(), seed);
         let mut tree = Self {
             shape: Shape::new(layout, tuning.fan_out),
-            floor: Floor::open(tuning.log_bytes / 8, &mut cells, disk)?,
+            floor: floor::load(&mut cells, disk)?,
             cells,
             places: BTreeMap::new(),
             nodes: Vec::new(),
@@ -127,8 +126,9 @@ impl Tree {
             self.raise(self.places[&self.shape.nearest(me, node)], totals.values.iter(), |_| {});
         }
         self.climb(&Vec::from_iter(0..self.cells.len() as Slot));
-        // It may count a ledger that is now this edge's own.
-        self.floor.clear(disk);
+        // The floor may count a ledger that is now this edge's own.
+        (self.floor, self.saving.is_floor_ahead) = Default::default();
+        Self::erase(disk);
         self.save(disk);
     }
 
@@ -137,9 +137,7 @@ impl Tree {
         let mut slots = Vec::with_capacity(totals.size_hint().0);
         self.raise(self.places[&leaf], totals, |slot| slots.push(slot));
         self.climb(&slots);
-        if self.may_leave_floor() {
-            self.meet_floor(&slots);
-        }
+        self.meet_floor(&slots);
     }
 
     /// Merges another edge's totals now.
@@ -166,20 +164,28 @@ impl Tree {
     }
 
     fn merge_all(&mut self, heard: &[(usize, Entries)], disk: &mut dyn Storage) {
+        let mut news = Vec::new();
         for &(place, ref entries) in heard {
-            // The floor covers neither an own node, nor the news that a subtree has counted at all.
-            if self.merge(place, entries)
-                && (self.nodes[place].is_own || !self.nodes[place].is_stored)
-            {
-                self.own_hearings += u64::from(self.nodes[place].is_own);
+            if !self.merge(place, entries) {
+                continue;
+            }
+            if self.nodes[place].is_own {
+                self.own_hearings += 1;
                 self.save_node(place, disk);
+            } else {
+                news.push(Heard::Totals(self.node_at(place), entries.clone()));
             }
         }
         let slots = self.touched.take();
         if !slots.is_empty() {
             self.climb(&slots);
-            self.raise_floor(&slots, disk);
+            self.meet_floor(&slots);
+            self.log(&news, disk);
         }
+    }
+
+    fn node_at(&self, place: usize) -> Node {
+        *self.places.keys().nth(place).expect("each place has a node")
     }
 
     /// Says whether any entry raised the node.

@@ -1,31 +1,42 @@
-//! The tree on disk: the floor at every change, and the nodes themselves at leisure.
+//! The tree on disk: a record for each node, and a log of what has raised the siblings since.
 //!
-//! Invariant: the root that the disk gives is at least the one in memory, at every commit. What an
-//! edge's own ledgers count is on disk already, so the floor nearly always covers the rest.
-//! The siblings are stored only so that a ledger's totals outlive all its disks.
+//! Invariant: the disk gives each sibling as it is in memory, at every commit. Their sum would keep
+//! reads from going backward too. But if it outlived a ledger or a carrier, no sibling would ever
+//! come to it again, and it would hide later counts. What the edge's own ledgers count is in their books.
+//!
+//! Cost: each report that has news is written as it came, in a commit that reads need anyway.
 
 use driftwood_flow::Combine;
+use serde::{Deserialize, Serialize};
 
-use super::{Node, Slot, Tree};
+use super::{Entries, Node, Slot, Tree};
 use crate::{OpenError, Storage, Tuning, storage::Space, stored};
 
-/// How far the leisurely saving has come.
+/// The log is emptied when it is this many times as long as the records that replaced it last.
+const GROWTH: usize = 4;
+
+/// A record of the log is a list of these.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Heard {
+    Totals(Node, Entries),
+    /// A [bound from carriers](super::carried).
+    Carried(Node, Entries),
+}
+
 #[derive(Default)]
 pub(super) struct Saving {
-    /// What a round may write of the siblings, on average.
-    round_bytes: usize,
-    next_place: usize,
-    owed_bytes: usize,
-    /// The root has come to stand above the floor and this edge's ledgers together.
-    is_root_due: bool,
-    /// The floor may be above the siblings, as it is after a start until they are heard again.
-    is_floor_ahead: bool,
+    records: u64,
+    log_bytes: usize,
+    least_bytes: usize,
+    /// What it took to empty the log last time.
+    checkpoint_bytes: usize,
+    /// The [floor](super::floor) was above the siblings at the start.
+    pub is_floor_ahead: bool,
 }
 
 impl Saving {
-    /// With the shipped sizes, an edge among 1,000 stores each sibling about every 90 s of a storm.
     pub fn new(tuning: Tuning) -> Self {
-        Self { round_bytes: tuning.log_bytes.div_ceil(128), ..Self::default() }
+        Self { least_bytes: tuning.log_bytes / 8, ..Self::default() }
     }
 }
 
@@ -36,46 +47,87 @@ impl Tree {
             Ok((node, entries)) => {
                 if let Some(&place) = self.places.get(&node) {
                     self.merge(place, &entries);
-                    (self.nodes[place].is_stored, self.nodes[place].is_unsaved) = (true, false);
+                    self.nodes[place].is_unsaved = false;
+                    self.saving.checkpoint_bytes += record.len();
                 }
             }
             Err(_) => result = Err(OpenError::Damaged("totals")),
         });
+        disk.scan(
+            &Space::Heard.key(&[]),
+            &mut |_, record| match stored::decode::<Vec<_>>(record) {
+                Ok(all) => {
+                    all.iter().for_each(|heard| self.replay(heard));
+                    self.saving.records += 1;
+                    self.saving.log_bytes += record.len();
+                }
+                Err(_) => result = Err(OpenError::Damaged("log of totals")),
+            },
+        );
         self.touched.take();
         let slots = Vec::from_iter(0..self.cells.len() as Slot);
         self.climb(&slots);
-        self.saving.is_floor_ahead =
-            slots.iter().any(|&s| self.floor.values.get(s) > self.others(s));
+        self.saving.is_floor_ahead = slots.iter().any(|&it| self.floor.get(it) > self.others(it));
         self.meet_floor(&slots);
-        self.saving.is_root_due = false;
         result
     }
 
-    /// Stores what it takes for the root at `slots` to outlive a restart.
-    pub(super) fn raise_floor(&mut self, slots: &[Slot], disk: &mut dyn Storage) {
-        let others = Vec::from_iter(slots.iter().map(|&slot| self.others(slot)));
-        self.floor.raise(slots.iter().copied().zip(others), &mut self.cells, disk);
-        self.meet_floor(slots);
+    fn replay(&mut self, heard: &Heard) {
+        let (Heard::Totals(node, entries) | Heard::Carried(node, entries)) = heard;
+        let Some(&place) = self.places.get(node) else { return };
+        match heard {
+            Heard::Totals(..) => _ = self.merge(place, entries),
+            Heard::Carried(..) => _ = self.merge_carried(place, entries),
+        }
     }
 
-    /// Whether counting alone can part the root from the floor and the ledgers.
-    pub(super) fn may_leave_floor(&self) -> bool {
-        self.saving.is_floor_ahead || self.leaves.len() > 1
+    /// Stores what has just raised some siblings.
+    pub(super) fn log(&mut self, heard: &[Heard], disk: &mut dyn Storage) {
+        let Saving { log_bytes, least_bytes, checkpoint_bytes, .. } = self.saving;
+        if log_bytes <= least_bytes.max(GROWTH * checkpoint_bytes) {
+            return self.append(heard, disk);
+        }
+        let is_due = |&place: &usize| self.nodes[place].is_unsaved && !self.nodes[place].is_own;
+        let places = Vec::from_iter((0..self.nodes.len()).filter(is_due));
+        self.checkpoint(places, disk);
     }
 
-    /// Raises the root to what the disk would give, and notes if it is above that.
+    fn append(&mut self, heard: &[Heard], disk: &mut dyn Storage) {
+        if !heard.is_empty() {
+            let record = stored::encode(&heard);
+            disk.put(&Space::Heard.key(&[&self.saving.records.to_be_bytes()]), &record);
+            self.saving.records += 1;
+            self.saving.log_bytes += record.len();
+        }
+    }
+
+    /// Stores the nodes at `places`, and begins a new log with the bounds from carriers.
+    fn checkpoint(&mut self, places: Vec<usize>, disk: &mut dyn Storage) {
+        let node_bytes: usize = places.into_iter().map(|place| self.save_node(place, disk)).sum();
+        disk.delete_prefix(&Space::Heard.key(&[]));
+        (self.saving.records, self.saving.log_bytes) = (0, 0);
+        let mut bounds = Vec::new();
+        for (&node, totals) in self.places.keys().zip(&self.nodes) {
+            let above = totals.carried.values.iter().filter(|it| it.1 > totals.values.get(it.0));
+            let above = self.cells.entries_of(above.collect());
+            bounds.extend((!above.is_empty()).then_some(Heard::Carried(node, above)));
+        }
+        self.append(&bounds, disk);
+        self.saving.checkpoint_bytes = node_bytes + self.saving.log_bytes;
+    }
+
+    /// Raises the root to the floor and this edge's ledgers together.
     pub(super) fn meet_floor(&mut self, slots: &[Slot]) {
-        let mut higher = Vec::new();
-        for &slot in slots {
+        if !self.saving.is_floor_ahead {
+            return;
+        }
+        let total = |&slot: &Slot| {
             let own = self.leaves.iter().map(|&leaf| self.nodes[leaf].values.get(slot));
             let combine = self.cells.combine(slot);
-            let stored = own.fold(self.floor.values.get(slot), |sum, own| combine.apply(sum, own));
-            self.saving.is_root_due |= self.total_at(slot) > stored;
-            if stored > self.total_at(slot) {
-                higher.push((slot, stored));
-            }
-        }
-        self.raise(self.nodes.len() - 1, higher.into_iter(), |_| {});
+            (slot, own.fold(self.floor.get(slot), |sum, own| combine.apply(sum, own)))
+        };
+        let totals = Vec::from_iter(slots.iter().map(total));
+        self.raise(self.nodes.len() - 1, totals.into_iter(), |_| {});
     }
 
     /// What the children of one of this edge's own nodes come to, for a sum. The node may be above that.
@@ -85,12 +137,12 @@ impl Tree {
             return sum;
         }
         let own = self.leaves.iter().map(|&leaf| self.nodes[leaf].values.get(slot));
-        sum.max(own.fold(self.floor.values.get(slot), u64::saturating_add))
+        sum.max(own.fold(self.floor.get(slot), u64::saturating_add))
     }
 
     /// What the ledgers that this edge does not keep are known to have counted.
     pub fn heard_total(&self, slot: Slot) -> u64 {
-        self.others(slot).max(self.floor.values.get(slot))
+        self.others(slot).max(self.floor.get(slot))
     }
 
     /// What the siblings come to.
@@ -110,49 +162,28 @@ impl Tree {
         Combine::Sum.apply(0, sums.saturating_sub(own).try_into().unwrap_or(u64::MAX))
     }
 
-    /// Must end each transaction in which totals were counted or heard.
-    pub fn save_root_if_due(&mut self, disk: &mut dyn Storage) {
-        let root = self.nodes.len() - 1;
-        if std::mem::take(&mut self.saving.is_root_due) && self.nodes[root].is_unsaved {
-            self.save_node(root, disk);
-        }
-    }
-
-    /// Stores a round's share of the siblings that have changed.
-    pub fn save_some(&mut self, disk: &mut dyn Storage) {
-        self.saving.owed_bytes = self.saving.owed_bytes.saturating_sub(self.saving.round_bytes);
-        for _ in 0..self.nodes.len() {
-            if self.saving.owed_bytes >= self.saving.round_bytes {
-                break;
-            }
-            let place = self.saving.next_place % self.nodes.len();
-            self.saving.next_place = place + 1;
-            if self.nodes[place].is_unsaved && !self.nodes[place].is_own {
-                self.saving.owed_bytes += self.save_node(place, disk);
-            }
-        }
-    }
-
     /// Takes all that was heard off `disk`.
     pub fn erase(disk: &mut dyn Storage) {
-        [Space::Tree, Space::Floor].iter().for_each(|space| disk.delete_prefix(&space.key(&[])));
+        for space in [Space::Tree, Space::Heard, Space::Floor] {
+            disk.delete_prefix(&space.key(&[]));
+        }
     }
 
     /// Stores every node, in place of all that was stored.
     pub fn save(&mut self, disk: &mut dyn Storage) {
         disk.delete_prefix(&Space::Tree.key(&[]));
-        (0..self.nodes.len()).for_each(|place| _ = self.save_node(place, disk));
+        self.checkpoint(Vec::from_iter(0..self.nodes.len()), disk);
     }
 
     /// Returns how many bytes that took.
     pub(super) fn save_node(&mut self, place: usize, disk: &mut dyn Storage) -> usize {
-        let node: Node = *self.places.keys().nth(place).expect("each place has a node");
+        let node = self.node_at(place);
         let totals = &mut self.nodes[place];
         totals.values.warm(usize::MAX);
         let entries = self.cells.entries(|slot| totals.values.get(slot));
         let record = stored::encode(&(node, &entries));
         disk.put(&Space::Tree.key(&[&stored::encode(&node)]), &record);
-        (totals.is_stored, totals.is_unsaved) = (!entries.is_empty(), false);
+        totals.is_unsaved = false;
         record.len()
     }
 }

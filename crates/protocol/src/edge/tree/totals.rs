@@ -16,8 +16,6 @@ pub(super) struct Totals {
     pub sums: Counts,
     pub carried: Carried,
     pub is_unsaved: bool,
-    /// Whether the disk has anything of it.
-    pub is_stored: bool,
     changed_at: Vector<u32>,
     /// The first tick of which `changed_at` knows. Most nodes are never reported, and have none.
     followed_from: Option<u32>,
