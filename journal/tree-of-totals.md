@@ -39,6 +39,8 @@ and 2 MB/s of log on each edge. We did not run it at that size. What changed:
 
 An edge among 1,000 now writes 330 KB/s in the storm, its batches included.
 
+We later gave up both the sum and the leisure, because [they hid counts](bugs/sum-that-outlived-its-shares.md). Reports are logged as they come, once a round.
+
 ## A wait that went all around the cluster
 
 The first run of the simulator showed totals 7.2 s late at only 30 edges. Totals leave an edge only once its batches are safe. A keeper's answer to a carrier has

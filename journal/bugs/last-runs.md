@@ -18,13 +18,13 @@ The sweeps are short of the 20,000 of each kind, and 5,000 of each pair, that we
 ## The failures
 
 - **60500193** was a real bug, [since fixed](shortfall-counted-twice.md): a clone's add counted twice.
-- **60501310** is a real bug too: after two disks were lost, three safe adds showed as two. It looks like [an open one](lost-totals-that-still-hide-adds.md), but we did not trace it.
+- **60501310** is a real bug too: after two disks were lost, three safe adds showed as two. Two of them had [passed a lost total](lost-totals-that-still-hide-adds.md) during the search for it.
 - **60004169** missed the simulator's limit of 30 s, since one cloned phone was not yet current. Given longer, it agrees in 32 s, within the promised 60. The limit is unchanged. It was [a real bug](roll-call-debt.md), since fixed.
 - **60004517** was the checker's mistake. An edge had stored a SQL file and its rival in one transaction, and the simulator noted only the one in force. An independent check agreed with the correction, and the seed is in CI. A replaced machine that lives on is still noted only for its file in force, which is enough: it takes one message a transaction.
 - **4034** saw an ad whose contract was absent before the read and after it. The contract was inserted and deleted while the edge was cut off, and the edge took in its backlog during that read.
   We infer that the check is wrong, since the state in between was not recorded. An independent check has since agreed that the promises allow it, and [now allows for such a state](../../faults/independent/README.md). The seed was not run again.
 - An earlier independent check, of 32 histories, found [an empty backup](empty-backup.md), which is fixed. Two more of those failed by that check's own mistakes.
-- Sweeps during the fixes found [two more bugs](lost-totals-that-still-hide-adds.md), which are open. The simulator excuses the first.
+- Sweeps during the fixes found two more bugs, which were fixed later: [adds that pass a lost total](lost-totals-that-still-hide-adds.md), and [a sum without its shares](sum-that-outlived-its-shares.md).
 - `a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exactly` failed once under a load average of 130: a phone had taken two writers, and not one. The assertion was wrong.
   A phone leaves a slow edge, and after three syncs in another ledger it moves there, which takes a writer. With one phone sent to the other ledger's edge, the test fails in just that way. Nothing else in that test takes a writer without a fork.
   It now demands exactly one writer for each stay in a ledger, and so still none for the restore.

@@ -1,12 +1,19 @@
-# Open: a total that has outlived its disks can still hide a safe add
+# Adds that passed a lost total during the search for it were called safe
 
-**How it showed.** Sweeps of `driftwood-lab sim --double-losses --slow-links` failed at seeds 50020227 and 50020548. Both need the two disks of a safe add to be lost after its total was published.
+**How it showed.** `driftwood-lab sim --double-losses --slow-links` failed at seeds 50020227 and 60501310. Both disks of a safe add were lost after its total was published.
+New adds took the count past that total before every edge had answered the search for its batch. In the second seed, two adds of 1 passed a total that was 1 above its book.
 
-**Causes.** In the first, new adds take the count past that total before every edge has answered the search for its batch. The keeper cannot tell them from the lost ones, sent again, and calls them safe.
-Seed 60501310 is the same: two adds of 1 pass a total that was 1 above its book. A second ledger had a lost total of that key, so the simulator did not count it apart.
-In the second, a stamp is prepared on the lost total, and a carrier shows it on top. Other edges store that in their sum of the other ledgers, where after a restart no keeper sees it as an excess.
+**The cause.** The keeper took them for the lost ones, sent again, and called them safe. So did its mates, which took any batch from a mate for one that the total had overtaken.
+And a keeper that restarted during the search forgot what it had held back, and called that safe too.
 
-**Why they are open.** For the first, a batch would have to say whether it was ever sent before, and a restored phone cannot know. We built no fix for the second, which lies in how every edge stores its totals.
+**The fix** (`ledger/excesses.rs`). The keeper cannot know, so it says "in doubt". It does so if the total has stood for four rounds, and two disks may have been lost since a roll call last found every total's batches.
+A keeper that knows of such a total marks the batches that it passes on, and they then explain nothing at its mates. What it holds back is stored, and is in doubt after a restart.
 
-**Tests.** `known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe` and `known_issue_a_stamp_on_top_of_a_lost_total_hides_safe_adds_after_a_restart`.
-The simulator counts the first apart, as `lost_totals_passed_unjudged`, so that it does not drown other failures. An independent check objected that this makes its check less strict, and it does. The second still fails a history.
+**The tests.** In `sim/tests/excesses.rs`: `an_add_that_passes_a_lost_total_during_the_search_is_in_doubt` and the three after it.
+The simulator's excuse `lost_totals_passed_unjudged`, to which an independent check had objected, is gone. In its place the simulator accepts these doubts, once two disks are in question.
+
+**The cost.** An update that is sent again under its own total can be in doubt, though nothing was lost and it counts once. A disk whose witness was erased, and a retired edge's, must be taken for lost.
+
+**What is left.** The first four rounds: `known_issue_an_add_that_passes_a_lost_total_as_it_is_heard_is_called_safe`.
+
+**A wrong guess.** That the rule could hold from the moment that an edge has caught up. Batches are often still on their way then, and 2% of the histories with two lost disks put some in doubt for nothing. So did histories with only power cuts.

@@ -3,7 +3,7 @@
 **How it showed.** An independent check asked of each stop whether no design could do better. For these, one could:
 
 - An edge speaks one version of the protocol.
-- A ledger's own share of the totals is stored elsewhere only at leisure.
+- A ledger's own share of the totals is stored elsewhere only at leisure. ([Since fixed](sum-that-outlived-its-shares.md).)
 - A game that is ahead of the cluster holds back its later writes.
 - A write's edits and adds show apart.
 - A read token outlives only 16 power cuts.

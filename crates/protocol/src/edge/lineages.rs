@@ -49,6 +49,21 @@ impl Lineages {
         self.0.keys().any(|&seat| !self.is_first(seat))
     }
 
+    /// The seats whose disks have changed, as merging `other` would show. If this edge `is_new`, it
+    /// cannot tell a change from a promotion in a seat that it has not heard of.
+    pub fn changed_in(&self, other: &Self, is_new: bool) -> impl Iterator<Item = EdgeId> {
+        let has_changed = move |&(seat, theirs): &(&EdgeId, &Entry)| match self.0.get(seat) {
+            Some(ours) => ours.lineage != theirs.lineage && ours.rank <= theirs.rank,
+            None => is_new && theirs.rank > 1,
+        };
+        other.0.iter().filter(has_changed).map(|(&seat, _)| seat)
+    }
+
+    /// Whether the seat is known to have had another lineage than this one last.
+    pub fn differs(&self, seat: EdgeId, lineage: u64) -> bool {
+        self.0.get(&seat).is_some_and(|entry| entry.lineage != lineage)
+    }
+
     /// Puts an edge's own lineage in its seat. A wiped edge cannot know the rank of its predecessor,
     /// so it does this again after each merge.
     pub fn insist_on(&mut self, seat: EdgeId, lineage: u64) {

@@ -700,13 +700,6 @@ impl Edge {
         self.parts.ledgers.counted(ledger, cell, &self.parts.tree)
     }
 
-    /// Whether it has heard of a total of `cell` above what is counted, and cannot yet tell if the
-    /// updates are lost. For checks only.
-    pub fn is_seeking_updates(&self, cell: &Cell) -> bool {
-        let slot = self.parts.tree.cells.find(cell);
-        slot.is_some_and(|slot| self.parts.ledgers.has_open_excess(slot))
-    }
-
     /// How the edge is doing.
     pub fn status(&self, now: Millis) -> Status {
         let links = &self.neighbours.needed() | &self.links.needing_us(now).collect();

@@ -63,20 +63,91 @@ fn an_edge_stamps_its_adds_for_another_ledger_than_the_one_with_a_lost_total() -
     world.heal_and_judge().map(drop)
 }
 
+/// Leaves a lost total of 5 that all its keepers suspect, while the roll call waits for F.
+fn with_a_search_for_five() -> Result<(World, Vec<Route>)> {
+    let mut world = settled(6)?;
+    let away = world.isolate(F);
+    let routes = world.outlive_a_batch(&[C])?;
+    world.network.mend(&routes);
+    world.run_for(12_000)?;
+    Ok((world, away))
+}
+
+impl World {
+    fn stop_waiting(&mut self) -> Result<()> {
+        [A, B].into_iter().try_for_each(|edge| self.ask(edge, Request::StopWaiting).map(drop))?;
+        self.run_for(5000)
+    }
+}
+
 /// Seeds 50020227 and 60501310 of `--double-losses --slow-links`.
 #[test]
+fn an_add_that_passes_a_lost_total_during_the_search_is_in_doubt() -> Result<()> {
+    for amounts in [&[7][..], &[5], &[4, 3, 20]] {
+        let (mut world, away) = with_a_search_for_five()?;
+        for &amount in amounts {
+            assert_eq!(world.add_and_visit(amount, &[C])?, Stage::Saved);
+        }
+        world.network.mend(&away);
+        world.visit(&[C; 4])?;
+        assert_eq!(world.phones[0].device.status().in_doubt, amounts.len().min(2) as u64);
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_mate_calls_an_add_safe_that_has_passed_a_lost_total_at_another_keeper() -> Result<()> {
+    let (mut world, away) = with_a_search_for_five()?;
+    world.stop_waiting()?;
+    assert_eq!(world.add_and_visit(7, &[C, A, B, D])?, Stage::Saved);
+    world.network.mend(&away);
+    assert_eq!(world.visit(&[A; 4])?, Stage::InDoubt);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_keeper_that_restarts_during_the_search_calls_no_hidden_add_safe() -> Result<()> {
+    for amount in [3, 7] {
+        let (mut world, away) = with_a_search_for_five()?;
+        world.stop_waiting()?;
+        assert_eq!(world.add_and_visit(amount, &[C])?, Stage::Saved);
+        world.kill(C);
+        world.run_for(8000)?;
+        assert_eq!(world.visit(&[C])?, Stage::InDoubt);
+        world.network.mend(&away);
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_add_that_is_sent_again_under_its_own_total_is_safe_if_no_disk_was_lost() -> Result<()> {
+    let mut world = settled(6)?;
+    let routes = [(A, C), (B, C), (C, A), (C, B)];
+    world.network.cut(&routes);
+    world.add_and_visit(5, &[A])?;
+    world.run_for(15_000)?;
+    assert_eq!(world.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
+    world.visit(&[C])?;
+    assert_eq!(world.status(C).ledgers[0].uncounted, 0, "the script has gone astray");
+    world.network.mend(&routes);
+    assert_eq!(world.visit(&[C; 4])?, Stage::Folded);
+    assert_eq!(world.phones[0].device.status().in_doubt, 0);
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "an add is called safe, and a lost total hides some of it")]
-fn known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe() {
+fn known_issue_an_add_that_passes_a_lost_total_as_it_is_heard_is_called_safe() {
     let story = || {
         let mut world = settled(6)?;
-        // The roll call waits for F.
-        let away = world.isolate(F);
         let routes = world.outlive_a_batch(&[C])?;
         world.network.mend(&routes);
-        world.run_for(12_000)?;
-        assert_eq!(world.add_and_visit(7, &[C])?, Stage::Saved, "the script has gone astray");
-        world.network.mend(&away);
-        let stage = world.visit(&[C; 4])?;
+        while world.status(C).ledgers[0].uncounted == 0 {
+            world.run_for(100)?;
+        }
+        let stage = world.add_and_visit(7, &[C; 4])?;
         anyhow::Ok(stage == Stage::InDoubt || world.impressions()? == [12; 6])
     };
     assert!(story().unwrap(), "an add is called safe, and a lost total hides some of it");

@@ -271,6 +271,19 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) -> bool {
+        self.take_as(batch, updates, from, false, tree, io)
+    }
+
+    /// As [`Self::take`]. It `is_clear` if its sender knows of no total that could hide it.
+    fn take_as(
+        &mut self,
+        batch: &Batch,
+        updates: &Updates,
+        from: Option<EdgeId>,
+        is_clear: bool,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) -> bool {
         let id = batch.id;
         let folded = self.books.get(&id.ledger).map_or(0, |book| book.folded_for_good(id.writer));
         let is_new = id.after.max(folded) < id.last && self.pile.get(id).is_none();
@@ -297,9 +310,8 @@ impl Ledgers {
         if forked {
             io.note("writers_forked");
         }
-        let are_new = from.is_none_or(|from| !book.mates.contains(&from))
-            && id.writer != WriterId::of_shortfalls();
-        self.note_hidden(id.ledger, are_new, tree, io);
+        let is_old = is_clear && from.is_some_and(|from| book.mates.contains(&from));
+        self.note_hidden(id, !is_old && id.writer != WriterId::of_shortfalls(), tree, io);
         if is_new {
             self.pass_on(batch, from, io);
             self.fold(id.ledger, id.writer, tree, io);
