@@ -9,7 +9,7 @@ And a keeper that restarted during the search forgot what it had held back, and 
 **The fix** (`ledger/excesses.rs`). The keeper cannot know, so it says "in doubt". It does so if the total has stood for four rounds, and two disks may have been lost since a roll call last found every total's batches.
 A keeper that knows of such a total marks the batches that it passes on, and they then explain nothing at its mates. What it holds back is stored, and is in doubt after a restart.
 
-**The tests.** In `sim/tests/excesses.rs`: `an_add_that_passes_a_lost_total_during_the_search_is_in_doubt` and the three after it.
+**The tests.** In `sim/tests/excesses.rs`: `an_add_that_passes_a_lost_total_during_the_search_is_in_doubt` and the four after it.
 The simulator's excuse `lost_totals_passed_unjudged`, to which an independent check had objected, is gone. In its place the simulator accepts these doubts, once two disks are in question.
 
 **The cost.** An update that is sent again under its own total can be in doubt, though nothing was lost and it counts once. A disk whose witness was erased, and a retired edge's, must be taken for lost.

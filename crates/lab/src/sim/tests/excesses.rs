@@ -122,6 +122,19 @@ fn a_keeper_that_restarts_during_the_search_calls_no_hidden_add_safe() -> Result
 }
 
 #[test]
+fn an_add_that_passes_a_lost_total_during_a_second_search_is_in_doubt() -> Result<()> {
+    let mut world = with_a_lost_total_of_five()?;
+    world.run_for(20_000)?;
+    let away = world.isolate(F);
+    [A, B, C].into_iter().for_each(|edge| world.kill(edge));
+    world.run_for(15_000)?;
+    assert_eq!(world.add_and_visit(7, &[C])?, Stage::Saved);
+    world.network.mend(&away);
+    assert_eq!(world.visit(&[C; 4])?, Stage::InDoubt);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
 fn an_add_that_is_sent_again_under_its_own_total_is_safe_if_no_disk_was_lost() -> Result<()> {
     let mut world = settled(6)?;
     let routes = [(A, C), (B, C), (C, A), (C, B)];

@@ -407,10 +407,8 @@ impl Ledgers {
                 hidden.extend(book.excesses.settle_held_back(io.disk));
             }
         }
-        let is_settled = |book: &Book| {
-            let Excesses { all, is_watching, .. } = &book.excesses;
-            *is_watching && all.values().all(|it| it.standing == Suspicion::Lost)
-        };
+        // A lost total counts too: after a restart it is sought again.
+        let is_settled = |book: &Book| !book.excesses.may_hide();
         if is_new_round && self.books.values().all(is_settled) {
             roll_call.forget_lost_disks(&self.layout, io.disk);
         }
