@@ -579,6 +579,7 @@ impl Edge {
         let is_starting =
             !neighbours.members.is_empty() && self.lag.is_starting(|| Progress::of(parts), now);
         let is_too_old = !is_cut_off && self.reports.ages.is_too_old(&parts.tree.shape, now);
+        let is_too_old = is_too_old || parts.ledgers.withholds_safe_counts(is_cut_off, now);
         let footing =
             Footing { is_cut_off, is_behind, is_starting, may_be_stale: is_starting || is_too_old };
         let replies = clients.answer(footing, identity, catch_up, parts, io);

@@ -65,11 +65,19 @@ impl World {
 
     /// The level of key 0 that `edge` sends to a new phone.
     pub(super) fn sent_level(&mut self, edge: EdgeId, tally: &str) -> Result<u64> {
+        let (level, is_current) = self.send_level(edge, tally)?;
+        assert!(is_current, "its sync was not current");
+        Ok(level)
+    }
+
+    /// The same, and whether that phone is told that it is current.
+    pub(super) fn send_level(&mut self, edge: EdgeId, tally: &str) -> Result<(u64, bool)> {
         let phone = self.install_phone(tally)?;
         self.sync(phone, edge)?;
         self.run_for(500)?;
-        assert!(self.phones[phone].synced_from.is_some(), "its sync was not current");
-        Ok(self.phones[phone].device.holder().level(relation(tally), &0.into()).up)
+        let Phone { device, synced_from, is_syncing, .. } = &self.phones[phone];
+        assert!(!is_syncing, "its sync has not ended");
+        Ok((device.holder().level(relation(tally), &0.into()).up, synced_from.is_some()))
     }
 
     pub(super) fn read_level(&self, edge: EdgeId, tally: &str) -> Result<u64> {

@@ -141,8 +141,9 @@ fn a_cut_off_keeper_does_not_call_safe_what_it_keeps_from_current_phones() -> Re
         }
         world.sync(1, A)?;
         world.run_for(3000)?;
-        assert!(world.phones[1].current_from.is_some());
-        assert_eq!(world.sent_level(A, "impressions")?, 0);
+        // With a voucher, D may have called the batch safe for all that A knows.
+        assert_eq!(world.phones[1].current_from.is_some(), rotates);
+        assert_eq!(world.send_level(A, "impressions")?, (0, rotates));
         world.network.mend(&routes);
         world.run_for(15_000)?;
         assert_eq!(world.sent_level(A, "impressions")?, if writes_more { 111 } else { 11 });
@@ -163,6 +164,67 @@ fn a_batch_behind_a_gap_is_safe_and_shown_after_one_sync_at_a_keeper_with_a_link
         assert_eq!(world.sent_level(A, "impressions")?, 11);
     }
     Ok(())
+}
+
+/// Has carriers call a batch of 10 safe, which keeper A holds behind a gap. A is cut off, the phone
+/// closes the gap there, and another phone syncs. A has the batch from the phone, or else from a carrier.
+fn resend_before_a_carried_batch(
+    is_from_phone: bool,
+    rotates: bool,
+) -> Result<(World, Vec<Route>)> {
+    let (mut world, e) = (settled(5)?, EdgeId(4));
+    world.cut_off(&[B, C]);
+    let mut apart = if is_from_phone { Vec::new() } else { world.isolate(A) };
+    world.run_for(8000)?;
+    world.hand_over_impressions(0, B, 1)?;
+    for edge in [A, D, e] {
+        if let Some(process) = world.node(edge).process.as_mut().filter(|_| rotates) {
+            process.edge.set_relay_keys(&driftwood_protocol::RelayKeys::new(["a later secret"]));
+        }
+    }
+    world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(10)))?;
+    if is_from_phone {
+        world.sync(0, A)?;
+        world.relaunch(0)?;
+        world.run_for(2000)?;
+        apart = world.isolate(A);
+        world.run_for(8000)?;
+    }
+    world.sync(0, e)?;
+    world.run_for(6000)?;
+    assert_eq!(world.phones[0].device.stage(WriteId(2)), Stage::Safe, "the script has gone astray");
+    if !is_from_phone {
+        let to_carrier = [(A, D), (D, A)];
+        world.network.mend(&to_carrier);
+        world.run_for(15_000)?;
+        world.network.cut(&to_carrier);
+    }
+    assert_eq!(world.status(A).ledgers[0].early_batches, 1, "the script has gone astray");
+    world.run_for(8000)?;
+    world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(100)))?;
+    world.sync(0, A)?;
+    world.run_for(6000)?;
+    assert_eq!(world.read_level(A, "impressions")?, 111, "the script has gone astray");
+    let (level, is_current) = world.send_level(A, "impressions")?;
+    assert!(level >= 11 || !is_current, "it is current without a safe count");
+    Ok((world, apart))
+}
+
+#[test]
+fn no_phone_is_current_while_a_batch_that_is_sent_again_holds_back_a_safe_one() -> Result<()> {
+    for is_from_phone in [false, true] {
+        let (mut world, routes) = resend_before_a_carried_batch(is_from_phone, false)?;
+        world.network.mend(&routes);
+        world.run_for(30_000)?;
+        assert_eq!(world.sent_level(A, "impressions")?, 111);
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "it is current without a safe count")]
+fn known_issue_after_a_rotation_a_cut_off_keeper_is_current_without_a_safe_batch() {
+    resend_before_a_carried_batch(false, true).unwrap();
 }
 
 #[test]

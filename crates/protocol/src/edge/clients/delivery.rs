@@ -181,7 +181,7 @@ impl Delivery {
     /// The receipt for a device.
     ///
     /// A batch that waits behind a gap or behind a lone batch is not called safe, though it has two
-    /// copies: other devices are not sent its counts, and are told that they are current. Its device
+    /// copies: other devices are not sent its counts, and may be told that they are current. Its device
     /// sees the gap in the receipt, and sends all that the keeper lacks.
     pub fn vouched_receipt(&self, parts: &Parts) -> Receipt {
         let ledgers = &parts.ledgers;

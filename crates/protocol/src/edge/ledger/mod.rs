@@ -100,6 +100,8 @@ pub(super) struct Ledgers {
     /// What devices may be sent where that hides a count.
     former_safe: Vector<u64>,
     has_released: bool,
+    /// The lone batches that hold back one which may have been called safe, and since when.
+    resent: BTreeMap<BatchId, Millis>,
     /// Whether a total may have hidden some updates since that was last asked.
     has_hidden: bool,
     couriers: BTreeMap<EdgeId, Courier>,
@@ -177,6 +179,7 @@ impl Ledgers {
             former: Withheld::default(),
             former_safe: Vector::default(),
             has_released: false,
+            resent: BTreeMap::new(),
             has_hidden: false,
             couriers: BTreeMap::new(),
             recopies: VecDeque::new(),
@@ -195,6 +198,7 @@ impl Ledgers {
         ledgers.recopy(ledgers.pile.ids().collect(), io.now);
         ledgers.load_shown(tree, io)?;
         for id in Vec::from_iter(ledgers.pile.ids()) {
+            ledgers.note_if_resent(id, io.now);
             match ledgers.keeps(id.ledger) {
                 true => ledgers.fold(id.ledger, id.writer, tree, io),
                 false => ledgers.carry(id, io.now, io),
@@ -296,6 +300,7 @@ impl Ledgers {
             let is_alone = mates.is_some_and(|m| m.iter().all(|&m| !io.links.is_alive(m, io.now)));
             let stand_in_at = io.now + if is_alone { 0 } else { DETOUR_MS };
             self.pile.insert(batch, counted_from, is_lone.then_some(stand_in_at), io.disk);
+            self.note_if_resent(id, io.now);
         } else {
             self.pile.note_again(batch, io.disk);
         }

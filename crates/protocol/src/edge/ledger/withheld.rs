@@ -6,7 +6,7 @@
 //! the books have counted safely. All that is safe gets through, however long one batch stays lone.
 //!
 //! A writer's updates count in order, so a lone batch holds back that writer's later ones too.
-//! No device is told that those are safe meanwhile.
+//! This edge tells no device that those are safe meanwhile, but a carrier may have.
 //!
 //! Cost: nearly every batch is safe before a reader asks for it, and then it has only waited here.
 //! One that was shown first is added to one more vector, and later taken out of it.
@@ -25,10 +25,13 @@ use super::{
     slice::Slice,
 };
 use crate::{
-    LedgerId, Storage, WriterId,
+    LedgerId, Millis, Storage, WriterId,
     batch::BatchId,
     cell::CellList,
-    edge::tree::{Cells, Slot, Tree, Vector},
+    edge::{
+        tree::{Cells, Slot, Tree, Vector},
+        tuning::RETRY_MS,
+    },
     storage::Space,
     stored,
 };
@@ -224,6 +227,28 @@ impl Ledgers {
     pub fn withholds_up_to(&self, id: BatchId) -> bool {
         let first = self.books.get(&id.ledger).and_then(|book| book.withheld.first_of_writer(id));
         first.is_some_and(|part| part.after < id.last)
+    }
+
+    /// Notes a lone batch if it holds back a later one that has a second copy, and a voucher. A device
+    /// sends a keeper such a batch again, but only another edge can tell that it is the one that was safe.
+    /// Any other holder of the later batch may have called that safe, since a carrier sees no gap.
+    pub(super) fn note_if_resent(&mut self, id: BatchId, now: Millis) {
+        let counted_from = self.pile.get(id).and_then(|held| held.counted_from);
+        if let Some(from) = counted_from.filter(|_| self.keeps(id.ledger) && self.pile.is_lone(id))
+        {
+            let of_writer = self.pile.of_writer(id.ledger, id.writer);
+            let mut later = of_writer.rev().take_while(|(it, _)| from < it.after);
+            if later.any(|(it, held)| held.is_vouched && !self.pile.is_lone(it)) {
+                self.resent.insert(id, now);
+            }
+        }
+    }
+
+    /// Whether devices are not sent some count that another edge may have called safe. With a link,
+    /// that nearly always ends within a round trip.
+    pub fn withholds_safe_counts(&mut self, is_cut_off: bool, now: Millis) -> bool {
+        self.resent.retain(|&id, _| self.pile.is_lone(id));
+        self.resent.values().any(|&since| is_cut_off || since + RETRY_MS <= now)
     }
 
     /// Whether a safe total may have risen where the tree has not, since the last call.
