@@ -18,4 +18,5 @@ The simulator no longer takes made-up amounts off a total before it looks for a 
 Then we thought that the difference must name the stamps that it stands for. But no book knows which body a mate's total has counted.
 
 **What is left.** Keepers may raise their totals at different marks. Until they have compared, the first one alone has the adds in between on top of the sum.
-If its disk is lost in those seconds, as many later counts are hidden, as with [any body that only one keeper has](../../docs/known-issues.md#security). Nothing counts twice.
+That lasts seconds, or as long as it is apart from its mates. If its disk is lost meanwhile, as many later counts are hidden, as with [any body that only one keeper has](../../docs/known-issues.md#security). Nothing counts twice.
+`known_issue_adds_on_top_of_a_carriers_sum_hide_later_counts_if_their_keeper_is_lost` shows it, and `keepers_that_take_a_carriers_sum_at_different_marks_hide_no_later_count` is the same history without the loss.

@@ -16,3 +16,5 @@ And a published view is sometimes derived a second time, only for its state. Tha
 
 **Cost.** The view that is suspended is the one that grew last, which need not be the largest, nor the same after a restart. An edge has two replicas, and so two such rooms.
 A cluster that already has more than a room's worth has some of it suspended. Views that are in proportion to their data are not counted, here or at `apply`, and a device has no shared room.
+
+**What is left.** Edges with the same data may refuse different views, though we promise the same result whatever the order. A refusal is better than running out of memory, but this is [a known issue](../../docs/known-issues.md#other-promises).

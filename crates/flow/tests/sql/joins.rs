@@ -249,6 +249,37 @@ fn views_that_grow_after_their_file_was_applied_are_bounded_together() {
 }
 
 #[test]
+#[should_panic(expected = "they refuse different views")]
+fn known_issue_replicas_whose_views_grew_in_different_orders_refuse_different_ones() {
+    let view =
+        |n| format!("CREATE VIEW v{n} AS SELECT c.id * 4000 + b.id AS n FROM c, b WHERE h = {n};");
+    let app = Arc::new(compile(&format!("{SCHEMA} {}", String::from_iter((0..6).map(view)))));
+    let mut replicas = [loaded(), loaded()];
+    replicas.iter_mut().for_each(|it| it.upgrade(app.clone()));
+    // Each of these makes one view 58 MB large.
+    let (table, mut author) = (app.find("c").unwrap(), Author::new(2));
+    let deltas = Vec::from_iter((0..6_i64).map(|n| {
+        let insert =
+            |id: i64| Edit::Insert { table, row: Row::new([id.into(), n.into(), 0.into()]) };
+        let inserts = Vec::from_iter((10_000 + 150 * n..).take(150).map(insert));
+        let delta = replicas[0].prepare(&mut author, &inserts).unwrap();
+        replicas[0].merge(&delta);
+        replicas[0].step();
+        delta
+    }));
+    for delta in deltas.iter().rev() {
+        replicas[1].merge(delta);
+        replicas[1].step();
+    }
+    let refused = replicas.each_ref().map(|replica| {
+        let views = app.relations().filter(|(_, it)| it.is_view()).map(|(id, _)| id);
+        Vec::from_iter(views.filter(|&it| replica.large_join(it).is_some()))
+    });
+    assert_eq!(refused.each_ref().map(Vec::len), [1, 1], "the script has gone astray");
+    assert_eq!(refused[0], refused[1], "they refuse different views");
+}
+
+#[test]
 fn a_published_view_waits_for_the_room_that_other_views_take_and_is_then_whole() {
     let (mut replica, app) = (loaded(), large_views(5));
     let view = app.find("v2").unwrap();

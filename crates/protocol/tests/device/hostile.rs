@@ -558,6 +558,42 @@ fn known_issue_a_body_that_is_lost_before_its_keepers_compare_hides_later_counts
     assert_an_honest_add_shows(&mut cluster, 1000);
 }
 
+/// Has keeper 0 take a carrier's sum of 1,000 and count 30 on top, while its mates are apart from both.
+/// They fold the 30 before they hear of the sum.
+fn with_a_sum_that_only_one_keeper_has_added_to() -> Cluster {
+    let mut cluster =
+        Cluster::running(APP.clone(), 9, Tuning { unfolded_bytes: 0, ..Tuning::default() });
+    cluster.apart.extend([0, 1, 2]);
+    cluster.run(4000);
+    for (seat, key) in [(0, 8), (3, 7)] {
+        cluster.try_ask(seat, sync([upload(1, 0, "impressions", [(key, 1000)])])).unwrap();
+    }
+    cluster.run(5000);
+    cluster.apart.remove(&0);
+    cluster.run(30_000);
+    let has_made_up =
+        |seat| cluster.edge(seat).status(cluster.now_ms).events.contains_key("shortfalls_made_up");
+    assert_eq!([0, 1, 2].map(has_made_up), [true, false, false], "the script has gone astray");
+    for seat in [0, 1] {
+        cluster.try_ask(seat, sync([upload(2, 0, "impressions", [(7, 30)])])).unwrap();
+    }
+    cluster.run(10_000);
+    cluster
+}
+
+#[test]
+fn keepers_that_take_a_carriers_sum_at_different_marks_hide_no_later_count() {
+    assert_an_honest_add_shows(&mut with_a_sum_that_only_one_keeper_has_added_to(), 1030);
+}
+
+#[test]
+#[should_panic(expected = "an honest add is hidden")]
+fn known_issue_adds_on_top_of_a_carriers_sum_hide_later_counts_if_their_keeper_is_lost() {
+    let mut cluster = with_a_sum_that_only_one_keeper_has_added_to();
+    cluster.wipe(0);
+    assert_an_honest_add_shows(&mut cluster, 1030);
+}
+
 /// A clone's write, under the first stamps. It adds to a key of its own, and to campaign 7.
 fn twins_write(own_key: i64, amount: u64) -> Request {
     sync([upload(1, 0, "impressions", [(own_key, 1), (7, amount)])])
