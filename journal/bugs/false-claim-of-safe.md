@@ -22,7 +22,7 @@ And a hostile phone with a voucher can keep others from being current at a cut-o
 
 **Wrong guesses.** That "saved" made "not current" needless. We deleted it, and an independent check found the history with carriers.
 
-That only a batch which a carrier has handed over can have been called safe. One that came from the phone has a copy on a stand-in, and the phone may go there once the keeper is cut off. The test plays both.
+That only a batch which a carrier has handed over can have been called safe. One that came from the phone has a copy on a stand-in, and the phone may take it to a carrier once the keeper is cut off. The test plays both.
 To the keeper, the second looks just like the hostile phone.
 
 Not built: to release the batch on the voucher alone. That proves that some body was safe under the stamp, and not that this one was.
