@@ -4,8 +4,10 @@ One file for each bug, or for each group with one cause: how it showed, the caus
 See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 
 - [A request whose client had hung up counted against nobody](abandoned-requests.md)
+- [An add of 0 was called saved](add-of-nothing-called-saved.md)
 - [A lone edge that did as `grow` advised stopped answering reads](advice-of-grow.md)
 - [A keeper on a backup from a pact never merged with its mates](backup-from-a-lost-pact.md)
+- [`backup` refused its own unfinished folder, and any cluster whose seats were moving](backup-refused.md)
 - [A cap once seemed to take 32 s to spread among 1,000 edges](cap-lag-of-32-s.md)
 - [A carrier showed a batch that its keepers would never count](carried-batch-behind-a-gap.md)
 - [`check` and `apply` passed mistakes in silence](check-was-silent.md)
@@ -13,6 +15,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Two SQL files with one id for two variables would have mixed their data](clashing-ids.md)
 - [An edge or a phone whose clock said 1970 refused the cluster's certificates](clock-at-1970.md)
 - [A cloned phone was told "safe" of an add that was lost](cloned-phone-told-safe.md)
+- [Open: a clone's write can count in part](clones-write-in-part.md)
 - [Edges that were short of CPU made each other slower, and never recovered from a split](collapse-after-a-split.md)
 - [`replace` did not say whom it waited for, and `cluster up` gave up on an edge that was catching up](commands-that-waited-in-silence.md)
 - [A file that passed the check of its joins could still use up an edge's memory](computed-text.md)
@@ -21,6 +24,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [After half a million abandoned stamps, a phone could not sync at another edge](cursor-outgrew-a-sync.md)
 - [A cut-off edge refused reads for seconds after its disk had room again](cut-off-after-a-full-disk.md)
 - [A cut-off edge did not show a stamp that it had saved](cut-off-edge-hid-a-stamp.md)
+- [A reply that was cut was fetched again whole, and a large row never arrived](cut-reply-fetched-again.md)
 - [A phone went on counting writes that damage had taken before its first sync](damage-before-the-first-sync.md)
 - [A flipped bit in a downloaded ad locked the folder, with its unsent writes](damaged-download-strands-writes.md)
 - [Damage in the database's log dropped later commits without a word](damaged-log-passed-over.md)
@@ -68,10 +72,11 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A listener on a huge product would have used up the game's memory](listener-on-a-huge-product.md)
 - [On a busy machine the load tool let no phone leave between two stops](load-skips-every-step.md)
 - [A lone edge did not get over a start on a full disk](lone-edge-on-a-full-disk.md)
-- [Open: a total that has outlived its disks can still hide a safe add](lost-totals-that-still-hide-adds.md)
+- [Adds that passed a lost total during the search for it were called safe](lost-totals-that-still-hide-adds.md)
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
 - [A view with large values could not be paged](next-too-large.md)
 - [An offline phone was refused a write that it could have made online](offline-write-refused.md)
+- [One bad sector could take both copies of a phone's record](one-sector-took-both-records.md)
 - [Damage to a page's header hid rows from a running replica](page-header-hides-rows.md)
 - [A `PN_COUNTER` stopped counting in silence](pn-counter-stops.md)
 - [After a power cut, edges waited for one that had died long before](power-cut-with-witnesses-in-memory.md)
@@ -87,6 +92,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A cluster that was restored with an older folder never became ready](restore-with-old-keys.md)
 - [`retire` dropped adds that were waiting for a ledger that did not exist yet](retire-after-an-interrupted-seal.md)
 - [One `revoke` on a fast clock undid all revocations, and later ones too](revoke-with-a-fast-clock.md)
+- [An edge owed for roll calls without bound](roll-call-debt.md)
 - [`rotate` went on waiting for an edge that had been retired](rotation-waited-for-a-retired-edge.md)
 - [A phone was sent rows that its view leaves out](rows-outside-a-view.md)
 - [A batch was called safe on a copy that was gone, or that nobody would wait for](safe-decided-in-two-ways.md)
@@ -111,15 +117,18 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A game that was rolled back could leave its record's second copy stale](stale-spare-after-a-rollback.md)
 - [The length of a stamp told a writer the total](stamp-length.md)
 - [A write could be prepared, and then not committed](stamp-too-long-to-commit.md)
+- [A stolen edge could end a seat for good](stolen-edge-ended-a-seat.md)
 - [A stolen edge could plant a token key, and lock the operator out](stolen-edge-planted-a-key.md)
 - [A stolen administrator's token could outlast every rotation](stolen-token-changed-keys.md)
 - [A stolen administrator's token could end a seat for good](stolen-token-ended-a-seat.md)
 - [Open: seven of the promises' stops were bugs, and not limits](stops-that-are-bugs.md)
 - [A stranger could hold twice the documented memory on each connection](strangers-headers.md)
 - [Subscribing to a view that the phone computed emptied it](subscribing-empties-a-view.md)
+- [A stored sum outlived its shares, and hid safe adds after a restart](sum-that-outlived-its-shares.md)
 - [A test of the load tool's slow link counted the sender's buffer as the phone's](test-counts-the-senders-buffer.md)
 - [A wiped edge answered without a safe delete that a joining edge still had](third-copy-on-a-joining-edge.md)
 - [A waiting read was answered after its role had lost the grant](threshold-after-revoke.md)
+- [A read token died at its edge's 17th power cut](token-after-17-power-cuts.md)
 - [A read token died when its edge lost power](token-after-a-power-cut.md)
 - [OpenSSL could not read `token.key`](token-key-format.md)
 - [A write's read token covered only 64 of its keys](token-of-a-wide-write.md)
@@ -130,8 +139,10 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An update behind a destroyed one never counted](update-behind-a-destroyed-one.md)
 - [An updated game showed an empty view until its next sync](updated-game-offline.md)
 - [A device's folder from the last release would not have opened](version-3-folders.md)
+- [Views that grew after their file was applied could use up an edge's memory together](views-that-grow-together.md)
 - [One `why` could use up an edge's memory](why-memory.md)
 - [One update of a wide row stopped its edge for half a minute](wide-update.md)
+- [A link's window forgot what was queued whenever the peer's run changed](window-forgot-its-queue.md)
 - [An edge that went back to its former data folder was vouched for](witness-of-a-former-folder.md)
 - [A witness without room emptied a phone, doubled a write, or locked the folder](witness-without-room.md)
 - [Open: a phone keeps its lost adds to a tally that it may only write](write-only-tally-keeps-lost-adds.md)
