@@ -26,7 +26,8 @@ pub(crate) struct Tail {
     start: u64,
     /// Some commit in it is followed by the start of another.
     pub(crate) has_synced_commit: bool,
-    /// It mentions one of the ids that were asked about.
+    /// It mentions one of the ids that were asked about, or may: without the log's header, and the
+    /// salt in that, nothing says which frames are of the log.
     pub(crate) has_id: bool,
 }
 
@@ -57,7 +58,9 @@ fn read_tail(mut log: impl Read, ids: &[u128]) -> io::Result<Tail> {
     // Each checksum goes on from the one before. Taking that as stored lets a frame be judged alone.
     let mut before: [u8; 8] = header[24..].try_into().expect("it has eight bytes");
     let is_whole_as = |is_big_endian| checksum([0; 8], &header[..24], is_big_endian) == before;
-    let mut is_intact = is_whole_as(header[..4] != LITTLE_ENDIAN_MAGIC);
+    // Zeros fit their own checksum.
+    let has_header = header != [0; HEADER_BYTES] && is_whole_as(header[..4] != LITTLE_ENDIAN_MAGIC);
+    let mut is_intact = has_header;
     let is_big_endian =
         if is_intact { header[..4] != LITTLE_ENDIAN_MAGIC } else { cfg!(target_endian = "big") };
     // Frames with another salt are left over from before the log last started again.
@@ -80,6 +83,8 @@ fn read_tail(mut log: impl Read, ids: &[u128]) -> io::Result<Tail> {
             let is_id = |bytes: &[u8]| ids.iter().any(|id| bytes == id.to_le_bytes());
             tail.has_id |= frame.windows(size_of::<u128>()).any(is_id);
         }
+        // The header is synced before the first frame is written.
+        tail.has_id |= !has_header && frame != [0; FRAME_BYTES];
         tail.has_synced_commit |= is_sound && follows_lost_commit;
         follows_lost_commit = is_commit && !is_intact;
     }

@@ -187,6 +187,32 @@ fn a_flipped_bit_in_the_log_is_reported_and_in_its_last_commit_too_if_the_witnes
 }
 
 #[test]
+fn a_bad_sector_at_the_start_of_the_log_is_reported_once() {
+    let machine = Machine::new();
+    let (log, _) = log_of_a_killed_store(&machine);
+    fs::create_dir(machine.path("no-witnesses")).unwrap();
+    for witnesses in ["killed-witnesses", "no-witnesses"] {
+        for (bytes, filling) in [(512, 0), (4096, 0), (4096, 0xee), (3 * 4096, 0)] {
+            let mut damaged = log.clone();
+            damaged[..bytes].fill(filling);
+            let opened = open_with_log(&machine, &damaged, witnesses);
+            assert!(matches!(opened, Err(StoreError::DamagedLog)), "{bytes} bytes: {opened:?}");
+            assert_eq!(contents(&mut machine.open("a"), &[]).len(), 1);
+        }
+    }
+}
+
+#[test]
+fn a_power_cut_that_tears_the_header_as_the_log_starts_again_is_not_taken_for_damage() {
+    let machine = Machine::new();
+    let (mut log, _) = log_of_a_killed_store(&machine);
+    // The store has closed, so its database has all of that log.
+    machine.copy("a", "killed");
+    log[..512].fill(0xee);
+    assert_eq!(open_with_log(&machine, &log, "killed-witnesses").unwrap(), 5);
+}
+
+#[test]
 fn a_commit_that_a_power_cut_has_torn_is_not_taken_for_damage() {
     let machine = Machine::new();
     let (log, ends) = log_of_a_killed_store(&machine);
