@@ -7,4 +7,5 @@ Wider sweeps met these, mostly in pairs of kinds that had never been played.
 | 50000181 of `--changes --upgrades` | An edge sent a phone a SQL file that only it had | A replaced machine that still ran had stored it too. Its disk already counted for writes | It counts for files. `a_replaced_machine_that_still_runs_is_a_second_disk_for_a_sql_file` |
 | 50003173 of `--slow-links` | A phone's count had a digit of no safe write | The total included what a carrier had [made up](forked-stamp.md), which is no sum of digits | That was taken off first. [No such difference is added any more](shortfall-counted-twice.md), and the check is as it was |
 | 50010093 and 50010202 of `--double-losses --slow-links` | A phone that was told "current" was above the edges | It was in the middle of its next sync, had just heard that its add is in doubt, and was checking its counts | A new doubt ends the earlier "current". The sync that brings it is judged as ever. It has no scripted history |
+| 70100081 and 70130551 of `--double-losses --slow-links` | The same | It was in the middle of its next sync, which had folded its adds and not yet brought the counts. It agreed when that sync ended | While a sync is open, the adds that were on their way at the earlier "current" still explain a count |
 | 53 of 300 of `--seals --slow-links` | A wiped edge did not recover in 4 s | That step was written for links with no limit, and these carry 10 or 30 KB/s | On slow links it has the 30 s of any agreement. On others it still has 4 s |

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use driftwood_flow::{RelationId, Replica, Row};
 use driftwood_lattice::{DotSet, Lattice, Level};
-use driftwood_protocol::device::{Device, Stage};
+use driftwood_protocol::device::Device;
 
 use super::{
     copies::Name,
@@ -140,12 +140,16 @@ impl World {
 
     /// A phone that has synced with edges that agree equals them, whatever was lost before, but for
     /// its own updates that are still on their way.
-    pub fn judge_phone(&self, number: usize, edges: &Reading) -> Result<()> {
+    pub fn judge_phone(
+        &self,
+        number: usize,
+        edges: &Reading,
+        on_the_way: &BTreeSet<usize>,
+    ) -> Result<()> {
         let first = self.layout.edges().find_map(|edge| self.edge(edge));
         let replica = first.context("every edge is down")?.replica();
         let Phone { device, folder, .. } = &self.phones[number];
-        let on_the_way = folder.claims.iter().filter(|it| device.stage(it.0) != Stage::InDoubt);
-        let on_the_way = on_the_way.map(|&(_, claim)| self.record.claims[claim].effect);
+        let on_the_way = on_the_way.iter().map(|&claim| self.record.claims[claim].effect);
         let ceilings = raised(edges.levels.clone(), on_the_way);
         let mut ahead = BTreeSet::new();
         for (place @ &(tally, key), level) in &folder.reading.levels {

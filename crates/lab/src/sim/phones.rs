@@ -34,9 +34,16 @@ pub(super) struct Phone {
     pub synced_from: Option<u64>,
     /// The same for one that ended current, safe or not.
     pub current_from: Option<u64>,
+    /// The claims that were still on their way when its last sync ended.
+    pub were_on_the_way: BTreeSet<usize>,
 }
 
 impl Phone {
+    /// The claims that it may show on top of the edges' counts.
+    pub fn on_the_way(&self) -> BTreeSet<usize> {
+        &self.claims_at(..) - &self.claims_at(Stage::InDoubt..=Stage::InDoubt)
+    }
+
     /// The claims that it has not let go of, and whose stage is among `stages`.
     pub fn claims_at(&self, stages: impl RangeBounds<Stage>) -> BTreeSet<usize> {
         let claims = self.folder.claims.iter();
@@ -138,6 +145,7 @@ impl World {
             is_syncing: false,
             synced_from: None,
             current_from: None,
+            were_on_the_way: BTreeSet::new(),
         });
         Ok(())
     }
@@ -371,6 +379,7 @@ impl World {
         phone.folder.is_past_restore |= self.record.is_restored && outcome.current;
         phone.folder.versions.retain(|_| !outcome.current);
         phone.current_from = outcome.current.then_some(began);
+        phone.were_on_the_way = phone.on_the_way();
         let status = phone.device.status();
         let is_last_in_doubt = phone.device.stage(WriteId(status.saved)) == Stage::InDoubt;
         ensure!(!(outcome.safe && is_last_in_doubt), "phone {number} is told safe: {status:?}");

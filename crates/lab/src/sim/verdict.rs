@@ -139,8 +139,12 @@ impl World {
         };
         let Some(agreement) = before.filter(is_unchanged) else { return Ok(now.cloned()) };
         for number in 0..self.phones.len() {
-            if self.phones[number].current_from >= Some(agreement.since) {
-                self.judge_phone(number, &agreement.reading).with_context(|| {
+            let phone = &self.phones[number];
+            if phone.current_from >= Some(agreement.since) {
+                // A sync that is still open may have folded some, and not yet brought the counts.
+                let mut on_the_way = phone.on_the_way();
+                on_the_way.extend(phone.were_on_the_way.iter().filter(|_| phone.is_syncing));
+                self.judge_phone(number, &agreement.reading, &on_the_way).with_context(|| {
                     format!("phone {number} is told that it is current, by edges that agree")
                 })?;
                 self.note_path("current_phones_checked");
@@ -152,7 +156,9 @@ impl World {
     fn judge_phones(&self, agreement: &Agreement, round: u64, lost: &Ledgers) -> Result<()> {
         (0..self.phones.len()).try_for_each(|number| {
             self.judge_syncs(number, round, lost)
-                .and_then(|()| self.judge_phone(number, &agreement.reading))
+                .and_then(|()| {
+                    self.judge_phone(number, &agreement.reading, &self.phones[number].on_the_way())
+                })
                 .with_context(|| format!("phone {number}"))
         })
     }
