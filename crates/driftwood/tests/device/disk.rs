@@ -164,6 +164,23 @@ fn damage_to_writes_is_reported_once_and_those_before_it_are_delivered() {
 }
 
 #[test]
+#[should_panic(expected = "half of a write has counted")]
+fn known_issue_a_write_that_reaches_into_a_damaged_page_counts_in_part() {
+    let cluster = Cluster::running(1);
+    let phone = cluster.phone("a");
+    play(&phone, 63);
+    phone.write(&[Write::add("plays", 1, 1), Write::add("plays", DAMAGED_SONG, 1)]).unwrap();
+    drop(phone);
+    damage_the_song(&cluster);
+
+    assert!(Device::open(cluster.path("a"), cluster.config("a")).is_err());
+    let (phone, reader) = (cluster.phone("a"), cluster.phone("b"));
+    phone.sync().unwrap();
+    reader.sync().unwrap();
+    assert_ne!(reader.value("plays", 1).unwrap(), 64, "half of a write has counted");
+}
+
+#[test]
 fn a_damaged_log_is_reported_once_and_the_writes_before_the_damage_are_delivered() {
     let cluster = Cluster::running(1);
     drop(cluster.phone("a"));
