@@ -177,7 +177,7 @@ fn known_issue_a_write_that_reaches_into_a_damaged_page_counts_in_part() {
     let (phone, reader) = (cluster.phone("a"), cluster.phone("b"));
     phone.sync().unwrap();
     reader.sync().unwrap();
-    assert_ne!(reader.value("plays", 1).unwrap(), 64, "half of a write has counted");
+    assert_ne!(reader.value("plays", 1).unwrap(), 64.into(), "half of a write has counted");
 }
 
 #[test]
