@@ -10,10 +10,16 @@ And a keeper that restarted during the search forgot what it had held back, and 
 A keeper that knows of such a total marks the batches that it passes on, and they then explain nothing at its mates. What it holds back is stored, and is in doubt after a restart.
 
 **The tests.** In `sim/tests/excesses.rs`: `an_add_that_passes_a_lost_total_during_the_search_is_in_doubt` and the four after it.
-The simulator's excuse `lost_totals_passed_unjudged`, to which an independent check had objected, is gone. In its place the simulator accepts these doubts, once two disks are in question.
+The simulator's excuse `lost_totals_passed_unjudged`, to which an independent check had objected, is gone. In its place the simulator accepts these doubts, once two disks are in question, and only of the writers that a keeper has left undecided in that ledger.
 
 **The cost.** An update that is sent again under its own total can be in doubt, though nothing was lost and it counts once. A disk whose witness was erased, and a retired edge's, must be taken for lost.
 
+**A mistake in the first fix,** which an independent check found by reading. A wiped keeper counted no lost disk if its new lineage had won the tie at another edge before it heard of the old one.
+Now the raised rank tells it (`a_wiped_edge_counts_both_lost_disks_whoever_wins_the_ties`).
+
 **What is left.** The first four rounds: `known_issue_an_add_that_passes_a_lost_total_as_it_is_heard_is_called_safe`.
+And the cost has no end: only roll calls clear a disk in question, and nothing asks for them (`known_issue_an_add_that_is_sent_again_is_in_doubt_after_two_power_cuts`).
+We tried having an edge with two disks in question want three calls, once an epoch, in `forget_lost_disks`. That cured the story, and passed 600 fresh histories.
+But seed 17 of `--seals --coarse-summaries --no-packs` then failed, with a keeper that "does not report" an add in doubt. We did not find why, so the change is left out.
 
 **A wrong guess.** That the rule could hold from the moment that an edge has caught up. Batches are often still on their way then, and 2% of the histories with two lost disks put some in doubt for nothing. So did histories with only power cuts.

@@ -701,6 +701,12 @@ impl Edge {
         self.parts.ledgers.counted(ledger, cell, &self.parts.tree)
     }
 
+    /// The writers that it has put in doubt since it started, because it could not tell whether a total
+    /// over their adds was a lost one. For checks only.
+    pub fn undecided_writers(&self) -> impl Iterator<Item = (crate::LedgerId, crate::WriterId)> {
+        self.parts.ledgers.undecided().iter().copied()
+    }
+
     /// How the edge is doing.
     pub fn status(&self, now: Millis) -> Status {
         let links = &self.neighbours.needed() | &self.links.needing_us(now).collect();

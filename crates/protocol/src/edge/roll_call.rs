@@ -212,8 +212,8 @@ impl RollCall {
     }
 
     pub fn on_lineages(&mut self, from: EdgeId, theirs: &Lineages, is_reply: bool, io: &mut Io) {
-        let is_new =
-            self.lost.seats.contains(&self.seat) || theirs.differs(self.seat, self.lineage);
+        let is_new = self.lost.seats.contains(&self.seat)
+            || self.lineages.has_a_predecessor_in(theirs, self.seat);
         self.note_lost(self.lineages.changed_in(theirs, is_new).collect(), io.disk);
         self.lineages.merge(theirs);
         self.set_seating(self.seating, io.disk);

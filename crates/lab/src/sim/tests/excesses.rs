@@ -134,20 +134,52 @@ fn an_add_that_passes_a_lost_total_during_a_second_search_is_in_doubt() -> Resul
     world.heal_and_judge().map(drop)
 }
 
+impl World {
+    /// Sends an add to C after its total.
+    fn send_again_under_its_own_total(&mut self) -> Result<Stage> {
+        let routes = [(A, C), (B, C), (C, A), (C, B)];
+        self.network.cut(&routes);
+        self.add_and_visit(5, &[A])?;
+        self.run_for(15_000)?;
+        assert_eq!(self.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
+        self.visit(&[C])?;
+        assert_eq!(self.status(C).ledgers[0].uncounted, 0, "the script has gone astray");
+        self.network.mend(&routes);
+        self.visit(&[C; 4])
+    }
+
+    fn erase_two_witnesses(&mut self) -> Result<()> {
+        for edge in [D, E] {
+            self.kill(edge);
+            self.node(edge).disk.vouched = false;
+            self.record.witnesses_lost += 1;
+        }
+        self.run_for(80_000)
+    }
+}
+
 #[test]
 fn an_add_that_is_sent_again_under_its_own_total_is_safe_if_no_disk_was_lost() -> Result<()> {
     let mut world = settled(6)?;
-    let routes = [(A, C), (B, C), (C, A), (C, B)];
-    world.network.cut(&routes);
-    world.add_and_visit(5, &[A])?;
-    world.run_for(15_000)?;
-    assert_eq!(world.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
-    world.visit(&[C])?;
-    assert_eq!(world.status(C).ledgers[0].uncounted, 0, "the script has gone astray");
-    world.network.mend(&routes);
-    assert_eq!(world.visit(&[C; 4])?, Stage::Folded);
+    assert_eq!(world.send_again_under_its_own_total()?, Stage::Folded);
     assert_eq!(world.phones[0].device.status().in_doubt, 0);
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "an add is in doubt, though no disk was lost")]
+fn known_issue_an_add_that_is_sent_again_is_in_doubt_after_two_power_cuts() {
+    let story = || {
+        let mut world = settled(6)?;
+        world.erase_two_witnesses()?;
+        let stage = world.send_again_under_its_own_total()?;
+        assert_eq!(world.impressions()?, [5; 6]);
+        let is_counted_apart =
+            world.paths.contains_key("known_issue_doubts_without_two_lost_disks");
+        assert_eq!(is_counted_apart, stage == Stage::InDoubt);
+        anyhow::Ok(stage)
+    };
+    assert!(story().unwrap() != Stage::InDoubt, "an add is in doubt, though no disk was lost");
 }
 
 #[test]

@@ -189,6 +189,13 @@ impl Excesses {
         lost
     }
 
+    /// The writers that are held back under a total which was passed before its search ended.
+    fn undecided(&self) -> impl Iterator<Item = WriterId> {
+        let is_passed = |it: &Excess| it.standing == Suspicion::Lost && it.left == 0;
+        let is_undecided = move |at| self.all.get(at).is_some_and(is_passed);
+        self.held_back.iter().filter(move |it| it.1.under.keys().any(is_undecided)).map(|it| *it.0)
+    }
+
     /// Takes the runs that were held back before a restart. What would have cleared them is forgotten.
     fn take_forgotten(ledger: LedgerId, io: &mut Io) -> Vec<BatchId> {
         let mut runs = Vec::new();
@@ -385,7 +392,9 @@ impl Ledgers {
                 continue;
             }
             if !std::mem::replace(&mut book.excesses.has_started, true) {
-                hidden.extend(Excesses::take_forgotten(book.id, io));
+                let forgotten = Excesses::take_forgotten(book.id, io);
+                self.undecided.extend(forgotten.iter().map(|run| (run.ledger, run.writer)));
+                hidden.extend(forgotten);
             }
             let Excesses { all: excesses, measured_at, is_watching, .. } = &book.excesses;
             let has_work = !excesses.is_empty() || *measured_at != Some(tree.own_hearings);
@@ -404,6 +413,7 @@ impl Ledgers {
             if book.search(is_new_round, roll_call, io) && !book.awaits_filler(&self.pile, tree) {
                 self.has_hidden |= !book.excesses.held_back.is_empty();
                 book.end_search(tree, io);
+                self.undecided.extend(book.excesses.undecided().map(|writer| (book.id, writer)));
                 hidden.extend(book.excesses.settle_held_back(io.disk));
             }
         }
@@ -413,6 +423,10 @@ impl Ledgers {
             roll_call.forget_lost_disks(&self.layout, io.disk);
         }
         self.put_in_doubt(hidden, tree, io);
+    }
+
+    pub fn undecided(&self) -> &BTreeSet<(LedgerId, WriterId)> {
+        &self.undecided
     }
 
     /// Whether updates may have been hidden since the last call.

@@ -104,6 +104,8 @@ pub(super) struct Ledgers {
     resent: BTreeMap<BatchId, Millis>,
     /// Whether a total may have hidden some updates since that was last asked.
     has_hidden: bool,
+    /// The writers that this run has put in doubt without knowing that a total was lost.
+    undecided: BTreeSet<(LedgerId, crate::WriterId)>,
     couriers: BTreeMap<EdgeId, Courier>,
     recopies: VecDeque<Recopy>,
     /// What the next flush will send.
@@ -181,6 +183,7 @@ impl Ledgers {
             has_released: false,
             resent: BTreeMap::new(),
             has_hidden: false,
+            undecided: BTreeSet::new(),
             couriers: BTreeMap::new(),
             recopies: VecDeque::new(),
             offers: BTreeMap::new(),
