@@ -94,8 +94,8 @@ fn repeat(stop: &AtomicBool, mut step: impl FnMut()) -> (i64, Duration) {
 }
 
 /// Applies `sql` while a server edits and reads, and a phone counts. None of them may fail once.
-/// Returns how many impressions the phone added.
-fn apply_under_writes(desk: &Desk, phone: &Device, name: &str, sql: &str) -> i64 {
+/// Adds the server's edits to `edits`, and returns how many impressions the phone added.
+fn apply_under_writes(desk: &Desk, phone: &Device, name: &str, sql: &str, edits: &mut u64) -> i64 {
     let (stop, profile) = (AtomicBool::new(false), desk.profile());
     let at = |seat| Client::only_at(&profile, seat).unwrap().with_patience(Duration::ZERO);
     let (mut writer, mut reader, before) = (at(1), at(2), gossip_bytes(&profile));
@@ -114,8 +114,9 @@ fn apply_under_writes(desk: &Desk, phone: &Device, name: &str, sql: &str) -> i64
         let took = began.elapsed();
         stop.store(true, SeqCst);
         assert_says(&applied.unwrap(), r#""edges":[0,1,2]"#);
-        let [(_, write), (_, read), (impressions, sync)] =
+        let [(written, write), (_, read), (impressions, sync)] =
             [writes, reads, syncs].map(|it| it.join().unwrap());
+        *edits += written as u64;
         let gossip = gossip_bytes(&profile) - before;
         println!(
             "{name}: took {took:.0?}; longest write {write:.0?}, read {read:.0?}, sync {sync:.0?}; {gossip} bytes of gossip"
@@ -139,10 +140,13 @@ fn a_cluster_under_writes_takes_new_files_and_phones_of_every_age_catch_up() {
     away.write(&vec![Write::add("impressions", 0, 1); 5000]).unwrap();
     updated.add("impressions", 0, 7).unwrap();
 
-    let mut impressions = apply_under_writes(&desk, &busy, "the same file", PINECREST);
-    impressions += apply_under_writes(&desk, &busy, "additions", &widened());
+    let mut edits = 0;
+    let mut impressions = apply_under_writes(&desk, &busy, "the same file", PINECREST, &mut edits);
+    impressions += apply_under_writes(&desk, &busy, "additions", &widened(), &mut edits);
     let unchanged = sync(&idle);
-    assert!(unchanged < quiet + 3000, "{unchanged} bytes, against {quiet} with no change");
+    // It is also given each recent edit to relay, and a slow machine has time for more of those.
+    let bytes_max = quiet + 1500 + 160 * edits;
+    assert!(unchanged < bytes_max, "{unchanged} bytes after {edits} edits, and {quiet} before");
 
     // The game is updated offline, and is ahead of the cluster in its view.
     drop(updated);
@@ -160,7 +164,7 @@ fn a_cluster_under_writes_takes_new_files_and_phones_of_every_age_catch_up() {
     listener.next(Duration::ZERO).unwrap();
     let watch = desk.start("watch ads --json");
     watch.event("reset");
-    impressions += apply_under_writes(&desk, &busy, "a changed view", &changed());
+    impressions += apply_under_writes(&desk, &busy, "a changed view", &changed(), &mut edits);
     let began = Instant::now();
     let switch = sync(&idle);
     println!(
