@@ -146,6 +146,49 @@ fn a_delete_waits_for_the_removals_that_it_is_too_small_to_repeat() -> Result<()
     Ok(())
 }
 
+/// One edge inserts the row, and prepares `second`, which is committed at another. That one prepares
+/// a third edit, which is committed at D. D then hears of the first, and never of the second.
+fn an_old_row_stays_away(second: &[Edit]) -> Result<()> {
+    // Which of two inserts shows depends on their authors, so each has a turn.
+    for (first, next) in [(B, C), (C, B)] {
+        for (last, expected) in [(insert(0), Some(false.into())), (delete(), None)] {
+            let mut world = settled(4)?;
+            let pairs = [(A, B), (A, C), (A, D), (B, C), (B, D), (C, D)];
+            world.network.cut(&pairs.map(|(a, b)| [(a, b), (b, a)]).concat());
+            world.edit_contract(first, insert(1))?;
+            let writes = Vec::from_iter(second.iter().cloned().map(Write::Table));
+            let Response::Prepared(stamp) =
+                world.ask(first, Request::Prepare(operator(), writes))??
+            else {
+                bail!("it was not prepared")
+            };
+            world.durability(next, Request::Commit(stamp, Durability::Saved))?;
+            let stamp = world.prepare_edit(next, last)?;
+            world.durability(D, Request::Commit(stamp, Durability::Saved))?;
+            assert_eq!(world.contract_at(D), expected);
+
+            world.network.mend(&[(first, D), (D, first)]);
+            world.run_for(15_000)?;
+            assert_eq!(world.contract_at(first), world.contract_at(D), "they have not met");
+            assert_eq!(world.contract_at(D), expected, "an older row is back");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "an older row is back")]
+fn known_issue_a_stamp_does_not_remove_a_row_that_its_edge_never_had() {
+    an_old_row_stays_away(&[insert(1)]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "an older row is back")]
+fn known_issue_an_older_row_shows_until_a_write_of_several_rows_arrives() {
+    let other = Edit::Delete { table: relation("contracts"), key: (KEY + 1).into() };
+    an_old_row_stays_away(&[insert(1), other]).unwrap();
+}
+
 #[test]
 fn an_update_of_a_row_that_one_edge_has_is_safe_once_the_row_is() -> Result<()> {
     let mut world = settled(3)?;
