@@ -22,4 +22,10 @@ And the cost has no end: only roll calls clear a disk in question, and nothing a
 We tried having an edge with two disks in question want three calls, once an epoch, in `forget_lost_disks`. That cured the story, and passed 600 fresh histories.
 But seed 17 of `--seals --coarse-summaries --no-packs` then failed, with a keeper that "does not report" an add in doubt. We did not find why, so the change is left out.
 
+**The cost, on real processes.** In seed 6034 of an independent check's `--mix admin`, a phone reported 13 writes in doubt that each counted once. One disk was lost, and another edge's witness.
+The edges' counters were not recorded, so we replayed that run's adds, syncs, cuts and crashes in the simulator, without the phone's restore. In 8 of 18 timings a keeper left totals undecided, and in 2 the same phone was in doubt. With only one of the two losses, none of 12 did.
+In the one that we traced, the keeper had heard its mates' totals across a partition. The missing batches then came from the mate that had lost its witness. A mate that is catching up marks all that it passes on, so they explained nothing.
+The short form is `known_issue_a_new_add_is_in_doubt_after_one_lost_disk_and_one_power_cut`. Asking for roll calls did not cure the replay, even from the first disk in question.
+Nor may that mate's batches be trusted: it could have taken them under a lost total.
+
 **A wrong guess.** That the rule could hold from the moment that an edge has caught up. Batches are often still on their way then, and 2% of the histories with two lost disks put some in doubt for nothing. So did histories with only power cuts.

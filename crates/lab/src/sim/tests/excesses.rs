@@ -182,6 +182,47 @@ fn known_issue_an_add_that_is_sent_again_is_in_doubt_after_two_power_cuts() {
     assert!(story().unwrap() != Stage::InDoubt, "an add is in doubt, though no disk was lost");
 }
 
+/// C has the total of an add of 5, and is given a new add of 3. The missing batch then comes from B,
+/// which has just restarted.
+fn add_before_a_restarted_mate_explains(loses_disk: bool, loses_witness: bool) -> Result<Stage> {
+    let mut world = settled(6)?;
+    let away = world.isolate(C);
+    if loses_disk {
+        world.wipe(F);
+    }
+    world.run_for(4000)?;
+    world.add_and_wait(A, 5)?;
+    world.network.mend(&away);
+    let apart = world.cut_off(&[A, B]);
+    world.run_for(8000)?;
+    assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved, "the script has gone astray");
+    world.kill(B);
+    world.node(B).disk.vouched = !loses_witness;
+    world.record.witnesses_lost += u32::from(loses_witness);
+    world.network.mend(&apart);
+    let away = world.isolate(A);
+    world.run_for(6000)?;
+    world.network.mend(&away);
+    let stage = world.visit(&[C; 4])?;
+    assert_eq!(world.impressions()?, [8; 6]);
+    Ok(stage)
+}
+
+#[test]
+fn one_lost_disk_or_one_lost_witness_puts_no_add_in_doubt() -> Result<()> {
+    assert_eq!(add_before_a_restarted_mate_explains(true, false)?, Stage::Folded);
+    assert_eq!(add_before_a_restarted_mate_explains(false, true)?, Stage::Folded);
+    Ok(())
+}
+
+/// As in seed 6034 of the independent check's `--mix admin`.
+#[test]
+#[should_panic(expected = "an add is in doubt, though no batch was lost")]
+fn known_issue_a_new_add_is_in_doubt_after_one_lost_disk_and_one_power_cut() {
+    let stage = add_before_a_restarted_mate_explains(true, true).unwrap();
+    assert!(stage != Stage::InDoubt, "an add is in doubt, though no batch was lost");
+}
+
 #[test]
 #[should_panic(expected = "an add is called safe, and a lost total hides some of it")]
 fn known_issue_an_add_that_passes_a_lost_total_as_it_is_heard_is_called_safe() {
