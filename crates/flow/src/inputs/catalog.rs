@@ -56,6 +56,33 @@ impl Catalog {
         })
     }
 
+    /// The dots that `delta`, which is one write, would kill before they have arrived, with their key.
+    /// That is known only in a table where the write is one insert, or one delete of a row that is here.
+    pub fn absent_removed_by(
+        &self,
+        delta: &Self,
+    ) -> impl Iterator<Item = (RelationId, Key, DotSet)> {
+        delta.tables.iter().filter_map(|(&id, changes)| {
+            let table = self.table(id);
+            let absent = changes.dead().difference(&delta.seen).difference(&self.seen);
+            let absent = absent.difference(table.dead());
+            if absent.is_empty() || changes.waiting().next().is_some() {
+                return None;
+            }
+            // Each delete has one dot, which is born dead.
+            let deletes = changes.dead().intersection(&delta.seen).iter().take(2).count();
+            let (owner, (_, it)) = match (changes.incarnations().take(2).count(), deletes) {
+                (1, 0) => (changes, changes.incarnations().next()?),
+                (0, 1) => {
+                    let mut dead = changes.dead().runs();
+                    (table, dead.find_map(|run| table.incarnations_within(run).next())?)
+                }
+                _ => return None,
+            };
+            Some((id, Row::key(&it.row()[..owner.key_len()?]), absent))
+        })
+    }
+
     /// For a delta: the dots of the earlier edits whose rows and cells it removes or updates.
     pub fn predecessors(&self) -> DotSet {
         let mut dots = DotSet::join_all(self.tables.values().map(Table::dead));

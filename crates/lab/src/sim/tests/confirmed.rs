@@ -148,11 +148,15 @@ fn a_delete_waits_for_the_removals_that_it_is_too_small_to_repeat() -> Result<()
 
 /// One edge inserts the row, and prepares `second`, which is committed at another. That one prepares
 /// a third edit, which is committed at D. D then hears of the first, and never of the second.
-fn an_old_row_stays_away(second: &[Edit]) -> Result<()> {
+fn an_old_row_stays_away(second: &[Edit], all_have_a_row: bool) -> Result<()> {
     // Which of two inserts shows depends on their authors, so each has a turn.
     for (first, next) in [(B, C), (C, B)] {
         for (last, expected) in [(insert(0), Some(false.into())), (delete(), None)] {
             let mut world = settled(4)?;
+            if all_have_a_row {
+                world.edit_contract(A, insert(1))?;
+                world.run_for(3000)?;
+            }
             let pairs = [(A, B), (A, C), (A, D), (B, C), (B, D), (C, D)];
             world.network.cut(&pairs.map(|(a, b)| [(a, b), (b, a)]).concat());
             world.edit_contract(first, insert(1))?;
@@ -177,16 +181,37 @@ fn an_old_row_stays_away(second: &[Edit]) -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "an older row is back")]
-fn known_issue_a_stamp_does_not_remove_a_row_that_its_edge_never_had() {
-    an_old_row_stays_away(&[insert(1)]).unwrap();
+fn a_stamp_removes_a_row_that_its_edge_knows_only_as_removed() -> Result<()> {
+    an_old_row_stays_away(&[insert(1)], false)?;
+    an_old_row_stays_away(&[delete()], true)
 }
 
 #[test]
 #[should_panic(expected = "an older row is back")]
 fn known_issue_an_older_row_shows_until_a_write_of_several_rows_arrives() {
     let other = Edit::Delete { table: relation("contracts"), key: (KEY + 1).into() };
-    an_old_row_stays_away(&[insert(1), other]).unwrap();
+    an_old_row_stays_away(&[insert(1), other], false).unwrap();
+}
+
+#[test]
+fn a_stamp_does_not_repeat_the_removal_of_another_key() -> Result<()> {
+    let table = relation("contracts");
+    let other = Edit::Insert { table, row: Row::new([(KEY + 1).into(), true.into()]) };
+    for removal in [other.clone(), Edit::Delete { table, key: (KEY + 1).into() }] {
+        let mut world = settled(3)?;
+        [B, C].into_iter().for_each(|edge| _ = world.isolate(edge));
+        world.edit_contract(A, other.clone())?;
+        let writes = vec![Write::Table(insert(1)), Write::Table(removal)];
+        let Response::Prepared(stamp) = world.ask(A, Request::Prepare(operator(), writes))?? else {
+            bail!("it was not prepared")
+        };
+        world.durability(B, Request::Commit(stamp, Durability::Saved))?;
+        let stamp = world.prepare_edit(B, delete())?;
+        world.durability(A, Request::Commit(stamp, Durability::Saved))?;
+        // A lacks the write of two rows, so it must show no part of it.
+        assert_eq!(world.contract_at(A), Some(true.into()));
+    }
+    Ok(())
 }
 
 #[test]

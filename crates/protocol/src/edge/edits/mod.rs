@@ -194,7 +194,7 @@ impl Edits {
                 // the key with no row at all, so the update waits for the edit that removed it.
                 removals.for_each(|removal| _ = rests_on.insert(removal.edit));
             } else {
-                removals.for_each(|it| _ = deaths.entry(table).or_default().insert(it.row));
+                removals.for_each(|it| _ = deaths.entry(table).or_default().insert_run(it.row));
             }
         }
         deaths.into_iter().for_each(|(table, dead)| delta.repeat_deaths(table, dead));

@@ -37,8 +37,8 @@ struct OfKey {
 
 #[derive(Clone, Copy)]
 pub(super) struct Removal {
-    /// The row's presence dot.
-    pub row: Dot,
+    /// The row's presence dot, or a run of the dots of rows that had not arrived.
+    pub row: DotRun,
     /// One dot of the edit that removed it. An edge has all of an edit or none.
     pub edit: Dot,
 }
@@ -62,11 +62,16 @@ impl Removals {
             return edit.seen().runs().for_each(|run| self.unlisted.add(run.end()));
         }
         let Some(name) = edit.seen().iter().next() else { return };
-        // It may remove a row that has not arrived, and whose key is therefore unknown.
+        // It may remove a row that has not arrived, and whose key may therefore be unknown.
         if !latest.seen().covers(&edit.predecessors()) {
             self.unlisted.add(name);
         }
-        for (table, key, row) in latest.rows_removed_by(edit) {
+        let present =
+            latest.rows_removed_by(edit).map(|(table, key, row)| (table, key, row.into()));
+        let absent = latest.absent_removed_by(edit).flat_map(|(table, key, dots)| {
+            Vec::from_iter(dots.runs().map(|run| (table, key.clone(), run)))
+        });
+        for (table, key, row) in present.chain(absent) {
             // The row that replaces it is the dot that peers acknowledge with an update of it.
             let name = edit.table(table).get(&key).next().map_or(name, |(presence, _)| presence);
             let of_key = match self.by_key.entry((table, key)) {
