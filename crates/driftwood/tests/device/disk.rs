@@ -251,8 +251,9 @@ fn places_of_the_record(database: &[u8]) -> Vec<usize> {
 }
 
 fn without_its_records(mut database: Vec<u8>) -> Vec<u8> {
-    let subjects = (0..database.len()).filter(|&at| database[at..].starts_with(b"\x01a"));
-    Vec::from_iter(subjects).into_iter().for_each(|at| database[at] ^= 1);
+    let places = places_of_the_record(&database);
+    assert!(places.len() >= 2, "{places:?}");
+    places.into_iter().for_each(|at| database[at] ^= 1);
     database
 }
 
