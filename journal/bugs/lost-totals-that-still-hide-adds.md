@@ -18,6 +18,11 @@ The simulator's excuse `lost_totals_passed_unjudged`, to which an independent ch
 Now the raised rank tells it (`a_wiped_edge_counts_both_lost_disks_whoever_wins_the_ties`).
 
 **What is left.** The first four rounds: `known_issue_an_add_that_passes_a_lost_total_as_it_is_heard_is_called_safe`.
+They begin again at each restart, since what a search has found is only in memory (`known_issue_an_add_that_passes_a_lost_total_just_after_a_restart_is_called_safe`).
+Seed 73100040 of `--double-losses --slow-links` fails so, and the simulator does not excuse it. All three keepers had found a total of 12 lost, with 10 counted, when the judge restarted every edge.
+Slow links drew out the second search, and two adds of 1 came in its fourth round. They were held back, but they took the count to 12, which passed for the missing batch. So they were called safe.
+A keeper could store the totals that it has found lost, and give those no such grace. That would not cover a restart during the first search.
+
 And the cost has no end: only roll calls clear a disk in question, and nothing asks for them (`known_issue_an_add_that_is_sent_again_is_in_doubt_after_two_power_cuts`).
 We tried having an edge with two disks in question want three calls, once an epoch, in `forget_lost_disks`. That cured the story, and passed 600 fresh histories.
 But seed 17 of `--seals --coarse-summaries --no-packs` then failed, with a keeper that "does not report" an add in doubt. We did not find why, so the change is left out.

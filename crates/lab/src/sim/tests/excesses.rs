@@ -239,6 +239,30 @@ fn known_issue_an_add_that_passes_a_lost_total_as_it_is_heard_is_called_safe() {
     assert!(story().unwrap(), "an add is called safe, and a lost total hides some of it");
 }
 
+/// Seed 73100040 of `--double-losses --slow-links`.
+#[test]
+#[should_panic(expected = "an add is called safe under a total that its keepers had found lost")]
+fn known_issue_an_add_that_passes_a_lost_total_just_after_a_restart_is_called_safe() {
+    let story = || {
+        let mut world = with_a_lost_total_of_five()?;
+        world.run_for(20_000)?;
+        // The second search waits for F, as it waits for slow links in the seed.
+        let away = world.isolate(F);
+        [A, B, C].into_iter().for_each(|edge| world.kill(edge));
+        world.run_for(2000)?;
+        assert_eq!(world.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
+        world.add_and_visit(7, &[C])?;
+        world.network.mend(&away);
+        let stage = world.visit(&[C; 4])?;
+        assert!(matches!(stage, Stage::Folded | Stage::InDoubt), "the script has gone astray");
+        anyhow::Ok(stage == Stage::InDoubt || world.impressions()? == [12; 6])
+    };
+    assert!(
+        story().unwrap(),
+        "an add is called safe under a total that its keepers had found lost"
+    );
+}
+
 /// Seed 50020548 of `--double-losses --slow-links`.
 #[test]
 fn a_stamp_on_top_of_a_lost_total_hides_no_safe_add_after_a_restart() {
