@@ -1,7 +1,7 @@
 # Planted bugs: can the checks fail?
 
 `cargo xtask mutants [NAME..]` plants the bugs of `xtask/mutants.toml` in a scratch copy, one at a time, and
-prints the tests that fail. The first 40 are listed here, and seven of them needed a new check. There are now 143. All figures are ours.
+prints the tests that fail. The first 40 are listed here, and seven of them needed a new check. There are now 251. All figures are ours.
 
 ## How
 
@@ -101,3 +101,5 @@ bug: a seal begins an epoch too, and a phone is told that the update is in doubt
 ## Two that later fixes hid
 
 `shortfall-asks-one-keeper` survived once keepers compared their totals, since they then seldom differ. It has a unit test. `question-waits-behind-a-finished-answer` took 10.6 s against a limit of 11.1. The limit is now 8.3 s, and the sound code takes 6.3.
+
+Of all 240 that there were at `dd5b1c6`, only `gap-filled-in-doubt` survived. Its script looked only at the final counts, which a later guard puts right: we think, the keepers' comparison of their totals. It now also looks at whether the gap was filled.

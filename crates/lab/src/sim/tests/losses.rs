@@ -44,7 +44,7 @@ fn a_keeper_in_doubt_fills_no_gap_over_what_its_mates_have() -> Result<()> {
     let charter = Charter { restoration: 1, ..Charter::default() };
     world.ask(A, Request::Amend(charter.into()))??;
     fold_a_probe(&mut world)?;
-    // Keepers that compare their totals later would cover for a filler, so the end does not show one.
+    // The final counts would not show a filler.
     assert_eq!(world.status(A).ledgers[0].early_batches, 1, "the gap was filled");
     world.network.mend(&routes);
     world.run_for(10_000)?;
