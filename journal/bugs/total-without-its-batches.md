@@ -16,6 +16,7 @@ So that outlives a lost reply, and a keeper's disk. They are counted as ever. An
 Doubt is kept by writer, so it also covers that writer's unfolded updates before the hidden one.
 At first it covered the rest of the batch too, which the simulator found as doubts for no reason. A lost update that its phone sends again is in doubt too, though it counts once.
 
-**What is left.** A phone's updates cannot be moved to another ledger, since a copy of the phone may have delivered them. New updates that passed a suspected total before the roll call ended were called safe, until [a later fix](lost-totals-that-still-hide-adds.md).
+**What is left.** A phone's updates cannot be moved to another ledger, since a copy of the phone may have delivered them. If new updates pass a suspected total before the roll call ends, they are called safe:
+they may be the very batches that were missing. The count then has every update that survives.
 
 **A wrong guess.** That a total above its book proves a loss. In a ragged partition it has only overtaken its batch, and a doubt cannot be taken back.

@@ -142,37 +142,28 @@ impl World {
         for &at in doubted.difference(&phone.folder.doubted) {
             let claim = &self.record.claims[at];
             let stamp = claim.stamp().context("a phone's write has a stamp")?;
-            // A keeper cannot tell whether a total that new adds have passed was a lost one.
-            let is_undecided = self.disks_in_question() >= 2 && self.is_left_undecided(stamp);
-            let mut may_be_undecided = false;
             let (mut is_cloned, mut is_skipped, mut is_hidden) = (false, false, false);
             for (number, other) in self.record.claims.iter().enumerate() {
                 if let Some(theirs) = other.stamp().filter(|it| it.writer == stamp.writer) {
                     is_cloned |= !phone.folder.wrote.contains(&number);
                     is_skipped |= other.copies.is_skipped && stamp.seq <= theirs.seq;
                     // Doubt is kept for a writer's updates up to a place, and not for each.
-                    if stamp.seq <= theirs.seq {
-                        is_hidden |= self.record.may_be_under_a_lost_total(other);
-                        may_be_undecided |=
-                            is_undecided && matches!(other.effect, Effect::Adds(..));
-                    }
+                    let may_be_hidden = self.record.may_be_under_a_lost_total(other);
+                    is_hidden |= may_be_hidden && stamp.seq <= theirs.seq;
                 }
             }
             is_cloned &= self.record.forked.contains(&claim.writer);
             let is_sealed =
                 phone.folder.knows_seal && self.record.sealed.is_none_or(|it| it == stamp.ledger);
-            let is_explained = is_sealed || is_cloned || is_skipped || is_hidden;
-            if may_be_undecided && !is_explained && self.record.disks_lost < 2 {
-                // See `known_issue_an_add_that_is_sent_again_is_in_doubt_after_two_power_cuts`.
-                *self.paths.entry("known_issue_doubts_without_two_lost_disks").or_default() += 1;
-            }
-            is_hidden |= may_be_undecided;
             ensure!(
                 is_sealed || is_cloned || is_skipped || is_hidden,
                 "phone {number} doubts {:?} for no reason",
                 claim.effect
             );
-            let is_noted = self.has_noted("batches_under_lost_totals");
+            let mut edges = self.edges.iter().filter_map(|node| node.process.as_ref());
+            let event = "batches_under_lost_totals";
+            let is_noted = self.paths.contains_key(event)
+                || edges.any(|it| it.edge.status(0).events.contains_key(event));
             let has_other_doubt =
                 !is_sealed || is_cloned && phone.device.status().forks > 0 || is_hidden && is_noted;
             let claim = &mut self.record.claims[at];
@@ -186,26 +177,6 @@ impl World {
         phone.current_from.take_if(|_| !doubted.is_subset(&phone.folder.doubted));
         phone.folder.doubted = doubted;
         Ok(())
-    }
-
-    fn is_left_undecided(&self, stamp: UpdateStamp) -> bool {
-        let running = self.edges.iter().filter_map(|node| node.process.as_ref());
-        let running = running.flat_map(|it| it.edge.undecided_writers());
-        let mut writers = running.chain(self.record.undecided.iter().copied());
-        writers.any(|it| it == (stamp.ledger, stamp.writer))
-    }
-
-    fn has_noted(&self, event: &str) -> bool {
-        let mut edges = self.edges.iter().filter_map(|node| node.process.as_ref());
-        self.paths.contains_key(event)
-            || edges.any(|it| it.edge.status(0).events.contains_key(event))
-    }
-
-    /// How many disks the edges must take for lost: those that are, that no witness vouched for, or
-    /// whose edge has retired.
-    fn disks_in_question(&self) -> usize {
-        let retired = self.seats().filter(|&it| self.layout.is_retired(it)).count();
-        (self.record.disks_lost + self.record.witnesses_lost) as usize + retired
     }
 
     fn old_effects(&self, now: Millis) -> impl Iterator<Item = Effect> {

@@ -131,7 +131,6 @@ impl World {
         node.wakes_at = None;
         if let Some(process) = node.process.take() {
             add(&mut self.paths, process.edge.status(0).events);
-            self.record.undecided.extend(process.edge.undecided_writers());
         }
         self.node(edge).troubled_until = self.now + RESTART_MS;
         self.wake(edge, RESTART_MS);

@@ -199,7 +199,6 @@ impl World {
     fn crash(&mut self, edge: EdgeId, erases_witness: bool, for_ms: u64) {
         self.kill(edge);
         self.node(edge).disk.vouched &= !erases_witness;
-        self.record.witnesses_lost += u32::from(erases_witness);
         self.stop(edge, for_ms);
     }
 

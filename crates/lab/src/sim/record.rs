@@ -33,10 +33,6 @@ pub(super) struct Record {
     tracers: i64,
     /// How many edges' disks have been wiped, rolled back or damaged.
     pub disks_lost: u32,
-    /// How often a power cut has erased an edge's witness.
-    pub witnesses_lost: u32,
-    /// The writers whose adds an edge that has since stopped had left undecided.
-    pub undecided: BTreeSet<(LedgerId, WriterId)>,
     /// Ledgers that lost a disk when no other keeper had yet been whole.
     pub unfounded: BTreeSet<LedgerId>,
     /// The ledger that has lost all its disks, and is to be sealed.

@@ -49,30 +49,6 @@ impl Lineages {
         self.0.keys().any(|&seat| !self.is_first(seat))
     }
 
-    /// The seats whose disks have changed, as merging `other` would show. If this edge `is_new`, it
-    /// cannot tell a change from a promotion in a seat whose past it has not heard of.
-    pub fn changed_in(&self, other: &Self, is_new: bool) -> impl Iterator<Item = EdgeId> {
-        let has_changed = move |&(seat, theirs): &(&EdgeId, &Entry)| {
-            let is_later =
-                |ours: &Entry| ours.lineage != theirs.lineage && ours.rank <= theirs.rank;
-            self.0.get(seat).is_some_and(is_later)
-                || is_new && self.is_first(*seat) && theirs.rank > 1
-        };
-        other.0.iter().filter(has_changed).map(|(&seat, _)| seat)
-    }
-
-    /// Whether `other` shows an earlier disk in this edge's own seat. If this edge's lineage has won a
-    /// tie there, only the rank shows it, which no other edge raises for anything else.
-    pub fn has_a_predecessor_in(&self, other: &Self, seat: EdgeId) -> bool {
-        self.0.get(&seat).is_some_and(|ours| other.differs(seat, ours.lineage))
-            || self.is_first(seat) && !other.is_first(seat)
-    }
-
-    /// Whether the seat is known to have had another lineage than this one last.
-    pub fn differs(&self, seat: EdgeId, lineage: u64) -> bool {
-        self.0.get(&seat).is_some_and(|entry| entry.lineage != lineage)
-    }
-
     /// Puts an edge's own lineage in its seat. A wiped edge cannot know the rank of its predecessor,
     /// so it does this again after each merge.
     pub fn insist_on(&mut self, seat: EdgeId, lineage: u64) {
@@ -96,30 +72,5 @@ impl Lineages {
     pub fn epoch(&self, seating: u64) -> Epoch {
         let entries = self.0.values();
         Epoch(entries.fold(seating, |all, it| mix(mix(all, it.rank.into()), it.lineage)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn of(entries: &[(u16, u64)]) -> Lineages {
-        let mut lineages = Lineages::default();
-        entries.iter().for_each(|&(seat, lineage)| lineages.insist_on(EdgeId(seat), lineage));
-        lineages
-    }
-
-    #[test]
-    fn a_wiped_edge_counts_both_lost_disks_whoever_wins_the_ties() {
-        // The old disks are 5. A new one that is greater wins its tie.
-        for (a, b) in [(9, 9), (9, 1), (1, 9), (1, 1)] {
-            // It may have heard from its wiped mate first.
-            for ours in [of(&[(0, a)]), of(&[(0, a), (1, b)])] {
-                let mut reply = of(&[(0, 5), (1, 5), (3, 5)]);
-                reply.merge(&of(&[(0, a), (1, b)]));
-                let is_new = ours.has_a_predecessor_in(&reply, EdgeId(0));
-                assert_eq!(Vec::from_iter(ours.changed_in(&reply, is_new)), [EdgeId(0), EdgeId(1)]);
-            }
-        }
     }
 }

@@ -701,10 +701,11 @@ impl Edge {
         self.parts.ledgers.counted(ledger, cell, &self.parts.tree)
     }
 
-    /// The writers that it has put in doubt since it started, because it could not tell whether a total
-    /// over their adds was a lost one. For checks only.
-    pub fn undecided_writers(&self) -> impl Iterator<Item = (crate::LedgerId, crate::WriterId)> {
-        self.parts.ledgers.undecided().iter().copied()
+    /// Whether it has heard of a total of `cell` above what is counted, and cannot yet tell if the
+    /// updates are lost. For checks only.
+    pub fn is_seeking_updates(&self, cell: &Cell) -> bool {
+        let slot = self.parts.tree.cells.find(cell);
+        slot.is_some_and(|slot| self.parts.ledgers.has_open_excess(slot))
     }
 
     /// How the edge is doing.

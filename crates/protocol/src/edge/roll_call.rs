@@ -11,7 +11,7 @@
 //!
 //! Cost: at most one question on each link. Calls are paced, whoever wants them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ use super::{
     links::{Links, Neighbours},
     message::Message,
 };
-use crate::{EdgeId, Epoch, Layout, Millis, OpenError, Storage, Ticket, storage::Space, stored};
+use crate::{EdgeId, Epoch, Millis, OpenError, Storage, Ticket, storage::Space, stored};
 
 /// How far a ticket is ahead of the edge that gives it. The next call may have begun elsewhere already,
 /// but the one after waits for this edge. That one brings carried batches to their keepers, who may
@@ -41,7 +41,6 @@ pub(super) struct RollCall {
     seating: u64,
     lineages: Lineages,
     disks: Epoch,
-    lost: LostDisks,
     stage: CallStage,
     /// The last call that some device waits for.
     wanted: u64,
@@ -79,14 +78,6 @@ struct Record {
     called: u64,
 }
 
-/// What has become of disks since every total was last accounted for.
-#[derive(Default, Serialize, Deserialize)]
-struct LostDisks {
-    /// The seats whose lineages have changed.
-    seats: BTreeSet<EdgeId>,
-    retired_before: usize,
-}
-
 impl CallStage {
     /// How much of `call` it has gathered.
     fn depth_in(self, call: Self) -> u8 {
@@ -107,8 +98,6 @@ impl RollCall {
         let record = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
         let Record { lineages, epoch, called } =
             record.map_err(|_| OpenError::Damaged("epoch"))?.unwrap_or_default();
-        let lost = disk.get(&lost_key()).map(|record| stored::decode(&record)).transpose();
-        let lost = lost.map_err(|_| OpenError::Damaged("epoch"))?.unwrap_or_default();
         let stage = CallStage { epoch, called, ..CallStage::default() };
         let mut roll_call = Self {
             seat: identity.seat,
@@ -116,7 +105,6 @@ impl RollCall {
             seating,
             lineages,
             disks: Epoch::default(),
-            lost,
             stage,
             wanted: 0,
             announced: stage,
@@ -126,9 +114,6 @@ impl RollCall {
             paid_at: 0,
             swap_at: 0,
         };
-        if roll_call.lineages.differs(identity.seat, identity.lineage()) {
-            roll_call.note_lost(vec![identity.seat], disk);
-        }
         roll_call.set_seating(seating, disk);
         Ok(roll_call)
     }
@@ -172,27 +157,6 @@ impl RollCall {
         ticket.call <= self.stage.completed
     }
 
-    /// How many disks may have been lost and not been accounted for. A retired edge takes its own along.
-    pub fn lost_disks(&self, layout: &Layout) -> usize {
-        self.lost.seats.len() + retired_count(layout).saturating_sub(self.lost.retired_before)
-    }
-
-    /// Every total that this edge has heard is accounted for. So are the lost disks then, if it has
-    /// gathered all that any edge had when this epoch began.
-    pub fn forget_lost_disks(&mut self, layout: &Layout, disk: &mut dyn Storage) {
-        if TICKET_CALLS <= self.stage.completed && self.lost_disks(layout) > 0 {
-            self.lost = LostDisks { seats: BTreeSet::new(), retired_before: retired_count(layout) };
-            disk.put(&lost_key(), &stored::encode(&self.lost));
-        }
-    }
-
-    fn note_lost(&mut self, seats: Vec<EdgeId>, disk: &mut dyn Storage) {
-        if !seats.is_empty() {
-            self.lost.seats.extend(seats);
-            disk.put(&lost_key(), &stored::encode(&self.lost));
-        }
-    }
-
     /// Begins another epoch, if the seating or the lineages have changed.
     pub fn set_seating(&mut self, seating: u64, disk: &mut dyn Storage) {
         self.seating = seating;
@@ -212,9 +176,6 @@ impl RollCall {
     }
 
     pub fn on_lineages(&mut self, from: EdgeId, theirs: &Lineages, is_reply: bool, io: &mut Io) {
-        let is_new = self.lost.seats.contains(&self.seat)
-            || self.lineages.has_a_predecessor_in(theirs, self.seat);
-        self.note_lost(self.lineages.changed_in(theirs, is_new).collect(), io.disk);
         self.lineages.merge(theirs);
         self.set_seating(self.seating, io.disk);
         if !is_reply && self.lineages != *theirs {
@@ -351,14 +312,6 @@ impl RollCall {
     pub fn has_deadlines(&self) -> bool {
         self.of_other_epochs().next().is_some()
     }
-}
-
-fn retired_count(layout: &Layout) -> usize {
-    (0..layout.edge_count()).filter(|&seat| layout.is_retired(EdgeId(seat))).count()
-}
-
-fn lost_key() -> Vec<u8> {
-    Space::Edge.key(&[b"lost disks"])
 }
 
 fn key() -> Vec<u8> {

@@ -63,177 +63,20 @@ fn an_edge_stamps_its_adds_for_another_ledger_than_the_one_with_a_lost_total() -
     world.heal_and_judge().map(drop)
 }
 
-/// Leaves a lost total of 5 that all its keepers suspect, while the roll call waits for F.
-fn with_a_search_for_five() -> Result<(World, Vec<Route>)> {
-    let mut world = settled(6)?;
-    let away = world.isolate(F);
-    let routes = world.outlive_a_batch(&[C])?;
-    world.network.mend(&routes);
-    world.run_for(12_000)?;
-    Ok((world, away))
-}
-
-impl World {
-    fn stop_waiting(&mut self) -> Result<()> {
-        [A, B].into_iter().try_for_each(|edge| self.ask(edge, Request::StopWaiting).map(drop))?;
-        self.run_for(5000)
-    }
-}
-
 /// Seeds 50020227 and 60501310 of `--double-losses --slow-links`.
 #[test]
-fn an_add_that_passes_a_lost_total_during_the_search_is_in_doubt() -> Result<()> {
-    for amounts in [&[7][..], &[5], &[4, 3, 20]] {
-        let (mut world, away) = with_a_search_for_five()?;
-        for &amount in amounts {
-            assert_eq!(world.add_and_visit(amount, &[C])?, Stage::Saved);
-        }
-        world.network.mend(&away);
-        world.visit(&[C; 4])?;
-        assert_eq!(world.phones[0].device.status().in_doubt, amounts.len().min(2) as u64);
-        world.heal_and_judge()?;
-    }
-    Ok(())
-}
-
-#[test]
-fn no_mate_calls_an_add_safe_that_has_passed_a_lost_total_at_another_keeper() -> Result<()> {
-    let (mut world, away) = with_a_search_for_five()?;
-    world.stop_waiting()?;
-    assert_eq!(world.add_and_visit(7, &[C, A, B, D])?, Stage::Saved);
-    world.network.mend(&away);
-    assert_eq!(world.visit(&[A; 4])?, Stage::InDoubt);
-    world.heal_and_judge().map(drop)
-}
-
-#[test]
-fn a_keeper_that_restarts_during_the_search_calls_no_hidden_add_safe() -> Result<()> {
-    for amount in [3, 7] {
-        let (mut world, away) = with_a_search_for_five()?;
-        world.stop_waiting()?;
-        assert_eq!(world.add_and_visit(amount, &[C])?, Stage::Saved);
-        world.kill(C);
-        world.run_for(8000)?;
-        assert_eq!(world.visit(&[C])?, Stage::InDoubt);
-        world.network.mend(&away);
-        world.heal_and_judge()?;
-    }
-    Ok(())
-}
-
-#[test]
-fn an_add_that_passes_a_lost_total_during_a_second_search_is_in_doubt() -> Result<()> {
-    let mut world = with_a_lost_total_of_five()?;
-    world.run_for(20_000)?;
-    let away = world.isolate(F);
-    [A, B, C].into_iter().for_each(|edge| world.kill(edge));
-    world.run_for(15_000)?;
-    assert_eq!(world.add_and_visit(7, &[C])?, Stage::Saved);
-    world.network.mend(&away);
-    assert_eq!(world.visit(&[C; 4])?, Stage::InDoubt);
-    world.heal_and_judge().map(drop)
-}
-
-impl World {
-    /// Sends an add to C after its total.
-    fn send_again_under_its_own_total(&mut self) -> Result<Stage> {
-        let routes = [(A, C), (B, C), (C, A), (C, B)];
-        self.network.cut(&routes);
-        self.add_and_visit(5, &[A])?;
-        self.run_for(15_000)?;
-        assert_eq!(self.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
-        self.visit(&[C])?;
-        assert_eq!(self.status(C).ledgers[0].uncounted, 0, "the script has gone astray");
-        self.network.mend(&routes);
-        self.visit(&[C; 4])
-    }
-
-    fn erase_two_witnesses(&mut self) -> Result<()> {
-        for edge in [D, E] {
-            self.kill(edge);
-            self.node(edge).disk.vouched = false;
-            self.record.witnesses_lost += 1;
-        }
-        self.run_for(80_000)
-    }
-}
-
-#[test]
-fn an_add_that_is_sent_again_under_its_own_total_is_safe_if_no_disk_was_lost() -> Result<()> {
-    let mut world = settled(6)?;
-    assert_eq!(world.send_again_under_its_own_total()?, Stage::Folded);
-    assert_eq!(world.phones[0].device.status().in_doubt, 0);
-    Ok(())
-}
-
-#[test]
-#[should_panic(expected = "an add is in doubt, though no disk was lost")]
-fn known_issue_an_add_that_is_sent_again_is_in_doubt_after_two_power_cuts() {
-    let story = || {
-        let mut world = settled(6)?;
-        world.erase_two_witnesses()?;
-        let stage = world.send_again_under_its_own_total()?;
-        assert_eq!(world.impressions()?, [5; 6]);
-        let is_counted_apart =
-            world.paths.contains_key("known_issue_doubts_without_two_lost_disks");
-        assert_eq!(is_counted_apart, stage == Stage::InDoubt);
-        anyhow::Ok(stage)
-    };
-    assert!(story().unwrap() != Stage::InDoubt, "an add is in doubt, though no disk was lost");
-}
-
-/// C has the total of an add of 5, and is given a new add of 3. The missing batch then comes from B,
-/// which has just restarted.
-fn add_before_a_restarted_mate_explains(loses_disk: bool, loses_witness: bool) -> Result<Stage> {
-    let mut world = settled(6)?;
-    let away = world.isolate(C);
-    if loses_disk {
-        world.wipe(F);
-    }
-    world.run_for(4000)?;
-    world.add_and_wait(A, 5)?;
-    world.network.mend(&away);
-    let apart = world.cut_off(&[A, B]);
-    world.run_for(8000)?;
-    assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved, "the script has gone astray");
-    world.kill(B);
-    world.node(B).disk.vouched = !loses_witness;
-    world.record.witnesses_lost += u32::from(loses_witness);
-    world.network.mend(&apart);
-    let away = world.isolate(A);
-    world.run_for(6000)?;
-    world.network.mend(&away);
-    let stage = world.visit(&[C; 4])?;
-    assert_eq!(world.impressions()?, [8; 6]);
-    Ok(stage)
-}
-
-#[test]
-fn one_lost_disk_or_one_lost_witness_puts_no_add_in_doubt() -> Result<()> {
-    assert_eq!(add_before_a_restarted_mate_explains(true, false)?, Stage::Folded);
-    assert_eq!(add_before_a_restarted_mate_explains(false, true)?, Stage::Folded);
-    Ok(())
-}
-
-/// As in seed 6034 of the independent check's `--mix admin`.
-#[test]
-#[should_panic(expected = "an add is in doubt, though no batch was lost")]
-fn known_issue_a_new_add_is_in_doubt_after_one_lost_disk_and_one_power_cut() {
-    let stage = add_before_a_restarted_mate_explains(true, true).unwrap();
-    assert!(stage != Stage::InDoubt, "an add is in doubt, though no batch was lost");
-}
-
-#[test]
 #[should_panic(expected = "an add is called safe, and a lost total hides some of it")]
-fn known_issue_an_add_that_passes_a_lost_total_as_it_is_heard_is_called_safe() {
+fn known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe() {
     let story = || {
         let mut world = settled(6)?;
+        // The roll call waits for F.
+        let away = world.isolate(F);
         let routes = world.outlive_a_batch(&[C])?;
         world.network.mend(&routes);
-        while world.status(C).ledgers[0].uncounted == 0 {
-            world.run_for(100)?;
-        }
-        let stage = world.add_and_visit(7, &[C; 4])?;
+        world.run_for(12_000)?;
+        assert_eq!(world.add_and_visit(7, &[C])?, Stage::Saved, "the script has gone astray");
+        world.network.mend(&away);
+        let stage = world.visit(&[C; 4])?;
         anyhow::Ok(stage == Stage::InDoubt || world.impressions()? == [12; 6])
     };
     assert!(story().unwrap(), "an add is called safe, and a lost total hides some of it");
@@ -261,6 +104,51 @@ fn known_issue_an_add_that_passes_a_lost_total_just_after_a_restart_is_called_sa
         story().unwrap(),
         "an add is called safe under a total that its keepers had found lost"
     );
+}
+
+#[test]
+fn an_add_that_is_sent_again_under_its_own_total_is_safe_after_two_power_cuts() -> Result<()> {
+    let mut world = settled(6)?;
+    for edge in [D, E] {
+        world.kill(edge);
+        world.node(edge).disk.vouched = false;
+    }
+    world.run_for(80_000)?;
+    let routes = [(A, C), (B, C), (C, A), (C, B)];
+    world.network.cut(&routes);
+    world.add_and_visit(5, &[A])?;
+    world.run_for(15_000)?;
+    assert_eq!(world.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
+    world.visit(&[C])?;
+    assert_eq!(world.status(C).ledgers[0].uncounted, 0, "the script has gone astray");
+    world.network.mend(&routes);
+    assert_eq!(world.visit(&[C; 4])?, Stage::Folded);
+    assert_eq!(world.impressions()?, [5; 6]);
+    Ok(())
+}
+
+/// C has the total of an add of 5, and is given a new add of 3. The missing batch then comes from B,
+/// which has just restarted.
+#[test]
+fn one_lost_disk_and_one_lost_witness_put_no_add_in_doubt() -> Result<()> {
+    let mut world = settled(6)?;
+    let away = world.isolate(C);
+    world.wipe(F);
+    world.run_for(4000)?;
+    world.add_and_wait(A, 5)?;
+    world.network.mend(&away);
+    let apart = world.cut_off(&[A, B]);
+    world.run_for(8000)?;
+    assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved, "the script has gone astray");
+    world.kill(B);
+    world.node(B).disk.vouched = false;
+    world.network.mend(&apart);
+    let away = world.isolate(A);
+    world.run_for(6000)?;
+    world.network.mend(&away);
+    assert_eq!(world.visit(&[C; 4])?, Stage::Folded);
+    assert_eq!(world.impressions()?, [8; 6]);
+    Ok(())
 }
 
 /// Seed 50020548 of `--double-losses --slow-links`.

@@ -10,11 +10,7 @@
 //! brings in all that any edge has, its batches are lost. The updates under it are then counted as
 //! ever, and [noted](super::gaps) as in doubt.
 //!
-//! New batches may take the count past an excess before that. They may be the missing ones, sent
-//! again, or be hidden by it, and nobody can tell which. They are in doubt if the excess had lasted for
-//! some rounds, and two disks may have been lost since a roll call last found every total's batches.
-//!
-//! Invariant: no other update is put in doubt unless some counted batch is on no keeper's or carrier's disk.
+//! Invariant: no update is put in doubt unless some counted batch is on no keeper's or carrier's disk.
 //! Cost: a pass over the totals in each round in which another edge has raised one of this edge's own nodes.
 
 use std::{
@@ -33,8 +29,6 @@ use crate::{
         roll_call::RollCall,
         tree::{Node, Slot, Tree},
     },
-    storage::{Space, require},
-    stored,
 };
 
 /// By then the reports and batches that a total has overtaken have come.
@@ -51,10 +45,6 @@ pub(super) struct Excesses {
     counted: Vec<(BatchId, Arc<Slice>)>,
     held_back: BTreeMap<WriterId, HeldBack>,
     search: Option<Search>,
-    /// Whether it has dealt with what an earlier run held back.
-    has_started: bool,
-    /// Whether two disks may have been lost. It is kept up only while there are excesses.
-    may_be_lost: bool,
 }
 
 /// A writer's updates that excesses which are still suspected may hide.
@@ -71,8 +61,6 @@ struct Excess {
     left: u64,
     /// What new batches have added under it. They do not show that its own have come.
     added: u64,
-    /// For how many rounds it has stood above what is counted.
-    rounds: u8,
     standing: Suspicion,
 }
 
@@ -113,19 +101,9 @@ impl Excesses {
         self.held_back.get(&writer).map(|it| it.run.after)
     }
 
-    /// Whether a batch that the book counts now may be under a total that it has heard.
-    pub fn may_hide(&self) -> bool {
-        !self.is_watching || !self.all.is_empty()
-    }
-
-    /// Returns the runs that were just counted under a lost total. They `are_new` unless the batch
-    /// that was `taken` came from a mate that knew of no excess, whose totals may have overtaken it.
-    fn take_hidden(
-        &mut self,
-        taken: BatchId,
-        are_new: bool,
-        disk: &mut dyn Storage,
-    ) -> Vec<BatchId> {
+    /// Returns the runs that were just counted under a lost total. They `are_new` unless they came
+    /// from a mate, whose totals may be the ones that overtook them.
+    fn take_hidden(&mut self, are_new: bool, disk: &mut dyn Storage) -> Vec<BatchId> {
         let mut hidden = Vec::new();
         for (id, slice) in std::mem::take(&mut self.counted) {
             // Each excess that the slice is under, and how much of its amount lies above that.
@@ -135,12 +113,10 @@ impl Excesses {
                 let excesses = self.all.range_mut((slot, LedgerId(0).into())..);
                 for (&at, excess) in excesses.take_while(|(at, _)| at.0 == slot) {
                     let under = rest.min(excess.left);
-                    // One that has waited behind a gap may be in a carrier's sum, which no leaf has.
-                    let may_be_summed = id != taken && at.1 != id.ledger.into();
-                    if are_new && !may_be_summed && excess.has_lasted() {
-                        excess.added = excess.added.saturating_add(amount);
-                    }
                     if under > 0 && !matches!(excess.standing, Suspicion::Overtaking(_)) {
+                        if excess.standing != Suspicion::Lost {
+                            excess.added = excess.added.saturating_add(rest * u64::from(are_new));
+                        }
                         covers.push((at, rest - under));
                     }
                     (rest, excess.left) = (rest - under, excess.left - under);
@@ -157,15 +133,7 @@ impl Excesses {
                     last_lost = last_lost.max(Some(last));
                 } else {
                     let held = self.held_back.entry(id.writer);
-                    let held = held.or_insert(HeldBack { run, under: BTreeMap::new() });
-                    held.under.insert(at, last);
-                    if self.may_be_lost && self.all[&at].has_lasted() {
-                        let last = held.under.values().fold(last, |all, &it| all.max(it));
-                        disk.put(
-                            &key(id.ledger, &id.writer.0),
-                            &stored::encode(&BatchId { last, ..held.run }),
-                        );
-                    }
+                    held.or_insert(HeldBack { run, under: BTreeMap::new() }).under.insert(at, last);
                 }
             }
             hidden.extend(last_lost.map(|last| BatchId { last, ..run }));
@@ -174,37 +142,16 @@ impl Excesses {
     }
 
     /// Lets go of the runs whose excesses are all settled. Returns the parts that are under lost ones.
-    fn settle_held_back(&mut self, disk: &mut dyn Storage) -> Vec<BatchId> {
+    fn settle_held_back(&mut self) -> Vec<BatchId> {
         let mut lost = Vec::new();
         self.held_back.retain(|_, HeldBack { run, under }| {
             under.retain(|at, _| self.all.contains_key(at));
             let is_lost = |at: &_, _: &mut _| self.all[at].standing == Suspicion::Lost;
             let last = under.extract_if(.., is_lost).map(|(_, last)| last).max();
             lost.extend(last.map(|last| BatchId { last, ..*run }));
-            if under.is_empty() {
-                disk.delete(&key(run.ledger, &run.writer.0));
-            }
             !under.is_empty()
         });
         lost
-    }
-
-    /// The writers that are held back under a total which was passed before its search ended.
-    fn undecided(&self) -> impl Iterator<Item = WriterId> {
-        let is_passed = |it: &Excess| it.standing == Suspicion::Lost && it.left == 0;
-        let is_undecided = move |at| self.all.get(at).is_some_and(is_passed);
-        self.held_back.iter().filter(move |it| it.1.under.keys().any(is_undecided)).map(|it| *it.0)
-    }
-
-    /// Takes the runs that were held back before a restart. What would have cleared them is forgotten.
-    fn take_forgotten(ledger: LedgerId, io: &mut Io) -> Vec<BatchId> {
-        let mut runs = Vec::new();
-        io.disk.scan(&key(ledger, &[]), &mut |_, record| runs.push(stored::decode(record).ok()));
-        if !runs.is_empty() {
-            io.note("totals_left_undecided");
-            io.disk.delete_prefix(&key(ledger, &[]));
-        }
-        runs.into_iter().filter_map(|it| require(it, "held back updates", io.disk)).collect()
     }
 
     /// The slots at which `node` has an excess that has not merely overtaken its batches.
@@ -217,18 +164,6 @@ impl Excesses {
     fn has(&self, standing: Suspicion) -> bool {
         self.all.values().any(|it| it.standing == standing)
     }
-}
-
-impl Excess {
-    /// Whether it is still sought, and is older than a total that has only overtaken its batches.
-    fn has_lasted(&self) -> bool {
-        self.rounds >= OVERTAKING_ROUNDS && self.standing != Suspicion::Lost
-    }
-}
-
-/// `writer` is empty for the prefix of all the ledger's runs that are held back.
-fn key(ledger: LedgerId, writer: &[u8]) -> Vec<u8> {
-    Space::Edge.key(&[b"held back", &ledger.0.to_be_bytes(), writer])
 }
 
 /// For each slot, the place and the amount of each update in the counted part of a batch.
@@ -281,11 +216,7 @@ impl Book {
                 }
                 standing => standing,
             };
-            excess.rounds = excess.rounds.saturating_add(u8::from(is_new_round && excess.left > 0));
-            // What other ledgers have added under a node may be new too.
-            let is_unexplained = under < excess.total.saturating_add(excess.added)
-                || node != self.id.into() && excess.added > 0;
-            excess.left > 0 || excesses.may_be_lost && is_unexplained
+            under < excess.total.saturating_add(excess.added)
         });
         let has_news = excesses.measured_at.replace(tree.own_hearings) != Some(tree.own_hearings);
         if has_news || excesses.all.len() < count {
@@ -298,7 +229,7 @@ impl Book {
             for node in tree.shape.above(self.id) {
                 for (&slot, total) in sums.iter().zip(tree.totals_of(node, &sums)) {
                     if let left @ 1.. = total.saturating_sub(self.under(node, slot, tree)) {
-                        let excess = Excess { total, left, added: 0, rounds: 0, standing };
+                        let excess = Excess { total, left, added: 0, standing };
                         excesses.all.entry((slot, node)).or_insert(excess);
                     }
                 }
@@ -358,12 +289,10 @@ impl Book {
     fn end_search(&mut self, tree: &mut Tree, io: &mut Io) {
         self.measure(false, tree);
         let Excesses { all, search, .. } = &mut self.excesses;
+        // A total that new batches have passed may have counted those very batches.
+        all.retain(|_, it| it.standing != Suspicion::Sought || it.left > 0);
         for excess in all.values_mut().filter(|it| it.standing == Suspicion::Sought) {
-            io.note(if excess.left > 0 {
-                "totals_found_without_batches"
-            } else {
-                "totals_left_undecided"
-            });
+            io.note("totals_found_without_batches");
             (excess.standing, excess.added) = (Suspicion::Lost, 0);
         }
         *search = None;
@@ -391,17 +320,11 @@ impl Ledgers {
                 book.excesses = Excesses::default();
                 continue;
             }
-            if !std::mem::replace(&mut book.excesses.has_started, true) {
-                let forgotten = Excesses::take_forgotten(book.id, io);
-                self.undecided.extend(forgotten.iter().map(|run| (run.ledger, run.writer)));
-                hidden.extend(forgotten);
-            }
             let Excesses { all: excesses, measured_at, is_watching, .. } = &book.excesses;
             let has_work = !excesses.is_empty() || *measured_at != Some(tree.own_hearings);
             if has_work && (is_new_round || !is_watching) {
-                book.excesses.may_be_lost = roll_call.lost_disks(&self.layout) >= 2;
                 book.measure(is_new_round, tree);
-                hidden.extend(book.excesses.settle_held_back(io.disk));
+                hidden.extend(book.excesses.settle_held_back());
                 if !book.excesses.has(Suspicion::Sought) {
                     book.excesses.search = None;
                 }
@@ -413,20 +336,15 @@ impl Ledgers {
             if book.search(is_new_round, roll_call, io) && !book.awaits_filler(&self.pile, tree) {
                 self.has_hidden |= !book.excesses.held_back.is_empty();
                 book.end_search(tree, io);
-                self.undecided.extend(book.excesses.undecided().map(|writer| (book.id, writer)));
-                hidden.extend(book.excesses.settle_held_back(io.disk));
+                hidden.extend(book.excesses.settle_held_back());
             }
-        }
-        // A lost total counts too: after a restart it is sought again.
-        let is_settled = |book: &Book| !book.excesses.may_hide();
-        if is_new_round && self.books.values().all(is_settled) {
-            roll_call.forget_lost_disks(&self.layout, io.disk);
         }
         self.put_in_doubt(hidden, tree, io);
     }
 
-    pub fn undecided(&self) -> &BTreeSet<(LedgerId, WriterId)> {
-        &self.undecided
+    pub fn has_open_excess(&self, slot: Slot) -> bool {
+        let mut excesses = self.books.values().flat_map(|book| &book.excesses.all);
+        excesses.any(|(at, it)| at.0 == slot && it.standing != Suspicion::Lost)
     }
 
     /// Whether updates may have been hidden since the last call.
@@ -434,18 +352,16 @@ impl Ledgers {
         std::mem::take(&mut self.has_hidden)
     }
 
-    /// Judges what a book has just counted, when it was given the batch `taken`.
+    /// Judges what the book of `ledger` has just counted.
     pub(super) fn note_hidden(
         &mut self,
-        taken: BatchId,
+        ledger: LedgerId,
         are_new: bool,
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        let hidden = self
-            .books
-            .get_mut(&taken.ledger)
-            .map(|book| book.excesses.take_hidden(taken, are_new, io.disk));
+        let hidden =
+            self.books.get_mut(&ledger).map(|book| book.excesses.take_hidden(are_new, io.disk));
         self.put_in_doubt(hidden.unwrap_or_default(), tree, io);
     }
 

@@ -36,8 +36,6 @@ pub(in crate::edge) enum Offered {
     Gap(Gap),
     /// For an edge that does not keep its ledger. The writer's updates up to the number are safe.
     StandIn(Batch, u64),
-    /// From a mate that may have heard a total above its book. That total may [hide](super::excesses) the batch.
-    PerhapsNew(Batch),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,10 +58,9 @@ impl Offered {
     fn bytes(&self) -> usize {
         match self {
             Self::Id(_) | Self::Gap(_) => size_of::<BatchId>(),
-            Self::Batch(batch)
-            | Self::Inquiry(batch)
-            | Self::PerhapsNew(batch)
-            | Self::StandIn(batch, _) => size_of::<Batch>() + batch.body.len(),
+            Self::Batch(batch) | Self::Inquiry(batch) | Self::StandIn(batch, _) => {
+                size_of::<Batch>() + batch.body.len()
+            }
         }
     }
 }
@@ -121,13 +118,9 @@ impl Ledgers {
             Offered::StandIn(batch, safe_up_to) if !self.may_stand_in(batch.id, *safe_up_to) => {
                 return None;
             }
-            Offered::Batch(batch)
-            | Offered::Inquiry(batch)
-            | Offered::PerhapsNew(batch)
-            | Offered::StandIn(batch, _) => {
+            Offered::Batch(batch) | Offered::Inquiry(batch) | Offered::StandIn(batch, _) => {
                 let updates = batch.updates().ok()?;
-                let is_clear = matches!(offer, Offered::Batch(_));
-                let forked = self.take_as(batch, &updates, Some(from), is_clear, tree, io);
+                let forked = self.take(batch, &updates, Some(from), tree, io);
                 let is_answered = matches!(offer, Offered::Inquiry(_))
                     && self.books.get(&batch.id.ledger).is_some_and(Book::is_publishing);
                 let totals = is_answered.then(|| {
@@ -324,13 +317,7 @@ impl Ledgers {
         self.run_errands(io);
         self.find_stand_ins(io);
         for (to, offers) in std::mem::take(&mut self.offers) {
-            let may_hide =
-                |ledger| self.books.get(&ledger).is_some_and(|it| it.excesses.may_hide());
-            let offers = offers.into_iter().map(|offer| match offer {
-                Offered::Batch(batch) if may_hide(batch.id.ledger) => Offered::PerhapsNew(batch),
-                offer => offer,
-            });
-            let mut offers = offers.peekable();
+            let mut offers = offers.into_iter().peekable();
             while offers.peek().is_some() {
                 let (mut message, mut bytes) = (Vec::new(), 0);
                 while let Some(offer) = offers.next_if(|_| bytes < MESSAGE_BYTES) {

@@ -104,8 +104,6 @@ pub(super) struct Ledgers {
     resent: BTreeMap<BatchId, Millis>,
     /// Whether a total may have hidden some updates since that was last asked.
     has_hidden: bool,
-    /// The writers that this run has put in doubt without knowing that a total was lost.
-    undecided: BTreeSet<(LedgerId, crate::WriterId)>,
     couriers: BTreeMap<EdgeId, Courier>,
     recopies: VecDeque<Recopy>,
     /// What the next flush will send.
@@ -183,7 +181,6 @@ impl Ledgers {
             has_released: false,
             resent: BTreeMap::new(),
             has_hidden: false,
-            undecided: BTreeSet::new(),
             couriers: BTreeMap::new(),
             recopies: VecDeque::new(),
             offers: BTreeMap::new(),
@@ -278,19 +275,6 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) -> bool {
-        self.take_as(batch, updates, from, false, tree, io)
-    }
-
-    /// As [`Self::take`]. It `is_clear` if its sender knows of no total that could hide it.
-    fn take_as(
-        &mut self,
-        batch: &Batch,
-        updates: &Updates,
-        from: Option<EdgeId>,
-        is_clear: bool,
-        tree: &mut Tree,
-        io: &mut Io,
-    ) -> bool {
         let id = batch.id;
         let folded = self.books.get(&id.ledger).map_or(0, |book| book.folded_for_good(id.writer));
         let is_new = id.after.max(folded) < id.last && self.pile.get(id).is_none();
@@ -318,8 +302,9 @@ impl Ledgers {
         if forked {
             io.note("writers_forked");
         }
-        let is_old = is_clear && from.is_some_and(|from| book.mates.contains(&from));
-        self.note_hidden(id, !is_old && id.writer != WriterId::of_shortfalls(), tree, io);
+        let are_new = from.is_none_or(|from| !book.mates.contains(&from))
+            && id.writer != WriterId::of_shortfalls();
+        self.note_hidden(id.ledger, are_new, tree, io);
         if is_new {
             self.pass_on(batch, from, io);
             self.fold(id.ledger, id.writer, tree, io);
