@@ -82,6 +82,29 @@ fn known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe(
     assert!(story().unwrap(), "an add is called safe, and a lost total hides some of it");
 }
 
+#[test]
+#[should_panic(expected = "an add that was held back is called safe after a restart")]
+fn known_issue_a_keeper_that_restarts_during_the_search_calls_a_hidden_add_safe() {
+    let story = || {
+        let mut world = settled(6)?;
+        // The roll call waits for F.
+        let away = world.isolate(F);
+        let routes = world.outlive_a_batch(&[C])?;
+        world.network.mend(&routes);
+        world.run_for(12_000)?;
+        [A, B].into_iter().try_for_each(|edge| world.ask(edge, Request::StopWaiting).map(drop))?;
+        world.run_for(5000)?;
+        assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved, "the script has gone astray");
+        world.kill(C);
+        world.run_for(8000)?;
+        world.visit(&[C])?;
+        world.network.mend(&away);
+        let stage = world.visit(&[C; 4])?;
+        anyhow::Ok(stage == Stage::InDoubt || world.impressions()? == [8; 6])
+    };
+    assert!(story().unwrap(), "an add that was held back is called safe after a restart");
+}
+
 /// Seed 73100040 of `--double-losses --slow-links`.
 #[test]
 #[should_panic(expected = "an add is called safe under a total that its keepers had found lost")]
