@@ -103,3 +103,4 @@ bug: a seal begins an epoch too, and a phone is told that the update is in doubt
 `shortfall-asks-one-keeper` survived once keepers compared their totals, since they then seldom differ. It has a unit test. `question-waits-behind-a-finished-answer` took 10.6 s against a limit of 11.1. The limit is now 8.3 s, and the sound code takes 6.3.
 
 Of all 240 that there were at `dd5b1c6`, only `gap-filled-in-doubt` survived. Its script looked only at the final counts, which a later guard puts right: we think, the keepers' comparison of their totals. It now also looks at whether the gap was filled.
+Later `safe-above-a-lost-past` survived, once edges no longer called a batch behind a gap safe. The device's own guard now has a unit test.

@@ -30,18 +30,19 @@ In the first series, cap lag and the installs' p99 rose by over 5% too, but thei
 
 ## The final runtime
 
-The same command and method, with `3b4591e`. Every run passed.
+The same command and method, with `99c08da`. Every run passed.
 
-| Each run, and the **median** | Before, `33c14bf` | After, `3b4591e` | Change |
+| Each run, and the **median** | Before, `33c14bf` | After, `99c08da` | Change |
 |---|---|---|---|
-| Returns per CPU-second | 284, 284, 304: **284** | 370, 420, 411: **411** | +45% |
-| A return's wait, p99, ms (under 250) | 107, 107, 102: **107** | 180, 174, 173: **174** | +63% |
-| The same, p50 | 48, 48, 47: **48** | 78, 76, 77: **77** | +62% |
-| An install's wait, p99, ms | 126, 137, 107: **126** | 125, 112, 106: **112** | -11% |
+| Returns per CPU-second | 280, 273, 273: **273** | 416, 411, 418: **416** | +52% |
+| A return's wait, p99, ms (under 250) | 106, 108, 110: **108** | 177, 172, 173: **173** | +61% |
+| The same, p50 | 48, 49, 49: **49** | 77, 76, 76: **76** | +57% |
+| An install's wait, p99, ms | 115, 126, 122: **122** | 141, 145, 151: **145** | +19% |
 | Down, MB a return | 1.79, 1.79, 1.79: **1.79** | 1.73, 1.73, 1.73: **1.73** | -3% |
 | Up, KB a return | 10.5, 10.5, 10.5: **10.5** | 10.6, 10.6, 10.6: **10.6** | +1% |
-| An edge's peak memory, MB | 123, 125, 123: **123** | 123, 123, 127: **123** | 0% |
-| Gossip, KB/s to an edge | 66.1, 66.6, 65.8: **66.1** | 64.6, 64.8, 64.0: **64.6** | -2% |
-| Cap lag p99, s (under 5) | 0.99, 1.07, 1.05: **1.05** | 1.10, 1.10, 0.97: **1.10** | +4% |
+| An edge's peak memory, MB | 124, 124, 125: **124** | 123, 128, 125: **125** | +1% |
+| Gossip, KB/s to an edge | 66.3, 66.3, 66.1: **66.3** | 64.7, 63.6, 64.4: **64.4** | -3% |
+| Cap lag p99, s (under 5) | 1.01, 1.00, 1.05: **1.01** | 1.04, 1.11, 1.05: **1.05** | +4% |
 
-The only loss of over 5% is the wait, which is as it was at `59f87a1`. This storm has five edges, so it does not show the further round trip that a carried batch now takes among more than nine.
+The losses of over 5% are the two waits, and both are as they were at `59f87a1`. Two more series gave 411 returns per CPU-second and a p99 of 174 ms at `3b4591e`, and 401 and 176 ms at `95b5402`. The installs' p99 was 112 and 151 ms in those, so it varies much.
+This storm has five edges. So it does not show the further round trip that a carried batch now takes among more than nine, nor [the totals that a large cluster now stores](sum-that-outlived-its-shares.md).

@@ -1,7 +1,25 @@
 # The last runs
 
-The runs after the last fixes, the failed ones included, all on one 32-core machine. `3b4591e` has the final runtime. `f4a8c7d` differs from it only in the number of the storage version.
+The runs after the last fixes, the failed ones included, all on one 32-core machine. `99c08da` has the final runtime. `95b5402` differs from it only by [a fix that was taken out again](lost-totals-that-still-hide-adds.md).
 All but the 1,000 edges shared the machine with other runs. Seeds were chosen beforehand.
+
+| Check | Commit | Result |
+|---|---|---|
+| `faults/independent/run`: 24 histories from seed 8001, of every `--mix` and with `--disks 2`, and three seeds that had failed | `99c08da` | 24 passed: 155,996 calls, 2,393 faults in all. **7044, 8041 and 8042 of `--mix phones` failed,** since [a clone's write counted in part](clones-write-in-part.md) |
+| The same, 21 from seed 7001 | `95b5402` | 19 passed. **7042 and 7044 failed** likewise, and 7044 also on a false doubt |
+| The same, 27 from seed 6001 | `084efa5` | 22 passed. **6043 to 6045 failed** likewise, **6034** on a false doubt, and **6006** on [an older row](older-row-comes-back.md) |
+| `storm-with-faults.toml`, seeds 53001 to 53003 | `99c08da` | All 281,789 syncs finished, with nothing wrong, lost or doubled. Agreed in 2.5, 3.3 and 11.9 s. The third shared its cores with builds: its slowest 1% waited 47 s, and an edge took 857 MB, against 2 s and 214 MB in the others |
+| The same, 52001 to 52003 | `95b5402` | All passed. Agreed in 2.3, 8.2 and 10.7 s |
+| `sim`, 4,000 of each of the nine kinds from seeds 92000000 and 92100000, and 1,000 of each of twelve pairs from 92500000 and 92600000 | `99c08da` | None of 48,000 failed. Four were excused as `lost_totals_passed_unjudged` |
+| `sim`, 121,500 histories, in four sweeps that later fixes cut short | `dd5b1c6` to `95b5402` | None failed. Smaller runs beside them did: see below |
+| `scale/split-light.toml --tool-cores 2`, 1,000 edges | `95b5402` | **Failed** on two late reads: [see below](#the-1000-edges) |
+| The 240 planted bugs of that time, and later the 15 that were new or had moved | `dd5b1c6`, `95b5402` | One survived, and later another. Both [are now caught](../mutants.md#two-that-later-fixes-hid) |
+| 15 fuzz targets, two minutes each | `99c08da` | No crash |
+
+**The sweeps of the final runtime are short** of the 20,000 of each kind, and 5,000 of each pair, that we had meant to run. With two disks lost in a round, the independent check does not judge losses or doubling.
+By hand, independent checks also found [a silent loss](zeroed-log-header.md), which is fixed, and two open bugs: [a write across a damaged page](write-across-a-damaged-page.md), and [a keeper that forgets what it held back](lost-totals-that-still-hide-adds.md).
+
+Before those fixes:
 
 | Check | Commit | Result |
 |---|---|---|
@@ -13,8 +31,6 @@ All but the 1,000 edges shared the machine with other runs. Seeds were chosen be
 | The 35 planted bugs that were new or had moved | `f4a8c7d` | Two survived, and [are now caught](../mutants.md#two-that-later-fixes-hid). The other 205 were last run before these fixes |
 | 15 fuzz targets, five minutes each | Before these fixes | One [crash](impossible-revision.md), since fixed. Not repeated, though messages have changed |
 
-The sweeps are short of the 20,000 of each kind, and 5,000 of each pair, that we had meant to run. With two disks lost in a round, the independent check does not judge losses or doubling.
-
 ## The failures
 
 - **60500193** was a real bug, [since fixed](shortfall-counted-twice.md): a clone's add counted twice.
@@ -24,7 +40,9 @@ The sweeps are short of the 20,000 of each kind, and 5,000 of each pair, that we
 - **4034** saw an ad whose contract was absent before the read and after it. The contract was inserted and deleted while the edge was cut off, and the edge took in its backlog during that read.
   We infer that the check is wrong, since the state in between was not recorded. An independent check has since agreed that the promises allow it, and [now allows for such a state](../../faults/independent/README.md). The seed was not run again.
 - An earlier independent check, of 32 histories, found [an empty backup](empty-backup.md), which is fixed. Two more of those failed by that check's own mistakes.
-- Sweeps during the fixes found two more bugs, which were fixed later: [adds that pass a lost total](lost-totals-that-still-hide-adds.md), and [a sum without its shares](sum-that-outlived-its-shares.md).
+- Sweeps during the fixes found two more bugs: [adds that pass a lost total](lost-totals-that-still-hide-adds.md), which is open and failed seed 73100040 too, and [a sum without its shares](sum-that-outlived-its-shares.md), which is fixed.
+- 70100081 and 70130551 of `--double-losses --slow-links` were [the checker's mistake](false-alarms-of-the-simulator.md). No script guards that correction.
+- Two tests failed in CI by their own mistakes, and an independent check agreed with each correction. One's limit of bytes left out the edits that a phone relays, and the other damaged a page of updates by chance.
 - `a_cluster_that_is_restored_from_a_backup_under_load_counts_what_follows_exactly` failed once under a load average of 130: a phone had taken two writers, and not one. The assertion was wrong.
   A phone leaves a slow edge, and after three syncs in another ledger it moves there, which takes a writer. With one phone sent to the other ledger's edge, the test fails in just that way. Nothing else in that test takes a writer without a fork.
   It now demands exactly one writer for each stay in a ledger, and so still none for the restore.
@@ -46,6 +64,7 @@ Each is `split-light.toml` on a real disk. An asterisk marks a build without lin
 | The same | 270 on 6 | **Failed,** but recovered. Nine reads of a counter, 15 to 16 s after healing, lacked counts, where the tool allows 15 s. Agreed in 35.0 s |
 | `3b4591e` | 1,000 on 30 | Passed, in 27.2 s. Cap lag p99 was 3.3 s away from faults |
 | `b990e06`, whose tool also checks the lists that are not called current | 1,000 on 30 | Passed, in 30.7 s. Cap lag p99 was 3.3 s. The tool was at times late |
+| `95b5402`, `--seed 9201` | 1,000 on 30 | **Failed.** Two reads of a counter, 15 to 20 s after healing, lacked counts, where the tool allows 15 s. Agreed in 31.2 s. Cap lag p99 was 3.4 s away from faults. We ran no control with this seed |
 
 No run that ended lost or doubled an impression. The times to agree include the wait for the last phones, which back off. They are within the promised 60 s, but above our target of 15, which earlier versions met with a tool whose light phones did not retry.
 The collapsed runs had fewer cores or a slower build than those that passed, so these runs alone do not measure the fix. Its parts have tests.
