@@ -10,10 +10,10 @@ All but the 1,000 edges shared the machine with other runs. Seeds were chosen be
 | The same, 27 from seed 6001 | `084efa5` | 22 passed. **6043 to 6045 failed** likewise, **6034** on a false doubt, and **6006** on [an older row](older-row-comes-back.md) |
 | `storm-with-faults.toml`, seeds 53001 to 53003 | `99c08da` | All 281,789 syncs finished, with nothing wrong, lost or doubled. Agreed in 2.5, 3.3 and 11.9 s. The third shared its cores with builds: its slowest 1% waited 47 s, and an edge took 857 MB, against 2 s and 214 MB in the others |
 | The same, 52001 to 52003 | `95b5402` | All passed. Agreed in 2.3, 8.2 and 10.7 s |
-| `sim`, 4,000 of each of the nine kinds from seeds 92000000 and 92100000, and 1,000 of each of twelve pairs from 92500000 and 92600000 | `99c08da` | None of 48,000 failed. Four were excused as `lost_totals_passed_unjudged` |
+| `sim`, at least 8,000 of each of the nine kinds from seeds 92000000 and 92100000, and 2,000 of each of twelve pairs from 92500000 and 92600000 | `99c08da` | **92600502 of `--absences --slow-links` failed:** a cloned phone was not current after 30 s, which is [open](../../docs/known-issues.md#other-promises). A few were excused as `lost_totals_passed_unjudged` |
 | `sim`, 121,500 histories, in four sweeps that later fixes cut short | `dd5b1c6` to `95b5402` | None failed. Smaller runs beside them did: see below |
 | `scale/split-light.toml --tool-cores 2`, 1,000 edges | `95b5402` | **Failed** on two late reads: [see below](#the-1000-edges) |
-| The 240 planted bugs of that time, and later the 15 that were new or had moved | `dd5b1c6`, `95b5402` | One survived, and later another. Both [are now caught](../mutants.md#two-that-later-fixes-hid) |
+| All 240 planted bugs, and later all 251. The tests of many seeds ran only where no other caught the bug | `dd5b1c6`, `99c08da` | One survived each time, and none hung. Both [are now caught](../mutants.md#two-that-later-fixes-hid) |
 | 15 fuzz targets, two minutes each | `99c08da` | No crash |
 
 **The sweeps of the final runtime are short** of the 20,000 of each kind, and 5,000 of each pair, that we had meant to run. With two disks lost in a round, the independent check does not judge losses or doubling.
