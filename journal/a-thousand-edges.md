@@ -46,7 +46,7 @@ from 21.7 s to 10.3 was the cores and how much the code. Healing fills every cor
 In the collapse on a real disk, 630 threads waited in the kernel's writeback throttle while the disk was idle: each turn went to a thread that then queued for a core.
 So once the cores are full, commits take seconds, and edges fall silent. A 30-edge storm also failed, with 49 stale answers, while compilers stalled the same disk. It passed later on a quiet machine.
 
-## Open: a stale list just after a split
+## A stale list just after a split
 
 In two of those three runs, the same phone got a list with one campaign past its cap, 5 to 10 s after the split in two began. The load tool gives edges on the unharmed side 5 s
 to notice a fault and route around it. We have not traced this answer, but the design cannot keep to that: 3.2 s to call a contact silent, a round or more of probes, and then up to

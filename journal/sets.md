@@ -52,7 +52,7 @@ We played 20,000 random histories of ten steps, on one element and three replica
 | Causal-length | 0 | 6,236 | the starting design's model |
 | "Adds counted, removed up to" | 1,126 | 0 | the starting design's model |
 
-The last row tries to be add-wins without naming writers. It brings removed elements back, which the brief forbids, so we did not
+The last row tries to be add-wins without naming writers. It brings removed elements back, which [the promises](../docs/promises.md#reads) forbid, so we did not
 build it. The causal-length set never did that. It does drop a concurrent add in 31% of these histories, which are all conflict.
 The starting design quoted only its zero; the other column is the price, and the reason that campaigns are not kept in one.
 

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-`33c14bf` is before this round, and `3765a90` has its fixes but for the last few. They ran alternately, three times each, on a 32-core EPYC virtual machine that ran nothing else.
+`33c14bf` is before the fixes in this folder, and `3765a90` has all but the last few. They ran alternately, three times each, on a 32-core EPYC virtual machine that ran nothing else.
 [Packs](../packs.md) came between the two, and each commit ran its own load tool. So a second series compares `59f87a1`, which brought packs and the first few fixes, with `3765a90`.
 **The fixes after packs cost nothing that these runs can tell from noise, but for 2% more gossip.** Compare only within a series.
 
