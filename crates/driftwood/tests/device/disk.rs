@@ -3,6 +3,8 @@
 use std::fs;
 
 use driftwood::{Device, Error, StoreError, Value, Write};
+use driftwood_protocol::device::Spare;
+use driftwood_store::SpareFile;
 
 use crate::cluster::{Cluster, eventually, play};
 
@@ -263,6 +265,18 @@ fn damage_to_every_copy_of_the_record_in_the_database_costs_no_write() {
     let database = without_its_records(database_with_200_plays(&cluster));
     assert!(assert_outlives(&cluster, database, "both copies").sync().unwrap().safe);
     cluster.assert_count(201);
+}
+
+#[test]
+fn a_spare_of_storage_version_5_still_saves_the_folder() {
+    let cluster = Cluster::stopped(1);
+    let database = without_its_records(database_with_200_plays(&cluster));
+    // The version follows the file's checksum and length, and a tag.
+    let mut bytes = fs::read(cluster.path("sound/driftwood.spare")).unwrap().split_off(16);
+    assert_eq!(std::mem::replace(&mut bytes[1], 5), driftwood_protocol::STORAGE_VERSION as u8);
+    let spare = Spare { bytes: bytes.into(), outline: Default::default() };
+    SpareFile::default().keep(&cluster.path("sound"), spare).unwrap();
+    assert_outlives(&cluster, database, "a spare of version 5");
 }
 
 /// A power cut may leave the spare behind the database, and a backup may leave it behind or ahead.

@@ -69,6 +69,12 @@ mod tests {
         assert_ne!(driftwood_protocol::STORAGE_VERSION, 4);
     }
 
+    /// And these those of `77c78c3`.
+    #[test]
+    fn disks_of_storage_version_5_are_migrated_and_work() {
+        migrate_and_run(5);
+    }
+
     fn migrate_and_run(version: u32) {
         for (target, sample) in [
             ("device-disk", "new"),

@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -19,6 +20,9 @@ use crate::{
     MemoryStorage, OpenError, STORAGE_VERSION, Start, Storage, download::Subscriptions, migrate,
     storage::Space, stored,
 };
+
+/// The storage versions whose spare has the present form.
+const SPARE_VERSIONS: RangeInclusive<u32> = 5..=STORAGE_VERSION;
 
 /// Each key's values that lie anywhere in a damaged database's file, and fit their checksums. Any of
 /// them may have been replaced or deleted since.
@@ -77,7 +81,7 @@ impl Device {
         let spare: Option<(u32, Vec<RelationId>, Bytes)> =
             spare.and_then(|it| stored::decode(it).ok());
         let (_, spare_held, spare_record) =
-            spare.filter(|&(version, ..)| version == STORAGE_VERSION).unwrap_or_default();
+            spare.filter(|(version, ..)| SPARE_VERSIONS.contains(version)).unwrap_or_default();
         held.extend(spare_held);
         let may_be_old = Record::recover(&mut disk, strays, &spare_record);
         disk.scan(&subscription_key(&[]), &mut |key, _| {

@@ -3,7 +3,10 @@
 //! Invariant: an edge's own lineage is in its own epoch. So if a device was shown something in the
 //! epoch that all edges come to agree on, the disk that showed it has not been lost.
 //!
-//! Cost: eight bytes a hello. A new lineage has each edge swap the whole list with about one other.
+//! An edge also *promotes* its seat, to have devices check again. That loses nothing, and may happen with
+//! every batch. So it changes the epoch that devices are told, but not the one in which roll calls count.
+//!
+//! Cost: 9 to 18 bytes a hello. A new lineage has each edge swap the whole list with about one other.
 
 use std::collections::BTreeMap;
 
@@ -21,9 +24,23 @@ struct Entry {
     rank: u32,
     #[serde(with = "postcard::fixint::le")]
     lineage: u64,
+    promotions: u32,
+}
+
+/// An entry before storage version 6, when a promotion raised the rank.
+#[derive(Deserialize)]
+pub(super) struct EntryOfVersion5 {
+    rank: u32,
+    #[serde(with = "postcard::fixint::le")]
+    lineage: u64,
 }
 
 impl Lineages {
+    pub fn of_version_5(entries: BTreeMap<EdgeId, EntryOfVersion5>) -> Self {
+        let entry = |EntryOfVersion5 { rank, lineage }| Entry { rank, lineage, promotions: 0 };
+        Self(entries.into_iter().map(|(seat, old)| (seat, entry(old))).collect())
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -41,7 +58,7 @@ impl Lineages {
 
     /// Whether the seat is known to have had only one lineage, and no promotion.
     pub fn is_first(&self, seat: EdgeId) -> bool {
-        self.0.get(&seat).is_none_or(|entry| entry.rank <= 1)
+        self.0.get(&seat).is_none_or(|entry| entry.rank <= 1 && entry.promotions == 0)
     }
 
     /// Whether that is not so of every seat.
@@ -54,20 +71,27 @@ impl Lineages {
     pub fn insist_on(&mut self, seat: EdgeId, lineage: u64) {
         let entry = self.0.entry(seat).or_default();
         if entry.lineage != lineage {
-            *entry = Entry { rank: entry.rank.saturating_add(1), lineage };
+            *entry = Entry { rank: entry.rank.saturating_add(1), lineage, promotions: 0 };
         }
     }
 
-    /// Raises the rank of a seat's lineage, which changes the epoch everywhere.
     pub fn promote(&mut self, seat: EdgeId) {
-        self.0.entry(seat).and_modify(|entry| entry.rank = entry.rank.saturating_add(1));
+        self.0.entry(seat).and_modify(|it| it.promotions = it.promotions.saturating_add(1));
     }
 
-    /// As [`Self::epoch`], but it changes only with a disk or the seating, and not with a promotion.
+    /// A digest of all the promotions, or 0 if there are none.
+    pub fn promotions(&self) -> u64 {
+        let promoted = self.0.values().filter(|it| it.promotions > 0);
+        promoted.fold(0, |all, it| mix(mix(all, it.lineage), it.promotions.into()))
+    }
+
+    /// As [`Self::epoch`], but it changes only with a disk or the seating, and not with a rank.
     pub fn disks(&self, seating: u64) -> Epoch {
         Epoch(self.0.values().fold(seating, |all, it| mix(all, it.lineage)))
     }
 
+    /// The epoch of the roll calls.
+    ///
     /// `seating` is the [charter's](crate::Charter::seating), since a retired edge takes its disk along.
     pub fn epoch(&self, seating: u64) -> Epoch {
         let entries = self.0.values();

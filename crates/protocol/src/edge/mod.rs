@@ -57,6 +57,7 @@ pub use read_token::ReadToken;
 pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stamp, Write};
 pub use restoring::{Salvage, copy_ledger};
 use roll_call::RollCall;
+pub(crate) use roll_call::migrate_lineages;
 pub use status::{LedgerStatus, Status};
 pub(crate) use tree::Entries;
 use tree::{Reports, Tree};

@@ -7,7 +7,7 @@
 //! subtree. At the root it has *completed* the call. So has any edge that has asked one which has.
 //!
 //! Invariants: a call completes only with every edge's word, and the next begins only after that. A
-//! disk that is lost meanwhile begins another epoch, in which no earlier call counts.
+//! disk that is lost meanwhile begins another epoch, in which no earlier call counts. A promotion does not.
 //!
 //! Cost: at most one question on each link. Calls are paced, whoever wants them.
 
@@ -20,7 +20,7 @@ use super::{
     catch_up::CatchUp,
     identity::Identity,
     ledger::Ledgers,
-    lineages::Lineages,
+    lineages::{EntryOfVersion5, Lineages},
     links::{Links, Neighbours},
     message::Message,
 };
@@ -68,6 +68,8 @@ pub(super) struct CallStage {
     /// In the latest call: 1 once its batches are passed on, 2 once it has gathered its ledgers, and
     /// one more for each level of the tree above them.
     depth: u8,
+    /// A digest of the promotions that it has heard of, by which its peers notice that they differ.
+    promotions: u64,
 }
 
 /// What outlives a restart. An edge that forgot a call could give a ticket for one that is over.
@@ -78,7 +80,22 @@ struct Record {
     called: u64,
 }
 
+/// Before storage version 6, lineages had no promotions. A damaged record is left for `open` to report.
+pub(crate) fn migrate_lineages(disk: &mut dyn Storage) {
+    let old: Option<(BTreeMap<EdgeId, EntryOfVersion5>, Epoch, u64)> =
+        disk.get(&key()).and_then(|record| stored::decode(&record).ok());
+    if let Some((entries, epoch, called)) = old {
+        let record = Record { lineages: Lineages::of_version_5(entries), epoch, called };
+        disk.put(&key(), &stored::encode(&record));
+    }
+}
+
 impl CallStage {
+    /// The epoch that devices are told.
+    fn promoted_epoch(self) -> Epoch {
+        Epoch(self.epoch.0 ^ self.promotions)
+    }
+
     /// How much of `call` it has gathered.
     fn depth_in(self, call: Self) -> u8 {
         match self {
@@ -98,7 +115,8 @@ impl RollCall {
         let record = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
         let Record { lineages, epoch, called } =
             record.map_err(|_| OpenError::Damaged("epoch"))?.unwrap_or_default();
-        let stage = CallStage { epoch, called, ..CallStage::default() };
+        let promotions = lineages.promotions();
+        let stage = CallStage { epoch, called, promotions, ..CallStage::default() };
         let mut roll_call = Self {
             seat: identity.seat,
             lineage: identity.lineage(),
@@ -132,8 +150,9 @@ impl RollCall {
         !self.lineages.is_first(self.seat)
     }
 
+    /// The epoch in which devices check what they hold.
     pub fn epoch(&self) -> Epoch {
-        self.stage.epoch
+        self.stage.promoted_epoch()
     }
 
     pub fn stage(&self) -> CallStage {
@@ -162,14 +181,17 @@ impl RollCall {
         self.seating = seating;
         self.lineages.insist_on(self.seat, self.lineage);
         self.disks = self.lineages.disks(seating);
-        let epoch = self.lineages.epoch(seating);
+        let (epoch, promotions) = (self.lineages.epoch(seating), self.lineages.promotions());
         if epoch != self.stage.epoch {
-            (self.stage, self.wanted) = (CallStage { epoch, ..CallStage::default() }, 0);
+            (self.stage, self.wanted) =
+                (CallStage { epoch, promotions, ..CallStage::default() }, 0);
             self.join(0, disk);
+        } else if std::mem::replace(&mut self.stage.promotions, promotions) != promotions {
+            self.save(disk);
         }
     }
 
-    /// Begins another epoch, though no disk has changed.
+    /// Begins another epoch for devices, though no disk has changed. Calls and tickets still count.
     pub fn begin_epoch(&mut self, disk: &mut dyn Storage) {
         self.lineages.promote(self.seat);
         self.set_seating(self.seating, disk);
@@ -202,7 +224,12 @@ impl RollCall {
     fn join(&mut self, call: u64, disk: &mut dyn Storage) {
         (self.stage.called, self.stage.depth) = (call, 0);
         self.answers.clear();
-        let record = Record { lineages: self.lineages.clone(), epoch: self.epoch(), called: call };
+        self.save(disk);
+    }
+
+    fn save(&self, disk: &mut dyn Storage) {
+        let CallStage { epoch, called, .. } = self.stage;
+        let record = Record { lineages: self.lineages.clone(), epoch, called };
         disk.put(&key(), &stored::encode(&record));
     }
 
@@ -228,7 +255,7 @@ impl RollCall {
         }
         // A retired edge answers no call. What it holds is gathered once others have taken it over.
         if self.is_open() && !catching_up && neighbours.handing_over.is_empty() {
-            let call = Some((self.epoch(), self.stage.called));
+            let call = Some((self.stage.epoch, self.stage.called));
             if std::mem::replace(&mut self.drained_for, call) != call {
                 io.note("roll_calls");
                 self.paid_at = self.paid_at.max(io.now) + pace_ms;
@@ -260,7 +287,8 @@ impl RollCall {
     }
 
     fn of_other_epochs(&self) -> impl Iterator<Item = EdgeId> {
-        self.peers.iter().filter(|(_, it)| it.epoch != self.epoch()).map(|(&peer, _)| peer)
+        let others = self.peers.iter().filter(|(_, it)| it.promoted_epoch() != self.epoch());
+        others.map(|(&peer, _)| peer)
     }
 
     /// Goes as deep as the answers so far allow, and asks those who can give the next ones.

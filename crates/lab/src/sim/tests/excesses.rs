@@ -33,15 +33,38 @@ impl World {
         self.layout.edges().map(|edge| self.read_level(edge, "impressions")).collect()
     }
 
-    /// Leaves a total of 5 on the edges that are not `deaf`, whose batch has died with A and B.
-    fn outlive_a_batch(&mut self, deaf: &[EdgeId]) -> Result<Vec<Route>> {
+    /// Leaves a total of `amount` on the edges that are not `deaf`, whose batch has died with A and B.
+    fn outlive_a_batch_of(&mut self, amount: i64, deaf: &[EdgeId]) -> Result<Vec<Route>> {
         let routes = self.cut_off(deaf);
         self.run_for(5000)?;
-        assert_eq!(self.add_and_wait(A, 5)?, Told::Safe);
+        assert_eq!(self.add_and_wait(A, amount)?, Told::Safe);
         self.run_for(5000)?;
         [A, B].into_iter().for_each(|edge| self.wipe(edge));
         Ok(routes)
     }
+
+    fn outlive_a_batch(&mut self, deaf: &[EdgeId]) -> Result<Vec<Route>> {
+        self.outlive_a_batch_of(5, deaf)
+    }
+
+    /// For 30 s, phone 0 adds 1 and syncs at C every `gap_ms`.
+    fn add_steadily(&mut self, gap_ms: u64) -> Result<()> {
+        (0..30_000 / gap_ms).try_for_each(|_| {
+            self.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(1)))?;
+            self.sync(0, C)?;
+            self.run_for(gap_ms)
+        })
+    }
+}
+
+/// A total of 5 is lost, and the search for its batch waits for F. Returns F's routes.
+fn while_the_search_waits() -> Result<(World, Vec<Route>)> {
+    let mut world = settled(6)?;
+    let away = world.isolate(F);
+    let routes = world.outlive_a_batch(&[C])?;
+    world.network.mend(&routes);
+    world.run_for(12_000)?;
+    Ok((world, away))
 }
 
 fn with_a_lost_total_of_five() -> Result<World> {
@@ -63,17 +86,30 @@ fn an_edge_stamps_its_adds_for_another_ledger_than_the_one_with_a_lost_total() -
     world.heal_and_judge().map(drop)
 }
 
+/// Each add that the total hides begins an epoch. See `journal/bugs/epochs-starved-roll-calls.md`.
+#[test]
+fn a_lost_total_is_found_though_adds_go_on_under_it() -> Result<()> {
+    for gap_ms in [50, 100, 200, 500] {
+        let mut world = settled(6)?;
+        let routes = world.outlive_a_batch_of(1000, &[C])?;
+        world.network.mend(&routes);
+        world.add_steadily(gap_ms)?;
+        assert_eq!(world.impressions()?, [1000; 6], "with an add every {gap_ms} ms");
+        // Only those may be safe that C took before it had heard the total for four rounds.
+        let status = world.phones[0].device.status();
+        assert!(status.safe * gap_ms < 5000, "{status:?}");
+        assert!(status.in_doubt * gap_ms > 20_000, "{status:?}");
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
 /// Seeds 50020227 and 60501310 of `--double-losses --slow-links`.
 #[test]
 #[should_panic(expected = "an add is called safe, and a lost total hides some of it")]
 fn known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe() {
     let story = || {
-        let mut world = settled(6)?;
-        // The roll call waits for F.
-        let away = world.isolate(F);
-        let routes = world.outlive_a_batch(&[C])?;
-        world.network.mend(&routes);
-        world.run_for(12_000)?;
+        let (mut world, away) = while_the_search_waits()?;
         assert_eq!(world.add_and_visit(7, &[C])?, Stage::Saved, "the script has gone astray");
         world.network.mend(&away);
         let stage = world.visit(&[C; 4])?;
@@ -86,12 +122,7 @@ fn known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe(
 #[should_panic(expected = "an add that was held back is called safe after a restart")]
 fn known_issue_a_keeper_that_restarts_during_the_search_calls_a_hidden_add_safe() {
     let story = || {
-        let mut world = settled(6)?;
-        // The roll call waits for F.
-        let away = world.isolate(F);
-        let routes = world.outlive_a_batch(&[C])?;
-        world.network.mend(&routes);
-        world.run_for(12_000)?;
+        let (mut world, away) = while_the_search_waits()?;
         [A, B].into_iter().try_for_each(|edge| world.ask(edge, Request::StopWaiting).map(drop))?;
         world.run_for(5000)?;
         assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved, "the script has gone astray");

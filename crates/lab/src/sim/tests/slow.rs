@@ -263,3 +263,11 @@ fn every_promise_holds_on_links_where_messages_queue() {
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
 }
+
+/// See `journal/bugs/epochs-starved-roll-calls.md`.
+#[test]
+fn cloned_phones_are_soon_current_while_edges_recover_one_after_another() {
+    let seed = 92_600_502;
+    let summary = play(seed, Mix::with_absences(seed).with_slow_links(seed).with_packs(seed));
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+}
