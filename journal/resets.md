@@ -72,7 +72,7 @@ Listeners get the reset event that they already had. No SDK changed.
   We first suspected their syncs, which never settled. But that is true to the facts: the phone must bring those updates again after a seal.
 - **A loss goes on losing.** In 2 of 2,500 histories with double losses, a phone passed its check and was above the edges later. A total had outlived its batch, and hid
   the phone's next updates. Nothing can be added to such a total, since the batch may yet be sent again. A flag in the receipt would be lost with a reply, and a keeper that
-  watches at all times takes every total that overtakes its batch for a loss. So an edge measures the surplus when it has recovered, and begins an epoch whenever that shrinks.
+  watches at all times takes every total that overtakes its batch for a loss. So an edge measures the surplus when it has recovered, and begins an epoch whenever that shrinks. Such an epoch [voids no roll call](bugs/epochs-starved-roll-calls.md).
 
 ## What is left
 
