@@ -9,8 +9,9 @@ So each hidden add voided the call that would have found the loss. That call is 
 In the seed nothing was hidden. Edges recovered one after another on slow links, and each took its late batches for hidden adds.
 
 **Fix** (`edge/lineages.rs`). Those epochs lose no disk, so they are counted apart, as *promotions*. Phones are told a digest of both, and roll calls and tickets ignore the promotions.
+An independent check then saw that a tie of lineages elsewhere could swallow a promotion, as it could before. An edge that hears of such an entry now promotes again.
 
-**Tests.** `a_lost_total_is_found_though_adds_go_on_under_it`, and the seed, in `cloned_phones_are_soon_current_while_edges_recover_one_after_another`. Both fail without the fix. The planted bug is `promotions-void-roll-calls`.
+**Tests.** `a_lost_total_is_found_though_adds_go_on_under_it`, and the seed, in `cloned_phones_are_soon_current_while_edges_recover_one_after_another`. Both fail without the fix. So does `a_promotion_is_not_swallowed_by_a_tie_that_its_edge_had_not_heard_of`. The planted bugs are `promotions-void-roll-calls` and `tie-swallows-a-promotion`.
 
 **Cost.** One to ten bytes in a hello. The protocol is now version 5, and storage version 6. A phone whose adds are hidden is now reset while the load goes on, and may be so every few seconds until the count passes the total.
 

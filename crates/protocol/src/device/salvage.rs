@@ -21,7 +21,7 @@ use crate::{
     storage::Space, stored,
 };
 
-/// The storage versions whose spare has the present form.
+/// The storage versions whose spare has the present form. A change to the record must raise the first.
 const SPARE_VERSIONS: RangeInclusive<u32> = 5..=STORAGE_VERSION;
 
 /// Each key's values that lie anywhere in a damaged database's file, and fit their checksums. Any of

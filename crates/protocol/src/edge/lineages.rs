@@ -45,14 +45,17 @@ impl Lineages {
         self.0.len()
     }
 
-    /// Takes the later entry for each seat.
-    pub fn merge(&mut self, other: &Self) {
+    /// Takes the later entry for each seat, at the edge whose seat is `own`.
+    pub fn merge(&mut self, other: &Self, own: EdgeId) {
         for (&seat, &theirs) in &other.0 {
             let ours = self.0.entry(seat).or_insert(theirs);
             // The loser of a tie is forgotten, but not that the seat has had two.
             let is_tie = ours.rank == theirs.rank && ours.lineage != theirs.lineage;
+            // Devices may have checked under that entry before this edge's last promotion.
+            let is_swallowed = seat == own && ours.promotions > 0 && theirs > *ours;
             *ours = theirs.max(*ours);
             ours.rank = ours.rank.saturating_add(is_tie.into());
+            ours.promotions = ours.promotions.saturating_add(is_swallowed.into());
         }
     }
 
@@ -71,7 +74,7 @@ impl Lineages {
     pub fn insist_on(&mut self, seat: EdgeId, lineage: u64) {
         let entry = self.0.entry(seat).or_default();
         if entry.lineage != lineage {
-            *entry = Entry { rank: entry.rank.saturating_add(1), lineage, promotions: 0 };
+            *entry = Entry { rank: entry.rank.saturating_add(1), lineage, ..*entry };
         }
     }
 
@@ -96,5 +99,28 @@ impl Lineages {
     pub fn epoch(&self, seating: u64) -> Epoch {
         let entries = self.0.values();
         Epoch(entries.fold(seating, |all, it| mix(mix(all, it.rank.into()), it.lineage)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Devices that have checked at the other edge must check again.
+    #[test]
+    fn a_promotion_is_not_swallowed_by_a_tie_that_its_edge_had_not_heard_of() {
+        let (seat, other_seat) = (EdgeId(0), EdgeId(1));
+        let [mut own, mut predecessor] = [Lineages::default(), Lineages::default()];
+        own.insist_on(seat, 9);
+        predecessor.insist_on(seat, 5);
+        let mut other = own.clone();
+        other.merge(&predecessor, other_seat);
+        let checked_in = (other.epoch(0), other.promotions());
+
+        own.promote(seat);
+        own.merge(&other, seat);
+        other.merge(&own, other_seat);
+        assert_eq!(own, other);
+        assert_ne!((other.epoch(0), other.promotions()), checked_in);
     }
 }

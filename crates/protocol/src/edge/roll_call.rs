@@ -198,7 +198,7 @@ impl RollCall {
     }
 
     pub fn on_lineages(&mut self, from: EdgeId, theirs: &Lineages, is_reply: bool, io: &mut Io) {
-        self.lineages.merge(theirs);
+        self.lineages.merge(theirs, self.seat);
         self.set_seating(self.seating, io.disk);
         if !is_reply && self.lineages != *theirs {
             io.send(from, Message::Lineages { lineages: self.lineages.clone(), is_reply: true });

@@ -89,10 +89,11 @@ fn an_edge_stamps_its_adds_for_another_ledger_than_the_one_with_a_lost_total() -
 /// Each add that the total hides begins an epoch. See `journal/bugs/epochs-starved-roll-calls.md`.
 #[test]
 fn a_lost_total_is_found_though_adds_go_on_under_it() -> Result<()> {
-    for gap_ms in [50, 100, 200, 500] {
+    for (gap_ms, delay_ms) in [(50, 20), (100, 20), (200, 20), (500, 20), (50, 200), (50, 400)] {
         let mut world = settled(6)?;
         let routes = world.outlive_a_batch_of(1000, &[C])?;
         world.network.mend(&routes);
+        world.mix.weather.delay_ms = delay_ms;
         world.add_steadily(gap_ms)?;
         assert_eq!(world.impressions()?, [1000; 6], "with an add every {gap_ms} ms");
         // Only those may be safe that C took before it had heard the total for four rounds.
