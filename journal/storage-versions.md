@@ -23,6 +23,7 @@ messages, and not one of disks, stamps or tokens.
 
 A folder has one version: SQLite's `user_version`, which `f6d1824` set to 2 and checks. It is now 3, so that program refuses a migrated folder by its number.
 We ran it on an edge's and a phone's to see. A version in each record would keep every old shape alive on every path that reads.
+Since version 6 the header also has [a copy that shows damage](bugs/damaged-storage-version.md), which every later release must write too.
 
 ## When the migration commits
 

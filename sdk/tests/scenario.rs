@@ -135,8 +135,9 @@ impl Story<'_> {
         game.order("close");
         let path = self.cluster.home().join("device/driftwood.db");
         let mut database = std::fs::read(&path).unwrap();
-        // The last byte of SQLite's `user_version`.
+        // The last byte of SQLite's `user_version`, and its copy and complement in `application_id`.
         database[63] += 1;
+        (database[70], database[71]) = (database[63], !database[63]);
         std::fs::write(&path, &database).unwrap();
         assert_eq!(game.ask("intrude"), "NewerFolder");
         assert!(std::fs::read(&path).unwrap() == database);

@@ -12,11 +12,12 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::Path;
 
-use driftwood_protocol::{STORAGE_VERSION, STORAGE_VERSIONS};
+use driftwood_protocol::STORAGE_VERSIONS;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, Params, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::version::StoredVersion;
 use crate::{StoreError, folder, log, pages};
 
 pub(crate) const FILE_NAME: &str = "driftwood.db";
@@ -104,12 +105,22 @@ impl Database {
     }
 
     pub(crate) fn version(&self) -> Result<u32, StoreError> {
-        self.number("PRAGMA user_version")
+        Ok(StoredVersion::read(&self.0)?.get())
     }
 
     /// Like any write, it is part of the open transaction.
-    pub(crate) fn set_version(&self, version: u32) -> Result<(), StoreError> {
-        Ok(self.0.pragma_update(None, "user_version", version)?)
+    pub(crate) fn set_current_version(&self) -> Result<(), StoreError> {
+        Ok(StoredVersion::CURRENT.write(&self.0)?)
+    }
+
+    /// Writes a damaged version or copy anew, before the other is damaged too. On a full disk that
+    /// waits for a later open. No transaction may be open.
+    pub(crate) fn mend_version(&self) -> Result<(), StoreError> {
+        if StoredVersion::read(&self.0)?.needs_mending() {
+            self.begin()?;
+            _ = self.set_current_version().and_then(|()| self.commit());
+        }
+        self.roll_back()
     }
 
     /// Whether a transaction that outgrows the cache may write to the log before it commits.
@@ -338,10 +349,11 @@ impl Database {
 
 /// Gives an empty database its tables.
 fn lay_out(connection: &Connection) -> Result<(), StoreError> {
-    Ok(connection.execute_batch(&format!(
-        "PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = INCREMENTAL;
-        BEGIN; {SCHEMA} PRAGMA user_version = {STORAGE_VERSION}; COMMIT"
-    ))?)
+    connection.execute_batch(&format!(
+        "PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = INCREMENTAL; BEGIN; {SCHEMA}"
+    ))?;
+    StoredVersion::CURRENT.write(connection)?;
+    Ok(connection.execute_batch("COMMIT")?)
 }
 
 /// Checks SQLite's own structures.

@@ -10,15 +10,15 @@ use driftwood_protocol::{MemoryStorage, STORAGE_VERSION};
 
 use crate::database::{Database, FILE_NAME, entry_at, unless_damaged};
 use crate::lock::{self, LockedFile};
+use crate::version::{APPLICATION_ID, StoredVersion, USER_VERSION};
 use crate::{StoreError, folder, log, pages, spare};
 
 const PAGE_BYTES: usize = pages::PAGE_BYTES as usize;
 
 // Places in the first page: see <https://sqlite.org/fileformat.html#the_database_header>.
 const PAGE_COUNT: Range<usize> = 28..32;
-const VERSION: Range<usize> = 60..64;
 /// All else in that page is the same in every database of ours.
-const VARYING: [Range<usize>; 3] = [24..40, VERSION, 92..100];
+const VARYING: [Range<usize>; 4] = [24..40, USER_VERSION, APPLICATION_ID, 92..100];
 
 /// A damaged folder, locked.
 pub struct Wreck<'a> {
@@ -52,8 +52,8 @@ impl<'a> Wreck<'a> {
     pub fn mend_head(&self) -> Result<bool, StoreError> {
         let file = read_database(self.folder)?;
         let Some(found) = file.get(..PAGE_BYTES) else { return Ok(false) };
-        let version = match found[VERSION] {
-            [0, 0, 0, version @ 1..=u8::MAX] => u32::from(version),
+        let version = match StoredVersion::in_header(found).map(StoredVersion::get) {
+            Some(version @ 1..=255) => version,
             _ => STORAGE_VERSION,
         };
         let is_a_devices = || self.spare().is_some() || Device::has_left(&strays_in(&file));
@@ -73,7 +73,7 @@ impl<'a> Wreck<'a> {
         }
         // SQLite then goes by the size of the file, or by the log.
         head[PAGE_COUNT].fill(0);
-        head[VERSION].copy_from_slice(&version.to_be_bytes());
+        head[USER_VERSION].copy_from_slice(&version.to_be_bytes());
         let path = self.folder.join(FILE_NAME);
         let file = fs::File::options().write(true).open(&path);
         let written = file.and_then(|mut it| it.write_all(&head).and_then(|()| it.sync_all()));

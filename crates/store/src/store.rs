@@ -106,6 +106,7 @@ impl Store {
         if tail.has_id && !store.vouched {
             return Err(StoreError::DamagedLog);
         }
+        store.database.mend_version()?;
         match store.witness.catch_up() {
             Ok(()) | Err(StoreError::Full) => Ok(store),
             Err(error) => Err(error),
@@ -250,7 +251,7 @@ impl Store {
         // The rewritten pages stay in memory, where a full disk cannot refuse them.
         self.database.allow_spilling(false)?;
         self.database.begin()?;
-        self.database.set_version(STORAGE_VERSION)?;
+        self.database.set_current_version()?;
         if let Err(error) = migrate(self.version, self) {
             self.report_damage(if let OpenError::Damaged(what) = error { what } else { "record" });
         }

@@ -377,8 +377,7 @@ fn damage_to_the_head_of_the_database_costs_no_write() {
     // The first page has the header and the schema. The third is the root of all entries.
     let is_head = |&at: &usize| at < 120 || (3500..4096).contains(&at) && at % 3 == 0;
     let places = (0..4096).filter(is_head).chain(2 * 4096..2 * 4096 + 32);
-    // With another storage version, it is another release's folder.
-    for at in places.filter(|at| !(60..64).contains(at)) {
+    for at in places {
         let mut damaged = sound.clone();
         damaged[at] ^= 1 << (at % 8);
         assert_outlives(&cluster, damaged, &format!("byte {at}"));
@@ -387,6 +386,30 @@ fn damage_to_the_head_of_the_database_costs_no_write() {
         let mut damaged = sound.clone();
         damaged[..bytes].fill(filling);
         assert_outlives(&cluster, damaged, &format!("{bytes} bytes of {filling}"));
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_the_storage_version_costs_no_write() {
+    let cluster = Cluster::running(1);
+    let sound = database_with_200_plays(&cluster);
+    for bit in 0..32 {
+        let mut damaged = sound.clone();
+        damaged[63 - bit / 8] ^= 1 << (bit % 8);
+        let phone = assert_outlives(&cluster, damaged.clone(), &format!("bit {bit}"));
+        assert_eq!(phone.status().unwrap().resets, 0, "bit {bit}");
+        assert!(phone.sync().unwrap().safe);
+        drop(phone);
+        // A salvage goes by the right version too, with or without a new first page.
+        assert_outlives(&cluster, without_its_records(damaged.clone()), &format!("bit {bit}"));
+        damaged[0] ^= 1;
+        assert_outlives(&cluster, damaged, &format!("bit {bit} and the first byte"));
+    }
+    cluster.assert_count(200 + 32);
+    for filling in [0, 0xff] {
+        let mut damaged = sound.clone();
+        damaged[60..64].fill(filling);
+        assert_outlives(&cluster, damaged, &format!("four bytes of {filling}"));
     }
 }
 

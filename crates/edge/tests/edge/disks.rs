@@ -31,6 +31,22 @@ fn a_restarted_edge_shows_all_that_it_saved_at_once_and_alone() {
 }
 
 #[test]
+fn a_flipped_bit_in_the_storage_version_costs_an_edge_nothing() {
+    let mut cluster = Cluster::start(PINECREST, 1);
+    cluster.operator(0).write([contract(1), campaign(7, 10), add("impressions", 7, 4)]);
+    let before = cluster.operator(0).get("/v1/digests").ok();
+    let path = cluster.folder.data_path(0).join("driftwood.db");
+    for bit in 0..32 {
+        cluster.stop_edge(0);
+        let mut file = std::fs::read(&path).unwrap();
+        file[63 - bit / 8] ^= 1 << (bit % 8);
+        std::fs::write(&path, file).unwrap();
+        cluster.start_edge(0);
+        assert_eq!(cluster.operator(0).get("/v1/digests").ok(), before, "bit {bit}");
+    }
+}
+
+#[test]
 fn a_wiped_edge_gives_only_stale_reads_until_it_has_caught_up() {
     let mut cluster = Cluster::start(PINECREST, 2);
     cluster.operator(0).write([contract(1), add("impressions", 7, 4)]);

@@ -5,10 +5,10 @@ use std::fs;
 use std::path::PathBuf;
 
 use driftwood_protocol::{STORAGE_VERSION, STORAGE_VERSIONS, Storage};
-use driftwood_store::StoreError;
+use driftwood_store::{StoreError, snapshot};
 use rusqlite::Connection;
 
-use crate::{Machine, save};
+use crate::{Machine, contents, save};
 
 const OLDEST: u32 = *STORAGE_VERSIONS.start();
 
@@ -18,6 +18,10 @@ impl Machine {
         save(&mut self.open("a"), b"key", b"value");
         let database = Connection::open(self.path("a/driftwood.db")).unwrap();
         database.pragma_update(None, "user_version", version).unwrap();
+        // Releases before version 6 wrote no copy of it, and all later ones must.
+        let copy = [b'D', b'w', version as u8, !(version as u8)];
+        let copy = if version < 6 { 0 } else { u32::from_be_bytes(copy) };
+        database.pragma_update(None, "application_id", copy).unwrap();
         database
     }
 
@@ -32,6 +36,67 @@ impl Machine {
         let paths = fs::read_dir(self.path(name)).unwrap().map(|entry| entry.unwrap().path());
         paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
     }
+
+    fn flip(&self, name: &str, bit: usize) {
+        let path = self.path(name).join("driftwood.db");
+        let mut file = fs::read(&path).unwrap();
+        file[bit / 8] ^= 1 << (bit % 8);
+        fs::write(path, file).unwrap();
+    }
+}
+
+fn bits_of_the_version_and_its_copy() -> impl Iterator<Item = usize> {
+    (60 * 8..64 * 8).chain(68 * 8..72 * 8)
+}
+
+#[test]
+fn a_flipped_bit_in_the_version_or_its_copy_is_mended() {
+    let machine = Machine::new();
+    save(&mut machine.open("new"), b"key", b"value");
+    let mut store = machine.open("new");
+    save(&mut store, b"other", b"is only in the log");
+    machine.copy("new", "killed");
+    drop(store);
+    machine.make_of_version(OLDEST);
+    save(&mut machine.open("a"), b"other", b"commits the migration");
+    fs::create_dir(machine.path("backup")).unwrap();
+    snapshot(&machine.path("a"), &machine.path("backup/driftwood.db")).unwrap();
+
+    let versions =
+        |name| fs::read(machine.path(name).join("driftwood.db")).unwrap()[60..72].to_vec();
+    for name in ["new", "killed", "a", "backup"] {
+        for bit in bits_of_the_version_and_its_copy() {
+            machine.copy(name, "damaged");
+            machine.flip("damaged", bit);
+            let mut store = machine.try_open("damaged").expect(name);
+            assert_eq!(contents(&mut store, &[]).len(), 2, "{name}, bit {bit}");
+            drop(store);
+            assert_eq!(versions("damaged"), versions("new"), "{name}, bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_does_not_make_a_newer_folder_pass_for_one_of_ours() {
+    let machine = Machine::new();
+    machine.make_of_version(STORAGE_VERSION + 1);
+    for bit in bits_of_the_version_and_its_copy() {
+        machine.copy("a", "damaged");
+        machine.flip("damaged", bit);
+        let before = machine.files("damaged");
+        let refusal = machine.try_open("damaged").err();
+        assert!(matches!(refusal, Some(StoreError::Newer { .. })), "bit {bit}: {refusal:?}");
+        assert!(machine.files("damaged") == before, "bit {bit}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "Newer")]
+fn known_issue_a_flipped_bit_in_the_version_locks_a_folder_that_is_not_yet_migrated() {
+    let machine = Machine::new();
+    machine.make_of_version(5);
+    machine.flip("a", 63 * 8 + 4);
+    machine.open("a");
 }
 
 #[test]
