@@ -4,6 +4,9 @@ use driftwood_protocol::{Charter, Goal, Layout, Newcomer, Residence};
 
 use super::*;
 
+const D: EdgeId = EdgeId(3);
+const E: EdgeId = EdgeId(4);
+
 /// See `journal/changing-the-layout.md` and `journal/catching-up.md` for what each showed.
 const ONCE_FAILED: &[u64] = &[85, 248, 278, 1_013_915, 2_011_528, 2_012_888, 2_014_260];
 
@@ -533,4 +536,88 @@ fn the_history_in_which_a_wiped_keeper_once_counted_a_shortfall_twice() {
     let seed = 60_500_193;
     let mix = Mix { has_upgrades: true, ..Mix::with_changes(seed) };
     assert_eq!(play(seed, mix.with_packs(seed)).failed_seeds, [0; 0]);
+}
+
+/// The only keeper of ledger 0 that D and E reach has an empty book: D, whose seat has just moved
+/// there, or else A, which is wiped. See `journal/bugs/keeper-with-an-empty-book.md`.
+fn beside_an_empty_book(is_joining: bool) -> Result<(World, Vec<Route>)> {
+    let mut world = settled(5)?;
+    world.hand_over_impressions(0, A, 1)?;
+    world.run_for(5000)?;
+    let routes = world.cut_off(if is_joining { &[D, E] } else { &[A, D, E] });
+    world.run_for(1000)?;
+    match is_joining {
+        true => world.impose(world.layout.without(C)?, &[A, B, C, D, E])?,
+        false => world.wipe(A),
+    }
+    world.run_for(6000).map(|()| (world, routes))
+}
+
+#[test]
+fn a_carrier_counts_a_safe_batch_though_a_keeper_with_an_empty_book_answers() -> Result<()> {
+    for (is_joining, carrier) in [(true, E), (false, D), (false, E)] {
+        let (mut world, routes) = beside_an_empty_book(is_joining)?;
+        world.hand_over_impressions(0, carrier, 10)?;
+        world.run_for(2000)?;
+        assert_eq!(world.phones[0].device.status().safe, 2, "the script has gone astray");
+        // A carrier's sum is not added to the total that it knows, which may have the same updates.
+        assert_eq!(world.send_level(carrier, "impressions")?, (10, true), "{is_joining}");
+        world.network.mend(&routes);
+        finish(world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_joining_keeper_calls_no_phone_current_without_a_safe_batch_that_it_holds() -> Result<()> {
+    let (mut world, routes) = beside_an_empty_book(true)?;
+    assert_eq!(world.send_level(D, "impressions")?, (1, true));
+    world.hand_over_impressions(0, D, 10)?;
+    assert_eq!(world.phones[0].device.status().safe, 2, "the script has gone astray");
+    let (level, is_current) = world.send_level(D, "impressions")?;
+    assert!(level >= 10 || !is_current, "it is current without a safe count");
+    world.network.mend(&routes);
+    finish(world).map(drop)
+}
+
+#[test]
+fn a_new_edge_shows_its_own_adds_before_its_ledger_is_whole() -> Result<()> {
+    let mut world = unhealed(3)?;
+    world.appoint_beside(A, more("new", 3));
+    while world.edges.len() < 4 || world.edge(D).is_none() || world.status(D).ledgers.is_empty() {
+        world.run_for(1)?;
+    }
+    let routes = world.isolate(D);
+    world.run_for(5000)?;
+    assert!(!world.status(D).ledgers[0].awaited.is_empty(), "the script has gone astray");
+    world.write_over_http(D, "impressions", TallyOp::Add(5))?;
+    assert_eq!(world.read_level(D, "impressions")?, 5);
+    world.network.mend(&routes);
+    finish(world).map(drop)
+}
+
+#[test]
+#[should_panic(expected = "the edge does not show a write that it has saved")]
+fn known_issue_a_joining_keeper_that_is_cut_off_hides_a_stamp_that_it_has_saved() {
+    let story = || {
+        let (mut world, _) = beside_an_empty_book(true)?;
+        let stamp = world.prepare_add(A, 10)?;
+        world.isolate(D);
+        assert_eq!(world.commit(D, &stamp)?, Told::Saved, "the script has gone astray");
+        world.read_level(D, "impressions")
+    };
+    assert!(story().unwrap() >= 10, "the edge does not show a write that it has saved");
+}
+
+#[test]
+#[should_panic(expected = "the edge does not show a write that it has saved")]
+fn known_issue_an_edge_whose_ledgers_are_all_sealed_hides_its_adds_until_there_is_another() {
+    let story = || {
+        let mut world = settled(3)?;
+        world.seal(LedgerId(0))?;
+        world.write_over_http(A, "impressions", TallyOp::Add(5))?;
+        assert_eq!(world.told(), [Told::Saved], "the script has gone astray");
+        world.read_level(A, "impressions")
+    };
+    assert!(story().unwrap() == 5, "the edge does not show a write that it has saved");
 }

@@ -49,6 +49,8 @@ pub(in crate::edge) struct Holding {
     /// The asker may fold on the strength of this answer.
     is_evidence: bool,
     is_destroyed: bool,
+    /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
+    is_unpublished: bool,
     may_be_hidden: bool,
     /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
     totals: Option<Entries>,
@@ -147,6 +149,7 @@ impl Ledgers {
             .filter(|it| !it.behind.contains(&from))
             .map_or(0, |it| it.folded_for_good(id.writer));
         let is_evidence = is_counted && book.is_some_and(|book| book.gives_evidence_to(from));
+        let is_unpublished = book.is_some_and(|book| !book.is_publishing());
         let is_destroyed = self.is_destroyed(id.ledger);
         let may_be_hidden = self.may_be_hidden(id);
         Some(Holding {
@@ -156,6 +159,7 @@ impl Ledgers {
             folded,
             is_evidence,
             is_destroyed,
+            is_unpublished,
             may_be_hidden,
             totals,
         })
@@ -181,14 +185,16 @@ impl Ledgers {
                 // Totals go all the same, since the mate may need them to close its gap.
                 self.note_copy(id, tree, io.disk);
             }
-            let Some(standing) = standing else {
+            let is_served = standing.is_some() && !holding.is_unpublished;
+            if is_served {
+                self.served_until.insert(id.ledger, io.now + DETOUR_MS);
+            } else {
                 if on_disk && !self.was_served_within(id.ledger, 0, io.now) {
                     self.note_silent(id.ledger, tree, io);
                 }
                 self.note_carried(id);
-                continue;
-            };
-            self.served_until.insert(id.ledger, io.now + DETOUR_MS);
+            }
+            let Some(standing) = standing else { continue };
             if totals.is_some() {
                 self.answers.standings.push((id, standing));
                 self.answers.held_back.extend(holding.may_be_hidden.then_some(id));
@@ -202,9 +208,11 @@ impl Ledgers {
                 }
             }
             if !self.keeps(id.ledger) {
-                self.note_answering(id.ledger, tree);
-                if let Some(held) = self.pile.get_mut(id) {
-                    held.is_early = standing.applied.seq < id.after;
+                if is_served {
+                    self.note_answering(id.ledger, tree);
+                    if let Some(held) = self.pile.get_mut(id) {
+                        held.is_early = standing.applied.seq < id.after;
+                    }
                 }
                 match is_destroyed {
                     true => self.destroyed.insert(id.ledger),

@@ -263,7 +263,12 @@ impl Ledgers {
         let homes = [present].into_iter().chain(self.books.keys().copied()).filter(is_open);
         // If all are sealed, the next number is their successor's.
         let mut others = homes.clone().chain((0..=u16::MAX).map(LedgerId).filter(is_open));
-        homes.clone().find(|&ledger| self.speaks_for(ledger)).or(others.next()).unwrap_or(present)
+        // A write that is carried shows here at once, and one in a book that is not yet whole does not.
+        let mut carried = [present].into_iter().chain(self.layout.ledgers()).filter(is_open);
+        (homes.clone().find(|&ledger| self.speaks_for(ledger)))
+            .or_else(|| carried.find(|&ledger| self.exists(ledger) && !self.keeps(ledger)))
+            .or(others.next())
+            .unwrap_or(present)
     }
 
     /// Takes a batch from a client, or `from` another edge's disk. Says whether it shows a fork.

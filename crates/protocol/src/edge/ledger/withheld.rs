@@ -248,7 +248,10 @@ impl Ledgers {
     /// that nearly always ends within a round trip.
     pub fn withholds_safe_counts(&mut self, is_cut_off: bool, now: Millis) -> bool {
         self.resent.retain(|&id, _| self.pile.is_lone(id));
-        self.resent.values().any(|&since| is_cut_off || since + RETRY_MS <= now)
+        // A book whose seat has just moved here publishes nothing.
+        let joining = self.books.keys().filter(|&&ledger| !self.speaks_for(ledger));
+        joining.flat_map(|&ledger| self.pile.of_ledger(ledger)).any(|id| !self.pile.is_lone(id))
+            || self.resent.values().any(|&since| is_cut_off || since + RETRY_MS <= now)
     }
 
     /// Whether a safe total may have risen where the tree has not, since the last call.
