@@ -1,7 +1,7 @@
 # Planted bugs: can the checks fail?
 
 `cargo xtask mutants [NAME..]` plants the bugs of `xtask/mutants.toml` in a scratch copy, one at a time, and
-prints the tests that fail. The first 40 are listed here, and seven of them needed a new check. There are now 253. All figures are ours.
+prints the tests that fail. The first 40 are listed here, and seven of them needed a new check. There are now 256. All figures are ours.
 
 ## How
 
