@@ -79,7 +79,7 @@ In these cases the mates keep every batch, as before, and `driftwood status` say
 - **Both survivors lose their witnesses at once,** as in a power cut of both. That cannot be told from two disks restored from old backups, beside
   a third keeper that has folded more since.
 - **A second keeper fails** before the pact is made, or before it has ended.
-- **A ledger of two keepers,** or one whose third keeper never started.
+- **A ledger of two keepers,** or one whose third keeper never started. The second is [an open bug](bugs/found-by-reading.md#a-keeper-that-never-started).
 
 Starting an empty edge in the lost seat ends each of them.
 

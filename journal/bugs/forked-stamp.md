@@ -15,4 +15,6 @@ At first the carrier added the difference, as a batch, which [could count twice]
 **Wrong guesses,** not built. To compare hashes: a writer chooses its own, and a keeper that is further on has none for that place. To count the carrier's body under another writer: clones share their first updates, which would count twice.
 
 **What is left.** A carrier makes up nothing if it has summed over 65,536 writers of the ledger, or has become its keeper.
+A new keeper that still holds the batch counts it, and its mates take that up. So the sum is lost only if the batch was folded first, and the stand-in's goes the same way:
+`known_issue_a_sum_hides_later_counts_if_each_carrier_becomes_a_keeper_before_it_compares`. We have not played the 65,536 writers.
 At first the sums were only in memory, and a batch behind any gap was summed. Those are [fixed](carried-batch-behind-a-gap.md).

@@ -5,6 +5,8 @@ New adds took the count past that total before every edge had answered the searc
 
 **Cause.** The keeper takes the new adds for the lost ones, sent again, and calls them safe. A batch does not say whether it was ever sent before, and a restored phone cannot know. What a search has found is only in memory.
 So is what it holds back meanwhile: an independent check restarted a keeper during the search, and an add of 3 under a lost total of 5 was then called safe.
+So is such an add in the four rounds after a report has brought the total, while the keeper takes that to have overtaken its batches. We saw it 3.5 s after the keeper had heard, and not 3.8 s after.
+To hold adds back at once would delay "safe" whenever a total is ahead of its batch, which is common. A total that a comparison brings is suspected at once.
 
 **What we tried** (`4a48979`, `69d5103` and `379f83e`). The keeper put such adds in doubt, if the total had stood for four rounds, and two disks might have been lost since the last roll calls. That cured the scripted histories, but for those four rounds.
 
@@ -14,7 +16,7 @@ Asking for the roll calls sooner did not cure the replay. So the rule took back 
 
 A sound fix needs a mate's proof that it had the batch before the total was published. To store what was found lost and what is held back would cure the restarts alone. We built neither to the end.
 
-**Tests.** `known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe`, `known_issue_an_add_that_passes_a_lost_total_just_after_a_restart_is_called_safe` and `known_issue_a_keeper_that_restarts_during_the_search_calls_a_hidden_add_safe`.
+**Tests.** `known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe`, `known_issue_an_add_that_passes_a_lost_total_just_after_a_restart_is_called_safe`, `known_issue_a_keeper_that_restarts_during_the_search_calls_a_hidden_add_safe` and `known_issue_an_add_under_a_lost_total_is_called_safe_for_four_rounds`.
 Two stories that failed under that rule guard against its return: `one_lost_disk_and_one_lost_witness_put_no_add_in_doubt` and `an_add_that_is_sent_again_under_its_own_total_is_safe_after_two_power_cuts`.
 
 The simulator counts most such histories apart, as `lost_totals_passed_unjudged`, so that they do not drown other failures. An independent check objected that this makes its check less strict, and it does.

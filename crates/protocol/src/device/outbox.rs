@@ -277,7 +277,7 @@ mod tests {
     use driftwood_lattice::Lane;
 
     use super::*;
-    use crate::{Cell, MemoryStorage};
+    use crate::{Cell, Mark, MemoryStorage, Standing, Updates};
 
     #[test]
     fn a_device_that_returns_to_its_first_home_takes_a_new_writer_there() {
@@ -300,17 +300,21 @@ mod tests {
     /// Edges withhold such a receipt too, so no history shows this guard alone.
     #[test]
     fn a_write_is_not_safe_while_its_keeper_lacks_what_the_device_has_let_go_of() {
-        let (mut outbox, disk) = (Outbox::default(), &mut MemoryStorage::default());
         let cell = Cell { tally: RelationId(1), lane: Lane::Up, key: 1.into() };
-        outbox.append(disk, LedgerId(0), 7, &vec![Update { cell, amount: 1 }; 2]).unwrap();
-        outbox.streams[0].fold(disk, 1);
-        let nonce = outbox.streams[0].nonce;
-        let mut stage_after = |standing| {
+        let updates = vec![Update { cell, amount: 1 }; 2];
+        let stage_after = |standing| {
+            let (mut outbox, disk) = (Outbox::default(), &mut MemoryStorage::default());
+            outbox.append(disk, LedgerId(0), 7, &updates).unwrap();
+            outbox.streams[0].fold(disk, 1);
+            let nonce = outbox.streams[0].nonce;
             let receipt = Receipt { safe: true, standing, ..Receipt::default() };
             outbox.note(disk, nonce, (1, 2), receipt, std::iter::empty()).unwrap();
             outbox.stage(WriteId(2))
         };
-        assert_eq!(stage_after(Some(crate::Standing::default())), Stage::Saved);
+        assert_eq!(stage_after(Some(Standing::default())), Stage::Saved);
+        // This keeper has just caught up.
+        let applied = Updates::pack(&updates[..1]).end(Mark::default());
+        assert_eq!(stage_after(Some(Standing { applied, ..Standing::default() })), Stage::Safe);
         assert_eq!(stage_after(None), Stage::Safe);
     }
 }

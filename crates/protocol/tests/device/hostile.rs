@@ -3,8 +3,8 @@
 use driftwood_flow::{Key, TallyOp};
 use driftwood_lattice::{Actor, Dot, DotSet, Lane};
 use driftwood_protocol::{
-    Caller, Cell, Durability, LedgerId, Mark, Refusal, Request, Response, SyncRequest, Tuning,
-    Update, Updates, Upload, VersionId, WireError, Write,
+    Caller, Cell, Charter, Durability, EdgeId, Layout, LedgerId, Mark, Refusal, Request, Response,
+    SyncRequest, Tuning, Update, Updates, Upload, VersionId, WireError, Write,
     download::{Course, Cursor},
 };
 
@@ -154,6 +154,21 @@ fn thirty_edges_together_take_keys_no_faster_than_a_few_would_even_if_all_restar
         let keys = cluster.edge(seat).replica().read(id("votes")).len();
         assert_eq!(keys as usize, 3 * (at_once + later));
     }
+}
+
+#[test]
+#[should_panic(expected = "a lost disk has forgiven the debt")]
+fn known_issue_a_keeper_that_loses_its_disk_forgives_a_hostile_phone() {
+    let allowances_after = |wiped: Option<u16>| -> usize {
+        let mut cluster = Cluster::new(30);
+        (0..12).for_each(|_| _ = attack_all(&mut cluster));
+        wiped.into_iter().for_each(|seat| cluster.wipe(seat));
+        cluster.run(10_000);
+        (0..12).map(|_| attack_all(&mut cluster)).sum()
+    };
+    assert!(allowances_after(None) <= 4, "the script has gone astray");
+    // Of the three keepers of this subject's account, edge 12 answers first.
+    assert!(allowances_after(Some(12)) <= 4, "a lost disk has forgiven the debt");
 }
 
 #[test]
@@ -592,6 +607,45 @@ fn known_issue_adds_on_top_of_a_carriers_sum_hide_later_counts_if_their_keeper_i
     let mut cluster = with_a_sum_that_only_one_keeper_has_added_to();
     cluster.wipe(0);
     assert_an_honest_add_shows(&mut cluster, 1030);
+}
+
+/// Edges 3 and 4 have summed a second body, and are cut off again between its folding and their question.
+/// Then keeper 2 retires, and 3 takes its seat. Gives that layout too.
+fn with_a_sum_that_only_edge_4_still_carries() -> (Cluster, Layout) {
+    let mut cluster = Cluster::new(5);
+    cluster.apart.extend([0, 1, 2]);
+    cluster.run(4000);
+    // The last batch is new to the keepers, so the question must wait for it to fold.
+    for (seat, nonce, key) in [(0, 1, 8), (3, 1, 7), (3, 2, 9)] {
+        cluster.try_ask(seat, sync([upload(nonce, 0, "impressions", [(key, 1000)])])).unwrap();
+    }
+    cluster.run(5000);
+    cluster.apart.clear();
+    while [3, 4].into_iter().any(|seat| cluster.edge(seat).carried_ledgers().count() > 0) {
+        assert!(cluster.now_ms < 100_000, "the script has gone astray");
+        cluster.run(1);
+    }
+    cluster.cut_off.extend([3, 4]);
+    let layout = Layout::for_edges(5).retiring(EdgeId(2)).unwrap();
+    cluster.try_ask(0, Request::Amend(Charter::from(layout.clone()).into())).unwrap();
+    cluster.cut_off.remove(&3);
+    cluster.run(20_000);
+    (cluster, layout)
+}
+
+#[test]
+fn a_sum_is_made_up_though_one_of_its_two_carriers_becomes_a_keeper_before_it_compares() {
+    assert_an_honest_add_shows(&mut with_a_sum_that_only_edge_4_still_carries().0, 1000);
+}
+
+#[test]
+#[should_panic(expected = "an honest add is hidden")]
+fn known_issue_a_sum_hides_later_counts_if_each_carrier_becomes_a_keeper_before_it_compares() {
+    let (mut cluster, layout) = with_a_sum_that_only_edge_4_still_carries();
+    let layout = layout.settled().retiring(EdgeId(1)).unwrap();
+    assert!(layout.keepers(LedgerId(0)).contains(&EdgeId(4)), "the script has gone astray");
+    cluster.try_ask(0, Request::Amend(Charter::from(layout).into())).unwrap();
+    assert_an_honest_add_shows(&mut cluster, 1000);
 }
 
 /// A clone's write, under the first stamps. It adds to a key of its own, and to campaign 7.

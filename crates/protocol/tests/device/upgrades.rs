@@ -374,6 +374,45 @@ fn known_issue_a_game_that_is_ahead_of_the_cluster_holds_back_its_later_writes()
     assert!(game.device.stage(after) >= Stage::Safe, "it waits behind the write to a new variable");
 }
 
+#[test]
+#[should_panic(expected = "an add is refused for want of a network: BehindStamp")]
+fn known_issue_a_cut_off_edge_refuses_any_stamp_from_under_a_later_file() {
+    let mut cluster = Cluster::with_campaigns();
+    let commit_at_the_cut_off_edge = |cluster: &mut Cluster| {
+        let add = Write::Tally(id("impressions"), 1.into(), TallyOp::Add(1));
+        match cluster.try_ask(0, Request::Prepare(operator(), vec![add])) {
+            Ok(Response::Prepared(it)) => {
+                cluster.try_ask(2, Request::Commit(it, Durability::Saved))
+            }
+            other => panic!("{other:?}"),
+        }
+    };
+    cluster.cut_off.insert(2);
+    commit_at_the_cut_off_edge(&mut cluster).expect("the script has gone astray");
+    cluster.apply(0, file("-- Pinecrest", "--", CLICKS));
+    commit_at_the_cut_off_edge(&mut cluster).expect("an add is refused for want of a network");
+}
+
+/// The two sets of `files_that_give_one_id_two_meanings_are_not_merged`.
+#[test]
+#[should_panic(expected = "the sides stay apart after the partition")]
+fn known_issue_files_whose_ids_clash_keep_edges_apart() {
+    let count_after_healing = |numbers: [u32; 2]| {
+        let mut cluster = Cluster::with_campaigns();
+        cluster.cut_off.insert(2);
+        for (seat, number) in [0, 2].into_iter().zip(numbers) {
+            let set = format!("CREATE SET s{number} (id BIGINT);");
+            cluster.apply(seat, file("-- Pinecrest", "--", &set));
+        }
+        cluster.write(0, Write::Tally(id("impressions"), 1.into(), TallyOp::Add(3)));
+        cluster.heal();
+        cluster.run(60_000);
+        cluster.edge(2).replica().level(id("impressions"), &1.into()).up
+    };
+    assert_eq!(count_after_healing([57591, 0]), 3, "the script has gone astray");
+    assert_eq!(count_after_healing([57591, 100880]), 3, "the sides stay apart after the partition");
+}
+
 /// The request is the golden file `fuzz/seeds/sync-request/return`, as `6b96433` wrote it.
 #[test]
 #[should_panic(expected = "an edge cannot read the request of an earlier SDK: Version(3)")]

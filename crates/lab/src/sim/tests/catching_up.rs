@@ -167,6 +167,21 @@ fn an_edge_that_died_earlier_holds_up_no_two_wiped_edges_however_far_away_it_is(
 }
 
 #[test]
+#[should_panic(expected = "it waits for an edge that died long before")]
+fn known_issue_two_wiped_edges_wait_for_the_seventeenth_dead_one() {
+    let awaited_with = |dead: u16| {
+        let mut world = settled(30)?;
+        (30 - dead..30).try_for_each(|it| world.inject(Fault::Kill, EdgeId(it), 0, 600_000))?;
+        world.run_for(60_000)?;
+        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+        world.run_for(60_000)?;
+        anyhow::Ok(world.status(A).waits_for)
+    };
+    assert_eq!(awaited_with(16).unwrap(), [], "the script has gone astray");
+    assert_eq!(awaited_with(17).unwrap(), [], "it waits for an edge that died long before");
+}
+
+#[test]
 fn one_lost_disk_at_a_time_waits_for_no_edge_outside_the_quorum() -> Result<()> {
     let mut world = with_d_joining()?;
     for wiped in [A, B, C, A] {

@@ -137,6 +137,39 @@ fn known_issue_a_keeper_that_restarts_during_the_search_calls_a_hidden_add_safe(
     assert!(story().unwrap(), "an add that was held back is called safe after a restart");
 }
 
+#[test]
+#[should_panic(expected = "an add is called safe under a total that its keeper has heard")]
+fn known_issue_an_add_under_a_lost_total_is_called_safe_for_four_rounds() {
+    let is_hidden_and_safe_after = |pause_ms| {
+        let mut world = settled(6)?;
+        // Only F keeps the total, and it is away while the keepers recover.
+        let routes = world.cut_off(&[C, D, E]);
+        world.run_for(5000)?;
+        assert_eq!(world.add_and_wait(A, 5)?, Told::Safe, "the script has gone astray");
+        let away = world.isolate(F);
+        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+        world.network.mend(&routes);
+        world.run_for(8000)?;
+        [A, B].into_iter().try_for_each(|edge| world.ask(edge, Request::StopWaiting).map(drop))?;
+        world.run_for(8000)?;
+        // While totals change, they come in reports. One that a comparison brings is suspected at once.
+        world.write_on_phone(1, (relation("impressions"), 1, TallyOp::Add(1)))?;
+        world.sync(1, C)?;
+        world.run_for(500)?;
+        world.network.mend(&away);
+        world.run_for(pause_ms)?;
+        assert_eq!(world.read_level(A, "impressions")?, 5, "the script has gone astray");
+        let told = world.add_and_wait(A, 3)?;
+        world.run_for(30_000)?;
+        anyhow::Ok(told == Told::Safe && world.impressions()? != [8; 6])
+    };
+    assert!(!is_hidden_and_safe_after(5000).unwrap(), "the script has gone astray");
+    assert!(
+        !is_hidden_and_safe_after(2000).unwrap(),
+        "an add is called safe under a total that its keeper has heard"
+    );
+}
+
 /// Seed 73100040 of `--double-losses --slow-links`.
 #[test]
 #[should_panic(expected = "an add is called safe under a total that its keepers had found lost")]

@@ -84,3 +84,20 @@ fn a_keeper_is_not_bound_until_it_has_its_partners_unfolded_batches() -> Result<
     assert_eq!((ledger.partner, ledger.is_bound), (Some(B), false));
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "batches pile up")]
+fn known_issue_a_ledger_whose_third_keeper_never_started_does_not_fold() {
+    let unfolded_if_c_runs_for = |duration_ms| {
+        let tuning = Tuning { unfolded_bytes: 0, ..Tuning::default() };
+        let mut world = World::new(1, Mix { tuning, ..Mix::quiet(3) });
+        world.run_for(duration_ms)?;
+        world.isolate(C);
+        world.run_for(8000)?;
+        world.write_over_http(A, "impressions", TallyOp::Add(1))?;
+        world.run_for(60_000)?;
+        anyhow::Ok(world.status(A).ledgers[0].unfolded_batches)
+    };
+    assert_eq!(unfolded_if_c_runs_for(8000).unwrap(), 0, "the script has gone astray");
+    assert_eq!(unfolded_if_c_runs_for(0).unwrap(), 0, "batches pile up");
+}

@@ -404,8 +404,8 @@ fn with_a_coarse_summary() -> Result<World> {
     Ok(world)
 }
 
-#[test]
-fn an_old_disk_that_turns_up_after_the_seal_hides_no_add_that_is_called_safe() -> Result<()> {
+/// A sealed ledger that has counted 21, and whose total an old disk has then raised to 101.
+fn with_an_old_disk_after_the_seal() -> Result<World> {
     let mut world = settled(6)?;
     world.upload(A, 0, &[1])?;
     let routes = world.cut_off(&[A, B, C]);
@@ -419,8 +419,26 @@ fn an_old_disk_that_turns_up_after_the_seal_hides_no_add_that_is_called_safe() -
     world.replace_disk(A, backup);
     world.run_for(10_000)?;
     world.assert_count(101)?;
-    assert_eq!(world.upload(D, 2, &[7])?.in_doubt.len(), 1);
+    Ok(world)
+}
+
+#[test]
+fn an_old_disk_that_turns_up_after_the_seal_hides_no_add_that_is_called_safe() -> Result<()> {
+    assert_eq!(with_an_old_disk_after_the_seal()?.upload(D, 2, &[7])?.in_doubt.len(), 1);
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the report lacks an update that an old disk's total hides")]
+fn known_issue_doubts_omit_what_an_old_disk_hides_after_the_seal() {
+    let story = || {
+        let mut world = with_an_old_disk_after_the_seal()?;
+        assert_eq!(world.upload(D, 2, &[7])?.in_doubt.len(), 1, "the script has gone astray");
+        world.assert_count(101)?;
+        world.cells_in_doubt()
+    };
+    let listed = story().unwrap().iter().map(|it| it.amount).sum::<u64>();
+    assert!(listed >= 7, "the report lacks an update that an old disk's total hides");
 }
 
 #[test]

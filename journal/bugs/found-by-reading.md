@@ -1,0 +1,32 @@
+# Open: five limits that turned out to be bugs
+
+An independent check held the documents against the promises. Each of these was then played in a short script. We have built none of the fixes.
+
+## A stamp from under a later file
+
+A table was added on one side of a partition. An add to an old counter was prepared there, and the cut-off edge answered its commit with `behind`.
+A stamp names the whole SQL file, and `OpenWrite::start` refuses one that the edge lacks. It should name only the declarations that it uses.
+An edit of a new column would still have to wait, or be stored unread. *Test:* `known_issue_a_cut_off_edge_refuses_any_stamp_from_under_a_later_file`.
+
+## Doubts under an old disk's totals
+
+A sealed ledger had counted 21, and an old disk raised its total to 101. The next add of 7 did not show, and its phone was told that it was in doubt. `ledger doubts` listed nothing.
+It judges by the totals in the seal. The old disk's total is [an excess](total-without-its-batches.md), whose doubts are noted by writer alone, with no key or amount.
+*Test:* `known_issue_doubts_omit_what_an_old_disk_hides_after_the_seal`.
+
+## The seventeenth dead edge
+
+Of 30 edges, 17 had been dead for a minute when two mates were wiped. Both waited for the last of the 17. With 16 dead they waited for none, and so it was among 45 and 60 edges.
+A hello lists only the 16 silent edges with the lowest numbers (`links/silences.rs`), so the others are never left out. Hellos could list them in turns.
+*Test:* `known_issue_two_wiped_edges_wait_for_the_seventeenth_dead_one`.
+
+## A keeper that never started
+
+With one of three edges cut off from the first moment, the other two kept a batch that they fold if it has run for 8 s. A new book awaits both mates, as a wiped one does, and only a whole one makes a [pact](../dead-keepers.md).
+But the first edge in a seat knows that it has lost nothing, and two such could pledge themselves. *Test:* `known_issue_a_ledger_whose_third_keeper_never_started_does_not_fold`.
+
+## Debts that are forgiven
+
+A hostile phone had used up its credit at 30 edges. One keeper of its account was wiped, and it got 11 more allowances in at once. Without the loss it got none.
+The first keeper's answer decides, and a wiped one does not fetch debts from its mates. Nor do [accounts](keys-at-every-edge.md) move when the number of ledgers changes.
+A debt of up to a minute is not stored, which spares a record for nearly every honest phone. *Test:* `known_issue_a_keeper_that_loses_its_disk_forgives_a_hostile_phone`.
