@@ -8,12 +8,14 @@ A carrier sums the batches that it holds only while no keeper answers. So nobody
 
 **Fix.** A keeper's answer says whether its book publishes, and if not, the carrier sums as if it were silent (`ledger/exchange.rs`).
 A joining keeper that holds a safe batch calls no phone current. An edge stamps its own writes for another ledger until its own is whole, and shows them as any carrier does.
+An independent check found that this showed only the first add to a key, since later stamps had no prior total to be added to. They now take the first one's (`ledger/carried.rs`).
 
 **Tests.** `a_carrier_counts_a_safe_batch_though_a_keeper_with_an_empty_book_answers`, `a_joining_keeper_calls_no_phone_current_without_a_safe_batch_that_it_holds` and `a_new_edge_shows_its_own_adds_before_its_ledger_is_whole`. Each has a planted bug that undoes its part.
 
 **Cost.** A byte in each answer about a batch. Carriers sum, and phones may have to sync again, while a keeper fetches its book. A new edge may take one more writer.
 
 **Still open.** An edge does not show a write that it has saved for a ledger whose book there is empty, or that does not exist yet. That is so of a stamp that was prepared for that ledger, and of any add if the edge has no other ledger to choose.
+That check also saw an edge hide its adds for 1.3 s after a partition in which two ledgers had been sealed, and we did not trace it.
 A carrier shows such a write as a bound on the ledger's node in its tree. But a bound must not enter a keeper's own node, which it takes for what the ledger has counted, and a ledger that does not exist has no node.
 *Shown by* `known_issue_a_joining_keeper_that_is_cut_off_hides_a_stamp_that_it_has_saved` and `known_issue_an_edge_whose_ledgers_are_all_sealed_hides_its_adds_until_there_is_another`.
 

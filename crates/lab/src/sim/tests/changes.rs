@@ -583,6 +583,7 @@ fn a_joining_keeper_calls_no_phone_current_without_a_safe_batch_that_it_holds() 
 #[test]
 fn a_new_edge_shows_its_own_adds_before_its_ledger_is_whole() -> Result<()> {
     let mut world = unhealed(3)?;
+    world.write_over_http(A, "impressions", TallyOp::Add(300))?;
     world.appoint_beside(A, more("new", 3));
     while world.edges.len() < 4 || world.edge(D).is_none() || world.status(D).ledgers.is_empty() {
         world.run_for(1)?;
@@ -590,8 +591,10 @@ fn a_new_edge_shows_its_own_adds_before_its_ledger_is_whole() -> Result<()> {
     let routes = world.isolate(D);
     world.run_for(5000)?;
     assert!(!world.status(D).ledgers[0].awaited.is_empty(), "the script has gone astray");
-    world.write_over_http(D, "impressions", TallyOp::Add(5))?;
-    assert_eq!(world.read_level(D, "impressions")?, 5);
+    for count in [305, 310, 315] {
+        world.write_over_http(D, "impressions", TallyOp::Add(5))?;
+        assert_eq!(world.read_level(D, "impressions")?, count);
+    }
     world.network.mend(&routes);
     finish(world).map(drop)
 }

@@ -57,6 +57,8 @@ pub(super) struct CarriedSum {
     /// For each cell, the highest prior total of the `stamps`, and what those that have it add.
     on_priors: BTreeMap<Slot, (u64, u64)>,
     stamps: BTreeSet<BatchId>,
+    /// The disks that the cluster had when the first of those was shown.
+    disks: Option<Epoch>,
 }
 
 /// Places in a writer's sequence: in order, and not touching.
@@ -126,11 +128,15 @@ impl Ledgers {
         if !self.exists(ledger) || held.len() * updates.len() > PRIORS_MAX {
             return Priors::default();
         }
-        let is_safe = |&slot: &Slot| !self.has_shown_withheld_at(slot);
-        let slots = updates.cells().iter().map(|cell| tree.cells.find(&cell).filter(is_safe));
-        let slots = Vec::from_iter(slots);
+        let slots = Vec::from_iter(updates.cells().iter().map(|cell| tree.cells.find(&cell)));
         let totals = |node| {
-            let totals = slots.iter().map(|it| it.map_or(0, |slot| tree.total_of(node, slot)));
+            let sum = self.carried_sums.get(&node).filter(|it| it.disks == Some(disks));
+            // Where the tree may not be safe, an earlier stamp's prior total still is.
+            let prior = |slot| match self.has_shown_withheld_at(slot) {
+                true => sum.and_then(|it| it.on_priors.get(&slot)).map_or(0, |it| it.0),
+                false => tree.total_of(node, slot),
+            };
+            let totals = slots.iter().map(|it| it.map_or(0, prior));
             (node, totals.map(u64::to_le_bytes).collect())
         };
         Priors(Some((disks, held.into_iter().map(totals).collect())))
@@ -165,6 +171,7 @@ impl Ledgers {
         if !is_countable || !sum.stamps.insert(id) {
             return;
         }
+        sum.disks.get_or_insert(disks);
         let mut totals = Vec::new();
         for ((&slot, &amount), &prior) in slice.slots.iter().zip(slice.amounts()).zip(priors) {
             // Stamps with one prior total are all outside it: the first of them was made after it.

@@ -266,7 +266,7 @@ impl Ledgers {
         // A write that is carried shows here at once, and one in a book that is not yet whole does not.
         let mut carried = [present].into_iter().chain(self.layout.ledgers()).filter(is_open);
         (homes.clone().find(|&ledger| self.speaks_for(ledger)))
-            .or_else(|| carried.find(|&ledger| self.exists(ledger) && !self.keeps(ledger)))
+            .or_else(|| carried.find(|&ledger| self.can_count(ledger) && !self.keeps(ledger)))
             .or(others.next())
             .unwrap_or(present)
     }
