@@ -29,6 +29,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A flipped bit in a downloaded ad locked the folder, with its unsent writes](damaged-download-strands-writes.md)
 - [Damage in the database's log dropped later commits without a word](damaged-log-passed-over.md)
 - [Damage to a phone's record, or to the head of its database, locked its folder](damaged-record-locked-the-folder.md)
+- [A flipped bit in the storage version locked the folder, with its unsent writes](damaged-storage-version.md)
 - [A damaged record of safe totals was read as an empty one](damaged-withheld-totals.md)
 - [A phone whose uploads were delayed stopped downloading](delayed-phone-downloads-nothing.md)
 - [A wiped edge answered without a safe count that it had carried to a distant keeper](distant-keeper.md)
@@ -36,6 +37,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A view that took a dropped one's name broke old games](dropped-views-name.md)
 - [An edge on its earlier folder undid a restore](earlier-folder-undid-a-restore.md)
 - [`backup` could succeed with no snapshot at all](empty-backup.md)
+- [Under steady load a lost total was never found, and hid every add](epochs-starved-roll-calls.md)
 - [A lone edge took any missing witness for a reboot](erased-witness-taken-for-a-reboot.md)
 - [A balance of zero, and an empty table, did not survive an export and an import](export-and-import-differ.md)
 - [The simulator failed sound histories](false-alarms-of-the-simulator.md)
@@ -45,6 +47,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Two of a new cluster's three edges could not retire the third](first-edge-has-no-vote.md)
 - [A forked child wrote to its parent's folder, or unlocked it by exiting](forked-child-shares-the-folder.md)
 - [Two bodies under one stamp left a total that hid later counts](forked-stamp.md)
+- [Open: five limits that turned out to be bugs](found-by-reading.md)
 - [An empty or old disk passed for current, on a word that was meant for another disk](founding-used-twice.md)
 - [After a seal or a restore, any token could leave marks without limit](free-writers.md)
 - [A phone that claimed a huge loss stopped its ledger's summary](frozen-summary.md)
@@ -57,6 +60,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An insert at an edge that was catching up was called safe, and never showed](insert-without-a-past.md)
 - [An interrupted import did not say where to go on from](interrupted-import.md)
 - [A large join stopped every edge, or used up its memory](join-that-grows.md)
+- [A keeper with an empty book hid the writes around it](keeper-with-an-empty-book.md)
 - [Keepers that had counted different bodies under one stamp differed for good](keepers-with-different-bodies.md)
 - [One phone could add keys at every edge at once, and every edge kept them all](keys-at-every-edge.md)
 - [Large batches that add nothing were nearly free, and could fill a cut-off keeper](large-batches-that-add-nothing.md)
