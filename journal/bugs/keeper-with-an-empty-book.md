@@ -20,3 +20,9 @@ A carrier shows such a write as a bound on the ledger's node in its tree. But a 
 *Shown by* `known_issue_a_joining_keeper_that_is_cut_off_hides_a_stamp_that_it_has_saved` and `known_issue_an_edge_whose_ledgers_are_all_sealed_hides_its_adds_until_there_is_another`.
 
 **Wrong guess.** That it took a change of the layout. **Why no sweep found it:** during faults the simulator checks that counts are not too high, but not how much of a partition's own writes they show.
+
+## A stamp from before a change
+
+The check after these fixes found one more way, which is older and is open. A carrier adds a stamp to its prior total only if the cluster has the same disks as when it was prepared, since a lost disk may have taken that total along.
+The digest of the disks includes the seating, so a `grow` counts as a loss too. A fix must tell the changes that lose nothing from those that may, such as a retirement as gone, and follow a stamp's nodes into the new tree. We did not try it.
+*Shown by* `known_issue_a_cut_off_carrier_hides_a_stamp_from_before_the_cluster_grew`. On real processes, a plain add that was under way during a `grow` was hidden likewise, we think for this reason.

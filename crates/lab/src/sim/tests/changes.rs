@@ -624,3 +624,20 @@ fn known_issue_an_edge_whose_ledgers_are_all_sealed_hides_its_adds_until_there_i
     };
     assert!(story().unwrap() == 5, "the edge does not show a write that it has saved");
 }
+
+#[test]
+#[should_panic(expected = "the edge does not show a write that it has saved")]
+fn known_issue_a_cut_off_carrier_hides_a_stamp_from_before_the_cluster_grew() {
+    let story = || {
+        let mut world = unhealed(3)?;
+        world.write_over_http(A, "impressions", TallyOp::Add(100))?;
+        let stamp = world.prepare_add(A, 5)?;
+        world.appoint_beside(A, more("new", 3));
+        world.run_for(20_000)?;
+        assert!(world.layout.is_settled() && world.layout.ledgers().len() == 2);
+        world.isolate(D);
+        assert_eq!(world.commit(D, &stamp)?, Told::Saved, "the script has gone astray");
+        world.read_level(D, "impressions")
+    };
+    assert!(story().unwrap() == 105, "the edge does not show a write that it has saved");
+}
