@@ -113,6 +113,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A clone's add counted twice at a keeper that had just lost its disk](shortfall-counted-twice.md)
 - [On a slow disk a wiped edge needed 80 to 104 s to catch up](slow-disk.md)
 - [On a slow link a phone's sync timed out for ever](slow-link-never-syncs.md)
+- [Open: on a slow link, a change of the layout delays an edge that is catching up](slow-links-and-new-layouts.md)
 - [A transfer that was slower than a timer began again from nothing, for ever](slow-links-between-edges.md)
 - [After a long recovery on slow links, batches were held for many seconds more](slow-to-let-go.md)
 - [Six small wrong answers](small-wrong-answers.md)

@@ -271,3 +271,21 @@ fn cloned_phones_are_soon_current_while_edges_recover_one_after_another() {
     let summary = play(seed, Mix::with_absences(seed).with_slow_links(seed).with_packs(seed));
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
 }
+
+/// See `journal/bugs/slow-links-and-new-layouts.md`.
+fn change_over_slow_links(seed: u64) {
+    let summary = play(seed, Mix::with_changes(seed).with_slow_links(seed).with_packs(seed));
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+}
+
+#[test]
+#[should_panic(expected = "30 s after healing, Status { id: EdgeId(0), catching_up: true")]
+fn known_issue_hellos_fill_a_slow_link_when_the_layout_changes() {
+    change_over_slow_links(97_500_088);
+}
+
+#[test]
+#[should_panic(expected = "}])] never ends")]
+fn known_issue_an_edge_on_a_slow_link_catches_up_afresh_under_each_layout() {
+    change_over_slow_links(97_510_122);
+}
