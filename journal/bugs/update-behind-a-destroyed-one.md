@@ -16,3 +16,8 @@ It takes [a voucher](carried-batch-behind-a-gap.md) that the missing updates wer
 and hide honest counts with no fault at all. With a voucher it can have such a gap only if disks are really lost.
 
 **What is left.** A batch with no voucher waits as before. It is a later piece of an upload whose earlier piece was only saved, so it was not safe either. Or its phone has had no safe sync since Driftwood was upgraded, or since its voucher's seal key was dropped.
+
+## Under a seal
+
+That is still open. Seed 97500922 of `sim --seals --slow-links` showed it after the last fixes. A sealed book strands nothing, so the safe batch waits for good, and `ledger doubts` lists it as missing.
+A fix must pass the stranded batches through the seal, which may leave some of their updates out, and take them off that list. We did not try it. *Shown by* `known_issue_a_sealed_ledger_leaves_out_a_safe_add_behind_a_destroyed_one`.

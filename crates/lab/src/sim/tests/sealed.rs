@@ -570,3 +570,30 @@ fn a_lost_ledger_hides_no_later_counts_if_the_other_edges_restart_too() {
     let counts = story(&[3, 4, 5].map(EdgeId)).unwrap();
     assert_eq!(counts, [10; 6], "the sealed ledger's last counts hide later ones");
 }
+
+/// Seed 97500922 of `--seals --slow-links`.
+#[test]
+#[should_panic(expected = "a safe add that has lost no copy is not counted")]
+fn known_issue_a_sealed_ledger_leaves_out_a_safe_add_behind_a_destroyed_one() {
+    let story = || {
+        let mut world = settled(6)?;
+        world.add_on_phone(1, 100)?;
+        world.drain_phone(1, A)?;
+        let routes = world.cut_off(&[A, B, C]);
+        world.add_on_phone(0, 1)?;
+        world.sync(0, A)?;
+        world.run_for(500)?;
+        world.lose_the_keepers();
+        let write = world.add_on_phone(0, 10)?;
+        world.drain_phone(0, D)?;
+        assert_eq!(world.phones[0].device.stage(write), Stage::Safe, "the script has gone astray");
+        // The phone, which has the only copy of its first add, never syncs again.
+        world.network.mend(&routes);
+        world.run_for(8000)?;
+        world.seal_and_succeed()?;
+        world.run_for(60_000)?;
+        assert_eq!(world.cells_in_doubt()?[0].missing_max, 10);
+        anyhow::Ok(world.read_edge(A)?.levels[&(relation("impressions"), KEY)].up)
+    };
+    assert!(story().unwrap() >= 110, "a safe add that has lost no copy is not counted");
+}
