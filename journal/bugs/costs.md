@@ -30,19 +30,21 @@ In the first series, cap lag and the installs' p99 rose by over 5% too, but thei
 
 ## The final runtime
 
-The same command and method, with `99c08da`. Every run passed.
+The same command and method, with `3e1ed4f`. The second series shows what the fixes after `99c08da` cost. Every run passed.
 
-| Each run, and the **median** | Before, `33c14bf` | After, `99c08da` | Change |
-|---|---|---|---|
-| Returns per CPU-second | 280, 273, 273: **273** | 416, 411, 418: **416** | +52% |
-| A return's wait, p99, ms (under 250) | 106, 108, 110: **108** | 177, 172, 173: **173** | +61% |
-| The same, p50 | 48, 49, 49: **49** | 77, 76, 76: **76** | +57% |
-| An install's wait, p99, ms | 115, 126, 122: **122** | 141, 145, 151: **145** | +19% |
-| Down, MB a return | 1.79, 1.79, 1.79: **1.79** | 1.73, 1.73, 1.73: **1.73** | -3% |
-| Up, KB a return | 10.5, 10.5, 10.5: **10.5** | 10.6, 10.6, 10.6: **10.6** | +1% |
-| An edge's peak memory, MB | 124, 124, 125: **124** | 123, 128, 125: **125** | +1% |
-| Gossip, KB/s to an edge | 66.3, 66.3, 66.1: **66.3** | 64.7, 63.6, 64.4: **64.4** | -3% |
-| Cap lag p99, s (under 5) | 1.01, 1.00, 1.05: **1.01** | 1.04, 1.11, 1.05: **1.05** | +4% |
+| Each run, and the **median** | Before, `33c14bf` | After, `3e1ed4f` | Change | `99c08da` | `3e1ed4f` | Change |
+|---|---|---|---|---|---|---|
+| Returns per CPU-second | 302, 279, 273: **279** | 392, 378, 399: **392** | +41% | 441, 404, 397: **404** | 414, 399, 394: **399** | -1% |
+| A return's wait, p99, ms (under 250) | 104, 109, 109: **109** | 177, 176, 175: **176** | +62% | 172, 175, 175: **175** | 173, 180, 177: **177** | +1% |
+| The same, p50 | 47, 49, 49: **49** | 78, 78, 77: **78** | +59% | 76, 77, 77: **77** | 76, 77, 77: **77** | +1% |
+| An install's wait, p99, ms | 117, 134, 139: **134** | 137, 135, 138: **137** | +2% | 129, 160, 145: **145** | 124, 121, 137: **124** | -15% |
+| Down, MB a return | 1.79, 1.79, 1.79: **1.79** | 1.73, 1.73, 1.73: **1.73** | -3% | 1.73, 1.73, 1.73: **1.73** | 1.73, 1.73, 1.73: **1.73** | 0% |
+| Up, KB a return | 10.5, 10.5, 10.5: **10.5** | 10.6, 10.6, 10.6: **10.6** | +1% | 10.6, 10.6, 10.6: **10.6** | 10.6, 10.6, 10.6: **10.6** | 0% |
+| An edge's peak memory, MB | 124, 125, 124: **124** | 129, 123, 129: **129** | +4% | 126, 123, 123: **123** | 129, 129, 133: **129** | +5% |
+| Gossip, KB/s to an edge | 65.7, 67.1, 66.3: **66.3** | 63.8, 64.7, 64.1: **64.1** | -3% | 63.8, 64.7, 64.7: **64.7** | 63.8, 64.0, 64.6: **64.0** | -1% |
+| Cap lag p99, s (under 5) | 0.97, 0.99, 1.04: **0.99** | 1.06, 1.14, 1.02: **1.06** | +7% | 1.05, 1.03, 1.11: **1.05** | 1.12, 1.04, 1.00: **1.04** | -1% |
 
-The losses of over 5% are the two waits, and both are as they were at `59f87a1`. Two more series gave 411 returns per CPU-second and a p99 of 174 ms at `3b4591e`, and 401 and 176 ms at `95b5402`. The installs' p99 was 112 and 151 ms in those, so it varies much.
+A return's two waits are as they were at `59f87a1`. Cap lag's ranges overlap. Peak memory rose by 5.4% in the second series, whose ranges do not overlap, and we cannot name a fix for that.
+None of those fixes keeps more than a few bytes without a fault, and `3e1ed4f` took from 123 to 133 MB over its six runs.
+Earlier series gave 411 returns per CPU-second and a p99 of 174 ms at `3b4591e`, 401 and 176 ms at `95b5402`, and 416 and 173 ms at `99c08da`. The installs' p99 was 112, 151 and 145 ms in those, so it varies much.
 This storm has five edges. So it does not show the further round trip that a carried batch now takes among more than nine, nor [the totals that a large cluster now stores](sum-that-outlived-its-shares.md).
