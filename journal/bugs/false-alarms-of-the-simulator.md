@@ -9,3 +9,4 @@ Wider sweeps met these, mostly in pairs of kinds that had never been played.
 | 50010093 and 50010202 of `--double-losses --slow-links` | A phone that was told "current" was above the edges | It was in the middle of its next sync, had just heard that its add is in doubt, and was checking its counts | A new doubt ends the earlier "current". The sync that brings it is judged as ever. It has no scripted history |
 | 70100081 and 70130551 of `--double-losses --slow-links` | The same | It was in the middle of its next sync, which had folded its adds and not yet brought the counts. It agreed when that sync ended | While a sync is open, the adds that were on their way at the earlier "current" still explain a count |
 | 53 of 300 of `--seals --slow-links` | A wiped edge did not recover in 4 s | That step was written for links with no limit, and these carry 10 or 30 KB/s | On slow links it has the 30 s of any agreement. On others it still has 4 s |
+| 97000751 of `--changes` | Two retirements never end | The first administrator began from an old charter, and heard only an edge that had been given up and wiped, and knew no more. It was refused for ever, and the second waited for its turn. The real command ends at a refusal | After healing, one that is refused and knows only retired edges starts again from a later charter. Both must still end within the same 90 s. `an_administrator_who_hears_only_an_edge_that_was_given_up_does_not_keep_its_turn_for_ever`. The same story with real processes showed [a real bug](gone-edge-that-knows-nobody.md) |

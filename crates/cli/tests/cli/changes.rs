@@ -171,6 +171,41 @@ fn what_only_a_replaced_machine_had_saved_is_handed_over_as_its_last_words_say()
     assert_eq!(desk.json("read contracts --at 0")["rows"][0]["id"], 1);
 }
 
+/// See `journal/bugs/gone-edge-that-knows-nobody.md`.
+#[test]
+#[should_panic(expected = "the returned edge needs a current cluster.toml")]
+fn known_issue_a_gone_edge_in_doubt_does_not_hand_over_once_all_that_it_knew_have_retired() {
+    let (desk, at) = (Desk::new(PINECREST), addresses(5));
+    desk.run(&format!("cluster init {}", at[..3].join(" ")));
+    let first = [0, 1, 2].map(|seat| desk.machine(&format!("m{seat}"), seat));
+    desk.run("status --wait 60");
+    drop(first);
+    let alone = desk.serve("m2", 2);
+    desk.run("write add impressions 7 --amount 5 --at 2");
+    drop(alone);
+    let _mates = [0, 1].map(|seat| desk.serve(&format!("m{seat}"), seat));
+    desk.run("cluster retire 2 --gone");
+    let grow = format!("cluster grow {}", at[3..].join(" "));
+    eventually(|| desk.feed(&format!("{grow} --timeout 1"), "").unwrap_err().contains("--edge 3"));
+    let _heirs = [3, 4].map(|seat| desk.machine(&format!("m{seat}"), seat));
+    for line in [&grow, "cluster retire 0", "cluster retire 1"] {
+        desk.run(line);
+    }
+
+    // Its witness does not vouch for a copy.
+    desk.shell("cp -r m2 moved");
+    let returned = desk.serve("moved", 2);
+    let unaided = desk.feed("cluster retire 2 --timeout 10", "");
+    if unaided.is_err() {
+        drop(returned);
+        desk.shell("cp driftwood-cluster/cluster.toml moved");
+        let _returned = desk.serve("moved", 2);
+        desk.run("cluster retire 2 --timeout 60");
+    }
+    desk.counts(5);
+    assert!(unaided.is_ok(), "the returned edge needs a current cluster.toml: {unaided:?}");
+}
+
 #[test]
 fn a_folder_forgets_a_restore_that_no_edge_runs_on_so_that_a_new_edge_stops_none() {
     let desk = Desk::new(PINECREST);

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use driftwood_lattice::Lattice;
 use driftwood_protocol::{
-    Charter, EdgeId, Goal, Layout, Newcomer, Progress, Request, Residence, Response, Steward,
-    Testimony,
+    Charter, EdgeId, Goal, Layout, Newcomer, Progress, Request, Residence, Response, Stage,
+    Steward, Testimony,
 };
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -123,6 +123,7 @@ impl World {
         let Some(mut it) = self.administration.at_work.remove(&number) else { return Ok(()) };
         let progress = it.steward.hear(&std::mem::take(&mut it.heard));
         self.note_charter(it.steward.charter())?;
+        let is_healed = self.now >= self.mix.duration_ms;
         match progress {
             Ok(Progress::Done) => {
                 self.conclude_change(number, &it.goal);
@@ -137,9 +138,13 @@ impl World {
                 if self.layout.is_settled() && self.is_known_to(&it.steward) {
                     return Ok(());
                 }
+                // The real command ends here, and is run again from a later folder.
+                if is_healed && self.knows_only_former_edges(&it.steward) {
+                    self.note_path("administrators_misled");
+                    it.steward = self.steward_for(&it.goal);
+                }
             }
         }
-        let is_healed = self.now >= self.mix.duration_ms;
         let is_rival = self.administration.at_work.range(..number).next().is_some();
         if !is_healed && self.befalls("administrator_interrupted", 0.02)
             || !self.is_in_touch(&it.steward)
@@ -162,6 +167,11 @@ impl World {
 
     fn is_known_to(&self, steward: &Steward) -> bool {
         steward.charter().layout == self.layout
+    }
+
+    /// Nobody need tell those of a later layout, though one that was given up may still answer.
+    fn knows_only_former_edges(&self, steward: &Steward) -> bool {
+        steward.charter().layout.edges().all(|edge| self.layout.stage(edge) == Some(Stage::Retired))
     }
 
     fn is_in_touch(&self, steward: &Steward) -> bool {

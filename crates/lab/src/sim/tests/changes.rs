@@ -39,6 +39,15 @@ fn a_cloned_phone_is_soon_current_after_many_changes_have_cut_roll_calls_short()
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
 }
 
+/// See `journal/bugs/false-alarms-of-the-simulator.md`.
+#[test]
+fn an_administrator_who_hears_only_an_edge_that_was_given_up_does_not_keep_its_turn_for_ever() {
+    let seed = 97_000_751;
+    let summary = play(seed, Mix::with_changes(seed).with_packs(seed));
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    assert!(summary.paths.contains_key("administrators_misled"), "the history has gone astray");
+}
+
 pub(super) fn more(name: &str, count: usize) -> Goal {
     let newcomer = |number| {
         let residence = Residence { client: format!("{name} {number}"), ..Residence::default() };
