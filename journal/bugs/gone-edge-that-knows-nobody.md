@@ -8,13 +8,14 @@ With its witness, the edge hands over at once.
 
 - It dials the edges of its own layout, which have stopped.
 - The present edges do not dial one that was given up.
-- `retire` posts the charter to it. But an edge that is catching up takes no change from an administrator (`check_keys_are_current`), since it may still trust a key that was dropped because it leaked. The command takes that refusal for silence.
+- `retire` posts the charter to it. But an edge that is catching up takes no change from an administrator (`check_keys_are_current`), since it may still trust a key that was dropped because it leaked. The command took that refusal for silence.
 
 The simulator's administrators call the protocol directly, without that check of the HTTP layer.
 
 **What to do.** Give the edge the current `cluster.toml`, restart it, and run `retire` again. It then hands over. `cluster stop-waiting` does not help, since no edge has answered it.
 
-**Why it is open.** It was found too late to change the runtime. The check must stay. The least fix is for `retire` to tell this refusal from silence and name the file to copy, as it does for an edge that has missed a rotation.
-A whole one has the keepers dial the edge while `retire` runs.
+**What is fixed.** `retire` now tells this refusal from silence, and gives that advice. It costs one more request in each round of waiting for the handover.
 
-**Test.** `known_issue_a_gone_edge_in_doubt_does_not_hand_over_once_all_that_it_knew_have_retired`. It also checks the way out.
+**Why it is still open.** The edge's check must stay. A whole fix has the keepers dial a retired edge while `retire` runs, which needs a new part of the charter. That is not built.
+
+**Test.** `known_issue_a_gone_edge_in_doubt_does_not_hand_over_once_all_that_it_knew_have_retired`. It also checks the advice, which it failed on before, and the way out.

@@ -1,7 +1,10 @@
 //! `driftwood cluster retire`: one edge fewer, with its seats moved and all that it holds handed over.
 
 use anyhow::{Result, bail, ensure};
-use driftwood_client::Client;
+use driftwood_client::{
+    Client, Error,
+    api::{AmendQuery, ErrorCode},
+};
 use driftwood_edge::cluster::{Credentials, Rotation};
 use driftwood_protocol::{EdgeId, Election, Goal, Progress};
 use serde_json::json;
@@ -24,7 +27,7 @@ pub fn run(options: &Options) -> Result<()> {
     let (mut change, edge) = (Change::open(&options.change)?, EdgeId(options.edge));
     // It is shut out only once it has handed over, so then there is nothing left to wait for.
     let may_be_gone = options.gone || change.charter.keys.expelled.contains(&edge);
-    let mut generation_given = 0;
+    let (mut generation_given, mut has_advised) = (0, false);
     change.pursue(Goal::Retire { edge, may_be_gone }, |change, progress| {
         let keys = &change.charter.keys;
         if let Progress::Handover(_) = progress
@@ -33,6 +36,17 @@ pub fn run(options: &Options) -> Result<()> {
             && let_it_link(change, edge)?
         {
             generation_given = keys.generation;
+        }
+        if let Progress::Handover(_) = progress
+            && !has_advised
+            && refuses_the_layout(change, edge)?
+        {
+            has_advised = true;
+            change.say(&format!(
+                "Edge {edge} is catching up, and takes no new layout until it has. If every edge \
+                 that it knew has retired, give it cluster.toml from {}, and restart it.",
+                change.folder.path().display()
+            ));
         }
         Ok(())
     })?;
@@ -55,6 +69,17 @@ pub fn run(options: &Options) -> Result<()> {
          refused from now on, and its disk may be erased."
     );
     change.conclude(text, json!({ "edge": edge, "handed_over": true }))
+}
+
+/// Whether `edge` runs, but must catch up before it believes an administrator.
+fn refuses_the_layout(change: &Change, edge: EdgeId) -> Result<bool> {
+    let trial = AmendQuery { dry_run: true, ..AmendQuery::RELAY };
+    let charter = &change.charter;
+    let answers = change.ask([edge], |client| match client.amend_with(charter, trial) {
+        Err(Error::Refused { code, .. }) => Ok(code == ErrorCode::CatchingUp),
+        answer => answer.map(|_| false),
+    })?;
+    Ok(answers.iter().any(|&(_, refuses)| refuses))
 }
 
 /// Rotations pass over a retired edge, which then cannot link to hand over. Gives it a present

@@ -192,14 +192,15 @@ fn known_issue_a_gone_edge_in_doubt_does_not_hand_over_once_all_that_it_knew_hav
         desk.run(line);
     }
 
-    // Its witness does not vouch for a copy.
-    desk.shell("cp -r m2 moved");
-    let returned = desk.serve("moved", 2);
+    let without_its_witness =
+        "serve app.sql --cluster m2 --edge 2 --witness new --exit-with-parent";
+    let returned = desk.start(without_its_witness);
     let unaided = desk.feed("cluster retire 2 --timeout 10", "");
-    if unaided.is_err() {
+    if let Err(said) = &unaided {
+        assert!(said.contains("give it cluster.toml"), "it does not say what to do: {said}");
         drop(returned);
-        desk.shell("cp driftwood-cluster/cluster.toml moved");
-        let _returned = desk.serve("moved", 2);
+        desk.shell("cp driftwood-cluster/cluster.toml m2");
+        let _returned = desk.start(without_its_witness);
         desk.run("cluster retire 2 --timeout 60");
     }
     desk.counts(5);
