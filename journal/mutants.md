@@ -104,3 +104,4 @@ bug: a seal begins an epoch too, and a phone is told that the update is in doubt
 
 Of all 240 that there were at `dd5b1c6`, only `gap-filled-in-doubt` survived. Its script looked only at the final counts, which a later guard puts right: we think, the keepers' comparison of their totals. It now also looks at whether the gap was filled.
 Later `safe-above-a-lost-past` survived, once edges no longer called a batch behind a gap safe. The device's own guard now has a unit test.
+`new-edge-writes-to-its-empty-book` survived its first run. Its script cut off a new edge that would not have written to its own book anyway, and now tries one that would.

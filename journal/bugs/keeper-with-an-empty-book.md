@@ -26,3 +26,7 @@ A carrier shows such a write as a bound on the ledger's node in its tree. But a 
 The check after these fixes found one more way, which is older and is open. A carrier adds a stamp to its prior total only if the cluster has the same disks as when it was prepared, since a lost disk may have taken that total along.
 The digest of the disks includes the seating, so a `grow` counts as a loss too. A fix must tell the changes that lose nothing from those that may, such as a retirement as gone, and follow a stamp's nodes into the new tree. We did not try it.
 *Shown by* `known_issue_a_cut_off_carrier_hides_a_stamp_from_before_the_cluster_grew`. On real processes, a plain add that was under way during a `grow` was hidden likewise, we think for this reason.
+
+An edge that is cut off just as the layout changes hides its later adds too. It has moved its old totals up to the nearest node that the new tree has above them (`Tree::reshape`), and has yet to hear the nodes below.
+So its stamps have a prior total of 0, and the greater of the old total and their sum shows. In the simulator that gap was under 100 ms. It needs the same fix.
+*Shown by* `known_issue_an_edge_that_is_cut_off_just_as_the_layout_changes_hides_its_adds`.

@@ -43,8 +43,8 @@ pub fn run(options: &Options) -> Result<()> {
         {
             has_advised = true;
             change.say(&format!(
-                "Edge {edge} is catching up, and takes no new layout until it has. If every edge \
-                 that it knew has retired, give it cluster.toml from {}, and restart it.",
+                "Edge {edge} runs, but does not take the present layout. If every edge that it \
+                 knew has retired, give it cluster.toml from {}, and restart it.",
                 change.folder.path().display()
             ));
         }
@@ -71,12 +71,14 @@ pub fn run(options: &Options) -> Result<()> {
     change.conclude(text, json!({ "edge": edge, "handed_over": true }))
 }
 
-/// Whether `edge` runs, but must catch up before it believes an administrator.
+/// Whether `edge` runs, but believes no administrator, since it is catching up or has retired.
 fn refuses_the_layout(change: &Change, edge: EdgeId) -> Result<bool> {
     let trial = AmendQuery { dry_run: true, ..AmendQuery::RELAY };
     let charter = &change.charter;
     let answers = change.ask([edge], |client| match client.amend_with(charter, trial) {
-        Err(Error::Refused { code, .. }) => Ok(code == ErrorCode::CatchingUp),
+        Err(Error::Refused { code, .. }) => {
+            Ok(matches!(code, ErrorCode::CatchingUp | ErrorCode::Unavailable))
+        }
         answer => answer.map(|_| false),
     })?;
     Ok(answers.iter().any(|&(_, refuses)| refuses))

@@ -2,8 +2,9 @@
 
 use std::fs;
 
+use driftwood_client::Client;
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
-use driftwood_protocol::LedgerId;
+use driftwood_protocol::{EdgeId, LedgerId};
 
 use crate::{
     harness::{Desk, PINECREST, Running, assert_says, eventually},
@@ -175,16 +176,39 @@ fn what_only_a_replaced_machine_had_saved_is_handed_over_as_its_last_words_say()
 #[test]
 #[should_panic(expected = "the returned edge needs a current cluster.toml")]
 fn known_issue_a_gone_edge_in_doubt_does_not_hand_over_once_all_that_it_knew_have_retired() {
+    return_among_strangers(false);
+}
+
+#[test]
+#[should_panic(expected = "the returned edge needs a current cluster.toml")]
+fn known_issue_an_edge_that_knows_it_has_retired_does_not_hand_over_to_strangers() {
+    return_among_strangers(true);
+}
+
+/// Edge 2 is retired as gone, and returns once its mates have retired too. Either it has been
+/// told that it has retired, or it has lost its witness.
+fn return_among_strangers(is_told: bool) {
     let (desk, at) = (Desk::new(PINECREST), addresses(5));
     desk.run(&format!("cluster init {}", at[..3].join(" ")));
     let first = [0, 1, 2].map(|seat| desk.machine(&format!("m{seat}"), seat));
     desk.run("status --wait 60");
+    let mut gone = Client::only_at(&desk.folder().administrator().unwrap(), 2).unwrap();
     drop(first);
     let alone = desk.serve("m2", 2);
     desk.run("write add impressions 7 --amount 5 --at 2");
     drop(alone);
-    let _mates = [0, 1].map(|seat| desk.serve(&format!("m{seat}"), seat));
+    let start_mates = || [0, 1].map(|seat| desk.serve(&format!("m{seat}"), seat));
+    let mates = start_mates();
     desk.run("cluster retire 2 --gone");
+    drop(mates);
+    if is_told {
+        let _alone = desk.serve("m2", 2);
+        eventually(|| {
+            desk.fails("cluster retire 2 --timeout 1", "gave up");
+            gone.charter().is_ok_and(|it| it.layout.is_retired(EdgeId(2)))
+        });
+    }
+    let _mates = start_mates();
     let grow = format!("cluster grow {}", at[3..].join(" "));
     eventually(|| desk.feed(&format!("{grow} --timeout 1"), "").unwrap_err().contains("--edge 3"));
     let _heirs = [3, 4].map(|seat| desk.machine(&format!("m{seat}"), seat));
@@ -192,15 +216,15 @@ fn known_issue_a_gone_edge_in_doubt_does_not_hand_over_once_all_that_it_knew_hav
         desk.run(line);
     }
 
-    let without_its_witness =
-        "serve app.sql --cluster m2 --edge 2 --witness new --exit-with-parent";
-    let returned = desk.start(without_its_witness);
+    let witness = if is_told { "" } else { " --witness new" };
+    let serve = format!("serve app.sql --cluster m2 --edge 2 --exit-with-parent{witness}");
+    let returned = desk.start(&serve);
     let unaided = desk.feed("cluster retire 2 --timeout 10", "");
     if let Err(said) = &unaided {
         assert!(said.contains("give it cluster.toml"), "it does not say what to do: {said}");
         drop(returned);
         desk.shell("cp driftwood-cluster/cluster.toml m2");
-        let _returned = desk.start(without_its_witness);
+        let _returned = desk.start(&serve);
         desk.run("cluster retire 2 --timeout 60");
     }
     desk.counts(5);

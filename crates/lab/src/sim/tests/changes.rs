@@ -3,6 +3,7 @@
 use driftwood_protocol::{Charter, Goal, Layout, Newcomer, Residence};
 
 use super::*;
+use crate::sim::network::Route;
 
 const D: EdgeId = EdgeId(3);
 const E: EdgeId = EdgeId(4);
@@ -589,23 +590,48 @@ fn a_joining_keeper_calls_no_phone_current_without_a_safe_batch_that_it_holds() 
     finish(world).map(drop)
 }
 
-#[test]
-fn a_new_edge_shows_its_own_adds_before_its_ledger_is_whole() -> Result<()> {
-    let mut world = unhealed(3)?;
+/// Grows a cluster that has counted 300 to six edges, and cuts `edge` off as it is given a ledger.
+fn cut_off_as_it_joins(edges: u16, edge: EdgeId) -> Result<(World, Vec<Route>)> {
+    let mut world = unhealed(edges)?;
     world.write_over_http(A, "impressions", TallyOp::Add(300))?;
-    world.appoint_beside(A, more("new", 3));
-    while world.edges.len() < 4 || world.edge(D).is_none() || world.status(D).ledgers.is_empty() {
+    world.appoint_beside(A, more("new", usize::from(6 - edges)));
+    while world.edges.len() < 6
+        || world.edge(edge).is_none()
+        || world.status(edge).ledgers.is_empty()
+    {
         world.run_for(1)?;
     }
-    let routes = world.isolate(D);
+    let routes = world.isolate(edge);
     world.run_for(5000)?;
-    assert!(!world.status(D).ledgers[0].awaited.is_empty(), "the script has gone astray");
-    for count in [305, 310, 315] {
-        world.write_over_http(D, "impressions", TallyOp::Add(5))?;
-        assert_eq!(world.read_level(D, "impressions")?, count);
+    assert!(!world.status(edge).ledgers[0].awaited.is_empty(), "the script has gone astray");
+    Ok((world, routes))
+}
+
+#[test]
+fn a_new_edge_shows_its_own_adds_before_its_ledger_is_whole() -> Result<()> {
+    // D joins the new ledger. E joins the old one, for which it would stamp its own writes.
+    for edge in [D, E] {
+        let (mut world, routes) = cut_off_as_it_joins(3, edge)?;
+        for count in [305, 310, 315] {
+            world.write_over_http(edge, "impressions", TallyOp::Add(5))?;
+            assert_eq!(world.read_level(edge, "impressions")?, count);
+        }
+        world.network.mend(&routes);
+        finish(world)?;
     }
-    world.network.mend(&routes);
-    finish(world).map(drop)
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the edge does not show a write that it has saved")]
+fn known_issue_an_edge_that_is_cut_off_just_as_the_layout_changes_hides_its_adds() {
+    let story = || {
+        let (mut world, _) = cut_off_as_it_joins(4, E)?;
+        world.write_over_http(E, "impressions", TallyOp::Add(5))?;
+        assert_eq!(world.told(), [Told::Safe, Told::Saved], "the script has gone astray");
+        world.read_level(E, "impressions")
+    };
+    assert!(story().unwrap() == 305, "the edge does not show a write that it has saved");
 }
 
 #[test]
