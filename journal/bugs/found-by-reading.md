@@ -12,7 +12,8 @@ An edit of a new column would still have to wait, or be stored unread. *Test:* `
 
 A sealed ledger had counted 21, and an old disk raised its total to 101. The next add of 7 did not show, and its phone was told that it was in doubt. `ledger doubts` listed nothing.
 It judges by the totals in the seal. The old disk's total is [an excess](total-without-its-batches.md), whose doubts are noted by writer alone, with no key or amount.
-*Test:* `known_issue_doubts_omit_what_an_old_disk_hides_after_the_seal`.
+A [carrier's total that stands above a seal](lost-totals-that-still-hide-adds.md#under-a-seal) is such an excess too, with no old disk.
+*Tests:* `known_issue_doubts_omit_what_an_old_disk_hides_after_the_seal` and `known_issue_doubts_omit_what_a_carriers_sum_hides_after_the_seal`.
 
 ## The seventeenth dead edge
 

@@ -2,6 +2,7 @@
 
 **How it showed.** `driftwood-lab sim --double-losses --slow-links` failed at seeds 50020227, 60501310 and 73100040. Both disks of a safe add were lost after its total was published.
 New adds took the count past that total before every edge had answered the search for its batch. In the last seed, the keepers had found the total lost already, and a restart made them search again.
+So it was in seed 97510921, where [a carrier's sum](carriers-lost-sum.md) had a part too.
 
 **Cause.** The keeper takes the new adds for the lost ones, sent again, and calls them safe. A batch does not say whether it was ever sent before, and a restored phone cannot know. What a search has found is only in memory.
 So is what it holds back meanwhile: an independent check restarted a keeper during the search, and an add of 3 under a lost total of 5 was then called safe.
@@ -20,3 +21,17 @@ A sound fix needs a mate's proof that it had the batch before the total was publ
 Two stories that failed under that rule guard against its return: `one_lost_disk_and_one_lost_witness_put_no_add_in_doubt` and `an_add_that_is_sent_again_under_its_own_total_is_safe_after_two_power_cuts`.
 
 The simulator counts most such histories apart, as `lost_totals_passed_unjudged`, so that they do not drown other failures. An independent check objected that this makes its check less strict, and it does.
+
+## Under a seal
+
+Seed 97510763 of `--seals --slow-links` met the restart after a seal. We logged each edge's totals and excesses for the key.
+
+1. A ledger lost its three disks, with two adds that it had published. An empty keeper then prepared a larger add, whose stamp had the published total as its prior.
+2. A carrier showed that stamp on top of the prior. At the keepers it passed the published total, so the seal kept nothing of the two lost adds. They lived on only in the root.
+3. At 57.8 s the sealed ledger counted two adds of a phone under that excess. Two keepers held them back. The third had only just heard the total.
+4. At 65.4 s every edge was restarted, with the search still open. It ended at 71 s, with nothing held back any more.
+5. At 89.6 s the phone was told that its adds were folded. The count never rose by them.
+
+With that restart 20 s later, the phone is told that the add is in doubt, and the history passes. `ledger doubts` [does not list such adds](found-by-reading.md#doubts-under-an-old-disks-totals) either way.
+
+*Test:* `known_issue_a_sealed_ledger_that_restarts_during_the_search_calls_a_hidden_add_safe`.

@@ -1,6 +1,9 @@
 //! Totals that have outlived their batches, and what is said of the updates that they hide.
 
-use driftwood_protocol::device::{Stage, WriteId};
+use driftwood_protocol::{
+    LedgerId,
+    device::{Stage, WriteId},
+};
 
 use super::*;
 
@@ -339,8 +342,8 @@ fn a_total_that_survives_only_in_a_parent_hides_no_add_that_is_called_safe() -> 
     world.heal_and_judge().map(drop)
 }
 
-#[test]
-fn a_sum_that_has_outlived_its_carriers_hides_no_add_that_is_called_safe() -> Result<()> {
+/// F shows a sum of 10 for A's ledger, whose batch has died with its carriers.
+fn with_a_lost_sum_of_ten() -> Result<World> {
     let mut world = settled(6)?;
     let stamp = world.prepare_add(A, 10)?;
     let routes = world.cut_off(&[A, B, C]);
@@ -354,9 +357,110 @@ fn a_sum_that_has_outlived_its_carriers_hides_no_add_that_is_called_safe() -> Re
     world.network.mend(&[&routes[..], &apart].concat());
     world.run_for(15_000)?;
     assert_eq!(world.impressions()?, [10; 6], "the script has gone astray");
+    Ok(world)
+}
+
+#[test]
+fn a_sum_that_has_outlived_its_carriers_hides_no_add_that_is_called_safe() -> Result<()> {
+    let mut world = with_a_lost_sum_of_ten()?;
     let told = world.add_and_wait(A, 1)?;
     assert!(told == Told::Saved || world.impressions()? == [11; 6]);
     Ok(())
+}
+
+/// Seed 97510921 of `--double-losses --slow-links`.
+#[test]
+#[should_panic(expected = "an add is called safe under a carrier's lost sum")]
+fn known_issue_adds_to_another_ledger_make_keepers_overlook_a_carriers_lost_sum() {
+    let is_hidden_and_safe = |is_busy| {
+        let mut world = with_a_lost_sum_of_ten()?;
+        // By then the keepers have found the sum lost.
+        world.run_for(30_000)?;
+        let mut count = 10;
+        let mut add_elsewhere = |world: &mut World, times| {
+            (0..times).try_for_each(|_| {
+                count += 1;
+                let write = world.tally_write((relation("impressions"), 0, TallyOp::Add(1)));
+                world.write_at(F, write, false);
+                world.run_for(500)
+            })
+        };
+        add_elsewhere(&mut world, 60)?;
+        world.run_for(if is_busy { 0 } else { 30_000 })?;
+        let write = world.tally_write((relation("impressions"), 0, TallyOp::Add(3)));
+        let claim = world.write_safely_at(A, write)?;
+        add_elsewhere(&mut world, 10)?;
+        world.run_for(30_000)?;
+        anyhow::Ok(world.told()[claim] == Told::Safe && world.impressions()? != [count + 3; 6])
+    };
+    assert!(!is_hidden_and_safe(false).unwrap(), "the script has gone astray");
+    assert!(!is_hidden_and_safe(true).unwrap(), "an add is called safe under a carrier's lost sum");
+}
+
+/// A carrier has shown 1,120 for a ledger that is then sealed, and whose book comes to less.
+fn with_a_carriers_sum_above_a_seal() -> Result<World> {
+    // The budget allows one summary in about half a minute, so the last add is in none.
+    let mut world = settled_with(6, Tuning { log_bytes: 1, ..Tuning::default() })?;
+    world.add_and_wait(A, 100)?;
+    world.run_for(30_000)?;
+    for _ in 0..2 {
+        world.write_over_http(A, "impressions", TallyOp::Add(10))?;
+        world.run_for(2000)?;
+    }
+    [A, B, C].into_iter().for_each(|edge| world.wipe(edge));
+    world.run_for(8000)?;
+    // D shows the stamp on top of the lost total. At the keepers it passes that total.
+    let stamp = world.prepare_add(A, 1000)?;
+    let routes = world.cut_off(&[A, B, C]);
+    world.commit(D, &stamp)?;
+    world.network.mend(&routes);
+    world.run_for(8000)?;
+    let charter = world.seal(LedgerId(0))?;
+    world.succeed(LedgerId(0), charter)?;
+    world.run_for(30_000)?;
+    assert_eq!(world.impressions()?, [1120; 6], "the script has gone astray");
+    Ok(world)
+}
+
+/// Seed 97510763 of `--seals --slow-links`.
+#[test]
+#[should_panic(expected = "a sealed ledger calls a hidden add safe after a restart")]
+fn known_issue_a_sealed_ledger_that_restarts_during_the_search_calls_a_hidden_add_safe() {
+    let stage_after = |restarted: &[EdgeId]| {
+        let mut world = with_a_carriers_sum_above_a_seal()?;
+        // A restart begins the search anew, and it waits for F.
+        let away = world.isolate(F);
+        [A, B, C].into_iter().for_each(|edge| world.kill(edge));
+        world.run_for(8000)?;
+        assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved, "the script has gone astray");
+        restarted.iter().for_each(|&edge| world.kill(edge));
+        world.run_for(8000)?;
+        world.network.mend(&away);
+        world.run_for(20_000)?;
+        let stage = world.visit(&[C; 4])?;
+        anyhow::Ok((stage, world.impressions()?))
+    };
+    assert_eq!(stage_after(&[]).unwrap().0, Stage::InDoubt, "the script has gone astray");
+    let (stage, counts) = stage_after(&[A, B, C]).unwrap();
+    assert!(
+        stage == Stage::InDoubt || counts == [1123; 6],
+        "a sealed ledger calls a hidden add safe after a restart"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the report lacks an update that a carrier's sum hides")]
+fn known_issue_doubts_omit_what_a_carriers_sum_hides_after_the_seal() {
+    let story = || {
+        let mut world = with_a_carriers_sum_above_a_seal()?;
+        assert_eq!(world.add_and_visit(3, &[C; 4])?, Stage::InDoubt, "the script has gone astray");
+        assert_eq!(world.impressions()?, [1120; 6], "the script has gone astray");
+        match world.ask(B, Request::Doubts(LedgerId(0), None))?? {
+            Response::Doubts(doubts) => Ok(doubts.cells.iter().map(|it| it.amount).sum::<u64>()),
+            other => bail!("{other:?}"),
+        }
+    };
+    assert!(story().unwrap() >= 3, "the report lacks an update that a carrier's sum hides");
 }
 
 #[test]
