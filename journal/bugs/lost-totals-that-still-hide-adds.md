@@ -34,4 +34,8 @@ Seed 97510763 of `--seals --slow-links` met the restart after a seal. We logged 
 
 With that restart 20 s later, the phone is told that the add is in doubt, and the history passes. `ledger doubts` [does not list such adds](found-by-reading.md#doubts-under-an-old-disks-totals) either way.
 
-*Test:* `known_issue_a_sealed_ledger_that_restarts_during_the_search_calls_a_hidden_add_safe`.
+Seed 97511422 of the same kind met the four rounds, in a ledger that had lost nothing. A carrier had shown four adds for the lost ledger, and the seal left them out, since they lay [behind a destroyed one](update-behind-a-destroyed-one.md#under-a-seal).
+The healthy ledger's keepers first saw that as an excess at 46.6 s, when the layout gained the successor. We infer from `Tree::reshape` that they dropped the carrier's bound then, and kept the root.
+At 47.1 s they counted a phone's add of 4,096 while they still took the total to have overtaken its batches. It was called safe at 47.3 s, and the count never rose by it. In a script of the same steps the add was only "saved", so the test plays the seed.
+
+*Tests:* `known_issue_a_sealed_ledger_that_restarts_during_the_search_calls_a_hidden_add_safe` and `known_issue_what_a_seal_leaves_out_hides_a_safe_add_to_another_ledger`.

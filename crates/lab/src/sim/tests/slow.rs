@@ -289,3 +289,12 @@ fn known_issue_hellos_fill_a_slow_link_when_the_layout_changes() {
 fn known_issue_an_edge_on_a_slow_link_catches_up_afresh_under_each_layout() {
     change_over_slow_links(97_510_122);
 }
+
+/// See `journal/bugs/lost-totals-that-still-hide-adds.md`.
+#[test]
+#[should_panic(expected = "up: 4096, down: 0 }) by phone 0 was told Folded, and is lost")]
+fn known_issue_what_a_seal_leaves_out_hides_a_safe_add_to_another_ledger() {
+    let seed = 97_511_422;
+    let summary = play(seed, Mix::with_a_seal(seed).with_slow_links(seed).with_packs(seed));
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+}
