@@ -46,6 +46,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A keeper skipped a batch that it held](filler-passed-a-held-batch.md)
 - [`rotate --finish` reported success while the old key was still good](finish-did-nothing.md)
 - [Two of a new cluster's three edges could not retire the third](first-edge-has-no-vote.md)
+- [Open: a keeper that is catching up is sent a page of batches that it has](first-page-sent-again.md)
 - [A forked child wrote to its parent's folder, or unlocked it by exiting](forked-child-shares-the-folder.md)
 - [Two bodies under one stamp left a total that hid later counts](forked-stamp.md)
 - [Open: five limits that turned out to be bugs](found-by-reading.md)

@@ -8,6 +8,7 @@ A backlog of such messages, a fifth of them duplicated, drew 670 hellos in 2 s. 
 
 **Answers.** In seed 97510122 a `grow` had not ended 90 s after healing, and it did about 15 s later. It waited for a replaced edge, whose link from a mate was full for most of that time.
 The layout changed five times, and an edge that is catching up asks afresh under each, since a peer vouches only under one layout. We infer that most of those bytes were sent twice.
+In seed 97502370 we saw nine answers thrown away so. They were large for [another reason](first-page-sent-again.md).
 *Test:* `known_issue_an_edge_on_a_slow_link_catches_up_afresh_under_each_layout`. A fix would keep the data of an answer that a new layout has voided.
 
 **Not fixed.** We found both after the last fixes, and tried neither. Both tests replay seeds, so any change to the edges' messages will need new ones.

@@ -20,5 +20,6 @@ and hide honest counts with no fault at all. With a voucher it can have such a g
 ## Under a seal
 
 That is still open. Seed 97500922 of `sim --seals --slow-links` showed it after the last fixes. A sealed book strands nothing, so the safe batch waits for good, and `ledger doubts` lists it as missing.
+So it was in seed 97501800. A phone's first six updates died with the ledger, and were not in its summary. Its next two were safe on five disks, and it was then restored from a backup. No keeper counted those two, and all three listed them.
 If a carrier has shown that batch, its total stays, and [hides later adds](lost-totals-that-still-hide-adds.md#under-a-seal).
 A fix must pass the stranded batches through the seal, which may leave some of their updates out, and take them off that list. We did not try it. *Shown by* `known_issue_a_sealed_ledger_leaves_out_a_safe_add_behind_a_destroyed_one`.

@@ -256,6 +256,26 @@ fn a_keeper_in_doubt_is_not_sent_the_backlog_that_is_on_its_own_disk() -> Result
     world.within(10_000, |it| !it.core(B).is_catching_up())
 }
 
+/// Seed 97502370 of `--changes --slow-links`. See `journal/bugs/first-page-sent-again.md`.
+#[test]
+#[should_panic(expected = "a keeper is sent the batches that it has")]
+fn known_issue_a_keeper_in_doubt_is_sent_the_first_page_of_its_own_backlog() {
+    let story = || {
+        let mut world = cluster(3, None)?;
+        world.isolate(C);
+        world.network.sent_bytes.clear();
+        (0..100).try_for_each(|_| world.save(A, adds(500)))?;
+        world.run_for(5000)?;
+        assert_eq!(world.status(B).ledgers[0].unfolded_batches, 100, "the script has gone astray");
+        let backlog_bytes = std::mem::take(&mut world.network.sent_bytes)[&(A, B)];
+        world.inject(Fault::PowerLoss, B, 0, 1)?;
+        world.within(10_000, |it| !it.core(B).is_catching_up())?;
+        anyhow::Ok((backlog_bytes, world.network.sent_bytes[&(A, B)]))
+    };
+    let (backlog, again) = story().unwrap();
+    assert!(again < backlog / 4, "a keeper is sent the batches that it has: {again} of {backlog}");
+}
+
 #[test]
 fn every_promise_holds_on_links_where_messages_queue() {
     let mix = |seed| Mix::draw(seed).with_slow_links(seed);
