@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. "The starting
 design" is the document that the project began from, which is not in this repository. Entries say which of its choices they confirm or overturn.
+A few entries name commits of branches that were squashed, which are no longer in the history.
 
 **What is merged and derived**
 - [reading](reading.md): what we take from Lasp, delta CRDTs and dotted version vectors

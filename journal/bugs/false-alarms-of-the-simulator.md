@@ -11,8 +11,11 @@ Wider sweeps met these, mostly in pairs of kinds that had never been played.
 | 53 of 300 of `--seals --slow-links` | A wiped edge did not recover in 4 s | That step was written for links with no limit, and these carry 10 or 30 KB/s | On slow links it has the 30 s of any agreement. On others it still has 4 s |
 | 97000751 of `--changes` | Two retirements never end | The first administrator began from an old charter, and heard only an edge that had been given up and wiped, and knew no more. It was refused for ever, and the second waited for its turn. The real command ends at a refusal | After healing, one that is refused and knows only retired edges starts again from a later charter. Both must still end within the same 90 s. `an_administrator_who_hears_only_an_edge_that_was_given_up_does_not_keep_its_turn_for_ever`. The same story with real processes showed [a real bug](gone-edge-that-knows-nobody.md) |
 
-## One that still fails
+## Those that are not corrected
 
 Seed 97501417 of `--changes --upgrades` says that edge 0 has caught up with no edge's state. Its only mate had been replaced, and the old machine still ran. Edge 0 had not heard of that. It lost power, kept its disk, and caught up from the old machine.
 We logged the readings: it had all that the old machine had when it was replaced. The new machine was itself catching up and had no link to edge 0. It showed no counts, and one edit that it had not called safe.
 The check accepts a replaced machine's state only from an edge that has never served. We left it so: an edge that has lost its disk may have forgotten a replacement, and a wider excuse must tell the two apart. The history stops there, so its rest is not judged.
+
+At `99c08da`, seed 97512311 of `--seals --slow-links` wanted a count of 15 and got 14. A carrier had shown a total one above the seal's, which hid one of the six adds that the check makes last.
+The edges had found that total lost, and called all six only "saved", as [stop 3](../../docs/promises.md#where-the-promises-stop) says. `count_exactly_at` assumes that there is no such total. That seed now plays another history, but this can recur.

@@ -1,22 +1,60 @@
 # The last runs
 
-The runs after the last fixes, the failed ones included, all on one 32-core machine. `99c08da` has the final runtime. `95b5402` differs from it only by [a fix that was taken out again](lost-totals-that-still-hide-adds.md).
-All but the 1,000 edges shared the machine with other runs. Seeds were chosen beforehand.
+The runs after the last fixes, the failed ones included, all on one 32-core machine. Seeds were chosen beforehand.
+
+## The final runtime
+
+`3e1ed4f` has the final runtime. Later commits change only tests, documents and one message of `cluster retire`.
+
+| Check | Result |
+|---|---|
+| `faults/independent/run`: 24 histories from seed 9301, of every `--mix` and with `--disks 2`, at a load average of 65 to 80 | All passed: 131,529 calls, 1,799 faults |
+| The same, 30 from seed 9101 | 28 passed. **9144 and 9145 of `--mix phones` failed,** since [a clone's write counted in part](clones-write-in-part.md) |
+| By hand, with that check's load and judge: five histories of `grow`, `retire`, `retire --gone` and `apply` under 373 faults | Nothing was lost or doubled. **29 commits were refused** for [a SQL file that their edge lacked](found-by-reading.md#a-stamp-from-under-a-later-file). The judge also flagged retired edges for stopping, and one write that met a disk which the harness had just cut |
+| By hand: 3,386 writes to two tables, and 9,400 reads of their join, under 56 faults | No read showed part of a write |
+| `sim`: at least 20,000 of each of the nine kinds from seed 97000000, and 5,000 of each of the twelve pairs, half from 97500000 and half from 97510000 | **Ten of the 240,000 failed:** see below. One was excused as `lost_totals_passed_unjudged` |
+| `storm-with-faults.toml`, seeds 54001 to 54004 | All passed, with nothing wrong, lost or doubled. Agreed in 7.2, 6.3, 2.8 and 3.1 s. In the last three, the slowest 1% waited up to 2.1 s, and an edge took up to 198 MB. We lost the logs of a first try of 54002 and 54003 unread, when the machine went down |
+| `scale/split-light.toml --tool-cores 2 --seed 9201`, 1,000 edges | Passed: [see below](#the-1000-edges) |
+| All 256 planted bugs | **One survived,** and [is now caught](../mutants.md#two-that-later-fixes-hid). None hung |
+| 15 fuzz targets, two minutes each | No crash |
+
+| Seed | Kind | Why it failed |
+|---|---|---|
+| 97500922, 97501800 | `--seals --slow-links` | Open: [a safe add behind a destroyed one](update-behind-a-destroyed-one.md#under-a-seal) did not count |
+| 97510763, 97511422 | `--seals --slow-links` | Open: [a total that outlasted a seal](lost-totals-that-still-hide-adds.md#under-a-seal) hid an add |
+| 97510921 | `--double-losses --slow-links` | Open: [a carrier's lost sum](carriers-lost-sum.md) hid adds |
+| 97500088, 97510122 | `--changes --slow-links` | Open: [delays under a new layout](slow-links-and-new-layouts.md). No answer was wrong |
+| 97502370 | `--changes --slow-links` | Open: a delay, from [batches that were sent again](first-page-sent-again.md). No answer was wrong |
+| 97000751 | `--changes` | [The simulator's mistake](false-alarms-of-the-simulator.md), corrected after the sweep, and an independent check agreed. Its story showed [an open bug](gone-edge-that-knows-nobody.md) |
+| 97501417 | `--changes --upgrades` | [The checker's mistake](false-alarms-of-the-simulator.md#those-that-are-not-corrected), as we read it. It still fails |
+
+Each of the five wrong counts came after two or three disks were lost together.
+To see whether the last fixes had made things worse, we played the same 15,000 seeds of the three pairs that failed on slow links at `99c08da`. Five failed there, against eight, which chance could explain.
+Four were [delays](slow-links-and-new-layouts.md#at-an-earlier-commit), **one of them of 151 s,** and 97512311 was [the checker's mistake](false-alarms-of-the-simulator.md#those-that-are-not-corrected).
+
+One test changed with those fixes. Of its 200 histories with packs, it wanted ten to take a rare path, and nine did. It now plays 400 and wants twenty, and an independent check agreed.
+
+## Earlier runtimes
+
+`99c08da` lacks three fixes: of [roll calls](epochs-starved-roll-calls.md), [empty books](keeper-with-an-empty-book.md) and [the storage version](damaged-storage-version.md). `95b5402` differs from it only by [a fix that was taken out again](lost-totals-that-still-hide-adds.md).
+All but the 1,000 edges shared the machine with other runs.
 
 | Check | Commit | Result |
 |---|---|---|
-| `faults/independent/run`: 24 histories from seed 8001, of every `--mix` and with `--disks 2`, and three seeds that had failed | `99c08da` | 24 passed: 155,996 calls, 2,393 faults in all. **7044, 8041 and 8042 of `--mix phones` failed,** since [a clone's write counted in part](clones-write-in-part.md) |
+| `faults/independent/run`: 30 histories from seed 9001 | `99c08da` | 27 passed: 172,508 calls, 2,231 faults. **9041, 9043 and 9045 of `--mix phones` failed** on a clone's write. By hand, that check found the empty books |
+| `sim`, 76,000 histories, in four sweeps that those fixes cut short | `99c08da` and after | None failed |
+| The independent check, 24 histories from seed 8001, of every `--mix` and with `--disks 2`, and three seeds that had failed | `99c08da` | 24 passed: 155,996 calls, 2,393 faults in all. **7044, 8041 and 8042 of `--mix phones` failed,** since [a clone's write counted in part](clones-write-in-part.md) |
 | The same, 21 from seed 7001 | `95b5402` | 19 passed. **7042 and 7044 failed** likewise, and 7044 also on a false doubt |
 | The same, 27 from seed 6001 | `084efa5` | 22 passed. **6043 to 6045 failed** likewise, **6034** on a false doubt, and **6006** on [an older row](older-row-comes-back.md) |
 | `storm-with-faults.toml`, seeds 53001 to 53003 | `99c08da` | All 281,789 syncs finished, with nothing wrong, lost or doubled. Agreed in 2.5, 3.3 and 11.9 s. The third shared its cores with builds: its slowest 1% waited 47 s, and an edge took 857 MB, against 2 s and 214 MB in the others |
 | The same, 52001 to 52003 | `95b5402` | All passed. Agreed in 2.3, 8.2 and 10.7 s |
-| `sim`, at least 8,000 of each of the nine kinds from seeds 92000000 and 92100000, and 2,000 of each of twelve pairs from 92500000 and 92600000 | `99c08da` | **92600502 of `--absences --slow-links` failed:** a cloned phone was not current after 30 s, which is [open](../../docs/known-issues.md#other-promises). A few were excused as `lost_totals_passed_unjudged` |
+| `sim`, at least 8,000 of each of the nine kinds from seeds 92000000 and 92100000, and 2,000 of each of twelve pairs from 92500000 and 92600000 | `99c08da` | **92600502 of `--absences --slow-links` failed:** a cloned phone was not current after 30 s, which is [since fixed](epochs-starved-roll-calls.md). A few were excused as `lost_totals_passed_unjudged` |
 | `sim`, 121,500 histories, in four sweeps that later fixes cut short | `dd5b1c6` to `95b5402` | None failed. Smaller runs beside them did: see below |
 | `scale/split-light.toml --tool-cores 2`, 1,000 edges | `95b5402` | **Failed** on two late reads: [see below](#the-1000-edges) |
 | All 240 planted bugs, and later all 251. The tests of many seeds ran only where no other caught the bug | `dd5b1c6`, `99c08da` | One survived each time, and none hung. Both [are now caught](../mutants.md#two-that-later-fixes-hid) |
 | 15 fuzz targets, two minutes each | `99c08da` | No crash |
 
-**The sweeps of the final runtime are short** of the 20,000 of each kind, and 5,000 of each pair, that we had meant to run. With two disks lost in a round, the independent check does not judge losses or doubling.
+With two disks lost in a round, the independent check does not judge losses or doubling.
 By hand, independent checks also found [a silent loss](zeroed-log-header.md), which is fixed, and two open bugs: [a write across a damaged page](write-across-a-damaged-page.md), and [a keeper that forgets what it held back](lost-totals-that-still-hide-adds.md).
 
 Before those fixes:
@@ -31,7 +69,7 @@ Before those fixes:
 | The 35 planted bugs that were new or had moved | `f4a8c7d` | Two survived, and [are now caught](../mutants.md#two-that-later-fixes-hid). The other 205 were last run before these fixes |
 | 15 fuzz targets, five minutes each | Before these fixes | One [crash](impossible-revision.md), since fixed. Not repeated, though messages have changed |
 
-## The failures
+### Their failures
 
 - **60500193** was a real bug, [since fixed](shortfall-counted-twice.md): a clone's add counted twice.
 - **60501310** is a real bug too: after two disks were lost, three safe adds showed as two. Two of them had [passed a lost total](lost-totals-that-still-hide-adds.md) during the search for it.
@@ -65,6 +103,9 @@ Each is `split-light.toml` on a real disk. An asterisk marks a build without lin
 | `3b4591e` | 1,000 on 30 | Passed, in 27.2 s. Cap lag p99 was 3.3 s away from faults |
 | `b990e06`, whose tool also checks the lists that are not called current | 1,000 on 30 | Passed, in 30.7 s. Cap lag p99 was 3.3 s. The tool was at times late |
 | `95b5402`, `--seed 9201` | 1,000 on 30 | **Failed.** Two reads of a counter, 15 to 20 s after healing, lacked counts, where the tool allows 15 s. Agreed in 31.2 s. Cap lag p99 was 3.4 s away from faults. We ran no control with this seed |
+| `99c08da`, the same seed | 1,000 on 30 | Passed, in 31.3 s. Cap lag p99 was 3.3 s. The tool was at times late |
+| The final runtime, the same seed | 1,000 on 30 | Passed, in 21.1 s. Cap lag p99 was 3.3 s |
 
+In the run of `99c08da`, the cores were saturated for about 15 s after healing, with over 1,200 threads ready to run. That is the likely cause of the late reads, but we have not shown it.
 No run that ended lost or doubled an impression. The times to agree include the wait for the last phones, which back off. They are within the promised 60 s, but above our target of 15, which earlier versions met with a tool whose light phones did not retry.
 The collapsed runs had fewer cores or a slower build than those that passed, so these runs alone do not measure the fix. Its parts have tests.

@@ -12,4 +12,10 @@ In seed 97502370 we saw nine answers thrown away so. They were large for [anothe
 *Test:* `known_issue_an_edge_on_a_slow_link_catches_up_afresh_under_each_layout`. A fix would keep the data of an answer that a new layout has voided.
 
 **Not fixed.** We found both after the last fixes, and tried neither. Both tests replay seeds, so any change to the edges' messages will need new ones.
-The 2,000 such histories of `99c08da` had no failure. That is too few to say whether the last fixes made these likelier. Neither path is new.
+Three of 5,000 such histories fail, and four did at `99c08da`, before the last fixes. Neither path is new.
+
+## At an earlier commit
+
+At `99c08da`, seeds 97500731, 97511272 and 97512250 agreed after 32 to 35 s. **Seed 97511997 took 151 s, where 60 are promised.** No answer was wrong.
+There one edge sent another 1,639 hellos in 40 s, and from some point each drew about 750 bytes of replies. The link back fell 94 s behind, and until it had drained, the first edge listed its mate as behind. We do not know whether their reads agreed sooner.
+Those seeds now play other histories, but neither the hellos nor the replies have been paced since.
