@@ -12,7 +12,7 @@ A record among the entries would lie on another sector. But it could be read onl
 The header is read without opening the database, and a backup carries it along. A bad sector there takes both numbers, and is mended as before.
 
 **Tests.** `a_flipped_bit_in_the_storage_version_costs_no_write`, `a_flipped_bit_in_the_storage_version_costs_an_edge_nothing`, `a_flipped_bit_in_the_version_or_its_copy_is_mended`
-and `a_flipped_bit_does_not_make_a_newer_folder_pass_for_one_of_ours`. Each tries every bit.
+and `a_flipped_bit_does_not_make_a_newer_folder_pass_for_one_of_ours`. Each tries every bit, and each fails if the copy is ignored.
 
 **Cost.** No byte, and no write to a sound folder.
 

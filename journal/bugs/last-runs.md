@@ -32,7 +32,8 @@ Each of the five wrong counts came after two or three disks were lost together.
 To see whether the last fixes had made things worse, we played the same 15,000 seeds of the three pairs that failed on slow links at `99c08da`. Five failed there, against eight, which chance could explain.
 Four were [delays](slow-links-and-new-layouts.md#at-an-earlier-commit), **one of them of 151 s,** and 97512311 was [the checker's mistake](false-alarms-of-the-simulator.md#those-that-are-not-corrected).
 
-One test changed with those fixes. Of its 200 histories with packs, it wanted ten to take a rare path, and nine did. It now plays 400 and wants twenty, and an independent check agreed.
+One test changed with those fixes. Its 200 histories with packs had to take a rare path ten times, and took it nine times. For a while it played 400 and wanted twenty.
+An independent check then found that the original passes on the final runtime. So it is back, and the next 200 seeds must pass the same assertions.
 
 ## Earlier runtimes
 

@@ -302,19 +302,25 @@ mod tests {
     fn a_write_is_not_safe_while_its_keeper_lacks_what_the_device_has_let_go_of() {
         let cell = Cell { tally: RelationId(1), lane: Lane::Up, key: 1.into() };
         let updates = vec![Update { cell, amount: 1 }; 2];
-        let stage_after = |standing| {
+        let stage_after = |standings: Vec<Option<Standing>>| {
             let (mut outbox, disk) = (Outbox::default(), &mut MemoryStorage::default());
             outbox.append(disk, LedgerId(0), 7, &updates).unwrap();
             outbox.streams[0].fold(disk, 1);
             let nonce = outbox.streams[0].nonce;
-            let receipt = Receipt { safe: true, standing, ..Receipt::default() };
-            outbox.note(disk, nonce, (1, 2), receipt, std::iter::empty()).unwrap();
+            for standing in standings {
+                let receipt = Receipt { safe: true, standing, ..Receipt::default() };
+                outbox.note(disk, nonce, (1, 2), receipt, std::iter::empty()).unwrap();
+            }
             outbox.stage(WriteId(2))
         };
-        assert_eq!(stage_after(Some(Standing::default())), Stage::Saved);
+        assert_eq!(stage_after(vec![Some(Standing::default())]), Stage::Saved);
         // This keeper has just caught up.
         let applied = Updates::pack(&updates[..1]).end(Mark::default());
-        assert_eq!(stage_after(Some(Standing { applied, ..Standing::default() })), Stage::Safe);
-        assert_eq!(stage_after(None), Stage::Safe);
+        assert_eq!(
+            stage_after(vec![Some(Standing { applied, ..Standing::default() })]),
+            Stage::Safe
+        );
+        assert_eq!(stage_after(vec![None]), Stage::Safe);
+        assert_eq!(stage_after(vec![Some(Standing::default()), None]), Stage::Safe);
     }
 }

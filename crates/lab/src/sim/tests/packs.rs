@@ -28,15 +28,23 @@ fn packs_from_a_faulty_cache_over_links_that_drop_break_no_promise() {
         |seed| Mix { has_upgrades: true, ..Mix::draw(seed) },
     ];
     let mix = |seed| kinds[seed as usize % kinds.len()](seed).with_packs(seed);
-    let histories = (0..400).into_par_iter().map(|seed| play(seed, mix(seed)));
-    let summary = histories.reduce(Summary::default, Summary::plus);
-    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
-    for fault in CacheFault::VARIANTS.iter().map(<&str>::from).chain(["download_cut", "reply_cut"])
-    {
-        assert!(summary.faults.contains_key(fault), "{fault} never struck");
-    }
-    for path in ["packs_begun", "later_parts_taken", "wrong_parts_refused", "packs_given_up"] {
-        assert!(summary.paths.get(path) >= Some(&20), "few histories reached {path}");
+    for seeds in [0..200, 200..400] {
+        let histories = seeds.into_par_iter().map(|seed| play(seed, mix(seed)));
+        let summary = histories.reduce(Summary::default, Summary::plus);
+        assert_eq!(
+            summary.failed_seeds,
+            [0; 0],
+            "{:?}",
+            summary.stories.first().map(|story| &story.0)
+        );
+        for fault in
+            CacheFault::VARIANTS.iter().map(<&str>::from).chain(["download_cut", "reply_cut"])
+        {
+            assert!(summary.faults.contains_key(fault), "{fault} never struck");
+        }
+        for path in ["packs_begun", "later_parts_taken", "wrong_parts_refused", "packs_given_up"] {
+            assert!(summary.paths.get(path) >= Some(&10), "few histories reached {path}");
+        }
     }
 }
 
