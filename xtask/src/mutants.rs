@@ -16,7 +16,7 @@ use serde::Deserialize;
 use crate::shell::{self, cargo};
 
 const SWITCH: &str = "DRIFTWOOD_MUTANT";
-const TEST: &str = "test --no-fail-fast --package driftwood-lab --package driftwood-edge \
+const TEST: &str = "test --no-fail-fast --package driftwood-lab --package driftwood-sim --package driftwood-edge \
                     --package driftwood-protocol --package driftwood-store --package driftwood-flow \
                     --lib --test lab --test edge --test device --test download --test flow --test sql \
                     --test store --test stories --test timed --package driftwood --package driftwood-cli --test cli";
@@ -36,7 +36,7 @@ struct Mutant {
 }
 
 fn simulator() -> Vec<String> {
-    vec!["sim::".into()]
+    vec!["scripts::".into()]
 }
 
 /// Runs the mutants with these `names`, or all. Fails if one survives.

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use driftwood_edge::cluster::Credentials;
+use driftwood_api::Credentials;
 use rand::seq::IteratorRandom;
 
 use crate::{

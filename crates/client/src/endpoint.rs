@@ -2,7 +2,7 @@
 
 use std::{io::Read, sync::Arc, time::Duration};
 
-use driftwood_edge::cluster::ENDORSEMENT_HEADER;
+use driftwood_api::ENDORSEMENT_HEADER;
 use serde::{Serialize, de::DeserializeOwned};
 use ureq::{
     Agent, Body,

@@ -25,5 +25,5 @@ mod write;
 
 pub use changes::{Changes, Event};
 pub use client::Client;
-pub use driftwood_edge::{api, cluster::Profile};
+pub use driftwood_api::{self as api, Profile};
 pub use error::Error;

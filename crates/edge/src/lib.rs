@@ -9,7 +9,6 @@
 //! [`serve`] runs an edge as a process, and [`Server`] runs one inside another program.
 //! [`cluster`] makes the files and keys that edges need, and [`api`] has the JSON that they speak.
 
-pub mod api;
 mod budget;
 pub mod cluster;
 mod door;
@@ -28,6 +27,7 @@ mod server;
 mod socket;
 mod tls;
 
+pub use driftwood_api as api;
 pub use http::openapi;
 pub use options::ServeOptions;
 pub use server::{ServeError, Server, serve};

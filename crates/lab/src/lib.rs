@@ -1,12 +1,10 @@
 //! Benchmarks, load and checks.
 
 pub mod audit;
-pub mod compare;
 pub mod crowd;
 pub mod fault;
-pub mod flow;
 pub mod gossip;
+#[expect(missing_docs, reason = "its parts are public only for the comparisons")]
 pub mod load;
 pub mod phone;
-pub mod sim;
 pub mod workload;

@@ -1,6 +1,9 @@
 //! The `driftwood-lab` command.
 
-use clap::{Parser, Subcommand};
+use std::{env, ffi::OsString, os::unix::process::CommandExt, process};
+
+use anyhow::Context;
+use clap::{Args, Parser, Subcommand};
 
 /// Benchmarks, load and checks for Driftwood. Exits non-zero on a wrong answer, never a slow one.
 #[derive(Parser)]
@@ -24,7 +27,7 @@ enum Command {
     /// Measures what a crowd of writers costs its keepers, other edges, and one real phone.
     Crowd(driftwood_lab::crowd::Options),
     /// Measures the dataflow engine beside differential-dataflow.
-    Flow(driftwood_lab::flow::Options),
+    Flow(Passed),
     /// Measures gossip, lag and healing among a thousand edges' cores, on a virtual clock.
     Gossip(driftwood_lab::gossip::Options),
     /// Plays a workload against real edges, and checks every answer.
@@ -33,14 +36,30 @@ enum Command {
     #[command(hide = true)]
     Edge(driftwood_lab::load::cluster::EdgeOptions),
     /// Finds the top rate of Driftwood, the floor, Redis and PostgreSQL on one workload.
-    Compare(driftwood_lab::compare::Options),
-    /// Runs one process of the floor.
-    #[command(hide = true)]
-    Floor(driftwood_lab::compare::FloorOptions),
+    Compare(Passed),
     /// Measures what the library costs a phone that holds the full catalog.
     Phone(driftwood_lab::phone::Options),
     /// Plays random histories of faults on a virtual clock, network and disk.
-    Sim(driftwood_lab::sim::Options),
+    Sim(driftwood_sim::Options),
+}
+
+/// Arguments that `driftwood-compare` reads, `--help` included.
+#[derive(Args)]
+#[command(disable_help_flag = true)]
+struct Passed {
+    #[arg(allow_hyphen_values = true)]
+    arguments: Vec<OsString>,
+}
+
+/// Becomes `driftwood-compare`, with the same arguments.
+fn run_comparison() -> anyhow::Result<()> {
+    let program = env::current_exe()?.with_file_name("driftwood-compare");
+    Err(process::Command::new(&program).args(env::args_os().skip(1)).exec()).with_context(|| {
+        format!(
+            "cannot run {}: build it with `cargo build --release --workspace`",
+            program.display()
+        )
+    })
 }
 
 fn main() -> anyhow::Result<()> {
@@ -50,13 +69,11 @@ fn main() -> anyhow::Result<()> {
         Command::Audit(options) => driftwood_lab::audit::run(&options),
         Command::AuditPhone(options) => driftwood_lab::audit::serve_phone(&options),
         Command::Crowd(options) => driftwood_lab::crowd::run(&options),
-        Command::Flow(options) => driftwood_lab::flow::run(&options),
         Command::Gossip(options) => driftwood_lab::gossip::run(&options),
         Command::Load(options) => driftwood_lab::load::run(&options),
         Command::Edge(options) => driftwood_lab::load::cluster::serve(&options),
-        Command::Compare(options) => driftwood_lab::compare::run(&options),
-        Command::Floor(options) => driftwood_lab::compare::serve_floor(&options),
+        Command::Compare(_) | Command::Flow(_) => run_comparison(),
         Command::Phone(options) => driftwood_lab::phone::run(&options),
-        Command::Sim(options) => driftwood_lab::sim::run(&options),
+        Command::Sim(options) => driftwood_sim::run(&options),
     }
 }

@@ -7,7 +7,7 @@
 //! A view's edition and an application's digest are stored too, so the plans that they hash must stay.
 //!
 //! Folders that versions 2 and 3 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
-//! and the disks of versions 3 to 5 in `crates/fuzz/tests`. Version 5 only adds records, which an earlier
+//! and the disks of versions 3 to 6 in `crates/fuzz/tests`. Version 5 only adds records, which an earlier
 //! release would leave stale.
 
 use std::ops::RangeInclusive;
@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use crate::{OpenError, Storage, device, download, edge};
 
 /// The version of the records, and of the database that holds them.
-pub const STORAGE_VERSION: u32 = 6;
+pub const STORAGE_VERSION: u32 = 7;
 
 /// The versions that can be opened. 2 was the first to be released.
 pub const STORAGE_VERSIONS: RangeInclusive<u32> = 2..=STORAGE_VERSION;

@@ -5,7 +5,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 /// The version of everything that replicas say. postcard has no field tags, so any change to a
 /// type that travels needs a new one.
-pub const PROTOCOL_VERSION: u8 = 5;
+pub const PROTOCOL_VERSION: u8 = 6;
 
 /// Bytes that are not what they should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

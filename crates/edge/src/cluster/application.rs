@@ -4,13 +4,11 @@
 
 use std::path::{Path, PathBuf};
 
+use driftwood_api::files::{read, write_public};
 use driftwood_flow::App;
 use driftwood_protocol::Versions;
 
-use super::{
-    ClusterError, ClusterFolder,
-    folder::{read, write_public},
-};
+use super::{ClusterError, ClusterFolder};
 
 const IN_FORCE: &str = "in-force.sql";
 
@@ -55,6 +53,6 @@ fn load(path: &Path) -> Option<App> {
 fn save(path: &Path, app: &App) -> Result<(), ClusterError> {
     match read(path) {
         Ok(sql) if sql == app.source() => Ok(()),
-        _ => write_public(path, app.source()),
+        _ => Ok(write_public(path, app.source())?),
     }
 }

@@ -6,37 +6,14 @@
 use std::{fs, io, path::PathBuf};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use driftwood_api::files::{read, write_public, write_secret};
 use driftwood_protocol::{Charter, EdgeId, Endorsement, Secrets, Stage};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use super::{
-    ClusterError, ClusterFolder, Standing,
+    ClusterError, ClusterFolder, Credentials, Standing,
     certificates::{Authority, fingerprint, split_key},
-    folder::{CA_KEY, read, write_public, write_secret},
+    folder::CA_KEY,
 };
-
-/// The header of a request that carries what [`ClusterFolder::endorse`] gave.
-pub const ENDORSEMENT_HEADER: &str = "driftwood-endorsement";
-
-/// All that one edge needs to link, to serve and to seal, or the parts of that which are new. It is secret.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct Credentials {
-    /// `edges/N/key.pem`: its private key, its certificate, and any that introduce the authority.
-    pub key: String,
-    /// `ca.pem`: the authority whose certificates may link.
-    pub ca: String,
-    /// `edges/N/seal.key`: a secret on each line. The charter says which seals, and which still open.
-    pub seal: String,
-}
-
-impl Credentials {
-    /// What an endorsement of them is made over.
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("text serializes")
-    }
-}
 
 pub(crate) fn new_seal_key() -> String {
     BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>())
@@ -157,7 +134,7 @@ impl ClusterFolder {
     pub(super) fn seal_keys(&self) -> Result<String, ClusterError> {
         let seats = self.file().ledgers.edges().map(|edge| edge.0);
         let seat = seats.into_iter().find(|&seat| self.seal_key_path(seat).exists());
-        read(&self.seal_key_path(seat.unwrap_or(0)))
+        Ok(read(&self.seal_key_path(seat.unwrap_or(0)))?)
     }
 
     pub(super) fn authority(&self) -> Result<Authority, ClusterError> {
@@ -175,6 +152,6 @@ impl ClusterFolder {
 
     fn write_key(&self, seat: u16, pem: &str) -> Result<(), ClusterError> {
         write_public(&self.certificate_path(seat), split_key(pem).1)?;
-        write_secret(&self.key_path(seat), pem)
+        Ok(write_secret(&self.key_path(seat), pem)?)
     }
 }

@@ -1,16 +1,14 @@
 //! Making a cluster's folder, and reading it back.
 
 use std::{
-    fs,
-    io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    fs, io,
     path::{Path, PathBuf},
     time::Duration,
 };
 
+use driftwood_api::files::{FileError, read, read_toml, write_public, write_secret};
 use driftwood_lattice::Lattice;
 use driftwood_protocol::{Charter, EdgeId, Keys, Layout};
-use serde::de::DeserializeOwned;
 
 use super::{
     ADMINISTRATOR_ROLE, Addresses, ClusterFile, OPERATOR_ROLE, Profile, Standing, TokenSigner,
@@ -56,6 +54,15 @@ pub enum ClusterError {
     /// A certificate cannot be made.
     #[error("cannot make a certificate; check the hosts' names: {0}")]
     Certificate(#[from] rcgen::Error),
+}
+
+impl From<FileError> for ClusterError {
+    fn from(error: FileError) -> Self {
+        match error {
+            FileError::Io(path, error) => Self::Io(path, error),
+            FileError::Invalid(path, problem) => Self::Invalid(path, problem),
+        }
+    }
 }
 
 impl ClusterFolder {
@@ -209,7 +216,7 @@ impl ClusterFolder {
 
     fn save_as(&self, name: &str) -> Result<(), ClusterError> {
         let text = toml::to_string(&self.file).map_err(|error| self.invalid(&error.to_string()))?;
-        write_public(&self.path.join(name), &text)
+        Ok(write_public(&self.path.join(name), &text)?)
     }
 
     pub(super) fn invalid(&self, problem: &str) -> ClusterError {
@@ -228,51 +235,16 @@ impl ClusterFolder {
 
     pub(super) fn mint_operator(&self) -> Result<(), ClusterError> {
         let token = self.signer()?.mint("operator", OPERATOR_ROLE, 0, OPERATOR_LIFETIME);
-        self.profile(token)?.save(&self.operator_profile_path())
+        Ok(self.profile(token)?.save(&self.operator_profile_path())?)
     }
 
     /// Gives the operator's profile, if it is here, the present edges and CA.
     pub(super) fn refresh_operator(&self) -> Result<(), ClusterError> {
         match Profile::load(&self.operator_profile_path()) {
-            Ok(Profile { token, .. }) => self.profile(token)?.save(&self.operator_profile_path()),
+            Ok(Profile { token, .. }) => {
+                Ok(self.profile(token)?.save(&self.operator_profile_path())?)
+            }
             Err(_) => Ok(()),
         }
     }
-}
-
-pub(crate) fn read(path: &Path) -> Result<String, ClusterError> {
-    fs::read_to_string(path).map_err(|error| ClusterError::Io(path.to_owned(), error))
-}
-
-pub(super) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterError> {
-    toml::from_str(&read(path)?).map_err(|error| {
-        let mut problem = error.message().to_owned();
-        if problem.starts_with("unknown ") {
-            problem += "; if a newer version of Driftwood wrote it, run that version";
-        }
-        ClusterError::Invalid(path.to_owned(), problem)
-    })
-}
-
-pub(super) fn write_public(path: &Path, text: &str) -> Result<(), ClusterError> {
-    write(path, text, 0o644)
-}
-
-pub(super) fn write_secret(path: &Path, text: &str) -> Result<(), ClusterError> {
-    write(path, text, 0o600)
-}
-
-/// Synced, because data is of no use to a cluster that has lost its keys. By a rename, so that no
-/// reader finds half of it.
-fn write(path: &Path, text: &str, mode: u32) -> Result<(), ClusterError> {
-    let attempt = || {
-        path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let draft = path.with_added_extension("new");
-        let mut options = fs::File::options();
-        let mut file = options.write(true).create(true).truncate(true).mode(mode).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, path)
-    };
-    attempt().map_err(|error| ClusterError::Io(path.to_owned(), error))
 }

@@ -5,13 +5,14 @@
 
 use std::{fs, io, path::PathBuf};
 
+use driftwood_api::files::{read, write_public, write_secret};
 use driftwood_protocol::{Charter, Secrets};
 
 use super::{
     ClusterError, ClusterFolder,
     certificates::{Authority, fingerprint},
     credentials::{good_seal_keys, new_seal_key},
-    folder::{CA_KEY, TOKEN_KEY, read, write_public, write_secret},
+    folder::{CA_KEY, TOKEN_KEY},
     token,
 };
 use crate::tls::authority_fingerprint;
@@ -62,7 +63,8 @@ impl ClusterFolder {
             Rotation::SealKey => fingerprint(secret.as_bytes()),
             Rotation::Authority => authority_fingerprint(&Authority::from_pem(id, &secret)?.root()),
         };
-        write_secret(&path, &secret).map(|()| NewKey { secret, name })
+        write_secret(&path, &secret)?;
+        Ok(NewKey { secret, name })
     }
 
     /// Whether such a rotation has begun here, and has not ended.
@@ -114,12 +116,12 @@ impl ClusterFolder {
         // An edge that starts with only dropped keys gets the present ones from the others.
         let seats = self.file().ledgers.edges().map(|edge| edge.0);
         let mut seats = seats.filter(|&seat| !text.is_empty() && self.is_issued(seat));
-        seats.try_for_each(|seat| write_secret(&self.seal_key_path(seat), &text))
+        Ok(seats.try_for_each(|seat| write_secret(&self.seal_key_path(seat), &text))?)
     }
 
     /// Signs with `key` from now on, which the present authority introduces.
     pub fn switch_authority(&self, key: &NewKey) -> Result<(), ClusterError> {
-        write_secret(&self.path().join(CA_KEY), &key.secret)
+        Ok(write_secret(&self.path().join(CA_KEY), &key.secret)?)
     }
 
     /// Has links, and new profiles, trust only the new authority, and returns its certificate.
@@ -134,7 +136,7 @@ impl ClusterFolder {
     pub fn drop_introductions(&self) -> Result<(), ClusterError> {
         let mut authority = self.authority()?;
         authority.introductions.clear();
-        write_secret(&self.path().join(CA_KEY), &authority.to_pem())
+        Ok(write_secret(&self.path().join(CA_KEY), &authority.to_pem())?)
     }
 
     fn next_path(&self, rotation: Rotation) -> PathBuf {

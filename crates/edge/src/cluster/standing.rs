@@ -11,7 +11,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::{ClusterError, ClusterFolder, folder::write_public};
+use driftwood_api::files::write_public;
+
+use super::{ClusterError, ClusterFolder};
 
 /// What the note says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +74,8 @@ impl ClusterFolder {
 
     pub(crate) fn set_standing(&self, seat: u16, standing: Standing) -> Result<(), ClusterError> {
         let (path, text) = (self.standing_path(seat), standing.text());
-        write_public(&path, &text).or_else(|error| overwrite(&path, &text).map_err(|_| error))
+        Ok(write_public(&path, &text)
+            .or_else(|error| overwrite(&path, &text).map_err(|_| error))?)
     }
 
     fn standing_path(&self, seat: u16) -> PathBuf {

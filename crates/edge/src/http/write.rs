@@ -2,13 +2,13 @@
 
 use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_flow::{Definition, Edit, Relation, RelationId, TallyKind, TallyOp, TallyOpError};
-use driftwood_protocol::{self as protocol, Caller, Refusal, Request, Response, Write};
+use driftwood_protocol::{Caller, Refusal, Request, Response, Write};
 
 use super::{Pinned, Shared};
 use crate::{
     api::{
-        CommitRequest, Durability, Operation, PrepareReply, PrepareRequest, WriteReply,
-        WriteRequest, columns_from_json, row_from_json, whole_key_from_json,
+        CommitRequest, Operation, PrepareReply, PrepareRequest, WriteReply, WriteRequest,
+        columns_from_json, row_from_json, whole_key_from_json,
     },
     failure::Failure,
 };
@@ -186,22 +186,4 @@ fn tally_write(
     };
     kind.amount(op, Default::default()).map_err(|error| error.to_string())?;
     Ok(Write::Tally(tally, key, op))
-}
-
-impl From<Durability> for protocol::Durability {
-    fn from(durability: Durability) -> Self {
-        match durability {
-            Durability::Saved => Self::Saved,
-            Durability::Safe => Self::Safe,
-        }
-    }
-}
-
-impl From<protocol::Durability> for Durability {
-    fn from(durability: protocol::Durability) -> Self {
-        match durability {
-            protocol::Durability::Saved => Self::Saved,
-            protocol::Durability::Safe => Self::Safe,
-        }
-    }
 }

@@ -2,6 +2,7 @@
 
 use std::{io, path::PathBuf};
 
+use driftwood_api::files::FileError;
 use driftwood_flow::SqlError;
 use driftwood_protocol::{OpenError, VersionId};
 use driftwood_store::StoreError;
@@ -84,4 +85,10 @@ pub enum ServeError {
         "the edge stopped at a bug; what it had saved is intact, so start it again and report the log"
     )]
     Panicked,
+}
+
+impl From<FileError> for ServeError {
+    fn from(error: FileError) -> Self {
+        Self::Cluster(error.into())
+    }
 }

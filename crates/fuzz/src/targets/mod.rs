@@ -75,6 +75,12 @@ mod tests {
         migrate_and_run(5);
     }
 
+    /// And these those of `9cbd458`.
+    #[test]
+    fn disks_of_storage_version_6_are_migrated_and_work() {
+        migrate_and_run(6);
+    }
+
     fn migrate_and_run(version: u32) {
         for (target, sample) in [
             ("device-disk", "new"),

@@ -10,20 +10,20 @@ pub mod cluster;
 mod faults;
 mod gate;
 mod gossip;
-pub(crate) mod history;
-pub(crate) mod https;
-pub(crate) mod link;
+pub mod history;
+pub mod https;
+pub mod link;
 pub mod model;
 mod operator;
-pub(crate) mod phone;
-pub(crate) mod play;
-pub(crate) mod report;
-pub(crate) mod run;
+pub mod phone;
+pub mod play;
+pub mod report;
+pub mod run;
 mod sabotage;
-pub(crate) mod score;
-pub(crate) mod settle;
+pub mod score;
+pub mod settle;
 mod timeline;
-pub(crate) mod watch;
+pub mod watch;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
@@ -168,7 +168,7 @@ async fn phases(
 }
 
 /// Each open sync has a socket, and an overloaded cluster leaves many open.
-pub(crate) fn raise_file_limit() -> std::io::Result<()> {
+pub fn raise_file_limit() -> std::io::Result<()> {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)

@@ -21,7 +21,7 @@ use super::{
 use crate::workload::FaultKind;
 
 /// The key space in which an edge keeps each writer's folded mark.
-pub(crate) const MARKS_SPACE: u8 = 6;
+pub const MARKS_SPACE: u8 = 6;
 
 /// The figures of one run. `None` is one that was not measured.
 #[derive(Serialize)]

@@ -5,7 +5,6 @@ mod cluster_faults;
 #[path = "../stories/command.rs"]
 mod command;
 mod doctored;
-mod flow;
 mod machine_faults;
 mod model;
 mod phone;

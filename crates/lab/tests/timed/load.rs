@@ -1,13 +1,13 @@
 //! `driftwood-lab load` on real processes: an honest run passes, and a corrupted one fails.
 
 use std::{
-    fs,
     io::{BufRead, BufReader},
     path::Path,
     process::{Command, Stdio},
 };
 
 use driftwood_lab::workload::FaultKind;
+use driftwood_testkit::assert_nothing_left;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value as Json;
 use tempfile::TempDir;
@@ -43,14 +43,6 @@ fn report_of(mut lab: Command, dir: &TempDir) -> Json {
     assert_eq!(report["passed"], output.status.success());
     assert_nothing_left(dir);
     report
-}
-
-pub fn assert_nothing_left(dir: &TempDir) {
-    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
-    for process in fs::read_dir("/proc").unwrap().flatten() {
-        let arguments = fs::read_to_string(process.path().join("cmdline")).unwrap_or_default();
-        assert!(!arguments.contains(dir.path().to_str().unwrap()), "{arguments} still runs");
-    }
 }
 
 fn assert_wrong(sabotage: &str, finding: &str) {

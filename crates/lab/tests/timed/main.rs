@@ -3,7 +3,6 @@
 //! They have a program of their own, since cargo runs one at a time, and take turns within it.
 
 mod attached;
-mod compare;
 mod load;
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};

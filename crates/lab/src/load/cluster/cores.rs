@@ -47,12 +47,12 @@ impl Cores {
         if self.are_shared { &self.edges } else { &self.edges[edge..=edge] }
     }
 
-    pub(crate) fn of_edge(&self, edge: usize) -> usize {
+    pub fn of_edge(&self, edge: usize) -> usize {
         self.edges[edge % self.edges.len()]
     }
 }
 
-pub(crate) fn pin(cores: &[usize]) -> io::Result<()> {
+pub fn pin(cores: &[usize]) -> io::Result<()> {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
     Ok(sched_setaffinity(None, &set)?)

@@ -16,7 +16,7 @@ use anyhow::Context;
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
 use parking_lot::Mutex;
 
-pub(crate) use self::cores::pin;
+pub use self::cores::pin;
 use self::faults::InForce;
 pub use self::{
     cores::Cores,

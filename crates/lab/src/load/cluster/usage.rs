@@ -30,7 +30,7 @@ impl Usage {
     }
 
     /// Nothing, if the process is gone.
-    pub(crate) fn of(process_id: u32) -> Self {
+    pub fn of(process_id: u32) -> Self {
         Self {
             cpu_s: cpu_s(process_id, 14..=15),
             rss_peak_bytes: bytes(&read(process_id, "status"), "VmHWM:"),
@@ -38,12 +38,12 @@ impl Usage {
     }
 
     /// What a process has resident now.
-    pub(crate) fn resident_bytes(process_id: u32) -> u64 {
+    pub fn resident_bytes(process_id: u32) -> u64 {
         bytes(&read(process_id, "status"), "VmRSS:")
     }
 
     /// The CPU time of a process with one thread, and of its descendants, running or ended.
-    pub(crate) fn family_cpu_s(process_id: u32) -> f64 {
+    pub fn family_cpu_s(process_id: u32) -> f64 {
         let children = read(process_id, &format!("task/{process_id}/children"));
         let children = children.split_whitespace().flat_map(str::parse);
         cpu_s(process_id, 14..=17) + children.map(Self::family_cpu_s).sum::<f64>()

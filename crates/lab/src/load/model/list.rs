@@ -102,7 +102,7 @@ impl Impressions {
         Self(sums)
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (CampaignId, u64)> {
+    pub fn iter(&self) -> impl Iterator<Item = (CampaignId, u64)> {
         self.0.iter().map(|&(campaign, count)| (campaign, count.into()))
     }
 

@@ -1,0 +1,142 @@
+//! How the whole cluster is doing: what follows from what each edge says of itself.
+//!
+//! `driftwood status` and the console both show this, so they never disagree on what is wrong.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use driftwood_protocol::Layout;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Digest, EdgeStatus, LedgerReport, copies};
+
+/// Every edge and ledger. The edges were not all asked at one moment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    /// Whether all is well.
+    pub ok: bool,
+    /// If not, the gravest thing that is wrong, and what to do.
+    pub shortfall: Option<String>,
+    /// Whether every edge is known to show the same rows.
+    pub agree: bool,
+    /// By seat.
+    pub edges: Vec<EdgeReport>,
+    /// By number.
+    pub ledgers: BTreeMap<u16, LedgerReport>,
+    /// The digests that most edges gave.
+    pub digests: Vec<Digest>,
+}
+
+/// The cluster, as one edge found it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Survey {
+    /// When it began to ask, in milliseconds since its process started.
+    pub taken_ms: u64,
+    /// What it found.
+    pub cluster: ClusterStatus,
+}
+
+/// What came of asking one edge.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EdgeReport {
+    /// Its seat.
+    pub edge: u16,
+    /// Where it was asked.
+    pub url: String,
+    /// What is wrong with it, apart from its rows.
+    pub trouble: Option<String>,
+    /// The variables and views in which it differs from most edges.
+    pub differs_in: BTreeSet<String>,
+    /// What it said, if it answered.
+    pub status: Option<EdgeStatus>,
+    /// Its digests, likewise.
+    pub digests: Option<Vec<Digest>>,
+}
+
+impl EdgeReport {
+    /// The report on an edge that gave `answer`. The error says why it gave none.
+    pub fn new(edge: u16, url: String, answer: Result<(EdgeStatus, Vec<Digest>), String>) -> Self {
+        let trouble = match &answer {
+            Err(error) => Some(error.clone()),
+            Ok((EdgeStatus { disk_error: Some(error), .. }, _)) => {
+                Some(format!("disk failing: {error}"))
+            }
+            Ok((EdgeStatus { waits_for, .. }, _)) if !waits_for.is_empty() => {
+                Some(format!("catching up: waits for {}", copies::list(waits_for)))
+            }
+            Ok((status, _)) => (!status.caught_up).then(|| "catching up".into()),
+        };
+        let (status, digests) = answer.ok().unzip();
+        Self { edge, url, trouble, differs_in: BTreeSet::new(), status, digests }
+    }
+}
+
+impl ClusterStatus {
+    /// Compares the reports on all edges. Only `layout` knows of a ledger whose keepers are all down.
+    pub fn new(mut edges: Vec<EdgeReport>, layout: &Layout) -> Self {
+        let digests = majority(&edges);
+        for edge in &mut edges {
+            let Some(own) = &edge.digests else { continue };
+            let is_shared = |digest: &&Digest| own.contains(digest) && digests.contains(digest);
+            let unshared = own.iter().chain(&digests).filter(|digest| !is_shared(digest));
+            edge.differs_in = unshared.map(|digest| digest.name.clone()).collect();
+        }
+        let agrees = |edge: &EdgeReport| edge.status.is_some() && edge.differs_in.is_empty();
+        let agree = !digests.is_empty() && edges.iter().all(agrees);
+        let ledgers = copies::ledgers(&edges, layout);
+        let mut status = Self { ok: false, shortfall: None, agree, edges, ledgers, digests };
+        status.shortfall = status.gravest_trouble();
+        status.ok = status.shortfall.is_none();
+        status
+    }
+
+    fn gravest_trouble(&self) -> Option<String> {
+        if let Some((id, _)) = self.ledgers.iter().find(|(_, it)| !it.destroyed.is_empty()) {
+            return Some(format!(
+                "ledger {id} has lost all its disks; restore one from a backup, or seal it"
+            ));
+        }
+        let statuses = || self.edges.iter().filter_map(|edge| edge.status.as_ref());
+        let awaits_seal =
+            |it: &LedgerReport| it.trouble.as_deref() == Some(LedgerReport::AWAITS_SEAL);
+        let text = if self.edges.iter().any(|edge| edge.status.is_none()) {
+            "not every edge answers; start those that are down"
+        } else if self.edges.iter().any(|edge| edge.trouble.is_some()) {
+            "not every edge is well; see their logs, or wait if they have only just started"
+        } else if let Some((id, _)) = self.ledgers.iter().find(|(_, it)| awaits_seal(it)) {
+            return Some(format!(
+                "ledger {id} has lost updates, and later writes wait; if that lasts, seal it"
+            ));
+        } else if self.ledgers.values().any(|ledger| ledger.trouble.is_some()) {
+            "not every ledger is whole; check the network between its keepers, or wait a minute"
+        } else if let Some(join) = statuses().flat_map(|status| &status.large_joins).next() {
+            return Some(format!(
+                "a view is suspended: {join}; delete rows, or apply a file with a better key"
+            ));
+        } else if let Some(rival) = statuses().flat_map(|status| &status.rivals).next() {
+            return Some(format!(
+                "version {rival} was applied apart from the one in force; apply a file that has what both add"
+            ));
+        } else if BTreeSet::from_iter(statuses().map(|status| &status.application)).len() > 1 {
+            "the edges have different versions of the application, as they do while one spreads"
+        } else if self.digests.is_empty() {
+            "this role may read nothing, so there is nothing to compare; GRANT it SELECT"
+        } else if !self.agree {
+            "the edges differ, as they do while writes spread; they agree within a minute of the last"
+        } else {
+            return None;
+        };
+        Some(text.into())
+    }
+}
+
+/// A tie goes to the lowest seat.
+fn majority(edges: &[EdgeReport]) -> Vec<Digest> {
+    let all = || edges.iter().filter_map(|edge| edge.digests.as_ref());
+    let mut votes = BTreeMap::<_, usize>::new();
+    all().for_each(|digests| *votes.entry(digests).or_default() += 1);
+    all().min_by_key(|digests| Reverse(votes[digests])).cloned().unwrap_or_default()
+}

@@ -1,0 +1,154 @@
+//! How many copies each ledger has, and what to do about those that are short.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftwood_protocol::Layout;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{EdgeReport, LedgerStatus};
+
+/// A ledger, as those of its keepers that answer describe it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LedgerReport {
+    /// Its keepers.
+    pub keepers: BTreeSet<u16>,
+    /// How many of them answered, and have all that it has folded.
+    pub copies: usize,
+    /// Keepers that did not answer, or do not answer another keeper.
+    pub silent: BTreeSet<u16>,
+    /// Keepers that are still recovering its state from the others.
+    pub recovering: BTreeSet<u16>,
+    /// Keepers that lack something that was folded without them.
+    pub behind: BTreeSet<u16>,
+    /// The keepers that say that all its disks were lost.
+    pub destroyed: BTreeSet<u16>,
+    /// Whether it folds. If not, its batches pile up on its keepers.
+    pub folding: bool,
+    /// It counts nothing more. Its writers are those that have handed over updates in doubt.
+    pub sealed: bool,
+    /// How many writers have a folded mark.
+    pub writers: usize,
+    /// Batches that some keeper may still lack.
+    pub unfolded_batches: usize,
+    /// About how much room they take.
+    pub unfolded_bytes: usize,
+    /// By how much its published totals exceed what any keeper has counted, summed over its keys.
+    pub uncounted: u64,
+    /// What is wrong with it, if it is not whole.
+    pub trouble: Option<String>,
+    /// What to do, if anything.
+    pub advice: Option<String>,
+}
+
+/// What a ledger's keepers say of it, by seat.
+type Accounts<'a> = BTreeMap<u16, &'a LedgerStatus>;
+
+pub(super) fn ledgers(edges: &[EdgeReport], layout: &Layout) -> BTreeMap<u16, LedgerReport> {
+    let mut ledgers = BTreeMap::<u16, (BTreeSet<u16>, Accounts)>::new();
+    for ledger in layout.ledgers() {
+        let keepers = layout.keepers(ledger).iter().map(|edge| edge.0);
+        ledgers.entry(ledger.0).or_default().0.extend(keepers);
+    }
+    for status in edges.iter().filter_map(|edge| edge.status.as_ref()) {
+        for kept in &status.ledgers {
+            let (keepers, accounts) = ledgers.entry(kept.ledger).or_default();
+            keepers.extend(kept.mates.iter().chain([&status.edge]));
+            accounts.insert(status.edge, kept);
+        }
+    }
+    let report = |(id, (keepers, accounts))| (id, LedgerReport::new(id, keepers, &accounts));
+    ledgers.into_iter().map(report).collect()
+}
+
+impl LedgerReport {
+    pub(super) const AWAITS_SEAL: &str = "short: writes wait";
+
+    fn new(id: u16, keepers: BTreeSet<u16>, accounts: &Accounts) -> Self {
+        let all = || accounts.values();
+        let seats_where = |holds: fn(&LedgerStatus) -> bool| {
+            BTreeSet::from_iter(accounts.iter().filter(|(_, it)| holds(it)).map(|(&seat, _)| seat))
+        };
+        let down = Vec::from_iter(keepers.iter().copied().filter(|it| !accounts.contains_key(it)));
+        let mut report = Self {
+            silent: all().flat_map(|it| &it.silent).chain(&down).copied().collect(),
+            recovering: seats_where(|it| !it.awaited.is_empty()),
+            behind: all().flat_map(|it| &it.behind).copied().collect(),
+            destroyed: seats_where(|it| it.destroyed),
+            folding: all().any(|it| it.folding),
+            sealed: all().any(|it| it.sealed),
+            writers: all().map(|it| it.writers).max().unwrap_or(0),
+            unfolded_batches: all().map(|it| it.unfolded_batches).max().unwrap_or(0),
+            unfolded_bytes: all().map(|it| it.unfolded_bytes).max().unwrap_or(0),
+            uncounted: all().map(|it| it.uncounted).min().unwrap_or(0),
+            keepers,
+            ..Self::default()
+        };
+        let short = &(&report.recovering | &report.behind) | &report.destroyed;
+        report.copies = accounts.keys().filter(|seat| !short.contains(seat)).count();
+        report.trouble = report.describe_trouble();
+        report.advice = report.advise(id, &down);
+        // A keeper that is silent or behind may explain it, and then that is the trouble.
+        if report.trouble.is_none() && report.uncounted > 0 && all().any(|it| it.awaits_seal) {
+            report.trouble = Some(Self::AWAITS_SEAL.into());
+        }
+        report
+    }
+
+    fn describe_trouble(&self) -> Option<String> {
+        let behind = &self.behind - &self.silent;
+        let kinds = [
+            ("silent", &self.silent),
+            ("recovering", &self.recovering),
+            ("behind", &behind),
+            ("destroyed", &self.destroyed),
+        ];
+        let kinds = kinds.into_iter().filter(|(_, keepers)| !keepers.is_empty());
+        let texts = kinds.map(|(word, keepers)| format!("{word}: {}", list(keepers)));
+        texts.reduce(|all, next| format!("{all}; {next}"))
+    }
+
+    fn advise(&self, id: u16, down: &[u16]) -> Option<String> {
+        let start = match down {
+            [seat] => {
+                format!("Start edge {seat}, or if it is gone, `driftwood cluster replace {seat}`.")
+            }
+            _ => format!(
+                "Start edges {}, or `driftwood cluster replace` each that is gone.",
+                list(down)
+            ),
+        };
+        Some(if !self.destroyed.is_empty() {
+            format!(
+                "All its disks were lost. Restore one from a backup, or `driftwood ledger seal {id}`."
+            )
+        } else if down.len() == self.keepers.len() {
+            format!("No keeper answers, so its writes wait on other edges. {start}")
+        } else if !down.is_empty() && self.folding {
+            format!("The others fold what they have, so nothing piles up. {start}")
+        } else if !down.is_empty() {
+            format!("It does not fold, so batches pile up. {start}")
+        } else if !self.silent.is_empty() {
+            "Its keepers run, but do not all reach each other. Check the network between them."
+                .into()
+        } else if self.trouble.is_some() {
+            format!(
+                "A keeper is copying it, which takes seconds. If that never ends, empty its folder, \
+                 or if that is the last copy of a lost ledger, `driftwood ledger seal {id} --anyway`."
+            )
+        } else if self.uncounted > 0 {
+            format!(
+                "Its published totals are {} above what its keepers have, and hide as many later updates. \
+                 If two disks were lost and that does not fall, `driftwood ledger seal {id} --anyway`.",
+                self.uncounted
+            )
+        } else {
+            return None;
+        })
+    }
+}
+
+/// The seats, with commas between them.
+pub fn list<'a>(seats: impl IntoIterator<Item = &'a u16>) -> String {
+    Vec::from_iter(seats.into_iter().map(u16::to_string)).join(", ")
+}

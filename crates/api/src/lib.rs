@@ -1,0 +1,42 @@
+//! The JSON that the HTTP API takes and gives. `docs/http.md` shows it in use.
+//!
+//! A row is an object with a member for each column. A key is an array of the key's columns, in
+//! order. `BYTEA` is standard base64.
+
+mod amend;
+mod cluster;
+mod copies;
+mod credentials;
+mod error;
+mod explain;
+pub mod files;
+mod profile;
+mod read;
+mod schema;
+mod sealing;
+mod status;
+mod values;
+mod write;
+
+pub use amend::AmendQuery;
+pub use cluster::{ClusterStatus, EdgeReport, Survey};
+pub use copies::{LedgerReport, list};
+pub use credentials::{Credentials, ENDORSEMENT_HEADER};
+pub use driftwood_protocol::{Charter, Testimony};
+pub use error::{ErrorBody, ErrorCode, ErrorDetail};
+pub use explain::{Graph, GraphNode, Reason, Trail, Why, WhyRequest};
+pub use profile::Profile;
+pub use read::{
+    Change, Condition, Digest, Digests, Page, ReadRequest, ReadScope, ReadTokenReply,
+    ReadTokenRequest, ThresholdRequest, split_event_id,
+};
+pub use schema::{ColumnSchema, RelationKind, RelationSchema, Schema};
+pub use sealing::{Doubts, KeyInDoubt, SealRequest, WriterInDoubt};
+pub use status::{EdgeList, EdgeStatus, Health, LedgerStatus, ProcessCost, Progress, Traffic};
+pub use values::{
+    JsonKey, JsonRow, columns_from_json, key_from_json, row_from_json, row_to_json,
+    value_from_json, value_from_text, value_to_json, whole_key_from_json,
+};
+pub use write::{
+    CommitRequest, Durability, Operation, PrepareReply, PrepareRequest, WriteReply, WriteRequest,
+};

@@ -1,0 +1,150 @@
+//! Writes.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{JsonKey, JsonRow};
+
+/// One or many operations, applied all or not at all. Sending it twice applies it twice: to retry
+/// safely, prepare and commit instead.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WriteRequest {
+    /// The operations, in order.
+    #[schema(min_items = 1)]
+    pub ops: Vec<Operation>,
+    /// What to wait for before replying.
+    #[serde(default)]
+    pub wait: Durability,
+}
+
+/// A change to one key of one variable.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Operation {
+    /// Puts a row in a table, in place of any with its key; or a key in a set; or raises a flag.
+    Insert {
+        /// The variable's name.
+        variable: String,
+        /// The row. A column that is left out takes its default.
+        #[schema(value_type = Object)]
+        row: JsonRow,
+    },
+    /// Changes some columns of a table's row, which must exist.
+    Update {
+        /// The table's name.
+        variable: String,
+        /// The row's key.
+        #[schema(value_type = Vec<Value>)]
+        key: JsonKey,
+        /// The new values.
+        #[schema(value_type = Object)]
+        set: JsonRow,
+    },
+    /// Takes a row out of a table, or a key out of a set.
+    Delete {
+        /// The variable's name.
+        variable: String,
+        /// The key.
+        #[schema(value_type = Vec<Value>)]
+        key: JsonKey,
+    },
+    /// Adds to a counter.
+    Add {
+        /// The counter's name.
+        variable: String,
+        /// The key.
+        #[schema(value_type = Vec<Value>)]
+        key: JsonKey,
+        /// How much. Only a counter that also goes down takes a negative amount.
+        amount: i64,
+    },
+    /// Offers a value to a maximum or a minimum.
+    Offer {
+        /// The variable's name.
+        variable: String,
+        /// The key.
+        #[schema(value_type = Vec<Value>)]
+        key: JsonKey,
+        /// The value.
+        value: i64,
+    },
+}
+
+impl Operation {
+    /// The name of the variable that it changes.
+    pub fn variable(&self) -> &str {
+        let (Self::Insert { variable, .. }
+        | Self::Update { variable, .. }
+        | Self::Delete { variable, .. }
+        | Self::Add { variable, .. }
+        | Self::Offer { variable, .. }) = self;
+        variable
+    }
+}
+
+/// How far a write has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Durability {
+    /// On this edge's disk.
+    #[default]
+    Saved,
+    /// On two edges' disks (one, in a cluster of one).
+    Safe,
+}
+
+/// A write that took effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WriteReply {
+    /// What the write has reached. An edge that is cut off says `saved` even when asked for `safe`.
+    pub state: Durability,
+    /// A read token: a read that brings it, at any edge, reflects this write. For a counter, that
+    /// means at least the total that this edge showed just after it.
+    pub token: String,
+}
+
+/// Operations to check and stamp, without applying them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PrepareRequest {
+    /// The operations, in order.
+    #[schema(min_items = 1)]
+    pub ops: Vec<Operation>,
+}
+
+/// A write that is ready to commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PrepareReply {
+    /// The whole write, sealed. Only the caller who prepared it can commit it.
+    pub stamp: String,
+}
+
+/// Applies a prepared write. However often it is sent, and to whichever edges, it counts once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CommitRequest {
+    /// What preparing gave.
+    pub stamp: String,
+    /// What to wait for before replying.
+    #[serde(default)]
+    pub wait: Durability,
+}
+
+impl From<driftwood_protocol::Durability> for Durability {
+    fn from(durability: driftwood_protocol::Durability) -> Self {
+        match durability {
+            driftwood_protocol::Durability::Saved => Self::Saved,
+            driftwood_protocol::Durability::Safe => Self::Safe,
+        }
+    }
+}
+
+impl From<Durability> for driftwood_protocol::Durability {
+    fn from(durability: Durability) -> Self {
+        match durability {
+            Durability::Saved => Self::Saved,
+            Durability::Safe => Self::Safe,
+        }
+    }
+}
