@@ -20,7 +20,7 @@ use std::{
     thread,
 };
 
-use crate::cluster::{LIMIT, eventually};
+use driftwood_testkit::{PATIENCE, until};
 
 /// Dropping it kills it with SIGKILL.
 pub struct Player {
@@ -42,7 +42,7 @@ impl Player {
     }
 
     pub fn answer(&mut self) -> String {
-        self.answers.recv_timeout(LIMIT).expect("the player died or hung").trim().into()
+        self.answers.recv_timeout(PATIENCE).expect("the player died or hung").trim().into()
     }
 
     pub fn ask(&mut self, command: &str) -> String {
@@ -55,13 +55,13 @@ impl Player {
     }
 
     pub fn expect_eventually(&mut self, command: &str, expected: &str) {
-        eventually(|| self.ask(command), |answer| answer == expected);
+        until(|| self.ask(command), |answer| answer == expected);
     }
 
     /// How a sync that is asked for now ends. The listener must hear the same.
     pub fn sync(&mut self) -> String {
         self.order("ask");
-        let outcome = eventually(|| self.ask("outcome"), |outcome| outcome != "pending");
+        let outcome = until(|| self.ask("outcome"), |outcome| outcome != "pending");
         self.expect_eventually("told", &outcome);
         outcome
     }

@@ -11,9 +11,8 @@ use std::{
 };
 
 use driftwood_sdk_bundle::{Language, sources};
+use driftwood_testkit::PATIENCE;
 use tempfile::TempDir;
-
-use crate::cluster::LIMIT;
 
 /// An SDK in a folder, with the command lines of its two programs. `$SDK` stands for the folder.
 pub struct Programs {
@@ -60,7 +59,7 @@ impl Programs {
     }
 
     pub fn example(&self, home: &Path) -> Command {
-        self.shell(&format!("exec timeout {} {} \"$@\"", LIMIT.as_secs(), self.example), home)
+        self.shell(&format!("exec timeout {} {} \"$@\"", PATIENCE.as_secs(), self.example), home)
     }
 
     pub fn player(&self, home: &Path) -> Command {

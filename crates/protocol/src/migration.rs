@@ -6,7 +6,7 @@
 //!
 //! A view's edition and an application's digest are stored too, so the plans that they hash must stay.
 //!
-//! Folders that versions 2 and 3 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
+//! Folders that versions 2, 3 and 6 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
 //! and the disks of versions 3 to 6 in `crates/fuzz/tests`. Version 5 only adds records, which an earlier
 //! release would leave stale.
 

@@ -3,10 +3,8 @@
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
 
-use driftwood_edge::cluster::{Addresses, ClusterFolder};
-use driftwood_edge::{ServeOptions, Server};
+use driftwood_testkit::Edges;
 use serde_json::{Value as Json, json};
 
 const SQL: &str = "
@@ -14,25 +12,16 @@ const SQL: &str = "
     GRANT SELECT, INSERT ON plays TO phone;";
 
 /// One edge, and the folders `a` and `b`, each a device.
-struct Site {
-    _server: Server,
-    root: tempfile::TempDir,
-}
+struct Site(Edges);
 
 /// A process that ends with the test.
 struct Running(Child);
 
 impl Site {
     fn new() -> Self {
-        let root = tempfile::tempdir().unwrap();
-        let (app, keys) = (root.path().join("app.sql"), root.path().join("keys"));
-        std::fs::write(&app, SQL).unwrap();
-        let cluster = ClusterFolder::create(&keys, Addresses::loopback(1).unwrap()).unwrap();
-        let options = ServeOptions { app, cluster: Some(keys), ..ServeOptions::default() };
-        let site = Self { _server: Server::start(&options).unwrap(), root };
+        let site = Self(Edges::started(SQL, 1));
         for name in ["a", "b"] {
-            let token = cluster.signer().unwrap().mint(name, "phone", 0, Duration::from_secs(3600));
-            cluster.profile(token).unwrap().save(&site.root.path().join("phone.toml")).unwrap();
+            site.0.profile_as(name, "phone").save(&site.0.root.path().join("phone.toml")).unwrap();
             site.text(&format!("{name} init app.sql --profile phone.toml"));
         }
         site
@@ -40,7 +29,7 @@ impl Site {
 
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(Path::new(env!("CARGO_BIN_EXE_driftwood")));
-        command.current_dir(self.root.path()).arg("device").args(line.split(' '));
+        command.current_dir(self.0.root.path()).arg("device").args(line.split(' '));
         command
     }
 

@@ -7,10 +7,11 @@ use std::{
     process::{Child, Command, ExitStatus, Stdio},
     sync::mpsc::{self, Receiver},
     thread,
-    time::{Duration, Instant},
 };
 
 use driftwood_client::Profile;
+use driftwood_testkit::PATIENCE;
+pub use driftwood_testkit::eventually;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value as Json;
 use tempfile::TempDir;
@@ -18,7 +19,6 @@ use tempfile::TempDir;
 pub const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
 pub const PINECREST: &str = include_str!("../../../../examples/pinecrest/app.sql");
 pub const EVERY_KIND: &str = include_str!("../../../edge/tests/edge/kinds.sql");
-const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A folder with an `app.sql`.
 pub struct Desk(TempDir);
@@ -173,13 +173,4 @@ pub fn signal(process: u32, signal: Signal) {
 #[track_caller]
 pub fn assert_says(text: &str, part: &str) {
     assert!(text.contains(part), "expected {part:?} in:\n{text}");
-}
-
-#[track_caller]
-pub fn eventually(mut condition: impl FnMut() -> bool) {
-    let started = Instant::now();
-    while !condition() {
-        assert!(started.elapsed() < PATIENCE, "it never came about");
-        thread::sleep(Duration::from_millis(20));
-    }
 }

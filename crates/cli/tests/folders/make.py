@@ -4,7 +4,7 @@
     git worktree add /tmp/old f6d1824 && (cd /tmp/old && cargo build --release)
     python3 make.py /tmp/old/target/release/driftwood 2
 
-Version 3 was made in the same way, by 33c14bf.
+Version 3 was made in the same way by 33c14bf, and version 6 by 9cbd458.
 
 Do not run it again to make a test pass: the point of the folders is that they never change.
 """
@@ -172,7 +172,7 @@ def main():
     # A checkpoint, a log, unfolded batches, folded totals, marks and the tree.
     for space in [2, 3, 4, 5, 6, 7]:
         assert records("driftwood-cluster/data/0", [space]), space
-    assert records("driftwood-cluster/data/3", [15]), "a floor"
+    assert records("driftwood-cluster/data/3", [15]) or int(sys.argv[2]) > 4, "a floor"
     os.remove("profile.toml")
     with tarfile.open(ARCHIVE, "w:xz") as archive:
         for name in sorted(os.listdir()):

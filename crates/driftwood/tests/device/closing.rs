@@ -4,9 +4,9 @@ use std::net::TcpListener;
 use std::thread;
 
 use driftwood::{Device, Error};
+use driftwood_testkit::url_of;
 
 use crate::cluster::{Cluster, LIMIT, play};
-use crate::relay::url_of;
 
 #[test]
 fn closing_unlocks_the_folder_and_ends_waits_even_while_an_edge_is_silent() {

@@ -1,16 +1,13 @@
 //! Edges on loopback, in this process.
 
 use std::fs;
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::ops::Deref;
 
 use driftwood::{App, Config, Device, Value, Write, WriteId};
 use driftwood_client::Client;
-use driftwood_edge::cluster::{Addresses, ClusterFolder};
-use driftwood_edge::{ServeOptions, Server};
-
-/// How long a test waits for something that should happen.
-pub const LIMIT: Duration = Duration::from_secs(60);
+use driftwood_edge::ServeOptions;
+use driftwood_testkit::Edges;
+pub use driftwood_testkit::{PATIENCE as LIMIT, eventually};
 
 /// Phones can write all of this but `songs` and `pages`, which are for large downloads.
 const SQL: &str = "
@@ -29,24 +26,21 @@ const SQL: &str = "
 pub struct Cluster {
     /// The cache that edges name, if they are started from now on.
     pub packs_at: Option<String>,
-    servers: Vec<Option<Server>>,
-    keys: ClusterFolder,
-    root: tempfile::TempDir,
+    edges: Edges,
+}
+
+impl Deref for Cluster {
+    type Target = Edges;
+
+    fn deref(&self) -> &Edges {
+        &self.edges
+    }
 }
 
 impl Cluster {
     /// A cluster none of whose edges is running.
     pub fn stopped(size: usize) -> Self {
-        let root = tempfile::tempdir().unwrap();
-        fs::write(root.path().join("app.sql"), SQL).unwrap();
-        let keys =
-            ClusterFolder::create(&root.path().join("keys"), Addresses::loopback(size).unwrap());
-        Self {
-            packs_at: None,
-            servers: (0..size).map(|_| None).collect(),
-            keys: keys.unwrap(),
-            root,
-        }
+        Self { packs_at: None, edges: Edges::stopped(SQL, size as u16) }
     }
 
     /// A cluster all of whose edges have caught up.
@@ -61,49 +55,21 @@ impl Cluster {
     }
 
     pub fn start(&mut self, seat: usize) {
-        let (app, cluster) = (self.path("app.sql"), Some(self.keys.path().into()));
-        let (edge, packs_at) = (seat as u16, self.packs_at.clone());
-        let options = ServeOptions { app, cluster, edge, packs_at, ..ServeOptions::default() };
-        self.servers[seat] = Some(Server::start(&options).unwrap());
+        let packs_at = self.packs_at.clone();
+        self.edges.start_with(&ServeOptions { packs_at, ..self.options(seat as u16) });
     }
 
     pub fn stop(&mut self, seat: usize) {
-        self.servers[seat].take().unwrap().stop().unwrap();
-    }
-
-    pub fn url(&self, seat: usize) -> String {
-        self.keys.file().edges[seat].url()
-    }
-
-    pub fn path(&self, name: &str) -> PathBuf {
-        self.root.path().join(name)
-    }
-
-    pub fn token(&self, subject: &str) -> String {
-        self.token_as(subject, "phone")
-    }
-
-    pub fn token_as(&self, subject: &str, role: &str) -> String {
-        self.keys.signer().unwrap().mint(subject, role, 0, Duration::from_secs(3600))
-    }
-
-    pub fn expired_token(&self, subject: &str) -> String {
-        let (sub, role) = (subject.into(), "phone".into());
-        self.keys.signer().unwrap().sign(&driftwood_edge::cluster::Claims {
-            sub,
-            role,
-            home: 0,
-            exp: 1,
-        })
+        self.edges.stop_edge(seat as u16);
     }
 
     pub fn config(&self, subject: &str) -> Config {
-        let profile = self.keys.profile(self.token(subject)).unwrap();
+        let profile = self.profile_as(subject, "phone");
         Config::new(App::from_sql(SQL).unwrap(), profile.edges, profile.ca, profile.token)
     }
 
     pub fn operator(&self) -> Client {
-        let profile = self.keys.profile(self.token_as("operator", "operator")).unwrap();
+        let profile = self.profile_as("operator", "operator");
         Client::new(&profile).unwrap().with_patience(LIMIT).insisting_on_safe()
     }
 
@@ -129,7 +95,7 @@ impl Cluster {
 
     /// Checks the count of song 1 at every running edge, through a phone that never writes.
     pub fn assert_count(&self, expected: i64) {
-        for seat in (0..self.servers.len()).filter(|&seat| self.servers[seat].is_some()) {
+        for seat in self.running_seats().map(usize::from) {
             let reader = self.phone(&format!("reader-{seat}"));
             let count = || reader.value("plays", 1).unwrap();
             eventually(|| reader.sync_at(&self.url(seat)).is_ok() && count() >= expected.into());
@@ -141,12 +107,4 @@ impl Cluster {
 /// Records `times` separate plays of song 1, in one commit.
 pub fn play(device: &Device, times: usize) -> WriteId {
     device.write(&vec![Write::add("plays", 1, 1); times]).unwrap()
-}
-
-pub fn eventually(mut condition: impl FnMut() -> bool) {
-    let started = Instant::now();
-    while !condition() {
-        assert!(started.elapsed() < LIMIT, "the condition never came to hold");
-        std::thread::sleep(Duration::from_millis(20));
-    }
 }

@@ -3,9 +3,7 @@
 mod closing;
 mod cluster;
 mod disk;
-mod link;
 mod listening;
 mod network;
 mod packs;
-mod relay;
 mod tokens;

@@ -8,9 +8,9 @@ use std::thread;
 use std::time::Duration;
 
 use driftwood::{Error, Stage, Value};
+use driftwood_testkit::{Relay, url_of};
 
 use crate::cluster::{Cluster, LIMIT, eventually, play};
-use crate::relay::{Relay, url_of};
 
 #[test]
 fn a_huge_batch_goes_in_pieces_over_one_connection_and_its_bytes_are_reported() {

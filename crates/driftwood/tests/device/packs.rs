@@ -8,11 +8,11 @@ use std::time::Duration;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use driftwood::{Config, Device, Error, Retry, Stage, SyncReport, Value, Write};
 use driftwood_client::api::Durability;
+use driftwood_testkit::{Chunk, Relay};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::json;
 
 use crate::cluster::{Cluster, LIMIT, eventually, play};
-use crate::link::{Chunk, Link};
 
 const SONGS: i64 = 1500;
 const AUDIO_BYTES: usize = 1000;
@@ -47,10 +47,11 @@ fn with_songs(edges: usize) -> Cluster {
 }
 
 /// One edge, and the cache that it names, which behaves until the songs are published.
-fn with_cache(meddle: impl Fn(&mut Chunk) -> bool + Send + Sync + 'static) -> (Cluster, Link) {
+fn with_cache(meddle: impl Fn(&mut Chunk) -> bool + Send + Sync + 'static) -> (Cluster, Relay) {
     let (mut cluster, is_on) = (Cluster::stopped(1), Arc::new(AtomicBool::new(false)));
     let meddles = is_on.clone();
-    let cache = Link::to(&cluster.url(0), move |chunk| !meddles.load(SeqCst) || meddle(chunk));
+    let cache =
+        Relay::meddling(&cluster.url(0), move |chunk| !meddles.load(SeqCst) || meddle(chunk));
     cluster.packs_at = Some(format!("{}/v1/packs", cache.url.replace("https", "http")));
     cluster.start(0);
     publish(&cluster, 1);
@@ -92,7 +93,7 @@ fn play_many(phone: &Device) -> driftwood::WriteId {
 #[test]
 fn a_pack_comes_from_the_cache_without_the_token_and_its_bytes_are_reported() {
     let (cluster, cache) = with_cache(|_| true);
-    let (edge, before) = (Link::to(&cluster.url(0), |_| true), cache.plain_requests());
+    let (edge, before) = (Relay::to(&cluster.url(0)), cache.plain_requests());
     let phone = listener(&cluster, "a", |config| config.edges = vec![edge.url.clone()]);
     let mut told = 0;
     let report = phone.sync_with_progress(|progress| told = progress.bytes_down).unwrap();
@@ -109,7 +110,7 @@ fn a_cache_may_speak_https_under_a_certificate_that_the_device_does_not_know() {
     cluster.packs_at = Some(format!("{cache}/v1/packs"));
     cluster.start(0);
     publish(&cluster, 1);
-    let (phone, edge) = (listener(&cluster, "a", |_| {}), Link::to(&cluster.url(0), |_| true));
+    let (phone, edge) = (listener(&cluster, "a", |_| {}), Relay::to(&cluster.url(0)));
     download(&phone, &edge.url);
     assert_eq!(edge.plain_requests(), 0);
     assert!(phone.sync_at(&cache).unwrap_err().to_string().contains("certificate"));
@@ -119,7 +120,7 @@ fn a_cache_may_speak_https_under_a_certificate_that_the_device_does_not_know() {
 fn assert_costs_only_time(meddle: impl Fn(&mut Chunk) -> bool + Send + Sync + 'static) {
     let (cluster, cache) = with_cache(meddle);
     let phone = listener(&cluster, "a", |config| config.retry = Retry::default());
-    let edge = Link::to(&cluster.url(0), |_| true);
+    let edge = Relay::to(&cluster.url(0));
     let before = cache.plain_requests();
     download(&phone, &edge.url);
     let asked = cache.plain_requests();
@@ -174,7 +175,8 @@ fn a_network_that_blocks_or_alters_plain_http_is_left_for_tls() {
         true
     };
     for (name, meddle) in [("a", blocks), ("b", alters)] {
-        let (phone, edge) = (listener(&cluster, name, |_| {}), Link::to(&cluster.url(0), meddle));
+        let (phone, edge) =
+            (listener(&cluster, name, |_| {}), Relay::meddling(&cluster.url(0), meddle));
         download(&phone, &edge.url);
         download(&phone, &edge.url);
         assert_eq!(edge.plain_requests(), 1);
@@ -207,7 +209,7 @@ fn a_link_that_drops_costs_few_bytes_and_no_second_upload() {
 
     // After each 100 KB, which is under a second at 1 Mbit/s, and for the next three connections.
     let refusals = AtomicUsize::new(0);
-    let link = Link::to(&cluster.url(0), move |chunk| {
+    let link = Relay::meddling(&cluster.url(0), move |chunk| {
         let is_first = !chunk.is_down && chunk.offset == 0;
         if is_first && refusals.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_ok() {
             chunk.bytes.clear();
@@ -231,7 +233,7 @@ fn a_receipt_counts_though_the_rest_of_its_reply_is_lost() {
     let cluster = Cluster::running(1);
     // Too little for a pack, but more than one TLS record.
     insert_songs(&cluster, 30, AUDIO_BYTES);
-    let link = Link::to(&cluster.url(0), |chunk| chunk.cut_at(25_000));
+    let link = Relay::meddling(&cluster.url(0), |chunk| chunk.cut_at(25_000));
     let phone = listener(&cluster, "a", |_| {});
     let write = play(&phone, 10);
     assert!(matches!(phone.sync_at(&link.url), Err(Error::Unavailable { .. })));
@@ -244,7 +246,7 @@ fn a_large_download_without_a_pack_ends_on_a_link_that_drops() {
     let cluster = Cluster::running(1);
     // An edge makes no pack of so few edits.
     insert_songs(&cluster, 30, 30_000);
-    let link = Link::to(&cluster.url(0), |chunk| chunk.cut_at(250_000));
+    let link = Relay::meddling(&cluster.url(0), |chunk| chunk.cut_at(250_000));
     let phone = listener(&cluster, "a", |config| config.edges = vec![link.url.clone()]);
     assert!(phone.sync().unwrap().current);
     assert_eq!((phone.rows("songs").unwrap().len(), link.plain_requests()), (30, 0));
@@ -256,7 +258,7 @@ fn a_reply_without_a_pack_is_not_fetched_again_when_it_is_cut() {
     insert_songs(&cluster, 30, 30_000);
     let steady = listener(&cluster, "steady", |_| {}).sync().unwrap();
     let has_dropped = AtomicBool::new(false);
-    let link = Link::to(&cluster.url(0), move |chunk| {
+    let link = Relay::meddling(&cluster.url(0), move |chunk| {
         has_dropped.load(SeqCst) || chunk.cut_at(600_000) || has_dropped.swap(true, SeqCst)
     });
     let phone = listener(&cluster, "dropping", |config| {
@@ -278,7 +280,7 @@ fn what_arrived_of_a_reply_without_a_pack_outlives_a_restart_and_counts_at_anoth
         let has_all = || steady.rows("songs").unwrap().len() == 30;
         eventually(|| steady.sync_at(&cluster.url(seat)).is_ok() && has_all());
     }
-    let link = Link::to(&cluster.url(0), |chunk| chunk.cut_at(600_000));
+    let link = Relay::meddling(&cluster.url(0), |chunk| chunk.cut_at(600_000));
     assert!(listener(&cluster, "a", |_| {}).sync_at(&link.url).is_err());
 
     let phone = listener(&cluster, "a", |_| {});
@@ -305,7 +307,8 @@ fn the_text_that_a_view_computes_for_one_row_arrives_over_links_that_always_drop
         eventually(|| probe.sync_at(&cluster.url(seat)).is_ok() && has_text(&probe));
     }
 
-    let links = [0, 1, 2].map(|seat| Link::to(&cluster.url(seat), |it| it.cut_at(128 << 10)));
+    let links =
+        [0, 1, 2].map(|seat| Relay::meddling(&cluster.url(seat), |it| it.cut_at(128 << 10)));
     let phone = listener(&cluster, "a", |config| {
         config.edges = links.iter().map(|link| link.url.clone()).collect();
         config.retry.patience = Duration::from_secs(5);
@@ -316,10 +319,10 @@ fn the_text_that_a_view_computes_for_one_row_arrives_over_links_that_always_drop
 }
 
 /// A link that goes down once a connection has brought `limit` bytes, until the flag is cleared.
-fn link_that_fails(url: &str, limit: usize) -> (Link, Arc<AtomicBool>) {
+fn link_that_fails(url: &str, limit: usize) -> (Relay, Arc<AtomicBool>) {
     let is_down = Arc::new(AtomicBool::new(false));
     let flag = is_down.clone();
-    let link = Link::to(url, move |chunk| match is_down.load(SeqCst) {
+    let link = Relay::meddling(url, move |chunk| match is_down.load(SeqCst) {
         true => chunk.cut_at(chunk.offset),
         false => chunk.cut_at(limit) || is_down.swap(true, SeqCst),
     });
@@ -346,7 +349,7 @@ fn a_large_value_in_a_pack_arrives_over_a_link_that_always_goes_down_sooner() {
 fn known_issue_the_start_of_a_large_value_is_fetched_again_after_a_restart() {
     let cluster = Cluster::running(1);
     insert_songs(&cluster, 1, 900_000);
-    let link = Link::to(&cluster.url(0), |chunk| chunk.cut_at(600_000));
+    let link = Relay::meddling(&cluster.url(0), |chunk| chunk.cut_at(600_000));
     assert!(listener(&cluster, "a", |_| {}).sync_at(&link.url).is_err());
     let cost = listener(&cluster, "a", |_| {}).sync().unwrap().bytes_down - 300_000;
     assert!(cost <= 128 << 10, "one restart cost {cost} bytes");
@@ -391,7 +394,7 @@ fn patience_runs_out_only_while_a_download_gets_no_further() {
 fn a_download_that_does_not_fit_gives_way_to_writes() {
     let cluster = with_songs(1);
     let phone = listener(&cluster, "a", |config| config.disk_bytes_max = Some(ALL_BYTES / 2));
-    let slow = Link::to(&cluster.url(0), |_| {
+    let slow = Relay::meddling(&cluster.url(0), |_| {
         sleep(Duration::from_millis(5));
         true
     });
@@ -403,7 +406,7 @@ fn a_download_that_does_not_fit_gives_way_to_writes() {
 #[test]
 fn a_large_upload_ends_on_a_link_that_drops() {
     let cluster = Cluster::running(1);
-    let link = Link::to(&cluster.url(0), |chunk| chunk.is_down || chunk.offset < 60_000);
+    let link = Relay::meddling(&cluster.url(0), |chunk| chunk.is_down || chunk.offset < 60_000);
     let phone = listener(&cluster, "a", |config| {
         (config.edges, config.retry.patience) = (vec![link.url.clone()], Duration::from_secs(10));
     });

@@ -2,21 +2,18 @@
 
 use std::{
     io::{BufRead, BufReader},
-    path::{Path, PathBuf},
+    ops::{Deref, DerefMut},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
-use driftwood_edge::{
-    ServeOptions, Server,
-    cluster::{Addresses, ClusterFolder, Profile},
-};
+use driftwood_edge::{ServeOptions, cluster::Profile};
 use driftwood_flow::App;
 use driftwood_lattice::Lane;
 use driftwood_protocol::{Cell, LedgerId, Mark, SyncRequest, Update, Updates, Upload};
+use driftwood_testkit::{Edges, within};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 use ureq::{
     Agent, Body,
     http::{HeaderMap, Request, Response},
@@ -28,54 +25,38 @@ pub const KINDS: &str = include_str!("kinds.sql");
 /// How long a test waits for what must happen.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 
-pub struct Cluster {
-    servers: Vec<Option<Server>>,
-    pub folder: ClusterFolder,
-    pub root: TempDir,
+pub struct Cluster(Edges);
+
+impl Deref for Cluster {
+    type Target = Edges;
+
+    fn deref(&self) -> &Edges {
+        &self.0
+    }
+}
+
+impl DerefMut for Cluster {
+    fn deref_mut(&mut self) -> &mut Edges {
+        &mut self.0
+    }
 }
 
 impl Cluster {
     /// Every edge, started and ready.
     pub fn start(sql: &str, edges: u16) -> Self {
-        let mut cluster = Self::make(sql, edges);
-        (0..edges).for_each(|edge| cluster.start_edge(edge));
+        let cluster = Self(Edges::started(sql, edges));
         (0..edges).for_each(|edge| cluster.await_ready(edge));
         cluster
     }
 
     /// The files, with no edge running.
     pub fn make(sql: &str, edges: u16) -> Self {
-        let root = tempfile::tempdir().unwrap();
-        std::fs::write(root.path().join("app.sql"), sql).unwrap();
-        let addresses = Addresses::loopback(edges.into()).unwrap();
-        let folder = ClusterFolder::create(&root.path().join("cluster"), addresses).unwrap();
-        Self { servers: (0..edges).map(|_| None).collect(), folder, root }
+        Self(Edges::stopped(sql, edges))
     }
 
-    pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
-        self.root.path().join(name)
-    }
-
-    pub fn options(&self, edge: u16) -> ServeOptions {
-        ServeOptions {
-            app: self.path("app.sql"),
-            cluster: Some(self.folder.path().to_owned()),
-            edge,
-            witness: Some(self.path("witness")),
-            ..ServeOptions::default()
-        }
-    }
-
-    pub fn start_edge(&mut self, edge: u16) {
-        self.start_with(&self.options(edge));
-    }
-
+    // Not through `DerefMut`, so that its argument may borrow the cluster.
     pub fn start_with(&mut self, options: &ServeOptions) {
-        self.servers[usize::from(options.edge)] = Some(Server::start(options).unwrap());
-    }
-
-    pub fn stop_edge(&mut self, edge: u16) {
-        self.servers[usize::from(edge)].take().unwrap().stop().unwrap();
+        self.0.start_with(options);
     }
 
     pub fn await_ready(&self, edge: u16) {
@@ -85,8 +66,7 @@ impl Cluster {
 
     /// Waits until all running edges give the same digests.
     pub fn await_agreement(&self) {
-        let running = (0..).zip(&self.servers).filter(|(_, server)| server.is_some());
-        let clients: Vec<_> = running.map(|(edge, _)| self.operator(edge)).collect();
+        let clients: Vec<_> = self.running_seats().map(|edge| self.operator(edge)).collect();
         eventually("the edges agree", || {
             let replies: Vec<_> = clients.iter().map(|client| client.get("/v1/digests")).collect();
             replies.iter().all(|reply| reply.status == 200 && reply.body == replies[0].body)
@@ -94,12 +74,11 @@ impl Cluster {
     }
 
     pub fn operator(&self, edge: u16) -> Client {
-        Client::new(&Profile::load(&self.folder.operator_profile_path()).unwrap(), edge)
+        Client::new(&self.operator_profile(), edge)
     }
 
     pub fn client(&self, edge: u16, subject: &str, role: &str) -> Client {
-        let token = self.folder.signer().unwrap().mint(subject, role, 0, Duration::from_secs(600));
-        Client::new(&self.folder.profile(token).unwrap(), edge)
+        Client::new(&self.profile_as(subject, role), edge)
     }
 }
 
@@ -242,12 +221,8 @@ pub fn metric(cluster: &Cluster, name: &str) -> usize {
 }
 
 #[track_caller]
-pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "waited in vain until {what}");
-        std::thread::sleep(Duration::from_millis(10));
-    }
+pub fn eventually(what: &str, holds: impl FnMut() -> bool) {
+    within(PATIENCE, what, holds);
 }
 
 pub fn insert(variable: &str, row: Value) -> Value {

@@ -3,6 +3,7 @@
 use std::{path::Path, process::Command};
 
 use driftwood_lab::workload::FaultKind;
+use driftwood_testkit::DRIFTWOOD;
 use serde_json::Value as Json;
 
 /// The report, which must agree with the exit status.
@@ -43,7 +44,7 @@ fn real_edges_and_phones_keep_their_promises_through_every_fault() {
 
 #[test]
 fn a_cluster_keeps_its_promises_while_the_real_commands_change_it() {
-    let program = &*crate::command::DRIFTWOOD;
+    let program = &*DRIFTWOOD;
     let history = Path::new(env!("CARGO_TARGET_TMPDIR")).join("audit-changes.jsonl");
     let size = "--edges 5 --phones 3 --servers 6 --fault-ms 400 --rest-ms 60";
     let report = audit(&format!("{size} --changes {}", program.display()), "--save", &history);

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
     sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     thread::{self, sleep},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use driftwood_client::{Client, Error, Profile};
@@ -108,12 +108,9 @@ impl World {
     }
 }
 
-fn until(mut holds: impl FnMut() -> bool) {
-    let began = Instant::now();
-    while !holds() {
-        assert!(began.elapsed() < PATIENCE, "it never happened");
-        sleep(Duration::from_millis(20));
-    }
+#[track_caller]
+fn until(holds: impl FnMut() -> bool) {
+    driftwood_testkit::within(PATIENCE, "it holds", holds);
 }
 
 /// Sends what is not TLS, which a live edge answers by hanging up.

@@ -2,8 +2,6 @@
 
 mod audit;
 mod cluster_faults;
-#[path = "../stories/command.rs"]
-mod command;
 mod doctored;
 mod machine_faults;
 mod model;

@@ -3,10 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::{
-    scene::*,
-    waiting::{for_a_while, until},
-};
+use driftwood_testkit::{for_a_while, until};
+
+use crate::scene::*;
 
 /// The highest count of campaign 1 that each edge has shown.
 #[derive(Default)]

@@ -4,11 +4,9 @@ use std::fs;
 
 use driftwood_client::api::Durability;
 use driftwood_lab::workload::FaultKind;
+use driftwood_testkit::{for_a_while, until};
 
-use crate::{
-    scene::*,
-    waiting::{for_a_while, until},
-};
+use crate::scene::*;
 
 /// These edges may refuse to answer. But any list that they give, over HTTP or to a phone, is `ads`.
 #[track_caller]

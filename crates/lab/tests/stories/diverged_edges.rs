@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 
 use driftwood::Value;
 use driftwood_client::api::{Durability, Operation};
+use driftwood_testkit::until;
 use serde_json::json;
 
-use crate::{phone::Phone, scene::*, waiting::until};
+use crate::{phone::Phone, scene::*};
 
 /// Splits `AB|CD`. A edits campaign 3. C inserts its contract again, and deletes campaign 4.
 fn diverge(scene: &mut Scene, edit_at_a: Operation) {

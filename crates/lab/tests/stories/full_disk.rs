@@ -6,11 +6,9 @@ use driftwood_client::{
     api::{Operation, ReadRequest},
 };
 use driftwood_lab::workload::FaultKind;
+use driftwood_testkit::{for_a_while, until};
 
-use crate::{
-    scene::*,
-    waiting::{for_a_while, until},
-};
+use crate::scene::*;
 
 /// Fills the disk of `full`, and has B take a write that removes campaign 1 from `ads`.
 fn says_that_it_is_behind(edges: usize, full: Edge, removal: Operation) {

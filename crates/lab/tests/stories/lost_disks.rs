@@ -5,13 +5,10 @@
 
 use driftwood_client::api::Operation;
 use driftwood_lab::workload::FaultKind;
+use driftwood_testkit::{for_a_while, until};
 use serde_json::json;
 
-use crate::{
-    phone::Phone,
-    scene::*,
-    waiting::{for_a_while, until},
-};
+use crate::{phone::Phone, scene::*};
 
 /// Each edge in turn says "safe, current", and the phone then shows `ads`.
 #[track_caller]

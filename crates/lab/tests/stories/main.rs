@@ -5,15 +5,10 @@
 
 mod carried_counts;
 mod catching_up;
-mod command;
 mod diverged_edges;
 mod full_disk;
 mod lost_disks;
 mod phone;
-#[allow(dead_code, reason = "the library's own tests use the rest")]
-#[path = "../../../driftwood/tests/device/relay.rs"]
-mod relay;
 mod scene;
 mod sealed_ledger;
 mod stamps;
-mod waiting;

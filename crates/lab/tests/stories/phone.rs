@@ -10,11 +10,9 @@ use std::{
 use driftwood::{App, Config, Device, Error, Event, Listener, Row, SyncReport, Value};
 use driftwood_client::Profile;
 use driftwood_lab::load::cluster::APP_SQL;
+use driftwood_testkit::{until, until_ok};
 
-use crate::{
-    scene::Edge,
-    waiting::{until, until_ok},
-};
+use crate::scene::Edge;
 
 pub struct Phone {
     pub device: Device,

@@ -21,14 +21,10 @@ use driftwood_lab::{
     load::cluster::{APP_SQL, Backup, Cluster, Cores, Fault, Injected, Scratch, Setup},
     workload::FaultKind,
 };
+use driftwood_testkit::{DRIFTWOOD, Relay, until, until_ok};
 use serde_json::{Value as Json, json};
 
-use crate::{
-    command::DRIFTWOOD,
-    phone::Phone,
-    relay::Relay,
-    waiting::{until, until_ok},
-};
+use crate::phone::Phone;
 
 /// An edge's seat. A, B and C keep the first ledger; of six edges, the others keep the second.
 pub type Edge = usize;

@@ -1,11 +1,9 @@
 //! Updates for a sealed ledger count wherever no restored or copied folder can make them count
 //! twice. The others are in doubt, and are never called safe.
 
-use crate::{
-    phone::Phone,
-    scene::*,
-    waiting::{for_a_while, until},
-};
+use driftwood_testkit::{for_a_while, until};
+
+use crate::{phone::Phone, scene::*};
 
 /// Six edges, whose first ledger has published something, though not of campaign 1.
 fn six_edges() -> Scene {

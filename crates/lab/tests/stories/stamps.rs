@@ -1,9 +1,10 @@
 //! A prepared write that is called safe holds, though the edge that prepared it loses its disk.
 
 use driftwood_client::api::{Durability, Operation};
+use driftwood_testkit::until;
 use serde_json::json;
 
-use crate::{scene::*, waiting::until};
+use crate::scene::*;
 
 /// Cuts A off, inserts campaign 1 again there, prepares `removal` there, and commits it at B.
 /// `removal` takes campaign 1 out of `ads`.

@@ -9,7 +9,7 @@ use std::{
     process::{Child, Command, Stdio},
     sync::Arc,
     thread::sleep,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
 use driftwood_client::{Client, Profile};
@@ -165,12 +165,9 @@ fn now_s() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
 }
 
-fn until(mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "it never came to be");
-        sleep(Duration::from_millis(100));
-    }
+#[track_caller]
+fn until(holds: impl FnMut() -> bool) {
+    driftwood_testkit::within(PATIENCE, "it holds", holds);
 }
 
 fn count(events: &[(i64, Event)], is_it: fn(&Event) -> bool) -> usize {

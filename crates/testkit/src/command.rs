@@ -1,7 +1,7 @@
-//! The `driftwood` command. The workspace's tests build it, but this crate's alone do not.
+//! The `driftwood` command. The workspace's tests build it, but one crate's alone do not.
 
 use std::{
-    fs,
+    env, fs,
     path::{Path, PathBuf},
     process::Command,
     sync::LazyLock,
@@ -14,7 +14,8 @@ const CRATES: [&str; 9] =
 
 /// Built first if it is missing, or older than its source.
 pub static DRIFTWOOD: LazyLock<PathBuf> = LazyLock::new(|| {
-    let program = Path::new(env!("CARGO_BIN_EXE_driftwood-lab")).with_file_name("driftwood");
+    // A test program lies in `deps`, below the folder of the commands.
+    let program = env::current_exe().unwrap().parent().unwrap().with_file_name("driftwood");
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
     let built_at = last_change(&program);
     if CRATES.iter().any(|name| last_change(&crates.join(name).join("src")) > built_at) {
