@@ -16,6 +16,10 @@ and `a_flipped_bit_does_not_make_a_newer_folder_pass_for_one_of_ours`. Each trie
 
 **Cost.** No byte, and no write to a sound folder.
 
-**What is left.** A folder of versions 2 to 5 gains its copy with the first write, which commits the migration. Until then nothing says which version a damaged number was: 7 is one bit from both 3 and 5.
-A wrong guess would run the wrong migrations. See `known_issue_a_flipped_bit_in_the_version_locks_a_folder_that_is_not_yet_migrated`.
-Damage to both numbers that spares the header's first 16 bytes still looks like a later release's folder.
+**Folders without a copy.** Versions 2 to 5 wrote none, and we first held that nothing else says which version such a folder has. That was wrong: the records do.
+Every later release writes the copy, so a high number without one is damage, and no later release's. `version_by_records` then tries the device's record under each version, the claimed one first.
+An edge's migrations differ only between 3 and 4, where it gained a revision, and between 5 and 6, where its lineages changed form. Versions that the records cannot tell apart are migrated alike.
+The other option, to salvage the outbox under every version and drop the rest, would have cost an edge its disk and a phone its views.
+`a_flipped_bit_in_a_version_without_a_copy_does_not_change_the_migration` tries every bit on the disks of versions 3 to 5, and real folders of versions 2 and 3 are damaged and counted.
+
+**What is left.** Damage to both numbers that spares the header's first 16 bytes still looks like a later release's folder.

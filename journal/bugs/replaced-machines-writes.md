@@ -14,5 +14,7 @@ beside the successor's own write.
 
 **Cost.** It takes an operator, and one restart.
 
-**Why it stays open.** A machine could hand over by itself only if its certificate stayed good for that. `replace` would then need to be told whether the machine was lost or stolen, and a wrong
-guess would let a thief plant writes. `known_issue_a_replaced_machine_does_not_hand_over_by_itself` shows it.
+**Why it is a limit.** A machine could hand over by itself only if its certificate stayed good for that. `replace` would then need to be told whether the machine was lost or stolen, and a wrong
+guess would let a thief plant writes. Letting it hand over "as a plain carrier" does not help: an edge's own writes carry no client's signature, so a carrier can make up any.
+The operator already has both choices: `retire --gone` leaves the certificate good, and that edge hands over by itself, while `replace` does not. To make `replace` trusting by default would
+open every cluster whose runbook says to replace a stolen machine, for the sake of writes that were never called safe. `a_replaced_machine_may_be_a_thiefs_and_gets_nothing_in_by_itself` holds it to that.

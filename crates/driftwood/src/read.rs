@@ -52,7 +52,8 @@ impl Device {
 
     /// What this device knows of one key of a tally, subscribed or not: its own writes, on top of
     /// what edges have told it. For a counter that is a lower bound, which falls only in a
-    /// [reset](crate::Event::Reset).
+    /// [reset](crate::Event::Reset). If the role may read neither the tally nor a view of it, no
+    /// edge tells anything, and this is only what the device has written since its last reset.
     pub fn value(&self, tally: &str, key: impl Into<Key>) -> Result<Value, Error> {
         let id = self.relation(tally)?;
         let kind =

@@ -38,7 +38,7 @@ pub use edge::{
     copy_ledger, stored_edits, stored_runs,
 };
 pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
-pub use migration::{STORAGE_VERSION, STORAGE_VERSIONS, migrate};
+pub use migration::{STORAGE_VERSION, STORAGE_VERSIONS, migrate, version_by_records};
 pub use refusal::Refusal;
 pub use relay::{Coverage, RelayKeys, RelayReply, RelayRequest};
 pub use remnant::Remnant;

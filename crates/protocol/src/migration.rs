@@ -12,7 +12,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{OpenError, Storage, device, download, edge};
+use crate::{MemoryStorage, OpenError, Storage, device, download, edge, storage::Space};
 
 /// The version of the records, and of the database that holds them.
 pub const STORAGE_VERSION: u32 = 7;
@@ -35,4 +35,35 @@ pub fn migrate(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
         edge::migrate_lineages(disk);
     }
     Ok(())
+}
+
+/// The version of a folder whose header gives `claimed`, with no copy to check that against. Releases
+/// before version 6 wrote no copy, so a flipped bit could pass for another version.
+///
+/// It goes by a record whose form has changed, which `get` reads. Versions that it cannot tell apart
+/// are migrated alike. If no record says anything, `claimed` stands.
+pub fn version_by_records(claimed: u32, get: &dyn Fn(&[u8]) -> Option<Vec<u8>>) -> u32 {
+    let alone = |key: Vec<u8>| Some(MemoryStorage([(key.clone(), get(&key)?)].into()));
+    if let Some(record) = alone(Space::Device.key(&[])) {
+        let fits = |&version: &u32| {
+            let mut disk = record.clone();
+            STORAGE_VERSIONS.contains(&version)
+                && migrate(version, &mut disk).is_ok()
+                && device::has_sound_record(&mut disk)
+        };
+        return [claimed].into_iter().chain(STORAGE_VERSIONS.rev()).find(fits).unwrap_or(claimed);
+    }
+    if matches!(claimed, 4 | 5) || get(&Space::Edge.key(&[])).is_none() {
+        return claimed;
+    }
+    // Every edge has stored a revision since version 4, and its lineages changed in version 6.
+    if get(&Space::Edge.key(&[b"revision"])).is_none() {
+        return if claimed == 2 { 2 } else { 3 };
+    }
+    let has_old_lineages = alone(Space::Edge.key(&[b"epoch"])).is_some_and(|record| {
+        let mut disk = record.clone();
+        edge::migrate_lineages(&mut disk);
+        disk.0 != record.0
+    });
+    if has_old_lineages { 5 } else { claimed }
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::Path;
 
-use driftwood_protocol::STORAGE_VERSIONS;
+use driftwood_protocol::{STORAGE_VERSIONS, version_by_records};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, Params, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -36,7 +36,10 @@ const CACHE_KIB: u32 = 8192;
 const CHECK_CACHE_KIB: u32 = 256;
 
 /// The log is folded into the database at 4 MB, and cut back to 8 MB after a large transaction.
+/// On Apple's systems only `fullfsync` makes the drive empty its cache. Elsewhere it does nothing.
 const SETTINGS: &str = "
+    PRAGMA fullfsync = ON;
+    PRAGMA checkpoint_fullfsync = ON;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA wal_autocheckpoint = 1000;
@@ -105,7 +108,12 @@ impl Database {
     }
 
     pub(crate) fn version(&self) -> Result<u32, StoreError> {
-        Ok(StoredVersion::read(&self.0)?.get())
+        let stored = StoredVersion::read(&self.0)?;
+        if !stored.lacks_copy() {
+            return Ok(stored.get());
+        }
+        // A record that is damaged too says nothing. The check of all entries reports it.
+        Ok(version_by_records(stored.get(), &|key| self.get(key).ok().flatten()))
     }
 
     /// Like any write, it is part of the open transaction.
@@ -414,4 +422,19 @@ fn end_of(prefix: &[u8]) -> Option<Vec<u8>> {
     let mut end = prefix[..=last].to_vec();
     end[last] += 1;
     Some(end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn commits_and_checkpoints_ask_an_apple_drive_to_empty_its_cache() {
+        let folder = tempfile::tempdir().unwrap();
+        let database = Database::open(folder.path()).unwrap();
+        for pragma in ["fullfsync", "checkpoint_fullfsync"] {
+            let is_on: bool = database.0.pragma_query_value(None, pragma, |it| it.get(0)).unwrap();
+            assert!(is_on, "{pragma}");
+        }
+    }
 }

@@ -52,12 +52,14 @@ impl<'a> Wreck<'a> {
     pub fn mend_head(&self) -> Result<bool, StoreError> {
         let file = read_database(self.folder)?;
         let Some(found) = file.get(..PAGE_BYTES) else { return Ok(false) };
-        let version = match StoredVersion::in_header(found).map(StoredVersion::get) {
+        let stored = StoredVersion::in_header(found);
+        let version = match stored.map(StoredVersion::get) {
             Some(version @ 1..=255) => version,
             _ => STORAGE_VERSION,
         };
         let is_a_devices = || self.spare().is_some() || Device::has_left(&strays_in(&file));
-        if version > STORAGE_VERSION || !is_a_devices() {
+        let is_newer = version > STORAGE_VERSION && stored.is_some_and(StoredVersion::is_newer);
+        if is_newer || !is_a_devices() {
             return Ok(false);
         }
         let beside = self.build_beside(&MemoryStorage::default())?;

@@ -63,10 +63,20 @@ impl StoredVersion {
         }
     }
 
+    /// Whether nothing but the records can show that [`Self::get`] is right.
+    pub(crate) fn lacks_copy(self) -> bool {
+        self.copy == [0; 4]
+    }
+
+    /// Whether a later release wrote it. Each writes the copy, so a high number without one is damage.
+    pub(crate) fn is_newer(self) -> bool {
+        self.get() > STORAGE_VERSION && !self.lacks_copy()
+    }
+
     /// Whether it is the current version, with damage to one of the two. Without a copy it may be an
     /// earlier one that damage has raised.
     pub(crate) fn needs_mending(self) -> bool {
-        self != Self::CURRENT && self.get() == STORAGE_VERSION && self.copy != [0; 4]
+        self != Self::CURRENT && self.get() == STORAGE_VERSION && !self.lacks_copy()
     }
 }
 
@@ -80,9 +90,9 @@ pub(crate) fn refuse_newer(folder: &Path) -> Result<(), StoreError> {
     let path = folder.join(FILE_NAME);
     let has_log = log::path(folder).exists();
     let stored = if has_log { read_through_log(&path).ok() } else { read_header(&path) };
-    match stored.map(StoredVersion::get) {
-        Some(found) if found > STORAGE_VERSION => {
-            Err(StoreError::Newer { folder: folder.into(), found })
+    match stored {
+        Some(stored) if stored.is_newer() => {
+            Err(StoreError::Newer { folder: folder.into(), found: stored.get() })
         }
         _ => Ok(()),
     }

@@ -146,8 +146,7 @@ fn replace_a_machine_with_lone_writes(desk: &Desk) -> ([Running; 2], Running) {
 }
 
 #[test]
-#[should_panic(expected = "the old machine's writes are not handed over")]
-fn known_issue_a_replaced_machine_does_not_hand_over_by_itself() {
+fn a_replaced_machine_may_be_a_thiefs_and_gets_nothing_in_by_itself() {
     let desk = Desk::new(PINECREST);
     let (_mates, new) = replace_a_machine_with_lone_writes(&desk);
     // The two share a port.
@@ -156,7 +155,8 @@ fn known_issue_a_replaced_machine_does_not_hand_over_by_itself() {
     let _new = desk.serve("new", 2);
     assert_says(&desk.run("status --wait 60"), "All 3 edges agree");
     let contracts = desk.json("read contracts --at 0");
-    assert_eq!(contracts["rows"][0]["id"], 1, "the old machine's writes are not handed over");
+    assert_eq!(contracts["rows"].as_array().unwrap().len(), 0);
+    desk.counts(2);
 }
 
 #[test]

@@ -205,6 +205,23 @@ fn restore_backup(version: u32) {
     assert_eq!(column(&site.desk, "read ads", "id"), [1, 2, 3, 4]);
 }
 
+/// These versions kept no copy of the number. Its lowest three bits make it another release's.
+#[test]
+fn folders_of_versions_2_and_3_count_exactly_though_their_version_is_damaged() {
+    for (version, bit) in [(2, 0), (3, 2)] {
+        let mut site = unpack(version);
+        let edges = (0..EDGES).map(|seat| (format!("driftwood-cluster/data/{seat}"), seat));
+        for (folder, shift) in edges.chain(PHONES.map(String::from).into_iter().zip(0..)) {
+            let database = site.desk.path(&format!("{folder}/driftwood.db"));
+            let database = rusqlite::Connection::open(database).unwrap();
+            database
+                .pragma_update(None, "user_version", version ^ 1 << ((bit + shift) % 6))
+                .unwrap();
+        }
+        assert_everything_counts_once(&mut site);
+    }
+}
+
 #[test]
 fn a_folder_from_a_newer_version_is_refused_as_such_and_left_as_it_is() {
     let desk = unpack(2).desk;
@@ -216,6 +233,8 @@ fn a_folder_from_a_newer_version_is_refused_as_such_and_left_as_it_is() {
         let path = desk.path(&format!("{folder}/driftwood.db"));
         let mut database = fs::read(&path).unwrap();
         database[60..64].copy_from_slice(&(STORAGE_VERSION + 1).to_be_bytes());
+        let newer = STORAGE_VERSION as u8 + 1;
+        database[68..72].copy_from_slice(&[b'D', b'w', newer, !newer]);
         fs::write(path, database).unwrap();
 
         let all_files = || [folder, "witnesses"].map(|name| files(&desk.path(name)));

@@ -43,37 +43,50 @@ pub(crate) struct Identity {
 pub(super) struct Outage {
     failure: Option<Failure>,
     next_probe: Option<Instant>,
-    /// How long the latest outage lasted at least.
-    pause: Duration,
+    /// How many outages in a row have each soon followed another.
+    relapses: u32,
+    /// Until then, only plenty of room ends the outage.
+    wary_until: Option<Instant>,
 }
 
 impl Outage {
     pub const PROBE_EVERY: Duration = Duration::from_millis(500);
     /// A disk with less room than this would only fail again.
     const PROBE_BYTES: usize = 512 << 10;
+    /// More than one commit takes.
+    const PLENTY_BYTES_MAX: usize = 32 << 20;
     const PAUSE_MAX: Duration = Duration::from_secs(8);
 
     pub fn failure(&self) -> Option<&Failure> {
         self.failure.as_ref()
     }
 
-    /// Each outage that soon follows another lasts twice as long, which bounds the rebuilds when
-    /// a disk has room for the probe but not for the work.
+    /// A disk may have room for the probe and not for the work, and each failure costs a rebuild. So
+    /// an outage that soon follows another lasts twice as long, unless there is plenty of room.
     pub fn begin(&mut self, error: &StoreError) {
         tracing::error!(%error, "cannot write; serving only reads until the disk works again");
         let is_relapse = self.next_probe.is_some_and(|at| at.elapsed() < Self::PAUSE_MAX);
-        self.pause =
-            if is_relapse { Self::PAUSE_MAX.min(2 * self.pause) } else { Self::PROBE_EVERY };
+        self.relapses = if is_relapse { self.relapses.saturating_add(1) } else { 0 };
+        let pause = Self::PAUSE_MAX.min(Self::PROBE_EVERY * (1 << self.relapses.min(8)));
+        let now = Instant::now();
         self.failure = Some(error.into());
-        self.next_probe = Some(Instant::now() + self.pause);
+        self.wary_until = Some(now + pause);
+        // Room says nothing of a disk that fails in another way.
+        let is_full = matches!(error, StoreError::Full);
+        self.next_probe = Some(now + if is_full { Self::PROBE_EVERY } else { pause });
     }
 
     /// Says whether the outage has just ended.
     pub fn try_to_end(&mut self, disk: &mut Disk) -> bool {
-        if self.failure.is_none() || self.next_probe.is_some_and(|at| at > Instant::now()) {
+        let now = Instant::now();
+        if self.failure.is_none() || self.next_probe.is_some_and(|at| at > now) {
             return false;
         }
-        self.failure = disk.thaw(Self::PROBE_BYTES).as_ref().err().map(Failure::from);
+        let room_bytes = match self.wary_until.is_some_and(|until| now < until) {
+            true => Self::PLENTY_BYTES_MAX.min(Self::PROBE_BYTES << (2 * self.relapses.min(8))),
+            false => Self::PROBE_BYTES,
+        };
+        self.failure = disk.thaw(room_bytes).as_ref().err().map(Failure::from);
         self.next_probe = Some(Instant::now() + Self::PROBE_EVERY);
         if self.failure.is_none() {
             tracing::info!("the disk takes writes again");
@@ -167,4 +180,33 @@ fn claim(disk: &mut Disk, cluster: u64) -> Result<(), OpenError> {
         Some(_) => return Err(OpenError::Foreign("cluster")),
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_store::{Options, Store};
+
+    use super::*;
+
+    /// Whether the first probe ends the last of five outages in a row.
+    fn ends_at_once_with(room_bytes: u64) -> bool {
+        let folder = tempfile::tempdir().unwrap();
+        let options = Options { witness_folder: folder.path().join("witness") };
+        let mut store = Store::open(&folder.path().join("data"), options).unwrap();
+        store.limit_size(room_bytes).unwrap();
+        let mut outage = Outage::default();
+        (0..5).for_each(|_| outage.begin(&StoreError::Full));
+        std::thread::sleep(Outage::PROBE_EVERY);
+        outage.try_to_end(&mut Disk::new(store))
+    }
+
+    #[test]
+    fn plenty_of_room_ends_an_outage_at_once_however_many_came_before() {
+        assert!(ends_at_once_with(1 << 30));
+    }
+
+    #[test]
+    fn little_room_does_not_end_an_outage_that_keeps_coming_back() {
+        assert!(!ends_at_once_with(2 << 20));
+    }
 }

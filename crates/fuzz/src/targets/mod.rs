@@ -53,6 +53,8 @@ fn named<const N: usize>(samples: [(&str, impl Into<Vec<u8>>); N]) -> Samples {
 mod tests {
     use std::{fs, path::Path};
 
+    use driftwood_protocol::{MemoryStorage, STORAGE_VERSIONS, version_by_records};
+
     use super::*;
     use crate::frames;
 
@@ -81,17 +83,45 @@ mod tests {
         migrate_and_run(6);
     }
 
-    fn migrate_and_run(version: u32) {
-        for (target, sample) in [
+    #[test]
+    fn a_flipped_bit_in_a_version_without_a_copy_does_not_change_the_migration() {
+        for version in 3..=5 {
+            for (target, sample, disk) in disks_of(version) {
+                let migrated = |from| {
+                    let mut disk = disk.clone();
+                    driftwood_protocol::migrate(from, &mut disk).unwrap();
+                    disk.0
+                };
+                for bit in 0..32 {
+                    let found =
+                        version_by_records(version ^ 1 << bit, &|key| disk.0.get(key).cloned());
+                    assert!(STORAGE_VERSIONS.contains(&found), "{version} {target}-{sample} {bit}");
+                    assert!(
+                        migrated(found) == migrated(version),
+                        "{version} {target}-{sample} {bit}"
+                    );
+                }
+            }
+        }
+    }
+
+    /// Each with the fuzz target that runs it, and its name.
+    fn disks_of(version: u32) -> [(&'static str, &'static str, MemoryStorage); 4] {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/version-{version}"));
+        [
             ("device-disk", "new"),
             ("device-disk", "in-mid-download"),
             ("edge-disk", "folded"),
             ("edge-disk", "unfolded"),
-        ] {
-            let folder =
-                Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/version-{version}"));
+        ]
+        .map(|(target, sample)| {
             let bytes = fs::read(folder.join(format!("{target}-{sample}"))).unwrap();
-            let mut disk = frames::split_disk(&bytes);
+            (target, sample, frames::split_disk(&bytes))
+        })
+    }
+
+    fn migrate_and_run(version: u32) {
+        for (target, sample, mut disk) in disks_of(version) {
             driftwood_protocol::migrate(version, &mut disk).unwrap();
             let run = Target::named(target).unwrap().run;
             assert!(run(&frames::join_disk(&disk)).is_some(), "{target}-{sample}");

@@ -27,7 +27,7 @@ mod status;
 mod stream;
 
 pub use error::{Denial, DeviceError};
-pub(crate) use record::migrate_record;
+pub(crate) use record::{has_sound_record, migrate_record};
 pub use replica::{Device, Identity};
 pub use salvage::{Salvaged, Spare, Strays};
 pub use session::{Exchange, Outcome, Session};

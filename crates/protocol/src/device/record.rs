@@ -101,6 +101,10 @@ impl Record {
     }
 }
 
+pub(crate) fn has_sound_record(disk: &mut dyn Storage) -> bool {
+    disk.get(&Space::Device.key(&[])).is_some_and(|bytes| Record::decode(&bytes).is_some())
+}
+
 /// Before storage version 4, streams lacked their last field, `verified`. Version 2 also had two timers
 /// after the homing, each of a time, a count and a flag.
 pub(crate) fn migrate_record(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {

@@ -12,9 +12,13 @@ use super::{
     Edge, Io, Millis, Output, Parts,
     clients::Footing,
     message::{Hello, Message},
-    tuning::{POLL_MS, ROUND_MS, SILENCE_MS},
+    tuning::{POLL_MS, ROUND_MS},
 };
 use crate::{EdgeId, Storage};
+
+/// After this long without a hello, an edge stops refusing reads for a peer that is ahead. It is
+/// shorter than the silence that ends a link, since to wait that out is to refuse for want of a network.
+const SILENT_MS: Millis = 2 * ROUND_MS;
 
 /// How much an edge has merged.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -41,7 +45,7 @@ pub struct Outage {
     is_on: bool,
     /// The peers that are known to have more than this edge, and how much.
     ahead: BTreeMap<EdgeId, Progress>,
-    /// When each peer's last hello came, of those that came while the disk took no writes.
+    /// When the last hello came of each peer that is ahead.
     heard_at: BTreeMap<EdgeId, Millis>,
     /// What each peer's first hello in this outage said.
     first: BTreeMap<EdgeId, Progress>,
@@ -109,6 +113,7 @@ impl Edge {
             if let Some(due) = self.outage.ahead.get_mut(&peer) {
                 (due.edits, due.totals) =
                     (due.edits.min(theirs.edits), due.totals.min(theirs.totals));
+                self.outage.heard_at.insert(peer, now);
             }
             return;
         }
@@ -136,8 +141,8 @@ impl Edge {
         let mine = self.progress();
         self.outage.ahead.retain(|&peer, due| {
             let is_short = !mine.has_reached(*due);
-            let was_heard = self.outage.heard_at.get(&peer).is_some_and(|at| now < at + SILENCE_MS);
-            is_short && (was_heard || self.links.is_alive(peer, now))
+            let is_heard = self.outage.heard_at.get(&peer).is_some_and(|at| now < at + SILENT_MS);
+            is_short && is_heard
         });
         if !self.is_behind() {
             self.parts.refresh();

@@ -408,6 +408,23 @@ fn an_edge_that_has_long_been_cut_off_serves_as_soon_as_its_disk_has_room() -> R
 }
 
 #[test]
+fn an_edge_that_is_cut_off_just_as_its_disk_has_room_serves_within_two_seconds() -> Result<()> {
+    let mut world = settled(3)?;
+    world.inject(Fault::FullDisk, A, 0, 10_000)?;
+    world.hand_over_a_probe(0, A)?;
+    world.run_for(1000)?;
+    world.insert_safely(B)?;
+    while world.node(A).disk.is_full {
+        world.run_for(1)?;
+    }
+    world.isolate(A);
+    assert!(world.status(A).is_behind);
+    world.run_for(1900)?;
+    assert!(!world.status(A).is_behind);
+    Ok(())
+}
+
+#[test]
 fn an_edge_with_a_full_disk_learns_that_it_is_behind_and_then_catches_up() -> Result<()> {
     for is_edit in [true, false] {
         let mut world = settled(3)?;

@@ -91,15 +91,6 @@ fn a_flipped_bit_does_not_make_a_newer_folder_pass_for_one_of_ours() {
 }
 
 #[test]
-#[should_panic(expected = "Newer")]
-fn known_issue_a_flipped_bit_in_the_version_locks_a_folder_that_is_not_yet_migrated() {
-    let machine = Machine::new();
-    machine.make_of_version(5);
-    machine.flip("a", 63 * 8 + 4);
-    machine.open("a");
-}
-
-#[test]
 fn a_newer_folder_is_refused_and_untouched_however_it_was_left() {
     let machine = Machine::new();
     let database = machine.make_of_version(STORAGE_VERSION + 1);
