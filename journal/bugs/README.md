@@ -155,5 +155,5 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An edge that went back to its former data folder was vouched for](witness-of-a-former-folder.md)
 - [A witness without room emptied a phone, doubled a write, or locked the folder](witness-without-room.md)
 - [Open: a write that reaches into a damaged page counts in part](write-across-a-damaged-page.md)
-- [Open: a phone keeps its lost adds to a tally that it may only write](write-only-tally-keeps-lost-adds.md)
+- [A phone keeps its lost adds to a tally that it may only write](write-only-tally-keeps-lost-adds.md)
 - [A bad sector at the start of the log lost writes without a word](zeroed-log-header.md)
