@@ -1,7 +1,7 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. "The starting
-design" is the document that the project began from, which is not in this repository. Entries say which of its choices they confirm or overturn.
+One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. [The starting
+design](starting-design.md) is the document that the project began from, and `models/` has its models. Entries say which of its choices they confirm or overturn, and one that is overturned says so at its top.
 A few entries name commits of branches that were squashed, which are no longer in the history.
 
 **What is merged and derived**
@@ -14,6 +14,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [why](why.md): explaining a row without recording anything
 
 **Counting once**
+- [a proposal for exact counts](counting-proposal/proposal.md), [the objections to it](counting-proposal/objections.md), and their model
 - [ledgers](ledgers.md), [gossip](gossip.md): between edges
 - [tree-of-totals](tree-of-totals.md), [a-thousand-edges](a-thousand-edges.md), [edge-memory](edge-memory.md): at 30, 300 and 1,000 edges
 - [what-a-write-rests-on](what-a-write-rests-on.md), [counting-after-a-seal](counting-after-a-seal.md), [safe-or-in-doubt](safe-or-in-doubt.md): keeping what was confirmed
@@ -38,6 +39,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [sdks](sdks.md): events are fetched, never called back; and the library's size
 
 **Speed**
+- [performance](figures/performance.md), [scale](figures/scale.md): the series of measurements behind the current figures
 - [baseline](baseline.md), [comparing](comparing.md): what we measure against
 - [counting](counting.md), [commits](commits.md), [counting-less](counting-less.md), [write-path](write-path.md): the upload, and the shell
 - [download-bytes](download-bytes.md), [packs](packs.md), [shared-segments](shared-segments.md), [view-or-inputs](view-or-inputs.md): the download

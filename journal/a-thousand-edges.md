@@ -1,6 +1,6 @@
 # A thousand edges on one machine
 
-All figures are ours, and each run was made once. [docs/scale.md](../docs/scale.md) has the results. This is how we got there, and what failed.
+All figures are ours, and each run was made once. [docs/scale.md](figures/scale.md) has the results. This is how we got there, and what failed.
 
 ## Slow edges made each other slower
 

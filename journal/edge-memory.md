@@ -19,6 +19,6 @@ A checkpoint of the tables was also encoded whole, 11 MB at once. It now goes to
 **The allocator was not the problem,** though we had guessed so. With five edges, jemalloc left 2 MiB more resident than glibc. With twelve, mimalloc left 6 to 10 MB more, and
 `malloc_trim` every few seconds 3 MB less, and 12 less on the busiest edge. We took the last. The CPU times of these runs were too noisy to tell apart.
 
-**The result is a miss, or half of one.** Among 1,000 edges, one has 75 MB of its own on average and 93 at most, and 101 MB resident with the shared program. See [scale](../docs/scale.md).
+**The result is a miss, or half of one.** Among 1,000 edges, one has 75 MB of its own on average and 93 at most, and 101 MB resident with the shared program. See [scale](figures/scale.md).
 What is left to try: the view for devices and the view for the API are derived separately (7 MB), and a payload is copied into its segment (up to 7 MB).
 An edge that answers an empty one also encodes the whole catalog at once.

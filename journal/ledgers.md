@@ -68,6 +68,6 @@ The hash is of what the keeper really counted, so [the fork shows in every later
 
 ## Four million marks
 
-Marks were in a B-tree in memory. They are now in 1,024 sorted arrays, at 28 bytes each: [docs/scale.md](../docs/scale.md#bytes-for-each-phone) has the figures.
+Marks were in a B-tree in memory. They are now in 1,024 sorted arrays, at 28 bytes each: [docs/scale.md](figures/scale.md#bytes-for-each-phone) has the figures.
 Filling one ledger with tiny batches, thousands a second, showed something else. The keeper that took them had 116 MB, and its mates 380 MB. A mate folds a batch only
 after asking about it, and asked about 256 at a time. With 2,048, all three had about 90 MB at a similar point. The machine was busy, and the second run was slower.

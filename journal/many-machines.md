@@ -1,7 +1,7 @@
 # Checking a load that is played from many machines
 
 All figures are ours. They are from rented virtual machines whose traffic went through tunnels that used their own cores. Their speed
-varies, by up to a factor of two between machines. The results are in [docs/scale.md](../docs/scale.md#on-real-machines).
+varies, by up to a factor of two between machines. The results are in [docs/scale.md](figures/scale.md#on-real-machines).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A reply for each phone, or shared segments
 
-[Packs](packs.md) have since replaced segments.
+**Overturned** by [packs](packs.md).
 
 The problem: in a profile of `storm.toml`, 28% of an edge's CPU went to building replies. A warm benchmark had said 0.9 ms a return. Under load it was
 about three times that, as each of 7,500 payloads cost a cache miss or two before it was copied.

@@ -1,5 +1,7 @@
 # How views carry metadata: dead dots, not pairs of contexts
 
+**Its last section is overturned** by [crossing-a-partition](crossing-a-partition.md).
+
 **Overturns** the starting design's pairs of contexts. **Confirms** its dots for each derivation, its
 bounds on growing values, and its unmaterialised product.
 

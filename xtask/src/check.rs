@@ -5,7 +5,7 @@ use std::{env, time::Instant};
 use anyhow::{Context, Result};
 
 use crate::{
-    faults,
+    faults, python,
     shell::{self, cargo},
     tools,
 };
@@ -20,9 +20,14 @@ const STEPS: [(&str, &str); 5] = [
     ("doc examples", "test --workspace --doc --no-fail-fast"),
 ];
 
+pub fn lint_scripts() -> Result<()> {
+    python::check()
+}
+
 pub fn run() -> Result<()> {
     let started = Instant::now();
     tools::install_missing()?;
+    lint_scripts().context("the scripts' lints failed: fix what is reported above")?;
     let count = STEPS.len() + 1;
     for (index, (name, arguments)) in STEPS.into_iter().enumerate() {
         let (number, elapsed_s) = (index + 1, started.elapsed().as_secs());

@@ -5,7 +5,10 @@ mod check;
 mod demo;
 mod faults;
 mod fuzz;
+#[cfg(test)]
+mod links;
 mod mutants;
+mod python;
 mod sdk;
 mod shell;
 mod tools;
@@ -38,6 +41,8 @@ enum Chore {
     FuzzApi(api::Options),
     /// Write the golden files in fuzz/seeds afresh, after a change of format that was meant.
     Golden,
+    /// Lint the Python and JavaScript files, and check their types.
+    LintScripts,
     /// Plant bugs in a scratch copy, one at a time, and show which checks catch each.
     Mutants {
         /// From xtask/mutants.toml. Without any, all of them.
@@ -56,6 +61,7 @@ fn main() -> ExitCode {
         Chore::Fuzz(options) => fuzz::run(&options),
         Chore::FuzzApi(options) => api::run(&options),
         Chore::Golden => fuzz::rewrite_seeds(),
+        Chore::LintScripts => check::lint_scripts(),
         Chore::Mutants { names } => mutants::run(&names),
         Chore::Sdk => sdk::run(),
         Chore::Test => check::run(),

@@ -1,4 +1,4 @@
-"""Draws scale.svg from the figures in docs/scale.md: python3 docs/plots/scale.py"""
+"""Draws scale.svg from the figures in ../scale.md: python3 journal/figures/plots/scale.py"""
 
 from math import log10
 from pathlib import Path
