@@ -1,5 +1,7 @@
 # Open: on a slow link, a change of the layout delays an edge that is catching up
 
+*The hellos are now paced, and both tests are scripts: see [seeds to scripts](../seeds-to-scripts.md).*
+
 **How it showed.** In [the last sweep](last-runs.md) of `sim --changes --slow-links`, on links of 10 KB/s. No answer was wrong, and given longer each history agrees. We counted each link's bytes by kind of message.
 
 **Hellos.** In seed 97500088 an edge was still catching up 30 s after healing, and all agreed at 34 s. An edge answers with a hello each message that was sent under another layout (`on_other_era`), and nothing paces that.

@@ -101,21 +101,30 @@ impl World {
     }
 
     pub fn appoint_beside(&mut self, beside: EdgeId, goal: Goal) {
+        let charter = self.any_charter();
+        self.appoint_from(charter, beside, goal);
+    }
+
+    /// Starts an administrator whose folder has `charter`.
+    pub fn appoint_from(&mut self, charter: Charter, beside: EdgeId, goal: Goal) {
         self.administration.serial += 1;
         let number = self.administration.serial;
         self.tell_story(format!("administrator {number}, beside edge {beside}, wants {goal:?}"));
-        let steward = self.steward_for(&goal);
+        let steward = Steward::new(goal.clone(), charter, self.rng.random());
         let administrator = Administrator { goal, steward, beside, round: 0, heard: Vec::new() };
         self.administration.at_work.insert(number, administrator);
         self.after(0, Event::Round(number));
     }
 
-    /// From a charter so old that its edges may all be gone, it starts from the latest instead.
     fn steward_for(&mut self, goal: &Goal) -> Steward {
+        Steward::new(goal.clone(), self.any_charter(), self.rng.random())
+    }
+
+    /// In place of one so old that its edges may all be gone, it gives the latest.
+    fn any_charter(&mut self) -> Charter {
         let Administration { earlier, charter, .. } = &self.administration;
         let is_of_use = |old: &&Charter| old.layout.edges().any(|it| !self.layout.is_retired(it));
-        let charter = earlier.choose(&mut self.rng).filter(is_of_use).unwrap_or(charter);
-        Steward::new(goal.clone(), charter.clone(), self.rng.random())
+        earlier.choose(&mut self.rng).filter(is_of_use).unwrap_or(charter).clone()
     }
 
     /// Ends one round of an administrator's, and begins the next.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use driftwood_lattice::Lattice;
 use driftwood_protocol::{MemoryStorage, Storage, stored_runs};
 
-use super::copies::Contents;
+use super::{copies::Contents, digest::Digest};
 
 #[derive(Clone, Default)]
 pub(super) struct Disk {
@@ -14,6 +14,8 @@ pub(super) struct Disk {
     contents: Arc<Contents>,
     /// What the open transaction has overwritten, oldest first.
     undo: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    /// Of every write that it has been given.
+    pub written: Digest,
     /// Whether the witness names the last commit.
     pub vouched: bool,
     pub is_full: bool,
@@ -127,6 +129,7 @@ impl Disk {
     }
 
     fn overwrite(&mut self, key: &[u8]) {
+        self.written.add(key);
         self.undo.push((key.to_vec(), self.data.0.remove(key)));
     }
 }
@@ -145,6 +148,7 @@ impl Storage for Disk {
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.overwrite(key);
+        self.written.add(value);
         self.data.put(key, value);
     }
 

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use driftwood_protocol::{
-    Charter, Edge, EdgeId, Millis, Outage, Output, Refusal, RelayKeys, Request, RequestId, Start,
-    Storage, VersionId,
+    Charter, Edge, EdgeId, Millis, Outage, Output, Refusal, RelayKeys, Request, RequestId,
+    Response, Start, Storage, VersionId,
 };
 use rand::RngExt;
 
@@ -13,6 +13,7 @@ use super::{
     add,
     assurances::{Debt, SafeEdit},
     copies::Contents,
+    dice::Source,
     disk::{CommitError, Disk},
     mix::Mix,
     packs::Packs,
@@ -111,7 +112,7 @@ impl World {
     pub fn arrive(&mut self, edge: EdgeId, event: Event) {
         if let Some(process) = &mut self.node(edge).process {
             process.inbox.push(event);
-            let commit_ms = self.rng.random_range(0..4);
+            let commit_ms = self.rng_of(Source::Turn(edge)).random_range(0..4);
             self.wake(edge, commit_ms);
         }
     }
@@ -218,6 +219,7 @@ impl World {
             self.kill(id);
             return Ok(());
         }
+        self.digest.add_numbers(&[disk.written.0]);
         let before = disk.contents().clone();
         if let Some(process) = process.as_mut().filter(|it| it.is_frozen) {
             if disk.is_full && !disk.is_rotten() {
@@ -241,7 +243,7 @@ impl World {
             Ok(has_written) => {
                 let dies = doom.take_if(|doom| *doom == Doom::AfterCommit && has_written).is_some();
                 if dies {
-                    outputs.truncate(self.rng.random_range(0..=outputs.len()));
+                    outputs.truncate(self.rng_of(Source::Turn(id)).random_range(0..=outputs.len()));
                 }
                 let node = self.node(id);
                 node.commits_until =
@@ -306,8 +308,9 @@ impl World {
 
     fn start(&mut self, id: EdgeId, clock: Millis) -> Result<()> {
         let app = self.file_for_start();
+        let entropy = self.rng_of(Source::EdgeStart(id)).random();
         let node = &mut self.edges[usize::from(id.0)];
-        let start = Start { vouched: node.disk.vouched, entropy: self.rng.random() };
+        let start = Start { vouched: node.disk.vouched, entropy };
         let (charter, tuning) = (node.file.clone(), self.mix.tuning);
         match Edge::open_tuned(app, charter, id, start, tuning, &mut node.disk, clock) {
             Ok(mut edge) => {
@@ -348,12 +351,31 @@ impl World {
                 response.iter().try_for_each(|response| self.check_reply(from, id, response))?;
                 self.note_offer(from, id);
                 self.observe_reply(from, id, &response)?;
-                self.travel(|| Event::Reply(id, response.clone()));
+                self.digest_reply(&response);
+                self.travel(from, || Event::Reply(id, response.clone()));
             }
-            Output::Pack { id, bytes } => self.keep_pack(from, id, bytes)?,
+            Output::Pack { id, bytes } => {
+                self.digest.add(&bytes);
+                self.keep_pack(from, id, bytes)?;
+            }
             Output::Changed(_) => {}
         }
         Ok(())
+    }
+
+    fn digest_reply(&mut self, response: &Result<Response, Refusal>) {
+        self.digest.add_numbers(&[self.now]);
+        match response {
+            Ok(Response::Synced(chunks)) => self.digest.add(&chunks.concat()),
+            Ok(Response::Written(how, token)) => {
+                self.digest.add_numbers(&[*how as u64]);
+                self.digest.add(token.encode().as_ref());
+            }
+            Ok(Response::Prepared(stamp)) => self.digest.add(stamp.encode().as_ref()),
+            // These are made from what is stored, and have no encoding of their own.
+            Ok(Response::Reached | Response::Doubts(_) | Response::Amended(_)) => {}
+            Err(refusal) => self.digest.add(refusal.to_string().as_bytes()),
+        }
     }
 
     /// What a running edge shows now.

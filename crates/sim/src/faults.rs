@@ -66,6 +66,10 @@ impl World {
 
     /// Has `fault` strike `edge` or `phone`, whichever it concerns.
     pub fn inject(&mut self, fault: Fault, edge: EdgeId, phone: usize, for_ms: u64) -> Result<()> {
+        self.drawing_apart(|world| world.injure(fault, edge, phone, for_ms))
+    }
+
+    fn injure(&mut self, fault: Fault, edge: EdgeId, phone: usize, for_ms: u64) -> Result<()> {
         let is_possible = match fault {
             Fault::WipeDisk | Fault::OldDisk | Fault::CorruptDisk => self.may_lose_disk(edge),
             Fault::PhoneCloned | Fault::PhoneForked => self.phones.len() < PHONES_MAX,

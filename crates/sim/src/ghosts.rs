@@ -71,6 +71,7 @@ impl World {
         if disk.commit().is_err() {
             return self.end_ghost();
         }
+        self.digest.add_numbers(&[disk.written.0]);
         let contents = disk.contents().clone();
         // A ghost takes one message a transaction, so it can have spoken for no other new version.
         let version = edge.charter().versions.current().map(|it| it.id());

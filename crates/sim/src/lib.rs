@@ -7,12 +7,15 @@ mod absences;
 mod assurances;
 mod changes;
 mod copies;
+mod dice;
+mod digest;
 mod disk;
 mod double_losses;
 mod edges;
 mod faults;
 mod ghosts;
 mod holdings;
+mod kinds;
 mod mix;
 mod network;
 mod operators;
@@ -31,9 +34,12 @@ mod world;
 use std::{
     collections::BTreeMap,
     panic::{AssertUnwindSafe, catch_unwind},
+    time::Instant,
 };
 
+use anyhow::Context;
 use indicatif::{ParallelProgressIterator, ProgressBar, ProgressStyle};
+use kinds::{Kind, Leg};
 use mix::Mix;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -52,36 +58,17 @@ pub struct Options {
     /// The seed of the first; the others follow on.
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
-    /// Inject no faults, and check instead that every sync is fresh.
+    #[command(flatten)]
+    kind: Kind,
+    /// Play `--seeds` histories of every kind and `--pairs` of every pair of kinds, and list each failure.
+    #[arg(long, conflicts_with_all = ["kind", "trace"])]
+    sweep: bool,
+    /// How many histories of each pair of kinds a sweep plays [default: a quarter of `--seeds`].
+    #[arg(long, requires = "sweep")]
+    pairs: Option<u64>,
+    /// Print a hash of every message and every write to a disk. Moving code must not change it.
     #[arg(long)]
-    calm: bool,
-    /// Keep keepers away for long, or for good, so that their mates fold without them.
-    #[arg(long, conflicts_with = "calm")]
-    absences: bool,
-    /// End each history with the loss of a whole ledger, and its sealing.
-    #[arg(long, conflicts_with_all = ["calm", "absences"])]
-    seals: bool,
-    /// Give the sealed ledger a summary of a few buckets, like that of a ledger with many writers.
-    #[arg(long, requires = "seals")]
-    coarse_summaries: bool,
-    /// Apply new SQL files too, and update the phones' games, among all else.
-    #[arg(long)]
-    upgrades: bool,
-    /// Have administrators grow the cluster, retire edges and replace machines, amid the faults.
-    #[arg(long, conflicts_with_all = ["calm", "absences", "seals"])]
-    changes: bool,
-    /// End each history with the loss of every disk, and a restore from a backup.
-    #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "changes"])]
-    restores: bool,
-    /// End each history with the loss of two disks, which alone had some safe writes.
-    #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "changes", "restores"])]
-    double_losses: bool,
-    /// Give the links between edges so little bandwidth that messages queue, also after healing.
-    #[arg(long, conflicts_with = "calm")]
-    slow_links: bool,
-    /// Keep the shipped sizes of packs, which no simulated view reaches, and cut no download.
-    #[arg(long)]
-    no_packs: bool,
+    digest: bool,
     /// Print all of a failed history, and not only its end.
     #[arg(long)]
     trace: bool,
@@ -106,18 +93,48 @@ struct Summary {
     fates: Fates,
     slowest_agreement_ms: u64,
     failed_seeds: Vec<u64>,
+    /// The sum of the histories' digests.
+    digest: u64,
     #[serde(skip)]
     stories: Vec<(String, Vec<String>)>,
 }
 
 /// Plays the histories, and fails if any of them does.
 pub fn run(options: &Options) -> anyhow::Result<()> {
+    if options.sweep { sweep(options) } else { play_one_kind(options) }
+}
+
+fn play_many(kind: &Kind, first_seed: u64, seeds: u64) -> anyhow::Result<Summary> {
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} histories, {eta} left")?;
-    let summary = (options.first_seed..options.first_seed + options.seeds)
+    let end = first_seed.checked_add(seeds).context("the seeds run past 2^64")?;
+    Ok((first_seed..end)
         .into_par_iter()
-        .progress_with(ProgressBar::new(options.seeds).with_style(style))
-        .map(|seed| play(seed, options.mix(seed)))
-        .reduce(Summary::default, Summary::plus);
+        .progress_with(ProgressBar::new(seeds).with_style(style))
+        .map(|seed| play(seed, kind.mix(seed)))
+        .reduce(Summary::default, Summary::plus))
+}
+
+fn sweep(options: &Options) -> anyhow::Result<()> {
+    let (mut all, pairs) = (Summary::default(), options.pairs.unwrap_or(options.seeds / 4));
+    for Leg { flags, kind, seeds } in kinds::sweep(options.seeds, pairs) {
+        let began = Instant::now();
+        let summary = play_many(&kind, options.first_seed, seeds)?;
+        let name = if flags.is_empty() { "(plain)" } else { flags };
+        let (failures, took_s) = (summary.failures, began.elapsed().as_secs_f64());
+        println!("{name:<32}{seeds:>7} histories{failures:>6} failed{took_s:>8.1} s");
+        for (seed, (failure, _)) in summary.failed_seeds.iter().zip(&summary.stories) {
+            let why = failure.lines().next().unwrap_or_default();
+            println!("  sim {flags} --first-seed {seed} --seeds 1 --trace\n    {why:.400}");
+        }
+        all = all.plus(summary);
+    }
+    all.print_end(options)?;
+    anyhow::ensure!(all.failures == 0, "each failure is listed with the command that replays it");
+    Ok(())
+}
+
+fn play_one_kind(options: &Options) -> anyhow::Result<()> {
+    let summary = play_many(&options.kind, options.first_seed, options.seeds)?;
     for (failure, _) in summary.stories.iter().skip(FAILURES_SHOWN) {
         println!("{}", failure.lines().next().unwrap_or_default());
     }
@@ -138,13 +155,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
             println!("  {fate:<28}{count:>12}{:>8.2}%", 100.0 * count as f64 / all as f64);
         }
     }
-    let Summary { histories, failures, slowest_agreement_ms: slowest_ms, .. } = summary;
-    println!(
-        "{histories} histories, {failures} failed; the slowest agreed {slowest_ms} ms after healing"
-    );
-    if options.json {
-        println!("{}", serde_json::to_string(&summary)?);
-    }
+    summary.print_end(options)?;
     match summary.failed_seeds.first() {
         Some(seed) => {
             anyhow::bail!("replay the first failure with --first-seed {seed} --seeds 1 --trace")
@@ -153,29 +164,11 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     }
 }
 
-impl Options {
-    fn mix(&self, seed: u64) -> Mix {
-        let mix = match () {
-            () if self.calm => Mix::calm(seed),
-            () if self.absences => Mix::with_absences(seed),
-            () if self.seals => Mix::with_a_seal(seed),
-            () if self.changes => Mix::with_changes(seed),
-            () if self.restores => Mix::with_a_restore(seed),
-            () if self.double_losses => Mix::with_double_losses(seed),
-            () => Mix::draw(seed),
-        };
-        let mix = Mix { has_upgrades: self.upgrades, ..mix };
-        let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };
-        let mix = if self.coarse_summaries { mix.with_coarse_summaries(seed) } else { mix };
-        if self.no_packs { mix } else { mix.with_packs(seed) }
-    }
-}
-
 fn play(seed: u64, mix: Mix) -> Summary {
     let mut world = World::new(seed, mix.clone());
     let outcome = catch_unwind(AssertUnwindSafe(|| world.play()));
     let outcome = outcome.unwrap_or_else(|_| Err(anyhow::anyhow!("the code panicked")));
-    let mut summary = Summary { histories: 1, ..Summary::default() };
+    let mut summary = Summary { histories: 1, digest: world.digest.0, ..Summary::default() };
     match outcome {
         Ok(agreement_ms) => summary.slowest_agreement_ms = agreement_ms,
         Err(failure) => {
@@ -197,9 +190,24 @@ fn add(counts: &mut Counts, more: Counts) {
 }
 
 impl Summary {
+    fn print_end(&self, options: &Options) -> anyhow::Result<()> {
+        let Self { histories, failures, slowest_agreement_ms: slowest_ms, digest, .. } = self;
+        println!(
+            "{histories} histories, {failures} failed; the slowest agreed {slowest_ms} ms after healing"
+        );
+        if options.digest {
+            println!("digest {digest:016x}");
+        }
+        if options.json {
+            println!("{}", serde_json::to_string(self)?);
+        }
+        Ok(())
+    }
+
     fn plus(mut self, other: Self) -> Self {
         self.histories += other.histories;
         self.failures += other.failures;
+        self.digest = self.digest.wrapping_add(other.digest);
         add(&mut self.faults, other.faults);
         add(&mut self.paths, other.paths);
         add(&mut self.writes, other.writes);

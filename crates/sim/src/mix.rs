@@ -89,6 +89,10 @@ impl Mix {
         }
     }
 
+    pub fn is_scripted(&self) -> bool {
+        self.action_gap_ms == 0
+    }
+
     /// The cluster and the clients that `seed` draws, without its faults.
     pub fn calm(seed: u64) -> Self {
         let (weather, tuning) = (Weather::CALM, Tuning::default());

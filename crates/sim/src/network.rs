@@ -6,7 +6,10 @@ use bytes::Bytes;
 use driftwood_protocol::{EdgeId, Millis};
 use rand::RngExt;
 
-use super::world::{Event, World};
+use super::{
+    dice::Source,
+    world::{Event, World},
+};
 
 /// The longest that a message is held up.
 const STRAGGLE_MS: u64 = 10_000;
@@ -66,6 +69,8 @@ impl World {
     }
 
     pub fn transmit(&mut self, route: Route, message: &Bytes) {
+        self.digest.add_numbers(&[self.now, route.0.0.into(), route.1.0.into()]);
+        self.digest.add(message);
         let is_on_time = if let Some(held) = self.network.held.get_mut(&route) {
             held.push(message.clone());
             false
@@ -73,7 +78,9 @@ impl World {
             let arrival = || Event::Message(route, message.clone());
             !self.network.is_cut(route)
                 && self.network.chokes.get(&route).is_none_or(|&most| message.len() <= most)
-                && self.queue(route, message.len()).is_some_and(|ms| self.travel_after(ms, arrival))
+                && self.queue(route, message.len()).is_some_and(|ms| {
+                    self.drawing_from(Source::Link(route), |world| world.travel_after(ms, arrival))
+                })
         };
         if !is_on_time {
             self.network.troubled_until.insert(route, self.now + STRAGGLE_MS);
@@ -98,12 +105,13 @@ impl World {
         Some(ends_us / 1000 + latency_ms - self.now)
     }
 
-    /// Schedules an arrival once, twice or not at all, as the weather has it. Says whether it is
-    /// on time.
-    pub fn travel(&mut self, arrival: impl Fn() -> Event) -> bool {
-        self.travel_after(0, arrival)
+    /// Carries a request to `edge`, or its reply.
+    pub fn travel(&mut self, edge: EdgeId, arrival: impl Fn() -> Event) {
+        self.drawing_from(Source::ClientLink(edge), |world| world.travel_after(0, arrival));
     }
 
+    /// Schedules an arrival once, twice or not at all, as the weather has it. Says whether it is
+    /// on time.
     fn travel_after(&mut self, least_ms: u64, arrival: impl Fn() -> Event) -> bool {
         let weather = self.mix.weather;
         let copies = match () {

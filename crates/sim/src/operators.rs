@@ -150,7 +150,7 @@ impl World {
 
     fn any_durability(&mut self) -> Durability {
         // A script has no random actions, and relies on what its writes are told.
-        let is_hasty = self.rng.random_bool(0.2) && self.mix.action_gap_ms > 0;
+        let is_hasty = self.rng.random_bool(0.2) && !self.mix.is_scripted();
         if is_hasty { Durability::Saved } else { Durability::Safe }
     }
 

@@ -76,8 +76,10 @@ impl World {
             self.tell_story(format!("phone {number} loses its link at byte {start} of {id}"));
             return self.lose_link(number);
         }
-        let at_edge =
-            self.pack_at(edge, id).filter(|_| self.edges[usize::from(edge.0)].stopped == 0);
+        // A real edge keeps only its newest packs.
+        let is_evicted = self.befalls("pack_evicted", self.mix.cache_faults / 100.0);
+        let is_served = !is_evicted && self.edges[usize::from(edge.0)].stopped == 0;
+        let at_edge = self.pack_at(edge, id).filter(|_| is_served);
         if let Some(pack) = &at_edge {
             self.cache.insert(id, pack.clone());
         }

@@ -15,11 +15,18 @@ use rand::RngExt;
 
 use super::{
     copies::{Name, UpdateStamp},
+    dice::Source,
     disk::Disk,
     record::{Effect, Reading, Told},
     schema::{APP, WIDEST, random_tally_op, relation},
     world::{Call, World},
 };
+
+/// What a script's two phones hold.
+const SCRIPTED_SUBSCRIPTIONS: [[&str; 7]; 2] = [
+    ["campaigns", "impressions", "tracers", "live", "ads", "both_ways", "pairs"],
+    ["campaigns", "budget", "tracers", "probes", "live", "ads", "pairs"],
+];
 
 pub(super) struct Phone {
     pub device: Device,
@@ -109,15 +116,13 @@ impl World {
     pub fn install_phones(&mut self) -> Result<()> {
         for number in 0..self.mix.phones {
             let (edge, any_edge) = (self.any_edge(), self.any_edge());
+            let keeper = if self.mix.is_scripted() { EdgeId(self.mix.edges - 1) } else { any_edge };
             let home =
-                self.layout.ledgers_of(any_edge).next().context("every edge keeps a ledger")?;
+                self.layout.ledgers_of(keeper).next().context("every edge keeps a ledger")?;
             let identity =
                 Identity { subject: format!("phone {number}"), role: "phone".into(), home };
             self.add_phone(identity, edge, Folder::default())?;
-            let readable =
-                APP.relations().map(|(id, _)| id).filter(|&id| APP.may_read("phone", id));
-            for id in readable.filter(|&id| id == relation("tracers") || self.rng.random_bool(0.3))
-            {
+            for id in self.subscriptions(number) {
                 let Phone { device, folder, .. } = &mut self.phones[number];
                 device.subscribe(&mut folder.disk, id)?;
                 device.set_piece_bytes(&mut folder.disk, id, self.mix.download_piece_bytes);
@@ -127,13 +132,22 @@ impl World {
         Ok(())
     }
 
+    fn subscriptions(&mut self, number: usize) -> Vec<RelationId> {
+        if self.mix.is_scripted() {
+            return SCRIPTED_SUBSCRIPTIONS[number % 2].map(relation).to_vec();
+        }
+        let readable = APP.relations().map(|(id, _)| id).filter(|&id| APP.may_read("phone", id));
+        readable.filter(|&id| id == relation("tracers") || self.rng.random_bool(0.3)).collect()
+    }
+
     pub fn add_phone(
         &mut self,
         identity: Identity,
         edge: EdgeId,
         mut folder: Folder,
     ) -> Result<()> {
-        let device = self.open_device(&identity, folder.app.clone(), &mut folder.disk)?;
+        let number = self.phones.len();
+        let device = self.open_device(number, &identity, folder.app.clone(), &mut folder.disk)?;
         let backups = Vec::new();
         self.phones.push(Phone {
             device,
@@ -152,11 +166,13 @@ impl World {
 
     fn open_device(
         &mut self,
+        number: usize,
         identity: &Identity,
         app: Option<Arc<App>>,
         disk: &mut Disk,
     ) -> Result<Device> {
-        let start = Start { vouched: disk.vouched, entropy: self.rng.random() };
+        let entropy = self.rng_of(Source::PhoneStart(number)).random();
+        let start = Start { vouched: disk.vouched, entropy };
         let device = Device::open(app.unwrap_or(APP.clone()), identity, start, disk)?;
         // A device may be used even if this commit finds the disk full.
         _ = disk.commit();
@@ -168,7 +184,7 @@ impl World {
         let mut disk = std::mem::take(&mut self.phones[number].folder.disk);
         disk.roll_back();
         let Phone { identity, folder, .. } = &self.phones[number];
-        let device = self.open_device(&identity.clone(), folder.app.clone(), &mut disk)?;
+        let device = self.open_device(number, &identity.clone(), folder.app.clone(), &mut disk)?;
         let phone = &mut self.phones[number];
         (phone.device, phone.folder.disk, phone.is_syncing) = (device, disk, false);
         phone.launch += 1;
@@ -184,6 +200,7 @@ impl World {
     fn check_phone(&mut self, number: usize) -> Result<()> {
         self.check_new_doubts(number)?;
         let Phone { device, folder, .. } = &mut self.phones[number];
+        self.digest.add_numbers(&[folder.disk.written.0]);
         let holder = device.holder();
         let dead = DotSet::join_all(device.subscribed().map(|id| holder.state(id).dead()));
         // A game cannot ask for a tally that it was built without.
@@ -258,11 +275,26 @@ impl World {
     }
 
     pub fn sync(&mut self, number: usize, edge: EdgeId) -> Result<()> {
+        self.begin_attempt(number, edge, Device::begin_sync)
+    }
+
+    /// A sync that sends no writes.
+    #[cfg(test)]
+    pub fn download(&mut self, number: usize, edge: EdgeId) -> Result<()> {
+        self.begin_attempt(number, edge, |device| device.begin_download())
+    }
+
+    fn begin_attempt(
+        &mut self,
+        number: usize,
+        edge: EdgeId,
+        begin: fn(&mut Device) -> Session,
+    ) -> Result<()> {
         let phone = &mut self.phones[number];
         if std::mem::replace(&mut phone.is_syncing, true) {
             return Ok(());
         }
-        let (session, launch) = (phone.device.begin_sync().with_packs(), phone.launch);
+        let (session, launch) = (begin(&mut phone.device).with_packs(), phone.launch);
         let session =
             session.with_small_pieces(self.befalls("small_pieces", self.mix.weather.cuts));
         self.tell_story(format!("phone {number} syncs at edge {edge}"));
@@ -281,7 +313,9 @@ impl World {
         let exchange = device.request(&mut folder.disk, &attempt.session)?;
         folder.versions.insert(exchange.request.version);
         let caller = Caller { subject: identity.subject.clone(), role: identity.role.clone() };
-        let request = Request::Sync(caller, SyncRequest::decode(&exchange.request.encode())?);
+        let body = exchange.request.encode();
+        self.digest.add(&body);
+        let request = Request::Sync(caller, SyncRequest::decode(&body)?);
         self.call(
             attempt.edge,
             request,

@@ -3,9 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use driftwood_flow::{App, Edit, RelationId, Row, TallyOp, Value};
-use rand::{RngExt, rngs::StdRng};
+use rand::RngExt;
 
-use super::upgrades::Shape;
+use super::{dice::Rng, upgrades::Shape};
 
 /// Few keys, so that writes collide.
 pub(super) const KEYS: i64 = 5;
@@ -20,7 +20,7 @@ pub(super) fn relation(name: &str) -> RelationId {
     APP.find(name).expect("app.sql has it")
 }
 
-pub(super) fn random_tally_op(rng: &mut StdRng) -> (RelationId, i64, TallyOp) {
+pub(super) fn random_tally_op(rng: &mut Rng) -> (RelationId, i64, TallyOp) {
     let (name, op) = match rng.random_range(0..8) {
         0 => ("budget", TallyOp::Add(rng.random_range(-5..=5))),
         1 => ("best", TallyOp::Offer(rng.random_range(-50..50))),
@@ -32,7 +32,7 @@ pub(super) fn random_tally_op(rng: &mut StdRng) -> (RelationId, i64, TallyOp) {
     (relation(name), rng.random_range(0..KEYS), op)
 }
 
-pub(super) fn random_edit(rng: &mut StdRng) -> Edit {
+pub(super) fn random_edit(rng: &mut Rng) -> Edit {
     let id = rng.random_range(0..KEYS);
     let insert = |name, values: &[Value]| Edit::Insert {
         table: relation(name),

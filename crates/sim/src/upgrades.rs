@@ -42,6 +42,9 @@ impl Shape {
     /// A file that declares every relation that any file does.
     pub const WIDEST: Self = Self { additions: EVERYTHING, priority_default: 0, forms: [0; 5] };
 
+    #[cfg(test)]
+    pub const WITH_A_SPARE_VIEW: Self = Self { forms: [0, 0, 0, 0, 1], ..Self::WIDEST };
+
     pub fn app(self) -> Arc<App> {
         let has = |addition| self.additions & addition == addition;
         let priority =

@@ -41,6 +41,10 @@ struct Due {
 impl World {
     /// Returns how long it took until everything agreed.
     pub fn heal_and_judge(&mut self) -> Result<u64> {
+        self.drawing_apart(Self::await_agreement)
+    }
+
+    fn await_agreement(&mut self) -> Result<u64> {
         let stragglers_ms = if self.mix.weather.stragglers > 0.0 { 10_000 } else { ROUND_MS };
         self.heal();
         self.finish_changes()?;

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use bytes::Bytes;
 use driftwood_protocol::{EdgeId, Layout, Millis, Refusal, Request, RequestId, Response};
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::RngExt;
 
 use super::{
     Counts, Fates,
     changes::Administration,
+    dice::{Dice, Rng, Source},
+    digest::Digest,
     edges::EdgeNode,
     faults::Undo,
     ghosts::Ghost,
@@ -28,7 +30,11 @@ const UPGRADE_GAP_MS: u64 = 1000;
 
 pub(super) struct World {
     pub now: Millis,
-    pub rng: StdRng,
+    /// That of the event under way. Between events, that of the plot.
+    pub rng: Rng,
+    pub dice: Dice,
+    /// Of every message, reply and write to a disk so far.
+    pub digest: Digest,
     pub mix: Mix,
     /// The latest that has been chosen.
     pub layout: Layout,
@@ -89,9 +95,12 @@ impl World {
     pub fn new(seed: u64, mix: Mix) -> Self {
         let layout = Layout::for_edges(mix.edges);
         let node = |_| EdgeNode { file: layout.clone().into(), ..EdgeNode::default() };
+        let mut dice = Dice::new(seed);
         let mut world = Self {
             now: 0,
-            rng: StdRng::seed_from_u64(seed),
+            rng: dice.next(Source::Plot, 0),
+            dice,
+            digest: Digest::default(),
             edges: layout.edges().map(node).collect(),
             administration: Administration::new(layout.clone()),
             ghost: None,
@@ -156,10 +165,33 @@ impl World {
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
             let ((at, _), event) = next.remove_entry();
             self.now = at;
-            self.handle(event)?;
+            match self.source_of(&event) {
+                Some(source) => self.drawing_from(source, |world| world.handle(event))?,
+                None => self.handle(event)?,
+            }
         }
         self.now = end;
         Ok(())
+    }
+
+    /// Whose generator an event draws from. The others draw only through their edge or link.
+    fn source_of(&self, event: &Event) -> Option<Source> {
+        Some(match event {
+            Event::Act => Source::Workload,
+            Event::Strike => Source::Faults,
+            Event::Upgrade => Source::Upgrades,
+            Event::Absence => Source::Absences,
+            Event::Change => Source::Changes,
+            &Event::Round(administrator) => Source::Administrator(administrator),
+            Event::Part(attempt) => Source::Download(attempt.phone),
+            Event::Reply(id, _) | Event::GiveUp(id) => match self.calls.get(id)? {
+                Call::Phone(sync) => Source::Download(sync.attempt.phone),
+                Call::Operator(_) | Call::Administrator(..) => Source::Operators,
+            },
+            Event::Message(..) | Event::Request(..) | Event::Wake(_) | Event::Undo(_) => {
+                return None;
+            }
+        })
     }
 
     fn handle(&mut self, event: Event) -> Result<()> {
@@ -224,10 +256,13 @@ impl World {
         }
         self.calls.insert(id, call);
         if !matches!(request, Request::Write(..)) {
-            self.travel(|| Event::Request(edge, id, request.clone()));
-        } else if !self.befalls("message_lost", self.mix.weather.loss) {
-            self.after(1, Event::Request(edge, id, request));
+            return self.travel(edge, || Event::Request(edge, id, request.clone()));
         }
+        self.drawing_from(Source::ClientLink(edge), |world| {
+            if !world.befalls("message_lost", world.mix.weather.loss) {
+                world.after(1, Event::Request(edge, id, request));
+            }
+        });
     }
 
     pub fn after(&mut self, delay_ms: u64, event: Event) {

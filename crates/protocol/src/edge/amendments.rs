@@ -312,7 +312,7 @@ impl Edge {
                 }
                 self.parts.amendments.on_digest(from, hello.charter_digest, io)
             }
-            _ => true,
+            _ => io.links.may_tell_era(from, now),
         };
         if should_hear_us {
             self.say_hello(from, false, now);

@@ -1,10 +1,9 @@
 //! Whom an edge waits for after it has lost its disk. [`World::check_caught_up`] judges each step.
 
 use driftwood_protocol::{Charter, Goal};
-use rand::RngExt;
 
 use super::{changes::more, *};
-use crate::{disk::Disk, upgrades::Shape};
+use crate::{dice::Source, disk::Disk, upgrades::Shape};
 
 const D: EdgeId = EdgeId(3);
 /// An envelope has a version, a run and an era, and then the kind of its message.
@@ -604,7 +603,7 @@ fn the_second_edge_in_a_seat_is_not_founded_again_whichever_lineage_is_greater()
         let (mut world, mut routes) = (settled(3)?, Vec::new());
         world.split_off(&[A, B], &mut routes);
         assert_eq!(world.insert_safely(A)?, Told::Safe);
-        (0..draws).for_each(|_| _ = world.rng.random::<u128>());
+        (0..draws).for_each(|_| _ = world.rng_of(Source::EdgeStart(A)));
         world.wipe(A);
         world.node(A).has_first_files = true;
         world.split_off(&[B], &mut routes);

@@ -8,12 +8,9 @@ use crate::network::Route;
 const D: EdgeId = EdgeId(3);
 const E: EdgeId = EdgeId(4);
 
-/// See `journal/changing-the-layout.md` and `journal/catching-up.md` for what each showed.
-const ONCE_FAILED: &[u64] = &[85, 248, 278, 1_013_915, 2_011_528, 2_012_888, 2_014_260];
-
 #[test]
 fn fixed_seeds_change_the_layout_amid_faults_and_keep_every_promise() {
-    let seeds = (0..60).into_par_iter().chain(ONCE_FAILED.par_iter().copied());
+    let seeds = (0..60).into_par_iter();
     let histories = seeds.map(|seed| play(seed, Mix::with_changes(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
@@ -32,23 +29,6 @@ fn fixed_seeds_change_the_layout_amid_faults_and_keep_every_promise() {
     }
 }
 
-/// See `journal/bugs/roll-call-debt.md`.
-#[test]
-fn a_cloned_phone_is_soon_current_after_many_changes_have_cut_roll_calls_short() {
-    let seed = 60_004_169;
-    let summary = play(seed, Mix::with_changes(seed).with_packs(seed));
-    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
-}
-
-/// See `journal/bugs/false-alarms-of-the-simulator.md`.
-#[test]
-fn an_administrator_who_hears_only_an_edge_that_was_given_up_does_not_keep_its_turn_for_ever() {
-    let seed = 97_000_751;
-    let summary = play(seed, Mix::with_changes(seed).with_packs(seed));
-    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
-    assert!(summary.paths.contains_key("administrators_misled"), "the history has gone astray");
-}
-
 pub(super) fn more(name: &str, count: usize) -> Goal {
     let newcomer = |number| {
         let residence = Residence { client: format!("{name} {number}"), ..Residence::default() };
@@ -58,7 +38,7 @@ pub(super) fn more(name: &str, count: usize) -> Goal {
 }
 
 /// Faults and administrators go on, though no client acts by itself.
-fn unhealed(edges: u16) -> Result<World> {
+pub(super) fn unhealed(edges: u16) -> Result<World> {
     let mut world = settled(edges)?;
     world.mix.duration_ms = u64::MAX;
     Ok(world)
@@ -71,7 +51,7 @@ fn cut_off_a(world: &mut World) -> Vec<Route> {
     routes
 }
 
-fn finish(mut world: World) -> Result<World> {
+pub(super) fn finish(mut world: World) -> Result<World> {
     world.mix.duration_ms = 0;
     world.heal_and_judge().map(|_| world)
 }
@@ -232,7 +212,7 @@ fn a_write_does_not_become_safe_because_its_edge_retires() -> Result<()> {
 
 impl World {
     /// Chooses a layout without a vote, and tells only `edges` of it.
-    fn impose(&mut self, layout: Layout, edges: &[EdgeId]) -> Result<()> {
+    pub(super) fn impose(&mut self, layout: Layout, edges: &[EdgeId]) -> Result<()> {
         let charter = Charter::from(layout);
         self.note_charter(&charter)?;
         for &edge in edges {
@@ -242,7 +222,7 @@ impl World {
     }
 
     /// Sends an add over HTTP, so that no phone has a copy. Returns its claim.
-    fn add_at(&mut self, edge: EdgeId) -> Result<usize> {
+    pub(super) fn add_at(&mut self, edge: EdgeId) -> Result<usize> {
         let probe = self.record.next_probe();
         let write = self.tally_write(probe);
         self.write_safely_at(edge, write)
@@ -538,14 +518,6 @@ fn a_replaced_machine_that_still_runs_is_a_second_disk_for_a_sql_file() -> Resul
     world.sync(0, B)?;
     world.run_for(2000)?;
     world.heal_and_judge().map(drop)
-}
-
-/// See `journal/bugs/shortfall-counted-twice.md`.
-#[test]
-fn the_history_in_which_a_wiped_keeper_once_counted_a_shortfall_twice() {
-    let seed = 60_500_193;
-    let mix = Mix { has_upgrades: true, ..Mix::with_changes(seed) };
-    assert_eq!(play(seed, mix.with_packs(seed)).failed_seeds, [0; 0]);
 }
 
 /// The only keeper of ledger 0 that D and E reach has an empty book: D, whose seat has just moved

@@ -180,19 +180,6 @@ fn the_lost_disk_of_an_update_counts_for_a_fork_if_it_was_lost_after_the_update_
     Ok(())
 }
 
-/// In 20182, the stamp had become safe in a cluster of one.
-#[test]
-fn histories_in_which_a_fork_wrote_under_a_stamp_that_was_safe_already() {
-    let changes = [20182, 1000897, 1014067].map(|seed| (seed, Mix::with_changes(seed)));
-    let others = [
-        (1019935, Mix::with_double_losses(1019935)),
-        (1003393, Mix { has_upgrades: true, ..Mix::draw(1003393) }),
-    ];
-    for (seed, mix) in changes.into_iter().chain(others) {
-        assert_eq!(play(seed, mix).failed_seeds, [0; 0]);
-    }
-}
-
 /// Seed 2024137.
 #[test]
 fn the_two_disks_of_a_safe_edit_need_not_hold_it_at_the_same_time() -> Result<()> {
@@ -382,12 +369,5 @@ fn phones_that_synced_between_two_losses_end_as_the_edges_do() {
         "writes_come_back",
     ] {
         assert!(summary.paths.get(path) >= Some(&10), "few histories reached {path}");
-    }
-}
-
-#[test]
-fn a_history_in_which_doubt_reached_beyond_the_last_hidden_add() {
-    for seed in [69, 9353] {
-        assert_eq!(play(seed, Mix::with_double_losses(seed)).failed_seeds, [0; 0]);
     }
 }

@@ -1,13 +1,16 @@
-//! A fixed set of seeds, every seed that ever failed, and the histories that random search misses.
+//! The first seeds of each kind, and scripts: for each history that once failed, and for those that
+//! random search misses. No test pins a seed, since a seed's path follows the protocol.
 
 mod catching_up;
 mod changes;
 mod confirmed;
 mod counts;
+mod dice;
 mod excesses;
 mod excuses;
 mod gaps;
 mod losses;
+mod once_failed;
 mod packs;
 mod pacts;
 mod safe;
@@ -41,20 +44,13 @@ use super::{
     world::{Call, Event, World},
 };
 
-/// See `journal/simulation.md` for what each showed.
-const ONCE_FAILED: &[u64] = &[
-    364, 433, 688, 849, 894, 1103, 1262, 1319, 1713, 2498, 1343, 1797, 1899, 2307, 2335, 489,
-    10921, 2024137, 2036928, 2091045, 14_009_128,
-];
-const ONCE_FAILED_CALM: &[u64] = &[1317];
-
 const A: EdgeId = EdgeId(0);
 const B: EdgeId = EdgeId(1);
 const C: EdgeId = EdgeId(2);
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let seeds = (0..600).into_par_iter().chain(ONCE_FAILED.par_iter().copied());
+    let seeds = (0..600).into_par_iter();
     let summary =
         seeds.map(|seed| play(seed, Mix::draw(seed))).reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
@@ -100,7 +96,7 @@ fn an_edge_whose_disk_stays_full_finds_out_that_it_is_behind() {
 
 #[test]
 fn without_faults_a_sync_reflects_its_own_batch_and_all_that_is_five_seconds_old() {
-    let seeds = (0..100).into_par_iter().chain(ONCE_FAILED_CALM.par_iter().copied());
+    let seeds = (0..100).into_par_iter();
     let histories = seeds.map(|seed| play(seed, Mix::calm(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
@@ -123,10 +119,7 @@ fn two_keepers_fold_without_an_absent_third_and_lose_nothing() {
 
 #[test]
 fn a_sealed_ledger_reports_each_doubt_once_and_masks_nothing() {
-    let histories = (0..40)
-        .into_par_iter()
-        .chain([1385, 1452, 1530, 5196, 1002786, 1005239, 1009982, 1010339])
-        .map(|seed| play(seed, Mix::with_a_seal(seed)));
+    let histories = (0..40).into_par_iter().map(|seed| play(seed, Mix::with_a_seal(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
     assert!(summary.paths.contains_key("doubts_checked"));
@@ -136,8 +129,7 @@ fn a_sealed_ledger_reports_each_doubt_once_and_masks_nothing() {
 #[test]
 fn new_files_among_every_fault_break_no_promise() {
     let mix = |seed| Mix { has_upgrades: true, ..Mix::draw(seed) };
-    // See `journal/catching-up.md` and `journal/bugs/last-runs.md` for what the last two showed.
-    let seeds = (0..150).into_par_iter().chain([1_007_319, 60_004_517]);
+    let seeds = (0..150).into_par_iter();
     let histories = seeds.map(|seed| play(seed, mix(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
@@ -148,21 +140,11 @@ fn new_files_among_every_fault_break_no_promise() {
 
 #[test]
 fn a_restored_cluster_counts_what_phones_still_hold_once() {
-    let seeds = (0..40).into_par_iter().chain([1_006_332]);
+    let seeds = (0..40).into_par_iter();
     let histories = seeds.map(|seed| play(seed, Mix::with_a_restore(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
     assert!(summary.paths.contains_key("gaps_filled"));
-}
-
-#[test]
-fn a_seed_replays_exactly() {
-    let story = || {
-        let mut world = World::new(7, Mix::draw(7));
-        world.play().unwrap();
-        (world.story, world.faults, world.paths)
-    };
-    assert_eq!(story(), story());
 }
 
 /// A cluster that has settled, whose phones all have ledger 0 as their home.

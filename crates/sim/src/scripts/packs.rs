@@ -6,16 +6,6 @@ use strum::VariantArray;
 use crate::{Summary, mix::Mix, packs::CacheFault, play};
 
 #[test]
-fn histories_of_upgrades_that_once_failed_keep_every_promise() {
-    for seed in [15_005_811, 15_010_168] {
-        assert_eq!(
-            play(seed, Mix { has_upgrades: true, ..Mix::draw(seed) }.with_packs(seed)).failed_seeds,
-            [0; 0]
-        );
-    }
-}
-
-#[test]
 fn packs_from_a_faulty_cache_over_links_that_drop_break_no_promise() {
     let kinds: [fn(u64) -> Mix; 8] = [
         Mix::draw,

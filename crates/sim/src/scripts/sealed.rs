@@ -579,7 +579,8 @@ fn known_issue_a_sealed_ledger_leaves_out_a_safe_add_behind_a_destroyed_one() {
         let mut world = settled(6)?;
         world.add_on_phone(1, 100)?;
         world.drain_phone(1, A)?;
-        let routes = world.cut_off(&[A, B, C]);
+        // With C apart the first add cannot fold, so the phone keeps it.
+        let routes = [world.cut_off(&[A, B, C]), world.isolate(C)].concat();
         world.add_on_phone(0, 1)?;
         world.sync(0, A)?;
         world.run_for(500)?;

@@ -283,38 +283,3 @@ fn every_promise_holds_on_links_where_messages_queue() {
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
 }
-
-/// See `journal/bugs/epochs-starved-roll-calls.md`.
-#[test]
-fn cloned_phones_are_soon_current_while_edges_recover_one_after_another() {
-    let seed = 92_600_502;
-    let summary = play(seed, Mix::with_absences(seed).with_slow_links(seed).with_packs(seed));
-    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
-}
-
-/// See `journal/bugs/slow-links-and-new-layouts.md`.
-fn change_over_slow_links(seed: u64) {
-    let summary = play(seed, Mix::with_changes(seed).with_slow_links(seed).with_packs(seed));
-    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
-}
-
-#[test]
-#[should_panic(expected = "30 s after healing, Status { id: EdgeId(0), catching_up: true")]
-fn known_issue_hellos_fill_a_slow_link_when_the_layout_changes() {
-    change_over_slow_links(97_500_088);
-}
-
-#[test]
-#[should_panic(expected = "}])] never ends")]
-fn known_issue_an_edge_on_a_slow_link_catches_up_afresh_under_each_layout() {
-    change_over_slow_links(97_510_122);
-}
-
-/// See `journal/bugs/lost-totals-that-still-hide-adds.md`.
-#[test]
-#[should_panic(expected = "up: 4096, down: 0 }) by phone 0 was told Folded, and is lost")]
-fn known_issue_what_a_seal_leaves_out_hides_a_safe_add_to_another_ledger() {
-    let seed = 97_511_422;
-    let summary = play(seed, Mix::with_a_seal(seed).with_slow_links(seed).with_packs(seed));
-    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
-}

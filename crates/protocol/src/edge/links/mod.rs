@@ -71,6 +71,8 @@ struct Peer {
     fresh_until: Millis,
     needs_us_until: Millis,
     suspect_until: Millis,
+    /// The era that it was last told of in answer to a message of another, and until when that will do.
+    told_era: (u64, Millis),
     window: Window,
 }
 
@@ -111,6 +113,17 @@ impl Links {
         self.era = era;
         self.counted.clear();
         self.withheld.clear();
+    }
+
+    /// Whether to tell `edge`, which is in another era, of this one. Once a round will do: a hello
+    /// for each message of its backlog would fill a slow link.
+    pub fn may_tell_era(&mut self, edge: EdgeId, now: Millis) -> bool {
+        let (era, until) = &mut self.peers.entry(edge).or_default().told_era;
+        let is_due = *era != self.era || *until <= now;
+        if is_due {
+            (*era, *until) = (self.era, now + ROUND_MS);
+        }
+        is_due
     }
 
     /// A number that this edge has never used, in this run or another.

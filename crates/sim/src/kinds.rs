@@ -1,0 +1,106 @@
+//! The kinds of history, as the command line names them.
+
+use clap::Parser;
+
+use super::mix::Mix;
+
+/// What `--sweep` plays `--seeds` of.
+const KINDS: &[&str] = &[
+    "",
+    "--calm",
+    "--absences",
+    "--seals",
+    "--changes",
+    "--restores",
+    "--double-losses",
+    "--upgrades",
+    "--slow-links",
+];
+
+/// What `--sweep` plays `--pairs` of.
+const PAIRS: &[&str] = &[
+    "--calm --upgrades",
+    "--absences --upgrades",
+    "--seals --upgrades",
+    "--changes --upgrades",
+    "--restores --upgrades",
+    "--double-losses --upgrades",
+    "--absences --slow-links",
+    "--seals --slow-links",
+    "--changes --slow-links",
+    "--restores --slow-links",
+    "--double-losses --slow-links",
+    "--upgrades --slow-links",
+];
+
+/// The options that choose what a seed plays.
+#[derive(Clone, Debug, Parser)]
+#[group(id = "kind")]
+#[command(no_binary_name = true, group = clap::ArgGroup::new("plot"))]
+pub(super) struct Kind {
+    /// Inject no faults, and check instead that every sync is fresh.
+    #[arg(long, group = "plot")]
+    calm: bool,
+    /// Keep keepers away for long, or for good, so that their mates fold without them.
+    #[arg(long, group = "plot")]
+    absences: bool,
+    /// End each history with the loss of a whole ledger, and its sealing.
+    #[arg(long, group = "plot")]
+    seals: bool,
+    /// Give the sealed ledger a summary of a few buckets, like that of a ledger with many writers.
+    #[arg(long, requires = "seals")]
+    coarse_summaries: bool,
+    /// Apply new SQL files too, and update the phones' games, among all else.
+    #[arg(long)]
+    upgrades: bool,
+    /// Have administrators grow the cluster, retire edges and replace machines, amid the faults.
+    #[arg(long, group = "plot")]
+    changes: bool,
+    /// End each history with the loss of every disk, and a restore from a backup.
+    #[arg(long, group = "plot")]
+    restores: bool,
+    /// End each history with the loss of two disks, which alone had some safe writes.
+    #[arg(long, group = "plot")]
+    double_losses: bool,
+    /// Give the links between edges so little bandwidth that messages queue, also after healing.
+    #[arg(long, conflicts_with = "calm")]
+    slow_links: bool,
+    /// Keep the shipped sizes of packs, which no simulated view reaches, and cut no download.
+    #[arg(long)]
+    no_packs: bool,
+}
+
+/// One part of a sweep.
+pub(super) struct Leg {
+    pub flags: &'static str,
+    pub kind: Kind,
+    pub seeds: u64,
+}
+
+/// Each kind with so many `seeds`, and then each pair of kinds with so many `pairs`.
+pub(super) fn sweep(seeds: u64, pairs: u64) -> impl Iterator<Item = Leg> {
+    let leg = |flags: &&'static str, seeds| {
+        let kind = Kind::try_parse_from(flags.split_whitespace()).expect("these are its options");
+        Leg { flags, kind, seeds }
+    };
+    let kinds = KINDS.iter().map(move |flags| leg(flags, seeds));
+    kinds.chain(PAIRS.iter().map(move |flags| leg(flags, pairs))).filter(|leg| leg.seeds > 0)
+}
+
+impl Kind {
+    pub fn mix(&self, seed: u64) -> Mix {
+        let mix = match () {
+            () if self.calm => Mix::calm(seed),
+            () if self.absences => Mix::with_absences(seed),
+            () if self.seals => Mix::with_a_seal(seed),
+            () if self.changes => Mix::with_changes(seed),
+            () if self.restores => Mix::with_a_restore(seed),
+            () if self.double_losses => Mix::with_double_losses(seed),
+            () => Mix::draw(seed),
+        };
+        let mix = Mix { has_upgrades: self.upgrades, ..mix };
+        let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };
+        let mix = if self.coarse_summaries { mix.with_coarse_summaries(seed) } else { mix };
+        if self.no_packs { mix } else { mix.with_packs(seed) }
+    }
+}
