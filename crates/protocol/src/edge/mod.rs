@@ -595,7 +595,8 @@ impl Edge {
         let (taken, safe) = parts.ledgers.progress();
         self.links.release(taken, safe, now);
 
-        let soon = if self.has_deadlines() { now + POLL_MS } else { Millis::MAX };
+        let soon =
+            if self.has_deadlines() || self.is_behind() { now + POLL_MS } else { Millis::MAX };
         let soon = if self.clients.has_ready() { now } else { soon };
         let soon = soon.min(self.parts.next_timer().unwrap_or(soon));
         self.next_timer = soon.min(self.hello_at);
