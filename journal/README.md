@@ -11,6 +11,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [engine](engine.md), [sql](sql.md): the operators' speed and memory, and the optimiser
 - [joins](joins.md): keys inside an `OR`, and refusing a join that would stop the cluster
 - [upgrades](upgrades.md): a new SQL file in a running cluster, with no vote and no migration
+- [files](files.md): reading CSV and SQL that other programs wrote, and refusing what could mean two things
 - [why](why.md): explaining a row without recording anything
 
 **Counting once**

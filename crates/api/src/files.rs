@@ -20,16 +20,21 @@ pub enum FileError {
     Invalid(PathBuf, String),
 }
 
-/// Reads a whole file as text.
+/// Reads a whole file as text, whatever its byte order mark and line ends.
 pub fn read(path: &Path) -> Result<String, FileError> {
-    fs::read_to_string(path).map_err(|error| FileError::Io(path.to_owned(), error))
+    driftwood_text::read(path).map_err(|error| FileError::Io(path.to_owned(), error))
+}
+
+/// Reads a SQL file, whose line ends stay as they are.
+pub fn read_sql(path: &Path) -> Result<String, FileError> {
+    driftwood_text::read_verbatim(path).map_err(|error| FileError::Io(path.to_owned(), error))
 }
 
 /// Reads a TOML file.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    toml::from_str(&read(path)?).map_err(|error| {
-        let mut problem = error.message().to_owned();
-        if problem.starts_with("unknown ") {
+    driftwood_text::from_toml(&read(path)?).map_err(|error| {
+        let mut problem = error.to_string();
+        if error.message.starts_with("unknown ") {
             problem += "; if a newer version of Driftwood wrote it, run that version";
         }
         FileError::Invalid(path.to_owned(), problem)

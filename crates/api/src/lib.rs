@@ -34,7 +34,7 @@ pub use schema::{ColumnSchema, RelationKind, RelationSchema, Schema};
 pub use sealing::{Doubts, KeyInDoubt, SealRequest, WriterInDoubt};
 pub use status::{EdgeList, EdgeStatus, Health, LedgerStatus, ProcessCost, Progress, Traffic};
 pub use values::{
-    JsonKey, JsonRow, columns_from_json, key_from_json, row_from_json, row_to_json,
+    JsonKey, JsonRow, columns_from_json, is_rounded, key_from_json, row_from_json, row_to_json,
     value_from_json, value_from_text, value_to_json, whole_key_from_json,
 };
 pub use write::{

@@ -65,6 +65,9 @@ pub struct ColumnSchema {
     pub ty: Type,
     /// Whether it may be null.
     pub nullable: bool,
+    /// What an insert that leaves it out gives it. Absent if that is null.
+    #[serde(default, skip_serializing_if = "serde_json::Value::is_null")]
+    pub default: serde_json::Value,
 }
 
 /// Types under their SQL names.
@@ -102,7 +105,12 @@ impl RelationSchema {
             name: relation.name.clone(),
             kind: RelationKind::of(relation),
             columns: (relation.columns.iter())
-                .map(|c| ColumnSchema { name: c.name.clone(), ty: c.ty, nullable: c.nullable })
+                .map(|c| ColumnSchema {
+                    name: c.name.clone(),
+                    ty: c.ty,
+                    nullable: c.nullable,
+                    default: crate::value_to_json(&c.default),
+                })
                 .collect(),
             key_len: relation.key_len,
             readable: app.may_read(role, id),

@@ -102,7 +102,7 @@ pub fn value_from_json(column: &Column, json: &Json) -> Result<Value, String> {
 
 /// Whether `json` is an integer that no double stands for. JavaScript writes a large double as its
 /// shortest digits and then zeros, so that spelling stands for it too.
-fn is_rounded(json: &Json) -> bool {
+pub fn is_rounded(json: &Json) -> bool {
     let Some(real) = json.as_f64().filter(|_| !json.is_f64()) else { return false };
     ![format!("{real:.0}"), real.to_string()].contains(&json.to_string())
 }

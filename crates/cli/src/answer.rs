@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use serde_json::Value as Json;
 
 pub struct Answer {
-    text: String,
-    json: Json,
+    pub text: String,
+    pub json: Json,
     /// Why the command fell short of its aim, though it has something to report.
     pub shortfall: Option<&'static str>,
 }

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
     path::{Path, PathBuf},
 };
 
@@ -92,7 +91,7 @@ pub fn run(options: &Options) -> Result<()> {
 /// Reads and compiles a SQL file.
 pub fn load(path: &Path) -> Result<App> {
     let name = path.display().to_string();
-    let sql = fs::read_to_string(path).with_context(|| format!("cannot read {name}"))?;
+    let sql = driftwood_text::read_verbatim(path).with_context(|| format!("cannot read {name}"))?;
     Ok(App::from_sql(&sql).map_err(|mistake| mistake.in_file(name))?)
 }
 

@@ -6,10 +6,12 @@
 
 mod call;
 mod clauses;
+mod dump;
 mod error;
 mod expression;
 mod from;
 mod grant;
+mod misread;
 mod new_file;
 mod query;
 mod scope;
@@ -21,6 +23,7 @@ use sqlparser::ast::Ident;
 
 pub use self::error::{SqlError, closest};
 use self::{
+    dump::AddedKey,
     error::Fault,
     grant::Grant,
     statement::{Statement, name_of},
@@ -53,7 +56,13 @@ impl App {
         // A byte order mark becomes as many spaces, so that an error's span fits the caller's text.
         let blanked = source.strip_prefix('\u{feff}').map(|rest| format!("   {rest}"));
         let source = blanked.as_deref().unwrap_or(source);
-        stacker::grow(STACK_BYTES, || compile(source)).map_err(|fault| fault.in_source(source))
+        stacker::grow(STACK_BYTES, || compile(source)).map_err(|fault| {
+            // A comment that hides the rest of the file is the cause of whatever then seems missing.
+            let tokens =
+                FILE.check(source.len()).ok().and_then(|()| statement::tokenize(source).ok());
+            let cause = tokens.and_then(|it| it.iter().find_map(misread::endless_comment));
+            cause.unwrap_or(fault).in_source(source)
+        })
     }
 }
 
@@ -66,11 +75,16 @@ enum Declaration {
 
 fn compile(source: &str) -> Outcome<App> {
     FILE.check(source.len())?;
-    let (mut declarations, mut grants) = (Vec::new(), Vec::new());
+    let (mut declarations, mut grants, mut keys) = (Vec::new(), Vec::new(), Vec::new());
     for tokens in statement::split(source)? {
         let mut statement = Statement::new(tokens)?;
+        if dump::declares_nothing(&mut statement) {
+            continue;
+        }
         if statement.eat("GRANT") {
             grants.push(Grant::parse(&mut statement)?);
+        } else if statement.eat("ALTER TABLE") {
+            keys.push(AddedKey::parse(&mut statement)?);
         } else {
             let declaration = Declaration::parse(&mut statement)?;
             TooLarge::RELATIONS
@@ -83,11 +97,23 @@ fn compile(source: &str) -> Outcome<App> {
     if declarations.is_empty() {
         return Err(Fault::new("the file declares nothing", "start with a CREATE TABLE"));
     }
+    keys.into_iter().try_for_each(|key| add_key(key, &mut declarations))?;
     let mut draft = declare_in_order(&declarations)?;
     grants.iter().try_for_each(|grant| grant.apply(&mut draft))?;
     let mut app = draft.finish();
     app.source = source.into();
     Ok(app)
+}
+
+fn add_key(AddedKey { table, columns }: AddedKey, declarations: &mut [Declaration]) -> Outcome<()> {
+    let name = name_of(&table);
+    match declarations.iter_mut().find(|it| name_of(it.name()) == name) {
+        Some(Declaration::Variable(variable)) => variable.set_key(columns),
+        _ => {
+            let fault = Fault::new(format!("there is no table `{name}`"), "add its CREATE TABLE");
+            Err(fault.or_at(table.span))
+        }
+    }
 }
 
 /// An error that points at the declaration of `relation` in `source`, or at one of its columns.
@@ -151,10 +177,25 @@ impl Declaration {
             return Ok(Self::Variable(variable));
         }
         if statement.eat("CREATE") {
-            return Err(statement.expected("TABLE, SET, GROW ONLY SET or VIEW"));
+            let fault = statement.expected("TABLE, SET, GROW ONLY SET or VIEW");
+            let help = statement.choose(dump::ADVICE);
+            return Err(
+                fault.with_help(help.unwrap_or("docs/sql.md lists what a file may declare"))
+            );
         }
-        let help = "this file only declares: data is written by devices, or through an edge's API";
-        Err(statement.expected("CREATE or GRANT").with_help(help))
+        let fault = statement.expected("CREATE or GRANT");
+        let data = "this file only declares: data is written by devices, or through an edge's API";
+        let help = statement.choose(&[
+            ("COPY", dump::DATA_HELP),
+            ("INSERT", data),
+            ("UPDATE", data),
+            ("DELETE", data),
+            ("SELECT", "a query needs a name: start it with CREATE VIEW name AS"),
+            ("REVOKE", "remove it: a role has no right that is not granted"),
+            ("ALTER SEQUENCE", dump::SEQUENCE_HELP),
+        ]);
+        let other = "this file only declares the application, from nothing; docs/sql.md says how";
+        Err(fault.with_help(help.unwrap_or(other)))
     }
 
     fn name(&self) -> &Ident {

@@ -71,5 +71,5 @@ impl Folder {
 }
 
 fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    driftwood_text::read_verbatim(path).with_context(|| format!("cannot read {}", path.display()))
 }

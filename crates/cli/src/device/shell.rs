@@ -1,10 +1,11 @@
 //! A long-lived device, driven through standard input. Each command gets exactly one answer.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, BufReader, IsTerminal};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use driftwood_text::{Lines, NOT_UTF8};
 use serde_json::json;
 
 use super::{Action, Folder, sync};
@@ -25,8 +26,11 @@ pub fn run(folder: &mut Folder, sync_every: Option<Duration>, as_json: bool) -> 
     let prompt = || is_interactive.then(|| eprint!("device> "));
     let mut failures = 0;
     prompt();
-    for line in io::stdin().lines() {
-        match obey(folder, &line?) {
+    let mut lines = Lines::new(BufReader::new(driftwood_text::decode(io::stdin())));
+    let mut line = Vec::new();
+    while lines.read(&mut line)?.is_some() {
+        let text = String::from_utf8(std::mem::take(&mut line)).context(NOT_UTF8)?;
+        match obey(folder, text.trim_end_matches(['\r', '\n'])) {
             Ok(None) => {}
             Ok(Some(answer)) => {
                 failures += usize::from(answer.shortfall.is_some());

@@ -1,6 +1,6 @@
 //! `driftwood write`. Every write is stamped first, so that it counts once however it is retried.
 
-use std::{fs, io::Write, path::PathBuf};
+use std::{io::Write, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use driftwood_client::{
@@ -112,7 +112,7 @@ pub fn run(Options { action, saved, connection }: Options) -> Result<()> {
             (Some((written, "operation")), reply)
         }
         Action::Commit { stamp: path } => {
-            let stamp = fs::read_to_string(&path)
+            let stamp = driftwood_text::read(&path)
                 .with_context(|| format!("cannot read {}", path.display()))?;
             (None, client.commit(stamp.trim().into(), wait)?)
         }

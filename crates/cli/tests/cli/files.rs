@@ -93,3 +93,143 @@ fn an_import_that_is_stopped_while_it_waits_for_input_says_where_to_go_on() {
     assert_says(&String::from_utf8_lossy(&output.stderr), "Go on with --skip 2001");
     assert_eq!(desk.json("read views 7")["rows"][0]["count"], 2000);
 }
+
+const ITEMS: &str = "
+    CREATE TABLE items (id BIGINT PRIMARY KEY, name TEXT DEFAULT 'new', unit_price REAL,
+                        active BOOLEAN, picture BYTEA);
+    CREATE TABLE words (word TEXT PRIMARY KEY, meaning TEXT);
+    CREATE TABLE hits (id BIGINT PRIMARY KEY, count COUNTER);
+    GRANT ALL ON items, words, hits TO operator;";
+
+fn import(desk: &Desk, arguments: &str, file: impl AsRef<[u8]>) -> Result<String, String> {
+    fs::write(desk.path(arguments.split(' ').nth(1).unwrap()), file).unwrap();
+    desk.feed(&format!("import {arguments}"), "")
+}
+
+#[test]
+fn a_file_as_another_program_saves_it_gives_the_same_rows() {
+    let desk = Desk::new(ITEMS);
+    let _cluster = desk.up(1);
+    let clean = "id,name,unit_price,active,picture\n1,\"\",1234.5,true,Cv8=\n1000,,,false,\n";
+    let postgresql = "id,name,unit_price,active,picture\n1,\"\",1234.5,t,\\x0aff\n1000,,,f,\n";
+    let pandas = ",id,name,unit_price,active,picture\n0,1.0,\"\",1234.5,True,b'\\n\\xff'\n1,1000.0,,,False,\n";
+    let spreadsheet = "\u{feff}Active;;;;;\r\n;;;;;\r\nID;Name;Unit Price;Active;Picture;\r\n\
+                       1;\"\";1.234,50;TRUE;Cv8=;\r\n;;;;;\r\n1 000;;;FALSE;;\r\n";
+    let typed =
+        "id, name, unit_price, active, picture\r1, \"\", 1234.5, yes, Cv8=\r  \r1000, , , no, ";
+    let earlier = "id,name,unit_price,active,picture\n1,,1234.5,true,Cv8=\n1000,\\N,,false,\\N\n";
+    let json = "\u{feff}{\"id\":1.0,\"name\":\"\",\"unit_price\":1234.5,\"active\":true,\"picture\":\"\\\\x0aff\"}\r\
+                {\"id\":1000,\"name\":null,\"active\":false}\r";
+    let utf16 = format!("\u{feff}{}", clean.replace(',', "\t"));
+    let utf16 = Vec::from_iter(utf16.encode_utf16().flat_map(u16::to_le_bytes));
+    for (arguments, file) in [
+        ("items a.csv", clean.as_bytes()),
+        ("items a.csv", postgresql.as_bytes()),
+        ("items a.csv", pandas.as_bytes()),
+        ("items a.CSV", spreadsheet.as_bytes()),
+        ("items a.csv", typed.as_bytes()),
+        (r"items a.csv --null \N", earlier.as_bytes()),
+        ("items a.jsonl", json.as_bytes()),
+        ("items a.tsv", &utf16),
+    ] {
+        import(&desk, "items a.csv", "id\n1\n1000\n").unwrap();
+        import(&desk, arguments, file).unwrap();
+        assert_eq!(desk.run("export items --format csv"), clean, "{}", file.escape_ascii());
+    }
+    let exported = desk.run(r"export items --format csv --null \N");
+    assert_eq!(exported, earlier.replace("1,,", "1,\"\","));
+}
+
+#[test]
+fn a_file_that_could_be_misread_is_refused_with_its_line_and_the_cause() {
+    let desk = Desk::new(ITEMS);
+    let _cluster = desk.up(1);
+    for (file, cause) in [
+        (&b"id,name\n1,\"Big sale\n2,Coats\n"[..], "line 2: a quote is not closed"),
+        (b"id,name\n1,\"Big sale\n2,\"Coats\"\n", "line 2: a quote is not closed"),
+        (b"id,name\n1,\\N\n", r"give --null '\N'"),
+        (b"id;unit_price\n1;1.234\n", "--decimal"),
+        (b"id\n1.23457E+15\n", "lost digits"),
+        (b"id,unit_price\n1,NA\n", "--null='NA'"),
+        (b"id,name\n1,caf\xe9\n", "line 2: this is not UTF-8"),
+        (b"PK\x03\x04\x00\x00", "save the file as UTF-8 CSV"),
+        (b"id,nmae\n1,A\n", "no column nmae"),
+        (b"id,name,Name\n1,A,B\n", "name twice"),
+        (b"id,name,\n1,A,B\n", "line 2: field 3 has no name"),
+        (b"id,name\n1,A\nid,name\n", "line 3: it repeats the header"),
+    ] {
+        assert_says(&import(&desk, "items a.csv", file).unwrap_err(), cause);
+    }
+    let skipping = import(&desk, "items a.csv --skip 2", "id,name\n1,\"Big sale\n2,Coats\n");
+    assert_says(&skipping.unwrap_err(), "line 2: a quote is not closed");
+    assert_eq!(desk.run("export items"), "");
+    import(&desk, "items a.csv --decimal ,", "id;unit_price\n1.000;1,234\n").unwrap();
+    assert_eq!(desk.json("read items 1000")["rows"][0]["unit_price"], 1.234);
+}
+
+#[test]
+fn text_that_looks_like_something_else_survives_an_export() {
+    let desk = Desk::new(ITEMS);
+    let _cluster = desk.up(1);
+    let rows =
+        [("", json!("")), (" ", json!(null)), (r"\\N", json!(r"\N")), ("word", json!("meaning"))];
+    let rows =
+        rows.map(|(word, meaning)| format!("{}\n", json!({"word": word, "meaning": meaning})));
+    desk.feed("import words", &rows.concat()).unwrap();
+    for file in ["a.csv", "a.tsv", r"a.csv --null \N"] {
+        desk.run(&format!("export words {file}"));
+        let outcome = desk.json(&format!("import words {file} --changed-only"));
+        assert_eq!(outcome, json!({"written": 0, "unchanged": 4}), "{file}");
+    }
+}
+
+#[test]
+fn changed_only_leaves_the_same_rows_as_a_whole_import_and_writes_no_others() {
+    let desk = Desk::new(ITEMS);
+    let _cluster = desk.up(1);
+    import(&desk, "items a.csv", "id,name,unit_price\n1,new,2.0\n2,old,2\n3,new,2\n4,new,2\n")
+        .unwrap();
+    // 1 is the same, 2 goes back to its default, 3 changes and changes back, and 5 is new.
+    let file = "id,unit_price\n1,2\n2,2\n3,9\n3,2\n5,2\n";
+    let outcome = import(&desk, "items a.csv --changed-only", file).unwrap();
+    assert_says(&outcome, "Wrote 4 rows. Safe, through edge 0. Left 1 row unchanged.");
+    let rows = String::from_iter((1..=5).map(|id| format!("{id},new,2.0,,\n")));
+    assert!(desk.run("export items --format csv").ends_with(&format!("picture\n{rows}")));
+    let mistyped = desk.feed("import items --changed-only", r#"{"id":1,"unit_price":2,"nmae":""}"#);
+    assert_says(&mistyped.unwrap_err(), "no column");
+    desk.fails("import hits --changed-only", "every row is a change");
+}
+
+#[test]
+fn an_export_keeps_a_files_mode_and_follows_a_symlink() {
+    let desk = Desk::new(ITEMS);
+    let _cluster = desk.up(1);
+    desk.shell(
+        "mkdir out; echo old > out/shared.csv; chmod 640 out/shared.csv; umask 022
+         ln -s shared.csv out/latest.csv; ln -s out/latest.csv a.csv; ln -s out/new.csv b.csv
+         driftwood export hits a.csv; driftwood export hits b.csv",
+    );
+    let found = desk.shell("stat -c %A a.csv b.csv out/*; cat out/shared.csv out/new.csv");
+    let link = "lrwxrwxrwx\n";
+    assert_eq!(found, format!("{}-rw-r--r--\n-rw-r-----\nid,count\nid,count\n", link.repeat(3)));
+    assert_says(&desk.shell("driftwood export hits /dev/stdout --format csv"), "id,count\n");
+}
+
+#[test]
+fn sql_settings_and_keys_that_were_saved_on_windows_start_a_cluster() {
+    let desk = Desk::new(ITEMS);
+    drop(desk.up(1));
+    let files =
+        desk.shell("find . -name '*.toml' -o -name '*.pem' -o -name '*.key' -o -name app.sql");
+    for (name, is_utf16) in files.lines().zip([false, true].into_iter().cycle()) {
+        let text = fs::read_to_string(desk.path(name)).unwrap();
+        let text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+        let utf16 = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        fs::write(desk.path(name), if is_utf16 { utf16 } else { text.into_bytes() }).unwrap();
+    }
+    let _cluster = desk.up(1);
+    desk.run("token phone --role operator --save phone.toml");
+    desk.run("write insert items id=1 --profile phone.toml");
+    fs::write(desk.path("bad.toml"), "edges = []\rca = \"\"\rtoken = abc\r").unwrap();
+    desk.fails("schema --profile bad.toml", "line 3: ");
+}

@@ -4,7 +4,7 @@
 
 use std::path::{Path, PathBuf};
 
-use driftwood_api::files::{read, write_public};
+use driftwood_api::files::{read_sql, write_public};
 use driftwood_flow::App;
 use driftwood_protocol::Versions;
 
@@ -46,12 +46,12 @@ impl ClusterFolder {
 }
 
 fn load(path: &Path) -> Option<App> {
-    App::from_sql(&read(path).ok()?).ok()
+    App::from_sql(&read_sql(path).ok()?).ok()
 }
 
 /// Writes only a change, so that an edge whose disk is full still starts.
 fn save(path: &Path, app: &App) -> Result<(), ClusterError> {
-    match read(path) {
+    match read_sql(path) {
         Ok(sql) if sql == app.source() => Ok(()),
         _ => Ok(write_public(path, app.source())?),
     }

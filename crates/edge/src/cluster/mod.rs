@@ -22,7 +22,6 @@ mod token;
 pub use crate::tls::is_endorsed;
 pub(crate) use certificates::{endorsement_name, fingerprint, generation_named, seat_name};
 pub(crate) use credentials::{good_seal_keys, new_seal_key};
-pub(crate) use driftwood_api::files::read;
 pub use driftwood_api::{Credentials, ENDORSEMENT_HEADER, Profile};
 pub use file::{Addresses, ClusterFile};
 pub use folder::{ClusterError, ClusterFolder};

@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     ServeOptions,
     budget::Budget,
-    cluster::{self, Addresses, ClusterFile, ClusterFolder, Standing},
+    cluster::{Addresses, ClusterFile, ClusterFolder, Standing},
     driver::{Driver, Identity, Inbox},
     http::{self, Appointments, Service, Surveyor, Turnstile},
     keyring::Keyring,
@@ -80,11 +80,15 @@ impl Server {
         let Seat { folder, data, url, clients, peers } = Seat::take(options)?;
         let (file, seat) = (folder.file(), EdgeId(options.edge));
         if let Err(error) = app.check_as_new(None) {
-            // A cluster that already runs such a file goes on, even where a disk has been lost.
+            // A cluster that already runs such a file goes on, even where a disk has been lost,
+            // and may grow.
             let has_data = fs::read_dir(&data)
                 .is_ok_and(|mut files| files.any(|it| it.is_ok_and(|it| it.path().is_file())));
             let error = ServeError::Sql(options.app.clone(), error.into());
-            if !has_data && folder.standing(seat.0) == Standing::First {
+            if !has_data
+                && folder.standing(seat.0) == Standing::First
+                && file.ledgers.version() == 0
+            {
                 return Err(error);
             }
             tracing::warn!(%error, "a new cluster would refuse this file");
@@ -245,7 +249,7 @@ async fn keep_file_current(folder: ClusterFolder, mut charters: watch::Receiver<
 }
 
 fn load_app(path: &Path) -> Result<Arc<App>, ServeError> {
-    let app = App::from_sql(&cluster::read(path)?);
+    let app = App::from_sql(&driftwood_api::files::read_sql(path)?);
     app.map(Arc::new).map_err(|error| ServeError::Sql(path.to_owned(), Box::new(error)))
 }
 

@@ -30,7 +30,8 @@ fn the_checked_in_openapi_document_is_the_one_that_is_served() {
 #[test]
 fn the_schema_reads_back_as_its_type() {
     let schema = Cluster::start(KINDS, 1).operator(0).get("/v1/schema").ok();
-    let weight = json!({"name": "weight", "type": "DOUBLE PRECISION", "nullable": false});
+    let weight =
+        json!({"name": "weight", "type": "DOUBLE PRECISION", "nullable": false, "default": 1.5});
     assert_eq!(schema["relations"][0]["columns"][3], weight);
     assert_eq!(serde_json::from_value::<Schema>(schema).unwrap().relations.len(), 10);
 }

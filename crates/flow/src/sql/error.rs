@@ -55,7 +55,7 @@ impl Diagnostic for SqlError {
 #[derive(Debug)]
 pub(super) struct Fault {
     pub span: Span,
-    message: String,
+    pub message: String,
     help: String,
     /// The position of a later declaration that must come first. That is no mistake by itself.
     pub awaited: Option<usize>,

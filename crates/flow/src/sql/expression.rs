@@ -172,6 +172,10 @@ impl<'a> Expressions<'a> {
             {
                 number(&format!("{op}{value}")).map(Expr::Literal)
             }
+            // `pg_dump` writes `~~` for LIKE, which is read as `~` twice.
+            (UnaryOperator::BitwiseNot, _) => {
+                Err(Fault::unsupported("`~`", "write LIKE for ~~, and NOT LIKE for !~~"))
+            }
             (UnaryOperator::Minus, _) => self.call(Function::Negate, [operand]),
             _ => Err(Fault::unsupported(
                 format!("`{op}` before a value"),
@@ -283,6 +287,9 @@ fn unsupported(expr: &ast::Expr) -> Fault {
     match expr {
         Sql::Subquery(_) | Sql::Exists { .. } | Sql::In { target: InTarget::Subquery(_), .. } => {
             Fault::unsupported("a subquery in an expression", "move it to FROM, and JOIN it")
+        }
+        Sql::AnyOp { .. } | Sql::AllOp { .. } => {
+            Fault::unsupported("ANY or ALL", "write IN (…) or NOT IN (…)")
         }
         Sql::ILike { .. } => Fault::unsupported("ILIKE", "write LOWER(a) LIKE LOWER(b)"),
         Sql::Rollup(_) | Sql::Cube(_) | Sql::GroupingSets(_) => {

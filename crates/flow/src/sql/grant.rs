@@ -45,8 +45,13 @@ impl Grant {
     pub fn parse(statement: &mut Statement) -> Outcome<Self> {
         let privileges = parse_privileges(statement)?;
         statement.expect("ON")?;
+        let span = statement.span();
+        if statement.eat("SCHEMA public") {
+            let help = "remove this GRANT: there are no schemas";
+            return Err(Fault::unsupported("a right on a schema", help).or_at(span));
+        }
         statement.eat("TABLE");
-        let relations = statement.list(Statement::name)?;
+        let relations = statement.list(Statement::relation_name)?;
         statement.expect("TO")?;
         let roles = statement.list(parse_role)?;
         let mut limits =

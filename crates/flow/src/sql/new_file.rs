@@ -3,17 +3,23 @@
 //! Edges and devices store their SQL, and compile it at each start. So whatever any release has
 //! taken must compile for good, and mean the same. A rule that is added later goes here.
 
-use sqlparser::tokenizer::{Token, TokenWithSpan};
+use std::collections::BTreeMap;
 
-use super::{Fault, SqlError, error::offset, locate, statement};
+use super::{Fault, SqlError, locate, misread};
 use crate::{App, Grant, Right};
 
 impl App {
     /// Checks a file with which a cluster is to start, or which is to follow `old`.
     pub fn check_as_new(&self, old: Option<&Self>) -> Result<(), SqlError> {
-        let statements = statement::split(self.source()).unwrap_or_default();
-        let mut pairs = statements.iter().flat_map(|tokens| tokens.windows(2));
-        if let Some(fault) = pairs.find_map(|pair| misread(&pair[0], &pair[1], self.source())) {
+        // A file may keep as many of each form as the one before it had.
+        let mut kept = BTreeMap::new();
+        for fault in misread::find(old.map_or("", Self::source)) {
+            *kept.entry(fault.message).or_insert(0) += 1;
+        }
+        let is_new = |fault: &Fault| {
+            kept.get_mut(&fault.message).filter(|left| **left > 0).map(|left| *left -= 1).is_none()
+        };
+        if let Some(fault) = misread::find(self.source()).find(is_new) {
             return Err(fault.in_source(self.source()));
         }
         let mut reads = self.grants().iter().filter(|grant| grant.right == Right::Read);
@@ -43,33 +49,4 @@ impl App {
         );
         Err(locate(self.source(), name, None, message, &help))
     }
-}
-
-/// Whether `token` is read in a way that its author cannot have meant.
-fn misread(before: &TokenWithSpan, token: &TokenWithSpan, source: &str) -> Option<Fault> {
-    let (message, help) = match (&before.token, &token.token) {
-        (Token::Number(number, _), Token::Word(word)) if before.span.end == token.span.start => (
-            format!("`{number}{word}` is read as {number} and then a name"),
-            "write a number with digits alone, and a space before any word that follows it",
-        ),
-        (_, Token::Word(word))
-            if word.quote_style.is_none()
-                && ["ISNULL", "NOTNULL"].contains(&&*word.value.to_ascii_uppercase()) =>
-        {
-            (
-                format!("`{word}` is read as a name"),
-                "write IS NULL or IS NOT NULL, or quote the name",
-            )
-        }
-        (_, Token::HexStringLiteral(digits))
-            if source[offset(source, token.span.start)..].starts_with('0') =>
-        {
-            (
-                format!("`0x{digits}` is read as bytes"),
-                "write a number in decimal, or bytes as X'0aff'",
-            )
-        }
-        _ => return None,
-    };
-    Some(Fault::new(message, help).or_at(token.span))
 }

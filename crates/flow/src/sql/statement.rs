@@ -8,7 +8,7 @@ use sqlparser::{
     tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer},
 };
 
-use super::{Fault, Outcome};
+use super::{Fault, Outcome, dump};
 use crate::TooLarge;
 
 /// Chains such as `1 + 1 + …` are parsed by a loop, so only their length bounds their depth.
@@ -18,15 +18,24 @@ const SYNTAX_HELP: &str = "look for a missing or extra comma, parenthesis or key
 
 /// The tokens of each statement, without spaces, comments or the semicolon.
 pub(super) fn split(source: &str) -> Outcome<Vec<Vec<TokenWithSpan>>> {
-    let mut tokens = Tokenizer::new(&Syntax, source).tokenize_with_location().map_err(|error| {
-        let Location { line, column } = error.location;
-        let span = Span::new(error.location, Location::new(line, column + 1));
-        let help = "look for a quote or a comment that is not closed";
-        Fault::new(lower_first(&error.message), help).or_at(span)
-    })?;
+    let mut tokens = tokenize(source)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let statements = tokens.split(|token| token.token == Token::SemiColon);
     Ok(statements.filter(|tokens| !tokens.is_empty()).map(<[_]>::to_vec).collect())
+}
+
+/// Every token, spaces and comments too.
+pub(super) fn tokenize(source: &str) -> Outcome<Vec<TokenWithSpan>> {
+    let tokens = Tokenizer::new(&Syntax, source).tokenize_with_location();
+    tokens.map(dump::without_psql_lines).map_err(|error| {
+        let Location { line, column } = error.location;
+        let span = Span::new(error.location, Location::new(line, column + 1));
+        let help = match source.contains(" FROM stdin;") {
+            true => dump::DATA_HELP,
+            false => "look for a quote or a comment that is not closed",
+        };
+        Fault::new(lower_first(&error.message), help).or_at(span)
+    })
 }
 
 /// A name as it is compared: in lower case, unless it was quoted.
@@ -74,6 +83,22 @@ impl Statement {
             Token::Word(_) => self.parse(Parser::parse_identifier),
             _ => Err(self.expected("a name")),
         }
+    }
+
+    /// The name of a table or a view, to which `pg_dump` gives the prefix `public.`.
+    pub fn relation_name(&mut self) -> Outcome<Ident> {
+        self.eat("public .");
+        let name = self.name()?;
+        if self.next() == &Token::Period {
+            let help = "there are no schemas: write the last part alone";
+            return Err(Fault::unsupported("a name with a prefix", help).or_at(name.span));
+        }
+        Ok(name)
+    }
+
+    /// Reads `CONSTRAINT name`, if that comes next.
+    pub fn skip_constraint_name(&mut self) -> Outcome<()> {
+        if self.eat("CONSTRAINT") { self.name().map(drop) } else { Ok(()) }
     }
 
     /// One or more items with commas between.

@@ -3,13 +3,13 @@
 use sqlparser::{
     ast::{self, Ident},
     parser::Parser,
-    tokenizer::{Span, Token},
+    tokenizer::{Span, Token, TokenWithSpan},
 };
 
 use super::{
-    Fault, Outcome,
+    Fault, Outcome, dump,
     expression::constant,
-    statement::{Statement, name_of},
+    statement::{Statement, is_word, name_of},
 };
 use crate::{Column, Concurrent, Draft, Merge, TallyKind, Type, Value};
 
@@ -28,6 +28,12 @@ const TYPES: &[(&str, Type)] = &[
     ("REAL", Type::Real),
     ("VARCHAR", Type::Text),
     ("BLOB", Type::Bytes),
+    ("SMALLINT", Type::Int),
+    ("INT2", Type::Int),
+    ("INT4", Type::Int),
+    ("INT8", Type::Int),
+    ("FLOAT8", Type::Real),
+    ("CHARACTER VARYING", Type::Text),
 ];
 
 const TALLIES: &[(&str, TallyKind)] = &[
@@ -65,7 +71,24 @@ struct Field {
 /// The type with this name, for `CAST`.
 pub(super) fn type_named(name: &str) -> Outcome<Type> {
     let found = TYPES.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
-    found.map(|(_, ty)| *ty).ok_or_else(|| Fault::unknown("type", name, usual_types()))
+    found.map(|(_, ty)| *ty).ok_or_else(|| unknown_type(name, usual_types()))
+}
+
+/// The type whose name `tokens` start with, and how many words that has.
+pub(super) fn type_starting(tokens: &[TokenWithSpan]) -> Option<(Type, usize)> {
+    TYPES.iter().find_map(|(name, ty)| {
+        let words = name.split(' ').count();
+        let mut pairs = tokens.get(..words)?.iter().zip(name.split(' '));
+        pairs.all(|(token, word)| is_word(&token.token, word)).then_some((*ty, words))
+    })
+}
+
+fn unknown_type<'a>(name: &str, known: impl Iterator<Item = &'a str>) -> Fault {
+    let fault = Fault::unknown("type", name, known);
+    match name.split([' ', '(']).next().and_then(dump::type_advice) {
+        Some(help) => fault.with_help(help),
+        None => fault,
+    }
 }
 
 fn usual_types() -> impl Iterator<Item = &'static str> {
@@ -86,6 +109,7 @@ impl Variable {
     }
 
     fn parse_element(&mut self, statement: &mut Statement) -> Outcome<()> {
+        statement.skip_constraint_name()?;
         refuse_constraint(statement)?;
         if statement.eat("PRIMARY KEY (") {
             return self.set_key(statement.closed_list(Statement::name)?);
@@ -114,6 +138,7 @@ impl Variable {
         field: &mut Field,
         statement: &mut Statement,
     ) -> Outcome<&'static str> {
+        statement.skip_constraint_name()?;
         refuse_constraint(statement)?;
         if statement.eat("PRIMARY KEY") {
             self.set_key(vec![field.name.clone()]).map(|()| "PRIMARY KEY")
@@ -121,7 +146,7 @@ impl Variable {
             field.nullable = Some(nullable);
             Ok("NULL or NOT NULL")
         } else if statement.eat("DEFAULT") {
-            let default: ast::Expr = statement.parse(Parser::parse_prefix)?;
+            let default = parse_default(statement)?;
             field.column.default = match constant(&default).map_err(Fault::at(&field.name))? {
                 Value::Int(n) if field.column.ty == Type::Real => (n as f64).into(),
                 value => value,
@@ -132,11 +157,21 @@ impl Variable {
             field.column.merge = merge.ok_or_else(|| statement.expected("MAX or MIN"))?;
             Ok("MERGE")
         } else {
-            Err(statement.expected("`,`, `)`, PRIMARY KEY, NOT NULL, DEFAULT or MERGE"))
+            let fault = statement.expected("`,`, `)`, PRIMARY KEY, NOT NULL, DEFAULT or MERGE");
+            let advice = [
+                ("[", "there are no arrays: put the elements in a table of their own"),
+                ("COLLATE", "remove it: text is ordered by its bytes"),
+                ("GENERATED ALWAYS AS (", "compute the column in a view"),
+                ("GENERATED", dump::SEQUENCE_HELP),
+            ];
+            Err(match statement.choose(&advice) {
+                Some(help) => fault.with_help(help),
+                None => fault,
+            })
         }
     }
 
-    fn set_key(&mut self, key: Vec<Ident>) -> Outcome<()> {
+    pub fn set_key(&mut self, key: Vec<Ident>) -> Outcome<()> {
         if self.key.is_some() {
             let help = "for a key of several columns, end the list with PRIMARY KEY (a, b)";
             return Err(Fault::new("there is a primary key already", help).or_at(key[0].span));
@@ -224,7 +259,22 @@ pub(super) fn declared_name(statement: &mut Statement) -> Outcome<Ident> {
         let help = "remove it: the file describes the whole application, from nothing";
         return Err(Fault::unsupported("IF NOT EXISTS", help).or_at(span));
     }
-    statement.name()
+    statement.relation_name()
+}
+
+/// One operand, and the cast that `pg_dump` puts after it.
+fn parse_default(statement: &mut Statement) -> Outcome<ast::Expr> {
+    let operand = statement.parse(Parser::parse_prefix)?;
+    if !statement.eat("::") {
+        return Ok(operand);
+    }
+    let data_type = match statement.parse(Parser::parse_data_type)? {
+        // That is how it writes a negative real.
+        ast::DataType::Numeric(ast::ExactNumberInfo::None) => ast::DataType::DoublePrecision,
+        other => other,
+    };
+    let kind = ast::CastKind::DoubleColon;
+    Ok(ast::Expr::Cast { kind, expr: operand.into(), data_type, format: None })
 }
 
 fn parse_type(statement: &mut Statement) -> Outcome<(Type, Option<TallyKind>)> {
@@ -234,7 +284,7 @@ fn parse_type(statement: &mut Statement) -> Outcome<(Type, Option<TallyKind>)> {
     let Some(ty) = statement.choose(TYPES) else {
         let Token::Word(word) = statement.next() else { return Err(statement.expected("a type")) };
         let known = usual_types().chain(TALLIES.iter().map(|(name, _)| *name));
-        return Err(Fault::unknown("type", &word.value, known).or_at(statement.span()));
+        return Err(unknown_type(&word.value, known).or_at(statement.span()));
     };
     if statement.next() == &Token::LParen {
         let fault = Fault::unsupported("a length or a precision", &format!("write plain {ty}"));
@@ -243,9 +293,9 @@ fn parse_type(statement: &mut Statement) -> Outcome<(Type, Option<TallyKind>)> {
     Ok((ty, None))
 }
 
-fn refuse_constraint(statement: &mut Statement) -> Outcome<()> {
+pub(super) fn refuse_constraint(statement: &mut Statement) -> Outcome<()> {
     let span = statement.span();
-    let constraints = ["UNIQUE", "CHECK", "REFERENCES", "FOREIGN KEY", "CONSTRAINT"];
+    let constraints = ["UNIQUE", "CHECK", "REFERENCES", "FOREIGN KEY"];
     let Some(constraint) = constraints.into_iter().find(|phrase| statement.eat(phrase)) else {
         return Ok(());
     };

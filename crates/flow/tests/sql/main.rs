@@ -9,6 +9,7 @@ mod joins;
 mod mistakes;
 mod new_files;
 mod plans;
+mod postgresql;
 mod queries;
 mod typed;
 mod upgrades;

@@ -2,6 +2,7 @@
 
 mod device;
 mod edge;
+mod files;
 mod flow;
 mod lattice;
 mod sockets;
@@ -20,7 +21,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 15] = [
+pub static TARGETS: [Target; 16] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
@@ -32,6 +33,7 @@ pub static TARGETS: [Target; 15] = [
     Target { name: "catalog", run: flow::catalog, samples: flow::catalogs },
     Target { name: "view-state", run: flow::view_state, samples: flow::view_states },
     Target { name: "sql", run: flow::sql, samples: flow::sql_files },
+    Target { name: "csv", run: files::csv, samples: files::csv_files },
     Target { name: "lattice", run: lattice::pair, samples: lattice::pairs },
     Target { name: "http", run: sockets::request, samples: sockets::requests },
     Target { name: "link", run: sockets::link, samples: sockets::links },

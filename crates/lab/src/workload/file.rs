@@ -151,7 +151,7 @@ pub(super) struct Fault {
 impl Workload {
     /// Reads and checks a file.
     pub fn read(path: &Path) -> Result<Self, WorkloadError> {
-        Self::parse(&std::fs::read_to_string(path)?)
+        Self::parse(&driftwood_text::read(path)?)
     }
 
     /// Parses and checks the text of a file.

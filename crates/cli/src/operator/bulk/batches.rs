@@ -42,13 +42,13 @@ struct Batch {
 /// How many lines were written, and the last reply, with the least state that any reached.
 /// `None` if there were none to write.
 pub(super) fn write(
-    lines: impl Iterator<Item = Line<Vec<Operation>>>,
+    lines: impl Iterator<Item = Result<Line<Vec<Operation>>>>,
     skip: usize,
     client: &mut Client,
     mut wait: Durability,
     progress: &ProgressBar,
 ) -> Result<Option<(usize, WriteReply)>> {
-    let mut lines = lines.filter(|line| line.number > skip);
+    let mut lines = lines.filter(|line| !line.as_ref().is_ok_and(|it| it.number <= skip));
     let (mut written, mut lines_done, mut last) = (0, skip, None);
     stop_between_batches(skip, progress.clone())?;
     loop {
@@ -96,10 +96,10 @@ fn stop_between_batches(skip: usize, progress: ProgressBar) -> Result<()> {
 }
 
 /// Empty at the end of the input.
-fn next_batch(lines: &mut impl Iterator<Item = Line<Vec<Operation>>>) -> Result<Batch> {
+fn next_batch(lines: &mut impl Iterator<Item = Result<Line<Vec<Operation>>>>) -> Result<Batch> {
     let mut batch = Batch::default();
     while batch.ops.len() < BATCH_OPERATIONS && batch.size_bytes < BATCH_BYTES {
-        let Some(Line { number, content }) = lines.next() else { break };
+        let Some(Line { number, content }) = lines.next().transpose()? else { break };
         for op in content.with_context(|| format!("line {number}"))? {
             batch.size_bytes += serde_json::to_vec(&op)?.len();
             batch.ops.push(op);

@@ -1,16 +1,20 @@
 //! `driftwood import`: rows, into a variable of any kind.
 
 use anyhow::{Context, Result, bail, ensure};
+use driftwood::flow::Type;
 use driftwood_client::api::{Durability, JsonRow, Operation, RelationKind, RelationSchema};
+use driftwood_text::cell;
 use serde_json::json;
 
 use super::{
     Format, batches, csv,
     input::{Input, Line, json_lines},
+    unchanged::Present,
 };
 use crate::{
     answer::Answer,
     operator::{Connection, schema, write::report},
+    text::counted,
 };
 
 #[derive(clap::Args)]
@@ -23,36 +27,74 @@ pub struct Options {
     variable: String,
     #[command(flatten)]
     input: Input,
-    /// [default: csv for a file that ends in .csv, and otherwise jsonl]
+    /// [default: as the file's name ends, and otherwise jsonl]
     #[arg(long)]
     format: Option<Format>,
+    #[command(flatten)]
+    spelling: csv::Spelling,
+    /// Leave out rows that the edge already has, so that devices do not download them again. Such a
+    /// row does not win against a concurrent delete.
+    #[arg(long)]
+    changed_only: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
-pub fn run(Options { variable, input, format, connection }: &Options) -> Result<()> {
+pub fn run(options: &Options) -> Result<()> {
+    let Options { variable, input, format, spelling, changed_only, connection } = options;
     let mut client = connection.client()?;
     let variable = schema::find(&mut client, variable)?;
     let name = &variable.name;
     ensure!(variable.kind != RelationKind::View, "{name} is a view; import into its variables");
+    let mut present = changed_only.then(|| Present::read(&mut client, &variable)).transpose()?;
     let (file, progress) = input.open()?;
     let rows: Box<dyn Iterator<Item = _>> = match Format::choose(*format, input.file.as_deref()) {
-        Format::Csv => Box::new(csv::rows(file, &variable)?),
-        Format::Jsonl => Box::new(json_lines(file, "a row (for CSV, give --format csv)")),
+        Format::Csv | Format::Tsv => Box::new(csv::rows(file, &variable, spelling)?),
+        Format::Jsonl => {
+            let rows = json_lines(file, "a row (for CSV, give --format csv)");
+            Box::new(rows.map(|line| Ok(line?.and_then(|row| Ok(respelled(&variable, row))))))
+        }
     };
-    let lines = rows.map(|Line { number, content }| Line {
-        number,
-        content: content.and_then(|row| operations(&variable, row)),
+    let mut unchanged = 0;
+    let changed = rows.filter(|line| match (line, &mut present) {
+        (Ok(Line { number, content: Ok(row) }), Some(present)) if *number > input.skip => {
+            let is_unchanged = present.has(row);
+            unchanged += usize::from(is_unchanged);
+            !is_unchanged
+        }
+        _ => true,
     });
+    let lines = changed.map(|line| Ok(line?.and_then(|row| operations(&variable, row))));
     let outcome = batches::write(lines, input.skip, &mut client, Durability::Safe, &progress)?;
     progress.finish_and_clear();
-    let answer = match outcome {
+    let mut answer = match outcome {
         Some((written, reply)) => {
             report(&reply, Durability::Safe, client.seat(), Some((written, "row")))
         }
         None => Answer::new("Wrote 0 rows: there were none to write.", json!({ "written": 0 })),
     };
+    if *changed_only {
+        answer.text += &format!(" Left {} unchanged.", counted(unchanged, "row"));
+        answer.json["unchanged"] = unchanged.into();
+    }
     answer.print(connection.access.json)
+}
+
+/// `row`, with pandas' `7.0` for an integer and PostgreSQL's `\x0aff` as the edge takes them.
+fn respelled(schema: &RelationSchema, mut row: JsonRow) -> JsonRow {
+    let is_exact = |real: &f64| real.fract() == 0.0 && real.abs() < cell::EXACT_MAX as f64;
+    for column in &schema.columns {
+        let Some(value) = row.get_mut(&column.name) else { continue };
+        let plain = match column.ty {
+            Type::Int => value.as_f64().filter(is_exact).map(|real| (real as i64).into()),
+            Type::Bytes => value.as_str().and_then(csv::bytes),
+            _ => None,
+        };
+        if let Some(plain) = plain {
+            *value = plain;
+        }
+    }
+    row
 }
 
 /// The writes that put `row` in `schema`'s variable. The edge checks its types.

@@ -8,7 +8,7 @@ use driftwood_client::{
 
 use super::{
     batches,
-    input::{Input, Line, json_lines},
+    input::{Input, json_lines},
 };
 
 #[derive(clap::Args)]
@@ -27,6 +27,6 @@ pub fn run(
 ) -> Result<(usize, WriteReply)> {
     let (file, progress) = input.open()?;
     let lines = json_lines(file, "an operation (`driftwood import` takes plain rows)");
-    let lines = lines.map(|it| Line { number: it.number, content: it.content.map(|op| vec![op]) });
+    let lines = lines.map(|it| Ok(it?.and_then(|op| Ok(vec![op]))));
     batches::write(lines, input.skip, client, wait, &progress)?.context("there is nothing to write")
 }

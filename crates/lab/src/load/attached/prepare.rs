@@ -135,7 +135,7 @@ impl Options {
     fn settle(&self) -> anyhow::Result<(Settings, Machine)> {
         let Self { file, machine, scale, seed, stop_s, sabotage, folder: Folder { dir }, .. } =
             self;
-        let workload = fs::read_to_string(file).with_context(|| format!("{}", file.display()))?;
+        let workload = driftwood_text::read(file).with_context(|| format!("{}", file.display()))?;
         let folder = ClusterFolder::open(&self.cluster)?;
         let (cluster, edges) = (folder.file().id, folder.file().edges.len());
         let machines = self.machines.unwrap_or(edges);

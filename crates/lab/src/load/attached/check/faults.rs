@@ -1,6 +1,6 @@
 //! The faults that the operator says were injected.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use anyhow::ensure;
 use serde::Deserialize;
@@ -39,7 +39,7 @@ struct Declared {
 }
 
 pub fn read(path: &Path, start_ms: i64, terms: &Terms) -> anyhow::Result<Vec<Fault>> {
-    let file: File = toml::from_str(&fs::read_to_string(path)?)?;
+    let file: File = driftwood_text::from_toml(&driftwood_text::read(path)?)?;
     let fault = |Declared { kind, machines, from, until, over }| {
         let until = until.unwrap_or(from);
         let [from_ms, until_ms, over_ms] =

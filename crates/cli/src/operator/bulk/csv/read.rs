@@ -1,0 +1,162 @@
+//! Rows from CSV.
+
+use std::{io::BufRead, iter};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use driftwood::flow::Type;
+use driftwood_client::api::{ColumnSchema, JsonRow, RelationSchema, value_to_json};
+use driftwood_text::{
+    NOT_UTF8,
+    cell::{self, Decimal, Flaw},
+    csv::{Field, Record},
+};
+use serde_json::{Number, Value as Json};
+
+use super::{BACKSLASH_N, header::Header, is_textual, looks_like_backslash_n};
+use crate::operator::bulk::input::Line;
+
+/// What a CSV file cannot say of itself.
+#[derive(clap::Args)]
+pub struct Spelling {
+    /// The unquoted CSV field that means NULL [default: an empty one]. For a file that version
+    /// 9cbd458 exported, give '\N'.
+    #[arg(long, value_name = "TEXT")]
+    null: Option<String>,
+    /// What comes before a number's fraction in CSV. Needed only if a number could be read both ways.
+    #[arg(long, value_name = "MARK", value_parser = [".", ","])]
+    decimal: Option<String>,
+}
+
+/// The rows of a file whose header names some of `relation`'s columns, in any order.
+pub fn rows<'a>(
+    input: impl BufRead + 'a,
+    relation: &'a RelationSchema,
+    spelling: &'a Spelling,
+) -> Result<impl Iterator<Item = Result<Line<JsonRow>>> + 'a> {
+    let (header, mut lines) = Header::find(input, relation)?;
+    let decimal = match spelling.decimal.as_deref() {
+        Some(",") => Decimal::Comma,
+        Some(_) => Decimal::Point,
+        None if header.dialect.separator == b',' => Decimal::LikelyPoint,
+        None => Decimal::Unknown,
+    };
+    let reader = Reader { relation, header, null: spelling.null.as_deref(), decimal };
+    let mut record = Record::default();
+    Ok(iter::from_fn(move || {
+        loop {
+            match record.read(&mut lines, reader.header.dialect) {
+                Ok(true) if reader.is_blank(&record) => {}
+                Ok(true) => {
+                    return Some(Ok(Line { number: record.line, content: reader.row(&record) }));
+                }
+                Ok(false) => return None,
+                Err(error) => return Some(Err(error.into())),
+            }
+        }
+    }))
+}
+
+struct Reader<'a> {
+    relation: &'a RelationSchema,
+    header: Header<'a>,
+    null: Option<&'a str>,
+    decimal: Decimal,
+}
+
+impl Reader<'_> {
+    /// Whether it is a blank line, or a row that was cleared in a spreadsheet.
+    fn is_blank(&self, record: &Record) -> bool {
+        let is_alone = record.fields().len() == 1;
+        // With another spelling of NULL, a row of nothing but separators may have the key ''.
+        let may_be_key = !is_alone
+            && self.null.is_some_and(|null| !null.is_empty())
+            && self.relation.columns[..self.relation.key_len].iter().all(is_textual);
+        let may_be_spaces = is_alone && self.header.columns.len() > 1;
+        let is_empty = |Field { bytes, is_quoted }: Field| {
+            !is_quoted && (bytes.is_empty() || may_be_spaces && bytes.trim_ascii().is_empty())
+        };
+        !may_be_key && record.fields().all(is_empty)
+    }
+
+    fn row(&self, record: &Record) -> Result<JsonRow> {
+        let Header { columns, names, .. } = &self.header;
+        let (found, expected) = (record.fields().len(), columns.len());
+        ensure!(
+            found <= expected && columns[found..].iter().all(Option::is_none),
+            "found {found} fields, but the header has {expected}"
+        );
+        let is_name = |(field, name): (Field, &String)| field.bytes == name.as_bytes();
+        let is_plain = record.fields().all(|it| !it.is_quoted);
+        ensure!(
+            !(found > 1 && is_plain && record.fields().zip(names).all(is_name)),
+            "it repeats the header; delete it, or if it is a row, quote its fields"
+        );
+        let mut row = JsonRow::new();
+        for (place, (field, column)) in record.fields().zip(columns).enumerate() {
+            let Some(column) = column else {
+                let is_left_out = place == 0 || field.bytes.is_empty();
+                ensure!(is_left_out, "field {} has no name in the header", place + 1);
+                continue;
+            };
+            if let Some(value) = self.value(column, field)? {
+                row.insert(column.name.clone(), value);
+            }
+        }
+        Ok(row)
+    }
+
+    /// `None` leaves the column to its default.
+    fn value(&self, column: &ColumnSchema, field: Field) -> Result<Option<Json>> {
+        let text = str::from_utf8(field.bytes).map_err(|_| anyhow!(NOT_UTF8))?;
+        let is_marked = text == self.null.unwrap_or("") && !field.is_quoted;
+        let is_null = is_marked
+            || !is_textual(column) && ["", BACKSLASH_N, "NULL", "null"].contains(&text.trim());
+        if is_null {
+            return Ok((column.nullable || !text.trim().is_empty()).then_some(Json::Null));
+        }
+        if text == BACKSLASH_N && self.null.is_none() && !field.is_quoted {
+            bail!(
+                r"column {} has \N. If that means NULL, as in earlier exports, give --null '\N'; if it is text, give --null ''",
+                column.name
+            );
+        }
+        let is_escaped =
+            self.null == Some(BACKSLASH_N) && text != BACKSLASH_N && looks_like_backslash_n(text);
+        let value = match column.ty {
+            Type::Text => Ok(text[usize::from(is_escaped)..].into()),
+            Type::Bytes => Ok(bytes(text).unwrap_or_else(|| text.into())),
+            Type::Bool => cell::boolean(text.trim()).map(Json::from).ok_or(Flaw::Invalid),
+            Type::Int => cell::integer(text.trim(), self.decimal).map(Json::from),
+            // An integer stays one, so that the edge refuses it if no double holds it.
+            Type::Real => match text.trim().parse::<i128>().ok().and_then(Number::from_i128) {
+                Some(integer) => Ok(integer.into()),
+                None => cell::real(text.trim(), self.decimal).map(Json::from),
+            },
+        };
+        value.map(Some).map_err(|flaw| explain(flaw, column, text))
+    }
+}
+
+/// Bytes that are spelled otherwise than in base64, as the edge takes them.
+pub fn bytes(text: &str) -> Option<Json> {
+    cell::bytes(text).map(|bytes| value_to_json(&bytes.as_slice().into()))
+}
+
+fn explain(flaw: Flaw, ColumnSchema { name, ty, .. }: &ColumnSchema, text: &str) -> anyhow::Error {
+    let text = String::from_iter(text.chars().take(60));
+    let advice = match (flaw, ty) {
+        (Flaw::Ambiguous, _) => format!(
+            "{text:?} could be read two ways; say what comes before a fraction, with --decimal . or --decimal ,"
+        ),
+        (Flaw::Rounded, _) => {
+            format!("{text:?} may have lost digits; save the column as whole numbers, in full")
+        }
+        _ if ["NA", "N/A", "#N/A", "NaN", "nan", "None", "<NA>", "-"].contains(&&*text) => {
+            format!("if {text:?} means NULL, give --null='{text}'")
+        }
+        (_, Type::Bool) => format!("give true or false, not {text:?}"),
+        (_, Type::Int) => format!("give an integer that fits 64 bits, not {text:?}"),
+        _ => format!("give a finite number, not {text:?}"),
+    };
+    anyhow!("column {name} is {ty}: {advice}")
+}

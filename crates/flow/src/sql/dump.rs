@@ -1,0 +1,125 @@
+//! What `pg_dump --schema-only` writes around its tables.
+
+use sqlparser::{
+    ast::Ident,
+    tokenizer::{Token, TokenWithSpan},
+};
+
+use super::{
+    Fault, Outcome,
+    statement::{Statement, is_word},
+    variable::refuse_constraint,
+};
+
+pub(super) const DATA_HELP: &str = "this file only declares: dump with pg_dump --schema-only, and \
+                                    bring the rows in as CSV, with `driftwood import`";
+pub(super) const SEQUENCE_HELP: &str = "replicas that write apart cannot share a sequence: use a \
+                                        plain BIGINT, and have the writer choose it";
+
+/// Settings of a PostgreSQL session, which say nothing about the application.
+const SETTINGS: &[&str] = &[
+    "check_function_bodies",
+    "client_encoding = 'UTF8'",
+    "client_min_messages",
+    "default_table_access_method",
+    "default_tablespace",
+    "default_with_oids",
+    "idle_in_transaction_session_timeout",
+    "lock_timeout",
+    "row_security",
+    "standard_conforming_strings = on",
+    "statement_timeout",
+    "transaction_timeout",
+    "xmloption",
+];
+
+/// Drops the lines `\restrict KEY` and `\unrestrict KEY`, which are for `psql`.
+pub(super) fn without_psql_lines(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let is_command = |pair: &&[TokenWithSpan]| {
+        (&pair[0].token, pair[0].span.start.column) == (&Token::Backslash, 1)
+            && ["restrict", "unrestrict"].iter().any(|word| is_word(&pair[1].token, word))
+    };
+    let lines =
+        Vec::from_iter(tokens.windows(2).filter(is_command).map(|it| it[0].span.start.line));
+    tokens.retain(|token| lines.binary_search(&token.span.start.line).is_err());
+    tokens
+}
+
+/// Whether it is a setting, a comment or an owner. Such a statement is read no further.
+pub(super) fn declares_nothing(statement: &mut Statement) -> bool {
+    let gives_owner = match &statement.tokens[..] {
+        [first, .., owner, to, _] => [(first, "ALTER"), (owner, "OWNER"), (to, "TO")]
+            .iter()
+            .all(|(a, b)| is_word(&a.token, b)),
+        _ => false,
+    };
+    // With its semicolon left out, it would take the next statement along.
+    let is_alone = !statement
+        .tokens
+        .iter()
+        .any(|it| is_word(&it.token, "CREATE") || is_word(&it.token, "GRANT"));
+    is_alone
+        && (gives_owner
+            || statement.eat("COMMENT ON")
+            || statement.eat("SELECT pg_catalog . set_config ( 'search_path'")
+            || SETTINGS.iter().any(|setting| statement.eat(&format!("SET {setting}"))))
+}
+
+/// `ALTER TABLE … ADD PRIMARY KEY`, as written.
+pub(super) struct AddedKey {
+    pub table: Ident,
+    pub columns: Vec<Ident>,
+}
+
+impl AddedKey {
+    /// Reads what follows `ALTER TABLE`.
+    pub fn parse(statement: &mut Statement) -> Outcome<Self> {
+        statement.eat("ONLY");
+        let table = statement.relation_name()?;
+        if statement.eat("ADD") {
+            statement.skip_constraint_name()?;
+            refuse_constraint(statement)?;
+            if statement.eat("PRIMARY KEY (") {
+                return Ok(Self { table, columns: statement.closed_list(Statement::name)? });
+            }
+        }
+        let is_serial =
+            |it: &TokenWithSpan| is_word(&it.token, "nextval") || is_word(&it.token, "IDENTITY");
+        let help = match statement.tokens.iter().any(is_serial) {
+            true => SEQUENCE_HELP,
+            false => "the file describes the whole application: edit the CREATE TABLE instead",
+        };
+        Err(Fault::new("ALTER TABLE can only add a primary key", help).or_at(statement.span()))
+    }
+}
+
+/// What to do about a statement that starts with this phrase, and is none of ours.
+pub(super) const ADVICE: &[(&str, &str)] = &[
+    ("INDEX", "remove it: views keep their own indexes"),
+    ("UNIQUE INDEX", "remove it: replicas that write apart cannot enforce it"),
+    ("SEQUENCE", SEQUENCE_HELP),
+    ("MATERIALIZED VIEW", "write CREATE VIEW: every view is kept up to date"),
+    ("OR REPLACE", "remove OR REPLACE: the file describes the whole application, from nothing"),
+    ("SCHEMA", "remove it: there are no schemas"),
+    ("TYPE", "remove it, and use one of the types in docs/sql.md"),
+    ("DOMAIN", "remove it, and use one of the types in docs/sql.md"),
+    ("ROLE", "remove it: a role is whatever a GRANT and a token name"),
+    ("EXTENSION", "remove it: there are no extensions"),
+    ("FUNCTION", "remove it: only views compute"),
+    ("TRIGGER", "remove it: only views compute"),
+];
+
+/// What to use in place of a type of PostgreSQL's.
+pub(super) fn type_advice(name: &str) -> Option<&'static str> {
+    Some(match &*name.to_ascii_uppercase() {
+        "SERIAL" | "BIGSERIAL" | "SMALLSERIAL" => SEQUENCE_HELP,
+        "NUMERIC" | "DECIMAL" | "MONEY" => {
+            "keep whole units such as cents in a BIGINT, or use DOUBLE PRECISION"
+        }
+        "TIMESTAMP" | "TIMESTAMPTZ" | "DATE" | "TIME" | "INTERVAL" => {
+            "keep times as BIGINT, such as milliseconds"
+        }
+        "UUID" | "JSON" | "JSONB" | "CHAR" | "CHARACTER" | "XML" | "INET" => "keep it as TEXT",
+        _ => return None,
+    })
+}
