@@ -15,6 +15,7 @@ VOLUME /var/lib/driftwood
 # Never back up or snapshot this one: see deploy/README.md.
 VOLUME /var/lib/driftwood-witness
 ENV DRIFTWOOD_WITNESS_DIR=/var/lib/driftwood-witness
+# Set DRIFTWOOD_NAMES to the hosts by which clients reach it, for its certificate to name them.
 # Clients, and other edges.
 EXPOSE 7400 7401
 ENTRYPOINT ["driftwood"]

@@ -16,6 +16,12 @@ tests:
       - { series: 'driftwood_updates_seen{instance="b"}', values: 0+50x20 }
       - { series: 'driftwood_edits_seen{instance="a"}', values: 5x20 }
       - { series: 'driftwood_edits_seen{instance="b"}', values: 5x20 }
+      - { series: 'driftwood_suspended_views{instance="a"}', values: 0x20 }
+      - { series: 'driftwood_suspended_views{instance="b"}', values: 1x20 }
+      - { series: 'driftwood_memory_bytes{instance="a"}', values: 700x20 }
+      - { series: 'driftwood_memory_bytes{instance="b"}', values: 900x20 }
+      - { series: 'driftwood_memory_limit_bytes{instance="a"}', values: 1000x20 }
+      - { series: 'driftwood_memory_limit_bytes{instance="b"}', values: 1000x20 }
       # They differ, but writes go on.
       - { series: 'driftwood_digest{instance="a", relation="ads"}', values: 1x20 }
       - { series: 'driftwood_digest{instance="b", relation="ads"}', values: 2x20 }
@@ -58,6 +64,8 @@ tests:
           - { value: 1, labels: '{alertname="DriftwoodSyncsSlow", instance="b"}' }
           - { value: 1, labels: '{alertname="DriftwoodEdgeOverloaded", instance="b"}' }
           - { value: 1, labels: '{alertname="DriftwoodDeviceCloned"}' }
+          - { value: 1, labels: '{alertname="DriftwoodViewSuspended", instance="b"}' }
+          - { value: 1, labels: '{alertname="DriftwoodMemoryHigh", instance="b"}' }
 
   - name: edges that differ once writes have stopped disagree
     interval: 1m

@@ -113,6 +113,24 @@ groups:
           summary: "{{ $labels.instance }} keeps turning devices away."
           runbook: docs/runbooks.md#driftwoodedgeoverloaded
 
+      - alert: DriftwoodViewSuspended
+        expr: >-
+          driftwood_suspended_views > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has suspended a view, so its devices keep their old rows."
+          runbook: docs/runbooks.md#driftwoodviewsuspended
+
+      - alert: DriftwoodMemoryHigh
+        expr: >-
+          driftwood_memory_bytes / driftwood_memory_limit_bytes > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of the memory that it can have."
+          runbook: docs/runbooks.md#driftwoodmemoryhigh
+
       - alert: DriftwoodDeviceCloned
         expr: >-
           sum(increase(driftwood_events_total{event="writers_forked"}[1h])) > 0

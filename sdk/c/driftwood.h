@@ -186,11 +186,13 @@ typedef struct DriftwoodChange {
 typedef struct DriftwoodSyncReport {
   // Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt.
   bool safe;
-  // Every subscription is as current as the edge's. If not, the edge is catching up, or see `denied`.
+  // Every subscription is as current as the edge's. If not, the edge is catching up, or see below.
   bool current;
   // Syncing again will not make it current: the token's role is unknown to the cluster, or may
   // not read something that the device has subscribed to.
   bool denied;
+  // A view has outgrown its room at the edges. It keeps its last rows until an operator sees to that.
+  bool suspended;
   // Bytes sent, with TLS and HTTP.
   uint64_t bytes_up;
   // Bytes received, likewise.

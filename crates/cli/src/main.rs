@@ -71,14 +71,16 @@ fn main() -> ExitCode {
         Command::Device(options) => device::run(options),
     };
     let Err(error) = outcome else { return ExitCode::SUCCESS };
-    if let Some(ServeError::AskedToStop) = error.downcast_ref() {
-        return ExitCode::from(cluster::RESTART_CODE);
-    }
+    let code = match error.downcast_ref() {
+        Some(ServeError::AskedToStop) => return ExitCode::from(cluster::RESTART_CODE),
+        Some(ServeError::Replaced(_)) => ExitCode::from(cluster::DEPARTED_CODE),
+        _ => ExitCode::FAILURE,
+    };
     match error.downcast::<SqlError>() {
         Ok(mistake) => eprint!("{:?}", miette::Report::new(mistake)),
         Err(error) => eprintln!("error: {error:#}"),
     }
-    ExitCode::FAILURE
+    code
 }
 
 fn serve(options: &driftwood_edge::ServeOptions) -> anyhow::Result<()> {

@@ -23,7 +23,7 @@ struct Claims {
 
 impl Token {
     pub(crate) fn parse(text: &str) -> Result<Self, Error> {
-        let text = text.trim();
+        let text = text.trim_start_matches('\u{feff}').trim();
         let json = text.split('.').nth(1).and_then(|part| BASE64_URL_SAFE_NO_PAD.decode(part).ok());
         let Some(Claims { sub, role, home }) = json.and_then(|it| serde_json::from_slice(&it).ok())
         else {

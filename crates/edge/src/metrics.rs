@@ -157,6 +157,7 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
         ("unfolded_batches", "Batches that some keeper may still lack", unfolded),
         ("carried_batches", "Batches held for other ledgers", status.carried_batches),
         ("stray_batches", "Batches held for ledgers that do not exist", status.stray_batches),
+        ("suspended_views", "Views that have outgrown their room", status.large_joins.len()),
         ("unsafe_batches", "Batches on no other edge's disk", status.unsafe_batches),
         ("unsafe_edits", "Edits on no other edge's disk", status.unsafe_edits),
     ] {
@@ -174,6 +175,10 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
         registry.register("cpu_seconds", "User and system time of the process", cpu_s);
         let memory_bytes = ConstGauge::new(process.memory_bytes.cast_signed());
         registry.register("memory_bytes", "Resident memory of the process", memory_bytes);
+    }
+    if let Some(limit) = crate::process::memory_limit_bytes() {
+        let help = "The memory of the machine, or of the edge's cgroup if that is less";
+        registry.register("memory_limit_bytes", help, ConstGauge::new(limit.cast_signed()));
     }
     let events = Family::<[(&str, String); 1], Counter>::default();
     // An alert on its first rise needs it to exist before.

@@ -32,6 +32,12 @@ pub struct ServeOptions {
     #[arg(long, value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
 
+    /// For an edge alone: a host name or IP address by which others reach it, as in a container.
+    /// Its certificate names these beside its own address, from now on.
+    #[arg(long = "name", value_name = "HOST", env = "DRIFTWOOD_NAMES", value_delimiter = ',')]
+    #[arg(conflicts_with = "cluster")]
+    pub names: Vec<String>,
+
     /// Where to listen for other edges [default: as the cluster file says].
     #[arg(long, value_name = "IP:PORT", requires = "cluster")]
     pub listen_peers: Option<SocketAddr>,

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use driftwood_flow::RelationId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -79,6 +80,8 @@ pub struct SyncReply {
     pub relay: RelayReply,
     /// Its lists are the best that it has, but may lack what other edges took over five seconds ago.
     pub may_be_stale: bool,
+    /// A view that was asked for has outgrown its room at this edge, so its piece is empty.
+    pub suspended: Option<RelationId>,
     /// The edge's version, unless that is the one that the device has.
     pub version: Option<Version>,
     /// One for each download, in order; none while catching up. One is empty if the edge's version

@@ -16,11 +16,13 @@ use crate::{bell::Bell, error::Result};
 pub struct SyncReport {
     /// Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt.
     pub safe: bool,
-    /// Every subscription is as current as the edge's. If not, the edge is catching up, or see `denied`.
+    /// Every subscription is as current as the edge's. If not, the edge is catching up, or see below.
     pub current: bool,
     /// Syncing again will not make it current: the token's role is unknown to the cluster, or may
     /// not read something that the device has subscribed to.
     pub denied: bool,
+    /// A view has outgrown its room at the edges. It keeps its last rows until an operator sees to that.
+    pub suspended: bool,
     /// Bytes sent, with TLS and HTTP.
     pub bytes_up: u64,
     /// Bytes received, likewise.
@@ -162,8 +164,9 @@ impl Board {
 
 impl From<driftwood::SyncReport> for SyncReport {
     fn from(report: driftwood::SyncReport) -> Self {
+        let suspended = report.suspended.is_some();
         let driftwood::SyncReport { safe, current, denied, bytes_up, bytes_down, in_doubt, .. } =
             report;
-        Self { safe, current, denied: denied.is_some(), bytes_up, bytes_down, in_doubt }
+        Self { safe, current, denied: denied.is_some(), suspended, bytes_up, bytes_down, in_doubt }
     }
 }

@@ -96,7 +96,8 @@ class Device:
 
     def rows(self, name, key=(), *, after=None, limit=None):
         """The rows that start with `key` and follow the row `after`, in order, as named tuples."""
-        return from_rows(self._native.rows(name, to_key(key), after and to_key(after), limit))
+        last = None if after is None else to_key(after)
+        return from_rows(self._native.rows(name, to_key(key), last or None, limit))
 
     def count(self, name):
         """How many rows there are."""

@@ -67,6 +67,8 @@ class Player:
         rows = self.device.rows("ads", limit=50)
         while len(rows) < self.device.count("ads"):
             rows += self.device.rows("ads", after=rows[-1], limit=50)
+        # 0 is false in Python, and a place all the same.
+        assert self.device.rows("ads", after=0) == [row for row in rows if row[0] > 0]
         return show(rows)
 
     def heard(self):

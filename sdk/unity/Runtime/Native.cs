@@ -45,7 +45,7 @@ namespace Driftwood
 
         internal struct Change { public byte IsReset; public Rows Removed, Added; }
 
-        internal struct SyncReport { public byte Safe, Current, Denied; public ulong BytesUp, BytesDown, InDoubt; }
+        internal struct SyncReport { public byte Safe, Current, Denied, Suspended; public ulong BytesUp, BytesDown, InDoubt; }
 #pragma warning restore 649
 
         /// <summary>A pointer that is freed once, and never while a call is using it.</summary>

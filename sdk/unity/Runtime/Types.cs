@@ -95,10 +95,12 @@ namespace Driftwood
     {
         /// <summary>Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt.</summary>
         public bool Safe { get; internal set; }
-        /// <summary>Every subscription is as current as the edge's. If not, the edge is catching up, or see Denied.</summary>
+        /// <summary>Every subscription is as current as the edge's. If not, the edge is catching up, or see Denied and Suspended.</summary>
         public bool Current { get; internal set; }
         /// <summary>Syncing again will not make it current: the role is unknown, or may not read a subscription.</summary>
         public bool Denied { get; internal set; }
+        /// <summary>A view has outgrown its room at the edges. It keeps its last rows until an operator sees to that.</summary>
+        public bool Suspended { get; internal set; }
         public ulong BytesUp { get; internal set; }
         public ulong BytesDown { get; internal set; }
         /// <summary>How many of all the device's writes may not be counted, because their ledger lost all its disks.</summary>

@@ -30,6 +30,8 @@ pub const LOCAL_FOLDERS: [&str; 2] = [FOLDER, "driftwood-data"];
 
 /// What an edge exits with when it is to be started again: `EX_TEMPFAIL`.
 pub const RESTART_CODE: u8 = 75;
+/// The exit code of an edge that has retired or been replaced, and must not be started again.
+pub const DEPARTED_CODE: u8 = 78;
 
 /// Locked while `cluster up` runs the folder's edges.
 const UP_LOCK: &str = "up.lock";

@@ -106,7 +106,9 @@ impl Processes {
             let (seat, status) =
                 children.find_map(|(seat, child)| Some((*seat, child.try_wait().ok()??)))?;
             self.running.remove(&seat);
-            if status.code() != Some(super::RESTART_CODE.into()) {
+            let has_retired =
+                status.code() == Some(super::DEPARTED_CODE.into()) && !self.folder.is_issued(seat);
+            if status.code() != Some(super::RESTART_CODE.into()) && !has_retired {
                 return Some((seat, status));
             }
             self.tenures.remove(&seat);

@@ -34,6 +34,9 @@ pub fn run(folder: &Folder, at: Option<&str>) -> Result<Answer> {
     if let Some(denial) = &report.denied {
         text += &format!("\nNot current: {denial}.");
     }
+    if let Some(view) = &report.suspended {
+        text += &format!("\nNot current: `{view}` is suspended.");
+    }
     let mut answer = Answer::new(text, json!(report));
     answer.shortfall = shortfall;
     Ok(answer)
@@ -70,6 +73,9 @@ fn shortfall(report: &SyncReport) -> Option<&'static str> {
         }
         (true, false) if report.denied.is_some() => {
             Some("the writes are safe, but the token's role lacks a right that the device needs")
+        }
+        (true, false) if report.suspended.is_some() => {
+            Some("the writes are safe, but a view is suspended; `driftwood status` says why")
         }
         (true, false) => Some("the edge is catching up and sent no views; sync again later"),
     }

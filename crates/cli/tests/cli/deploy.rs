@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
 use driftwood_client::{
-    Client,
+    Client, Profile,
     api::{Durability, ReadRequest},
 };
 use driftwood_edge::cluster::Addresses;
@@ -202,4 +202,67 @@ impl Prometheus {
     fn query(&self, expression: &str) -> std::process::Output {
         Command::new("promtool").args(["query", "instant", &self.url, expression]).output().unwrap()
     }
+}
+
+#[test]
+fn a_retired_edge_ends_with_the_code_that_the_systemd_unit_does_not_restart() {
+    let (desk, unit) = (Desk::new(PINECREST), read("systemd/driftwood@.service"));
+    let code = unit.lines().find_map(|it| it.strip_prefix("RestartPreventExitStatus=")).unwrap();
+    make_cluster(&desk);
+    desk.shell("cp -r driftwood-cluster own");
+    let serve =
+        |folder, seat| desk.start(&format!("serve app.sql --cluster {folder} --edge {seat}"));
+    let (edge, _mates) = (serve("own", 2), [0, 1].map(|seat| serve("driftwood-cluster", seat)));
+    desk.run("status --wait 60");
+    desk.run("cluster retire 2");
+    assert_eq!(edge.ends().code(), code.parse().ok());
+    assert_eq!(serve("own", 2).ends().code(), code.parse().ok(), "after a reboot");
+}
+
+#[test]
+fn an_edge_alone_is_trusted_under_a_name_that_it_is_given_later_and_after_a_rotation() {
+    let desk = Desk::new(PINECREST);
+    let address = Addresses::loopback(1).unwrap().remove(0).client;
+    let serve = format!("serve app.sql --listen {}", address.replace("127.0.0.1", "0.0.0.0"));
+    let is_trusted_elsewhere = || {
+        let mut profile = Profile::load(&desk.path("driftwood-data/operator.toml")).unwrap();
+        profile.edges = vec![format!("https://{}", address.replace("127.0.0.1", "127.0.0.2"))];
+        profile.save(&desk.path("elsewhere.toml")).unwrap();
+        desk.run("schema");
+        desk.feed("schema --profile elsewhere.toml --patience 0", "").is_ok()
+    };
+    let edge = desk.start(&serve);
+    edge.line();
+    assert!(!is_trusted_elsewhere());
+    drop(edge);
+    let edge = desk.start(&format!("{serve} --name edge.example.com,127.0.0.2"));
+    edge.line();
+    assert!(is_trusted_elsewhere());
+    desk.run("rotate certificates --cluster driftwood-data");
+    assert!(is_trusted_elsewhere());
+}
+
+#[test]
+fn a_phone_is_soon_told_that_its_view_is_suspended_and_has_it_again_once_it_fits() {
+    let desk = Desk::new(
+        "CREATE TABLE a (id BIGINT PRIMARY KEY); CREATE TABLE b (id BIGINT PRIMARY KEY);
+         CREATE VIEW few AS SELECT a.id FROM a, b WHERE a.id + b.id = 1;
+         GRANT ALL ON a, b TO operator; GRANT SELECT ON few TO phone;",
+    );
+    let _cluster = desk.up(1);
+    // As Notepad saves it.
+    let token = format!("\u{feff}{}", desk.run("token phone --role phone"));
+    let ca = format!("\u{feff}{}", desk.profile().ca.replace('\n', "\r\n"));
+    Profile { token, ca, ..desk.profile() }.save(&desk.path("phone.toml")).unwrap();
+    desk.run("device phone init app.sql --profile phone.toml");
+    let ids = |count| String::from_iter((0..count).map(|id| format!("{{\"id\":{id}}}\n")));
+    desk.feed("import a", &ids(12_000)).unwrap();
+    desk.feed("import b", &ids(1_000)).unwrap();
+    let complaint = desk.feed("device phone sync --json", "").unwrap_err();
+    for part in [r#""suspended":"few""#, r#""attempts":3"#, "a view is suspended"] {
+        assert_says(&complaint, part);
+    }
+    let delete = |id| format!("{}\n", json!({ "op": "delete", "variable": "b", "key": [id] }));
+    desk.feed("write bulk", &String::from_iter((2..1_000).map(delete))).unwrap();
+    assert_says(&desk.run("device phone sync"), "Safe and current");
 }

@@ -109,7 +109,7 @@ impl Settings {
     pub(super) fn new(config: &Config) -> Result<Self, Error> {
         let proxy = config.proxy.as_deref().map(tunnel).transpose()?;
         Ok(Self {
-            tls: trusting(&config.ca_pem)?,
+            tls: trusting(config.ca_pem.trim_start_matches('\u{feff}'))?,
             proxy,
             silence: Silence::new(config.retry.silence),
         })

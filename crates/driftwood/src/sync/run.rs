@@ -30,6 +30,9 @@ const LARGE_REPLY_BYTES: usize = 32 << 10;
 /// A request that fails after this many bytes is sent again in smaller batches.
 const LARGE_REQUEST_BYTES: u64 = 32 << 10;
 
+/// Edges nearly always agree on which views are suspended, so a sync ends once it is told so this often.
+const SUSPENSIONS_MAX: u32 = 3;
+
 /// How a sync ended, if any edge served it.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct SyncReport {
@@ -47,10 +50,14 @@ pub struct SyncReport {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub short_ledger: Option<u16>,
     /// Every subscription is as current as the edge's. If not, the edge is catching up, or cannot yet
-    /// tell whether something that the device has is lost; or see `denied`.
+    /// tell whether something that the device has is lost; or see `denied` and `suspended`.
     pub current: bool,
     /// Why no edge would make the device current: its role is unknown, or may not read a subscription.
     pub denied: Option<String>,
+    /// The device keeps its last rows of this view, which has outgrown its room at the edge. It
+    /// returns once an operator has made it smaller.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub suspended: Option<String>,
     /// How many times an edge was tried.
     pub attempts: u32,
     /// Bytes sent, with TLS and HTTP, in all attempts, to edges and to caches.
@@ -201,7 +208,7 @@ impl<'a> Run<'a> {
         let Network { retry, edges, settings, turn, .. } = self.device.network();
         let afresh = || (Instant::now(), Backoff::new(retry.backoff_first, retry.backoff_max));
         let (mut started, mut backoff) = afresh();
-        let (mut served, mut failure) = (None, None);
+        let (mut served, mut failure, mut suspensions) = (None, None, 0);
         loop {
             let (edge, asked) = lock(edges).current()?;
             let wait = if self.attempts == 0 { asked } else { asked.max(backoff.next_wait()) };
@@ -225,6 +232,10 @@ impl<'a> Run<'a> {
                 }
                 Ok(outcome) => {
                     lock(edges).leave(&edge, None);
+                    suspensions += u32::from(outcome.settled && outcome.suspended.is_some());
+                    if suspensions == SUSPENSIONS_MAX {
+                        return Ok(self.report(edge, outcome));
+                    }
                     served = Some((edge, outcome));
                 }
                 Err(error @ Error::Unavailable { retry_after, .. }) => {
@@ -437,6 +448,9 @@ impl<'a> Run<'a> {
             short_ledger,
             current,
             denied,
+            suspended: outcome
+                .suspended
+                .and_then(|view| Some(self.device.app().get(view)?.name.clone())),
             attempts,
             bytes_up,
             bytes_down,

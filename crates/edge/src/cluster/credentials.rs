@@ -145,7 +145,9 @@ impl ClusterFolder {
     pub(super) fn certify(&self, seat: u16, authority: &Authority) -> Result<(), ClusterError> {
         let file = self.file();
         let addresses = file.edges.get(usize::from(seat));
-        let hosts = addresses.ok_or_else(|| self.invalid("it lacks the seat"))?.hosts();
+        let names = self.names(seat)?;
+        let mut hosts = addresses.ok_or_else(|| self.invalid("it lacks the seat"))?.hosts();
+        hosts.extend(names.iter().map(String::as_str));
         let tenure = file.tenure(EdgeId(seat));
         self.write_key(seat, &authority.issue((seat, tenure), file.keys.generation, hosts)?)
     }

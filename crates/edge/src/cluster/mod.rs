@@ -14,6 +14,7 @@ mod certificates;
 mod credentials;
 mod file;
 mod folder;
+mod names;
 mod ports;
 mod rotation;
 mod standing;

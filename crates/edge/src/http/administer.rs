@@ -128,7 +128,8 @@ pub(super) async fn credentials(
 
 /// Stop gracefully, as on SIGTERM
 ///
-/// Needs the role `administrator`. The edge exits with 75, for its supervisor to start it again.
+/// Needs the role `administrator`. The edge exits with 75, for its supervisor to start it again,
+/// or with 78 if it has retired.
 #[utoipa::path(
     post, path = "/v1/stop", tag = "operate",
     responses((status = OK, description = "It is stopping", body = Health)),

@@ -6,6 +6,7 @@ use std::{
     thread,
 };
 
+use driftwood_protocol::Stage;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::{
     Layer, filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt,
@@ -52,7 +53,15 @@ pub fn serve(options: &ServeOptions) -> Result<(), ServeError> {
     })?;
     tracing::info!("stopping");
     let was_asked = server.service.was_asked_to_stop.load(Relaxed);
-    server.stop().and(if was_asked { Err(ServeError::AskedToStop) } else { Ok(()) })
+    // `cluster retire` ends by asking the edge to stop, and then it must stay stopped.
+    let has_retired =
+        server.service.charter.borrow().layout.stage(server.service.seat) == Some(Stage::Retired);
+    server.stop()?;
+    match (was_asked, has_retired) {
+        (true, true) => Err(ServeError::Replaced(options.edge)),
+        (true, false) => Err(ServeError::AskedToStop),
+        (false, _) => Ok(()),
+    }
 }
 
 fn start_logs(as_json: bool) {

@@ -65,7 +65,8 @@ impl Seat {
         }
         let clients = bind(options.listen, ALONE_ADDRESS)?;
         let mut address = clients.local_addr()?;
-        if address.ip().is_unspecified() {
+        let is_on_every_interface = address.ip().is_unspecified();
+        if is_on_every_interface {
             address.set_ip(Ipv4Addr::LOCALHOST.into());
         }
         let addresses = Addresses { client: address.to_string(), peer: address.to_string() };
@@ -75,6 +76,11 @@ impl Seat {
         } else {
             ClusterFolder::create(path, vec![addresses])?
         };
+        if !options.names.is_empty() {
+            folder.set_names(0, &options.names)?;
+        } else if is_on_every_interface && folder.names(0)?.is_empty() {
+            tracing::warn!("other machines will refuse this edge's certificate; give --name HOST");
+        }
         Ok(Self { data: folder.data_path(0), folder, url, clients, peers: None })
     }
 }

@@ -49,6 +49,7 @@ pub struct Session {
     before: Option<Stream>,
     /// The edge could not serve some download, as it has an earlier version or fewer edits.
     is_edge_behind: bool,
+    suspended: Option<RelationId>,
     /// A ledger in which some write is not safe, and which lacks what it once had.
     short_ledger: Option<LedgerId>,
     /// What the edge's last answer to a download said of the edits that the device has.
@@ -116,6 +117,8 @@ pub struct Outcome {
     pub current: bool,
     /// It is not current only because of a [`Denial`], so no other edge would do better.
     pub denied: bool,
+    /// It is not current, and the edge has suspended this view. Most likely the others have too.
+    pub suspended: Option<RelationId>,
     /// The home has long failed to fold, and this edge offers no other: use another edge next time.
     pub stranded: bool,
 }
@@ -222,6 +225,7 @@ impl Device {
             subscription_mark: self.record.subscription_mark,
             only_uploads: false,
             is_edge_behind: false,
+            suspended: None,
             short_ledger: None,
             coverage: Coverage::Whole,
             edit_pages: 0,
@@ -675,6 +679,7 @@ impl Device {
         self.subscriptions.let_go_back(|relation| self.losses.is_outdated(relation));
         if !reply.pieces.is_empty() {
             carried::receive(disk, &reply.relay);
+            session.suspended = reply.suspended.or(session.suspended);
             session.coverage = reply.relay.coverage.clone();
             session.edit_pages =
                 if reply.relay.has_more { session.edit_pages.saturating_add(1) } else { 0 };
@@ -735,6 +740,7 @@ impl Device {
         let (in_doubt, stranded) =
             (record.outbox.in_doubt(), record.homing.has_long_stalled(now_ms));
         let short_ledger = session.short_ledger.filter(|_| !settled);
-        Outcome { safe, settled, in_doubt, short_ledger, current, denied, stranded }
+        let suspended = session.suspended.filter(|_| !current);
+        Outcome { safe, settled, in_doubt, short_ledger, current, denied, suspended, stranded }
     }
 }

@@ -197,7 +197,7 @@ impl OpenSync {
         let wants_edits = matches!(relay.coverage, Coverage::Wants(_));
         let version = &parts.amendments.safe_version;
         let is_news = self.version != version.id();
-        let reply = SyncReply {
+        let mut reply = SyncReply {
             receipts: self.deliveries.iter().map(|d| d.vouched_receipt(parts)).collect(),
             in_doubt: (0..)
                 .zip(&self.deliveries)
@@ -217,6 +217,7 @@ impl OpenSync {
             catching_up: !has_lists,
             relay,
             may_be_stale,
+            suspended: None,
             version: (is_news && has_lists).then(|| version.clone()),
             pieces: Vec::new(),
         };
@@ -227,13 +228,18 @@ impl OpenSync {
                 && app.may_read(&self.role, download.relation)
                 && !wants_edits
                 && !parts.edits.safe.has_diverged(download);
-            match is_served {
+            let piece = match is_served {
                 true if self.takes_packs => parts.edits.safe.answer_with_pack(download),
                 true => parts.edits.safe.answer(download),
-                false => Vec::new(),
+                false => return Vec::new(),
+            };
+            if piece.is_empty() && parts.edits.safe.large_join(download.relation).is_some() {
+                reply.suspended = Some(download.relation);
             }
+            piece
         };
-        reply.encode(downloads.map(answer).collect())
+        let pieces = downloads.map(answer).collect();
+        reply.encode(pieces)
     }
 }
 
