@@ -3,10 +3,17 @@
 //! It travels as the SQL file, which each replica compiles for itself. So bytes from elsewhere
 //! meet the compiler's own bounds, and no plan is taken on trust.
 
-use std::{fmt, sync::Arc};
+use std::{
+    cell::RefCell,
+    fmt,
+    sync::{Arc, Weak},
+};
 
-use driftwood_flow::App;
+use driftwood_flow::{App, SqlError};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+
+/// More than a cluster has standing, and few enough to search one by one.
+const REMEMBERED_APPS: usize = 32;
 
 /// Names a version. Of two, the greater is in force. The default is below all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,6 +63,24 @@ pub(crate) mod as_sql {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<App>, D::Error> {
-        App::from_sql(&String::deserialize(deserializer)?).map(Arc::new).map_err(D::Error::custom)
+        compile(&String::deserialize(deserializer)?).map_err(D::Error::custom)
     }
+}
+
+/// Compiles `sql`, unless this thread has done so for an application that is still in use. Every
+/// charter that arrives has the text of each standing version, and nearly always the known ones.
+pub(crate) fn compile(sql: &str) -> Result<Arc<App>, SqlError> {
+    thread_local! {
+        static IN_USE: RefCell<Vec<Weak<App>>> = const { RefCell::new(Vec::new()) };
+    }
+    IN_USE.with_borrow_mut(|in_use| {
+        in_use.retain(|app| app.strong_count() > 0);
+        if let Some(app) = in_use.iter().filter_map(Weak::upgrade).find(|app| app.source() == sql) {
+            return Ok(app);
+        }
+        let app = Arc::new(App::from_sql(sql)?);
+        in_use.insert(0, Arc::downgrade(&app));
+        in_use.truncate(REMEMBERED_APPS);
+        Ok(app)
+    })
 }

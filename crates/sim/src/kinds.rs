@@ -33,10 +33,10 @@ const PAIRS: &[&str] = &[
     "--upgrades --slow-links",
 ];
 
-/// The options that choose what a seed plays.
+// The options that choose what a seed plays. A doc comment would replace the command's help.
 #[derive(Clone, Debug, Parser)]
 #[group(id = "kind")]
-#[command(no_binary_name = true, group = clap::ArgGroup::new("plot"))]
+#[command(group = clap::ArgGroup::new("plot"))]
 pub(super) struct Kind {
     /// Inject no faults, and check instead that every sync is fresh.
     #[arg(long, group = "plot")]
@@ -80,7 +80,8 @@ pub(super) struct Leg {
 /// Each kind with so many `seeds`, and then each pair of kinds with so many `pairs`.
 pub(super) fn sweep(seeds: u64, pairs: u64) -> impl Iterator<Item = Leg> {
     let leg = |flags: &&'static str, seeds| {
-        let kind = Kind::try_parse_from(flags.split_whitespace()).expect("these are its options");
+        let words = ["sim"].into_iter().chain(flags.split_whitespace());
+        let kind = Kind::try_parse_from(words).expect("these are its options");
         Leg { flags, kind, seeds }
     };
     let kinds = KINDS.iter().map(move |flags| leg(flags, seeds));

@@ -68,7 +68,7 @@ pub(super) fn load<'a>(
     // A program that was built without SQL has fetched nothing under its own application.
     let known = known.into_iter().find(|app| app.source() == sql);
     let known = known.or(sql.is_empty().then(|| holder.app())).cloned();
-    let app = known.or_else(|| App::from_sql(&sql).ok().map(Arc::new));
+    let app = known.or_else(|| crate::version::compile(&sql).ok());
     app.filter(|app| app.get(relation).is_some()).ok_or(DownloadError::Malformed)
 }
 
