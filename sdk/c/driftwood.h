@@ -98,6 +98,8 @@ typedef struct DriftwoodOptions {
   uint32_t patience_ms;
   // Writes and downloads fail rather than grow the database beyond this. Zero is no limit.
   uint64_t disk_bytes_max;
+  // An HTTP proxy for every connection: `http://HOST:PORT` or `http://USER:PASSWORD@HOST:PORT`. Null is none.
+  const char *proxy;
 } DriftwoodOptions;
 
 // What one column of one row holds. Only the fields that its type names are read.

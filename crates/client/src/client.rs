@@ -1,6 +1,7 @@
 //! The client, and its failover. It holds one connection, however large the cluster is.
 
 use std::{
+    collections::BTreeSet,
     thread,
     time::{Duration, Instant},
 };
@@ -11,7 +12,8 @@ use rand::seq::IteratorRandom;
 use crate::{
     Error, Profile,
     api::{
-        AmendQuery, Charter, Digests, Doubts, EdgeStatus, Health, Schema, SealRequest, Testimony,
+        AmendQuery, Charter, Digests, Doubts, EdgeStatus, ErrorCode, Health, Schema, SealRequest,
+        Testimony,
     },
     endpoint::Endpoint,
     tokens::Tokens,
@@ -19,6 +21,8 @@ use crate::{
 
 /// How many edges are tried between two pauses, and before giving up: a ledger's worth.
 const EDGES_PER_ROUND: usize = 3;
+/// Once this many edges have refused the token, the round in which they did is the last.
+const REFUSALS_BELIEVED: usize = 2;
 const PAUSE_MS: std::ops::Range<u64> = 100..400;
 
 /// One caller's conversation with a cluster.
@@ -175,16 +179,24 @@ impl Client {
         let round =
             if self.may_move { self.profile.seats().count().min(EDGES_PER_ROUND) } else { 1 };
         let mut failures = 0;
+        // An edge with a wrong clock or old keys refuses a token that the others take.
+        let (mut refusers, mut refusal) = (BTreeSet::new(), None);
         loop {
             let error = match attempt(self) {
-                Err(error) if error.is_passing() => error,
+                Err(error @ Error::Refused { code: ErrorCode::Unauthorized, .. }) => {
+                    refusers.insert(self.seat);
+                    refusal = Some(error);
+                    None
+                }
+                Err(error) if error.is_passing() => Some(error),
                 outcome => return outcome,
             };
             self.move_on()?;
             failures += 1;
             if failures % round == 0 {
-                if started.elapsed() >= self.patience {
-                    return Err(error);
+                let is_believed = refusers.len() >= round.min(REFUSALS_BELIEVED);
+                if is_believed || started.elapsed() >= self.patience {
+                    return Err(refusal.or(error).expect("the attempt has failed"));
                 }
                 pause();
             }

@@ -1,13 +1,13 @@
 //! One attempt at one edge: JSON over HTTPS, trusting only the cluster's CA.
 
-use std::{io::Read, sync::Arc, time::Duration};
+use std::{io::Read, time::Duration};
 
 use driftwood_api::ENDORSEMENT_HEADER;
+use driftwood_dial::{Names, PROXY_VARIABLE, proxy_from_environment, trusting, tunnel};
 use serde::{Serialize, de::DeserializeOwned};
 use ureq::{
     Agent, Body,
     http::{Response, header::AUTHORIZATION},
-    tls::{Certificate, RootCerts, TlsConfig},
 };
 
 use crate::{Error, Profile, api::ErrorBody};
@@ -38,28 +38,24 @@ impl Endpoint {
         if url.is_empty() {
             return Err(Error::Profile(format!("edge {seat} has retired; use another")));
         }
-        let ca = Certificate::from_pem(profile.ca.as_bytes()).map_err(|_| {
+        let tls = trusting(&profile.ca).ok_or_else(|| {
             Error::Profile("the profile's `ca` is no certificate; give the text of ca.pem".into())
         })?;
-        #[allow(deprecated, reason = "it is the provider that edges use")]
-        let mut provider = rustls::crypto::ring::default_provider();
-        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
-        let tls = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(Arc::new(provider))
-            .root_certs(RootCerts::new_with_certs(&[ca]));
+        let proxy = proxy_from_environment().as_deref().map(tunnel).transpose();
+        let proxy =
+            proxy.map_err(|advice| Error::Profile(format!("{PROXY_VARIABLE}: {advice}")))?;
         let config = Agent::config_builder()
-            .tls_config(tls.build())
+            .tls_config(tls)
             .https_only(true)
             .http_status_as_error(false)
             .max_redirects(0)
-            .proxy(None)
-            .timeout_resolve(Some(CONNECT_TIME_MAX))
+            .proxy(proxy)
             .timeout_connect(Some(CONNECT_TIME_MAX))
             .timeout_per_write(Some(SILENCE_MAX))
             .timeout_per_read(Some(SILENCE_MAX));
         Ok(Self {
             url: url.trim_end_matches('/').into(),
-            agent: config.build().into(),
+            agent: Names::shared().agent(config.build()),
             authorization: format!("Bearer {}", profile.token),
             endorsement: None,
         })
@@ -98,6 +94,7 @@ impl Endpoint {
     }
 
     pub fn unreachable(&self, cause: impl ToString) -> Error {
+        Names::shared().note_failure_at(&self.url);
         let cause = cause.to_string().trim_start_matches("io: ").into();
         Error::Unreachable { edge: self.url.clone(), cause }
     }
@@ -108,9 +105,8 @@ impl Endpoint {
             return Ok(body);
         }
         // A proxy in between has errors of its own.
-        Err(self
-            .parse::<ErrorBody>(body)
-            .map_or_else(|_| self.unreachable(head.status), Error::from))
+        let cause = format_args!("{}, from something that is not an edge", head.status);
+        Err(self.parse::<ErrorBody>(body).map_or_else(|_| self.unreachable(cause), Error::from))
     }
 
     fn parse<Reply: DeserializeOwned>(&self, body: Body) -> Result<Reply, Error> {

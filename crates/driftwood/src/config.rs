@@ -17,7 +17,8 @@ pub struct Config {
     /// Whether the device learns of edges that join or retire, and remembers them. It does unless
     /// this is cleared, as it should be if devices reach edges only through a proxy.
     pub learns_edges: bool,
-    /// An HTTP proxy, as `http://HOST:PORT`. If set, every connection is tunnelled through it.
+    /// An HTTP proxy, as `http://HOST:PORT` or `http://USER:PASSWORD@HOST:PORT`. If set, every
+    /// connection is tunnelled through it.
     pub proxy: Option<String>,
     /// The certificate of the cluster's CA, in PEM. No other is trusted.
     pub ca_pem: String,

@@ -30,6 +30,9 @@ pub struct Options {
     /// Writes and downloads fail rather than grow the database beyond this. Zero is no limit.
     #[uniffi(default = 0)]
     pub disk_bytes_max: u64,
+    /// An HTTP proxy for every connection: `http://HOST:PORT` or `http://USER:PASSWORD@HOST:PORT`.
+    #[uniffi(default = None)]
+    pub proxy: Option<String>,
 }
 
 impl Options {
@@ -40,6 +43,7 @@ impl Options {
         config.store.witness_folder = (&self.witness_folder).into();
         config.retry.patience = Duration::from_millis(self.patience_ms.into());
         config.disk_bytes_max = Some(self.disk_bytes_max).filter(|&bytes| bytes > 0);
+        config.proxy.clone_from(&self.proxy);
         Ok(config)
     }
 

@@ -41,7 +41,7 @@ class Device:
 
     def __init__(
         self, folder, *, witness_folder, sql, edges, ca_pem, token,
-        sync_interval=30, patience=30, disk_bytes_max=None,
+        sync_interval=30, patience=30, disk_bytes_max=None, proxy=None,
     ):
         options = native.Options(
             folder=os.fspath(folder),
@@ -53,6 +53,7 @@ class Device:
             sync_interval_ms=int(1000 * (sync_interval or 0)),
             patience_ms=int(1000 * patience),
             disk_bytes_max=disk_bytes_max or 0,
+            proxy=proxy,
         )
         self._native = native.Device(options)
 

@@ -28,6 +28,7 @@ namespace Driftwood
                     SyncIntervalMs = checked((uint)options.SyncInterval.TotalMilliseconds),
                     PatienceMs = checked((uint)options.Patience.TotalMilliseconds),
                     DiskBytesMax = options.DiskBytesMax,
+                    Proxy = options.Proxy == null ? IntPtr.Zero : call.Pin(options.Proxy),
                 };
                 Check(driftwood_open(ref native, out var opened));
                 device = new Handle(opened, driftwood_close);

@@ -25,6 +25,8 @@ namespace Driftwood
         public TimeSpan Patience = TimeSpan.FromSeconds(30);
         /// <summary>Writes and downloads fail rather than grow the database beyond this. Zero is no limit.</summary>
         public ulong DiskBytesMax;
+        /// <summary>An HTTP proxy for every connection: http://HOST:PORT or http://USER:PASSWORD@HOST:PORT. Null is none.</summary>
+        public string Proxy;
     }
 
     /// <summary>One row. Its values are bool, long, double, string, byte[] or null.</summary>

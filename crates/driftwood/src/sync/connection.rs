@@ -3,18 +3,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::io::Read;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_dial::{Names, tls_settings, trusting, tunnel};
 use driftwood_protocol::{Remnant, SyncReply, SyncRequest, download};
 use ureq::http::{Response, StatusCode, Uri, header};
-use ureq::tls::{PemItem, RootCerts, TlsConfig, TlsConfigBuilder};
-use ureq::unversioned::resolver::DefaultResolver;
-use ureq::unversioned::transport::{
-    ConnectProxyConnector, Connector, RustlsConnector, TcpConnector,
-};
-use ureq::{Agent, Body, Proxy, ProxyProtocol};
+use ureq::tls::TlsConfig;
+use ureq::unversioned::transport::{Connector, RustlsConnector};
+use ureq::{Agent, Body, Proxy};
 
 use super::meter::Meter;
 use super::neighbourhood::Neighbourhood;
@@ -34,6 +31,7 @@ const OTHER_BYTES_MAX: u64 = 4 << 20;
 pub(super) struct Settings {
     tls: TlsConfig,
     proxy: Option<Proxy>,
+    names: Names,
     pub(super) silence: Silence,
 }
 
@@ -68,49 +66,14 @@ pub(super) enum Answer {
     Cut(SyncReply, Error),
 }
 
-/// Settings that trust the certificates in `ca_pem`, and no others.
-fn trusting(ca_pem: &str) -> Result<TlsConfig, Error> {
-    let certificate = |item| match item {
-        Ok(PemItem::Certificate(certificate)) => Some(certificate),
-        _ => None,
-    };
-    let roots: Vec<_> = ureq::tls::parse_pem(ca_pem.as_bytes()).filter_map(certificate).collect();
-    if roots.is_empty() {
-        return Err(Error::Config(
-            "the CA is no certificate; give the text of its PEM file".into(),
-        ));
-    }
-    Ok(tls_settings().root_certs(RootCerts::new_with_certs(&roots)).build())
-}
-
-fn tls_settings() -> TlsConfigBuilder {
-    // Named, because the application may have enabled another provider too.
-    #[allow(
-        deprecated,
-        reason = "ring has no post-quantum key exchange, but is small and portable"
-    )]
-    let mut provider = rustls::crypto::ring::default_provider();
-    // The default offers P-384 first, which is slow, and which edges answer with a round trip more.
-    provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
-    TlsConfig::builder().unversioned_rustls_crypto_provider(Arc::new(provider))
-}
-
-/// The proxy at `url`. It is asked to tunnel plain HTTP too, and so has no say in what it carries.
-fn tunnel(url: &str) -> Result<Proxy, Error> {
-    let wrong =
-        || Error::Config(format!("`{url}` is no proxy's URL; write it as http://HOST:PORT"));
-    let given = Proxy::new(url).ok().filter(|it| it.protocol() == ProxyProtocol::Http);
-    let given = given.ok_or_else(wrong)?;
-    let proxy = Proxy::builder(ProxyProtocol::Http).host(given.host()).port(given.port());
-    proxy.force_tunnel(true).build().map_err(|_| wrong())
-}
-
 impl Settings {
     pub(super) fn new(config: &Config) -> Result<Self, Error> {
-        let proxy = config.proxy.as_deref().map(tunnel).transpose()?;
+        let proxy = config.proxy.as_deref().map(tunnel).transpose();
+        let no_ca = "the CA is no certificate; give the text of its PEM file";
         Ok(Self {
-            tls: trusting(config.ca_pem.trim_start_matches('\u{feff}'))?,
-            proxy,
+            tls: trusting(&config.ca_pem).ok_or_else(|| Error::Config(no_ca.into()))?,
+            proxy: proxy.map_err(|advice| Error::Config(advice.into()))?,
+            names: Names::default(),
             silence: Silence::new(config.retry.silence),
         })
     }
@@ -124,17 +87,13 @@ impl Settings {
             .http_status_as_error(false)
             .user_agent("")
             .accept("")
-            .timeout_resolve(silence)
             // TCP's handshake, then TLS's.
             .timeout_connect(silence)
             .timeout_per_read(silence)
             .timeout_per_write(silence);
         let connector =
-            ().chain(ConnectProxyConnector::default())
-                .chain(TcpConnector::default())
-                .chain(meter.clone())
-                .chain(RustlsConnector::default());
-        Agent::with_parts(config.build(), connector, DefaultResolver::default())
+            self.names.tcp_connector().chain(meter.clone()).chain(RustlsConnector::default());
+        Agent::with_parts(config.build(), connector, self.names.clone())
     }
 }
 
@@ -272,6 +231,7 @@ impl<'a> Connection<'a> {
 
     fn failed(&self, cause: ureq::Error) -> Error {
         self.meter.note_failure(&cause);
+        self.settings.names.note_failure_at(self.edge);
         self.unavailable(cause)
     }
 
@@ -291,8 +251,15 @@ impl<'a> Connection<'a> {
         let body = response.body_mut().with_config().limit(OTHER_BYTES_MAX).read_to_vec();
         let json: serde_json::Value =
             serde_json::from_slice(&body.unwrap_or_default()).unwrap_or_default();
-        let message =
-            json["error"]["message"].as_str().map_or_else(|| status.to_string(), Into::into);
+        let (Some(_), Some(message)) =
+            (json["error"]["code"].as_str(), json["error"]["message"].as_str())
+        else {
+            // A proxy's 401 or 404 says nothing about the token or the request.
+            self.settings.names.note_failure_at(self.edge);
+            let cause = format!("{status}, from something that is not an edge");
+            return Error::Unavailable { edge, cause, retry_after };
+        };
+        let message = message.to_owned();
         // A conflict is with the edge's version of the application, and another may have the next.
         let is_passing = matches!(
             status,

@@ -100,10 +100,21 @@ impl Edges {
         for edge in self.edges.iter_mut().filter(|edge| edge.url == url) {
             edge.ready_at = now + retry_after.unwrap_or_default().min(RETRY_AFTER_MAX);
         }
-        let edges = self.edges.iter().enumerate();
-        let ready = edges.clone().filter(|(_, edge)| edge.url != url && edge.ready_at <= now);
+        self.move_on(url, &[]);
+    }
+
+    /// Moves on if the edge to try is one of `shunned`. False if every edge is.
+    pub(super) fn shun(&mut self, shunned: &[String]) -> bool {
+        let is_shunned = self.edges.get(self.current).is_some_and(|it| shunned.contains(&it.url));
+        !is_shunned || self.move_on("", shunned)
+    }
+
+    fn move_on(&mut self, from: &str, shunned: &[String]) -> bool {
+        let now = Instant::now();
+        let edges = self.edges.iter().enumerate().filter(|(_, edge)| !shunned.contains(&edge.url));
+        let ready = edges.clone().filter(|(_, edge)| edge.url != from && edge.ready_at <= now);
         let next = ready.choose(&mut rand::rng()).or_else(|| edges.min_by_key(|it| it.1.ready_at));
-        self.current = next.map_or(0, |(index, _)| index);
+        next.map(|(index, _)| index).inspect(|&index| self.current = index).is_some()
     }
 }
 

@@ -33,6 +33,10 @@ const LARGE_REQUEST_BYTES: u64 = 32 << 10;
 /// Edges nearly always agree on which views are suspended, so a sync ends once it is told so this often.
 const SUSPENSIONS_MAX: u32 = 3;
 
+/// One edge's refusal may be its own fault, as with a wrong clock. After this many, a sync tries one
+/// edge more, so that an expired token does not cost a round of the whole cluster.
+const REFUSALS_BELIEVED: usize = 2;
+
 /// How a sync ended, if any edge served it.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct SyncReport {
@@ -209,6 +213,7 @@ impl<'a> Run<'a> {
         let afresh = || (Instant::now(), Backoff::new(retry.backoff_first, retry.backoff_max));
         let (mut started, mut backoff) = afresh();
         let (mut served, mut failure, mut suspensions) = (None, None, 0);
+        let (mut refusers, mut refusal) = (Vec::new(), None);
         loop {
             let (edge, asked) = lock(edges).current()?;
             let wait = if self.attempts == 0 { asked } else { asked.max(backoff.next_wait()) };
@@ -220,9 +225,11 @@ impl<'a> Run<'a> {
                     self.only_download(&Connection::new(&edge, settings, &self.meter));
                 }
                 let (cause, retry_after) = ("it asked for a pause".into(), Some(asked));
-                let failure = failure.unwrap_or(Error::Unavailable { edge, cause, retry_after });
+                let failure =
+                    refusal.or(failure).unwrap_or(Error::Unavailable { edge, cause, retry_after });
                 return served.map(|(edge, outcome)| self.report(edge, outcome)).ok_or(failure);
             }
+            let is_last_chance = refusers.len() >= REFUSALS_BELIEVED;
             match self.attempt(&edge) {
                 Ok(outcome) if outcome.settled && (outcome.current || outcome.denied) => {
                     if outcome.stranded {
@@ -246,12 +253,17 @@ impl<'a> Run<'a> {
                         (started, backoff) = afresh();
                     }
                 }
-                // Most likely every edge would refuse. In case not, start elsewhere next time.
                 Err(error @ (Error::Refused { .. } | Error::Unauthorized { .. })) => {
                     lock(edges).leave(&edge, None);
-                    return Err(error);
+                    refusers.push(edge);
+                    refusal = Some(error);
                 }
                 Err(error) => return Err(error),
+            }
+            let has_another = lock(edges).shun(&refusers);
+            let is_believed = is_last_chance && served.is_none() && !self.has_advanced;
+            if let Some(error) = refusal.take_if(|_| is_believed || !has_another) {
+                return Err(error);
             }
         }
     }

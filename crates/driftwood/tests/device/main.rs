@@ -3,7 +3,9 @@
 mod closing;
 mod cluster;
 mod disk;
+mod gateway;
 mod listening;
 mod network;
 mod packs;
+mod proxies;
 mod tokens;

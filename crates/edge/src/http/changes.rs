@@ -118,7 +118,9 @@ pub(super) async fn changes(
         .flat_map(move |next| stream::iter(events(&service, relation, next)))
         .take_until(stopping)
         .take_until(refusal);
-    Ok(Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::new()))
+    // Or nginx would hold events back until its buffer is full.
+    let unbuffered = [("x-accel-buffering", "no")];
+    Ok((unbuffered, Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::new())))
 }
 
 /// Waits for something after `cursor`.

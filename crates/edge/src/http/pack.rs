@@ -7,7 +7,7 @@ use std::{io, ops::Range, os::unix::fs::FileExt, sync::Arc};
 use axum::{
     body::Body,
     extract::{Path, State, rejection::PathRejection},
-    http::{HeaderMap, StatusCode, header::RANGE},
+    http::{HeaderMap, Method, StatusCode},
     response::Response,
 };
 use bytes::Bytes;
@@ -33,6 +33,8 @@ pub(super) struct Answer {
 
 pub(super) enum Content {
     Pack(Pack, Range<u64>),
+    /// The client has it already.
+    NotModified(Pack),
     /// The range begins after the end of a pack of this length.
     BeyondEnd(u64),
     Error(Vec<u8>),
@@ -50,16 +52,20 @@ pub(super) enum Content {
     responses(
         (status = OK, description = "The pack", content(("application/octet-stream"))),
         (status = PARTIAL_CONTENT, description = "That range of it", content(("application/octet-stream"))),
+        (status = NOT_MODIFIED, description = "`If-None-Match` names it"),
+        (status = PRECONDITION_FAILED, description = "`If-Match` does not name it"),
         (status = RANGE_NOT_SATISFIABLE, description = "The range begins after its end"),
     ),
 )]
 pub(super) async fn pack(
     State(service): State<Arc<Service>>,
     id: Result<Path<String>, PathRejection>,
+    method: Method,
     headers: HeaderMap,
 ) -> Response {
-    let range = headers.get(RANGE).map(|range| range.as_bytes());
-    let answer = Answer::find(&service, id.as_deref().map_or("", String::as_str), range);
+    let values = |name| headers.get_all(name).into_iter().map(|value| value.as_bytes());
+    let id = id.as_deref().map_or("", String::as_str);
+    let answer = Answer::find(&service, id, method == Method::GET, values);
     let mut response = Response::builder().status(answer.status);
     for (name, value) in answer.headers() {
         response = response.header(name, value);
@@ -68,7 +74,7 @@ pub(super) async fn pack(
         Content::Pack(pack, range) => {
             Body::from_stream(chunks(pack, range, service.metrics.pack_sent_bytes.clone()))
         }
-        Content::BeyondEnd(_) => Body::empty(),
+        Content::NotModified(_) | Content::BeyondEnd(_) => Body::empty(),
         Content::Error(json) => json.into(),
     };
     response.body(body).expect("these headers are valid")
@@ -94,13 +100,32 @@ fn chunks(pack: Pack, range: Range<u64>, sent: Counter) -> impl Stream<Item = io
 }
 
 impl Answer {
-    /// `range` is the request's `Range` header.
-    pub fn find(service: &Service, id: &str, range: Option<&[u8]>) -> Self {
+    /// `values` gives the request's headers of a name. Conditions are taken in the order of
+    /// RFC 9110, 13.2.2. Those on dates do not apply, since a pack has no `Last-Modified`.
+    pub fn find<'a, Values: Iterator<Item = &'a [u8]>>(
+        service: &Service,
+        id: &str,
+        is_get: bool,
+        values: impl Fn(&'static str) -> Values,
+    ) -> Self {
         let Some(pack) = id.parse().ok().and_then(|id| service.packs.find(id)) else {
             let message = "this edge does not have that pack; sync again";
             return Self::refuse(StatusCode::NOT_FOUND, ErrorCode::NotFound, message);
         };
-        let bytes = pack.bytes;
+        let (bytes, etag) = (pack.bytes, etag(&pack));
+        let tags = |name| {
+            values(name).flat_map(|list| list.split(|&it| it == b',')).map(<[u8]>::trim_ascii)
+        };
+        let names_it = |tag: &[u8]| tag == b"*" || tag == etag.as_bytes();
+        if values("if-match").next().is_some() && !tags("if-match").any(names_it) {
+            let message = "If-Match does not name this pack";
+            return Self::refuse(StatusCode::PRECONDITION_FAILED, ErrorCode::Invalid, message);
+        }
+        if tags("if-none-match").any(|tag| names_it(tag.strip_prefix(b"W/").unwrap_or(tag))) {
+            return Self { status: StatusCode::NOT_MODIFIED, content: Content::NotModified(pack) };
+        }
+        let takes_range = is_get && tags("if-range").all(|tag| tag == etag.as_bytes());
+        let range = values("range").next().filter(|_| takes_range);
         let (status, content) = match range.and_then(|range| parse_range(range, bytes)) {
             None => (StatusCode::OK, Content::Pack(pack, 0..bytes)),
             Some(range) if range.is_empty() => {
@@ -118,14 +143,16 @@ impl Answer {
 
     pub fn headers(&self) -> Vec<(&'static str, String)> {
         let not_kept = ("cache-control", "no-store".into());
+        let kept = ("cache-control", "public, max-age=86400, immutable".into());
         match &self.content {
+            Content::NotModified(pack) => vec![kept, ("etag", etag(pack))],
             Content::Pack(pack, range) => {
                 let mut headers = vec![
                     ("content-length", (range.end - range.start).to_string()),
                     ("content-type", "application/octet-stream".into()),
-                    ("cache-control", "public, max-age=86400, immutable".into()),
+                    kept,
                     ("accept-ranges", "bytes".into()),
-                    ("etag", format!("\"{}\"", pack.id)),
+                    ("etag", etag(pack)),
                 ];
                 if self.status == StatusCode::PARTIAL_CONTENT {
                     let (first, last) = (range.start, range.end - 1);
@@ -143,6 +170,10 @@ impl Answer {
             }
         }
     }
+}
+
+fn etag(pack: &Pack) -> String {
+    format!("\"{}\"", pack.id)
 }
 
 /// The part of `0..bytes` that a header asks for. HTTP lets a server ignore a header that it does

@@ -5,10 +5,10 @@
 
 use std::{
     io::{self, Write},
-    time::Instant,
+    time::{Instant, SystemTime},
 };
 
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Uri};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{
@@ -84,21 +84,22 @@ impl Exchange {
     }
 
     fn answer(request: &httparse::Request, service: &Service) -> Self {
-        let values = |name| {
+        let values = |name: &'static str| {
             let named = request.headers.iter().filter(move |it| it.name.eq_ignore_ascii_case(name));
             named.map(|header| header.value)
         };
         let has_body = values("transfer-encoding").next().is_some()
             || values("content-length").any(|length| length != b"0");
-        let path = request.path.and_then(|path| path.split('?').next());
-        let id = path.and_then(|path| path.strip_prefix("/v1/packs/"));
+        // A proxy may send the whole URL.
+        let target = request.path.and_then(|target| target.parse::<Uri>().ok());
+        let id = target.as_ref().and_then(|target| target.path().strip_prefix("/v1/packs/"));
         let (Some(method @ ("GET" | "HEAD")), Some(id), false) = (request.method, id, has_body)
         else {
             return Self::refusal();
         };
         let asks_to_close = values("connection").any(|it| it.eq_ignore_ascii_case(b"close"));
         Self {
-            answer: Answer::find(service, id, values("range").next()),
+            answer: Answer::find(service, id, method == "GET", values),
             wants_body: method == "GET",
             is_last: asks_to_close || request.version != Some(1),
         }
@@ -113,6 +114,7 @@ impl Exchange {
     async fn send(&self, socket: &mut Socket, service: &Service) -> io::Result<()> {
         let mut head = Vec::with_capacity(READ_BYTES);
         write!(head, "HTTP/1.1 {}\r\n", self.answer.status)?;
+        write!(head, "date: {}\r\n", httpdate::HttpDate::from(SystemTime::now()))?;
         for (name, value) in self.answer.headers() {
             write!(head, "{name}: {value}\r\n")?;
         }

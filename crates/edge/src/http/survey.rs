@@ -25,14 +25,14 @@ use http_body_util::{BodyExt, Empty, Limited};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
-use tokio::{net::TcpStream, sync::Mutex, time::timeout};
+use tokio::{sync::Mutex, time::timeout};
 
 use super::{Shared, auth::require_operator};
 use crate::{
     api::{ClusterStatus, Digest, Digests, EdgeReport, EdgeStatus, ErrorBody, Survey},
     failure::Failure,
     keyring::Keyring,
-    tls,
+    network, tls,
 };
 
 const EDGES_PER_S: f64 = 200.0;
@@ -117,7 +117,7 @@ impl Surveyor {
         address: &str,
         authorization: &HeaderValue,
     ) -> Result<(EdgeStatus, Vec<Digest>), Trouble> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = network::connect(address).await?;
         socket.set_nodelay(true)?;
         let connector = self.keyring.keys().tls.dial_links.clone();
         let stream = connector.connect(tls::server_name(seat, 0), socket).await?;

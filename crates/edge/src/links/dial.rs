@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use driftwood_dial::Names;
 use driftwood_protocol::{EdgeId, Residence};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
@@ -19,14 +20,12 @@ use super::{
 };
 use crate::{
     budget::{Budget, Share},
-    socket::{Socket, within},
+    socket::Socket,
     tls,
 };
 
 const QUEUE_BYTES: usize = 6 << 20;
 const ALL_QUEUES_BYTES: usize = 48 << 20;
-/// The kernel's own retries of a lost SYN slow down, and would make healing slow.
-const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 const BACKOFF_FIRST: Duration = Duration::from_millis(25);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// A connection that has carried no message for this long is closed until the next one.
@@ -123,7 +122,8 @@ impl Dialler {
     async fn connect_and_send(&mut self, first: Queued) -> io::Result<()> {
         let (links, to) = (self.links.clone(), self.to);
         let residence = links.directory.find(to).ok_or(io::ErrorKind::NotFound)?;
-        let stream = self.connect(&residence).await?;
+        let stream = self.connect(&residence).await;
+        let stream = stream.inspect_err(|_| Names::shared().note_failure(&residence.peer))?;
         let generation = tls::generation(stream.get_ref().1);
         let peer = Peer { seat: to, tenure: residence.tenure, generation };
         links.directory.check(peer)?;
@@ -137,8 +137,7 @@ impl Dialler {
 
     async fn connect(&self, residence: &Residence) -> io::Result<TlsStream<Socket>> {
         let (links, address) = (&self.links, &residence.peer);
-        let socket =
-            links.socket(within(CONNECT_LIMIT, links.network.dial(self.to, address)).await?);
+        let socket = links.socket(links.network.dial(self.to, address).await?);
         let connector = links.keyring.keys().tls.dial_links.clone();
         // The handshake proves the seat: it is the name that the certificate must have.
         let mut stream =

@@ -12,8 +12,8 @@ use tokio::{
     time::sleep,
 };
 
-use super::{Links, PATIENCE, directory::Peer};
-use crate::{socket::within, tls};
+use super::{Links, directory::Peer};
+use crate::tls;
 
 /// Between asking one edge and the next. A silent one does not hold up the others.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -45,7 +45,7 @@ pub(crate) async fn fetch_seal_keys(
 /// What comes is believed only as far as the charter has its fingerprints.
 async fn fetch(links: Arc<Links>, from: EdgeId) -> io::Result<()> {
     let residence = links.directory.find(from).ok_or(io::ErrorKind::NotFound)?;
-    let socket = links.socket(within(PATIENCE, links.network.dial(from, &residence.peer)).await?);
+    let socket = links.socket(links.network.dial(from, &residence.peer).await?);
     let connector = links.keyring.keys().tls.dial_links.clone();
     let name = tls::server_name(from, residence.tenure);
     let mut stream =

@@ -1,7 +1,7 @@
 //! From the command line to an edge's cluster, data folder and sockets.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
@@ -97,12 +97,16 @@ pub(super) fn redirect_operator(folder: &ClusterFolder, url: &str) -> Result<(),
     Ok(())
 }
 
-/// An edge that others reach by a host's name listens on all its interfaces, since that name may
-/// mean something else to the host itself.
+/// An edge that others reach by a host's name listens on all its interfaces, by IPv6 and IPv4, since
+/// that name may mean something else to the host itself.
 fn bind(chosen: Option<SocketAddr>, advertised: &str) -> Result<TcpSocket, ServeError> {
     let by_name = || {
         let (host, port) = advertised.rsplit_once(':')?;
-        let ip = if host == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+        let ip: IpAddr = match host {
+            "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ if TcpSocket::new_v6().is_ok() => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
         Some(SocketAddr::from((ip, port.parse().ok()?)))
     };
     let address = chosen.or_else(|| advertised.parse().ok()).or_else(by_name).ok_or_else(|| {
@@ -115,4 +119,21 @@ fn bind(chosen: Option<SocketAddr>, advertised: &str) -> Result<TcpSocket, Serve
 pub(super) fn listen(socket: TcpSocket) -> Result<TcpListener, ServeError> {
     let address = socket.local_addr()?;
     socket::listen(socket).map_err(|error| ServeError::Listen(address.to_string(), error))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_edge_that_is_reached_by_name_listens_by_each_protocol_that_its_machine_has() {
+        let listener = listen(bind(None, "edge.test:0").unwrap()).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        net::TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
+        if net::TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_ok() {
+            net::TcpStream::connect((Ipv6Addr::LOCALHOST, port)).unwrap();
+        }
+    }
 }

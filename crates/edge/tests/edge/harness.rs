@@ -166,6 +166,7 @@ impl Client {
         let response =
             self.open("GET", &format!("/v1/relations/{relation}/changes"), &headers, &[]);
         assert_eq!(response.status(), 200);
+        assert_eq!(response.headers()["x-accel-buffering"], "no");
         let mut lines =
             BufReader::new(response.into_body().into_reader()).lines().map(Result::unwrap);
         let blocks = std::iter::from_fn(move || {

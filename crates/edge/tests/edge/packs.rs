@@ -104,7 +104,10 @@ impl Plain {
         let headers =
             headers.map(|it| (it.0.parse::<HeaderName>().unwrap(), it.1.parse().unwrap()));
         let headers: HeaderMap = headers.collect();
-        let length = headers["content-length"].to_str().unwrap().parse().unwrap();
+        let length = match &status[9..12] {
+            "304" => 0,
+            _ => headers["content-length"].to_str().unwrap().parse().unwrap(),
+        };
         let mut body = vec![0; if method == "HEAD" { 0 } else { length }];
         self.0.read_exact(&mut body)?;
         Ok(Reply { status: status[9..12].parse().unwrap(), headers, body: body.into() })
@@ -149,6 +152,26 @@ fn check_ranges(fetch: Fetch, mut ask: impl FnMut(&str, &str, &[(&str, &str)]) -
         assert!(reply.status == 200 && reply.body == whole.body, "{ignored}");
     }
     assert_eq!(ask("GET", &path, &[("range", &format!("bytes={end}-"))]).status, 416);
+    assert!(whole.headers.contains_key("date"));
+    let etag = whole.headers["etag"].to_str().unwrap();
+    let (weak, listed) = (format!("W/{etag}"), format!("\"other\", {etag}"));
+    for (method, condition, status) in [
+        ("GET", ("if-none-match", etag), 304),
+        ("HEAD", ("if-none-match", &weak), 304),
+        ("GET", ("if-none-match", &listed), 304),
+        ("GET", ("if-none-match", "*"), 304),
+        ("GET", ("if-none-match", "\"other\""), 206),
+        ("GET", ("if-match", &listed), 206),
+        ("GET", ("if-match", &weak), 412),
+        ("GET", ("if-range", etag), 206),
+        ("GET", ("if-range", &weak), 200),
+        ("GET", ("if-range", "Fri, 08 Jan 2027 12:00:00 GMT"), 200),
+        ("HEAD", ("accept", "*/*"), 200),
+    ] {
+        let reply = ask(method, &path, &[condition, ("range", "bytes=9-")]);
+        assert_eq!(reply.status, status, "{method} {condition:?}");
+        assert!(status == 412 || reply.headers["etag"] == etag);
+    }
     for unknown in [&"0".repeat(32), "nonsense"] {
         let reply = ask("GET", &format!("/v1/packs/{unknown}"), &[]);
         reply.fails(404, "not_found");
@@ -162,6 +185,10 @@ fn a_pack_comes_whole_or_by_range_over_one_plain_connection_and_over_tls_with_no
     load_ads(&cluster, 1000);
     let (fetch, mut plain) = (named_pack(&cluster), Plain::connect(&cluster));
     check_ranges(fetch.clone(), |method, path, headers| plain.ask(method, path, headers));
+    assert_eq!(
+        plain.ask("GET", &format!("http://edge.test{}?x", path_of(&fetch)), &[]).status,
+        200
+    );
     let mut stranger = cluster.operator(0);
     stranger.authorization = None;
     check_ranges(fetch, |method, path, headers| stranger.open(method, path, headers, &[]).into());

@@ -7,7 +7,7 @@
 
 use std::{io, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
-use driftwood_edge::network::{Dialling, Direct, Network, Stream};
+use driftwood_edge::network::{CONNECT_LIMIT, Dialling, Direct, Network, Stream};
 use driftwood_protocol::EdgeId;
 use futures_util::future::{Either, select};
 use tokio::{
@@ -60,7 +60,7 @@ impl Network for Wires {
         Box::pin(async move {
             let other = Dials::open(&self.machines.join(edge.0.to_string()))?;
             let out = Lane { from: Some(self.own.clone()), to: Some(other.into()) };
-            shake_hands(&out).await;
+            tokio::time::timeout(CONNECT_LIMIT, shake_hands(&out)).await?;
             let (near, far) = tokio::io::duplex(CHUNK_BYTES);
             tokio::spawn(relay(far, Direct.dial(edge, address).await?, out));
             Ok(Box::new(near) as _)

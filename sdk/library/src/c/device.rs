@@ -32,6 +32,8 @@ pub struct DriftwoodOptions {
     pub patience_ms: u32,
     /// Writes and downloads fail rather than grow the database beyond this. Zero is no limit.
     pub disk_bytes_max: u64,
+    /// An HTTP proxy for every connection: `http://HOST:PORT` or `http://USER:PASSWORD@HOST:PORT`. Null is none.
+    pub proxy: *const c_char,
 }
 
 /// One write to one key of a counter, set, flag, maximum or minimum.
@@ -72,6 +74,8 @@ pub unsafe extern "C" fn driftwood_open(
 ) -> DriftwoodResult {
     call(|| unsafe {
         let options = given(options)?;
+        let optional =
+            |it: *const c_char| (!it.is_null()).then(|| text(it).map(Into::into)).transpose();
         let opened = Device::new(Options {
             folder: text(options.folder)?.into(),
             witness_folder: text(options.witness_folder)?.into(),
@@ -82,6 +86,7 @@ pub unsafe extern "C" fn driftwood_open(
             sync_interval_ms: options.sync_interval_ms,
             patience_ms: options.patience_ms,
             disk_bytes_max: options.disk_bytes_max,
+            proxy: optional(options.proxy)?,
         });
         opened.map(|opened| put(device, Box::new(opened)))
     })
