@@ -7,6 +7,8 @@ RUN cargo build --release --locked --package driftwood-cli && strip target/relea
 
 FROM debian:bookworm-slim
 COPY --from=build /src/target/release/driftwood /usr/local/bin/driftwood
+# For fetching the keys of outside token issuers.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 RUN useradd --uid 7400 --no-create-home driftwood \
     && install -d -o driftwood /var/lib/driftwood /var/lib/driftwood-witness
 USER 7400

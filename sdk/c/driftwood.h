@@ -100,6 +100,8 @@ typedef struct DriftwoodOptions {
   uint64_t disk_bytes_max;
   // An HTTP proxy for every connection: `http://HOST:PORT` or `http://USER:PASSWORD@HOST:PORT`. Null is none.
   const char *proxy;
+  // The role, if the token is an outside issuer's and names none, and the SQL file has several for devices. It may be null.
+  const char *role;
 } DriftwoodOptions;
 
 // What one column of one row holds. Only the fields that its type names are read.

@@ -45,6 +45,9 @@ enum Command {
     Cluster(cluster::Command),
     /// Mint a token, or a whole profile for a device or a user.
     Token(cluster::TokenOptions),
+    /// Take the tokens of an outside login service.
+    #[command(subcommand)]
+    Auth(cluster::AuthCommand),
     /// Refuse the tokens of devices or users, at every edge.
     Revoke(cluster::RevokeOptions),
     /// Renew keys or certificates while the cluster serves.
@@ -64,6 +67,7 @@ fn main() -> ExitCode {
         Command::Serve(options) => serve(&options),
         Command::Cluster(command) => command.run(),
         Command::Token(options) => options.run(),
+        Command::Auth(command) => command.run(),
         Command::Revoke(options) => options.run(),
         Command::Rotate(options) => options.run(),
         Command::Operator(command) => command.run(),

@@ -17,7 +17,7 @@ enum Command {
     Flow(flow::Options),
     /// Runs one edge of a comparison.
     #[command(hide = true)]
-    Edge(cluster::EdgeOptions),
+    Edge(Box<cluster::EdgeOptions>),
     /// Runs one process of the floor.
     #[command(hide = true)]
     Floor(servers::FloorOptions),

@@ -24,6 +24,9 @@ pub struct Config {
     pub ca_pem: String,
     /// The device's token. An expired one is good for everything but syncing.
     pub token: String,
+    /// The role, if the token is an outside issuer's and names none. It need not be set if the
+    /// application has only one role that writes no table.
+    pub role: Option<String>,
     /// Where the witness is kept. On a phone, set this to no-backup storage.
     pub store: StoreOptions,
     /// If set, writes and downloads fail as on a full disk rather than grow the database further.
@@ -67,6 +70,7 @@ impl Config {
             proxy: None,
             ca_pem: ca_pem.into(),
             token: token.into(),
+            role: None,
             store: StoreOptions::default(),
             disk_bytes_max: None,
             retry: Retry::default(),

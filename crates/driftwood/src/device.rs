@@ -14,7 +14,7 @@ use driftwood_store::Term;
 
 use crate::state::{Commit, Folder, State};
 use crate::sync::Network;
-use crate::token::Token;
+use crate::token::{Token, only_device_role};
 use crate::{App, Config, Error, Stage, Status, WriteId};
 
 /// A replica in a folder.
@@ -63,7 +63,8 @@ impl Drop for Shared {
 impl Device {
     /// Opens the device in `folder`, or makes a new one there. Needs no network.
     pub fn open(folder: impl AsRef<Path>, config: Config) -> Result<Self, Error> {
-        let token = Token::parse(&config.token)?;
+        let role = config.role.as_deref().or_else(|| only_device_role(&config.app));
+        let token = Token::parse(&config.token, role)?;
         let network = Network::new(&config)?;
         let Config { app, on_change, store: mut options, .. } = config;
         // The folder may be opened again, after the application has changed its directory.
@@ -160,8 +161,8 @@ impl Device {
     /// Replaces the token, as when it expires. The new one must name the same subject, and its role must not
     /// leave writes stuck behind one that it may not make.
     pub fn set_token(&self, token: &str) -> Result<(), Error> {
-        let token = Token::parse(token)?;
         let mut state = self.state();
+        let token = Token::parse(token, Some(&state.token.identity.role))?;
         let identify =
             |core: &mut Core, disk: &mut dyn Storage| core.identify(disk, &token.identity);
         state.transact(Commit::WhenThereIsRoom, identify).map_err(|error| match error {

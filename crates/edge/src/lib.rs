@@ -22,10 +22,12 @@ pub mod network;
 mod options;
 mod packs;
 mod process;
+mod public_certificate;
 mod readers;
 mod server;
 mod socket;
 mod tls;
+mod tokens;
 
 pub use driftwood_api as api;
 pub use http::openapi;

@@ -51,6 +51,25 @@ pub struct ServeOptions {
     #[arg(long, value_name = "URL", env = "DRIFTWOOD_PACKS_AT")]
     pub packs_at: Option<String>,
 
+    /// A certificate from a public CA, with its chain, in PEM. Browsers that ask for one of its
+    /// names are shown it. A renewed file is taken up without a restart.
+    #[arg(long, value_name = "FILE", env = "DRIFTWOOD_TLS_CERT", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+
+    /// The key of --tls-cert, in PEM.
+    #[arg(long, value_name = "FILE", env = "DRIFTWOOD_TLS_KEY", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+
+    /// Let web pages of this origin call the API, such as https://app.example.com, or * for all.
+    /// It may be repeated.
+    #[arg(
+        long = "allow-origin",
+        value_name = "ORIGIN",
+        env = "DRIFTWOOD_ALLOW_ORIGIN",
+        value_delimiter = ','
+    )]
+    pub allow_origins: Vec<String>,
+
     /// Threads for TLS and HTTP, beside the core's one. Raise it on a machine with cores to spare
     /// [default: 1].
     #[arg(long, value_name = "N")]

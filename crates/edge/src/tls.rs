@@ -28,6 +28,7 @@ pub(crate) const WRITE_BYTES: usize = 32 << 10;
 /// One edge's three uses of its certificate.
 #[derive(Clone)]
 pub(crate) struct Tls {
+    pub certificate: Arc<CertificateDer<'static>>,
     pub clients: TlsAcceptor,
     pub accept_links: TlsAcceptor,
     pub dial_links: TlsConnector,
@@ -68,11 +69,8 @@ impl Tls {
         roots.add(ca)?;
         let roots = Arc::new(roots);
 
-        let mut clients = ServerConfig::builder_with_details(provider.clone(), Arc::new(AnyTime))
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain.clone(), key.clone_key())?;
-        clients.alpn_protocols = vec![b"http/1.1".to_vec()];
+        let clients = for_clients(chain.clone(), key.clone_key())?;
+        let certificate = Arc::new(chain[0].clone());
 
         let edges = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let edges = edges.build()?;
@@ -91,11 +89,25 @@ impl Tls {
         dial_links.resumption = Resumption::disabled();
 
         Ok(Self {
-            clients: acceptor(clients),
+            certificate,
+            clients,
             accept_links: acceptor(accept_links),
             dial_links: Arc::new(dial_links).into(),
         })
     }
+}
+
+/// TLS for the HTTP API. Fails unless `key` is that of the first certificate.
+pub(crate) fn for_clients(
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<TlsAcceptor, rustls::Error> {
+    let mut config = ServerConfig::builder_with_details(provider().into(), Arc::new(AnyTime))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?;
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(acceptor(config))
 }
 
 /// Whether `proof` shows that the CA whose certificate is `ca`, or one that it has introduced, asks
@@ -155,8 +167,13 @@ fn generation_in(certificate: Option<&CertificateDer>) -> u32 {
 
 /// Whether a certificate names `seat`. Who signed it is the handshake's business.
 pub(crate) fn vouches_for(certificate: &CertificateDer, seat: EdgeId, tenure: u64) -> bool {
+    is_for(certificate, &server_name(seat, tenure))
+}
+
+/// Whether a certificate is good for the host `name`.
+pub(crate) fn is_for(certificate: &CertificateDer, name: &ServerName) -> bool {
     let parsed = ParsedCertificate::try_from(certificate);
-    parsed.and_then(|parsed| verify_server_name(&parsed, &server_name(seat, tenure))).is_ok()
+    parsed.and_then(|parsed| verify_server_name(&parsed, name)).is_ok()
 }
 
 /// aws-lc, whose AES is the widest. Without P-384, which costs more than three whole handshakes

@@ -34,7 +34,7 @@ enum Command {
     Load(driftwood_lab::load::Options),
     /// Runs one edge of a load.
     #[command(hide = true)]
-    Edge(driftwood_lab::load::cluster::EdgeOptions),
+    Edge(Box<driftwood_lab::load::cluster::EdgeOptions>),
     /// Finds the top rate of Driftwood, the floor, Redis and PostgreSQL on one workload.
     Compare(Passed),
     /// Measures what the library costs a phone that holds the full catalog.

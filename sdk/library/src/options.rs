@@ -33,6 +33,9 @@ pub struct Options {
     /// An HTTP proxy for every connection: `http://HOST:PORT` or `http://USER:PASSWORD@HOST:PORT`.
     #[uniffi(default = None)]
     pub proxy: Option<String>,
+    /// The role, if the token is an outside issuer's and names none, and the SQL file has several for devices.
+    #[uniffi(default = None)]
+    pub role: Option<String>,
 }
 
 impl Options {
@@ -44,6 +47,7 @@ impl Options {
         config.retry.patience = Duration::from_millis(self.patience_ms.into());
         config.disk_bytes_max = Some(self.disk_bytes_max).filter(|&bytes| bytes > 0);
         config.proxy.clone_from(&self.proxy);
+        config.role.clone_from(&self.role);
         Ok(config)
     }
 

@@ -41,7 +41,7 @@ class Device:
 
     def __init__(
         self, folder, *, witness_folder, sql, edges, ca_pem, token,
-        sync_interval=30, patience=30, disk_bytes_max=None, proxy=None,
+        sync_interval=30, patience=30, disk_bytes_max=None, proxy=None, role=None,
     ):
         options = native.Options(
             folder=os.fspath(folder),
@@ -54,6 +54,7 @@ class Device:
             patience_ms=int(1000 * patience),
             disk_bytes_max=disk_bytes_max or 0,
             proxy=proxy,
+            role=role,
         )
         self._native = native.Device(options)
 

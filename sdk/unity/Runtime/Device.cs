@@ -29,6 +29,7 @@ namespace Driftwood
                     PatienceMs = checked((uint)options.Patience.TotalMilliseconds),
                     DiskBytesMax = options.DiskBytesMax,
                     Proxy = options.Proxy == null ? IntPtr.Zero : call.Pin(options.Proxy),
+                    Role = options.Role == null ? IntPtr.Zero : call.Pin(options.Role),
                 };
                 Check(driftwood_open(ref native, out var opened));
                 device = new Handle(opened, driftwood_close);

@@ -33,7 +33,7 @@ namespace Driftwood
             public IntPtr Folder, WitnessFolder, Sql, Edges, EdgeCount, CaPem, Token;
             public uint SyncIntervalMs, PatienceMs;
             public ulong DiskBytesMax;
-            public IntPtr Proxy;
+            public IntPtr Proxy, Role;
         }
 
         internal struct Value { public Type Type; public long Integer; public double Real; public IntPtr Bytes, Length; }

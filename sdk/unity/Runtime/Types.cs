@@ -27,6 +27,8 @@ namespace Driftwood
         public ulong DiskBytesMax;
         /// <summary>An HTTP proxy for every connection: http://HOST:PORT or http://USER:PASSWORD@HOST:PORT. Null is none.</summary>
         public string Proxy;
+        /// <summary>The role, if the token is an outside issuer's and names none, and the SQL file has several for devices.</summary>
+        public string Role;
     }
 
     /// <summary>One row. Its values are bool, long, double, string, byte[] or null.</summary>

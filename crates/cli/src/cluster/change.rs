@@ -22,11 +22,11 @@ use driftwood_protocol::{Charter, EdgeId, Endorsement, Goal, Progress, Steward, 
 use indicatif::ProgressBar;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use serde::{Serialize, de::DeserializeOwned};
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 
 use crate::{
     answer::Answer,
-    text::{listed, program, seconds},
+    text::{counted, listed, program, seconds},
 };
 
 /// Silent edges each hold a thread until their timeout.
@@ -381,6 +381,16 @@ impl Change {
     pub fn conclude(self, text: impl Into<String>, json: Json) -> Result<()> {
         self.spinner.finish_and_clear();
         Answer::new(text, json).print(self.json)
+    }
+
+    /// Prints that `done` holds at the edges that have taken an [offer](Self::offer).
+    pub fn conclude_offer(self, done: &str, takers: &BTreeSet<EdgeId>) -> Result<()> {
+        let unheard = Vec::from_iter(self.charter.layout.edges().filter(|it| !takers.contains(it)));
+        let mut text = format!("{done} at {}.", counted(takers.len(), "edge"));
+        if !unheard.is_empty() {
+            text += &format!(" The others will tell {} on its return.", listed("edge", &unheard));
+        }
+        self.conclude(text, json!({ "edges": takers.len(), "unheard": unheard }))
     }
 
     fn note_path(&self, name: &str) -> PathBuf {

@@ -1,6 +1,7 @@
 //! The commands that make or use a cluster's folder: `cluster up`, `cluster init` and `token`.
 
 mod address;
+mod auth;
 pub mod change;
 mod grow;
 mod init;
@@ -17,6 +18,7 @@ mod waiting;
 use std::path::Path;
 
 use anyhow::Context;
+pub use auth::AuthCommand;
 use driftwood_edge::cluster::ClusterFolder;
 pub use revoke::RevokeOptions;
 pub use rotate::RotateOptions;

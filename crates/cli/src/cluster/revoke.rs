@@ -9,10 +9,7 @@ use driftwood_protocol::{Charter, EdgeId};
 use serde_json::json;
 
 use super::change::{self, Change};
-use crate::{
-    table::table,
-    text::{counted, listed},
-};
+use crate::{table::table, text::listed};
 
 const DAY_S: u64 = 24 * 3600;
 /// Each change sends the whole list to every edge. Beyond this, a new token key is the cheaper way.
@@ -76,13 +73,7 @@ impl RevokeOptions {
             "the edges have a later word on {}; run this again, or `driftwood rotate token-key`",
             listed("subject", &unchanged)
         );
-
-        let unheard = Vec::from_iter(charter.layout.edges().filter(|it| !answers.contains(it)));
-        let mut text = format!("{done} at {}.", counted(answers.len(), "edge"));
-        if !unheard.is_empty() {
-            text += &format!(" The others will tell {} on its return.", listed("edge", &unheard));
-        }
-        change.conclude(text, json!({ "edges": answers.len(), "unheard": unheard }))
+        change.conclude_offer(&done, &answers)
     }
 }
 

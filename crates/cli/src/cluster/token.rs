@@ -95,7 +95,7 @@ fn may_replace(file: &Path) -> bool {
     found.is_file() && found.len() == 0 || file.is_file() && Profile::load(file).is_ok()
 }
 
-fn check_role(folder: &ClusterFolder, role: &str) -> Result<()> {
+pub(super) fn check_role(folder: &ClusterFolder, role: &str) -> Result<()> {
     let noted = folder.in_force().map(Arc::new);
     if BUILT_IN_ROLES.contains(&role) || noted.iter().any(|app| app.roles().contains(role)) {
         return Ok(());

@@ -55,6 +55,7 @@ impl Folder {
 
         let mut config = Config::new(App::from_sql(sql)?, edges, &profile.ca, &profile.token);
         config.retry.patience = patience;
+        config.role = std::env::var("DRIFTWOOD_ROLE").ok();
         config.proxy = driftwood_dial::proxy_from_environment();
         Ok(Self { device: Device::open(path, config)?, profile, path: path.into() })
     }

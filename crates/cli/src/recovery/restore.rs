@@ -120,8 +120,9 @@ fn known_keys(folder: &ClusterFolder, backup: &Path) -> Result<Charter> {
         return Ok(Charter::default());
     }
     let then = ClusterFolder::open(backup)?.file().charter();
-    let Charter { keys, secrets, endorsements, .. } = then.joined(&folder.file().charter());
-    Ok(Charter { keys, secrets, endorsements, ..Charter::default() })
+    let Charter { keys, secrets, issuers, endorsements, .. } =
+        then.joined(&folder.file().charter());
+    Ok(Charter { keys, secrets, issuers, endorsements, ..Charter::default() })
 }
 
 /// Has the folder's keys fit `charter`, or no edge could link or be commanded. Says whether it made

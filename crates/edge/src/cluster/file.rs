@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, io};
 
 use driftwood_protocol::{
-    Charter, EdgeId, Endorsements, Keys, Layout, LedgerId, Residence, Secrets,
+    Charter, EdgeId, Endorsements, Issuers, Keys, Layout, LedgerId, Residence, Secrets,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,9 @@ pub struct ClusterFile {
     /// The fingerprints of the seal keys and the CA that are good, once either has been rotated.
     #[serde(default, skip_serializing_if = "Secrets::is_empty")]
     pub secrets: Secrets,
+    /// The outside services whose tokens are taken.
+    #[serde(default, skip_serializing_if = "Issuers::is_empty")]
+    pub issuers: Issuers,
     /// The CA's word for the keys. Without any, edges are believed about theirs.
     #[serde(default, skip_serializing_if = "Endorsements::is_empty")]
     pub endorsements: Endorsements,
@@ -48,8 +51,16 @@ impl ClusterFile {
         let roster = (0..).map(EdgeId).zip(&self.edges).map(residence).collect();
         let restoration = self.restoration.unwrap_or(0);
         let (keys, secrets) = (self.keys.clone(), self.secrets.clone());
-        let endorsements = self.endorsements.clone();
-        Charter { roster, restoration, keys, secrets, endorsements, ..self.ledgers.clone().into() }
+        let (issuers, endorsements) = (self.issuers.clone(), self.endorsements.clone());
+        Charter {
+            roster,
+            restoration,
+            keys,
+            secrets,
+            issuers,
+            endorsements,
+            ..self.ledgers.clone().into()
+        }
     }
 
     /// What the machine in `seat` starts from. If it replaces another, it lets the cluster know
@@ -67,8 +78,17 @@ impl ClusterFile {
 
     /// The file with what `charter` says in place of what it said.
     pub(super) fn under(&self, charter: Charter) -> Self {
-        let Charter { layout, roster, seals, keys, secrets, restoration, endorsements, .. } =
-            charter;
+        let Charter {
+            layout,
+            roster,
+            seals,
+            keys,
+            secrets,
+            restoration,
+            issuers,
+            endorsements,
+            ..
+        } = charter;
         let addresses =
             |it: &Residence| Addresses { client: it.client.clone(), peer: it.peer.clone() };
         let tenures = roster.iter().map(|(seat, residence)| (seat, residence.tenure));
@@ -79,6 +99,7 @@ impl ClusterFile {
             restoration: (restoration > 0).then_some(restoration),
             keys,
             secrets,
+            issuers,
             endorsements,
             ledgers: layout,
             ..self.clone()

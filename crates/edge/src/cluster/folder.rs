@@ -93,6 +93,7 @@ impl ClusterFolder {
             id: rand::random_range(1..1 << 53),
             keys,
             secrets: Default::default(),
+            issuers: Default::default(),
             endorsements: Default::default(),
             ledgers: layout,
             sealed: Default::default(),

@@ -21,6 +21,7 @@ mod standing;
 mod token;
 
 pub use crate::tls::is_endorsed;
+pub use crate::tokens::{KeySet, TokenError, TokenVerifier};
 pub(crate) use certificates::{endorsement_name, fingerprint, generation_named, seat_name};
 pub(crate) use credentials::{good_seal_keys, new_seal_key};
 pub use driftwood_api::{Credentials, ENDORSEMENT_HEADER, Profile};
@@ -28,7 +29,5 @@ pub use file::{Addresses, ClusterFile};
 pub use folder::{ClusterError, ClusterFolder};
 pub use rotation::{NewKey, Rotation};
 pub(crate) use standing::Standing;
-pub(crate) use token::Pass;
-pub use token::{
-    ADMINISTRATOR_ROLE, Claims, MONITOR_ROLE, OPERATOR_ROLE, TokenError, TokenSigner, TokenVerifier,
-};
+pub(crate) use token::LEEWAY_S;
+pub use token::{ADMINISTRATOR_ROLE, Claims, MONITOR_ROLE, OPERATOR_ROLE, TokenSigner};

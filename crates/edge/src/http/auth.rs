@@ -1,7 +1,5 @@
 //! Who is calling.
 
-use std::{future, sync::Arc};
-
 use axum::{
     Extension,
     extract::{Request, State},
@@ -10,14 +8,15 @@ use axum::{
     response::Response,
 };
 use driftwood_protocol::Caller;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::{Service, Shared, visitor::Visitor};
 use crate::{
     api::ErrorCode,
     budget::Charges,
-    cluster::{ADMINISTRATOR_ROLE, OPERATOR_ROLE, Pass, TokenError},
+    cluster::{ADMINISTRATOR_ROLE, OPERATOR_ROLE},
     failure::Failure,
+    tokens::{Pass, TokenError},
 };
 
 /// The routes by which an operator sees that an edge lacks the seal key, and gives it one.
@@ -43,8 +42,8 @@ pub(super) async fn require_token(
     let (_, token) = (header.and_then(|header| header.split_once(' ')))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .ok_or_else(|| unauthorized("send a token, as `Authorization: Bearer TOKEN`"))?;
-    let charter = service.charter.borrow().clone();
-    let pass = visitor.verify(token, &charter).map_err(|error| unauthorized(&error.to_string()))?;
+    let pass = verify(&service, &visitor, token).await;
+    let pass = pass.map_err(|error| unauthorized(&error.to_string()))?;
     let claims = &pass.claims;
     let is_trusted = is_operator(&claims.role) || service.app.may_write_tables(&claims.role);
     let charges = Charges::default();
@@ -58,20 +57,37 @@ pub(super) async fn require_token(
     Ok(charges.apply_to(next.run(request)).await)
 }
 
+/// An issuer may sign with a new key at any time, so a key that is not known is asked for.
+async fn verify(service: &Service, visitor: &Visitor, token: &str) -> Result<Pass, TokenError> {
+    let attempt = || {
+        let charter = service.charter.borrow().clone();
+        visitor.verify(token, &charter, &service.issuer_keys)
+    };
+    let outcome = attempt();
+    let Err(TokenError::UnknownKey) = outcome else { return outcome };
+    let (iss, charter) =
+        (Pass::claimed_issuer(token).unwrap_or_default(), service.charter.borrow().clone());
+    service.issuer_keys.refresh(&iss, &charter).await;
+    attempt()
+}
+
 /// Ends once `pass` is no longer good, for a request that would otherwise go on.
 pub(super) fn refusal(service: &Service, pass: Pass) -> impl Future<Output = Failure> + use<> {
-    let mut charters = service.charter.clone();
+    let (mut charters, keys) = (service.charter.clone(), service.issuer_keys.clone());
+    let mut fetches = keys.subscribe();
     async move {
-        let time_left = pass.claims.time_left();
-        let mut error = TokenError::Expired;
-        let is_refused = |charter: &Arc<_>| pass.check(charter).map_err(|it| error = it).is_err();
-        if let Ok(true) =
-            timeout(time_left, async { charters.wait_for(is_refused).await.is_err() }).await
-        {
-            // The core has ended, and so will the request.
-            future::pending().await
+        loop {
+            let charter = charters.borrow_and_update().clone();
+            if let Err(error) = pass.check(&charter, &keys) {
+                return Failure::new(ErrorCode::Unauthorized, error.to_string());
+            }
+            // Once the core has ended there are no more charters, and the request ends by itself.
+            tokio::select! {
+                () = sleep(pass.claims.time_left()) => {}
+                Ok(()) = charters.changed() => {}
+                Ok(()) = fetches.changed() => {}
+            }
         }
-        Failure::new(ErrorCode::Unauthorized, error.to_string())
     }
 }
 

@@ -26,9 +26,9 @@ use super::{Service, Shared, auth, body};
 use crate::{
     api::{Change, ErrorBody, ErrorCode, row_to_json, split_event_id},
     budget::{Budget, Share},
-    cluster::Pass,
     driver::{Committed, Cursor, Step, weight_bytes},
     failure::Failure,
+    tokens::Pass,
 };
 
 const SNAPSHOT_ROWS_MAX: u64 = 500_000;

@@ -159,8 +159,11 @@ async fn converse(
     service: &Service,
 ) -> io::Result<()> {
     let socket = guest.socket(stream, service)?;
-    let tls = service.keyring.keys().tls.clients.clone();
-    let mut stream = within(HANDSHAKE_LIMIT, tls.accept(socket)).await?;
+    let tls = service.keyring.keys().tls.clone();
+    let mut stream = match &service.public_certificate {
+        Some(public) => within(HANDSHAKE_LIMIT, Box::pin(public.accept(socket, &tls))).await?,
+        None => within(HANDSHAKE_LIMIT, tls.clients.accept(socket)).await?,
+    };
     stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
     let answered = answer_requests(&mut stream, router, turn, guest, service).await;
     if answered.map_err(io::Error::other)? == Ending::Evicted {

@@ -14,6 +14,7 @@ mod device;
 mod explain;
 mod inspect;
 mod listener;
+mod origins;
 mod pack;
 mod pinned;
 mod plain;
@@ -43,11 +44,13 @@ use axum::{
 use driftwood_flow::RelationId;
 use driftwood_protocol::{Caller, Charter, EdgeId, Refusal, Version};
 pub(crate) use listener::accept_clients;
+pub(crate) use origins::allow_origins;
 use pinned::Pinned;
 pub(crate) use seal::Seal;
 pub(crate) use survey::Surveyor;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
+use tower_http::cors::CorsLayer;
 pub(crate) use turnstile::Turnstile;
 use utoipa::openapi::{
     self, ContentBuilder, Ref, ResponseBuilder,
@@ -64,6 +67,8 @@ use crate::{
     metrics::Metrics,
     network::Network,
     packs::Packs,
+    public_certificate::PublicCertificate,
+    tokens::IssuerKeys,
 };
 
 /// The bound on the bodies of all requests and replies together, but for the replies to devices.
@@ -77,6 +82,7 @@ pub(crate) struct Service {
     pub charter: watch::Receiver<Arc<Charter>>,
     pub inbox: Inbox,
     pub keyring: Arc<Keyring>,
+    pub issuer_keys: Arc<IssuerKeys>,
     pub buffers: Budget,
     pub turnstile: Turnstile,
     pub appointments: Appointments,
@@ -85,6 +91,9 @@ pub(crate) struct Service {
     pub packs: Arc<Packs>,
     /// Where devices should look for packs first.
     pub packs_at: Option<HeaderValue>,
+    /// Lets in the web pages that may call the API, if any may.
+    pub origins: Option<CorsLayer>,
+    pub public_certificate: Option<Arc<PublicCertificate>>,
     pub network: Arc<dyn Network>,
     pub metrics: Arc<Metrics>,
     /// That of the SQL file which the edge was started with.
@@ -135,7 +144,7 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
 
 fn router(service: Arc<Service>) -> Router {
     let refuse = |code, message| move || std::future::ready(Failure::new(code, message));
-    Router::from(closed_routes())
+    let router = Router::from(closed_routes())
         .route_layer(from_fn_with_state(service.clone(), auth::require_token))
         .merge(open_routes())
         .merge(console::routes())
@@ -145,7 +154,11 @@ fn router(service: Arc<Service>) -> Router {
             "this route takes another method; see /v1/openapi.json",
         ))
         .layer(from_fn_with_state(service.clone(), conclude))
-        .with_state(service)
+        .with_state(service.clone());
+    match service.origins.clone() {
+        Some(origins) => router.layer(origins),
+        None => router,
+    }
 }
 
 /// What follows every request. It is one layer, since each is cloned and boxed for every request.

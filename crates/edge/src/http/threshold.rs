@@ -10,8 +10,8 @@ use driftwood_protocol::Caller;
 use super::{Shared, auth, body::SMALL_BYTES, read::Selection};
 use crate::{
     api::{Condition, ErrorCode, Page, ThresholdRequest, whole_key_from_json},
-    cluster::Pass,
     failure::Failure,
+    tokens::Pass,
 };
 
 const TIMEOUT_DEFAULT_MS: u32 = 5000;

@@ -13,8 +13,8 @@ use driftwood_protocol::Charter;
 
 use crate::{
     api::ErrorCode,
-    cluster::{Pass, TokenError},
     failure::Failure,
+    tokens::{IssuerKeys, Pass, TokenError},
 };
 
 /// Connections, and also requests, for each subject that is not trusted. A device needs one.
@@ -59,13 +59,18 @@ impl Visitor {
         lock(&self.0).requests
     }
 
-    pub fn verify(&self, token: &str, charter: &Charter) -> Result<Pass, TokenError> {
+    pub fn verify(
+        &self,
+        token: &str,
+        charter: &Charter,
+        keys: &IssuerKeys,
+    ) -> Result<Pass, TokenError> {
         let mut visit = lock(&self.0);
         let pass = match &visit.token {
             Some((known, pass)) if known == token => pass,
-            _ => &visit.token.insert((token.to_owned(), Pass::new(token, charter)?)).1,
+            _ => &visit.token.insert((token.to_owned(), Pass::new(token, charter, keys)?)).1,
         };
-        pass.check(charter).map(|()| pass.clone())
+        pass.check(charter, keys).map(|()| pass.clone())
     }
 
     /// Lets a request through. The connection counts against `subject`, if there is one, and so does

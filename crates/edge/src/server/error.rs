@@ -42,6 +42,16 @@ pub enum ServeError {
     /// `--packs-at` is not the URL of a folder.
     #[error("--packs-at needs a URL with no query, such as https://cdn.example.com/0; not {0:?}")]
     PacksAt(String),
+    /// `--allow-origin` is not an origin.
+    #[error(
+        "--allow-origin needs a scheme and a host with no path, such as https://app.example.com, or *; not {0:?}"
+    )]
+    Origin(String),
+    /// The file of `--tls-cert` or `--tls-key` cannot be used.
+    #[error(
+        "cannot use {0}: {1}. --tls-cert needs a chain in PEM, and --tls-key the unencrypted key of its first certificate"
+    )]
+    PublicCertificate(PathBuf, String),
     /// The cluster spans machines, and the witness would not outlive a reboot.
     #[error(
         "this cluster spans machines, and the witness is in memory. After a reboot this edge could \

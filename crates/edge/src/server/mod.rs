@@ -40,6 +40,8 @@ use crate::{
     metrics::Metrics,
     network::Direct,
     packs::Packs,
+    public_certificate::PublicCertificate,
+    tokens::IssuerKeys,
 };
 
 /// How long open requests get to finish when the edge stops.
@@ -70,6 +72,10 @@ impl Server {
     pub fn start(options: &ServeOptions) -> Result<Self, ServeError> {
         let app = load_app(&options.app)?;
         let packs_at = options.packs_at.as_deref().map(parse_packs_at).transpose()?;
+        let origins = http::allow_origins(&options.allow_origins)?;
+        let public_files = options.tls_cert.clone().zip(options.tls_key.clone());
+        let public_certificate =
+            public_files.map(|(chain, key)| PublicCertificate::load(chain, key)).transpose()?;
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(options.network_threads.map_or(1, NonZero::get))
             .max_blocking_threads(4)
@@ -104,6 +110,7 @@ impl Server {
             charter: charter.clone(),
             inbox,
             keyring: keyring.clone(),
+            issuer_keys: Arc::new(IssuerKeys::load(&data)),
             turnstile: Turnstile::default(),
             buffers: Budget::new(http::BUFFERS_BYTES),
             appointments: Appointments::new(Instant::now()),
@@ -112,6 +119,8 @@ impl Server {
             network: options.network.clone().unwrap_or_else(|| Arc::new(Direct)),
             packs: packs.clone(),
             packs_at,
+            origins,
+            public_certificate,
             metrics,
             file_digest: app.digest(),
             started: Instant::now(),
@@ -165,6 +174,10 @@ impl Server {
                 return core.join().unwrap_or(Err(ServeError::Panicked)).and(Err(error));
             }
         };
+        runtime.spawn(service.issuer_keys.clone().keep_current(charter.clone()));
+        if let Some(certificate) = service.public_certificate.clone() {
+            runtime.spawn(certificate.keep_current());
+        }
         if let Some(listener) = peers {
             runtime.spawn(links::accept_links(listener, links.clone(), service.inbox.clone()));
             runtime.spawn(links::fetch_seal_keys(links.clone(), charter.clone()));
@@ -234,8 +247,8 @@ async fn keep_file_current(folder: ClusterFolder, mut charters: watch::Receiver<
         let before = std::mem::replace(&mut known, charter.clone());
         if (&before.layout, &before.roster, before.restoration)
             != (&charter.layout, &charter.roster, charter.restoration)
-            || (&before.keys, &before.secrets, &before.endorsements)
-                != (&charter.keys, &charter.secrets, &charter.endorsements)
+            || (&before.keys, &before.secrets, &before.issuers, &before.endorsements)
+                != (&charter.keys, &charter.secrets, &charter.issuers, &charter.endorsements)
         {
             tracing::info!(
                 layout = charter.layout.version(),

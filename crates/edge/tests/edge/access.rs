@@ -42,8 +42,8 @@ fn bad_tokens_are_refused_even_on_a_connection_that_had_a_good_one() {
         (format!("Bearer {expired}"), "expired"),
         (other.operator(0).authorization.unwrap(), "not signed by this cluster"),
         (format!("{operator_claims}.{phone_signature}"), "not signed by this cluster"),
-        (unsigned, "not an EdDSA JWT"),
-        ("Bearer nonsense".into(), "not an EdDSA JWT"),
+        (unsigned, "alg must be EdDSA"),
+        ("Bearer nonsense".into(), "not a JWT"),
         (good.replace("Bearer", "Basic"), "send a token"),
     ] {
         client.authorization = Some(good.clone());

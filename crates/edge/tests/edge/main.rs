@@ -2,6 +2,7 @@
 
 mod access;
 mod attacks;
+mod browsers;
 mod disks;
 mod explaining;
 mod harness;

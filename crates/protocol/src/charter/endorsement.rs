@@ -5,14 +5,14 @@
 //! first command, and its edges believe each other until then.
 //!
 //! Invariant: a [reserved](super::Residence::is_reserved) tenure always needs an endorsement, so the CA's
-//! holder can outbid whatever tenure a stolen edge has given a seat.
+//! holder can outbid whatever tenure a stolen edge has given a seat. So does an outside issuer.
 
 use std::collections::BTreeSet;
 
 use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
-use super::{Charter, Keys, Roster, Secrets};
+use super::{Charter, Issuers, Keys, Roster, Secrets};
 use crate::stored;
 
 /// Sets a charter's subject apart from anything else that the CA endorses.
@@ -41,11 +41,14 @@ struct Trust {
     /// The reserved residences. In a subject they follow the rest, and only if there are any.
     #[serde(skip)]
     reserved: Roster,
+    /// In a subject they follow the residences, and only if there are any.
+    #[serde(skip)]
+    issuers: Issuers,
 }
 
 impl Charter {
-    /// The parts that a client may change only with the CA's key: the keys and the reserved tenures
-    /// in full, and a hash of the layout, the roster and the vote.
+    /// The parts that a client may change only with the CA's key: the keys, the issuers and the reserved
+    /// tenures in full, and a hash of the layout, the roster and the vote.
     pub fn guarded_parts(&self) -> String {
         let trust = self.trust().encode();
         let trust = String::from_iter(trust.iter().map(|byte| format!("{byte:02x}")));
@@ -61,14 +64,15 @@ impl Charter {
         parts
     }
 
-    /// What may be believed of `other`, which an edge gave: its keys and its reserved tenures only as
-    /// far as they are endorsed.
+    /// What may be believed of `other`, which an edge gave: its keys, issuers and reserved tenures
+    /// only as far as they are endorsed.
     pub fn vet(&self, other: &Self, is_good: impl Fn(&Endorsement) -> bool) -> Self {
         let mut vetted = other.clone();
         vetted.endorsements.0.retain(|it| self.endorsements.0.contains(it) || is_good(it));
         let endorsed = Vec::from_iter(vetted.endorsements.iter().map(Endorsement::trust));
         let endorsed = Trust::join_all(&endorsed);
         vetted.roster = other.roster.only(|_, it| !it.is_reserved()).joined(&endorsed.reserved);
+        vetted.issuers = endorsed.issuers.clone();
         vetted.started = other
             .started
             .only(|edge, it| !it.is_reserved() || it.tenure <= vetted.roster.tenure(edge));
@@ -80,7 +84,9 @@ impl Charter {
 
     /// Whether merging `other` would change a key.
     pub fn lacks_keys_of(&self, other: &Self) -> bool {
-        self.keys.clone().merge(&other.keys) || self.secrets.clone().merge(&other.secrets)
+        self.keys.clone().merge(&other.keys)
+            || self.secrets.clone().merge(&other.secrets)
+            || self.issuers.clone().merge(&other.issuers)
     }
 
     /// Whether `endorsement`, of a charter that is about to be merged, is worth keeping: it brings
@@ -96,7 +102,13 @@ impl Charter {
         let (mut keys, secrets) = (self.keys.clone(), self.secrets.clone());
         keys.expelled.retain(|&edge| !self.layout.is_retired(edge));
         let reserved = self.roster.only(|_, it| it.is_reserved());
-        Trust { keys, secrets, revocation_floor_s: self.revoked.floor_s(), reserved }
+        Trust {
+            keys,
+            secrets,
+            revocation_floor_s: self.revoked.floor_s(),
+            reserved,
+            issuers: self.issuers.clone(),
+        }
     }
 
     /// Takes the keys of `trust`, and the retired edges that `source` shuts out.
@@ -158,15 +170,25 @@ impl Lattice for Endorsements {
 
 impl Trust {
     fn encode(&self) -> Vec<u8> {
-        let reserved = (self.reserved != Roster::default()).then(|| stored::encode(&self.reserved));
-        [stored::encode(self), reserved.unwrap_or_default()].concat()
+        let mut bytes = stored::encode(self).to_vec();
+        if self.reserved != Roster::default() || !self.issuers.is_empty() {
+            bytes.extend(stored::encode(&self.reserved));
+        }
+        if !self.issuers.is_empty() {
+            bytes.extend(stored::encode(&self.issuers));
+        }
+        bytes
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        match stored::decode_front(bytes).ok()? {
-            (trust, []) => Some(trust),
-            (trust, rest) => Some(Self { reserved: stored::decode(rest).ok()?, ..trust }),
+        let (mut trust, mut rest): (Self, _) = stored::decode_front(bytes).ok()?;
+        if !rest.is_empty() {
+            (trust.reserved, rest) = stored::decode_front(rest).ok()?;
         }
+        if !rest.is_empty() {
+            trust.issuers = stored::decode(rest).ok()?;
+        }
+        Some(trust)
     }
 
     fn covers(&self, other: &Self) -> bool {
@@ -182,6 +204,7 @@ impl Lattice for Trust {
             | self.keys.merge(&other.keys)
             | self.secrets.merge(&other.secrets)
             | self.reserved.merge(&other.reserved)
+            | self.issuers.merge(&other.issuers)
     }
 }
 
@@ -190,7 +213,7 @@ mod tests {
     use driftwood_lattice::laws;
 
     use super::*;
-    use crate::{EdgeId, Layout, Residence};
+    use crate::{EdgeId, Issuer, Layout, Residence};
 
     fn is_good(endorsement: &Endorsement) -> bool {
         endorsement.proof.starts_with("ca")
@@ -224,6 +247,26 @@ mod tests {
 
         let again = rotated(&first, "left", "ca that came later");
         laws::check(&[first, left, right, both, again].map(|it| it.endorsements)).unwrap();
+    }
+
+    #[test]
+    fn a_stolen_edge_can_neither_add_an_issuer_nor_remove_one_even_where_no_key_is_endorsed() {
+        let heard = |own: &Charter, other: &Charter| own.joined(&own.vet(other, is_good));
+        let unendorsed = Charter::from(Layout::for_edges(3));
+        for own in [rotated(&unendorsed, "first", "ca"), unendorsed] {
+            let mut added = own.clone();
+            added.issuers.set("login", Some(Issuer::default()));
+            assert_ne!(added.guarded_parts(), own.guarded_parts());
+            assert!(own.lacks_keys_of(&added) && added.unguarded_parts().issuers.is_empty());
+            assert_eq!(heard(&own, &added), own);
+            assert!(heard(&own, &rotated(&added, "first", "thief")).issuers.is_empty());
+
+            let endorsed = rotated(&added, "first", "ca");
+            assert_eq!(heard(&own, &endorsed), endorsed);
+            let mut removed = endorsed.clone();
+            removed.issuers.set("login", None);
+            assert_eq!(heard(&endorsed, &removed), endorsed);
+        }
     }
 
     fn with_tenure(before: &Charter, tenure: u64) -> Charter {

@@ -9,6 +9,7 @@
 
 mod election;
 mod endorsement;
+mod issuers;
 mod roster;
 mod seals;
 mod steward;
@@ -18,6 +19,7 @@ mod versions;
 use driftwood_lattice::Lattice;
 pub use election::Election;
 pub use endorsement::{Endorsement, Endorsements};
+pub use issuers::{Issuer, Issuers};
 pub use roster::{Residence, Roster};
 pub use seals::Seals;
 use serde::{Deserialize, Serialize};
@@ -32,6 +34,8 @@ use crate::{Layout, OpenError, Storage, storage::Space, stored};
 const LATER_PARTS: &[u8] = b"secrets";
 /// The record of the endorsements. It is absent while there are none.
 const ENDORSEMENTS: &[u8] = b"endorsements";
+/// The record of the outside issuers. It is absent until one is added, as on every disk before version 7.
+const ISSUERS: &[u8] = b"issuers";
 
 /// The cluster's settings. The default is empty, so a change may leave out the other parts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,8 +61,10 @@ pub struct Charter {
     pub secrets: Secrets,
     /// For each seat that was replaced, the latest machine that is known to have run in it.
     pub started: Roster,
-    /// The CA's word for `keys`, `secrets`, the floor of `revoked` and the reserved tenures.
+    /// The CA's word for `keys`, `secrets`, `issuers`, the floor of `revoked` and the reserved tenures.
     pub endorsements: Endorsements,
+    /// The outside services whose tokens are taken.
+    pub issuers: Issuers,
 }
 
 impl Charter {
@@ -72,6 +78,8 @@ impl Charter {
         let (secrets, started) = later.transpose().map_err(damaged)?.unwrap_or_default();
         let endorsed = disk.get(&Space::Charter.key(&[ENDORSEMENTS])).map(|it| stored::decode(&it));
         let endorsements = endorsed.transpose().map_err(damaged)?.unwrap_or_default();
+        let issuers = disk.get(&Space::Charter.key(&[ISSUERS])).map(|it| stored::decode(&it));
+        let issuers = issuers.transpose().map_err(damaged)?.unwrap_or_default();
         Ok(Some(Self {
             layout,
             roster,
@@ -84,6 +92,7 @@ impl Charter {
             secrets,
             started,
             endorsements,
+            issuers,
         }))
     }
 
@@ -100,6 +109,7 @@ impl Charter {
             secrets,
             started,
             endorsements,
+            issuers,
         } = self;
         let first = (layout, roster, election, versions, seals, keys, revoked, restoration);
         disk.put(&Space::Charter.key(&[]), &stored::encode(&first));
@@ -108,6 +118,9 @@ impl Charter {
         }
         if !endorsements.is_empty() {
             disk.put(&Space::Charter.key(&[ENDORSEMENTS]), &stored::encode(endorsements));
+        }
+        if !issuers.is_empty() {
+            disk.put(&Space::Charter.key(&[ISSUERS]), &stored::encode(issuers));
         }
     }
 
@@ -150,6 +163,7 @@ impl Lattice for Charter {
             | self.secrets.merge(&other.secrets)
             | self.started.merge(&other.started)
             | self.endorsements.merge(&other.endorsements)
+            | self.issuers.merge(&other.issuers)
             | self.revoked.merge(&other.revoked)
             | self.seals.merge(&other.seals)
             | self.election.merge_after(&self.layout, &other.election)

@@ -34,6 +34,8 @@ pub struct DriftwoodOptions {
     pub disk_bytes_max: u64,
     /// An HTTP proxy for every connection: `http://HOST:PORT` or `http://USER:PASSWORD@HOST:PORT`. Null is none.
     pub proxy: *const c_char,
+    /// The role, if the token is an outside issuer's and names none, and the SQL file has several for devices. It may be null.
+    pub role: *const c_char,
 }
 
 /// One write to one key of a counter, set, flag, maximum or minimum.
@@ -87,6 +89,7 @@ pub unsafe extern "C" fn driftwood_open(
             patience_ms: options.patience_ms,
             disk_bytes_max: options.disk_bytes_max,
             proxy: optional(options.proxy)?,
+            role: optional(options.role)?,
         });
         opened.map(|opened| put(device, Box::new(opened)))
     })

@@ -1,0 +1,117 @@
+//! The outside services whose tokens the cluster takes. The core only passes them on.
+
+use std::collections::BTreeMap;
+
+use driftwood_lattice::Lattice;
+use serde::{Deserialize, Serialize};
+
+/// Stands between an issuer and its subject. No issuer's name has it, so two issuers share no subject.
+const SEPARATOR: char = '#';
+
+/// Each issuer, by the `iss` of its tokens. A removed one stays listed, so that it cannot come back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Issuers(BTreeMap<String, Entry>);
+
+/// The greater wins: the later change, and of two at once, a removal.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Entry {
+    revision: u64,
+    is_removed: bool,
+    issuer: Issuer,
+}
+
+/// What one issuer is trusted with.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Issuer {
+    /// Where it publishes its keys.
+    pub jwks_uri: String,
+    /// What the `aud` of its tokens must name.
+    pub audience: String,
+    /// The only roles that its tokens may have.
+    pub roles: Vec<String>,
+    /// Its JWK set when it was added, for an edge that has not fetched one since.
+    pub first_keys: String,
+    /// When that was, in milliseconds since 1970. It tells an issuer that was added again from before.
+    pub added_ms: u64,
+}
+
+impl Issuers {
+    /// The cluster's name for the subject `sub` of the issuer `iss`.
+    pub fn subject(iss: &str, sub: &str) -> String {
+        format!("{iss}{SEPARATOR}{sub}")
+    }
+
+    /// Whether `iss` can name an issuer.
+    pub fn is_name(iss: &str) -> bool {
+        !iss.is_empty() && !iss.contains(SEPARATOR)
+    }
+
+    /// Whether none was ever added.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether `iss` is trusted, or once was.
+    pub fn was_added(&self, iss: &str) -> bool {
+        self.0.contains_key(iss)
+    }
+
+    /// The issuer of this name, if it is trusted.
+    pub fn get(&self, iss: &str) -> Option<&Issuer> {
+        let entry = self.0.get(iss).filter(|entry| !entry.is_removed && Self::is_name(iss))?;
+        Some(&entry.issuer)
+    }
+
+    /// Those that are trusted.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &Issuer)> {
+        self.0.keys().filter_map(|iss| Some((iss.as_str(), self.get(iss)?)))
+    }
+
+    /// Trusts `iss` as `issuer` says, or with `None`, no longer.
+    pub fn set(&mut self, iss: &str, issuer: Option<Issuer>) {
+        let entry = self.0.entry(iss.to_owned()).or_default();
+        let (revision, is_removed) = (entry.revision.saturating_add(1), issuer.is_none());
+        *entry = Entry { revision, is_removed, issuer: issuer.unwrap_or_default() };
+    }
+}
+
+impl Lattice for Issuers {
+    fn merge(&mut self, other: &Self) -> bool {
+        let mut has_changed = false;
+        for (iss, theirs) in &other.0 {
+            if self.0.get(iss).is_none_or(|own| own < theirs) {
+                self.0.insert(iss.clone(), theirs.clone());
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_lattice::laws;
+
+    use super::*;
+
+    fn with(before: &Issuers, audience: Option<&str>) -> Issuers {
+        let mut issuers = before.clone();
+        issuers
+            .set("login", audience.map(|it| Issuer { audience: it.into(), ..Issuer::default() }));
+        issuers
+    }
+
+    #[test]
+    fn a_removal_beats_old_copies_and_a_change_beside_it_but_not_a_later_one() {
+        let added = with(&Issuers::default(), Some("game"));
+        let (changed, removed) = (with(&added, Some("other")), with(&added, None));
+        let again = with(&removed, Some("again"));
+        assert_eq!(Issuers::join_all([&added, &changed, &removed]).iter().count(), 0);
+        let all = [added, changed, removed, again];
+        assert_eq!(Issuers::join_all(&all).get("login").unwrap().audience, "again");
+        laws::check(&all).unwrap();
+    }
+}
