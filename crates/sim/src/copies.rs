@@ -149,21 +149,23 @@ impl Copies {
 impl Claim {
     /// Takes its name from what an edge `wrote` while it handled the request.
     pub fn name_after(&mut self, wrote: &Contents) -> Result<()> {
-        if !wrote.edits.is_empty() {
+        if !wrote.edits.is_empty() && self.effect.place().is_none() {
             self.name = Some(Name::Edit(wrote.edits.clone()));
+            return Ok(());
         }
         for run in &wrote.runs {
-            let StoredRun { ledger, writer, last: seq, form: StoredForm::Batch(body), .. } = run
-            else {
-                continue;
-            };
-            self.name =
-                Some(Name::Update(UpdateStamp { ledger: *ledger, writer: *writer, seq: *seq }));
-            // What a write to a set comes to depends on the level that its edge had.
-            for update in Updates::decode(body)?.unpack() {
-                if let (Effect::Other, Some(key)) = (self.effect, update.cell.key[0].as_int()) {
+            let StoredForm::Batch(body) = &run.form else { continue };
+            for (seq, update) in (run.after + 1..).zip(Updates::decode(body)?.unpack()) {
+                let Some(key) = update.cell.key[0].as_int() else { continue };
+                let place = (update.cell.tally, key);
+                // What a write to a set comes to depends on the level that its edge had.
+                if let Effect::Other = self.effect {
                     let level = Level::in_lane(update.cell.lane, update.amount);
-                    self.effect = Effect::Reaches((update.cell.tally, key), level);
+                    self.effect = Effect::Reaches(place, level);
+                }
+                if self.effect.place() == Some(place) {
+                    let stamp = UpdateStamp { ledger: run.ledger, writer: run.writer, seq };
+                    self.name = Some(Name::Update(stamp));
                 }
             }
         }

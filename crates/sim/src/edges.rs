@@ -273,8 +273,10 @@ impl World {
             return Ok(());
         };
         for (request, wrote) in process.wrote.drain(..) {
-            let claim = self.record.requests.get(&request).map(|&it| &mut self.record.claims[it]);
-            claim.filter(|it| it.name.is_none()).map_or(Ok(()), |it| it.name_after(&wrote))?;
+            for &claim in self.record.requests.get(&request).into_iter().flatten() {
+                let claim = Some(&mut self.record.claims[claim]).filter(|it| it.name.is_none());
+                claim.map_or(Ok(()), |it| it.name_after(&wrote))?;
+            }
         }
         let contents = disk.contents().clone();
         if !Arc::ptr_eq(before, &contents) || process.was_alone || is_alone(&process.edge, id) {

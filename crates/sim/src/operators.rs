@@ -52,7 +52,12 @@ impl World {
             }
             2 => self.insert_tracer(),
             3 => return self.delete_tracer(edge),
-            4 | 5 => {
+            5 => {
+                let writes = self.record.next_two_probes().map(|probe| self.tally_write(probe));
+                let is_retried = self.rng.random_bool(0.5);
+                return self.write_together_at(edge, writes.into(), is_retried);
+            }
+            4 => {
                 let probe = self.record.next_probe();
                 self.tally_write(probe)
             }
@@ -129,21 +134,27 @@ impl World {
         }
     }
 
-    pub fn write_at(
+    pub fn write_at(&mut self, edge: EdgeId, write: (Write, Option<Effect>), is_retried: bool) {
+        self.write_together_at(edge, vec![write], is_retried);
+    }
+
+    pub fn write_together_at(
         &mut self,
         edge: EdgeId,
-        (write, effect): (Write, Option<Effect>),
+        writes: Vec<(Write, Option<Effect>)>,
         is_retried: bool,
     ) {
+        let (writes, effects): (Vec<_>, Vec<_>) = writes
+            .into_iter()
+            .map(|(write, effect)| (write, effect.unwrap_or(Effect::Other)))
+            .unzip();
         let verb = if is_retried { "prepares" } else { "takes" };
-        self.tell_story(format!("edge {edge} {verb} {write:?}"));
-        let claims = vec![self.record.claim(effect.unwrap_or(Effect::Other), OPERATOR)];
+        self.tell_story(format!("edge {edge} {verb} {writes:?}"));
+        let claims = Vec::from_iter(self.record.claim_together(&effects, OPERATOR));
         let caller = Caller { subject: OPERATOR.into(), role: OPERATOR.into() };
         let (request, job) = match is_retried {
-            true => (Request::Prepare(caller, vec![write]), Job::Prepare(claims)),
-            false => {
-                (Request::Write(caller, vec![write], self.any_durability()), Job::Write(claims))
-            }
+            true => (Request::Prepare(caller, writes), Job::Prepare(claims)),
+            false => (Request::Write(caller, writes, self.any_durability()), Job::Write(claims)),
         };
         self.call(edge, request, Call::Operator(job));
     }

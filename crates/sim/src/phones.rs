@@ -237,6 +237,11 @@ impl World {
             return self.sync(number, edge);
         }
         for _ in 0..self.rng.random_range(1..4) {
+            if self.rng.random_bool(0.2) {
+                let probes = self.record.next_two_probes();
+                self.write_together_on_phone(number, &probes)?;
+                continue;
+            }
             let is_probe = self.rng.random_bool(0.5);
             let op =
                 if is_probe { self.record.next_probe() } else { random_tally_op(&mut self.rng) };
@@ -247,29 +252,48 @@ impl World {
         Ok(())
     }
 
-    pub fn write_on_phone(
+    pub fn write_on_phone(&mut self, number: usize, op: (RelationId, i64, TallyOp)) -> Result<()> {
+        self.write_together_on_phone(number, &[op])
+    }
+
+    /// Makes one write. If it has several operations, each must change something.
+    pub fn write_together_on_phone(
         &mut self,
         number: usize,
-        (tally, key, op): (RelationId, i64, TallyOp),
+        ops: &[(RelationId, i64, TallyOp)],
     ) -> Result<()> {
-        let effect = self.record.allow(tally, key, op);
+        let effects =
+            Vec::from_iter(ops.iter().map(|&(tally, key, op)| self.record.allow(tally, key, op)));
         let Phone { device, folder, identity, .. } = &mut self.phones[number];
         let before = device.status().saved;
-        let write = device.write(&mut folder.disk, [(tally, key.into(), op)])?;
-        let effect = effect
-            .unwrap_or(Effect::Reaches((tally, key), device.holder().level(tally, &key.into())));
+        let write = device
+            .write(&mut folder.disk, ops.iter().map(|&(tally, key, op)| (tally, key.into(), op)))?;
+        let effects = effects.into_iter().zip(ops).map(|(effect, &(tally, key, _))| {
+            effect
+                .unwrap_or(Effect::Reaches((tally, key), device.holder().level(tally, &key.into())))
+        });
+        let effects = Vec::from_iter(effects);
         if folder.disk.commit().is_err() {
             return self.relaunch(number);
         }
         if write.0 > before {
-            let (ledger, writer, seq) = device.stamp(write).context("the write has no stamp")?;
-            let claim = self.record.claim(effect, &identity.subject);
-            self.record.claims[claim].name =
-                Some(Name::Update(UpdateStamp { ledger, writer, seq }));
-            folder.claims.push((write, claim));
-            folder.wrote.insert(claim);
-            let name = &WIDEST[tally].name;
-            self.tell_story(format!("phone {number} writes {op:?} to {name}[{key}]"));
+            let claims = self.record.claim_together(&effects, &identity.subject);
+            for (claim, update) in claims.zip(before + 1..=write.0) {
+                let (ledger, writer, seq) =
+                    device.stamp(WriteId(update)).context("the write has no stamp")?;
+                self.record.claims[claim].name =
+                    Some(Name::Update(UpdateStamp { ledger, writer, seq }));
+                // A game knows a write by its last update.
+                folder.claims.push((write, claim));
+                folder.wrote.insert(claim);
+            }
+            let told = ops
+                .iter()
+                .map(|&(tally, key, op)| format!("{op:?} to {}[{key}]", WIDEST[tally].name));
+            self.tell_story(format!(
+                "phone {number} writes {}",
+                Vec::from_iter(told).join(" and ")
+            ));
         }
         self.check_phone(number)
     }

@@ -1,6 +1,9 @@
 //! What has been written, what each write was told, and the invariants that every reading obeys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use anyhow::{Result, ensure};
 use driftwood_flow::{Key, RelationId, Rows, TallyKind, TallyOp};
@@ -16,6 +19,8 @@ use super::{
 };
 
 const PROBES_PER_KEY: u32 = 24;
+/// The number of the first probe that shares its write with another.
+const FIRST_FAR_PROBE: u32 = 1000 * PROBES_PER_KEY;
 
 /// A key of a tally.
 pub(super) type Place = (RelationId, i64);
@@ -25,11 +30,12 @@ pub(super) struct Record {
     /// No replica may ever be above these.
     pub ceilings: BTreeMap<Place, Level>,
     pub claims: Vec<Claim>,
-    /// The claim that each request to write is for. An edge may take one long after its client left.
-    pub requests: BTreeMap<RequestId, usize>,
+    /// The claims that each request to write is for. An edge may take one long after its client left.
+    pub requests: BTreeMap<RequestId, Vec<usize>>,
     /// Tracers that someone has tried to delete.
     pub doomed: BTreeSet<i64>,
     probes: u32,
+    far_probes: u32,
     tracers: i64,
     /// How many edges' disks have been wiped, rolled back or damaged.
     pub disks_lost: u32,
@@ -53,8 +59,10 @@ pub(super) struct Record {
     pub lost_versions: BTreeSet<VersionId>,
 }
 
-/// A write, which must show in the end unless it is excused.
+/// One operation of a write, which must show in the end unless it is excused.
 pub(super) struct Claim {
+    /// The numbers of all the claims of its write.
+    pub write: Range<usize>,
     pub effect: Effect,
     pub told: Told,
     pub safe_at: Option<Millis>,
@@ -108,10 +116,14 @@ pub(super) struct Reading {
 
 impl Record {
     pub fn next_probe(&mut self) -> (RelationId, i64, TallyOp) {
-        let probe = Probe(self.probes);
         self.probes += 1;
-        let (tally, key) = probe.place();
-        (tally, key, TallyOp::Add(probe.amount() as i64))
+        Probe(self.probes - 1).operation()
+    }
+
+    /// Two probes for one write. They have different keys, since totals merge key by key.
+    pub fn next_two_probes(&mut self) -> [(RelationId, i64, TallyOp); 2] {
+        self.far_probes += 1;
+        [self.next_probe(), Probe(FIRST_FAR_PROBE + self.far_probes - 1).operation()]
     }
 
     pub fn next_tracer(&mut self) -> i64 {
@@ -142,8 +154,15 @@ impl Record {
         }
     }
 
+    #[cfg(test)]
     pub fn claim(&mut self, effect: Effect, writer: &str) -> usize {
-        self.claims.push(Claim {
+        self.claim_together(&[effect], writer).start
+    }
+
+    pub fn claim_together(&mut self, effects: &[Effect], writer: &str) -> Range<usize> {
+        let write = self.claims.len()..self.claims.len() + effects.len();
+        self.claims.extend(effects.iter().map(|&effect| Claim {
+            write: write.clone(),
             effect,
             told: Told::Nothing,
             safe_at: None,
@@ -153,8 +172,8 @@ impl Record {
             outlives_seal: false,
             name: None,
             copies: Copies::default(),
-        });
-        self.claims.len() - 1
+        }));
+        write
     }
 
     /// Notes that a machine in `seat` has stored `version`.
@@ -183,9 +202,10 @@ impl Record {
         self.claims.iter().filter(move |claim| claim.stamp().is_some_and(|it| it.ledger == ledger))
     }
 
-    /// Whether its phone was forked, and a copy wrote another update under its stamp.
+    /// Whether its phone was forked, and a copy wrote another update under a stamp of its write.
     pub fn shares_stamp(&self, claim: &Claim) -> bool {
-        self.forked.contains(&claim.writer) && self.is_stamp_reused(claim)
+        self.forked.contains(&claim.writer)
+            && self.claims[claim.write.clone()].iter().any(|it| self.is_stamp_reused(it))
     }
 
     pub fn is_stamp_reused(&self, claim: &Claim) -> bool {
@@ -317,6 +337,11 @@ impl Probe {
 
     pub fn place(self) -> Place {
         (relation("probes"), (self.0 / PROBES_PER_KEY).into())
+    }
+
+    fn operation(self) -> (RelationId, i64, TallyOp) {
+        let (tally, key) = self.place();
+        (tally, key, TallyOp::Add(self.amount() as i64))
     }
 
     pub fn amount(self) -> u64 {

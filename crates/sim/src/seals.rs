@@ -16,7 +16,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::{
     disk::Disk,
     faults::Fault,
-    record::{Probe, Told},
+    record::{Claim, Probe, Told},
     schema::relation,
     verdict::AGREEMENT_MS,
     world::World,
@@ -177,6 +177,14 @@ impl World {
         // A copy of its phone may have been told that a write was folded, and so counted.
         told.retain(|&claim, _| self.record.claims[claim].told != Told::Folded);
         told.retain(|&claim, _| !self.record.claims[claim].has_other_doubt);
+        // A write is in doubt if any of its adds is, and the keepers list only that add.
+        let is_listed = |it: &Claim| {
+            Probe::of_effect(it.effect).is_some_and(|probe| sums.iter().any(|sum| probe.is_in(sum)))
+        };
+        told.retain(|&claim, _| {
+            let (claims, claim) = (&self.record.claims, &self.record.claims[claim]);
+            is_listed(claim) || !claims[claim.write.clone()].iter().any(is_listed)
+        });
         for probe in told.values().copied().filter_map(Probe::of_effect) {
             let is_reported = sums.iter().any(|sum| probe.is_in(sum));
             ensure!(is_reported, "edge {keeper} does not report {probe:?}");

@@ -10,7 +10,7 @@ use driftwood_protocol::{Cell, Edge, LedgerId, Millis, VersionId};
 use super::{
     copies::Name,
     mix::Weather,
-    record::{Effect, Probe, Reading},
+    record::{Claim, Effect, Place, Probe, Reading},
     schema::relation,
     world::World,
 };
@@ -230,6 +230,7 @@ impl World {
                 Some(_) => {}
             }
         }
+        self.judge_wholeness(reading, &blurred)?;
         // So that a sum which falls short is blamed on a write that it lacks.
         required.sort_by_key(|claim| match claim.effect {
             Effect::Adds(place, added) => reading.levels[&place].up & added.up == 0,
@@ -263,6 +264,29 @@ impl World {
                 claim.told,
                 claim.name,
                 claim.copies
+            );
+        }
+        Ok(())
+    }
+
+    /// A write counts whole or not at all, excused or not. That cannot be read off a `blurred` count.
+    fn judge_wholeness(&self, reading: &Reading, blurred: &BTreeSet<Place>) -> Result<()> {
+        let is_counted = |claim: &Claim| match (&claim.name, claim.effect) {
+            (_, Effect::Adds(place, added)) if Probe::are_at(place) => {
+                (!blurred.contains(&place)).then(|| reading.levels[&place].up & added.up != 0)
+            }
+            (Some(Name::Edit(dots)), _) => Some(reading.dots.covers(dots)),
+            _ => None,
+        };
+        for write in self.record.claims.chunk_by(|one, next| one.write == next.write) {
+            let fates = BTreeSet::from_iter(write.iter().filter_map(is_counted));
+            let parts =
+                || Vec::from_iter(write.iter().map(|it| (it.effect, &it.name, is_counted(it))));
+            ensure!(
+                fates.len() < 2,
+                "a write by {} counts in part: {:?}",
+                write[0].writer,
+                parts()
             );
         }
         Ok(())

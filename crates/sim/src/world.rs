@@ -252,7 +252,7 @@ impl World {
         let id = RequestId(self.serial);
         self.after(CLIENT_PATIENCE_MS, Event::GiveUp(id));
         if let Call::Operator(Job::Write(claims) | Job::Commit(claims, ..)) = &call {
-            self.record.requests.extend(claims.iter().map(|&claim| (id, claim)));
+            self.record.requests.insert(id, claims.clone());
         }
         self.calls.insert(id, call);
         if !matches!(request, Request::Write(..)) {
