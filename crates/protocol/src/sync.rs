@@ -10,8 +10,8 @@ use driftwood_flow::RelationId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Verdict, Version, VersionId, Voucher,
-    WireError, download, wire,
+    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Unreflected, Verdict, Version,
+    VersionId, Voucher, WireError, download, wire,
 };
 
 /// One request of a sync.
@@ -24,6 +24,8 @@ pub struct SyncRequest {
     /// At most [`Self::DOWNLOADS_MAX`], each for another relation.
     /// They are answered after the uploads, and reflect them.
     pub downloads: Vec<download::Request>,
+    /// Earlier updates that the downloads must reflect too. At most [`Self::UPLOADS_MAX`].
+    pub unreflected: Vec<Unreflected>,
     /// Whether the cluster still has what the device was shown in an earlier epoch.
     pub check: Option<Box<Check>>,
     /// Whether a download may be answered with the name of a [pack](download::Fetch).
@@ -82,6 +84,11 @@ pub struct SyncReply {
     pub may_be_stale: bool,
     /// A view that was asked for has outgrown its room at this edge, so its piece is empty.
     pub suspended: Option<RelationId>,
+    /// Some of the device's updates may change a list, and no keeper has shown them to this edge.
+    pub lacks_own_updates: bool,
+    /// Differs between edges, and after a restart. A run that has shown an update goes on showing it.
+    #[serde(with = "postcard::fixint::le")]
+    pub run: u64,
     /// The edge's version, unless that is the one that the device has.
     pub version: Option<Version>,
     /// One for each download, in order; none while catching up. One is empty if the edge's version
@@ -172,7 +179,8 @@ impl SyncRequest {
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         let ((version, uploads), rest): ((_, Vec<_>), _) = wire::decode_front(bytes)?;
         let bounded = &rest[..rest.len().min(Self::DOWNLOADS_BYTES_MAX)];
-        let ((downloads, check, takes_packs), after): ((Vec<download::Request>, _, _), _) =
+        type Middle = (Vec<download::Request>, Vec<Unreflected>, Option<Box<Check>>, bool);
+        let ((downloads, unreflected, check, takes_packs), after): (Middle, _) =
             postcard::take_from_bytes(bounded).or(Err(WireError::Malformed))?;
         let (mut relay, after, edits_bytes_max) = match postcard::take_from_bytes(after) {
             _ if downloads.is_empty() => (RelayRequest::default(), after, 0),
@@ -180,7 +188,9 @@ impl SyncRequest {
             Err(_) => return Err(WireError::Malformed),
         };
         let edits = &rest[bounded.len() - after.len()..];
-        if uploads.len() > Self::UPLOADS_MAX || edits.len() > edits_bytes_max {
+        let writers = unreflected.iter().map(|it| it.unfolded.len());
+        let longest = writers.fold(uploads.len().max(unreflected.len()), usize::max);
+        if longest > Self::UPLOADS_MAX || edits.len() > edits_bytes_max {
             return Err(WireError::Malformed);
         }
         relay.edits = Bytes::copy_from_slice(edits);
@@ -189,7 +199,7 @@ impl SyncRequest {
         if downloads.len() > relations.len().min(Self::DOWNLOADS_MAX) {
             return Err(WireError::Malformed);
         }
-        Ok(Self { version, uploads, downloads, check, takes_packs, relay })
+        Ok(Self { version, uploads, downloads, unreflected, check, takes_packs, relay })
     }
 }
 

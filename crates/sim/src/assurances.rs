@@ -16,7 +16,9 @@ use super::{
     copies::{Name, UpdateStamp},
     edges::Process,
     operators::Job,
+    phones::Phone,
     record::{Effect, Probe, Reading},
+    schema::relation,
     world::{Call, World},
 };
 
@@ -205,6 +207,26 @@ impl World {
         let reading = &self.phones[phone].folder.reading;
         for effect in self.old_effects(began).filter(|_| self.mix.is_calm) {
             ensure!(self.record.shows_edit(reading, effect), "phone {phone} misses {effect:?}");
+        }
+        Ok(())
+    }
+
+    /// After a sync that `began` then, and ended safe and current. The phone's own writes count on top
+    /// of all old ones, whichever attempts made them safe.
+    pub fn check_own_writes_are_reflected(&mut self, number: usize, began: Millis) -> Result<()> {
+        let Phone { device, folder, .. } = &mut self.phones[number];
+        let own = Vec::from_iter(folder.unreflected.extract_if(.., |&mut (at, _)| at < began));
+        if !self.mix.is_calm || !device.subscribed().any(|id| id == relation("probes")) {
+            return Ok(());
+        }
+        let own = own.into_iter().map(|(_, claim)| self.record.claims[claim].effect);
+        let probes = own.chain(self.old_effects(began)).filter_map(Probe::of_effect);
+        let probes = Vec::from_iter(BTreeSet::from_iter(probes));
+        for probes in probes.chunk_by(|a, b| a.place() == b.place()) {
+            let total = self.phones[number].folder.reading.levels[&probes[0].place()].up;
+            let due: u64 = probes.iter().map(|probe| probe.amount()).sum();
+            ensure!(total >= due, "phone {number} is current with {total:#b}, short of {due:#b}");
+            *self.paths.entry("own_writes_checked").or_default() += 1;
         }
         Ok(())
     }

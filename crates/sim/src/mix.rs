@@ -174,7 +174,7 @@ impl Mix {
             checkpoint_edits: pick(rng, &[1, 3, 10]),
         };
         self.cache_faults = pick(rng, &[0.0, 0.3, 1.0]);
-        self.weather.cuts = if self.is_calm { 0.0 } else { pick(rng, &[0.0, 0.05, 0.3]) };
+        self.weather.cuts = pick(rng, &[0.0, 0.05, 0.3]);
         self
     }
 

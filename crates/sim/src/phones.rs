@@ -68,6 +68,8 @@ pub(super) struct Folder {
     pub claims: Vec<(WriteId, usize)>,
     /// The claims of all its writes.
     pub wrote: BTreeSet<usize>,
+    /// Those that no sync has ended current with, each after the time at which it was made.
+    pub unreflected: Vec<(u64, usize)>,
     /// Those that it has called in doubt.
     pub doubted: BTreeSet<usize>,
     pub reading: Reading,
@@ -286,6 +288,7 @@ impl World {
                 // A game knows a write by its last update.
                 folder.claims.push((write, claim));
                 folder.wrote.insert(claim);
+                folder.unreflected.push((self.now, claim));
             }
             let told = ops
                 .iter()
@@ -442,6 +445,9 @@ impl World {
         let is_last_in_doubt = phone.device.stage(WriteId(status.saved)) == Stage::InDoubt;
         ensure!(!(outcome.safe && is_last_in_doubt), "phone {number} is told safe: {status:?}");
         self.tell_story(format!("phone {number} ends its sync: {outcome:?}, {status:?}"));
+        if outcome.current && outcome.safe {
+            self.check_own_writes_are_reflected(number, began)?;
+        }
         if outcome.current {
             self.check_rows_are_fresh(number, began)?;
             let checked = self.check_rows_are_exact(number, &attempt.served);

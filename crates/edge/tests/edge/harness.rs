@@ -266,6 +266,7 @@ pub fn impressions(campaign: i64, count: u64) -> SyncRequest {
         version: driftwood_protocol::VersionId::first(&app),
         uploads: vec![upload],
         downloads: Vec::new(),
+        unreflected: Vec::new(),
         check: None,
         takes_packs: false,
         relay: Default::default(),

@@ -72,6 +72,7 @@ fn request(app: &App, writers: Range<u64>, amount: u64) -> Result<SyncRequest> {
         version: VersionId::first(app),
         uploads,
         downloads: Vec::new(),
+        unreflected: Vec::new(),
         check: None,
         takes_packs: false,
         relay: Default::default(),

@@ -180,6 +180,7 @@ impl Clients {
             version,
             uploads,
             downloads: Vec::new(),
+            unreflected: Vec::new(),
             check: None,
             takes_packs: false,
             relay: Default::default(),

@@ -21,6 +21,8 @@ pub enum Sabotage {
     FlipWireBit,
     /// One bound in ten is dropped from replies, so a campaign at its cap stays listed.
     DropBound,
+    /// A resumed sync does not name the impressions that an earlier attempt made safe.
+    ForgetUnreflected,
     /// An impression is lost on the way up.
     LoseImpression,
     /// An impression is sent twice.

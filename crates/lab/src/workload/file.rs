@@ -80,6 +80,7 @@ pub(super) struct Cohort {
     pub distinct: usize,
     pub roam: f64,
     pub lose_reply: f64,
+    pub cut_reply: f64,
     pub restored: f64,
     pub fresh: f64,
     pub past_syncs: u8,
@@ -223,6 +224,7 @@ impl Cohort {
         table.shares([
             ("roam", self.roam),
             ("lose_reply", self.lose_reply),
+            ("cut_reply", self.cut_reply),
             ("restored", self.restored),
             ("fresh", self.fresh),
         ])?;
@@ -373,6 +375,7 @@ impl Default for Cohort {
             distinct: 0,
             roam: 0.0,
             lose_reply: 0.0,
+            cut_reply: 0.0,
             restored: 0.0,
             fresh: 0.0,
             past_syncs: 1,

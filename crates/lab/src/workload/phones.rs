@@ -49,6 +49,8 @@ pub struct PlannedSync {
     pub impressions: u32,
     /// Whether the answer to its first request is lost.
     pub lose_reply: bool,
+    /// Whether the first answer with a list that reaches a light phone breaks off after its receipts.
+    pub cut_reply: bool,
     /// Whether the phone first goes back to the disk that it had just before its previous sync.
     pub restored: bool,
 }
@@ -64,6 +66,7 @@ impl PlannedSync {
             edge,
             impressions: 0,
             lose_reply: false,
+            cut_reply: false,
             restored: false,
         }
     }
@@ -104,6 +107,8 @@ impl PlannedPhone {
                 edge: if roams { other_than(draws, workload.edges, home) } else { home },
                 impressions: batch_size(draws, mean, cohort.sigma),
                 lose_reply: draws.random_bool(cohort.lose_reply),
+                // Without a draw for the default, a workload that has no cuts keeps its plan.
+                cut_reply: cohort.cut_reply > 0.0 && draws.random_bool(cohort.cut_reply),
                 restored: draws.random_bool(cohort.restored) && !(fresh && syncs.is_empty()),
             });
             due_s += if cohort.every_s > 0.0 { gap(draws, cohort.every_s) } else { f64::INFINITY };

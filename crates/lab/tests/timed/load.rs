@@ -178,6 +178,15 @@ fn a_stale_list_fails_the_run() {
 }
 
 #[test]
+fn resumed_syncs_reflect_their_own_batches_and_the_run_fails_if_they_do_not() {
+    let _turn = crate::alone();
+    let report = play("resumed.toml", &[]);
+    assert_eq!(report["passed"], true, "{report}");
+    let report = play("resumed.toml", &["--sabotage", "forget-unreflected"]);
+    assert!(report["findings"].to_string().contains("is listed"), "{report}");
+}
+
+#[test]
 fn a_lost_impression_fails_the_run() {
     let _turn = crate::in_company();
     let report = load(&["--sabotage", "lose-impression"]);

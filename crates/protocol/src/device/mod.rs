@@ -25,6 +25,7 @@ mod salvage;
 mod session;
 mod status;
 mod stream;
+mod unreflected;
 
 pub use error::{Denial, DeviceError};
 pub(crate) use record::{has_sound_record, migrate_record};

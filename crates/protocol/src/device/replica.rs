@@ -7,7 +7,7 @@ use driftwood_lattice::{Lattice, Level};
 
 use super::{
     DeviceError, Stage, Status, WriteId, allowance, losses::Losses, own_levels::OwnLevel,
-    record::Record, salvage::note_subscription,
+    record::Record, salvage::note_subscription, unreflected::UnreflectedLedgers,
 };
 use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, download::Subscriptions};
 
@@ -21,6 +21,7 @@ pub struct Device {
     pub(super) record: Record,
     pub(super) subscriptions: Subscriptions,
     pub(super) losses: Losses,
+    pub(super) unreflected: UnreflectedLedgers,
     entropy: u128,
     changes: Vec<(RelationId, Changes)>,
 }
@@ -66,6 +67,7 @@ impl Device {
             record,
             subscriptions,
             losses: Losses::load(disk)?,
+            unreflected: UnreflectedLedgers::load(disk)?,
             entropy,
             changes: Vec::new(),
         };
@@ -128,6 +130,8 @@ impl Device {
         if !self.subscriptions.holds(relation) {
             self.subscriptions.subscribe(disk, relation);
             note_subscription(disk, relation, true);
+            self.unreflected.widen();
+            self.unreflected.save(disk);
             self.record.subscription_mark = self.record.subscription_mark.wrapping_add(1);
             self.conclude(disk);
         }

@@ -15,7 +15,10 @@ use bytes::Bytes;
 use driftwood_flow::{App, RelationId};
 use driftwood_lattice::Lattice;
 
-use super::{Device, Identity, carried, losses::Losses, own_levels::OwnLevel, record::Record};
+use super::{
+    Device, Identity, carried, losses::Losses, own_levels::OwnLevel, record::Record,
+    unreflected::UnreflectedLedgers,
+};
 use crate::{
     MemoryStorage, OpenError, STORAGE_VERSION, Start, Storage, download::Subscriptions, migrate,
     storage::Space, stored,
@@ -99,6 +102,7 @@ impl Device {
         record.subscription_mark = record.subscription_mark.wrapping_add(1);
         record.save(&mut disk);
         Losses::note_salvage(&mut disk);
+        UnreflectedLedgers::note_salvage(&record.outbox, &mut disk);
 
         let mut device =
             Self::open(app, identity, Start { vouched: false, entropy: 0 }, &mut disk)?;

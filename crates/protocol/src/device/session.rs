@@ -1,7 +1,8 @@
 //! One sync with one edge: a few bounded requests, each built from what is on disk.
 //!
 //! Uploads go first, from each stream's safe mark. Downloads ride with the last of them, so that
-//! the views reflect the device's own batch. An edge that lacks edits which the device has shown is
+//! the views reflect the device's own batch, and name what [earlier attempts](super::unreflected) made safe.
+//! An edge that lacks edits which the device has shown is
 //! first [handed](crate::RelayRequest) those. In a new epoch, [checks](super::losses) follow. A session
 //! holds nothing that matters: drop it at any point, and the next one resumes from the safe marks and
 //! the staged pieces.
@@ -56,6 +57,11 @@ pub struct Session {
     coverage: Coverage,
     /// How many answers in a row have left more edits to carry.
     edit_pages: u8,
+    shown_by: ShownBy,
+    /// The last reply came from another edge than those before it, which was not told what to reflect.
+    must_ask_again: bool,
+    /// The last reply may have made updates safe that its edge does not show.
+    has_unshown: bool,
     checking: Checking,
     /// It has begun a reset. It checks the result, but leaves a second reset to the next sync.
     has_reset: bool,
@@ -67,6 +73,19 @@ pub struct Session {
     /// That reply, but for its pieces.
     last_reply: Option<Box<SyncReply>>,
     outcome: Option<Outcome>,
+}
+
+/// Which edge shows the device's unreflected updates, so that requests need not name them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum ShownBy {
+    /// None is known to.
+    Unknown,
+    /// There are none yet.
+    Any,
+    /// This run of an edge has taken them, or has looked them up.
+    Run(u64),
+    /// The session's requests reach different edges, as through a load balancer, so each names them.
+    Varying,
 }
 
 /// How far a sync has come in asking whether the cluster still has what the device was shown.
@@ -177,6 +196,23 @@ impl Session {
         self.deliveries.iter().map(|delivery| delivery.goal.saturating_sub(delivery.next)).sum()
     }
 
+    /// Finds out whether the downloads in `reply` reflect the updates that were safe before its request.
+    fn note_run(&mut self, request: &SyncRequest, reply: &SyncReply, has_none: bool) {
+        let is_named = has_none || !request.unreflected.is_empty();
+        let has_moved = matches!(self.shown_by, ShownBy::Run(run) if run != reply.run);
+        self.must_ask_again = has_moved && !has_none;
+        let has_unshown = std::mem::take(&mut self.has_unshown);
+        self.shown_by = match self.shown_by {
+            _ if self.must_ask_again => ShownBy::Varying,
+            ShownBy::Varying => ShownBy::Varying,
+            _ if has_unshown || reply.lacks_own_updates => ShownBy::Unknown,
+            ShownBy::Unknown if !is_named || reply.catching_up => ShownBy::Unknown,
+            _ => ShownBy::Run(reply.run),
+        };
+        // With a resend ahead, a keeper may yet get what it lacked.
+        self.is_edge_behind |= reply.lacks_own_updates && self.deliveries.is_empty();
+    }
+
     fn note_progress(
         &mut self,
         relation: RelationId,
@@ -188,6 +224,7 @@ impl Session {
             Ok(Progress::Done) if self.coverage == Coverage::Lacking => self.is_edge_behind = true,
             // The rest of the edits come only with a download.
             Ok(Progress::Done) if (1..=EDIT_PAGES_MAX).contains(&self.edit_pages) => return Ok(()),
+            Ok(Progress::Done) if self.must_ask_again => return Ok(()),
             // With a resend ahead, the view does not yet reflect the device's own updates.
             Ok(Progress::Done) if self.deliveries.is_empty() => {}
             Ok(_) | Err(DownloadError::Stale) => return Ok(()),
@@ -230,6 +267,9 @@ impl Device {
             coverage: Coverage::Whole,
             edit_pages: 0,
             before: None,
+            has_unshown: false,
+            must_ask_again: false,
+            shown_by: if self.unreflected.is_empty() { ShownBy::Any } else { ShownBy::Unknown },
             checking: Checking::NotBegun,
             has_reset: false,
             pack_chances: 0,
@@ -339,7 +379,21 @@ impl Device {
             _ => None,
         };
         let takes_packs = session.pack_chances > 0;
-        let request = SyncRequest { version, uploads, downloads: sent, check, takes_packs, relay };
+        let unreflected = match session.shown_by {
+            ShownBy::Unknown | ShownBy::Varying if !downloads.is_empty() => {
+                self.unreflected.to_request(&self.record.outbox)
+            }
+            _ => Vec::new(),
+        };
+        let request = SyncRequest {
+            version,
+            uploads,
+            downloads: sent,
+            unreflected,
+            check,
+            takes_packs,
+            relay,
+        };
         Ok(Exchange { request, ends, downloads })
     }
 
@@ -447,13 +501,16 @@ impl Device {
         reply: &SyncReply,
         receive: impl FnOnce(&mut Self, &mut dyn Storage, &mut Session) -> Result<bool, DeviceError>,
     ) -> Result<(), DeviceError> {
-        let losses = self.losses.clone();
+        let (losses, unreflected) = (self.losses.clone(), self.unreflected.clone());
         let received = receive(self, disk, session);
         if self.losses != losses {
             self.losses.save(disk);
         }
         if received.as_ref().is_ok_and(|&is_over| is_over) && session.outcome.is_none() {
             session.outcome = Some(self.end_sync(now_ms, session, reply));
+        }
+        if self.unreflected != unreflected {
+            self.unreflected.save(disk);
         }
         self.conclude(disk);
         received.map(drop)
@@ -496,6 +553,7 @@ impl Device {
             return Ok(false);
         }
         self.receive_receipts(disk, session, exchange, reply)?;
+        session.note_run(&exchange.request, reply, self.unreflected.is_empty());
         if session.only_uploads {
             return Ok(session.deliveries.is_empty());
         }
@@ -519,6 +577,9 @@ impl Device {
         let mark = std::mem::replace(&mut session.subscription_mark, self.record.subscription_mark);
         if mark != self.record.subscription_mark {
             session.downloads = self.readable();
+            if !self.unreflected.is_empty() {
+                session.shown_by = ShownBy::Unknown;
+            }
         }
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
         if session.deliveries.is_empty() && session.downloads.is_empty() && !reply.catching_up {
@@ -594,6 +655,11 @@ impl Device {
             let receipt = if is_void { Receipt::default() } else { receipt };
             let in_doubt = reply.in_doubt.iter().filter(|run| run.upload == place);
             let in_doubt = in_doubt.map(|run| (run.after, run.last));
+            if let Some(stream) = outbox.stream(upload.nonce) {
+                self.unreflected.note(disk, stream, end, &receipt)?;
+            }
+            // The edge shows only what this session has sent it, and only once a keeper has answered.
+            session.has_unshown |= receipt.standing.is_none_or(|it| end < it.folded);
             outbox.note(disk, upload.nonce, (upload.base.seq, end), receipt, in_doubt)?;
             let Some(stream) = outbox.stream(upload.nonce) else { continue };
             // These updates may never count: their ledger is sealed, or a clone had others counted
@@ -734,6 +800,9 @@ impl Device {
         let is_served = session.downloads.is_empty() && !session.is_edge_behind && !is_in_doubt;
         let is_served = is_served && !session.only_uploads && !reply.may_be_stale;
         let (current, denied) = (is_served && !is_denied && is_readable, is_served && is_denied);
+        if is_served {
+            self.unreflected.clear();
+        }
         if settled && current {
             record.last_sync_ms = Some(now_ms);
         }

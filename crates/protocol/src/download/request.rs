@@ -192,9 +192,18 @@ mod tests {
             let edition = Edition { relation: RelationId(1), form: 0 };
             let cursor = Cursor { frontier, ..Cursor::default() };
             let downloads = vec![Request::first(edition, cursor, Request::PIECE_BYTES)];
-            let (version, uploads, check, takes_packs, relay) = Default::default();
+            let (version, uploads, unreflected, check, takes_packs, relay) = Default::default();
             SyncRequest::decode(
-                &SyncRequest { version, uploads, downloads, check, takes_packs, relay }.encode(),
+                &SyncRequest {
+                    version,
+                    uploads,
+                    downloads,
+                    unreflected,
+                    check,
+                    takes_packs,
+                    relay,
+                }
+                .encode(),
             )
         };
         assert!(decode(400_000).is_ok());

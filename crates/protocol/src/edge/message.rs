@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ancestry::Forebears,
     catch_up::Credit,
-    clients::GrowthWord,
+    clients::{GrowthWord, LookupMessage},
     gather::Gathered,
     ledger::{
         FoldedAnswer, FoldedAsk, GapWord, Holding, MarksWord, Offered, SumWord, Summary, Word,
@@ -136,6 +136,9 @@ pub(super) enum Message {
     KeepTotals(BatchId, Node, Entries),
     /// The answer.
     TotalsKept(BatchId),
+
+    /// About the totals of updates that a device's lists must reflect.
+    Lookup(LookupMessage),
 }
 
 /// The heartbeat of a link.
@@ -263,6 +266,7 @@ pub(super) enum Topic {
     /// Each long offer has a topic of its own.
     Offer(u64),
     Counted,
+    Lookup,
 }
 
 impl Message {
@@ -274,6 +278,7 @@ impl Message {
             Self::Carried(node, _) => Some(Topic::Carried(*node)),
             Self::Totals(_) => Some(Topic::Totals),
             Self::Counted(..) => Some(Topic::Counted),
+            Self::Lookup(message) => message.topic(),
             Self::Answer(_) => Some(Topic::Answer),
             Self::Charter(_) => Some(Topic::Charter),
             Self::News(_) => Some(Topic::News),

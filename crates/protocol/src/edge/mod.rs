@@ -431,6 +431,7 @@ impl Edge {
                 self.catch_up.gathered.on_gathered(self.identity.seat, theirs, edits.seen())
             }
             Message::Growth(word) => self.clients.on_growth_word(from, word, io),
+            Message::Lookup(lookup) => self.clients.on_lookup(from, lookup, &mut self.parts, io),
             Message::WantHello | Message::Charter(_) => {}
             Message::Challenge(session) => io.send(from, Message::Echo(session)),
             Message::Echo(session) => io.links.hear_echo(from, session),

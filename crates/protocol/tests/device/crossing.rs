@@ -13,8 +13,8 @@ use bytes::Bytes;
 use driftwood_flow::{App, Catalog, Edit, Key, RelationId, Replica, Row, TallyOp, Value};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
-    Caller, Durability, MemoryStorage, RelayKeys, RelayRequest, Request, Response, Stamp,
-    SyncRequest, Tuning, Write,
+    Caller, Coverage, Durability, EdgeId, MemoryStorage, RelayKeys, RelayRequest, Request,
+    Response, Stamp, SyncRequest, Tuning, Write, device::Outcome,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -565,13 +565,15 @@ struct Visitor {
     met: Catalog,
     /// How often it is killed in its next sync, each time after one more request than before.
     kills: usize,
+    /// It has added to a count since it was last safe and current.
+    has_counted: bool,
 }
 
 impl Visitor {
     fn new(number: usize, held: Vec<&'static str>) -> Self {
         let mut phone = Phone::built_with(SHOP.clone(), &format!("phone {number}"), "phone");
         held.iter().for_each(|name| phone.device.subscribe(&mut phone.disk, id(name)).unwrap());
-        Self { phone, held, met: Catalog::default(), kills: 0 }
+        Self { phone, held, met: Catalog::default(), kills: 0, has_counted: false }
     }
 
     fn rows(&self) -> Vec<Vec<Row>> {
@@ -582,6 +584,7 @@ impl Visitor {
     fn count(&mut self, scene: &mut Scene, item: i64, amount: i64) {
         scene.story.push(format!("{} adds {amount} to {item}", self.phone.identity.subject));
         scene.written[item as usize] += amount as u64;
+        self.has_counted = true;
         let Phone { device, disk, .. } = &mut self.phone;
         device.write(disk, [(id("hits"), item.into(), TallyOp::Add(amount))]).unwrap();
     }
@@ -615,7 +618,7 @@ impl Visitor {
         scene.cluster.sync(seat, caller, &request);
     }
 
-    /// Checks the rows after a sync, and says whether it was called current.
+    /// Checks the rows after a sync, and says whether it was called current, but for its own counts.
     fn sync(&mut self, scene: &mut Scene, seat: u16) -> bool {
         // Totals take a round to reach the side's other edge.
         scene.cluster.run(1_700);
@@ -634,7 +637,28 @@ impl Visitor {
             }
             self.restart();
         }
-        let is_current = self.phone.sync(&mut scene.cluster, seat).current;
+        let (mut session, mut has_edits, mut lacks_own) =
+            (self.phone.device.begin_sync(), true, false);
+        while session.outcome().is_none() {
+            let (exchange, reply) = self.phone.send(&mut scene.cluster, seat, &session);
+            let Phone { device, disk, .. } = &mut self.phone;
+            device.receive(scene.cluster.now_ms, disk, &mut session, &exchange, &reply).unwrap();
+            if !reply.pieces.is_empty() {
+                has_edits = reply.relay.coverage == Coverage::Whole;
+            }
+            lacks_own |= reply.lacks_own_updates;
+        }
+        let Outcome { current: is_current, safe, .. } = session.outcome().unwrap();
+        if lacks_own && has_edits && !is_current {
+            let (layout, sides) =
+                (&scene.cluster.edge(seat).charter().layout, &scene.cluster.sides);
+            let is_apart = |keeper: &EdgeId| sides.get(&keeper.0) != sides.get(&seat);
+            let has_no_keeper = layout.ledgers().any(|it| layout.keepers(it).iter().all(is_apart));
+            assert!(has_no_keeper && self.has_counted, "at {seat}\n{}", scene.story.join("\n"));
+        }
+        self.has_counted &= !(is_current && safe);
+        // A side with no keeper of its ledger cannot show its own counts, and must give all the rest.
+        let is_current = is_current || lacks_own && has_edits;
         let name = &self.phone.identity.subject;
         scene.story.push(format!("{name} syncs at {seat}, and is current: {is_current}"));
 

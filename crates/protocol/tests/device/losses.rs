@@ -65,6 +65,7 @@ impl Cluster {
             version,
             uploads: vec![],
             downloads: vec![],
+            unreflected: Vec::new(),
             check,
             takes_packs: false,
             relay: Default::default(),

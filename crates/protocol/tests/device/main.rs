@@ -13,4 +13,5 @@ mod limits;
 mod losses;
 mod phone;
 mod reading;
+mod resumed;
 mod upgrades;

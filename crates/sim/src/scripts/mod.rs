@@ -94,6 +94,24 @@ fn an_edge_whose_disk_stays_full_finds_out_that_it_is_behind() {
     assert!(summary.paths.get("full_disks_found_behind") >= Some(&100), "{:?}", summary.paths);
 }
 
+/// The edges have no fault. Only the phones' links drop.
+#[test]
+fn a_resumed_sync_reflects_what_its_earlier_attempts_made_safe() {
+    let mix = |seed| Mix {
+        edges: 6,
+        phones: 5,
+        action_gap_ms: 150,
+        weather: Weather { cuts: 0.3, ..Weather::CALM },
+        ..Mix::calm(seed)
+    };
+    let histories = (0..40).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    for path in ["own_writes_checked", "lookups_answered"] {
+        assert!(summary.paths.get(path) >= Some(&20), "few histories reached {path}");
+    }
+}
+
 #[test]
 fn without_faults_a_sync_reflects_its_own_batch_and_all_that_is_five_seconds_old() {
     let seeds = (0..100).into_par_iter();

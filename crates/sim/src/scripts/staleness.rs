@@ -19,7 +19,15 @@ fn tall() -> Result<World> {
 impl World {
     fn calls_lists_current(&mut self, edge: EdgeId) -> Result<bool> {
         let (version, uploads, downloads, check, takes_packs, relay) = Default::default();
-        let request = SyncRequest { version, uploads, downloads, check, takes_packs, relay };
+        let request = SyncRequest {
+            version,
+            uploads,
+            downloads,
+            unreflected: Vec::new(),
+            check,
+            takes_packs,
+            relay,
+        };
         let Response::Synced(chunks) = self.request(edge, Request::Sync(operator(), request))?
         else {
             bail!("that answers no sync");

@@ -109,6 +109,7 @@ impl Installed {
                 version,
                 uploads: vec![],
                 downloads,
+                unreflected: Vec::new(),
                 check: None,
                 takes_packs: false,
                 relay: Default::default(),

@@ -6,7 +6,7 @@
 use std::{cell::LazyCell, sync::Arc};
 
 use driftwood_protocol::{
-    Coverage, LedgerId, SyncReply, SyncRequest,
+    Coverage, LedgerId, SyncReply, SyncRequest, Unreflected,
     download::{Course, Cursor, DownloadError, Fetch, Next, Piece, Request},
 };
 use hyper::Uri;
@@ -16,7 +16,7 @@ use super::{
     bits::digest,
     holding::Holding,
     merging::{Reader, Received, open_part},
-    outbox::{Delivery, Outbox},
+    outbox::{Delivery, Outbox, impression},
     token,
     transfer::Transfer,
 };
@@ -25,6 +25,7 @@ use crate::{
         https::{Call, CutBody},
         model::{Floor, List, Wrong},
         run::Run,
+        sabotage::Sabotage,
     },
     workload::{CampaignId, PhoneId, PlannedSync},
 };
@@ -130,9 +131,14 @@ impl Light {
         };
         let mut deliveries = disk.outbox.deliveries();
         let mut pack_chances = PACKS_GIVEN_UP_MAX;
+        let mut unreflected = sync.unreflected(run, *home, &disk.outbox);
+        let mut is_stale = false;
         let fetched = loop {
             attempt.reconnect(run, &mut connection).await?;
             let mut request = sync.request(run, *home, &disk.outbox, &mut deliveries);
+            if !request.downloads.is_empty() {
+                request.unreflected.extend(unreflected.take());
+            }
             request.takes_packs = pack_chances > 0;
             if sync.was_cut {
                 request.downloads.iter_mut().for_each(Request::shrink);
@@ -159,6 +165,11 @@ impl Light {
             };
             let reply = read_reply(&request, &reply)?;
             deliveries = note_receipts(&mut disk.outbox, deliveries, &reply)?;
+            if !reply.pieces.is_empty() && sync.sync.cut_reply && !sync.was_cut {
+                sync.was_cut = true;
+                return Err(Setback::ReplyLost);
+            }
+            is_stale |= reply.lacks_own_updates;
             let mut fetched = None;
             // It relays no edits, so it goes elsewhere if the edge lacks some that it has.
             let has_no_list = reply.catching_up || reply.relay.coverage != Coverage::Whole;
@@ -183,10 +194,10 @@ impl Light {
                 }
             }
             // As a real phone does, it keeps a list that is not called current, and tries another edge.
-            if let Some((list, floor)) = fetched.take_if(|_| reply.may_be_stale) {
+            if let Some((list, floor)) = fetched.take_if(|_| reply.may_be_stale || is_stale) {
                 sync.download = Some(Download::new(run, disk.view.cursor()));
                 let (edge, floor) = (attempt.edge, floor.or_older(oldest_floor));
-                let is_safe = deliveries.is_empty() && disk.outbox.is_safe();
+                let is_safe = deliveries.is_empty() && disk.outbox.is_safe() && !is_stale;
                 return Err(Setback::NotCurrent(StaleList { edge, list, floor, is_safe }));
             }
             // With a resend ahead, the list does not yet reflect the phone's own impressions.
@@ -209,6 +220,16 @@ impl Light {
 }
 
 impl OpenSync {
+    /// The impressions of this sync that earlier attempts have made safe, if there are any.
+    fn unreflected(&self, run: &Run, home: LedgerId, outbox: &Outbox) -> Option<Unreflected> {
+        let safe = &self.batch[..self.batch.len().saturating_sub(outbox.unsafe_count())];
+        let mut unreflected = Unreflected::new(home);
+        unreflected.extend(safe.iter().map(|&id| impression(run, id)));
+        unreflected.unfolded = outbox.unfolded();
+        let is_forgotten = run.sabotage == Some(Sabotage::ForgetUnreflected);
+        Some(unreflected).filter(|it| !it.is_empty() && !is_forgotten)
+    }
+
     fn request(
         &self,
         run: &Run,
@@ -234,6 +255,7 @@ impl OpenSync {
             version: run.app.version,
             uploads,
             downloads: downloads.into_iter().collect(),
+            unreflected: Vec::new(),
             check: None,
             takes_packs: false,
             relay: Default::default(),

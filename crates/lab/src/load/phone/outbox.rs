@@ -4,7 +4,9 @@
 //! Cost: a batch is kept as the sync that drew it, and drawn again when it must be sent again.
 
 use driftwood_lattice::Lane;
-use driftwood_protocol::{Cell, LedgerId, Mark, Receipt, Update, Updates, Upload, Voucher};
+use driftwood_protocol::{
+    Cell, LedgerId, Mark, Receipt, SafePrefix, Update, Updates, Upload, Voucher,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -72,6 +74,17 @@ impl Outbox {
         self.writers.iter().all(|writer| writer.safe.seq == writer.head)
     }
 
+    /// The safe impressions that some keeper may still lack.
+    pub fn unfolded(&self) -> Vec<SafePrefix> {
+        let unfolded = self.writers.iter().filter(|it| it.folded.seq < it.safe.seq);
+        unfolded.map(|it| SafePrefix { nonce: it.nonce, last: it.safe.seq }).collect()
+    }
+
+    /// How many of the open writer's impressions are not safe yet.
+    pub fn unsafe_count(&self) -> usize {
+        self.writers.last().map_or(0, |it| (it.head - it.safe.seq) as usize)
+    }
+
     pub fn deliveries(&self) -> Vec<Delivery> {
         let unfolded = self.writers.iter().enumerate().filter(|(_, it)| it.folded.seq < it.head);
         let start = |(writer, it): (usize, &Writer)| Delivery {
@@ -98,14 +111,9 @@ impl Outbox {
             let sent = batch.len().saturating_sub((end - base.seq) as usize);
             batch.into_iter().skip(sent)
         });
-        let update = |id: CampaignId| {
-            let cell =
-                Cell { tally: run.app.impressions, lane: Lane::Up, key: i64::from(id).into() };
-            Update { cell, amount: 1 }
-        };
         let mut updates =
             Vec::with_capacity(Updates::COUNT_MAX.min((writer.head - base.seq) as usize));
-        campaigns.take(Updates::COUNT_MAX).for_each(|id| updates.push(update(id)));
+        campaigns.take(Updates::COUNT_MAX).for_each(|id| updates.push(impression(run, id)));
         let updates = Updates::pack(&updates);
         delivery.end = updates.end(base);
         Upload {
@@ -143,6 +151,11 @@ impl Outbox {
         }
         Ok(delivery.next.seq < writer.head)
     }
+}
+
+pub(super) fn impression(run: &Run, id: CampaignId) -> Update {
+    let cell = Cell { tally: run.app.impressions, lane: Lane::Up, key: i64::from(id).into() };
+    Update { cell, amount: 1 }
 }
 
 impl Writer {

@@ -27,6 +27,8 @@ pub(super) enum Account {
     ClusterGrowth = 3,
     /// The edits that it has [relayed](crate::relay).
     Relays = 4,
+    /// The totals that it has had [looked up](super::lookup).
+    Lookups = 5,
 }
 
 /// One account of one subject, in a fixed size.

@@ -7,6 +7,7 @@ mod check;
 mod debts;
 mod delivery;
 mod growth;
+mod lookup;
 mod pace;
 pub(super) mod reach;
 mod sync;
@@ -19,6 +20,7 @@ use debts::Debts;
 use delivery::Delivery;
 pub(super) use growth::GrowthWord;
 use growth::Unapproved;
+pub(super) use lookup::LookupMessage;
 use pace::Pace;
 use reach::{OpenReach, Reflected};
 use sync::OpenSync;
@@ -101,6 +103,20 @@ impl Clients {
         word.handle(from, &mut self.unapproved, &mut self.debts, io);
     }
 
+    pub fn on_lookup(
+        &mut self,
+        from: EdgeId,
+        message: LookupMessage,
+        parts: &mut Parts,
+        io: &mut Io,
+    ) {
+        let lookups = self.waiting.iter_mut().flat_map(|(_, _, open)| match open {
+            Open::Sync(sync) => &mut sync.lookups[..],
+            _ => &mut [],
+        });
+        message.handle(from, lookups, parts, io);
+    }
+
     /// Starts or refuses the requests whose growth a keeper has judged, or none has in time.
     pub fn resume(
         &mut self,
@@ -164,7 +180,12 @@ impl Clients {
         }
         for (_, deadline, open) in &mut self.waiting {
             match open {
-                Open::Sync(OpenSync { check: Some(check), .. }) => check.poll(parts),
+                Open::Sync(OpenSync { deliveries, check, lookups, .. }) => {
+                    if deliveries.iter().all(Delivery::is_reflected) {
+                        lookups.iter_mut().for_each(|lookup| lookup.poll(parts, io));
+                    }
+                    check.iter_mut().for_each(|check| check.poll(parts));
+                }
                 Open::Write(write) => write.poll(is_cut_off || *deadline <= io.now, parts, io),
                 _ => {}
             }

@@ -7,6 +7,7 @@ use super::{
     check::OpenCheck,
     debts::{Account, Debtor, Debts},
     delivery::{Delivery, Reflection},
+    lookup::Lookup,
     pace::{Pace, Price, excess_ms},
 };
 use crate::{
@@ -29,6 +30,7 @@ pub(super) struct OpenSync {
     pub deliveries: Vec<Delivery>,
     /// One for each delivery.
     prices: Vec<Price>,
+    pub lookups: Vec<Lookup>,
     debtor: Debtor,
     downloads: Vec<download::Request>,
     takes_packs: bool,
@@ -91,10 +93,17 @@ impl OpenSync {
         });
         // Batches that each stay short of an alarm may reach it together. With no download, more follow.
         let is_sole = batches.len() == 1 && !request.downloads.is_empty();
+        let is_sole = is_sole && request.unreflected.is_empty();
         let reflection = if is_sole { Reflection::Published } else { Reflection::SafeCounts };
-        if request.downloads.iter().any(|it| !parts.edits.safe.publishes(it.relation)) {
+        let is_published =
+            request.downloads.iter().all(|it| parts.edits.safe.publishes(it.relation));
+        if !is_published {
             parts.refresh();
         }
+        let (unreflected, uploads) = (&request.unreflected, batches.iter().map(|it| &it.1));
+        let publisher = is_published.then_some(&parts.edits.safe);
+        let lookups =
+            Lookup::start_all(unreflected, uploads, publisher, caller, pace.debts, parts, io);
         let mut relay = request.relay;
         let edits = std::mem::take(&mut relay.edits);
         let relayer = Debtor::of(caller, Account::Relays);
@@ -116,6 +125,7 @@ impl OpenSync {
         Ok(Self {
             deliveries,
             prices,
+            lookups,
             debtor: Debtor::of(caller, Account::Writes),
             downloads: request.downloads,
             takes_packs: request.takes_packs,
@@ -136,6 +146,7 @@ impl OpenSync {
             return false;
         }
         self.deliveries.iter().all(|delivery| delivery.is_published(&parts.ledgers))
+            && !self.lookups.iter().any(Lookup::is_waiting)
             && self.check.as_ref().is_none_or(OpenCheck::is_ready)
             && (self.patient_until <= now || self.coverage(parts) != Coverage::Lacking)
     }
@@ -218,6 +229,8 @@ impl OpenSync {
             relay,
             may_be_stale,
             suspended: None,
+            lacks_own_updates: self.lookups.iter().any(|lookup| !lookup.is_shown),
+            run: io.links.run(),
             version: (is_news && has_lists).then(|| version.clone()),
             pieces: Vec::new(),
         };

@@ -17,7 +17,7 @@ use super::{
     withheld::{Part, Urgency},
 };
 use crate::{
-    Updates, WriterId,
+    LedgerId, Updates, WriterId,
     batch::BatchId,
     cell::{CellList, Keys},
     download::Publisher,
@@ -88,6 +88,21 @@ impl Ledgers {
             }
         }
         self.reflect_when_safe(id, updates, tree);
+    }
+
+    /// Raises the tree at `slots`, if the ledger's book has counted all of `batches` as safe. Says
+    /// whether it has.
+    pub fn show_safe(
+        &mut self,
+        ledger: LedgerId,
+        batches: &[BatchId],
+        slots: &[Slot],
+        tree: &mut Tree,
+    ) -> bool {
+        let is_withheld = batches.iter().any(|&id| self.withholds_up_to(id));
+        let Some(book) = self.books.get_mut(&ledger).filter(|_| !is_withheld) else { return false };
+        book.show(slots, tree);
+        book.is_publishing() && batches.iter().all(|id| id.last <= book.applied(id.writer).seq)
     }
 
     pub fn show_all(&mut self, tree: &mut Tree) {

@@ -126,6 +126,11 @@ impl Links {
         is_due
     }
 
+    /// Names this run of the edge.
+    pub fn run(&self) -> u64 {
+        self.run
+    }
+
     /// A number that this edge has never used, in this run or another.
     pub fn nonce(&mut self) -> u64 {
         self.nonces += 1;
