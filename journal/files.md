@@ -24,9 +24,21 @@ A wrong guess on the way: `--skip` filtered lines by number before looking at th
 `--changed-only` compares at the client, by two 128-bit hashes for each stored row. Comparing at the edge would need no read, but would be a new operation whose meaning depends on the edge that prepares it.
 Two things were easy to miss. A column that the file leaves out takes its default, so the schema now gives defaults. And a key that is in the file twice must have its second row written even if that equals the stored one.
 
+**Cost.** 100,000 new random rows of six columns, one edge on loopback, a loaded 32-core machine, release builds, six runs of each, alternately. The command's CPU seconds, least to most, and its wall time:
+
+| | `9cbd458` | Now | Wall, before | Wall, now |
+|---|---|---|---|---|
+| Import CSV | 0.31 to 0.43 | 0.27 to 0.34 | 1.16 to 1.69 | 1.31 to 1.63 |
+| Import JSON lines | 0.28 to 0.35 | 0.28 to 0.35 | 1.17 to 1.49 | 1.21 to 1.54 |
+| Export CSV | 0.15 to 0.19 | 0.13 to 0.18 | 0.27 to 0.33 | 0.27 to 0.33 |
+| Export JSON lines | 0.12 to 0.16 | 0.12 to 0.18 | 0.27 to 0.33 | 0.27 to 0.33 |
+
+Ten rows take about 10 ms either way. Most of an import is the edge's time. A first comparison showed even the unchanged JSON export 40% dearer: that build had no LTO.
+The fuzz target ran 450,000 inputs with no failure.
+
 ## SQL
 
-115 expressions were run here and on PostgreSQL 15. Beyond the three known forms, these differed with no error on either side: adjacent text constants (the second is read as a name), a CR that ends a comment,
+108 expressions were run here and on PostgreSQL 15. Beyond the three known forms, these differed with no error on either side: adjacent text constants (the second is read as a name), a CR that ends a comment,
 nested comments, the precedence of `IN` and `BETWEEN` against `=`, `SUM(x) / 2`, decimal constants, and casts between reals, integers, text and bytes.
 
 Edges and devices store their SQL and compile it at each start, and a version's id is a hash of its plans. So changing a meaning needs a marker in the file, and then two dialects for good.

@@ -270,3 +270,23 @@ fn an_edge_on_a_folder_from_before_a_restore_passes_on_nothing_of_its_charter() 
     }
     assert_eq!(desk.json("revoke")["revoked"], serde_json::json!([]));
 }
+
+#[test]
+fn a_cluster_grows_though_a_new_one_would_refuse_its_file() {
+    let view = r"CREATE VIEW v AS SELECT id FROM campaigns WHERE 'a_b' LIKE 'a\_b';";
+    let (desk, at) = (Desk::new(&format!("{PINECREST}{view}")), addresses(2));
+    desk.run(&format!("cluster init {}", at[0]));
+    desk.fails("serve app.sql --cluster driftwood-cluster", "escapes nothing");
+    // An edge that is not told that it is the first takes the file, as an earlier version did.
+    desk.shell("rm driftwood-cluster/edges/0/standing");
+    let _first = desk.start("serve app.sql --cluster driftwood-cluster");
+    eventually(|| desk.feed("schema", "").is_ok());
+    desk.run("cluster found");
+    desk.run("write add impressions 7 --amount 5");
+
+    let grow = format!("cluster grow {}", at[1]);
+    eventually(|| desk.feed(&format!("{grow} --timeout 1"), "").unwrap_err().contains("--edge 1"));
+    let _second = desk.serve("driftwood-cluster", 1);
+    desk.run(&grow);
+    desk.counts(5);
+}

@@ -100,7 +100,9 @@ pub enum CallError {
 /// Shakes hands as a phone does. Trusts only the cluster's own CA.
 pub fn connector(cluster: &ClusterFolder) -> anyhow::Result<TlsConnector> {
     let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(cluster.ca_path())?)?;
+    roots.add(CertificateDer::from_pem_slice(
+        driftwood_text::read(cluster.ca_path().as_ref())?.as_bytes(),
+    )?)?;
     #[allow(deprecated, reason = "a light phone must shake hands as the device library does")]
     let mut provider = rustls::crypto::ring::default_provider();
     // The default offers P-384 first, which is slow, and which edges answer with a round trip more.
