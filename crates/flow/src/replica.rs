@@ -171,6 +171,19 @@ impl Replica {
         self.derived.tallies.headrooms(tally, keys)
     }
 
+    /// Whether a rise of `key` by `amount` may change the rows of a published view. Most rises that use
+    /// up a [headroom](Self::headrooms) change only a coarse count in it.
+    pub fn is_sensitive(
+        &self,
+        view: RelationId,
+        tally: RelationId,
+        key: &Key,
+        amount: u64,
+    ) -> bool {
+        let publication = self.derived.publications.get(&view);
+        publication.is_some_and(|it| it.is_sensitive(tally, key, self.level(tally, key), amount))
+    }
+
     /// Finishes everything merged and raised since the last step, and reports it as one update.
     pub fn step(&mut self) -> Step {
         self.derived.pass_on_rises();

@@ -41,11 +41,6 @@ impl WriterId {
         Self::derive("driftwood stranded updates of a writer", &self.0, 0)
     }
 
-    /// The writer under whose mark a ledger notes that a total was raised to a carrier's sum.
-    pub(crate) fn of_shortfalls() -> Self {
-        Self::derive("driftwood shortfalls", &[], 0)
-    }
-
     fn derive(context: &str, name: &[u8], number: u64) -> Self {
         let mut id = [0; 16];
         let mut hasher = blake3::Hasher::new_derive_key(context);

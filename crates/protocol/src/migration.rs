@@ -34,6 +34,9 @@ pub fn migrate(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
     if version < 6 {
         edge::migrate_lineages(disk);
     }
+    if version < 7 {
+        edge::migrate_carried_sums(disk)?;
+    }
     Ok(())
 }
 

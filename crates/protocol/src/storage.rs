@@ -84,6 +84,10 @@ pub(crate) enum Space {
     Checkpoints = 20,
     /// The totals heard since those in `Tree` were stored.
     Heard = 21,
+    /// The bounds that an edge's own readers see, beyond its totals.
+    Overlay = 30,
+    /// The writers of the adds in those bounds.
+    Overlaid = 31,
     /// The large debts of subjects that write fast.
     Debts = 40,
     /// The second copy of a device's record. It sorts far from the first, so it is on another page.

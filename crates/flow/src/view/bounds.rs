@@ -71,6 +71,16 @@ impl Bounds {
         }
     }
 
+    /// Whether the holder may answer otherwise for `key` once its `level` has risen by `amount`.
+    pub fn is_sensitive(&self, tally: RelationId, key: &Key, level: Level, amount: u64) -> bool {
+        let count = Limit::count(level);
+        tally == self.lookup.tally
+            && self.needs.get(key).any(|need| match *need {
+                Need::Exact => true,
+                Need::Threshold(threshold) => count < threshold && threshold - count <= amount,
+            })
+    }
+
     pub fn level_rose(&self, rise: &Rise, tallies: &mut Tallies, outbox: &mut Outbox) {
         if rise.tally != self.lookup.tally {
             return;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use driftwood_lattice::{
-    Dot, DotSet, Lattice,
+    Dot, DotSet, Lattice, Level,
     table::{Incarnation, Transition},
 };
 
@@ -85,6 +85,12 @@ impl Publication {
         publication.load(catalog, tallies);
         publication.take_interruption();
         publication
+    }
+
+    /// Whether the view's rows may change once the `level` of `key` has risen by `amount`.
+    pub fn is_sensitive(&self, tally: RelationId, key: &Key, level: Level, amount: u64) -> bool {
+        self.whole_tallies.contains_key(&tally)
+            || self.bounds.iter().any(|bounds| bounds.is_sensitive(tally, key, level, amount))
     }
 
     /// Takes in a change of one row. Even a shadowed row is derived from, as it may show again.

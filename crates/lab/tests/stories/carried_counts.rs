@@ -1,5 +1,5 @@
-//! An edge that is cut off from a ledger shows at least the larger of the total that it knows and
-//! the sum of the distinct safe updates that it carries. No read exceeds the truth, or falls later.
+//! An edge that is cut off from a ledger takes its phones' writes and makes them safe. They count once
+//! the split heals. No read exceeds the truth, or falls later.
 
 use std::collections::BTreeMap;
 
@@ -45,24 +45,26 @@ impl Readings {
 }
 
 #[test]
-fn an_edge_stops_serving_an_ad_whose_cap_its_carried_impressions_reach() {
+fn only_the_phone_whose_carried_impressions_reach_a_cap_is_not_current_until_they_count() {
     let (mut scene, mut readings) = (Scene::new(6), Readings::default());
-    scene.split("ABC|DEF");
-    scene.phone_with(1, CAP).hand_over(D);
-    readings.await_at_least(&scene, &[D], CAP, CAP);
-    scene.await_ads(&[D], &[2, 3, 4]);
     let mut other = scene.device("phone", 1, &["ads"]);
-    other.await_ads(D, &[2, 3, 4]);
+    other.await_ads(D, &ALL_ADS);
+    scene.split("ABC|DEF");
+    let mut phone = scene.phone_with(1, CAP);
+    phone.hand_over(D);
+    assert!(!phone.sync(D).current);
+    other.await_ads(D, &ALL_ADS);
 
     scene.restart(&[D]);
     readings.take(&scene, CAP);
     readings.heal(&mut scene, CAP);
+    phone.await_ads(D, &[2, 3, 4]);
     other.sync_fully(A);
     assert_eq!((other.ads(), other.resets), (vec![2, 3, 4], 0));
 }
 
 #[test]
-fn carried_impressions_count_beside_the_known_total_and_the_edges_own_ledger() {
+fn carried_impressions_count_on_top_of_what_both_sides_have_counted() {
     let (mut scene, mut readings) = (Scene::new(6), Readings::default());
     scene.phone_with(1, 4).hand_over(A);
     scene.write_safely(D, [add(1, 100)]);
@@ -71,10 +73,10 @@ fn carried_impressions_count_beside_the_known_total_and_the_edges_own_ledger() {
     scene.phone_with(1, 3).hand_over(D);
     readings.await_at_least(&scene, &[D], 104, 107);
     scene.phone_with(1, 5).hand_over(D);
-    readings.await_at_least(&scene, &[D], 108, 112);
+    readings.await_at_least(&scene, &[D], 104, 112);
     scene.phone_with(1, 20).hand_over(A);
     scene.write_safely(E, [add(1, 100)]);
-    readings.await_at_least(&scene, &[D], 208, 232);
+    readings.await_at_least(&scene, &[D], 204, 232);
     readings.heal(&mut scene, 232);
 }
 
@@ -98,7 +100,7 @@ fn carried_impressions_count_once_however_many_replies_are_lost() {
     }
     phone.add(1, 4);
     phone.hand_over(D);
-    readings.await_at_least(&scene, &[D], 9, 9);
+    readings.take(&scene, 9);
     scene.await_ads(&[D], &ALL_ADS);
     readings.heal(&mut scene, 9);
 }
@@ -111,18 +113,17 @@ fn carried_impressions_that_the_other_side_has_counted_too_count_once() {
     scene.lose_reply(&phone, A);
     readings.await_at_least(&scene, &[A], 6, 6);
     phone.hand_over(D);
-    readings.await_at_least(&scene, &[D], 6, 6);
+    readings.take(&scene, 6);
     readings.heal(&mut scene, 6);
 }
 
 #[test]
-fn a_phone_that_was_sent_a_carried_count_is_not_reset_when_one_carrier_is_wiped() {
+fn a_carried_batch_outlives_one_carrier_and_no_phone_is_reset() {
     let mut scene = Scene::new(6);
     scene.split("ABC|DEF");
     scene.phone_with(1, CAP).hand_over(D);
-    scene.await_ads(&[D], &[2, 3, 4]);
     let mut phone = scene.phone();
-    phone.await_ads(D, &[2, 3, 4]);
+    phone.await_ads(D, &ALL_ADS);
     scene.wipe(&[D]);
     for_a_while(|| scene.edges().into_iter().for_each(|edge| _ = phone.try_sync(edge)));
     scene.heal();

@@ -22,6 +22,7 @@ use super::{
     ledger::{Ledgers, Summary},
     links::Neighbours,
     message::{Answer, Ask, Message, Topic},
+    own_adds::Bounds,
     quorum::Absences,
     tuning::RETRY_MS,
 };
@@ -335,6 +336,7 @@ impl CatchUp {
         };
         parts.edits.on_missing(from, &answer.edits, io)?;
         parts.tree.hear(&answer.totals, io.disk);
+        parts.own_adds.hear(&answer.bounds, &mut parts.ledgers, &mut parts.tree, io);
         answer.summaries.iter().for_each(|(ledger, summary)| summary.keep(*ledger, io.disk));
         answer.ledgers.iter().for_each(|a| parts.ledgers.adopt(from, a, &mut parts.tree, io));
         if let Some(lineages) = &answer.lineages {
@@ -433,6 +435,7 @@ pub(super) fn answer(
             charter: parts.amendments.unless(ask.charter_digest),
             edits: parts.edits.missing(&ask.seen, io),
             totals: parts.tree.differences(&ask.totals),
+            bounds: Bounds::beyond_tree(&parts.ledgers, &mut parts.tree),
             roll_call: parts.roll_call.stage(),
             lineages: ask.is_catching_up.then(|| parts.roll_call.lineages().clone()),
             ledgers: parts.ledgers.answer(from, &ask.ledgers, &mut parts.tree, io),

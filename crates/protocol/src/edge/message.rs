@@ -9,12 +9,11 @@ use super::{
     catch_up::Credit,
     clients::{GrowthWord, LookupMessage},
     gather::Gathered,
-    ledger::{
-        FoldedAnswer, FoldedAsk, GapWord, Holding, MarksWord, Offered, SumWord, Summary, Word,
-    },
+    ledger::{FoldedAnswer, FoldedAsk, GapWord, Holding, MarksWord, Offered, Summary, Word},
     lineages::Lineages,
     links::{Places, Session, Silent},
     outage::Progress,
+    own_adds::Bounds,
     quorum::Absences,
     roll_call::CallStage,
     tree::{Buckets, Entries, Node, Report, Watch},
@@ -76,9 +75,6 @@ pub(super) enum Message {
     WantCharter,
     Charter(Box<Charter>),
 
-    /// "No keeper under this node answers, and safe batches for them come to this much."
-    Carried(Node, Entries),
-
     /// "Our epochs differ. These are the lineages that I know."
     Lineages {
         lineages: Lineages,
@@ -129,9 +125,8 @@ pub(super) enum Message {
     /// About how much lasting state a subject may add.
     Growth(GrowthWord),
 
-    /// About whether a ledger has counted what a carrier once summed for it.
-    Sum(LedgerId, SumWord),
-
+    /// "No keeper has answered for this batch, and I show it thus. Keep that, in case I lose my disk."
+    KeepBounds(BatchId, Bounds),
     /// "A keeper has sent me these totals for this batch. Keep them, in case I lose my disk."
     KeepTotals(BatchId, Node, Entries),
     /// The answer.
@@ -194,6 +189,8 @@ pub(super) struct Answer {
     pub charter: Option<Box<Charter>>,
     pub edits: Missing,
     pub totals: Vec<(Node, Entries)>,
+    /// What the sender's reads see beyond those.
+    pub bounds: Bounds,
     pub ledgers: Vec<FoldedAnswer>,
     pub roll_call: CallStage,
     /// For an asker that is catching up. They show whether its seat has had an edge before it.
@@ -251,7 +248,6 @@ pub(super) struct Arrived {
 pub(super) enum Topic {
     Edits,
     Report(Node),
-    Carried(Node),
     Totals,
     Answer,
     News,
@@ -275,7 +271,6 @@ impl Message {
         match self {
             Self::Edits(_) => Some(Topic::Edits),
             Self::Report(report) => Some(Topic::Report(report.node)),
-            Self::Carried(node, _) => Some(Topic::Carried(*node)),
             Self::Totals(_) => Some(Topic::Totals),
             Self::Counted(..) => Some(Topic::Counted),
             Self::Lookup(message) => message.topic(),
@@ -316,7 +311,7 @@ impl Message {
 
     pub fn is_batches(&self) -> bool {
         matches!(self, Self::Offer(..) | Self::Have(..) | Self::Marks(..))
-            || matches!(self, Self::KeepTotals(..) | Self::TotalsKept(_))
+            || matches!(self, Self::KeepTotals(..) | Self::KeepBounds(..) | Self::TotalsKept(_))
             || matches!(self, Self::Piece(Piece { topic: Topic::Offer(_), .. }))
     }
 }

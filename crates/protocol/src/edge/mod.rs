@@ -18,6 +18,7 @@ mod lineages;
 mod links;
 mod message;
 mod outage;
+mod own_adds;
 mod parts;
 mod quorum;
 mod read_token;
@@ -59,7 +60,7 @@ pub use restoring::{Salvage, copy_ledger};
 use roll_call::RollCall;
 pub(crate) use roll_call::migrate_lineages;
 pub use status::{LedgerStatus, Status};
-pub(crate) use tree::Entries;
+pub(crate) use tree::{Entries, migrate_carried_sums};
 use tree::{Reports, Tree};
 pub use tuning::Tuning;
 use tuning::{POLL_MS, ROUND_MS, SILENCE_MS};
@@ -338,7 +339,8 @@ impl Edge {
         }
         self.catch_up.gathered.set_disks(self.parts.roll_call.disks());
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
-        let Parts { amendments, edits, ledgers, tree, roll_call, quorum, .. } = &mut self.parts;
+        let Parts { amendments, edits, ledgers, tree, own_adds, roll_call, quorum, .. } =
+            &mut self.parts;
         match message {
             Message::Hello(hello) => {
                 let is_first = io.links.hear_hello(from, &hello, now);
@@ -359,9 +361,6 @@ impl Edge {
                 let gathered = &self.catch_up.gathered;
                 if gathered.digest().is_some_and(|it| Some(it) != hello.gathered_digest) {
                     io.send(from, Message::Gathered(gathered.clone()));
-                }
-                if is_first {
-                    tree.retell_carried(from);
                 }
                 if is_first || !hello.hears_you {
                     self.neighbours.choose(&self.links, now);
@@ -388,7 +387,6 @@ impl Edge {
             Message::Pact(ledger, word) => ledgers.on_word(from, ledger, word, tree, io),
             Message::Gap(word) => ledgers.on_gap_word(from, word, io),
             Message::Marks(ledger, word) => ledgers.on_marks_word(from, ledger, word, tree, io),
-            Message::Sum(ledger, word) => ledgers.on_sum_word(from, ledger, word, tree, io),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),
             Message::Compare(_) if io.links.is_sending(from, Topic::Totals) => {}
             Message::Compare(theirs) => {
@@ -409,8 +407,14 @@ impl Edge {
                 tree.hear(&[(node, totals)], io.disk);
                 io.send(from, Message::TotalsKept(batch));
             }
+            Message::KeepBounds(batch, bounds) => {
+                own_adds.hear(&bounds, ledgers, tree, io);
+                if tree.has_overlay() && ledgers.holds(batch) {
+                    ledgers.note_overlaid(batch, io);
+                }
+                io.send(from, Message::TotalsKept(batch));
+            }
             Message::TotalsKept(batch) => io.links.confirmations.note_totals(from, batch),
-            Message::Carried(node, sums) => tree.hear_carried(node, &sums, io.disk),
             Message::Summary { ledger, changes, summary } => {
                 summary.keep(ledger, io.disk);
                 io.send(from, Message::SummaryKept { ledger, changes });
@@ -530,7 +534,7 @@ impl Edge {
             if catch_up.on_round(io) && identity.catching_up {
                 neighbours.probe_afresh();
             }
-            parts.on_round(io.disk);
+            parts.on_round(io);
         }
         catch_up.gathered.set_disks(parts.roll_call.disks());
         if identity.catching_up && catch_up.is_complete(identity, neighbours, &parts.ledgers, io) {

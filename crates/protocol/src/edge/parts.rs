@@ -4,7 +4,7 @@
 //! what a client waits for is shown at once: its own batch, where that changes what devices are sent.
 //! The rest is shown once a round, with each edit, and whenever a reader asks.
 //!
-//! The edge's own readers see the tree's root. Devices see only the part of it that is safe.
+//! The edge's own readers see the tree's root and its overlay. Devices see only the safe part of the root.
 
 use driftwood_lattice::Level;
 
@@ -15,6 +15,7 @@ use super::{
     edits::Edits,
     ledger::Ledgers,
     links::{Links, Written},
+    own_adds::OwnAdds,
     quorum::Quorum,
     roll_call::RollCall,
     surplus::Surplus,
@@ -28,6 +29,7 @@ pub(super) struct Parts {
     pub edits: Edits,
     pub ledgers: Ledgers,
     pub tree: Tree,
+    pub own_adds: OwnAdds,
     pub roll_call: RollCall,
     pub quorum: Quorum,
     pub ancestry: Ancestry,
@@ -60,6 +62,7 @@ impl Parts {
             edits,
             ledgers,
             tree,
+            own_adds: OwnAdds::default(),
             roll_call,
             quorum,
             ancestry,
@@ -78,7 +81,8 @@ impl Parts {
     }
 
     fn extent(&self) -> Extent {
-        Extent { edits: self.edits.logged_count(), totals: self.tree.sum() }
+        let totals = self.tree.sum() + u128::from(self.tree.overlay_changes());
+        Extent { edits: self.edits.logged_count(), totals }
     }
 
     /// Names all that reads see now.
@@ -122,9 +126,10 @@ impl Parts {
     }
 
     /// Merges what other edges have reported, to be shown and reported in turn.
-    pub fn on_round(&mut self, disk: &mut dyn Storage) {
-        self.tree.settle(disk);
-        self.ledgers.save_copies(disk);
+    pub fn on_round(&mut self, io: &mut Io) {
+        self.tree.settle(io.disk);
+        self.own_adds.on_round(&mut self.ledgers, &mut self.tree, io);
+        self.ledgers.save_copies(io.disk);
         self.edits.news.on_round();
         self.edits.safe.on_round();
         self.refresh();
@@ -198,7 +203,7 @@ impl Parts {
             level(slot, total)
         }));
         if shows_all {
-            latest.raise_all(unread.take().into_iter().map(|it| level(it, tree.total_at(it))));
+            latest.raise_all(unread.take().into_iter().map(|it| level(it, tree.shown_at(it))));
         }
         safe.step();
         if shows_all {

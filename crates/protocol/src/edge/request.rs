@@ -7,7 +7,7 @@ use driftwood_flow::{Changes, Edit, Key, RelationId, TallyOp};
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
-use super::ledger::Priors;
+use super::own_adds::Priors;
 use crate::{
     Cell, Charter, Doubts, EdgeId, LedgerId, ReadToken, Refusal, SyncRequest, Testimony, WireError,
     WriterId, batch::Batch, stored,

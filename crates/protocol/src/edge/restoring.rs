@@ -48,7 +48,8 @@ impl Salvage {
         disk.delete_prefix(&Space::Charter.key(&[]));
         self.charter.save(disk);
         store_tables(&self.tables, disk);
-        let others = [Space::Edge, Space::Summaries, Space::Withheld];
+        let others =
+            [Space::Edge, Space::Summaries, Space::Withheld, Space::Overlay, Space::Overlaid];
         for space in LEDGER_SPACES.into_iter().chain(others) {
             disk.delete_prefix(&space.key(&[]));
         }

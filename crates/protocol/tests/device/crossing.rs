@@ -654,7 +654,10 @@ impl Visitor {
                 (&scene.cluster.edge(seat).charter().layout, &scene.cluster.sides);
             let is_apart = |keeper: &EdgeId| sides.get(&keeper.0) != sides.get(&seat);
             let has_no_keeper = layout.ledgers().any(|it| layout.keepers(it).iter().all(is_apart));
-            assert!(has_no_keeper && self.has_counted, "at {seat}\n{}", scene.story.join("\n"));
+            // A carrier's "current" does not end that: a later edit may make the same counts matter.
+            let status = self.phone.device.status();
+            let has_uncounted = self.has_counted || status.folded < status.saved;
+            assert!(has_no_keeper && has_uncounted, "at {seat}\n{}", scene.story.join("\n"));
         }
         self.has_counted &= !(is_current && safe);
         // A side with no keeper of its ledger cannot show its own counts, and must give all the rest.

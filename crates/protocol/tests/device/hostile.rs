@@ -318,81 +318,29 @@ fn counts_after_a_split(apart: &[u16], uploads: Vec<(u16, Upload)>) -> [u64; 2] 
 }
 
 #[test]
-fn what_only_carriers_had_under_a_stamp_counts_once_and_hides_nothing() {
+fn what_only_carriers_had_under_a_stamp_is_dropped_and_hides_nothing() {
     let story = |amounts: &[(i64, u64)]| upload(1, 0, "impressions", amounts.iter().copied());
-    // The first update is common to both. Two carriers and their stand-ins all find the shortfall.
+    // The first update is common to both.
     let (kept, carried) = (story(&[(7, 30), (8, 1)]), story(&[(7, 30), (7, 1000)]));
     let uploads = vec![(0, kept), (3, carried.clone()), (6, carried)];
-    assert_eq!(counts_after_a_split(&[0, 1, 2], uploads), [1030, 1035]);
+    assert_eq!(counts_after_a_split(&[0, 1, 2], uploads), [30, 35]);
 }
 
-/// Gives a keeper and a carrier different bodies in a split, and heals it. Stops at the moment at
-/// which the carrier's 1,000 for campaign 7 are made up.
-fn as_a_shortfall_is_made_up() -> Cluster {
-    let mut cluster = Cluster::new(9);
-    cluster.apart.extend([0, 1, 2]);
-    cluster.run(4000);
-    for (seat, key) in [(0, 8), (3, 7)] {
-        cluster.try_ask(seat, sync([upload(1, 0, "impressions", [(key, 1000)])])).unwrap();
-    }
-    cluster.run(5000);
-    cluster.apart.clear();
-    let has_made_up = |cluster: &Cluster| {
-        let events = |seat| cluster.edge(seat).status(cluster.now_ms).events;
-        (0..9).any(|seat| events(seat).contains_key("shortfalls_made_up"))
-    };
-    while !has_made_up(&cluster) {
-        assert!(cluster.now_ms < 100_000, "the script has gone astray");
-        cluster.run(1);
-    }
-    cluster
-}
-
-/// Seed 60500193 of `sim --changes --upgrades`, in which a carrier sent the batch again.
 #[test]
-fn a_keeper_that_is_wiped_as_a_shortfall_is_made_up_counts_it_once() {
+fn a_second_body_at_a_carrier_hides_nothing_whichever_keeper_is_wiped_as_the_split_heals() {
     for (keeper, later_ms) in (0..3).flat_map(|it| [0, 20, 200, 2000].map(|ms| (it, ms))) {
-        let mut cluster = as_a_shortfall_is_made_up();
+        let mut cluster = Cluster::new(9);
+        cluster.apart.extend([0, 1, 2]);
+        cluster.run(4000);
+        for (seat, key) in [(0, 8), (3, 7)] {
+            cluster.try_ask(seat, sync([upload(1, 0, "impressions", [(key, 1000)])])).unwrap();
+        }
+        cluster.run(5000);
+        cluster.apart.clear();
         cluster.run(later_ms);
         cluster.wipe(keeper);
-        cluster.try_ask(keeper, sync([upload(1, 0, "impressions", [(7, 1000)])])).unwrap();
-        assert_eq!(cluster.settled_count(7), 1000, "it counts twice");
-        assert_an_honest_add_shows(&mut cluster, 1000);
-    }
-}
-
-#[test]
-fn a_shortfall_stays_made_up_whichever_keeper_is_wiped() {
-    for keeper in 0..3 {
-        let mut cluster = as_a_shortfall_is_made_up();
-        cluster.wipe(keeper);
-        assert_an_honest_add_shows(&mut cluster, 1000);
-    }
-}
-
-#[test]
-fn a_keeper_that_has_yet_to_count_a_carried_batch_does_not_take_its_sum() {
-    let story = || sync([upload(1, 0, "impressions", [(7, 1000)])]);
-    // The carrier asks at fixed times, and must not do so in the moment in which the batch folds.
-    for split_ms in [5000, 5700, 6400] {
-        let mut cluster =
-            Cluster::running(APP.clone(), 9, Tuning { unfolded_bytes: 0, ..Tuning::default() });
-        cluster.apart.extend([0, 1, 2]);
-        cluster.cut_off.insert(2);
-        cluster.run(4000);
-        cluster.try_ask(3, story()).unwrap();
-        cluster.run(split_ms);
-        // Two keepers fold the batch in a pact. Then the carrier reaches only the third.
-        cluster.apart.clear();
-        while cluster.edge(3).carried_ledgers().count() > 0 {
-            assert!(cluster.now_ms < 100_000, "the script has gone astray");
-            cluster.run(1);
-        }
-        cluster.apart.extend([0, 1]);
-        cluster.cut_off = (4..9).collect();
-        cluster.run(20_000);
-        cluster.try_ask(2, story()).unwrap();
-        assert_eq!(cluster.settled_count(7), 1000, "it counts twice");
+        assert_eq!(cluster.settled_count(8), 1000);
+        assert_an_honest_add_shows(&mut cluster, 0);
     }
 }
 
@@ -445,7 +393,7 @@ fn a_batch_behind_a_gap_earns_no_voucher() {
 }
 
 #[test]
-fn a_carrier_shows_what_follows_updates_that_another_edge_has_called_safe() {
+fn what_carriers_on_a_side_with_no_keeper_call_safe_counts_once_the_split_heals() {
     let (mut cluster, mut phone) = (Cluster::new(9), Phone::new("honest"));
     phone.show(7, 1);
     phone.sync(&mut cluster, 0);
@@ -456,12 +404,14 @@ fn a_carrier_shows_what_follows_updates_that_another_edge_has_called_safe() {
         assert!(phone.sync(&mut cluster, seat).safe);
         phone.restart();
         cluster.run(3000);
-        assert_eq!(cluster.edge(seat).replica().level(id("impressions"), &campaign.into()).up, 5);
+        let level = cluster.edge(seat).replica().level(id("impressions"), &campaign.into());
+        assert_eq!(level.up, if seat == 0 { 5 } else { 0 });
     }
+    assert_eq!([7, 8, 9, 10].map(|campaign| cluster.settled_count(campaign)), [1, 5, 5, 5]);
 }
 
 #[test]
-fn carriers_that_restart_as_a_split_heals_still_make_up_what_they_have_shown() {
+fn a_second_body_hides_nothing_though_its_carriers_restart_as_the_split_heals() {
     for healed_ms in [0, 500, 1000, 1500, 2000, 3000] {
         let mut cluster = Cluster::new(9);
         cluster.apart.extend([0, 1, 2]);
@@ -473,7 +423,7 @@ fn carriers_that_restart_as_a_split_heals_still_make_up_what_they_have_shown() {
         cluster.apart.clear();
         cluster.run(healed_ms);
         (3..9).for_each(|seat| cluster.restart(seat));
-        assert_an_honest_add_shows(&mut cluster, 1000);
+        assert_an_honest_add_shows(&mut cluster, 0);
     }
 }
 
@@ -574,49 +524,12 @@ fn known_issue_a_body_that_is_lost_before_its_keepers_compare_hides_later_counts
     assert_an_honest_add_shows(&mut cluster, 1000);
 }
 
-/// Has keeper 0 take a carrier's sum of 1,000 and count 30 on top, while its mates are apart from both.
-/// They fold the 30 before they hear of the sum.
-fn with_a_sum_that_only_one_keeper_has_added_to() -> Cluster {
-    let mut cluster =
-        Cluster::running(APP.clone(), 9, Tuning { unfolded_bytes: 0, ..Tuning::default() });
-    cluster.apart.extend([0, 1, 2]);
-    cluster.run(4000);
-    for (seat, key) in [(0, 8), (3, 7)] {
-        cluster.try_ask(seat, sync([upload(1, 0, "impressions", [(key, 1000)])])).unwrap();
-    }
-    cluster.run(5000);
-    cluster.apart.remove(&0);
-    cluster.run(30_000);
-    let has_made_up =
-        |seat| cluster.edge(seat).status(cluster.now_ms).events.contains_key("shortfalls_made_up");
-    assert_eq!([0, 1, 2].map(has_made_up), [true, false, false], "the script has gone astray");
-    for seat in [0, 1] {
-        cluster.try_ask(seat, sync([upload(2, 0, "impressions", [(7, 30)])])).unwrap();
-    }
-    cluster.run(10_000);
-    cluster
-}
-
-#[test]
-fn keepers_that_take_a_carriers_sum_at_different_marks_hide_no_later_count() {
-    assert_an_honest_add_shows(&mut with_a_sum_that_only_one_keeper_has_added_to(), 1030);
-}
-
-#[test]
-#[should_panic(expected = "an honest add is hidden")]
-fn known_issue_adds_on_top_of_a_carriers_sum_hide_later_counts_if_their_keeper_is_lost() {
-    let mut cluster = with_a_sum_that_only_one_keeper_has_added_to();
-    cluster.wipe(0);
-    assert_an_honest_add_shows(&mut cluster, 1030);
-}
-
-/// Edges 3 and 4 have summed a second body, and are cut off again between its folding and their question.
+/// Edges 3 and 4 have carried a second body, and are cut off again as soon as they have let go of it.
 /// Then keeper 2 retires, and 3 takes its seat. Gives that layout too.
-fn with_a_sum_that_only_edge_4_still_carries() -> (Cluster, Layout) {
+fn after_two_carriers_had_a_second_body() -> (Cluster, Layout) {
     let mut cluster = Cluster::new(5);
     cluster.apart.extend([0, 1, 2]);
     cluster.run(4000);
-    // The last batch is new to the keepers, so the question must wait for it to fold.
     for (seat, nonce, key) in [(0, 1, 8), (3, 1, 7), (3, 2, 9)] {
         cluster.try_ask(seat, sync([upload(nonce, 0, "impressions", [(key, 1000)])])).unwrap();
     }
@@ -635,18 +548,12 @@ fn with_a_sum_that_only_edge_4_still_carries() -> (Cluster, Layout) {
 }
 
 #[test]
-fn a_sum_is_made_up_though_one_of_its_two_carriers_becomes_a_keeper_before_it_compares() {
-    assert_an_honest_add_shows(&mut with_a_sum_that_only_edge_4_still_carries().0, 1000);
-}
-
-#[test]
-#[should_panic(expected = "an honest add is hidden")]
-fn known_issue_a_sum_hides_later_counts_if_each_carrier_becomes_a_keeper_before_it_compares() {
-    let (mut cluster, layout) = with_a_sum_that_only_edge_4_still_carries();
+fn a_second_body_hides_nothing_though_each_of_its_carriers_becomes_a_keeper() {
+    let (mut cluster, layout) = after_two_carriers_had_a_second_body();
     let layout = layout.settled().retiring(EdgeId(1)).unwrap();
     assert!(layout.keepers(LedgerId(0)).contains(&EdgeId(4)), "the script has gone astray");
     cluster.try_ask(0, Request::Amend(Charter::from(layout).into())).unwrap();
-    assert_an_honest_add_shows(&mut cluster, 1000);
+    assert_an_honest_add_shows(&mut cluster, 0);
 }
 
 /// A clone's write, under the first stamps. It adds to a key of its own, and to campaign 7.
@@ -669,8 +576,7 @@ fn known_issue_a_clones_write_counts_in_part_if_two_keepers_have_different_bodie
 }
 
 #[test]
-#[should_panic(expected = "a write counts in part")]
-fn known_issue_a_clones_write_counts_in_part_if_only_a_carrier_has_its_body() {
+fn a_clones_write_is_whole_or_absent_if_only_a_carrier_has_its_body() {
     let mut cluster = Cluster::new(9);
     cluster.apart.extend([0, 1, 2]);
     cluster.run(4000);

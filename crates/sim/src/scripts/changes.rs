@@ -536,30 +536,22 @@ fn beside_an_empty_book(is_joining: bool) -> Result<(World, Vec<Route>)> {
 }
 
 #[test]
-fn a_carrier_counts_a_safe_batch_though_a_keeper_with_an_empty_book_answers() -> Result<()> {
-    for (is_joining, carrier) in [(true, E), (false, D), (false, E)] {
+fn a_batch_is_safe_beside_an_empty_book_and_only_its_phone_is_not_current() -> Result<()> {
+    for (is_joining, carrier) in [(true, D), (true, E), (false, D), (false, E)] {
         let (mut world, routes) = beside_an_empty_book(is_joining)?;
+        let before = world.phones[0].device.status().last_sync_ms;
+        assert_eq!(world.send_level(carrier, "impressions")?, (1, true));
         world.hand_over_impressions(0, carrier, 10)?;
         world.run_for(2000)?;
-        assert_eq!(world.phones[0].device.status().safe, 2, "the script has gone astray");
-        // A carrier's sum is not added to the total that it knows, which may have the same updates.
-        assert_eq!(world.send_level(carrier, "impressions")?, (10, true), "{is_joining}");
+        let status = world.phones[0].device.status();
+        assert_eq!((status.safe, status.last_sync_ms), (2, before), "{is_joining}");
+        assert_eq!(world.send_level(carrier, "impressions")?, (1, true), "{is_joining}");
         world.network.mend(&routes);
+        world.run_for(15_000)?;
+        assert_eq!(world.send_level(carrier, "impressions")?, (11, true), "{is_joining}");
         finish(world)?;
     }
     Ok(())
-}
-
-#[test]
-fn a_joining_keeper_calls_no_phone_current_without_a_safe_batch_that_it_holds() -> Result<()> {
-    let (mut world, routes) = beside_an_empty_book(true)?;
-    assert_eq!(world.send_level(D, "impressions")?, (1, true));
-    world.hand_over_impressions(0, D, 10)?;
-    assert_eq!(world.phones[0].device.status().safe, 2, "the script has gone astray");
-    let (level, is_current) = world.send_level(D, "impressions")?;
-    assert!(level >= 10 || !is_current, "it is current without a safe count");
-    world.network.mend(&routes);
-    finish(world).map(drop)
 }
 
 /// Grows a cluster that has counted 300 to six edges, and cuts `edge` off as it is given a ledger.
@@ -595,56 +587,68 @@ fn a_new_edge_shows_its_own_adds_before_its_ledger_is_whole() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the edge does not show a write that it has saved")]
-fn known_issue_an_edge_that_is_cut_off_just_as_the_layout_changes_hides_its_adds() {
-    let story = || {
-        let (mut world, _) = cut_off_as_it_joins(4, E)?;
-        world.write_over_http(E, "impressions", TallyOp::Add(5))?;
-        assert_eq!(world.told(), [Told::Safe, Told::Saved], "the script has gone astray");
-        world.read_level(E, "impressions")
-    };
-    assert!(story().unwrap() == 305, "the edge does not show a write that it has saved");
+fn an_edge_that_is_cut_off_just_as_the_layout_changes_shows_its_adds() -> Result<()> {
+    let (mut world, routes) = cut_off_as_it_joins(4, E)?;
+    world.write_over_http(E, "impressions", TallyOp::Add(5))?;
+    assert_eq!(world.told(), [Told::Safe, Told::Saved], "the script has gone astray");
+    assert_eq!(world.read_level(E, "impressions")?, 305);
+    for count in [306, 307] {
+        let stamp = world.prepare_add(E, 1)?;
+        world.commit(E, &stamp)?;
+        assert_eq!(world.read_level(E, "impressions")?, count);
+    }
+    world.network.mend(&routes);
+    finish(world).map(drop)
 }
 
 #[test]
-#[should_panic(expected = "the edge does not show a write that it has saved")]
-fn known_issue_a_joining_keeper_that_is_cut_off_hides_a_stamp_that_it_has_saved() {
-    let story = || {
-        let (mut world, _) = beside_an_empty_book(true)?;
-        let stamp = world.prepare_add(A, 10)?;
-        world.isolate(D);
-        assert_eq!(world.commit(D, &stamp)?, Told::Saved, "the script has gone astray");
-        world.read_level(D, "impressions")
-    };
-    assert!(story().unwrap() >= 10, "the edge does not show a write that it has saved");
+fn a_joining_keeper_that_is_cut_off_shows_a_stamp_that_it_has_saved() -> Result<()> {
+    let (mut world, routes) = beside_an_empty_book(true)?;
+    let stamp = world.prepare_add(A, 10)?;
+    let alone = world.isolate(D);
+    assert_eq!(world.commit(D, &stamp)?, Told::Saved, "the script has gone astray");
+    assert_eq!(world.read_level(D, "impressions")?, 11);
+    world.network.mend(&[routes, alone].concat());
+    finish(world).map(drop)
 }
 
 #[test]
-#[should_panic(expected = "the edge does not show a write that it has saved")]
-fn known_issue_an_edge_whose_ledgers_are_all_sealed_hides_its_adds_until_there_is_another() {
-    let story = || {
-        let mut world = settled(3)?;
-        world.seal(LedgerId(0))?;
+fn an_edge_whose_ledgers_are_all_sealed_shows_its_adds_and_the_successor_counts_them_once()
+-> Result<()> {
+    let mut world = settled(3)?;
+    world.write_over_http(A, "impressions", TallyOp::Add(100))?;
+    let sealed = world.ask(A, Request::Seal { ledger: LedgerId(0), anyway: true })??;
+    let Response::Amended(testimony) = sealed else { bail!("{sealed:?}") };
+    let charter = testimony.charter;
+    world.run_for(5000)?;
+    for count in [105, 110] {
         world.write_over_http(A, "impressions", TallyOp::Add(5))?;
-        assert_eq!(world.told(), [Told::Saved], "the script has gone astray");
-        world.read_level(A, "impressions")
-    };
-    assert!(story().unwrap() == 5, "the edge does not show a write that it has saved");
+        assert_eq!(world.told().last(), Some(&Told::Saved), "the script has gone astray");
+        assert_eq!(world.read_level(A, "impressions")?, count);
+    }
+    // Another edge that is made to show them must not take them for the sealed ledger's.
+    let token = world.token_of_a_read(A)?;
+    assert_eq!((world.refusal(B, &token)?, world.read_level(B, "impressions")?), (None, 110));
+    world.run_for(20_000)?;
+    world.succeed(LedgerId(0), charter)?;
+    world.run_for(20_000)?;
+    for edge in [A, B, C] {
+        assert_eq!(world.read_level(edge, "impressions")?, 110);
+    }
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "the edge does not show a write that it has saved")]
-fn known_issue_a_cut_off_carrier_hides_a_stamp_from_before_the_cluster_grew() {
-    let story = || {
-        let mut world = unhealed(3)?;
-        world.write_over_http(A, "impressions", TallyOp::Add(100))?;
-        let stamp = world.prepare_add(A, 5)?;
-        world.appoint_beside(A, more("new", 3));
-        world.run_for(20_000)?;
-        assert!(world.layout.is_settled() && world.layout.ledgers().len() == 2);
-        world.isolate(D);
-        assert_eq!(world.commit(D, &stamp)?, Told::Saved, "the script has gone astray");
-        world.read_level(D, "impressions")
-    };
-    assert!(story().unwrap() == 105, "the edge does not show a write that it has saved");
+fn a_cut_off_carrier_shows_a_stamp_from_before_the_cluster_grew() -> Result<()> {
+    let mut world = unhealed(3)?;
+    world.write_over_http(A, "impressions", TallyOp::Add(100))?;
+    let stamp = world.prepare_add(A, 5)?;
+    world.appoint_beside(A, more("new", 3));
+    world.run_for(20_000)?;
+    assert!(world.layout.is_settled() && world.layout.ledgers().len() == 2);
+    let routes = world.isolate(D);
+    assert_eq!(world.commit(D, &stamp)?, Told::Saved, "the script has gone astray");
+    assert_eq!(world.read_level(D, "impressions")?, 105);
+    world.network.mend(&routes);
+    finish(world).map(drop)
 }

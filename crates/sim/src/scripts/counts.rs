@@ -1,4 +1,4 @@
-//! Which counts a phone is sent, and what an edge shows of the batches that it only carries.
+//! Which counts a phone is sent, and what becomes of the batches that an edge only carries.
 
 use driftwood_lattice::Lane;
 use driftwood_protocol::{Cell, LedgerId, Mark, Update, Updates, Upload};
@@ -250,7 +250,8 @@ fn a_lone_count_is_withheld_after_its_ledger_is_sealed_and_its_edge_restarts() -
 }
 
 #[test]
-fn a_whole_side_of_a_split_counts_what_its_edges_carry_between_them() -> Result<()> {
+fn a_side_with_no_keeper_makes_its_phones_writes_safe_and_counts_them_once_it_heals() -> Result<()>
+{
     for edges in [6, 12] {
         let mut world = with_a_campaign(edges, Tuning::default())?;
         let routes = world.split();
@@ -258,27 +259,56 @@ fn a_whole_side_of_a_split_counts_what_its_edges_carry_between_them() -> Result<
         for (edge, count) in [(D, 1), (E, 2), (F, 7)] {
             let phone = world.install_phone("ads")?;
             world.hand_over_impressions(phone, edge, count)?;
+            assert_eq!(world.phones[phone].device.status().safe, 1);
         }
-        // While totals keep changing, no roots are compared.
         for _ in 0..3 {
             world.write_over_http(E, "impressions", TallyOp::Add(100))?;
         }
         for edge in (3..edges).map(EdgeId) {
-            let level = world.read_level(edge, "impressions")?;
-            // Among more edges, the three have different links, and may choose different stand-ins.
-            assert!(level == 310 || edges > 6 && level >= 307, "edge {edge} shows {level}");
+            assert_eq!(world.read_level(edge, "impressions")?, 300);
         }
         world.kill(F);
-        world.run_for(300)?;
-        assert!(world.sent_level(F, "impressions")? >= 307);
         world.network.mend(&routes);
+        world.run_for(10_000)?;
+        for edge in (0..edges).map(EdgeId) {
+            assert_eq!(world.read_level(edge, "impressions")?, 310);
+        }
         world.heal_and_judge()?;
     }
     Ok(())
 }
 
 #[test]
-fn batches_that_overlap_are_summed_once() -> Result<()> {
+fn with_no_keeper_only_a_phone_whose_own_writes_may_change_its_list_is_not_current() -> Result<()> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
+    world.write_over_http(A, "impressions", TallyOp::Add(4))?;
+    let routes = world.split();
+    world.run_for(5000)?;
+    let (phone, other) = (world.install_phone("ads")?, world.install_phone("ads")?);
+    let is_current_after = |world: &mut World, phone: usize, count| {
+        let before = world.phones[phone].device.status().last_sync_ms;
+        if count > 0 {
+            world.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(count)))?;
+        }
+        world.sync(phone, D)?;
+        world.run_for(2000)?;
+        let status = world.phones[phone].device.status();
+        assert_eq!(status.safe, status.saved);
+        anyhow::Ok(status.last_sync_ms != before)
+    };
+    // The cap is 10. Each batch alone stays short of it.
+    assert!(is_current_after(&mut world, phone, 3)?);
+    assert!(!is_current_after(&mut world, phone, 3)?);
+    assert!(!is_current_after(&mut world, phone, 0)?);
+    assert!(is_current_after(&mut world, other, 1)?);
+    world.network.mend(&routes);
+    world.run_for(5000)?;
+    assert!(is_current_after(&mut world, phone, 0)?);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn carried_batches_that_overlap_count_once() -> Result<()> {
     let mut world = with_a_campaign(6, Tuning::default())?;
     let (routes, phone) = (world.split(), world.install_phone("ads")?);
     // The phone is killed before each reply comes, so it sends all its updates again.
@@ -288,18 +318,19 @@ fn batches_that_overlap_are_summed_once() -> Result<()> {
         world.relaunch(phone)?;
         world.run_for(4000)?;
     }
-    assert_eq!(world.read_level(D, "impressions")?, 7);
     world.network.mend(&routes);
+    world.run_for(10_000)?;
+    assert_eq!(world.read_level(D, "impressions")?, 7);
     world.heal_and_judge().map(drop)
 }
 
 #[test]
-fn a_carried_batch_that_is_not_safe_is_not_summed() -> Result<()> {
+fn a_carried_batch_that_is_not_safe_does_not_show() -> Result<()> {
     let mut world = with_a_campaign(6, Tuning::default())?;
     let (routes, phone) = (world.isolate(D), world.install_phone("ads")?);
     world.hand_over_impressions(phone, D, 10)?;
     world.run_for(3000)?;
-    assert!(world.status(D).events.contains_key("ledgers_found_silent"));
+    assert_eq!(world.status(D).carried_batches, 1, "the script has gone astray");
     assert_eq!(world.read_level(D, "impressions")?, 0);
     world.network.mend(&routes);
     world.heal_and_judge().map(drop)
@@ -308,7 +339,7 @@ fn a_carried_batch_that_is_not_safe_is_not_summed() -> Result<()> {
 #[test]
 fn a_stand_in_does_not_take_a_batch_that_follows_a_lone_one() -> Result<()> {
     let mut world = with_a_campaign(6, Tuning::default())?;
-    world.split();
+    let routes = world.split();
     world.run_for(5000)?;
     let (mut base, (script, _replies)) = (Mark::default(), std::sync::mpsc::channel());
     for is_first in [true, false] {
@@ -340,12 +371,15 @@ fn a_stand_in_does_not_take_a_batch_that_follows_a_lone_one() -> Result<()> {
     assert_eq!(world.status(D).events["batches_sent_to_stand_in"], 2, "the script has gone astray");
     assert_eq!(world.status(D).unsafe_batches, 2);
     world.run_for(3000)?;
-    assert_eq!((world.status(D).unsafe_batches, world.read_level(D, "impressions")?), (0, 2));
+    assert_eq!(world.status(D).unsafe_batches, 0);
+    world.network.mend(&routes);
+    world.run_for(10_000)?;
+    assert_eq!(world.read_level(D, "impressions")?, 2);
     Ok(())
 }
 
 #[test]
-fn a_sum_of_carried_batches_does_not_make_a_new_ledger_look_destroyed() -> Result<()> {
+fn carried_batches_do_not_make_a_new_ledger_look_destroyed() -> Result<()> {
     let mut world = with_a_campaign(6, Tuning::default())?;
     let (routes, phone) = (world.split(), world.install_phone("ads")?);
     world.hand_over_impressions(phone, D, 10)?;
@@ -361,16 +395,6 @@ fn a_sum_of_carried_batches_does_not_make_a_new_ledger_look_destroyed() -> Resul
     world.run_for(5000)?;
     world.write_over_http(A, "impressions", TallyOp::Add(1))?;
     assert_eq!(world.read_level(F, "impressions")?, 11);
-    Ok(())
-}
-
-#[test]
-fn nothing_is_summed_while_keepers_answer() -> Result<()> {
-    let mut world = with_a_campaign(6, Tuning::default())?;
-    let phone = world.install_phone("ads")?;
-    world.hand_over_impressions(phone, D, 10)?;
-    world.run_for(10_000)?;
-    assert!(!world.status(D).events.contains_key("ledgers_found_silent"));
     Ok(())
 }
 

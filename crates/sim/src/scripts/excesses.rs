@@ -162,9 +162,9 @@ fn known_issue_an_add_under_a_lost_total_is_called_safe_for_four_rounds() {
         world.network.mend(&away);
         world.run_for(pause_ms)?;
         assert_eq!(world.read_level(A, "impressions")?, 5, "the script has gone astray");
-        let told = world.add_and_wait(A, 3)?;
+        let stage = world.add_and_visit(3, &[A])?;
         world.run_for(30_000)?;
-        anyhow::Ok(told == Told::Safe && world.impressions()? != [8; 6])
+        anyhow::Ok(matches!(stage, Stage::Safe | Stage::Folded) && world.impressions()? != [8; 6])
     };
     assert!(!is_hidden_and_safe_after(5000).unwrap(), "the script has gone astray");
     assert!(
@@ -342,8 +342,8 @@ fn a_total_that_survives_only_in_a_parent_hides_no_add_that_is_called_safe() -> 
     world.heal_and_judge().map(drop)
 }
 
-/// F shows a sum of 10 for A's ledger, whose batch has died with its carriers.
-fn with_a_lost_sum_of_ten() -> Result<World> {
+/// D and E have shown a stamp of 10 for A's ledger, and both have lost their disks.
+fn after_losing_both_carriers() -> Result<(World, u64)> {
     let mut world = settled(6)?;
     let stamp = world.prepare_add(A, 10)?;
     let routes = world.cut_off(&[A, B, C]);
@@ -353,48 +353,43 @@ fn with_a_lost_sum_of_ten() -> Result<World> {
     world.run_for(5000)?;
     world.commit(D, &stamp)?;
     world.run_for(5000)?;
+    assert_eq!(world.read_level(E, "impressions")?, 10, "the script has gone astray");
     [D, E].into_iter().for_each(|edge| world.wipe(edge));
     world.network.mend(&[&routes[..], &apart].concat());
     world.run_for(15_000)?;
-    assert_eq!(world.impressions()?, [10; 6], "the script has gone astray");
-    Ok(world)
+    // A third edge may have been given the stamp.
+    let counted = world.status(A).ledgers[0].writers as u64 * 10;
+    assert_eq!(world.impressions()?, [counted; 6], "a total has outlived its write");
+    Ok((world, counted))
 }
 
 #[test]
-fn a_sum_that_has_outlived_its_carriers_hides_no_add_that_is_called_safe() -> Result<()> {
-    let mut world = with_a_lost_sum_of_ten()?;
-    let told = world.add_and_wait(A, 1)?;
-    assert!(told == Told::Saved || world.impressions()? == [11; 6]);
+fn a_stamp_that_dies_with_its_two_carriers_hides_no_add() -> Result<()> {
+    let (mut world, counted) = after_losing_both_carriers()?;
+    assert_eq!(
+        (world.add_and_wait(A, 1)?, world.impressions()?),
+        (Told::Safe, vec![counted + 1; 6])
+    );
     Ok(())
 }
 
-/// Seed 97510921 of `--double-losses --slow-links`.
 #[test]
-#[should_panic(expected = "an add is called safe under a carrier's lost sum")]
-fn known_issue_adds_to_another_ledger_make_keepers_overlook_a_carriers_lost_sum() {
-    let is_hidden_and_safe = |is_busy| {
-        let mut world = with_a_lost_sum_of_ten()?;
-        // By then the keepers have found the sum lost.
-        world.run_for(30_000)?;
-        let mut count = 10;
-        let mut add_elsewhere = |world: &mut World, times| {
-            (0..times).try_for_each(|_| {
-                count += 1;
-                let write = world.tally_write((relation("impressions"), 0, TallyOp::Add(1)));
-                world.write_at(F, write, false);
-                world.run_for(500)
-            })
-        };
-        add_elsewhere(&mut world, 60)?;
-        world.run_for(if is_busy { 0 } else { 30_000 })?;
-        let write = world.tally_write((relation("impressions"), 0, TallyOp::Add(3)));
-        let claim = world.write_safely_at(A, write)?;
-        add_elsewhere(&mut world, 10)?;
-        world.run_for(30_000)?;
-        anyhow::Ok(world.told()[claim] == Told::Safe && world.impressions()? != [count + 3; 6])
+fn a_stamp_that_dies_with_its_two_carriers_hides_no_add_while_another_ledger_counts() -> Result<()>
+{
+    let (mut world, counted) = after_losing_both_carriers()?;
+    let add_elsewhere = |world: &mut World, times| {
+        (0..times).try_for_each(|_| {
+            let write = world.tally_write((relation("impressions"), 0, TallyOp::Add(1)));
+            world.write_at(F, write, false);
+            world.run_for(500)
+        })
     };
-    assert!(!is_hidden_and_safe(false).unwrap(), "the script has gone astray");
-    assert!(!is_hidden_and_safe(true).unwrap(), "an add is called safe under a carrier's lost sum");
+    add_elsewhere(&mut world, 60)?;
+    assert_eq!(world.add_and_wait(A, 3)?, Told::Safe);
+    add_elsewhere(&mut world, 10)?;
+    world.run_for(30_000)?;
+    assert_eq!(world.impressions()?, [counted + 73; 6]);
+    Ok(())
 }
 
 /// A carrier has shown 1,120 for a ledger that is then sealed, and whose book comes to less.

@@ -11,6 +11,7 @@ mod excuses;
 mod gaps;
 mod losses;
 mod once_failed;
+mod own_adds;
 mod packs;
 mod pacts;
 mod safe;

@@ -383,8 +383,7 @@ fn known_issue_an_edge_on_a_slow_link_catches_up_afresh_under_each_layout() {
 /// A carrier has adds for ledger 0 that lie behind a destroyed one. That ledger is sealed, and a
 /// phone adds to the same key in ledger 1 at some moment after the successor is named.
 #[test]
-#[should_panic(expected = "a safe add is hidden")]
-fn known_issue_what_a_seal_leaves_out_hides_a_safe_add_to_another_ledger() {
+fn what_a_seal_leaves_out_hides_no_safe_add_to_another_ledger() {
     let story = |phase: u64| {
         let mut world = settled(6)?;
         world.sync_often(1, D)?;

@@ -57,7 +57,7 @@ fn a_batch_is_copied_again_unasked_when_its_stand_in_is_wiped() -> Result<()> {
         world.wipe(A);
         world.network.mend(&routes);
         world.run_for(15_000)?;
-        // The carriers' sum would show without the batch.
+        // A carrier's bound would show without the batch.
         assert_eq!(
             (world.read_level(D, "impressions")?, world.status(D).ledgers[0].writers),
             (30, 1)

@@ -151,24 +151,6 @@ impl World {
     fn starve_all(&mut self, turn_ms: u64) {
         self.edges.iter_mut().for_each(|node| node.turn_ms = turn_ms);
     }
-
-    /// Has `CARRIER` take an add for a ledger whose keepers are cut off. Says how many messages tell
-    /// of `rises` more, one in each round.
-    fn carry_adds(&mut self, rises: usize, turn_ms: u64) -> Result<u64> {
-        let stamps = (0..=rises).map(|_| self.prepare_add(A, 1)).collect::<Result<Vec<_>>>()?;
-        self.cut_off(&[A, B, C]);
-        self.run_for(15_000)?;
-        self.commit(CARRIER, &stamps[0])?;
-        self.starve_all(turn_ms);
-        self.node(CARRIER).turn_ms = 0;
-        self.run_for(30_000)?;
-        self.count("carried_bounds_told", |world| {
-            for stamp in &stamps[1..] {
-                world.commit(CARRIER, stamp)?;
-            }
-            Ok(())
-        })
-    }
 }
 
 const CARRIER: EdgeId = EdgeId(60);
@@ -195,27 +177,5 @@ fn a_new_contact_after_a_split_does_not_ask_for_the_whole_state() -> Result<()> 
     world.cut_off(&every(2, 0));
     // The two keepers that make each of the 34 ledgers' pacts ask each other.
     assert_eq!(world.count("questions_answered", |world| world.run_for(20_000))?, 68);
-    Ok(())
-}
-
-#[test]
-fn a_link_that_comes_back_is_the_only_one_to_be_told_of_carried_counts_again() -> Result<()> {
-    let mut world = tall()?;
-    world.carry_adds(0, 0)?;
-    let routes = [(CARRIER, EdgeId(61)), (EdgeId(61), CARRIER)];
-    world.network.cut(&routes);
-    world.run_for(5000)?;
-    world.network.mend(&routes);
-    assert_eq!(world.count("carried_bounds_told", |world| world.run_for(5000))?, 2);
-    Ok(())
-}
-
-#[test]
-fn edges_that_run_late_tell_of_carried_counts_seldom_and_in_the_end() -> Result<()> {
-    let mut world = tall()?;
-    let (on_time, late) = (tall()?.carry_adds(30, 0)?, world.carry_adds(30, 2000)?);
-    assert!(late < on_time / 4, "{late} messages when late, and {on_time} on time");
-    world.run_for(120_000)?;
-    assert_eq!(world.read_level(EdgeId(100), "impressions")?, 31);
     Ok(())
 }

@@ -30,12 +30,12 @@ impl World {
     }
 
     /// Of a view over counts, so that it names its edge.
-    fn token_of_a_read(&mut self, edge: EdgeId) -> Result<ReadToken> {
+    pub(super) fn token_of_a_read(&mut self, edge: EdgeId) -> Result<ReadToken> {
         let process = self.node(edge).process.as_mut().context("it is down")?;
         Ok(ReadToken::decode(&process.edge.read_token(None, relation("ads"), None).encode())?)
     }
 
-    fn refusal(&mut self, edge: EdgeId, token: &ReadToken) -> Result<Option<Refusal>> {
+    pub(super) fn refusal(&mut self, edge: EdgeId, token: &ReadToken) -> Result<Option<Refusal>> {
         Ok(self.ask(edge, Request::Reach(token.clone()))?.err())
     }
 }

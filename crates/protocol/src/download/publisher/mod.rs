@@ -117,6 +117,11 @@ impl Publisher {
         self.replica.headrooms(tally, keys)
     }
 
+    /// Whether a rise of `cell` by `amount` may change the rows of `relation`, if that is published.
+    pub fn is_sensitive(&self, relation: RelationId, cell: &crate::Cell, amount: u64) -> bool {
+        self.replica.is_sensitive(relation, cell.tally, &cell.key, amount)
+    }
+
     /// Whether edits have been merged since the last step.
     pub fn is_edited(&self) -> bool {
         self.edited

@@ -73,7 +73,9 @@ impl OpenCheck {
             parts.ledgers.show_all(&mut parts.tree);
         }
         // What is not safe here may be the last copy of something that once was, so it counts too.
-        while self.totals.pop_if(|it| it.amount <= parts.tree.total(&it.cell)).is_some() {}
+        let tree = &parts.tree;
+        let total = |cell: &_| tree.cells.find(cell).map_or(0, |slot| tree.total_at(slot));
+        while self.totals.pop_if(|it| it.amount <= total(&it.cell)).is_some() {}
         let is_held = self.totals.is_empty()
             && self.claims.version <= parts.amendments.version.id()
             && parts.edits.seen().covers(&self.claims.edits);

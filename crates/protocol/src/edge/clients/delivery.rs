@@ -148,7 +148,7 @@ impl Delivery {
 
     /// Whether it is for a ledger of which no keeper has answered.
     pub fn is_unanswered(&self, ledgers: &Ledgers) -> bool {
-        !ledgers.keeps(self.id.ledger) && self.answer.is_none()
+        !ledgers.speaks_for(self.id.ledger) && self.answer.is_none()
     }
 
     /// Whether it is safe, and devices are sent all that it has added here.

@@ -57,7 +57,7 @@ pub(super) struct Clients {
 
 enum Open {
     Sync(OpenSync),
-    Write(OpenWrite),
+    Write(Box<OpenWrite>),
     Reach(OpenReach),
     Settled(Result<Response, Refusal>),
 }
@@ -266,15 +266,16 @@ impl Open {
             }
             Request::Write(caller, writes, wanted) => {
                 write::stamp(&caller, writes, Commit::Now, identity, pace, parts, io)
-                    .and_then(|stamp| OpenWrite::start(stamp, wanted, parts, io))
-                    .map(Open::Write)
+                    .and_then(|stamp| OpenWrite::start(stamp, Commit::Now, wanted, parts, io))
+                    .map(|write| Open::Write(write.into()))
             }
             Request::Prepare(caller, writes) => {
                 write::stamp(&caller, writes, Commit::PerhapsLater, identity, pace, parts, io)
                     .map(|stamp| Open::Settled(Ok(Response::Prepared(stamp))))
             }
             Request::Commit(stamp, wanted) => {
-                OpenWrite::start(stamp, wanted, parts, io).map(Open::Write)
+                OpenWrite::start(stamp, Commit::PerhapsLater, wanted, parts, io)
+                    .map(|write| Open::Write(write.into()))
             }
             Request::Doubts(ledger, after) => {
                 let doubts = parts.ledgers.doubts(ledger, after, &mut parts.tree, io);

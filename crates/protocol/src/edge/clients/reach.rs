@@ -57,7 +57,9 @@ pub(in crate::edge) fn extend(
         _ => {
             token.levels.clear();
             let (edge, lineage) = (identity.seat, identity.lineage());
-            token.totals = Some(TotalsAt { edge, lineage, digest: parts.tree.root_digest() });
+            // An edge with the same root lacks what only this one's overlay shows.
+            let digest = parts.tree.root_digest() ^ u64::from(parts.tree.is_overlay_ahead());
+            token.totals = Some(TotalsAt { edge, lineage, digest });
             (token.more.totals_revision, token.more.batch) = (Some(revision), None);
         }
     }

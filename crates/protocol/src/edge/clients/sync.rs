@@ -252,7 +252,19 @@ impl OpenSync {
             piece
         };
         let pieces = downloads.map(answer).collect();
+        reply.lacks_own_updates |= has_lists && self.has_uncounted_news(parts, io);
         reply.encode(pieces)
+    }
+
+    /// Whether its lists may change once a keeper counts the device's own updates. No total here has a
+    /// batch that no keeper has answered for. Other devices are not told so, or one could deny them all.
+    fn has_uncounted_news(&self, Parts { ledgers, edits, .. }: &Parts, io: &mut Io) -> bool {
+        let is_changed_by = |cell: &_, amount| {
+            self.downloads.iter().any(|it| edits.safe.is_sensitive(it.relation, cell, amount))
+        };
+        let mut uncounted = self.deliveries.iter().filter(|it| it.is_unanswered(ledgers));
+        !self.downloads.is_empty()
+            && uncounted.any(|it| ledgers.may_change(it.id, is_changed_by, io.disk))
     }
 }
 

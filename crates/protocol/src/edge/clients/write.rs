@@ -15,15 +15,19 @@ use super::{
     reach,
 };
 use crate::{
-    Caller, Cell, Durability, Mark, Refusal, Response, Stamp, Update, Updates, Write,
-    batch::Batch,
+    Caller, Cell, Durability, EdgeId, Epoch, Mark, Millis, Refusal, Response, Stamp, Update,
+    Updates, Write,
+    batch::{Batch, BatchId},
     device::DeviceError,
     download::abridge,
     edge::{
         Io, Parts,
         identity::Identity,
-        ledger::Priors,
         links::{Links, Written},
+        message::Message,
+        own_adds::{Bounds, OwnAdd, Priors},
+        tree::Slot,
+        tuning::DETOUR_MS,
     },
     stored,
 };
@@ -45,8 +49,13 @@ pub(super) struct OpenWrite {
     levels: BTreeMap<Cell, u64>,
     /// It is safe only with the batches that this edge took before it.
     batches_before: u64,
-    /// Its stamp's, until they have been used.
-    priors: Option<Priors>,
+    /// Its updates, until reads see them.
+    add: Option<OwnAdd>,
+    /// The slots of their cells, from then on.
+    slots: Vec<Slot>,
+    /// When to act next if no keeper has answered, and how many edges have been sent its bounds.
+    retry_at: Millis,
+    tries: usize,
 }
 
 pub(super) fn stamp(
@@ -90,10 +99,6 @@ pub(super) fn stamp(
         }
         let home = parts.ledgers.own_home(identity.stream.home);
         let home = parts.ledgers.clear_of_lost_totals(home, &packed, &mut parts.tree);
-        if commit == Commit::PerhapsLater || !parts.ledgers.keeps(home) {
-            stamp.priors =
-                parts.ledgers.priors(home, &packed, parts.roll_call.disks(), &parts.tree);
-        }
         let (writer, base) = match commit {
             Commit::Now => {
                 let writer = identity.stream_to(home, |it| parts.ledgers.holds_any(home, it));
@@ -105,7 +110,13 @@ pub(super) fn stamp(
         };
         // An edge keeps its own batches only as it keeps anyone's, until they are folded.
         let follows_folded = base.seq > 0;
-        stamp.batch = Some(Batch::stamp(home, writer, base, &packed, body, follows_folded)?);
+        let batch = Batch::stamp(home, writer, base, &packed, body, follows_folded)?;
+        if commit == Commit::PerhapsLater {
+            let epoch = restoration(parts);
+            stamp.priors = Priors::take(home, &packed, epoch, &mut parts.ledgers, &parts.tree);
+            parts.own_adds.note_prepared(batch.id, &packed, &parts.tree);
+        }
+        stamp.batch = Some(batch);
     }
     if commit == Commit::PerhapsLater {
         stamp.seen = abridge(stamp.seen, Stamp::SEEN_BYTES_MAX).joined(&stamp.rests_on);
@@ -113,6 +124,11 @@ pub(super) fn stamp(
     identity.author = author;
     identity.save(io.disk);
     Ok(stamp)
+}
+
+/// The epoch in which a stamp's priors hold.
+fn restoration(parts: &Parts) -> Epoch {
+    Epoch(parts.amendments.charter.restoration)
 }
 
 /// Checks the caller's rights, and parts the edits from the updates.
@@ -191,6 +207,7 @@ fn update(
 impl OpenWrite {
     pub fn start(
         stamp: Stamp,
+        commit: Commit,
         wanted: Durability,
         parts: &mut Parts,
         io: &mut Io,
@@ -209,28 +226,73 @@ impl OpenWrite {
         if let Some((edit, bytes)) = edit.zip(stamp.edit) {
             parts.edits.commit(edit, &bytes, io.disk);
         }
+        // A stamp of storage version 6 or earlier names the cluster's disks in place of its restoration.
+        let priors = stamp.priors.within([restoration(parts), parts.roll_call.disks()]);
+        let priors = (commit == Commit::PerhapsLater).then_some(&priors);
+        let add = (stamp.batch.as_ref())
+            .and_then(|batch| parts.own_adds.begin(batch.id, &updates, priors, &mut parts.tree));
         let delivery = stamp
             .batch
             .map(|batch| Delivery::start(batch, &updates, Reflection::Counts, parts, io));
         let batches_before = if delivery.is_some() { parts.ledgers.progress().0 } else { 0 };
-        let Stamp { seen, levels, priors, .. } = stamp;
-        Ok(Self { delivery, wanted, dots, seen, levels, batches_before, priors: Some(priors) })
+        let Stamp { seen, levels, .. } = stamp;
+        Ok(Self {
+            delivery,
+            wanted,
+            dots,
+            seen,
+            levels,
+            batches_before,
+            add,
+            slots: Vec::new(),
+            retry_at: io.now + DETOUR_MS,
+            tries: 0,
+        })
     }
 
-    /// Shows a carried batch here, if no keeper has answered and the client is told now.
+    /// Has reads here see its updates, once a keeper has answered or the first has had its time.
     pub fn poll(&mut self, gives_up: bool, parts: &mut Parts, io: &mut Io) {
-        let Parts { ledgers, roll_call, tree, .. } = parts;
-        if let Some(delivery) = self.delivery.as_ref().filter(|it| it.is_unanswered(ledgers))
-            && (gives_up || delivery.is_reflected())
-            && let Some(priors) = self.priors.take()
+        let Some(delivery) = &self.delivery else { return };
+        let is_unanswered = delivery.is_unanswered(&parts.ledgers);
+        let is_due = gives_up || self.retry_at <= io.now;
+        if let Some(add) = self.add.take_if(|_| is_due || delivery.is_reflected()) {
+            let Parts { own_adds, ledgers, tree, .. } = parts;
+            self.slots = own_adds.show(add, !is_unanswered, ledgers, tree, io);
+        }
+        if is_due && self.wanted == Durability::Safe && !self.would_show_again(parts, io.links) {
+            self.send_bounds(delivery.id, parts, io);
+        }
+    }
+
+    /// Whether this edge would show its updates again after losing its disk. Only a keeper counts a
+    /// batch, so without one it takes an edge that has stored how this one shows it.
+    fn would_show_again(&self, parts: &Parts, links: &Links) -> bool {
+        let mut unanswered = self.delivery.iter().filter(|it| it.is_unanswered(&parts.ledgers));
+        unanswered
+            .all(|it| links.confirmations.any_totals(it.id, |edge| parts.is_awaited(edge, links)))
+    }
+
+    /// Sends that to the next edge which this one would wait for, at best one that has the batch.
+    fn send_bounds(&mut self, id: BatchId, parts: &mut Parts, io: &mut Io) {
+        let is_fit =
+            |&edge: &EdgeId| parts.is_awaited(edge, io.links) && !io.links.is_clogged(edge, io.now);
+        let mut members = Vec::from_iter(io.links.alive(io.now).filter(is_fit));
+        members
+            .sort_by_key(|&edge| !io.links.confirmations.any(Written::Batch(id), |it| it == edge));
+        // A client is not told "safe" before the batch has a second copy anyway.
+        if let Some(&member) = members.iter().cycle().nth(self.tries)
+            && !parts.ledgers.is_lone(id)
         {
-            ledgers.show_carried(delivery.id, &priors, roll_call.disks(), tree, io);
+            let bounds = Bounds::of_add(id.ledger, &self.slots, &parts.ledgers, &mut parts.tree);
+            io.links.send_totals(member, Message::KeepBounds(id, bounds));
+            (self.retry_at, self.tries) = (io.now + DETOUR_MS, self.tries + 1);
         }
     }
 
     fn durability(&self, parts: &Parts, links: &Links) -> Durability {
         let are_batches_safe = self.batches_before <= parts.ledgers.progress().1
-            && self.delivery.iter().all(|delivery| delivery.is_safe_alone(&parts.ledgers));
+            && self.delivery.iter().all(|delivery| delivery.is_safe_alone(&parts.ledgers))
+            && self.would_show_again(parts, links);
         let are_edits_safe = parts.edits.is_safe(&self.dots)
             && parts.would_recover(Written::Edits(&self.dots), links);
         match are_edits_safe && are_batches_safe {

@@ -89,7 +89,7 @@ impl Ledgers {
     }
 
     fn offer_outsider(&mut self, id: BatchId, tries: usize, io: &mut Io) -> bool {
-        if self.was_served_within(id.ledger, 0, io.now) {
+        if self.is_served(id.ledger, io.now) {
             return false;
         }
         let keepers = self.layout.keepers(id.ledger).to_vec();
@@ -116,7 +116,7 @@ impl Ledgers {
         }
         let Some(batch) = Pile::load(id, io.disk) else { return false };
         io.note("batches_sent_to_stand_in");
-        // All edges rank them alike, so a ledger's batches meet at one, which can sum them.
+        // All edges rank them alike, so a ledger's batches meet at one.
         edges.sort_by_key(|edge| mix(id.ledger.0.into(), edge.0.into()));
         let offer = Offered::StandIn(batch, self.safe_up_to(id));
         self.offers.entry(edges[tries % edges.len()]).or_default().push(offer);

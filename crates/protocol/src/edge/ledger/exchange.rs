@@ -14,7 +14,7 @@ use crate::{
         links::{Session, Written},
         message::Message,
         tree::{Entries, Tree},
-        tuning::{DETOUR_MS, RETRY_MS},
+        tuning::DETOUR_MS,
     },
 };
 
@@ -188,11 +188,6 @@ impl Ledgers {
             let is_served = standing.is_some() && !holding.is_unpublished;
             if is_served {
                 self.served_until.insert(id.ledger, io.now + DETOUR_MS);
-            } else {
-                if on_disk && !self.was_served_within(id.ledger, 0, io.now) {
-                    self.note_silent(id.ledger, tree, io);
-                }
-                self.note_carried(id);
             }
             let Some(standing) = standing else { continue };
             if totals.is_some() {
@@ -208,11 +203,8 @@ impl Ledgers {
                 }
             }
             if !self.keeps(id.ledger) {
-                if is_served {
-                    self.note_answering(id.ledger, tree);
-                    if let Some(held) = self.pile.get_mut(id) {
-                        held.is_early = standing.applied.seq < id.after;
-                    }
+                if is_served && let Some(held) = self.pile.get_mut(id) {
+                    held.is_early = standing.applied.seq < id.after;
                 }
                 match is_destroyed {
                     true => self.destroyed.insert(id.ledger),
@@ -231,7 +223,6 @@ impl Ledgers {
     fn note_copy(&mut self, id: BatchId, tree: &mut Tree, disk: &mut dyn Storage) {
         self.pile.note_copy(id);
         self.release(id.ledger, id.writer, tree, disk);
-        self.note_carried(id);
     }
 
     fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, tree: &mut Tree, io: &mut Io) {
@@ -318,9 +309,7 @@ impl Ledgers {
     pub fn poll(&mut self, catching_up: bool, tree: &mut Tree, io: &mut Io) {
         self.close_books(catching_up, tree, io);
         self.check_given_up(io);
-        self.retry_overdue(tree, io);
-        self.sum_carried(tree, io);
-        self.compare_shown(tree, io);
+        self.retry_overdue(io);
         self.skip_summarized(tree, io);
         self.run_errands(io);
         self.find_stand_ins(io);
@@ -343,11 +332,11 @@ impl Ledgers {
         }
     }
 
-    pub(super) fn was_served_within(&self, ledger: LedgerId, grace_ms: u64, now: Millis) -> bool {
-        self.served_until.get(&ledger).is_some_and(|&until| now < until + grace_ms)
+    pub(super) fn is_served(&self, ledger: LedgerId, now: Millis) -> bool {
+        self.served_until.get(&ledger).is_some_and(|&until| now < until)
     }
 
-    fn retry_overdue(&mut self, tree: &Tree, io: &mut Io) {
+    fn retry_overdue(&mut self, io: &mut Io) {
         self.couriers.retain(|_, courier| !courier.is_idle());
         let overdue = self
             .couriers
@@ -359,9 +348,6 @@ impl Ledgers {
             if self.keeps(id.ledger) {
                 self.couriers.entry(peer).or_default().plan(id, Errand::Ask, io.now);
             } else {
-                if !self.was_served_within(id.ledger, RETRY_MS, io.now) {
-                    self.note_silent(id.ledger, tree, io);
-                }
                 let keepers = self.layout.keepers(id.ledger);
                 let next = keepers.iter().skip_while(|&&keeper| keeper != peer).nth(1);
                 self.ask_keeper(id, *next.unwrap_or(&keepers[0]), Errand::Ask, io.now);

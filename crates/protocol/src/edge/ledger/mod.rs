@@ -28,7 +28,6 @@ mod past;
 mod pile;
 mod reserve;
 mod sealing;
-mod shortfall;
 mod showing;
 mod slice;
 mod stranded;
@@ -44,8 +43,6 @@ use std::{
 pub(super) use adoption::{FoldedAnswer, FoldedAsk};
 use book::Book;
 pub(crate) use book::migrate_sealed_books;
-use carried::CarriedSum;
-pub(crate) use carried::Priors;
 use claimed_gaps::GapClaim;
 pub(super) use claimed_gaps::GapWord;
 use copying::Recopy;
@@ -62,15 +59,13 @@ use pile::Pile;
 pub(super) use pile::{store_if_new, stored_batches};
 use sealing::Seal;
 pub use sealing::{CellInDoubt, Doubts};
-use shortfall::Shown;
-pub(super) use shortfall::SumWord;
 pub(super) use summary::Summary;
 use withheld::Withheld;
 
 use super::{
     Io, Tuning,
     links::Links,
-    tree::{Entries, Node, Tree, Vector},
+    tree::{Entries, Node, Tree},
     tuning::{DETOUR_MS, RETRY_MS},
 };
 use crate::{
@@ -95,10 +90,10 @@ pub(super) struct Ledgers {
     books: BTreeMap<LedgerId, Book>,
     given_up: BTreeMap<LedgerId, GivenUp>,
     pile: Pile,
-    /// The lone batches that the tree has and no book does: of books that are gone, or only carried.
+    /// The lone batches that the tree has and no book does: of books that are gone.
     former: Withheld,
-    /// What devices may be sent where that hides a count.
-    former_safe: Vector<u64>,
+    /// For each writer with an add in the tree's overlay that may not be folded yet, the end of its last.
+    overlaid: BTreeMap<(LedgerId, WriterId), u64>,
     has_released: bool,
     /// The lone batches that hold back one which may have been called safe, and since when.
     resent: BTreeMap<BatchId, Millis>,
@@ -110,8 +105,6 @@ pub(super) struct Ledgers {
     offers: BTreeMap<EdgeId, Vec<Offered>>,
     /// Until when some keeper of each ledger is known to be taking batches.
     served_until: BTreeMap<LedgerId, Millis>,
-    carried_sums: BTreeMap<Node, CarriedSum>,
-    shown: BTreeMap<LedgerId, Shown>,
     /// Others' ledgers whose keepers last said that all three disks were lost.
     destroyed: BTreeSet<LedgerId>,
     seals: BTreeMap<LedgerId, Arc<Seal>>,
@@ -177,7 +170,7 @@ impl Ledgers {
             given_up,
             pile,
             former: Withheld::default(),
-            former_safe: Vector::default(),
+            overlaid: Self::load_overlaid(io.disk)?,
             has_released: false,
             resent: BTreeMap::new(),
             has_hidden: false,
@@ -185,8 +178,6 @@ impl Ledgers {
             recopies: VecDeque::new(),
             offers: BTreeMap::new(),
             served_until: BTreeMap::new(),
-            carried_sums: BTreeMap::new(),
-            shown: BTreeMap::new(),
             destroyed: BTreeSet::new(),
             seals,
             answers: Answers::default(),
@@ -196,7 +187,6 @@ impl Ledgers {
         };
         ledgers.load_former(tree, io.disk);
         ledgers.recopy(ledgers.pile.ids().collect(), io.now);
-        ledgers.load_shown(tree, io)?;
         for id in Vec::from_iter(ledgers.pile.ids()) {
             ledgers.note_if_resent(id, io.now);
             match ledgers.keeps(id.ledger) {
@@ -263,7 +253,7 @@ impl Ledgers {
         let homes = [present].into_iter().chain(self.books.keys().copied()).filter(is_open);
         // If all are sealed, the next number is their successor's.
         let mut others = homes.clone().chain((0..=u16::MAX).map(LedgerId).filter(is_open));
-        // A write that is carried shows here at once, and one in a book that is not yet whole does not.
+        // A ledger that is only carried for counts a write at once, and a book that is not yet whole does not.
         let mut carried = [present].into_iter().chain(self.layout.ledgers()).filter(is_open);
         (homes.clone().find(|&ledger| self.speaks_for(ledger)))
             .or_else(|| carried.find(|&ledger| self.can_count(ledger) && !self.keeps(ledger)))
@@ -307,8 +297,7 @@ impl Ledgers {
         if forked {
             io.note("writers_forked");
         }
-        let are_new = from.is_none_or(|from| !book.mates.contains(&from))
-            && id.writer != WriterId::of_shortfalls();
+        let are_new = from.is_none_or(|from| !book.mates.contains(&from));
         self.note_hidden(id.ledger, are_new, tree, io);
         if is_new {
             self.pass_on(batch, from, io);
@@ -431,7 +420,9 @@ impl Ledgers {
     /// A carried batch is in no total until a keeper has it too. If totals waited for it, keepers'
     /// answers would wait for each other, all around the cluster.
     pub fn progress(&self) -> (u64, u64) {
-        self.pile.progress(|id| self.keeps(id.ledger) || self.former.has_writer_of(id))
+        self.pile.progress(|id| {
+            self.keeps(id.ledger) || self.former.has_writer_of(id) || self.is_overlaid(id)
+        })
     }
 
     pub fn standing(&self, id: BatchId, forked: bool) -> Option<Standing> {

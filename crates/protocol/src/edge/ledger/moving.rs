@@ -53,7 +53,6 @@ impl Ledgers {
         }
         self.couriers.clear();
         self.offers.clear();
-        self.end_sums(|_| true, tree);
         self.set_alone(is_alone, tree, io);
     }
 

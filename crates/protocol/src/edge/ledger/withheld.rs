@@ -17,6 +17,8 @@ use std::{
     sync::Arc,
 };
 
+use driftwood_flow::Combine;
+
 use super::{
     Ledgers,
     past::Past,
@@ -29,11 +31,10 @@ use crate::{
     batch::BatchId,
     cell::CellList,
     edge::{
-        tree::{Cells, Slot, Tree, Vector},
+        tree::{Cells, Node, Slot, Tree, Vector},
         tuning::RETRY_MS,
     },
     storage::Space,
-    stored,
 };
 
 /// About 6 MB of slices. With more, they are shown before their time.
@@ -91,11 +92,6 @@ impl Withheld {
         let parts = BatchId::all_of(ledger, writer);
         let shown = self.shown.range(parts.clone()).next().map(|(&part, _)| part);
         shown.or_else(|| self.unshown.range(parts).next().map(|(&part, _)| part))
-    }
-
-    /// Whether it has shown this batch, whole.
-    pub fn has_shown_batch(&self, id: BatchId) -> bool {
-        self.shown.contains_key(&id)
     }
 
     pub fn add(&mut self, batch: BatchId, slice: Arc<Slice>) {
@@ -192,8 +188,8 @@ impl Ledgers {
     #[inline]
     pub fn safe_total(&self, slot: Slot, tree: &Tree) -> u64 {
         if self.former.shown_total(slot) > 0 {
-            // It is among the totals that pass for heard. Devices keep what they were sent before.
-            return self.former_safe.get(slot);
+            // It is among the totals that pass for heard.
+            return self.less_withheld(tree.total_at(slot), slot, tree);
         }
         if self.books.values().all(|book| book.withheld.shown_total(slot) == 0) {
             return tree.total_at(slot);
@@ -212,10 +208,22 @@ impl Ledgers {
         own.fold(tree.heard_total(slot), |sum, own| combine.apply(sum, own))
     }
 
-    /// Whether the tree may hold something at `slot` that is not safe.
-    pub(super) fn has_shown_withheld_at(&self, slot: Slot) -> bool {
-        let all = self.books.values().map(|book| &book.withheld);
-        all.chain([&self.former]).any(|it| it.shown_total(slot) > 0)
+    /// The part of a `total` in the tree that is sure to be safe. A maximum cannot be taken apart.
+    fn less_withheld(&self, total: u64, slot: Slot, tree: &Tree) -> u64 {
+        let all = self.books.values().map(|book| &book.withheld).chain([&self.former]);
+        let withheld = all.map(|it| it.shown_total(slot)).fold(0, u64::saturating_add);
+        match tree.cells.combine(slot) {
+            Combine::Max if withheld > 0 => 0,
+            _ => total.saturating_sub(withheld),
+        }
+    }
+
+    /// The totals of `slots` at a node, as far as they may leave this edge now.
+    pub fn durable_totals(&mut self, node: Node, slots: &[Slot], tree: &Tree) -> Vec<u64> {
+        slots
+            .iter()
+            .map(|&slot| self.less_withheld(tree.total_of(node, slot), slot, tree))
+            .collect()
     }
 
     /// Whether devices are not yet sent all that has been counted of this batch's writer.
@@ -248,10 +256,7 @@ impl Ledgers {
     /// that nearly always ends within a round trip.
     pub fn withholds_safe_counts(&mut self, is_cut_off: bool, now: Millis) -> bool {
         self.resent.retain(|&id, _| self.pile.is_lone(id));
-        // A book whose seat has just moved here publishes nothing.
-        let joining = self.books.keys().filter(|&&ledger| !self.speaks_for(ledger));
-        joining.flat_map(|&ledger| self.pile.of_ledger(ledger)).any(|id| !self.pile.is_lone(id))
-            || self.resent.values().any(|&since| is_cut_off || since + RETRY_MS <= now)
+        self.resent.values().any(|&since| is_cut_off || since + RETRY_MS <= now)
     }
 
     /// Whether a safe total may have risen where the tree has not, since the last call.
@@ -327,37 +332,11 @@ impl Ledgers {
         self.load_former(tree, disk);
     }
 
-    /// Withholds a lone batch that is only carried, before the tree is given it.
-    pub(super) fn withhold_carried(
-        &mut self,
-        id: BatchId,
-        slice: Arc<Slice>,
-        tree: &mut Tree,
-        disk: &mut dyn Storage,
-    ) {
-        let safe = Vec::from_iter(slice.slots.iter().map(|&it| (it, self.safe_total(it, tree))));
-        safe.iter().for_each(|&(slot, total)| *self.former_safe.entry(slot) = total);
-        disk.put(&key_in(Space::Withheld, id), &stored::encode(&tree.cells.entries_of(safe)));
-        self.former.add(id, slice);
-        self.former.show(.., |_| true, |_| {});
-    }
-
-    /// Reads what that and [`Self::withhold_former`] have stored. It matters only which cells
+    /// Reads what [`Self::withhold_former`] has stored. It matters only which cells
     /// a batch has, so each is taken whole.
     pub(super) fn load_former(&mut self, tree: &mut Tree, disk: &mut dyn Storage) {
-        let (mut ids, mut is_damaged) = (Vec::new(), false);
-        disk.scan(&Space::Withheld.key(&[]), &mut |key, record| {
-            ids.extend(parse_key(key));
-            // A book that is gone leaves no totals.
-            let totals = stored::decode(record);
-            is_damaged |= totals.is_err() && !record.is_empty();
-            for (slot, total) in tree.cells.resolve(&totals.unwrap_or_default()) {
-                *self.former_safe.entry(slot) = total.max(self.former_safe.get(slot));
-            }
-        });
-        if is_damaged {
-            disk.report_damage("withheld totals");
-        }
+        let mut ids = Vec::new();
+        disk.scan(&Space::Withheld.key(&[]), &mut |key, _| ids.extend(parse_key(key)));
         self.former = Withheld::default();
         for &id in &ids {
             if self.pile.get(id).is_none() {

@@ -84,6 +84,12 @@ impl Cells {
         }
     }
 
+    /// The slot of a cell, a new one if need be; `None` if the application lacks it.
+    pub fn slot_of(&mut self, cell: Cell) -> Option<Slot> {
+        let combine = cell.kind(&self.app)?.combine();
+        Some(self.slot(cell, combine))
+    }
+
     /// How many of these cells have no slot.
     pub fn count_unknown(&self, group: &Group) -> usize {
         match &group.keys {

@@ -2,17 +2,18 @@
 //!
 //! An edge holds a vector of totals for each node on its ledgers' paths to the root, and for
 //! their siblings. Invariant: each is a lower bound of the truth, so any two merge by max, and a
-//! parent is the greater of what was heard and the sum of its children. The root is what reads see.
+//! parent is the greater of what was heard and the sum of its children. Reads see the root,
+//! raised by the [`overlay`] wherever this edge has saved an add that no total counts yet.
 //!
 //! Cost: a total that is heard touches two numbers. Reports wait for each other, so that the rest
 //! (the levels above, the views, the disk) is paid once a round and not once a report.
 
 mod ages;
-mod carried;
 mod cells;
 mod entries;
 mod floor;
 mod numbers;
+mod overlay;
 mod reports;
 mod saving;
 mod shape;
@@ -21,12 +22,14 @@ mod vector;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use carried::Telling;
 pub(super) use cells::{Cells, Slot};
 use driftwood_flow::{App, Combine};
 pub(crate) use entries::Entries;
+use overlay::Overlay;
+pub(super) use overlay::Scope;
 pub(super) use reports::{Report, Reports, Watch};
-use saving::{Heard, Saving};
+use saving::Saving;
+pub(crate) use saving::migrate_carried_sums;
 pub(super) use shape::{Node, Shape};
 pub(super) use totals::Buckets;
 use totals::Totals;
@@ -56,9 +59,9 @@ pub(super) struct Tree {
     waiting: Vec<(usize, Entries)>,
     /// The slots at which merging has raised a node, and not yet those above it.
     touched: SlotSet,
-    /// The slots at which the root has risen since the last `take_risen`.
+    /// The slots at which the root or the overlay has risen since the last `take_risen`.
     risen: SlotSet,
-    telling: Telling,
+    overlay: Overlay,
     floor: Counts,
     saving: Saving,
 }
@@ -76,6 +79,7 @@ impl Tree {
         let mut tree = Self {
             shape: Shape::new(layout, tuning.fan_out),
             floor: floor::load(&mut cells, disk)?,
+            overlay: Overlay::open(&mut cells, disk)?,
             cells,
             places: BTreeMap::new(),
             nodes: Vec::new(),
@@ -88,10 +92,10 @@ impl Tree {
             waiting: Vec::new(),
             touched: SlotSet::default(),
             risen: SlotSet::default(),
-            telling: Telling::default(),
             saving: Saving::new(tuning),
         };
         tree.lay_out(me);
+        tree.overlay.slots().for_each(|slot| tree.risen.insert(slot));
         tree.load(disk).map(|()| tree)
     }
 
@@ -119,6 +123,7 @@ impl Tree {
         }
         self.settle(disk);
         self.own_hearings += 1;
+        let shown = Vec::from_iter(self.shown_beyond());
         let old = std::mem::take(&mut self.places).into_keys().zip(std::mem::take(&mut self.nodes));
         self.shape = shape;
         self.lay_out(me);
@@ -130,6 +135,12 @@ impl Tree {
         (self.floor, self.saving.is_floor_ahead) = Default::default();
         Self::erase(disk);
         self.save(disk);
+        // A bound may have counted beside a total that is now in the same node.
+        for (slot, before) in shown {
+            if self.shown_at(slot) < before {
+                self.raise_bound(slot, Scope::All, before, disk);
+            }
+        }
     }
 
     /// Raises totals that one of this edge's own ledgers has counted.
@@ -173,7 +184,7 @@ impl Tree {
                 self.own_hearings += 1;
                 self.save_node(place, disk);
             } else {
-                news.push(Heard::Totals(self.node_at(place), entries.clone()));
+                news.push((self.node_at(place), entries.clone()));
             }
         }
         let slots = self.touched.take();
@@ -248,18 +259,20 @@ impl Tree {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.sum == 0
+        self.sum == 0 && self.overlay.is_empty()
     }
 
-    /// The sum of all the totals that reads see. It rises whenever one of them does.
+    /// The sum of the root's totals. It rises whenever one of them does.
     pub fn sum(&self) -> u128 {
         self.sum
     }
 
+    /// The total that reads see.
     pub fn total(&self, cell: &Cell) -> u64 {
-        self.cells.find(cell).map_or(0, |slot| self.total_at(slot))
+        self.cells.find(cell).map_or(0, |slot| self.shown_at(slot))
     }
 
+    /// The root's total, without the overlay.
     #[inline]
     pub fn total_at(&self, slot: Slot) -> u64 {
         self.nodes[self.nodes.len() - 1].values.get(slot)
@@ -303,7 +316,7 @@ impl Tree {
         differences.filter(|(_, entries)| !entries.is_empty()).collect()
     }
 
-    /// A digest of the totals that reads see.
+    /// A digest of the root's totals.
     pub fn root_digest(&mut self) -> u64 {
         self.digests(self.shape.root()).1
     }

@@ -181,7 +181,6 @@ impl Reports {
         let patience_ms = io.links.patience_ms();
         self.watchers.retain(|_, watcher| io.now < watcher.heard_at + SILENCE_MS + patience_ms);
         self.comparisons = 0;
-        tree.tell_carried(io);
         let mut changes = BTreeMap::new();
         for (&(edge, node), watcher) in &mut self.watchers {
             watcher.owed_rounds += u32::from(watcher.owed_rounds > 0);

@@ -1,13 +1,12 @@
 //! The tree on disk: a record for each node, and a log of what has raised the siblings since.
 //!
 //! Invariant: the disk gives each sibling as it is in memory, at every commit. Their sum would keep
-//! reads from going backward too. But if it outlived a ledger or a carrier, no sibling would ever
+//! reads from going backward too. But if it outlived a ledger, no sibling would ever
 //! come to it again, and it would hide later counts. What the edge's own ledgers count is in their books.
 //!
 //! Cost: each report that has news is written as it came, in a commit that reads need anyway.
 
 use driftwood_flow::Combine;
-use serde::{Deserialize, Serialize};
 
 use super::{Entries, Node, Slot, Tree};
 use crate::{OpenError, Storage, Tuning, storage::Space, stored};
@@ -16,11 +15,21 @@ use crate::{OpenError, Storage, Tuning, storage::Space, stored};
 const GROWTH: usize = 4;
 
 /// A record of the log is a list of these.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Heard {
-    Totals(Node, Entries),
-    /// A [bound from carriers](super::carried).
-    Carried(Node, Entries),
+type Heard = (Node, Entries);
+
+/// Before storage version 7, an entry of the log said whether it was a total or a carrier's sum. Reads
+/// have seen those sums, and each is a lower bound of its node, so they become totals.
+pub(crate) fn migrate_carried_sums(disk: &mut dyn Storage) -> Result<(), OpenError> {
+    let mut records = Vec::new();
+    disk.scan(&Space::Heard.key(&[]), &mut |key, record| {
+        records.push((key.to_vec(), stored::decode::<Vec<(bool, Heard)>>(record)));
+    });
+    for (key, record) in records {
+        let entries = record.map_err(|_| OpenError::Damaged("log of totals"))?;
+        disk.put(&key, &stored::encode(&Vec::from_iter(entries.into_iter().map(|it| it.1))));
+    }
+    disk.delete_prefix(&Space::Edge.key(&[b"shown sum"]));
+    Ok(())
 }
 
 #[derive(Default)]
@@ -53,32 +62,26 @@ impl Tree {
             }
             Err(_) => result = Err(OpenError::Damaged("totals")),
         });
-        disk.scan(
-            &Space::Heard.key(&[]),
-            &mut |_, record| match stored::decode::<Vec<_>>(record) {
-                Ok(all) => {
-                    all.iter().for_each(|heard| self.replay(heard));
-                    self.saving.records += 1;
-                    self.saving.log_bytes += record.len();
+        disk.scan(&Space::Heard.key(&[]), &mut |_, record| match stored::decode::<Vec<Heard>>(
+            record,
+        ) {
+            Ok(all) => {
+                for (node, entries) in &all {
+                    if let Some(&place) = self.places.get(node) {
+                        self.merge(place, entries);
+                    }
                 }
-                Err(_) => result = Err(OpenError::Damaged("log of totals")),
-            },
-        );
+                self.saving.records += 1;
+                self.saving.log_bytes += record.len();
+            }
+            Err(_) => result = Err(OpenError::Damaged("log of totals")),
+        });
         self.touched.take();
         let slots = Vec::from_iter(0..self.cells.len() as Slot);
         self.climb(&slots);
         self.saving.is_floor_ahead = slots.iter().any(|&it| self.floor.get(it) > self.others(it));
         self.meet_floor(&slots);
         result
-    }
-
-    fn replay(&mut self, heard: &Heard) {
-        let (Heard::Totals(node, entries) | Heard::Carried(node, entries)) = heard;
-        let Some(&place) = self.places.get(node) else { return };
-        match heard {
-            Heard::Totals(..) => _ = self.merge(place, entries),
-            Heard::Carried(..) => _ = self.merge_carried(place, entries),
-        }
     }
 
     /// Stores what has just raised some siblings.
@@ -101,19 +104,12 @@ impl Tree {
         }
     }
 
-    /// Stores the nodes at `places`, and begins a new log with the bounds from carriers.
+    /// Stores the nodes at `places`, and begins a new log.
     fn checkpoint(&mut self, places: Vec<usize>, disk: &mut dyn Storage) {
         let node_bytes: usize = places.into_iter().map(|place| self.save_node(place, disk)).sum();
         disk.delete_prefix(&Space::Heard.key(&[]));
         (self.saving.records, self.saving.log_bytes) = (0, 0);
-        let mut bounds = Vec::new();
-        for (&node, totals) in self.places.keys().zip(&self.nodes) {
-            let above = totals.carried.values.iter().filter(|it| it.1 > totals.values.get(it.0));
-            let above = self.cells.entries_of(above.collect());
-            bounds.extend((!above.is_empty()).then_some(Heard::Carried(node, above)));
-        }
-        self.append(&bounds, disk);
-        self.saving.checkpoint_bytes = node_bytes + self.saving.log_bytes;
+        self.saving.checkpoint_bytes = node_bytes;
     }
 
     /// Raises the root to the floor and this edge's ledgers together.
@@ -150,8 +146,7 @@ impl Tree {
     fn others(&self, slot: Slot) -> u64 {
         if self.cells.combine(slot) == Combine::Max {
             let siblings = self.nodes.iter().filter(|node| !node.is_own);
-            let totals = siblings.flat_map(|node| [&node.values, &node.carried.values]);
-            return totals.map(|it| it.get(slot)).max().unwrap_or(0);
+            return siblings.map(|it| it.values.get(slot)).max().unwrap_or(0);
         }
         // Each own node below the root is in its parent's sums, and is taken out again.
         let (mut sums, mut own) = (0_u128, 0_u128);
@@ -185,5 +180,37 @@ impl Tree {
         disk.put(&Space::Tree.key(&[&stored::encode(&node)]), &record);
         totals.is_unsaved = false;
         record.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use driftwood_flow::App;
+    use driftwood_lattice::Lane;
+
+    use super::*;
+    use crate::{Cell, EdgeId, Layout, LedgerId, MemoryStorage, cell::CellList};
+
+    #[test]
+    fn a_carriers_sum_of_storage_version_6_is_still_read() {
+        let app =
+            Arc::new(App::from_sql("CREATE TABLE c (k INT PRIMARY KEY, n COUNTER);").unwrap());
+        let cell = Cell { tally: app.find("c").unwrap(), lane: Lane::Up, key: 7.into() };
+        let mut cells = CellList::default();
+        cells.push(&cell);
+        let entry = |variant: u32, ledger, total| {
+            (variant, Node::from(LedgerId(ledger)), Entries::listed(&cells, &[total]))
+        };
+        let mut disk = MemoryStorage::default();
+        let record = stored::encode(&vec![entry(0, 1, 5), entry(1, 1, 30), entry(0, 2, 100)]);
+        disk.put(&Space::Heard.key(&[&0_u64.to_be_bytes()]), &record);
+        disk.put(&Space::Edge.key(&[b"shown sum", &[0, 1]]), &[0]);
+        migrate_carried_sums(&mut disk).unwrap();
+        assert_eq!(disk.0.len(), 1);
+        let (layout, tuning) = (Layout::for_edges(9), Tuning::default());
+        let tree = Tree::open(&app, &layout, EdgeId(0), tuning, 0, &mut disk).unwrap();
+        assert_eq!(tree.total(&cell), 130);
     }
 }

@@ -52,6 +52,12 @@ impl Shape {
         self.root
     }
 
+    /// The root, or that of the first layout which has `ledger`.
+    pub fn root_with(&self, ledger: LedgerId) -> Node {
+        let height = (0..).take_while(|&level| self.fan_out.pow(level) <= ledger.0.into()).count();
+        self.root.max(Node { level: height as u8, index: 0 })
+    }
+
     pub fn parent(&self, node: Node) -> Option<Node> {
         let index = (u64::from(node.index) / self.fan_out) as u16;
         (node.level < self.root.level).then(|| Node { level: node.level + 1, index })

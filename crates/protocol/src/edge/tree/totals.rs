@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cells, Entries, Slot, Vector, carried::Carried, vector::Counts};
+use super::{Cells, Entries, Slot, Vector, vector::Counts};
 use crate::cell::mix;
 
 #[derive(Default)]
@@ -14,7 +14,6 @@ pub(super) struct Totals {
     pub values: Counts,
     /// What its children come to.
     pub sums: Counts,
-    pub carried: Carried,
     pub is_unsaved: bool,
     changed_at: Vector<u32>,
     /// The first tick of which `changed_at` knows. Most nodes are never reported, and have none.
@@ -40,8 +39,8 @@ impl Totals {
         Self { parent, is_own, ..Self::default() }
     }
 
-    /// Takes each of `totals` that is higher, and tells `rose` of its slot and of what it gives its
-    /// parent before and after. Says whether there was any.
+    /// Takes each of `totals` that is higher, and tells `rose` of its slot and of its total
+    /// before and after. Says whether there was any.
     #[inline]
     pub fn raise(
         &mut self,
@@ -60,8 +59,7 @@ impl Totals {
                     *self.changed_at.entry(slot) = tick;
                 }
                 has_risen = true;
-                let carried = self.carried.values.get(slot);
-                rose(slot, before.max(carried), after.max(carried));
+                rose(slot, before, after);
             }
         });
         if has_risen {

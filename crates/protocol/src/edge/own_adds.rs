@@ -1,0 +1,262 @@
+//! An edge always shows the adds that it has saved over HTTP.
+//!
+//! Nearly always its own book, or a keeper's answer, has raised the tree by the time it replies. If no
+//! keeper has answered, or a higher total that was heard hides the rise, the add goes into the tree's
+//! [overlay](super::tree::Scope), on top of totals from before it was stamped.
+//!
+//! Another edge is sent the overlay's [`Bounds`] only if it must show all that this one has: it is
+//! catching up, it has a read token, or this edge would ask it after losing its disk.
+//!
+//! The overlay is emptied once all its adds are folded. By then the keepers' totals have overtaken it,
+//! unless a prior counted writes that have since lost every copy.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Io,
+    ledger::Ledgers,
+    tree::{Entries, Node, Scope, Slot, Tree},
+};
+use crate::{Epoch, LedgerId, Updates, batch::BatchId};
+
+/// A stamp with more prior totals than this, which is 32 KB, has none.
+const PRIORS_MAX: usize = 4096;
+/// How many of its latest stamps an edge remembers the priors of, and how many priors at most.
+const PREPARED_MAX: usize = 1024;
+const PREPARED_PRIORS_MAX: usize = 1 << 18;
+/// So long after the overlay's adds were folded, their totals have been reported.
+const REPORTING_ROUNDS: u32 = 6;
+
+/// The totals of a stamp's cells just before it was made, at the nodes above its ledger. They leave the
+/// edge, so they count only what any total that leaves may count. They have a fixed width, so that the
+/// stamp's length does not tell them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Priors(Option<(Epoch, Vec<PriorsAt>)>);
+
+type PriorsAt = (Node, Vec<[u8; 8]>);
+
+/// Some of an overlay, for another edge's. They are totals, and leave only as any others may.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Bounds {
+    totals: Vec<(Scope, Entries)>,
+    /// The highest ledger whose adds they may count, if the layout does not have it yet.
+    future_ledger: Option<LedgerId>,
+}
+
+/// For each scope above a ledger, the narrowest first: a total for each cell of a batch.
+#[derive(Clone)]
+struct Baseline(Vec<(Scope, Vec<u64>)>);
+
+/// An add whose client has not been answered yet.
+pub(super) struct OwnAdd {
+    id: BatchId,
+    slots: Vec<Slot>,
+    amounts: Vec<u64>,
+    /// Totals that do not count it, and that this edge has shown.
+    known: Baseline,
+    /// The same in the narrowest scope, by its stamp's word. They may be more than this edge has heard.
+    stamped: Option<Vec<u64>>,
+    /// A prepared stamp may come any number of times.
+    is_prepared: bool,
+}
+
+#[derive(Default)]
+pub(super) struct OwnAdds {
+    /// Rounds since the overlay last rose, in which this edge has held none of its adds.
+    folded_rounds: u32,
+    /// What reads saw when the latest stamps were prepared here. That is more than their priors may say.
+    prepared: VecDeque<(BatchId, Baseline)>,
+    prepared_priors: usize,
+}
+
+impl Priors {
+    /// For updates that are about to be stamped. `epoch` changes when the cluster is restored.
+    pub(super) fn take(
+        ledger: LedgerId,
+        updates: &Updates,
+        epoch: Epoch,
+        ledgers: &mut Ledgers,
+        tree: &Tree,
+    ) -> Self {
+        let scopes = tree.scopes(ledger);
+        if scopes.len() * updates.cells().len() > PRIORS_MAX {
+            return Self::default();
+        }
+        let slots = Vec::from_iter(updates.cells().iter().map(|cell| tree.cells.find(&cell)));
+        let known = Vec::from_iter(slots.iter().copied().flatten());
+        let totals_in = |scope| {
+            let (held, named) = match scope {
+                Scope::Under(node) => (node, node),
+                Scope::All => (tree.shape.root(), tree.shape.root_with(ledger)),
+            };
+            let mut totals = ledgers.durable_totals(held, &known, tree).into_iter();
+            let totals = slots.iter().map(|slot| slot.and_then(|_| totals.next()).unwrap_or(0));
+            (named, totals.map(u64::to_le_bytes).collect())
+        };
+        Self(Some((epoch, scopes.into_iter().map(totals_in).collect())))
+    }
+
+    /// Forgets them, unless they were taken in one of `epochs`. After a restore no ledger may ever
+    /// come to them again.
+    pub(super) fn within(self, epochs: [Epoch; 2]) -> Self {
+        Self(self.0.filter(|(epoch, _)| epochs.contains(epoch)))
+    }
+
+    /// The best prior of each of `count` cells in `scope`. A node's total is a lower bound of any above it.
+    fn in_scope(&self, scope: Scope, ledger: LedgerId, count: usize, tree: &Tree) -> Vec<u64> {
+        let widest =
+            if let Scope::Under(node) = scope { node } else { tree.shape.root_with(ledger) };
+        let nodes = self.0.iter().flat_map(|(_, nodes)| nodes);
+        let mut priors = vec![0; count];
+        for (_, totals) in nodes.filter(|(node, _)| node.level() <= widest.level()) {
+            for (prior, &total) in priors.iter_mut().zip(totals) {
+                *prior = u64::from_le_bytes(total).max(*prior);
+            }
+        }
+        priors
+    }
+}
+
+impl Bounds {
+    /// What shows an add to these `slots` of `ledger`.
+    pub fn of_add(ledger: LedgerId, slots: &[Slot], ledgers: &Ledgers, tree: &mut Tree) -> Self {
+        let narrowest = tree.scopes(ledger)[0];
+        let totals = tree.bounds_at(slots, |scope| scope == narrowest);
+        Self { totals, future_ledger: ledgers.future_overlaid() }
+    }
+
+    /// Wherever reads see more than the tree has.
+    pub fn beyond_tree(ledgers: &Ledgers, tree: &mut Tree) -> Self {
+        let slots = Vec::from_iter(tree.shown_beyond().map(|(slot, _)| slot));
+        Self { totals: tree.bounds_at(&slots, |_| true), future_ledger: ledgers.future_overlaid() }
+    }
+}
+
+impl Baseline {
+    /// What reads see now.
+    fn shown(ledger: LedgerId, updates: &Updates, tree: &Tree) -> Self {
+        let slots = Vec::from_iter(updates.cells().iter().map(|cell| tree.cells.find(&cell)));
+        let totals_in = |scope| {
+            let shown = |slot: &Option<Slot>| slot.map_or(0, |slot| tree.shown_in(scope, slot));
+            (scope, slots.iter().map(shown).collect())
+        };
+        Self(tree.scopes(ledger).into_iter().map(totals_in).collect())
+    }
+
+    fn len(&self) -> usize {
+        self.0.iter().map(|(_, totals)| totals.len()).sum()
+    }
+
+    fn of_cell(&self, position: usize) -> impl Iterator<Item = (Scope, u64)> {
+        self.0.iter().map(move |(scope, totals)| (*scope, totals[position]))
+    }
+}
+
+impl OwnAdds {
+    /// Notes a stamp that has just been prepared here, as it will most likely be committed here too.
+    pub fn note_prepared(&mut self, id: BatchId, updates: &Updates, tree: &Tree) {
+        let baseline = Baseline::shown(id.ledger, updates, tree);
+        self.prepared_priors += baseline.len();
+        self.prepared.push_back((id, baseline));
+        while (self.prepared.len() > PREPARED_MAX || self.prepared_priors > PREPARED_PRIORS_MAX)
+            && let Some((_, oldest)) = self.prepared.pop_front()
+        {
+            self.prepared_priors -= oldest.len();
+        }
+    }
+
+    /// Must come before the batch is taken. `priors` are a prepared stamp's, and `None` if it was
+    /// stamped just now.
+    pub fn begin(
+        &self,
+        id: BatchId,
+        updates: &Updates,
+        priors: Option<&Priors>,
+        tree: &mut Tree,
+    ) -> Option<OwnAdd> {
+        let slots = tree.cells.slots(updates.cells())?;
+        let mut amounts = vec![0; slots.len()];
+        updates.each(0..updates.len(), |at, amount| {
+            amounts[at] = tree.cells.combine(slots[at]).apply(amounts[at], amount);
+        });
+        let remembered = priors.and_then(|_| self.prepared.iter().rfind(|it| it.0 == id));
+        let mut known = match remembered {
+            Some((_, baseline)) => baseline.clone(),
+            None => Baseline::shown(id.ledger, updates, tree),
+        };
+        let mut stamped = None;
+        if let Some(priors) = priors.filter(|_| remembered.is_none()) {
+            // What reads see now may count the stamp, if it has been committed before.
+            for (scope, totals) in &mut known.0 {
+                let priors = priors.in_scope(*scope, id.ledger, slots.len(), tree);
+                totals.iter_mut().zip(&priors).for_each(|(it, &prior)| *it = prior.min(*it));
+                stamped.get_or_insert(priors);
+            }
+        }
+        Some(OwnAdd { id, slots, amounts, known, stamped, is_prepared: priors.is_some() })
+    }
+
+    /// Has reads see an add. It `is_counted` if a keeper has raised this edge's totals by it. Returns the
+    /// slots of its cells.
+    pub fn show(
+        &mut self,
+        add: OwnAdd,
+        is_counted: bool,
+        ledgers: &mut Ledgers,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) -> Vec<Slot> {
+        let OwnAdd { id, slots, amounts, mut known, stamped, is_prepared } = add;
+        if let Some(stamped) = stamped.filter(|_| !is_counted) {
+            known.0[0].1 = stamped;
+        }
+        let is_hidden = |&at: &usize| {
+            let (slot, combine) = (slots[at], tree.cells.combine(slots[at]));
+            let is_short =
+                |(scope, prior)| tree.total_in(scope, slot) < combine.apply(prior, amounts[at]);
+            !is_counted || known.of_cell(at).any(is_short)
+        };
+        let hidden = Vec::from_iter((0..slots.len()).filter(is_hidden));
+        // A seal counts such a ledger's adds on top of its summary, and a bound would hide them.
+        if ledgers.may_have_lost_past(id.ledger) {
+            return slots;
+        }
+        if hidden.is_empty() || is_prepared && Ledgers::was_overlaid(id, io.disk) {
+            return slots;
+        }
+        io.note("adds_overlaid");
+        for at in hidden {
+            tree.show_add(slots[at], amounts[at], known.of_cell(at), io.disk);
+        }
+        ledgers.note_overlaid(id, io);
+        self.folded_rounds = 0;
+        slots
+    }
+
+    /// Has reads see what another edge's do.
+    pub fn hear(&mut self, bounds: &Bounds, ledgers: &mut Ledgers, tree: &mut Tree, io: &mut Io) {
+        if tree.hear_bounds(&bounds.totals, io.disk) {
+            bounds.future_ledger.inspect(|&it| ledgers.note_overlaid(BatchId::first_of(it), io));
+            self.folded_rounds = 0;
+        }
+    }
+
+    /// Empties the overlay if that is due.
+    pub fn on_round(&mut self, ledgers: &mut Ledgers, tree: &mut Tree, io: &mut Io) {
+        if !tree.has_overlay() || ledgers.awaits_overlaid() {
+            return;
+        }
+        self.folded_rounds += 1;
+        if tree.is_overlay_ahead() {
+            // A book that is not yet whole would take a total that it lacks for a sign of lost disks.
+            if self.folded_rounds <= REPORTING_ROUNDS || !ledgers.are_all_publishing() {
+                return;
+            }
+            io.note("overlays_merged");
+        }
+        tree.absorb_overlay(io.disk);
+        Ledgers::forget_overlaid(io.disk);
+    }
+}

@@ -1,0 +1,157 @@
+//! An edge shows the adds that it has saved over HTTP, whether or not it reaches a keeper.
+
+use super::{
+    changes::{finish, more, unhealed},
+    *,
+};
+
+const D: EdgeId = EdgeId(3);
+const E: EdgeId = EdgeId(4);
+const F: EdgeId = EdgeId(5);
+
+impl World {
+    fn shown(&self, edge: EdgeId) -> Result<u64> {
+        self.read_level(edge, "impressions")
+    }
+
+    fn times(&mut self, edge: EdgeId, event: &str) -> u64 {
+        self.status(edge).events.get(event).copied().unwrap_or(0)
+    }
+}
+
+#[test]
+fn a_stamp_of_a_busy_key_shows_at_a_cut_off_edge_and_its_prior_counts_nothing_unsafe() -> Result<()>
+{
+    let mut world = settled(6)?;
+    world.write_over_http(A, "impressions", TallyOp::Add(5000))?;
+    world.run_for(3000)?;
+    let routes = [world.isolate(A), world.isolate(F)].concat();
+    world.write_over_http(A, "impressions", TallyOp::Add(1))?;
+    let stamp = world.prepare_add(A, 1000)?;
+    assert_eq!(world.commit(F, &stamp)?, Told::Saved);
+    assert_eq!(world.shown(F)?, 6000);
+    world.wipe(A);
+    world.network.mend(&routes);
+    world.run_for(20_000)?;
+    assert_eq!((world.shown(A)?, world.shown(F)?), (6000, 6000));
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn stamps_with_different_priors_add_up_and_show_once_across_restarts() -> Result<()> {
+    let mut world = settled(6)?;
+    let mut stamps = Vec::new();
+    for _ in 0..3 {
+        world.write_over_http(A, "impressions", TallyOp::Add(1))?;
+        stamps.push(world.prepare_add(A, 10)?);
+    }
+    let routes = world.isolate(D);
+    for (at, count) in [(1, 12), (2, 22), (0, 31), (1, 31)] {
+        assert_eq!(world.commit(D, &stamps[at])?, Told::Saved);
+        world.kill(D);
+        world.run_for(1000)?;
+        assert_eq!(world.shown(D)?, count);
+    }
+    // What its own ledger counts comes on top.
+    world.write_over_http(D, "impressions", TallyOp::Add(100))?;
+    assert_eq!(world.shown(D)?, 131);
+    world.network.mend(&routes);
+    world.run_for(15_000)?;
+    assert_eq!((world.shown(D)?, world.times(D, "overlays_merged")), (133, 0));
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn an_edge_with_no_ledger_shows_each_of_its_adds() -> Result<()> {
+    let mut world = unhealed(3)?;
+    // No newcomer is given a ledger until both run.
+    let absent = Vec::from_iter([A, B, C, D].into_iter().flat_map(|it| [(it, E), (E, it)]));
+    world.network.cut(&absent);
+    world.appoint_beside(A, more("new", 2));
+    world.run_for(20_000)?;
+    assert!(world.status(D).ledgers.is_empty(), "the script has gone astray");
+    world.write_over_http(D, "impressions", TallyOp::Add(100))?;
+    assert_eq!((world.shown(D)?, world.times(D, "adds_overlaid")), (100, 0));
+    let routes = world.isolate(D);
+    for count in [101, 102] {
+        world.write_over_http(D, "impressions", TallyOp::Add(1))?;
+        world.kill(D);
+        world.run_for(1000)?;
+        assert_eq!(world.shown(D)?, count);
+    }
+    let stamp = world.prepare_add(D, 1)?;
+    world.commit(D, &stamp)?;
+    assert_eq!(world.shown(D)?, 103);
+    world.network.mend(&[routes, absent].concat());
+    finish(world).map(drop)
+}
+
+#[test]
+fn an_edge_shows_a_safe_stamp_again_after_losing_its_disk_though_no_keeper_has_it() -> Result<()> {
+    let mut world = settled(6)?;
+    world.write_over_http(A, "impressions", TallyOp::Add(100))?;
+    let stamp = world.prepare_add(A, 10)?;
+    let routes = world.cut_off(&[A, B, C]);
+    world.run_for(15_000)?;
+    assert_eq!(world.commit(D, &stamp)?, Told::Safe);
+    world.wipe(D);
+    world.run_for(15_000)?;
+    assert_eq!((world.status(D).catching_up, world.shown(D)?), (false, 110));
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_token_for_many_counts_brings_what_only_its_edge_shows() -> Result<()> {
+    let mut world = settled(6)?;
+    let stamp = world.prepare_add(A, 10)?;
+    let routes = world.cut_off(&[A, B, C]);
+    world.run_for(5000)?;
+    world.commit(D, &stamp)?;
+    let token = world.token_of_a_read(D)?;
+    for edge in [E, F] {
+        assert_eq!((world.refusal(edge, &token)?, world.shown(edge)?), (None, 10));
+    }
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn edges_agree_on_a_stamp_whose_prior_has_lost_every_copy() -> Result<()> {
+    let mut world = settled(6)?;
+    world.write_over_http(A, "impressions", TallyOp::Add(1))?;
+    let routes = world.cut_off(&[A, B, C]);
+    world.write_over_http(A, "impressions", TallyOp::Add(100))?;
+    let stamp = world.prepare_add(A, 10)?;
+    world.commit(D, &stamp)?;
+    [A, B, C].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.run_for(8000)?;
+    let charter = world.seal(LedgerId(0))?;
+    world.succeed(LedgerId(0), charter)?;
+    world.run_for(40_000)?;
+    for edge in [A, B, C, D, E, F] {
+        assert_eq!(world.shown(edge)?, 111);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stamp_from_before_a_restore_does_not_bring_back_its_prior() -> Result<()> {
+    let mut world = settled(6)?;
+    let mut snapshots = [A, D].map(|edge| world.node(edge).disk.backup());
+    world.write_over_http(A, "impressions", TallyOp::Add(1000))?;
+    let stamp = world.prepare_add(A, 1)?;
+    for edge in world.layout.edges() {
+        world.kill(edge);
+        world.restore_edge(edge, &mut snapshots)?;
+    }
+    world.run_for(8000)?;
+    let routes = world.isolate(D);
+    world.commit(D, &stamp)?;
+    assert_eq!(world.shown(D)?, 1);
+    world.network.mend(&routes);
+    world.run_for(20_000)?;
+    assert_eq!((world.shown(A)?, world.shown(D)?), (1, 1));
+    Ok(())
+}
