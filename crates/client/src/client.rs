@@ -21,7 +21,7 @@ use crate::{
 
 /// How many edges are tried between two pauses, and before giving up: a ledger's worth.
 const EDGES_PER_ROUND: usize = 3;
-/// Once this many edges have refused the token, the round in which they did is the last.
+/// Once this many edges have refused the token or the size, the round in which they did is the last.
 const REFUSALS_BELIEVED: usize = 2;
 const PAUSE_MS: std::ops::Range<u64> = 100..400;
 
@@ -179,11 +179,17 @@ impl Client {
         let round =
             if self.may_move { self.profile.seats().count().min(EDGES_PER_ROUND) } else { 1 };
         let mut failures = 0;
-        // An edge with a wrong clock or old keys refuses a token that the others take.
+        // An edge with a wrong clock or old keys refuses a token that the others take, and one
+        // address's proxy a size.
         let (mut refusers, mut refusal) = (BTreeSet::new(), None);
         loop {
             let error = match attempt(self) {
-                Err(error @ Error::Refused { code: ErrorCode::Unauthorized, .. }) => {
+                Err(
+                    error @ Error::Refused {
+                        code: ErrorCode::Unauthorized | ErrorCode::TooLarge,
+                        ..
+                    },
+                ) => {
                     refusers.insert(self.seat);
                     refusal = Some(error);
                     None

@@ -7,10 +7,13 @@ use driftwood_dial::{Names, PROXY_VARIABLE, proxy_from_environment, trusting, tu
 use serde::{Serialize, de::DeserializeOwned};
 use ureq::{
     Agent, Body,
-    http::{Response, header::AUTHORIZATION},
+    http::{Response, StatusCode, header::AUTHORIZATION},
 };
 
-use crate::{Error, Profile, api::ErrorBody};
+use crate::{
+    Error, Profile,
+    api::{ErrorBody, ErrorCode},
+};
 
 /// An edge ends a page at 4 MB of values, which JSON can make several times larger.
 pub(crate) const REPLY_BYTES_MAX: u64 = 256 << 20;
@@ -105,8 +108,19 @@ impl Endpoint {
             return Ok(body);
         }
         // A proxy in between has errors of its own.
-        let cause = format_args!("{}, from something that is not an edge", head.status);
-        Err(self.parse::<ErrorBody>(body).map_or_else(|_| self.unreachable(cause), Error::from))
+        Err(match self.parse::<ErrorBody>(body) {
+            Ok(error) => error.into(),
+            Err(_) if head.status == StatusCode::PAYLOAD_TOO_LARGE => Error::Refused {
+                code: ErrorCode::TooLarge,
+                message: format!(
+                    "a proxy at {} takes no request this large; send less at once, or raise its limit",
+                    self.url
+                ),
+            },
+            Err(_) => {
+                self.unreachable(format!("{}, from something that is not an edge", head.status))
+            }
+        })
     }
 
     fn parse<Reply: DeserializeOwned>(&self, body: Body) -> Result<Reply, Error> {

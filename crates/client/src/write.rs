@@ -4,7 +4,9 @@ use std::time::Instant;
 
 use crate::{
     Client, Error,
-    api::{CommitRequest, Durability, Operation, PrepareReply, PrepareRequest, WriteReply},
+    api::{
+        CommitRequest, Durability, ErrorCode, Operation, PrepareReply, PrepareRequest, WriteReply,
+    },
     client::pause,
 };
 
@@ -14,7 +16,7 @@ impl Client {
     /// An edge that is cut off replies `Saved` even when asked for `Safe`: look at the reply.
     pub fn write(&mut self, ops: Vec<Operation>, wait: Durability) -> Result<WriteReply, Error> {
         let stamp = self.prepare(ops)?;
-        self.commit(stamp, wait)
+        self.send_commit(stamp, wait, false)
     }
 
     /// Has an edge check and stamp `ops`. Nothing changes until the stamp is [committed](Self::commit).
@@ -30,11 +32,28 @@ impl Client {
     /// Applies a stamp, or settles a write that ended in [`Error::InDoubt`]. However often, it counts
     /// once.
     pub fn commit(&mut self, stamp: String, wait: Durability) -> Result<WriteReply, Error> {
+        self.send_commit(stamp, wait, true)
+    }
+
+    /// A failure leaves the write in doubt, unless no request with this stamp can have been applied.
+    fn send_commit(
+        &mut self,
+        stamp: String,
+        wait: Durability,
+        mut may_have_arrived: bool,
+    ) -> Result<WriteReply, Error> {
         let (request, started) = (CommitRequest { stamp, wait }, Instant::now());
         let commit = |client: &mut Self| client.endpoint.post("/v1/write/commit", &request);
-        let in_doubt =
-            |cause: Error| Error::InDoubt { stamp: request.stamp.clone(), cause: cause.into() };
-        let mut reply: WriteReply = self.retrying(commit).map_err(in_doubt)?;
+        let outcome = self.retrying(|client| {
+            commit(client).inspect_err(|error| {
+                may_have_arrived |=
+                    !matches!(error, Error::Refused { code: ErrorCode::TooLarge, .. });
+            })
+        });
+        let mut reply: WriteReply = outcome.map_err(|cause| match may_have_arrived {
+            true => Error::InDoubt { stamp: request.stamp.clone(), cause: cause.into() },
+            false => cause,
+        })?;
         while (wait, reply.state) == (Durability::Safe, Durability::Saved)
             && self.insists_on_safe
             && started.elapsed() < self.patience

@@ -2,12 +2,14 @@
 
 mod cluster;
 mod command;
+mod gateway;
 mod leftovers;
 mod relay;
 mod waiting;
 
 pub use cluster::Edges;
 pub use command::DRIFTWOOD;
+pub use gateway::Gateway;
 pub use leftovers::assert_nothing_left;
 pub use relay::{Chunk, Counts, Relay, url_of};
 pub use waiting::{PATIENCE, eventually, for_a_while, until, until_ok, within};

@@ -18,6 +18,7 @@ mod login;
 mod mistakes;
 mod old_folders;
 mod operator;
+mod proxies;
 mod recovery;
 mod rights;
 mod serve;

@@ -45,6 +45,8 @@ pub(super) struct Connection<'a> {
     /// The cache that the last reply named.
     packs_at: RefCell<Option<String>>,
     turned_uploads_down: Cell<bool>,
+    /// The last request was answered with 413.
+    was_too_large: Cell<bool>,
     /// Of the cluster's edges, as the last reply had it.
     pub(super) revision: Cell<u64>,
 }
@@ -118,6 +120,7 @@ impl<'a> Connection<'a> {
             meter: meter.clone(),
             packs_at: RefCell::default(),
             turned_uploads_down: Cell::new(false),
+            was_too_large: Cell::new(false),
             revision: Cell::new(0),
         }
     }
@@ -125,6 +128,16 @@ impl<'a> Connection<'a> {
     /// Whether the edge turned down a request that it might have served without its uploads.
     pub(super) fn turned_uploads_down(&self) -> bool {
         self.turned_uploads_down.get()
+    }
+
+    /// Whether the last request was too large for a proxy on the way, or for the edge.
+    pub(super) fn was_too_large(&self) -> bool {
+        self.was_too_large.get()
+    }
+
+    /// Forgets that the last request was turned down, since a smaller one takes its place.
+    pub(super) fn forget_refusal(&self) {
+        self.turned_uploads_down.set(false);
     }
 
     /// The edge does not send what the `remnant` has. If the reply is cut, that becomes the remnant.
@@ -143,8 +156,10 @@ impl<'a> Connection<'a> {
             post = post.header(Remnant::HEADER, names.len());
             content = [&names[..], &content].concat().into();
         }
+        self.was_too_large.set(false);
         let mut response = post.send(&content[..]).map_err(|cause| self.failed(cause))?;
         if response.status() != StatusCode::OK {
+            self.was_too_large.set(response.status() == StatusCode::PAYLOAD_TOO_LARGE);
             let blames_content = matches!(response.status().as_u16(), 400 | 403 | 409 | 413 | 429);
             self.turned_uploads_down.set(blames_content && !request.uploads.is_empty());
             return Err(self.refusal(response));

@@ -91,7 +91,8 @@ pub(crate) struct Network {
     pub(super) retry: Retry,
     edges: Mutex<Edges>,
     pub(super) sources: Mutex<Sources>,
-    /// A reply or a large request has been cut short since a sync last ended, so the link may not last for a large piece.
+    /// Since a sync last ended, a reply or a large request has been cut short, or a request has been
+    /// refused as too large. So all is sent and asked for in small pieces.
     is_dropping: AtomicBool,
     /// The link went down in a part of a pack that has a large record, since a sync last ended. What came
     /// of a part is of no use at another edge, so downloads come in replies, whose remnants are.
@@ -386,6 +387,11 @@ impl<'a> Run<'a> {
             let is_cut = is_large && !connection.turned_uploads_down();
             device.network().is_dropping.fetch_or(is_cut, Relaxed);
         });
+        if connection.was_too_large() && !device.network().is_dropping.swap(true, Relaxed) {
+            connection.forget_refusal();
+            *session = session.clone().with_small_pieces(true);
+            return Ok(());
+        }
         match answer? {
             Answer::Whole(reply) => {
                 let safe_before = device.status()?.safe;

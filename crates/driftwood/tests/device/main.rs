@@ -3,7 +3,6 @@
 mod closing;
 mod cluster;
 mod disk;
-mod gateway;
 mod listening;
 mod network;
 mod packs;

@@ -5,12 +5,12 @@ use std::net::TcpListener;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 
-use driftwood::Error;
+use driftwood::{Error, Write};
 use driftwood_client::{Client, Profile};
+use driftwood_testkit::Gateway;
 use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1};
 
 use crate::cluster::{Cluster, play};
-use crate::gateway::Gateway;
 
 const EXPIRED: &str = r#"{"error": {"code": "unauthorized", "message": "the token has expired"}}"#;
 
@@ -63,6 +63,27 @@ fn a_token_that_every_edge_refuses_is_shown_to_three() {
     assert_eq!(refuser.requests.swap(0, SeqCst), 3);
     let error = client(&cluster, urls.into()).schema().unwrap_err();
     assert_eq!((&*error.to_string(), refuser.requests.load(SeqCst)), ("the token has expired", 3));
+}
+
+#[test]
+fn a_backlog_gets_through_a_proxy_that_refuses_large_bodies() {
+    let cluster = Cluster::running(1);
+    let limited = |body_bytes_max| Gateway { body_bytes_max, ..Gateway::default() }.start(&cluster);
+    let phone = cluster.phone("a");
+    let songs = (0..40_000_i64).map(|n| n.wrapping_mul(0x1234_5678_9abc_def1));
+    phone.write(&Vec::from_iter(songs.map(|song| Write::add("plays", song, 1)))).unwrap();
+    play(&phone, 1);
+    let error = phone.sync_at(&limited(1000)).unwrap_err();
+    assert!(error.to_string().contains("413"), "{error}");
+    drop(phone);
+
+    let phone = cluster.phone("a");
+    let report = phone.sync_at(&limited(64 << 10)).unwrap();
+    assert!(report.safe && report.current);
+    cluster.assert_count(1);
+    let reader = cluster.phone("b");
+    reader.sync().unwrap();
+    assert_eq!(reader.rows("plays").unwrap().len(), 40_001);
 }
 
 #[test]

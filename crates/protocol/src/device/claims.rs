@@ -14,13 +14,20 @@ use crate::{Cell, Check, Claims, OpenError, Storage, Update, Updates, wire};
 const CHECK_BYTES: usize = 256 << 10;
 /// The most runs of edits in one check.
 const CHECK_RUNS: usize = 16_384;
+/// A session with small pieces divides both by this.
+const SMALL_CHECK_DIVISOR: usize = 16;
 
 /// A level for each of some keys of tallies.
 pub(super) type Levels = BTreeMap<(RelationId, Key), Level>;
 
 impl Device {
     /// All that the device has been shown, has made safe or has in doubt, in as many checks as that takes.
-    pub(super) fn checks(&self, disk: &mut dyn Storage) -> Result<Vec<Check>, OpenError> {
+    pub(super) fn checks(
+        &self,
+        disk: &mut dyn Storage,
+        are_small: bool,
+    ) -> Result<Vec<Check>, OpenError> {
+        let divisor = if are_small { SMALL_CHECK_DIVISOR } else { 1 };
         let (mut levels, unsafe_totals) =
             (self.subscriptions.shown_levels(disk), self.unsafe_totals(disk)?);
         OwnLevel::scan(disk, &self.app, |place, own| {
@@ -46,12 +53,12 @@ impl Device {
         while checks.is_empty() || !rest.is_empty() || runs.len() > 0 {
             let mut bytes = 0;
             let page = Updates::pack(rest.iter().take_while(|total| {
-                let has_room = bytes < CHECK_BYTES;
+                let has_room = bytes < CHECK_BYTES / divisor;
                 bytes += wire::size(&(&total.cell.key, total.amount));
                 has_room
             }));
             rest = &rest[page.len().max(1).min(rest.len())..];
-            let edits = runs.by_ref().take(CHECK_RUNS).collect();
+            let edits = runs.by_ref().take(CHECK_RUNS / divisor).collect();
             let claims = Claims { version, edits, totals: page.encode() };
             checks.push(Check { claims, ticket: None });
         }

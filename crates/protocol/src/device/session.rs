@@ -34,6 +34,9 @@ const SMALL_BATCH_BYTES: usize = 32 << 10;
 /// About the most that a request says of the edits that were shown, beside its cursors.
 const SHOWN_BYTES_MAX: usize = 128 << 10;
 
+/// With small pieces, a request that has this many bytes of batches takes no other.
+const SMALL_UPLOADS_BYTES: usize = 16 << 10;
+
 /// What is left of one sync. Alternate [`Device::request`] and [`Device::receive`], but whenever
 /// there is a [`Session::fetch`], get that first for [`Device::receive_part`].
 #[derive(Clone, Debug)]
@@ -148,8 +151,8 @@ impl Session {
         Self { pack_chances: PACKS_GIVEN_UP_MAX, ..self }
     }
 
-    /// Asks for what comes without a pack in smaller pieces, and sends smaller batches, for a link that drops.
-    /// A download that is under way goes on from where it is.
+    /// Asks for what comes without a pack in smaller pieces, and sends smaller batches, for a link that drops
+    /// or a proxy that takes no large request. A download that is under way goes on from where it is.
     pub fn with_small_pieces(self, has_small_pieces: bool) -> Self {
         Self { has_small_pieces, ..self }
     }
@@ -324,8 +327,12 @@ impl Device {
         let mut is_last = true;
         // One batch that is refused fails the whole request. So those that may be go last, and alone.
         let mut forbidden = None;
+        let bytes_max = match session.has_small_pieces {
+            true => SMALL_UPLOADS_BYTES,
+            false => Updates::BYTES_MAX,
+        };
         for delivery in &session.deliveries {
-            if uploads.len() == SyncRequest::UPLOADS_MAX || bytes >= Updates::BYTES_MAX {
+            if uploads.len() == SyncRequest::UPLOADS_MAX || bytes >= bytes_max {
                 is_last = false;
                 break;
             }
@@ -597,7 +604,7 @@ impl Device {
     ) -> Result<bool, DeviceError> {
         let is_due = self.losses.epoch.is_none() && !self.losses.is_resetting();
         if is_due && matches!(session.checking, Checking::NotBegun) {
-            let mut checks = self.checks(disk)?;
+            let mut checks = self.checks(disk, session.has_small_pieces)?;
             checks.extend(losses::pending_check(disk)?);
             session.checking = Checking::Asking(checks, epoch);
         }

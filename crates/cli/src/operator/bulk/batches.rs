@@ -4,6 +4,7 @@
 //! for one batch that it reports as in doubt. It holds one batch at a time.
 
 use std::{
+    collections::VecDeque,
     process,
     sync::{
         Mutex, PoisonError,
@@ -14,7 +15,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use driftwood_client::{
     Client, Error,
-    api::{Durability, Operation, WriteReply},
+    api::{Durability, ErrorCode, Operation, WriteReply},
 };
 use indicatif::ProgressBar;
 
@@ -39,6 +40,13 @@ struct Batch {
     size_bytes: usize,
 }
 
+/// A line that has been read, and not yet written.
+struct Unwritten {
+    number: usize,
+    ops: Vec<Operation>,
+    size_bytes: usize,
+}
+
 /// How many lines were written, and the last reply, with the least state that any reached.
 /// `None` if there were none to write.
 pub(super) fn write(
@@ -50,18 +58,27 @@ pub(super) fn write(
 ) -> Result<Option<(usize, WriteReply)>> {
     let mut lines = lines.filter(|line| !line.as_ref().is_ok_and(|it| it.number <= skip));
     let (mut written, mut lines_done, mut last) = (0, skip, None);
+    let (mut unwritten, mut bytes_max) = (VecDeque::new(), BATCH_BYTES);
     stop_between_batches(skip, progress.clone())?;
     loop {
         let stopped = |error| stopped(&error, lines_done);
-        let batch = next_batch(&mut lines);
+        let batch = next_batch(&mut lines, &mut unwritten, bytes_max);
         let mut noted = LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner);
         *noted = None;
-        let Batch { ops, line_numbers, line_count, .. } = batch.map_err(stopped)?;
+        let Batch { ops, line_numbers, line_count, size_bytes } = batch.map_err(stopped)?;
         if IS_INTERRUPTED.load(Relaxed) {
             return Err(stopped(anyhow!("interrupted")));
         }
         let Some(&last_line) = line_numbers.last() else { break };
-        let reply = client.write(ops, wait).map_err(|error| match error {
+        let outcome = client.write(ops, wait);
+        // A proxy's limit is not known until it is met.
+        let can_shrink = line_count > 1 && bytes_max > 0;
+        if can_shrink && matches!(outcome, Err(Error::Refused { code: ErrorCode::TooLarge, .. })) {
+            (bytes_max, *noted) = (size_bytes.min(bytes_max) / 2, Some(lines_done));
+            continue;
+        }
+        unwritten.drain(..line_count);
+        let reply = outcome.map_err(|error| match error {
             Error::InDoubt { .. } => {
                 anyhow!("{}\nThen go on with --skip {last_line}.", explain(error))
             }
@@ -95,16 +112,25 @@ fn stop_between_batches(skip: usize, progress: ProgressBar) -> Result<()> {
     })?)
 }
 
-/// Empty at the end of the input.
-fn next_batch(lines: &mut impl Iterator<Item = Result<Line<Vec<Operation>>>>) -> Result<Batch> {
+/// The first `unwritten` lines, to which it adds from `lines` as needed. Empty at the end of the input.
+fn next_batch(
+    lines: &mut impl Iterator<Item = Result<Line<Vec<Operation>>>>,
+    unwritten: &mut VecDeque<Unwritten>,
+    bytes_max: usize,
+) -> Result<Batch> {
     let mut batch = Batch::default();
-    while batch.ops.len() < BATCH_OPERATIONS && batch.size_bytes < BATCH_BYTES {
-        let Some(Line { number, content }) = lines.next().transpose()? else { break };
-        for op in content.with_context(|| format!("line {number}"))? {
-            batch.size_bytes += serde_json::to_vec(&op)?.len();
-            batch.ops.push(op);
-            batch.line_numbers.push(number);
+    while batch.ops.len() < BATCH_OPERATIONS && batch.size_bytes <= bytes_max {
+        if batch.line_count == unwritten.len() {
+            let Some(Line { number, content }) = lines.next().transpose()? else { break };
+            let ops = content.with_context(|| format!("line {number}"))?;
+            let sizes = ops.iter().map(|op| serde_json::to_vec(op).map(|json| json.len()));
+            let size_bytes = sizes.sum::<Result<_, _>>()?;
+            unwritten.push_back(Unwritten { number, ops, size_bytes });
         }
+        let line = &unwritten[batch.line_count];
+        batch.ops.extend_from_slice(&line.ops);
+        batch.line_numbers.resize(batch.ops.len(), line.number);
+        batch.size_bytes += line.size_bytes;
         batch.line_count += 1;
     }
     Ok(batch)

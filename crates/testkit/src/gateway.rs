@@ -6,21 +6,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::{fs, thread};
 
-use driftwood_testkit::url_of;
 use rustls::crypto::{CryptoProvider, SupportedKxGroup, ring};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use rustls::{ServerConfig, ServerConnection, StreamOwned, SupportedProtocolVersion};
 use ureq::http::Request;
 
-use crate::cluster::Cluster;
+use crate::{Edges, url_of};
 
+/// How a terminator behaves. By default it passes everything on.
 #[derive(Clone)]
 pub struct Gateway {
     /// A status and a body with which it answers everything itself.
     pub answer: Option<(u16, &'static str)>,
+    /// A larger body gets 413.
     pub body_bytes_max: usize,
+    /// The versions of TLS that it takes.
     pub versions: Vec<&'static SupportedProtocolVersion>,
+    /// The key exchanges that it takes.
     pub groups: Vec<&'static dyn SupportedKxGroup>,
+    /// How many it has had, in all its copies.
     pub requests: Arc<AtomicUsize>,
 }
 
@@ -37,12 +41,13 @@ impl Default for Gateway {
 }
 
 impl Gateway {
+    /// One that passes nothing on.
     pub fn answering(status: u16, body: &'static str) -> Self {
         Self { answer: Some((status, body)), ..Self::default() }
     }
 
     /// Runs it before edge 0, with that edge's certificate, and gives its URL.
-    pub fn start(&self, cluster: &Cluster) -> String {
+    pub fn start(&self, cluster: &Edges) -> String {
         let chain =
             CertificateDer::pem_file_iter(cluster.folder.path().join("edges/0/cert.pem")).unwrap();
         let key =
