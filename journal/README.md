@@ -34,6 +34,8 @@ A few entries name commits of branches that were squashed, which are no longer i
 **The server**
 - [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [storage-versions](storage-versions.md), [full-disk](full-disk.md)
 - [rotation](rotation.md): revoking subjects, and new keys with no restart
+- [outside-issuers](outside-issuers.md): tokens of a login service, and where its keys come from
+- [dialling](dialling.md): slow name servers, dead addresses, proxies and a public certificate
 - [silent-mistakes](silent-mistakes.md): an edited file, a misspelt role, and a device that may not read
 - [console](console.md): watching a thousand edges from one
 

@@ -5,9 +5,10 @@ mod player;
 mod programs;
 mod scenario;
 
-use std::fs;
+use std::{fs, process::Command};
 
 use driftwood_sdk_bundle::{Language, header, header_path};
+use driftwood_testkit::Edges;
 
 use crate::programs::Programs;
 
@@ -42,4 +43,30 @@ fn swift_is_generated_though_nothing_compiles_it() {
 fn the_c_header_is_current() {
     let is_current = fs::read_to_string(header_path()).unwrap() == header().unwrap();
     assert!(is_current, "run `cargo xtask sdk`, and bring sdk/unity/Runtime/Native.cs into line");
+}
+
+#[test]
+fn a_python_game_names_its_proxy_and_its_role() {
+    const GAME: &str = r#"
+import driftwood, socket, sys
+proxy = socket.create_server(("127.0.0.1", 0))
+proxy.settimeout(60)
+device = driftwood.Device(
+    "device", witness_folder="witness", edges=["https://edge.invalid:7400"], ca_pem=sys.argv[1],
+    sql="CREATE SET s (id BIGINT PRIMARY KEY); GRANT SELECT ON s TO a, b;",
+    token="e30.eyJpc3MiOiJsb2dpbiIsImF1ZCI6ImdhbWUiLCJzdWIiOiJhIn0.", role="a",
+    proxy=f"http://ann:pass@127.0.0.1:{proxy.getsockname()[1]}",
+)
+print(*iter(proxy.accept()[0].makefile().readline, "\n"))
+device.close()
+"#;
+    let (folder, edges) = (programs::bundle(Language::Python), Edges::stopped("", 1));
+    let mut game = Command::new("python3");
+    game.current_dir(&folder).args(["-c", GAME, &edges.operator_profile().ca]);
+    let output = game.output().unwrap();
+    let head = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        head.contains("CONNECT edge.invalid:7400") && head.contains("YW5uOnBhc3M="),
+        "{output:?}"
+    );
 }

@@ -18,7 +18,7 @@ fn the_console_shows_nothing_without_a_good_token_and_a_phone_only_its_view() {
     let _cluster = desk.up(1);
     let browser = Browser::open(&desk.profile().edges[0]);
     browser.types("#token", "nonsense\n");
-    browser.sees("#refusal", "not an EdDSA JWT");
+    browser.sees("#refusal", "not a JWT");
     browser.picture("entrance");
 
     browser.types("#token", &desk.run("token phone-1 --role phone"));

@@ -61,3 +61,21 @@ fn writes_that_an_edge_refuses_do_not_hold_up_the_views() {
     assert!(phone.sync().unwrap().safe);
     cluster.assert_count(6);
 }
+
+#[test]
+fn an_outside_token_with_no_role_needs_one_from_the_game_and_names_another_subject() {
+    // {"iss":"login","aud":"game","sub":"a"}, unsigned: only edges check that.
+    let token = "e30.eyJpc3MiOiJsb2dpbiIsImF1ZCI6ImdhbWUiLCJzdWIiOiJhIn0.";
+    let cluster = Cluster::stopped(1);
+    let mut config = cluster.config("a");
+    config.token = token.into();
+    let opened = Device::open(cluster.path("a"), config.clone());
+    assert!(matches!(opened, Err(Error::Config(advice)) if advice.contains("option `role`")));
+
+    config.role = Some("listener".into());
+    let phone = cluster.open("a", config);
+    phone.set_token(token).unwrap();
+    assert_eq!(phone.readable(), ["plays"]);
+    assert!(matches!(phone.set_token(&cluster.token("a")), Err(Error::Open(_))));
+    phone.set_token(&cluster.token("login#a")).unwrap();
+}
