@@ -18,6 +18,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [a proposal for exact counts](counting-proposal/proposal.md), [the objections to it](counting-proposal/objections.md), and their model
 - [ledgers](ledgers.md), [gossip](gossip.md): between edges
 - [tree-of-totals](tree-of-totals.md), [a-thousand-edges](a-thousand-edges.md), [edge-memory](edge-memory.md): at 30, 300 and 1,000 edges
+- [tables-in-pages](tables-in-pages.md): catching up, backups and a cut-off edge, in bounded memory
 - [what-a-write-rests-on](what-a-write-rests-on.md), [counting-after-a-seal](counting-after-a-seal.md), [safe-or-in-doubt](safe-or-in-doubt.md): keeping what was confirmed
 - [safe-counts](safe-counts.md): which counts a phone is sent, and what a carrier may count in a partition
 - [dead-keepers](dead-keepers.md), [sealing](sealing.md): a keeper that is gone, a ledger that is lost, and backups

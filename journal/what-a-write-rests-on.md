@@ -1,5 +1,7 @@
 # What a safe write rests on
 
+**Partly overturned** by [the older row that came back](bugs/older-row-comes-back.md): edits are now fetched in their peer's order, and a stamp is not shown before what it rests on.
+
 ## The problem
 
 Cut edge A off, and insert campaign 1 again there. Prepare its delete at A, and commit that at B. B says "safe". Wipe A: the row is back everywhere.

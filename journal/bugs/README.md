@@ -83,7 +83,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
 - [A view with large values could not be paged](next-too-large.md)
 - [An offline phone was refused a write that it could have made online](offline-write-refused.md)
-- [Open: an older row comes back until the write that removed it arrives](older-row-comes-back.md)
+- [An older row came back until the write that removed it arrived](older-row-comes-back.md)
 - [One bad sector could take both copies of a phone's record](one-sector-took-both-records.md)
 - [Damage to a page's header hid rows from a running replica](page-header-hides-rows.md)
 - [A `PN_COUNTER` stopped counting in silence](pn-counter-stops.md)

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    io::{self, Read},
     thread,
     time::{Duration, Instant},
 };
@@ -144,8 +145,35 @@ impl Client {
     }
 
     /// A snapshot of the database of the edge that is asked next. Needs the role `administrator`.
-    pub fn snapshot(&mut self) -> Result<Box<dyn std::io::Read + Send>, Error> {
+    pub fn snapshot(&mut self) -> Result<Box<dyn Read + Send>, Error> {
         self.endpoint.stream("/v1/backup", Vec::new())
+    }
+
+    /// Writes such a snapshot to `sink`. After a break it goes on where it was, for as long as the
+    /// edge comes back within the client's patience and has not started again.
+    pub fn copy_snapshot(&mut self, sink: &mut impl io::Write) -> io::Result<()> {
+        let (name, mut offset) = (rand::random::<u64>().to_string(), 0);
+        let (mut chunk, mut moved_at) = (vec![0; 64 << 10], Instant::now());
+        loop {
+            let query = [("name", &*name), ("offset", &offset.to_string())];
+            let error = match self.endpoint.stream("/v1/backup", query.into()) {
+                Ok(mut body) => loop {
+                    match body.read(&mut chunk) {
+                        Ok(0) => return Ok(()),
+                        Ok(bytes) => {
+                            sink.write_all(&chunk[..bytes])?;
+                            (offset, moved_at) = (offset + bytes, Instant::now());
+                        }
+                        Err(cause) => break self.endpoint.unreachable(cause),
+                    }
+                },
+                Err(error) => error,
+            };
+            if !error.is_passing() || moved_at.elapsed() >= self.patience {
+                return Err(io::Error::other(error));
+            }
+            pause();
+        }
     }
 
     /// Shows the edge that is asked next what `ClusterFolder::endorse` gave, for a change of keys or seats.

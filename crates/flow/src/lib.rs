@@ -26,7 +26,7 @@ pub use app::{
 pub use expr::{BinaryOp, Expr, Function, TypeError, UnaryOp};
 pub use graph::DenseMap;
 pub use holder::{Holder, Withheld};
-pub use inputs::{Author, Catalog, Edit, EditError};
+pub use inputs::{Author, Catalog, Edit, EditError, PageStart};
 pub use joins::{JoinCheck, JoinName, LargeJoin};
 pub use plan::{Aggregate, Outline, OutlineNode, Plan, TooLarge};
 pub use read::{Bookmark, Changes, Rows, Step};

@@ -50,7 +50,7 @@ pub(crate) fn require<T>(
 pub(crate) enum Space {
     /// An edge's identity.
     Edge = 1,
-    /// The checkpoint of the tables.
+    /// The checkpoint of the tables, and other pages of them: see `edge/edits/pages.rs`.
     Catalog = 2,
     /// Recent edits.
     Edits = 3,

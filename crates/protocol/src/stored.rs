@@ -17,45 +17,6 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, vec![TAG]).expect("stored types serialize").into()
 }
 
-/// Hands `take` what [`encode`] would give, in parts of about `part_bytes`. Returns the length.
-pub(crate) fn encode_in_parts(
-    value: &impl Serialize,
-    part_bytes: usize,
-    take: impl FnMut(&[u8]),
-) -> usize {
-    let parts = Parts { open: vec![TAG], part_bytes, taken_bytes: 0, take };
-    postcard::serialize_with_flavor(value, parts).expect("stored types serialize")
-}
-
-struct Parts<F> {
-    open: Vec<u8>,
-    part_bytes: usize,
-    taken_bytes: usize,
-    take: F,
-}
-
-impl<F: FnMut(&[u8])> postcard::ser_flavors::Flavor for Parts<F> {
-    type Output = usize;
-
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.try_extend(&[byte])
-    }
-
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        if self.open.len() >= self.part_bytes {
-            (self.take)(&self.open);
-            self.taken_bytes += self.open.drain(..).len();
-        }
-        self.open.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn finalize(mut self) -> postcard::Result<usize> {
-        (self.take)(&self.open);
-        Ok(self.taken_bytes + self.open.len())
-    }
-}
-
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
     match decode_front(bytes)? {
         (value, []) => Ok(value),

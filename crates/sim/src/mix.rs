@@ -229,6 +229,7 @@ impl Mix {
             },
             ..Self::quiet(edges)
         };
+        mix.tuning.lone_bytes = mix.tuning.log_bytes / 10;
         mix.tuning.piece_bytes = mix.tuning.piece_bytes.min(mix.tuning.page_bytes);
         mix
     }

@@ -4,7 +4,7 @@
 //! phone still holds, must then count exactly once. So must every later write.
 
 use anyhow::{Context, Result, ensure};
-use driftwood_protocol::{EdgeId, Salvage, copy_ledger};
+use driftwood_protocol::{EdgeId, MemoryStorage, Salvage, copy_ledger};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{disk::Disk, record::Claim, world::World};
@@ -66,10 +66,10 @@ impl World {
     pub fn restore_edge(&mut self, edge: EdgeId, snapshots: &mut [Disk]) -> Result<()> {
         let first = self.layout.ledgers_of(edge).next().context("it keeps no ledger")?;
         let mut disk = snapshots[usize::from(first.0)].clone();
-        let mut salvage = Salvage::default();
-        snapshots.iter_mut().try_for_each(|snapshot| salvage.add(snapshot))?;
+        let (mut salvage, mut scratch) = (Salvage::default(), MemoryStorage::default());
+        snapshots.iter_mut().try_for_each(|snapshot| salvage.add(snapshot, &mut scratch))?;
         salvage.charter.restoration = 1;
-        salvage.prepare(&mut disk);
+        salvage.prepare(&mut scratch, &mut disk);
         for ledger in self.layout.ledgers_of(edge) {
             copy_ledger(ledger, &mut snapshots[usize::from(ledger.0)], &mut disk);
             salvage.add_batches(ledger, &mut disk);

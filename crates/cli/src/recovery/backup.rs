@@ -22,7 +22,7 @@ use serde_json::json;
 
 use super::{
     Site,
-    manifest::{Manifest, Snapshot, now_ms},
+    manifest::{Manifest, Receipt, Snapshot, now_ms},
 };
 use crate::{answer::Answer, operator::status::survey, text::counted};
 
@@ -35,6 +35,9 @@ pub struct Options {
     /// A new or empty folder, or one in which a backup was interrupted.
     #[arg(value_name = "DIR")]
     backup: PathBuf,
+    /// Keep the snapshots that an interrupted backup has finished there. The backup is then as old as they are.
+    #[arg(long)]
+    resume: bool,
     /// Also copy keepers that reach no mate, and so may lack something that was folded.
     #[arg(long)]
     anyway: bool,
@@ -42,7 +45,7 @@ pub struct Options {
     site: Site,
 }
 
-pub fn run(Options { backup, anyway, site }: &Options) -> Result<()> {
+pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
     let (mut folder, began_ms, began) = (site.folder()?, now_ms(), Instant::now());
     let profile = folder.administrator()?;
     let mut client = Client::starting_at(&profile, 0)?;
@@ -53,21 +56,28 @@ pub fn run(Options { backup, anyway, site }: &Options) -> Result<()> {
         charter.layout.ledgers().all(|ledger| survey.ledgers.contains_key(&ledger.0)),
         "the edges have not said how every ledger stands; see `driftwood status`, and try again"
     );
-    let sources = choose_sources(&survey, &charter.layout, *anyway)?;
+    let mut sources = choose_sources(&survey, &charter.layout, *anyway)?;
     let _lock = claim(backup).with_context(|| format!("cannot back up to {}", backup.display()))?;
+    let (cluster, era) = (folder.file().id, charter.era());
+    let mut kept = sift(backup, |it| *resume && (it.cluster, it.era) == (cluster, era))?;
+    leave_out_kept(&mut sources, &mut kept, backup)?;
 
     let style = ProgressStyle::with_template("{bar:40} {pos} of {len} snapshots, {eta} left")?;
     let progress = ProgressBar::new(sources.len() as u64).with_style(style);
     let take = |(edge, ledgers)| {
         let snapshot = take(&profile, backup, edge, ledgers, &charter.layout, began);
         progress.inc(1);
-        snapshot.with_context(|| format!("no snapshot of edge {edge}; try again"))
+        let snapshot = snapshot
+            .with_context(|| format!("no snapshot of edge {edge}; try again, with --resume"))?;
+        let receipt = Receipt { cluster, era, began_ms, snapshot };
+        receipt.save(&Snapshot::folder(backup, edge)).map(|()| receipt)
     };
     let threads = ThreadPoolBuilder::new().num_threads(EDGES_AT_ONCE).build()?;
-    let snapshots: Result<Vec<_>> = threads.install(|| sources.into_par_iter().map(take).collect());
+    let taken: Result<Vec<_>> = threads.install(|| sources.into_par_iter().map(take).collect());
     progress.finish_and_clear();
-    let snapshots = snapshots?;
-    ensure!(client.charter()?.era() == charter.era(), "the cluster changed meanwhile; try again");
+    let began_ms = kept.iter().map(|it| it.began_ms).fold(began_ms, u64::min);
+    let snapshots = Vec::from_iter(kept.into_iter().chain(taken?).map(|it| it.snapshot));
+    ensure!(client.charter()?.era() == era, "the cluster changed meanwhile; try again");
 
     folder.record(
         &folder
@@ -84,14 +94,13 @@ pub fn run(Options { backup, anyway, site }: &Options) -> Result<()> {
         DecimalBytes(snapshots.iter().map(|it| it.bytes).sum()),
         began.elapsed(),
     );
-    let (cluster, restoration) = (folder.file().id, charter.restoration);
+    let restoration = charter.restoration;
     let manifest = Manifest { cluster, began_ms, restoration, layout: charter.layout, snapshots };
     manifest.save(backup)?;
     Answer::new(text, json!(manifest)).print(site.json)
 }
 
-/// Makes and locks the folder, and drops the snapshots that an interrupted run has left in it. They
-/// are of an earlier moment than the one that the new manifest will name.
+/// Makes and locks the folder.
 fn claim(backup: &Path) -> Result<File> {
     match fs::create_dir(backup) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
@@ -115,13 +124,44 @@ fn claim(backup: &Path) -> Result<File> {
     File::open(backup)?.sync_all()?;
     // The run that had the lock may have finished just now.
     check_is_unfinished()?;
+    Ok(lock)
+}
+
+/// Of the snapshots that an interrupted run has left, keeps the whole ones that are `wanted`.
+fn sift(backup: &Path, wanted: impl Fn(&Receipt) -> bool) -> Result<Vec<Receipt>> {
+    let mut kept = Vec::new();
     for entry in fs::read_dir(backup)? {
         let path = entry?.path();
         if Snapshot::is_folder(&path) {
-            fs::remove_dir_all(path)?;
+            let is_in_place = |it: &Receipt| Snapshot::folder(backup, it.snapshot.edge) == path;
+            match Receipt::load(&path).filter(|it| wanted(it) && is_in_place(it)) {
+                Some(receipt) => kept.push(receipt),
+                None => fs::remove_dir_all(path)?,
+            }
         }
     }
-    Ok(lock)
+    Ok(kept)
+}
+
+/// Leaves in `sources` only the ledgers that no `kept` snapshot is the backup of. If the edge of a kept
+/// one is needed for another ledger, it is copied afresh, with the ledgers that it has been chosen for.
+fn leave_out_kept(
+    sources: &mut BTreeMap<u16, Vec<u16>>,
+    kept: &mut Vec<Receipt>,
+    backup: &Path,
+) -> Result<()> {
+    loop {
+        let mut rest = sources.clone();
+        rest.retain(|_, ledgers| {
+            ledgers.retain(|ledger| !kept.iter().any(|it| it.snapshot.ledgers.contains(ledger)));
+            !ledgers.is_empty()
+        });
+        let Some(place) = kept.iter().position(|it| rest.contains_key(&it.snapshot.edge)) else {
+            *sources = rest;
+            return Ok(());
+        };
+        fs::remove_dir_all(Snapshot::folder(backup, kept.remove(place).snapshot.edge))?;
+    }
 }
 
 /// The edges to copy, each with the ledgers that it is chosen for.
@@ -172,7 +212,7 @@ fn take(
     let (mut client, folder) =
         (Client::only_at(profile, edge.into())?, Snapshot::folder(backup, edge));
     fs::create_dir(&folder)?;
-    io::copy(&mut client.snapshot()?, &mut File::create_new(folder.join(SNAPSHOT_FILE))?)?;
+    client.copy_snapshot(&mut File::create_new(folder.join(SNAPSHOT_FILE))?)?;
     // An edge that has started since it was chosen may have done so on another disk.
     let chosen_s = began.elapsed().as_secs();
     ensure!(client.status()?.uptime_s >= chosen_s, "it has just started again");

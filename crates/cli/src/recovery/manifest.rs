@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 const FILE_NAME: &str = "manifest.json";
+const RECEIPT_FILE: &str = "receipt.json";
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -33,6 +34,31 @@ pub struct Snapshot {
     pub ledgers: Vec<u16>,
     pub bytes: u64,
     pub xxh3: String,
+}
+
+/// Lies beside a snapshot once that is whole and checked, so that a backup which resumes can keep it.
+#[derive(Serialize, Deserialize)]
+pub struct Receipt {
+    pub cluster: u64,
+    /// The charter's, when the snapshot was taken.
+    pub era: u64,
+    /// As in the manifest.
+    pub began_ms: u64,
+    pub snapshot: Snapshot,
+}
+
+impl Receipt {
+    pub fn save(&self, folder: &Path) -> Result<()> {
+        Ok(fs::write(folder.join(RECEIPT_FILE), serde_json::to_vec(self)?)?)
+    }
+
+    /// `None` unless the snapshot in `folder` is still the one that its receipt describes.
+    pub fn load(folder: &Path) -> Option<Self> {
+        let receipt: Self =
+            serde_json::from_slice(&fs::read(folder.join(RECEIPT_FILE)).ok()?).ok()?;
+        let found = Snapshot::of(folder, receipt.snapshot.edge, Vec::new()).ok()?;
+        (found.xxh3 == receipt.snapshot.xxh3).then_some(receipt)
+    }
 }
 
 impl Manifest {

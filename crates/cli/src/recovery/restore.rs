@@ -11,6 +11,7 @@ use driftwood_lattice::Lattice;
 use driftwood_protocol::{Charter, EdgeId, Endorsement, Salvage, copy_ledger};
 use driftwood_store::{Options as StoreOptions, Store};
 use indicatif::{ProgressBar, ProgressIterator};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -42,6 +43,35 @@ pub struct Options {
     site: Site,
 }
 
+/// What a restore has decided, which every folder must share. It lies in each finished folder until
+/// the last is finished, so that an interrupted restore can go on.
+#[derive(Serialize, Deserialize)]
+struct Plan {
+    /// The manifest's `began_ms`.
+    backup_ms: u64,
+    is_of_all: bool,
+    /// What goes into `cluster.toml`.
+    since: Charter,
+    /// What goes into the data folders.
+    charter: Charter,
+    has_new_keys: bool,
+}
+
+impl Plan {
+    const FILE_NAME: &str = "unfinished-restore.json";
+
+    fn load(target: &Path) -> Option<Self> {
+        serde_json::from_slice(&fs::read(target.join(Self::FILE_NAME)).ok()?).ok()
+    }
+
+    fn save(&self, draft: &Path) -> Result<()> {
+        let file = File::create(draft.join(Self::FILE_NAME))?;
+        serde_json::to_writer(&file, self)?;
+        file.sync_all()?;
+        Ok(File::open(draft)?.sync_all()?)
+    }
+}
+
 pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Result<()> {
     let (mut folder, manifest) = (site.folder()?, Manifest::load(backup)?);
     ensure!(manifest.cluster == folder.file().id, "this is a backup of another cluster");
@@ -65,39 +95,58 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         data => data.clone().unwrap_or_else(|| folder.data_path(seat)),
     };
     let targets = Vec::from_iter(seats.iter().map(target));
-    for target in &targets {
+    let (mut earlier, mut unfinished) = (None::<Plan>, Vec::new());
+    for (&seat, target) in seats.iter().zip(&targets) {
+        let is_of_this_restore = |it: &Plan| {
+            (it.backup_ms, it.is_of_all) == (manifest.began_ms, *all)
+                && earlier.as_ref().is_none_or(|earlier| earlier.charter == it.charter)
+        };
+        if let Some(plan) = Plan::load(target).filter(is_of_this_restore) {
+            earlier = Some(plan);
+            continue;
+        }
         let is_free = fs::read_dir(target).map_or(true, |mut files| files.next().is_none());
         ensure!(is_free, "{} is not empty; move it away first", target.display());
+        unfinished.push((EdgeId(seat), target));
     }
     let scratch = Scratch::beside(&targets[0], backup)?;
-    let mut salvage = Salvage::default();
+    let (mut salvage, (mut tables, _folder)) = (Salvage::default(), scratch.empty()?);
     // A snapshot may be of a stolen edge, so its keys count only as far as they are endorsed.
     let (known, ca) = (known_keys(&folder, backup)?, folder.profile(String::new())?.ca);
     let is_good = |it: &Endorsement| is_endorsed(&ca, it.subject.as_bytes(), &it.proof);
     let mut vetted = known.clone();
     for snapshot in &manifest.snapshots {
         let (mut store, _copy) = scratch.open(snapshot)?;
-        let added = salvage.add(&mut store).and_then(|()| Charter::load(&mut store));
+        let added = salvage.add(&mut store, &mut tables).and_then(|()| Charter::load(&mut store));
         // That is how a store reports a read that failed.
         store.commit()?;
+        tables.commit()?;
         vetted.merge(&known.vet(&added?.unwrap_or_default(), is_good));
     }
-    salvage.charter = vetted.joined(&since);
-    let mut renewed = String::new();
-    if *all && renew_keys(&mut folder, &mut salvage.charter, *new_keys)? {
-        renewed = format!(
-            "\nSome keys are new. Give each machine cluster.toml, ca.pem and edges/N/ from {}.",
-            folder.path().display()
-        );
-    }
-    let progress = ProgressBar::new(seats.len() as u64);
-    for (&seat, target) in seats.iter().zip(&targets).progress_with(progress) {
-        restore(&scratch, &manifest, EdgeId(seat), &salvage, *all, target)?;
+    let plan = match earlier {
+        Some(plan) => plan,
+        None => {
+            let mut charter = vetted.joined(&since);
+            let has_new_keys = *all && renew_keys(&mut folder, &mut charter, *new_keys)?;
+            Plan { backup_ms: manifest.began_ms, is_of_all: *all, since, charter, has_new_keys }
+        }
+    };
+    salvage.charter = plan.charter.clone();
+    for (seat, target) in unfinished.into_iter().progress() {
+        restore(&scratch, &manifest, seat, &salvage, &mut tables, &plan, target)?;
     }
     if *all {
-        folder.record(&since)?;
+        folder.record(&plan.since)?;
         folder.found()?;
     }
+    targets.iter().try_for_each(|target| fs::remove_file(target.join(Plan::FILE_NAME)))?;
+    let renewed = match plan.has_new_keys {
+        true => format!(
+            "\nSome keys are new. Give each machine cluster.toml, ca.pem and edges/N/ from {}.",
+            folder.path().display()
+        ),
+        false => String::new(),
+    };
     let next = match edge {
         Some(_) => {
             "If its mates have lost their disks too, `driftwood status` will say what to do next."
@@ -185,6 +234,8 @@ fn renew_keys(
 struct Scratch<'a> {
     backup: &'a Path,
     parent: PathBuf,
+    /// Named after the first data folder, so that the next run finds what a killed one has left.
+    copies: TempDir,
     witnesses: TempDir,
 }
 
@@ -193,14 +244,26 @@ impl<'a> Scratch<'a> {
         let target = std::path::absolute(target)?;
         let parent = target.parent().context("the data folder cannot be the root")?.to_owned();
         fs::create_dir_all(&parent)?;
-        Ok(Self { backup, parent, witnesses: tempfile::tempdir()? })
+        let name = target.with_added_extension("restoring");
+        _ = fs::remove_dir_all(&name);
+        let name = name.file_name().context("the data folder has no name")?;
+        let copies = tempfile::Builder::new().prefix(name).rand_bytes(0).tempdir_in(&parent)?;
+        Ok(Self { backup, parent, copies, witnesses: tempfile::tempdir()? })
     }
 
     fn open(&self, snapshot: &Snapshot) -> Result<(Store, TempDir)> {
-        let copy = tempfile::tempdir_in(&self.parent)?;
+        let copy = tempfile::tempdir_in(&self.copies)?;
         snapshot.copy(self.backup, copy.path())?;
+        self.store_in(copy)
+    }
+
+    fn empty(&self) -> Result<(Store, TempDir)> {
+        self.store_in(tempfile::tempdir_in(&self.copies)?)
+    }
+
+    fn store_in(&self, folder: TempDir) -> Result<(Store, TempDir)> {
         let options = StoreOptions { witness_folder: self.witnesses.path().into() };
-        Ok((Store::open(copy.path(), options)?, copy))
+        Ok((Store::open(folder.path(), options)?, folder))
     }
 }
 
@@ -210,7 +273,8 @@ fn restore(
     manifest: &Manifest,
     seat: EdgeId,
     salvage: &Salvage,
-    is_one_of_all: bool,
+    tables: &mut Store,
+    plan: &Plan,
     target: &Path,
 ) -> Result<()> {
     let source = |ledger: u16| manifest.snapshots.iter().find(|it| it.ledgers.contains(&ledger));
@@ -218,18 +282,20 @@ fn restore(
     let sources = Vec::from_iter(ledgers.filter_map(|it| Some((it, source(it.0)?))));
     let first = sources.first().map(|&(_, snapshot)| snapshot).or(manifest.snapshots.first());
     let (mut store, draft) = scratch.open(first.context("the backup is empty")?)?;
-    salvage.prepare(&mut store);
+    salvage.prepare(tables, &mut store);
+    tables.commit()?;
     for (ledger, snapshot) in sources {
         let (mut source, _copy) = scratch.open(snapshot)?;
         copy_ledger(ledger, &mut source, &mut store);
         source.commit()?;
     }
     // In a cluster that lives on, their carriers have handed them over.
-    for ledger in salvage.charter.layout.ledgers_of(seat).filter(|_| is_one_of_all) {
+    for ledger in salvage.charter.layout.ledgers_of(seat).filter(|_| plan.is_of_all) {
         salvage.add_batches(ledger, &mut store);
     }
     store.commit()?;
     drop(store);
+    plan.save(draft.path())?;
     fs::rename(draft.path(), target)
         .with_context(|| format!("cannot make {}", target.display()))?;
     Ok(File::open(&scratch.parent)?.sync_all()?)

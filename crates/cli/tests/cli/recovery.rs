@@ -14,6 +14,8 @@ use driftwood::{App, Config, Device, Stage};
 use driftwood_client::{Client, Profile, api::Durability};
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
 use driftwood_protocol::LedgerId;
+use driftwood_store::{SNAPSHOT_FILE, verify_snapshot};
+use driftwood_testkit::Relay;
 use serde_json::{Value as Json, json};
 
 use crate::harness::{Desk, PINECREST, Running, assert_says, eventually};
@@ -404,6 +406,75 @@ fn an_interrupted_backup_is_run_again_and_no_other_folder_is_overwritten() {
     site.desk.run("restore saved --all");
     site.start([0]);
     site.assert_counts(7, 5);
+}
+
+#[test]
+fn a_snapshot_goes_on_where_its_connection_broke() {
+    let site = Site::new(1);
+    let folder = ClusterFolder::open(&site.desk.path("driftwood-cluster")).unwrap();
+    let mut profile = folder.administrator().unwrap();
+    let payload = "YWFh".repeat(20_000);
+    for id in 0..10 {
+        site.desk
+            .run(&format!("write insert campaigns id={id} contract=1 cap=1 payload={payload}"));
+    }
+    // No connection lasts for a fifth of it.
+    let relay = Relay::meddling(&profile.edges[0], |chunk| !chunk.is_down || chunk.offset < 60_000);
+    profile.edges[0] = relay.url.clone();
+    let copy = site.desk.path("copy");
+    fs::create_dir(&copy).unwrap();
+    let mut file = fs::File::create(copy.join(SNAPSHOT_FILE)).unwrap();
+    Client::only_at(&profile, 0).unwrap().copy_snapshot(&mut file).unwrap();
+    assert!(relay.counts.connections.load(Relaxed) > 1 && file.metadata().unwrap().len() > 600_000);
+    verify_snapshot(&copy).unwrap();
+    // The snapshot that is kept gives way to the next.
+    site.desk.run("backup saved");
+}
+
+#[test]
+fn a_backup_that_resumes_keeps_its_whole_snapshots_and_their_age() {
+    let mut site = Site::new(1);
+    let began_ms = |output: String| output.parse::<Json>().unwrap()["began_ms"].as_u64().unwrap();
+    site.desk.run("write add impressions 7 --amount 2");
+    let first_ms = began_ms(site.desk.run("backup saved --json"));
+    site.desk.shell("rm saved/manifest.json && cp -r saved torn");
+    site.desk.shell("truncate -s 5000 torn/edge-0/driftwood.db");
+    site.desk.run("write add impressions 7 --amount 3");
+    assert_eq!(began_ms(site.desk.run("backup saved --resume --json")), first_ms);
+    assert!(began_ms(site.desk.run("backup torn --resume --json")) > first_ms);
+
+    for (backup, count) in [("saved", 2), ("torn", 5)] {
+        site.destroy([0]);
+        site.desk.run(&format!("restore {backup} --all"));
+        site.start([0]);
+        site.assert_counts(7, count);
+    }
+}
+
+#[test]
+fn an_interrupted_restore_goes_on_with_the_folders_that_it_has_not_written() {
+    let mut site = Site::new(3);
+    site.add_campaign(7);
+    site.desk.run("write add impressions 7 --amount 5");
+    site.assert_counts(7, 5);
+    site.desk.run("backup saved");
+    site.destroy(0..3);
+    // No folder can take the place of this link, so the restore stops after the first.
+    site.desk.shell(
+        "mkdir driftwood-cluster/data/0.restoring && ln -s nowhere driftwood-cluster/data/1",
+    );
+    site.desk.fails("restore saved --all", "cannot make");
+    site.desk.shell("rm driftwood-cluster/data/1 && touch driftwood-cluster/data/0/kept");
+    site.desk.run("restore saved --all");
+    site.desk.shell(
+        "rm driftwood-cluster/data/0/kept && test $(ls -A driftwood-cluster/data | wc -l) = 3",
+    );
+    site.desk.fails("restore saved --all", "is not empty");
+
+    site.start(0..3);
+    site.desk.run("write add impressions 7 --amount 1 --at 0");
+    site.assert_counts(7, 6);
+    assert_says(&site.desk.run("read campaigns 7 --at 2"), "1000000000");
 }
 
 #[test]

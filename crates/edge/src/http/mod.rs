@@ -41,6 +41,7 @@ use axum::{
     middleware::{Next, from_fn_with_state},
     response::Response,
 };
+pub(crate) use backup::Snapshots;
 use driftwood_flow::RelationId;
 use driftwood_protocol::{Caller, Charter, EdgeId, Refusal, Version};
 pub(crate) use listener::accept_clients;
@@ -87,7 +88,7 @@ pub(crate) struct Service {
     pub turnstile: Turnstile,
     pub appointments: Appointments,
     pub surveyor: Surveyor,
-    pub snapshots: backup::Snapshots,
+    pub snapshots: Arc<tokio::sync::Mutex<Snapshots>>,
     pub packs: Arc<Packs>,
     /// Where devices should look for packs first.
     pub packs_at: Option<HeaderValue>,

@@ -114,7 +114,7 @@ impl Server {
             turnstile: Turnstile::default(),
             buffers: Budget::new(http::BUFFERS_BYTES),
             appointments: Appointments::new(Instant::now()),
-            snapshots: Arc::new(data.clone().into()),
+            snapshots: http::Snapshots::of(data.clone()),
             surveyor: Surveyor::new(keyring.clone()),
             network: options.network.clone().unwrap_or_else(|| Arc::new(Direct)),
             packs: packs.clone(),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use driftwood_lattice::{
-    Dot, DotSet, Lattice,
+    Actor, Dot, DotSet, Lattice,
     table::{Cell, ColumnId, Record, Table, Transition},
 };
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,22 @@ pub struct Catalog {
     seen: DotSet,
 }
 
+/// Where a [page](Catalog::page_since) starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageStart {
+    table: RelationId,
+    presence: Dot,
+}
+
+impl PageStart {
+    /// That of the first page.
+    pub const FIRST: Self =
+        Self { table: RelationId(0), presence: Dot { actor: Actor(0), seq: 0 } };
+}
+
+/// About what a value takes in a page besides its text: a number, or its share of the row's dots.
+const VALUE_BYTES: usize = 12;
+
 static EMPTY: Table<Row> = Table::new();
 
 impl Catalog {
@@ -34,6 +50,47 @@ impl Catalog {
     pub fn since(&self, peer_seen: &DotSet) -> Self {
         let tables = self.tables.iter().map(|(&id, table)| (id, table.since(peer_seen)));
         Self::from_parts(tables, self.seen.clone())
+    }
+
+    /// About `bytes` of the rows and updates in [`Self::since`], and where the next page starts, if
+    /// there is one. A page names no edit and no death: the [`Self::last_page`] does.
+    pub fn page_since(
+        &self,
+        peer_seen: &DotSet,
+        start: PageStart,
+        bytes: usize,
+    ) -> (Self, Option<PageStart>) {
+        let size = |value: &Value| VALUE_BYTES + value.text_bytes().unwrap_or(0) as usize;
+        let (mut tables, mut room, mut next) = (Vec::new(), bytes.max(1), None);
+        for (&id, table) in self.tables.range(start.table..) {
+            let first = if id == start.table { start } else { PageStart::FIRST };
+            let (page, rest) = table.page_since(peer_seen, first.presence, &mut room, size);
+            tables.push((id, page));
+            next = rest.map(|presence| PageStart { table: id, presence });
+            if next.is_some() {
+                break;
+            }
+        }
+        (Self::from_parts(tables.into_iter(), DotSet::new()), next)
+    }
+
+    /// What completes the pages: every death, and the dots of every edit. A few bytes a row at most.
+    pub fn last_page(&self) -> Self {
+        let deaths = self.tables.iter().map(|(&id, it)| (id, Table::of_deaths(it.dead().clone())));
+        Self::from_parts(deaths, self.seen.clone())
+    }
+
+    /// All of [`Self::since`] in pages of about `bytes`, the last page included.
+    pub fn pages_since(&self, peer_seen: &DotSet, bytes: usize) -> impl Iterator<Item = Self> {
+        let mut start = Some(PageStart::FIRST);
+        std::iter::from_fn(move || {
+            let (mut page, next) = self.page_since(peer_seen, start?, bytes);
+            start = next;
+            if next.is_none() {
+                page.merge(&self.last_page());
+            }
+            Some(page)
+        })
     }
 
     /// Checks that a catalog from the network or the disk suits `app`. Do so before merging it.
@@ -56,38 +113,24 @@ impl Catalog {
         })
     }
 
-    /// The dots that `delta`, which is one write, would kill before they have arrived, with their key.
-    /// That is known only in a table where the write is one insert, or one delete of a row that is here.
-    pub fn absent_removed_by(
-        &self,
-        delta: &Self,
-    ) -> impl Iterator<Item = (RelationId, Key, DotSet)> {
-        delta.tables.iter().filter_map(|(&id, changes)| {
-            let table = self.table(id);
+    /// Whether `delta` kills a dot that has not arrived here, and is not known to be dead.
+    pub fn lacks_some_killed_by(&self, delta: &Self) -> bool {
+        delta.tables.iter().any(|(&id, changes)| {
             let absent = changes.dead().difference(&delta.seen).difference(&self.seen);
-            let absent = absent.difference(table.dead());
-            if absent.is_empty() || changes.waiting().next().is_some() {
-                return None;
-            }
-            // Each delete has one dot, which is born dead.
-            let deletes = changes.dead().intersection(&delta.seen).iter().take(2).count();
-            let (owner, (_, it)) = match (changes.incarnations().take(2).count(), deletes) {
-                (1, 0) => (changes, changes.incarnations().next()?),
-                (0, 1) => {
-                    let mut dead = changes.dead().runs();
-                    (table, dead.find_map(|run| table.incarnations_within(run).next())?)
-                }
-                _ => return None,
-            };
-            Some((id, Row::key(&it.row()[..owner.key_len()?]), absent))
+            !self.table(id).dead().covers(&absent)
         })
     }
 
     /// For a delta: the dots of the earlier edits whose rows and cells it removes or updates.
     pub fn predecessors(&self) -> DotSet {
         let mut dots = DotSet::join_all(self.tables.values().map(Table::dead));
-        dots.merge(&self.tables.values().flat_map(Table::awaited).collect());
+        dots.merge(&self.awaited());
         dots.difference(&self.seen)
+    }
+
+    /// The presence dots of the rows that it updates, and does not have.
+    pub fn awaited(&self) -> DotSet {
+        self.tables.values().flat_map(Table::awaited).collect()
     }
 
     /// Has a delta repeat that some dots of `table` are dead.

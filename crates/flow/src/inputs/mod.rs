@@ -6,6 +6,6 @@ mod slots;
 pub(crate) mod tallies;
 pub(crate) mod visible;
 
-pub use catalog::Catalog;
 pub(crate) use catalog::Observer;
+pub use catalog::{Catalog, PageStart};
 pub use edit::{Author, Edit, EditError};

@@ -35,8 +35,9 @@ mod encoding;
 mod heading;
 mod incarnation;
 mod merging;
+mod paging;
 
-use std::{fmt::Debug, slice};
+use std::fmt::Debug;
 
 pub use cell::{Cell, ColumnRule, Merge};
 pub use draft::Draft;
@@ -156,24 +157,6 @@ impl<R: Record> Table<R> {
     /// How many leading columns are the key, if there is a row to tell.
     pub fn key_len(&self) -> Option<usize> {
         (!self.live.is_empty()).then_some(self.key_len)
-    }
-
-    /// The delta that brings up to date a peer which has merged the edits that minted `seen`.
-    pub fn since(&self, seen: &DotSet) -> Self {
-        let mut delta = Self { dead: self.dead.clone(), key_len: self.key_len, ..Self::new() };
-        let mut merging = delta.merging(|_| {});
-        let unseen = |cell: &Cell<R::Value>| !seen.contains(cell.stamp.dot);
-        for (presence, incarnation) in self.incarnations() {
-            if seen.contains(presence) {
-                merging.add_cells(presence, &Vec::from_iter(incarnation.updates().filter(unseen)));
-            } else {
-                merging.add_incarnation(presence, incarnation);
-            }
-        }
-        for (presence, cell) in self.waiting_cells().filter(|(_, cell)| unseen(cell)) {
-            merging.add_cells(presence, slice::from_ref(cell));
-        }
-        delta
     }
 
     fn presences(&self, key: R::Key) -> impl Iterator<Item = Dot> {

@@ -2,7 +2,8 @@
 //!
 //! That is how an edge with an old or empty disk catches up, how a keeper gets its ledger back,
 //! how edits that have left the logs are repaired, and how a read token is reached. An answer
-//! counts only if it echoes the question's nonce. Cost: the difference, found by digests.
+//! counts only if it echoes the question's nonce. A peer with more than a page of edits to send sends a
+//! page in its place, and is asked again. Cost: the difference, found by digests.
 //!
 //! An edge has caught up once every member of its [quorum](super::quorum) has answered, but for
 //! those that are left out. No timer ends that wait. Members that are in doubt themselves answer
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Edge, Io, Parts,
     ancestry::Forebears,
+    edits::{Page, Portion},
     gather::Gathered,
     identity::Identity,
     ledger::{Ledgers, Summary},
@@ -35,6 +37,8 @@ const PATIENCE_ROUNDS: u32 = 5;
 const LAPSE_ROUNDS: u32 = 4;
 /// The hops of an edge that is not in doubt, or has the state of one that is not.
 const WHOLE: u8 = u8::MAX;
+/// What a question may draw.
+const REPLIES: [Topic; 2] = [Topic::Page, Topic::Answer];
 
 /// What the state of an edge that answers is worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +55,8 @@ pub(super) struct CatchUp {
     peers: BTreeMap<EdgeId, Peer>,
     /// Peers to ask once, whatever else is needed.
     requested: BTreeSet<EdgeId>,
+    /// The peer that is sending pages of edits. No other is asked meanwhile: it would send the same.
+    paging: Option<EdgeId>,
     questions: u64,
     rounds: u32,
     /// The shell says that no edge has had this seat before, so that this one has lost nothing. That
@@ -89,6 +95,8 @@ struct Question {
     nonce: u64,
     repeat_at: Millis,
     silent_rounds: u32,
+    /// It has overtaken the last page of edits.
+    early_answer: Option<Box<Answer>>,
 }
 
 impl CatchUp {
@@ -117,7 +125,7 @@ impl CatchUp {
         let is_old = last.wrapping_sub(ask.nonce) < 1 << 32;
         if !is_old {
             *last = ask.nonce;
-            io.links.withdraw(from, Topic::Answer);
+            REPLIES.into_iter().for_each(|topic| io.links.withdraw(from, topic));
         }
     }
 
@@ -264,7 +272,7 @@ impl CatchUp {
     ) {
         let catching_up = identity.catching_up;
         for (&edge, peer) in &mut self.peers {
-            let is_arriving = io.links.is_receiving(edge, Topic::Answer);
+            let is_arriving = REPLIES.into_iter().any(|it| io.links.is_receiving(edge, it));
             if is_arriving && peer.open.is_none() {
                 peer.open = peer.lapsed.take();
             }
@@ -277,6 +285,7 @@ impl CatchUp {
                 question.silent_rounds = 0;
             } else if question.silent_rounds >= LAPSE_ROUNDS {
                 (peer.lapsed, peer.rests_until) = (peer.open.take(), io.now + RETRY_MS);
+                self.paging.take_if(|it| *it == edge);
             } else if question.repeat_at <= io.now {
                 question.repeat_at = io.now + RETRY_MS;
                 peer.ask(edge, catching_up, parts, io);
@@ -302,8 +311,11 @@ impl CatchUp {
         needed.extend(awaited);
         needed.extend(&self.requested);
         needed.sort_by_key(|edge| self.peers.get(edge).map_or(0, |peer| peer.rests_until));
-        for edge in needed {
-            if is_heavy && self.peers.values().any(|peer| peer.open.is_some()) {
+        for edge in self.paging.map_or(needed, |peer| vec![peer]) {
+            if is_heavy
+                && self.paging.is_none()
+                && self.peers.values().any(|peer| peer.open.is_some())
+            {
                 break;
             }
             let peer = self.peers.entry(edge).or_default();
@@ -313,28 +325,66 @@ impl CatchUp {
                 let lapsed = peer.lapsed.take().map(|it| (it.number, it.nonce));
                 let (number, nonce) = lapsed.unwrap_or((self.questions, io.links.nonce()));
                 let repeat_at = io.now + RETRY_MS;
-                peer.open = Some(Question { number, nonce, repeat_at, silent_rounds: 0 });
+                peer.open = Some(Question {
+                    number,
+                    nonce,
+                    repeat_at,
+                    silent_rounds: 0,
+                    early_answer: None,
+                });
                 peer.ask(edge, catching_up, parts, io);
             }
         }
     }
 
+    pub fn on_page(
+        &mut self,
+        from: EdgeId,
+        nonce: u64,
+        page: Page,
+        has_answer: bool,
+        parts: &mut Parts,
+        io: &mut Io,
+    ) -> Result<(), WireError> {
+        let Some(peer) = self.peers.get_mut(&from) else { return Ok(()) };
+        let Some(mut question) = peer.take_question(nonce) else { return Ok(()) };
+        let overtaker = question.early_answer.take();
+        // The word that a long question has arrived may be late, and the next would be dropped meanwhile.
+        io.links.withdraw(from, Topic::Ask);
+        // Pages of two peers would each undo the other's, unless the two had the same edits.
+        let has_turn = *self.paging.get_or_insert(from) == from;
+        if has_turn && has_answer {
+            peer.open =
+                Some(Question { repeat_at: io.now + RETRY_MS, silent_rounds: 0, ..question });
+        } else {
+            self.requested.insert(from);
+        }
+        if has_turn {
+            parts.edits.on_page(from, page, io).inspect_err(|_| self.paging = None)?;
+        }
+        overtaker.map_or(Ok(()), |answer| self.on_answer(from, *answer, parts, io))
+    }
+
     pub fn on_answer(
         &mut self,
         from: EdgeId,
-        answer: &Answer,
+        answer: Answer,
         parts: &mut Parts,
         io: &mut Io,
     ) -> Result<(), WireError> {
         // The nonce shows that the answer was made after this run began. So however late it comes,
         // what it vouches for covers all that this edge's lost disk had called safe.
         let Some(peer) = self.peers.get_mut(&from) else { return Ok(()) };
-        let mut asked = [&mut peer.open, &mut peer.lapsed].into_iter();
-        let Some(question) = asked.find_map(|it| it.take_if(|open| open.nonce == answer.nonce))
-        else {
+        let Some(question) = peer.take_question(answer.nonce) else { return Ok(()) };
+        if parts.edits.is_early(&answer.edits) {
+            peer.open = Some(Question { early_answer: Some(Box::new(answer)), ..question });
             return Ok(());
-        };
-        parts.edits.on_missing(from, &answer.edits, io)?;
+        }
+        self.paging.take_if(|it| *it == from);
+        if !parts.edits.on_missing(from, &answer.edits, io)? {
+            self.requested.insert(from);
+            return Ok(());
+        }
         parts.tree.hear(&answer.totals, io.disk);
         parts.own_adds.hear(&answer.bounds, &mut parts.ledgers, &mut parts.tree, io);
         answer.summaries.iter().for_each(|(ledger, summary)| summary.keep(*ledger, io.disk));
@@ -359,7 +409,7 @@ impl CatchUp {
         if answer.is_caught_up {
             parts.quorum.vouch_for(from, io.disk);
         }
-        let &Answer { lineage, has_more_forebears, credit, vouches, .. } = answer;
+        let Answer { lineage, has_more_forebears, credit, vouches, .. } = answer;
         peer.wants_all_forebears &= has_more_forebears;
         let is_stuck =
             credit.hops < WHOLE && peer.answered.as_ref().is_some_and(|it| it.credit == credit);
@@ -380,10 +430,15 @@ impl CatchUp {
 }
 
 impl Peer {
+    fn take_question(&mut self, nonce: u64) -> Option<Question> {
+        let mut asked = [&mut self.open, &mut self.lapsed].into_iter();
+        asked.find_map(|it| it.take_if(|open| open.nonce == nonce))
+    }
+
     /// Sends the question that is open.
     fn ask(&self, edge: EdgeId, is_catching_up: bool, parts: &mut Parts, io: &mut Io) {
         let Some(Question { nonce, .. }) = self.open else { return };
-        let (seen, totals) = (parts.edits.describe(), parts.tree.describe(edge));
+        let (edits, totals) = (parts.edits.describe(), parts.tree.describe(edge));
         let (charter_digest, ledgers) = (parts.amendments.digest, parts.ledgers.ask(edge));
         let summaries = parts.ledgers.summaries_wanted(is_catching_up);
         // Once is enough: what the peer takes on later was never on the disk that is lost.
@@ -395,7 +450,7 @@ impl Peer {
         let ask = Ask {
             nonce,
             charter_digest,
-            seen,
+            edits,
             totals,
             ledgers,
             summaries,
@@ -416,7 +471,12 @@ pub(super) fn answer(
     parts: &mut Parts,
     io: &mut Io,
 ) {
-    if !io.links.is_sending(from, Topic::Answer) {
+    if !REPLIES.into_iter().any(|topic| io.links.is_sending(from, topic)) {
+        let Portion { page, last } = parts.edits.missing(&ask.edits, io);
+        if let Some(page) = page {
+            io.send(from, Message::Page { nonce: ask.nonce, page, has_answer: last.is_some() });
+        }
+        let Some(edits) = last else { return };
         io.note("questions_answered");
         parts.ledgers.show_all(&mut parts.tree);
         let page =
@@ -433,7 +493,7 @@ pub(super) fn answer(
             has_more_forebears: recent.is_some(),
             forebears: recent.unwrap_or_else(|| forebears.clone()),
             charter: parts.amendments.unless(ask.charter_digest),
-            edits: parts.edits.missing(&ask.seen, io),
+            edits,
             totals: parts.tree.differences(&ask.totals),
             bounds: Bounds::beyond_tree(&parts.ledgers, &mut parts.tree),
             roll_call: parts.roll_call.stage(),

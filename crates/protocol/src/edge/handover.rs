@@ -45,7 +45,8 @@ impl Edge {
         let has_all_edits = match message {
             Message::Hello(hello) => hello.edits_digest == self.parts.edits.digest(),
             Message::News(dots) => dots.covers(self.parts.edits.seen()),
-            Message::Offer(..) | Message::Edits(_) | Message::Answer(_) => return false,
+            Message::Offer(..) | Message::Edits { .. } => return false,
+            Message::Answer(_) | Message::Page { .. } => return false,
             _ => false,
         };
         if has_all_edits && !self.links.may_be_dead(from) && self.neighbours.members.contains(&from)

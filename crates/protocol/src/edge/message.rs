@@ -8,6 +8,7 @@ use super::{
     ancestry::Forebears,
     catch_up::Credit,
     clients::{GrowthWord, LookupMessage},
+    edits::{Holdings, Missing, Page},
     gather::Gathered,
     ledger::{FoldedAnswer, FoldedAsk, GapWord, Holding, MarksWord, Offered, Summary, Word},
     lineages::Lineages,
@@ -43,8 +44,11 @@ pub(super) enum Message {
     News(DotSet),
     /// "Send me these edits."
     Want(DotSet),
-    /// Encoded catalog deltas.
-    Edits(Vec<Bytes>),
+    /// Encoded catalog deltas, and the edits that must be merged before them.
+    Edits {
+        edits: Vec<Bytes>,
+        earlier: DotSet,
+    },
     /// "Some of what you want has left my log: [`Message::Ask`] for it."
     Unlogged,
 
@@ -65,6 +69,12 @@ pub(super) enum Message {
     /// "This is what I have. Send the rest."
     Ask(Ask),
     Answer(Answer),
+    /// "You lack more edits than an answer holds. Take these, and ask again unless the answer follows."
+    Page {
+        nonce: u64,
+        page: Page,
+        has_answer: bool,
+    },
 
     /// Part of a long message.
     Piece(Piece),
@@ -166,7 +176,7 @@ pub(super) struct Hello {
 pub(super) struct Ask {
     pub nonce: u64,
     pub charter_digest: u64,
-    pub seen: DotSet,
+    pub edits: Holdings,
     pub totals: Vec<(Node, Buckets)>,
     pub ledgers: Vec<FoldedAsk>,
     pub summaries: Vec<LedgerId>,
@@ -208,16 +218,6 @@ pub(super) struct Answer {
     pub summaries: Vec<(LedgerId, Summary)>,
 }
 
-/// The edits that an asker lacks.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Missing {
-    /// One by one, as they were made.
-    Logged(Vec<Bytes>),
-    /// As the difference of two states, which is of use to the asker alone. Those that devices are to
-    /// [relay](crate::relay) come one by one as well.
-    State { unsettled: Vec<Bytes>, difference: Bytes },
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Piece {
     pub topic: Topic,
@@ -250,6 +250,7 @@ pub(super) enum Topic {
     Report(Node),
     Totals,
     Answer,
+    Page,
     News,
     Charter,
     Summary(LedgerId),
@@ -269,12 +270,13 @@ impl Message {
     /// `None` for messages that have a bound of their own.
     pub fn topic(&self) -> Option<Topic> {
         match self {
-            Self::Edits(_) => Some(Topic::Edits),
+            Self::Edits { .. } => Some(Topic::Edits),
             Self::Report(report) => Some(Topic::Report(report.node)),
             Self::Totals(_) => Some(Topic::Totals),
             Self::Counted(..) => Some(Topic::Counted),
             Self::Lookup(message) => message.topic(),
             Self::Answer(_) => Some(Topic::Answer),
+            Self::Page { .. } => Some(Topic::Page),
             Self::Charter(_) => Some(Topic::Charter),
             Self::News(_) => Some(Topic::News),
             Self::Want(_) => Some(Topic::Want),
@@ -299,7 +301,8 @@ impl Message {
         matches!(
             self,
             Self::News(_)
-                | Self::Edits(_)
+                | Self::Edits { .. }
+                | Self::Page { .. }
                 | Self::Answer(_)
                 | Self::Noted(_)
                 | Self::Pact(..)

@@ -375,7 +375,9 @@ impl Edge {
                 edits.on_news(from, &dots, io);
             }
             Message::Want(dots) => edits.on_want(from, &dots, io),
-            Message::Edits(deltas) => edits.on_edits(from, &deltas, io)?,
+            Message::Edits { edits: deltas, earlier } => {
+                edits.on_edits(from, deltas, earlier, io)?
+            }
             Message::Unlogged => self.catch_up.request(from),
             Message::Offer(session, offers) => {
                 if ledgers.lacks_any(&offers) {
@@ -440,7 +442,10 @@ impl Edge {
             Message::Challenge(session) => io.send(from, Message::Echo(session)),
             Message::Echo(session) => io.links.hear_echo(from, session),
             Message::Answer(answer) => {
-                self.catch_up.on_answer(from, &answer, &mut self.parts, io)?
+                self.catch_up.on_answer(from, answer, &mut self.parts, io)?
+            }
+            Message::Page { nonce, page, has_answer } => {
+                self.catch_up.on_page(from, nonce, page, has_answer, &mut self.parts, io)?
             }
             Message::Lineages { lineages, is_reply } => {
                 roll_call.on_lineages(from, &lineages, is_reply, io)
@@ -516,7 +521,7 @@ impl Edge {
         if is_new_round {
             self.links.on_round(self.lag.note_round(), now);
             let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
-            self.parts.edits.settle(&self.neighbours, io);
+            self.parts.edits.on_round(&self.neighbours, &mut self.parts.roll_call, io);
             self.say_hellos(now);
         }
         self.regain_vote(now, disk);
@@ -655,6 +660,11 @@ impl Edge {
     /// The application by which devices are served: the latest version that a second disk has.
     pub fn app_for_devices(&self) -> &Arc<App> {
         &self.parts.amendments.safe_version.app
+    }
+
+    /// The edits that devices are sent. For checks only.
+    pub fn edits_for_devices(&self) -> &driftwood_lattice::DotSet {
+        self.parts.edits.safe.catalog().seen()
     }
 
     /// Has [`Output::Changed`] include `relation` from now on.

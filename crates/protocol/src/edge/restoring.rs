@@ -6,11 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use driftwood_flow::Catalog;
 use driftwood_lattice::Lattice;
 
 use super::{
-    edits::{store_tables, stored_tables},
+    edits::MergedTables,
     ledger::{store_if_new, stored_batches},
     tree::Tree,
 };
@@ -28,15 +27,19 @@ pub struct Salvage {
     /// If every edge is restored, give it a `restoration` above any before it. Ledgers then stop
     /// waiting for what was folded after the backup, and devices forget their views.
     pub charter: Charter,
-    tables: Catalog,
+    tables: MergedTables,
     batches: BTreeMap<BatchId, Batch>,
 }
 
 impl Salvage {
-    /// Takes in one snapshot.
-    pub fn add(&mut self, snapshot: &mut dyn Storage) -> Result<(), OpenError> {
+    /// Takes in one snapshot. Its tables go to `scratch`, a disk that was empty before the first.
+    pub fn add(
+        &mut self,
+        snapshot: &mut dyn Storage,
+        scratch: &mut dyn Storage,
+    ) -> Result<(), OpenError> {
         let charter = Charter::load(snapshot)?.ok_or(OpenError::Damaged("charter"))?;
-        self.tables.merge(&stored_tables(&charter.versions.vocabulary(), snapshot)?);
+        self.tables.add(&charter.versions.vocabulary(), snapshot, scratch)?;
         self.batches.extend(stored_batches(snapshot)?.into_iter().map(|it| (it.id, it)));
         self.charter.merge(&charter);
         Ok(())
@@ -44,10 +47,10 @@ impl Salvage {
 
     /// Leaves only the merged tables and charter on `disk`, which is a copy of one of the snapshots.
     /// Then [copy](copy_ledger) each ledger that the seat keeps, and commit. No witness may vouch for it.
-    pub fn prepare(&self, disk: &mut dyn Storage) {
+    pub fn prepare(&self, scratch: &mut dyn Storage, disk: &mut dyn Storage) {
         disk.delete_prefix(&Space::Charter.key(&[]));
         self.charter.save(disk);
-        store_tables(&self.tables, disk);
+        MergedTables::copy(scratch, disk);
         let others =
             [Space::Edge, Space::Summaries, Space::Withheld, Space::Overlay, Space::Overlaid];
         for space in LEDGER_SPACES.into_iter().chain(others) {

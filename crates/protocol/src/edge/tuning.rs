@@ -9,10 +9,12 @@ pub struct Tuning {
     /// Gossip longer than this goes piece by piece, so that it cannot clog a link. The slowest link
     /// should carry four pieces in well under three seconds.
     pub piece_bytes: usize,
-    /// About the most edits, or carried batches, that answer one question.
+    /// A page of the edits, rows or carried batches that a peer lacks has a small multiple of this.
     pub page_bytes: usize,
     /// Logs grow at least this large before a checkpoint: more is cheaper, but slower to replay.
     pub log_bytes: usize,
+    /// Of the edits that no other edge has, the newest this much are kept one by one. Older ones are merged.
+    pub lone_bytes: usize,
     /// Up to this many changed totals are shown at once. More wait a moment, to be shown together.
     pub prompt_cells: usize,
     /// While a keeper is silent, its mates let this much pile up before they fold without it.
@@ -37,6 +39,7 @@ impl Default for Tuning {
             piece_bytes: 32 << 10,
             page_bytes: 1 << 20,
             log_bytes: 2 << 20,
+            lone_bytes: 256 << 10,
             prompt_cells: 512,
             unfolded_bytes: 4 << 20,
             reserve_updates: 1 << 16,

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use driftwood_flow::{App, Catalog, Edit, Key, RelationId, Replica, Row, TallyOp, Value};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
-    Caller, Coverage, Durability, EdgeId, MemoryStorage, RelayKeys, RelayRequest, Request,
+    Caller, Charter, Coverage, Durability, EdgeId, MemoryStorage, RelayKeys, RelayRequest, Request,
     Response, Stamp, SyncRequest, Tuning, Write, device::Outcome,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -82,10 +82,43 @@ fn a_phone_that_cannot_carry_all_is_never_wrongly_called_current() {
     assert!(crossings.current > 100 && crossings.not_current > 100, "{crossings:?}");
 }
 
+/// Stop 7 of `docs/promises.md`: two histories that differ only in an edit which the phone does not carry.
+#[test]
+fn beyond_the_bound_a_phone_keeps_its_list_and_is_not_current_until_the_sides_meet() {
+    let [closed, open] = [0, 9].map(|cap: i64| {
+        let (mut scene, mut visitor) = apart(Tuning { relay_bytes: 0, ..Tuning::default() });
+        scene.write(0, Write::Table(insert("items", [2.into(), 1.into(), cap.into(), "".into()])));
+        assert!(visitor.sync(&mut scene, 0));
+        let list = visitor.rows();
+        scene.write(2, Write::Table(insert("owners", [1.into(), true.into(), 0.into()])));
+        scene.write(2, Write::Table(delete("items", 1)));
+        assert!(!visitor.phone.sync(&mut scene.cluster, 2).current);
+        assert_eq!(visitor.rows(), list);
+        let known = (visitor.phone.disk.clone(), scene.cluster.edge(2).replica().catalog().clone());
+
+        scene.heal();
+        assert!(visitor.sync(&mut scene, 2));
+        (known, Vec::from_iter(visitor.rows()[0].iter().filter_map(|row| row[0].as_int())))
+    });
+    assert!(closed.0 == open.0, "the phone or its edge can tell the two histories apart");
+    assert_eq!((closed.1, open.1), (vec![0], vec![0, 2]));
+}
+
 #[test]
 #[should_panic(expected = "the removal has not arrived")]
-fn known_issue_beyond_the_bound_a_phone_keeps_a_row_that_its_edge_has_removed() {
-    let (mut scene, mut visitor) = apart(Tuning { relay_bytes: 0, ..Tuning::default() });
+fn known_issue_a_phone_that_has_met_an_edit_under_a_new_file_keeps_its_list_across_a_partition() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    let more = "CREATE TABLE more (id BIGINT PRIMARY KEY); GRANT ALL ON more TO operator;";
+    let app = Arc::new(App::from_sql(&format!("{}{more}", SHOP.source())).unwrap());
+    let versions = &scene.cluster.edge(0).charter().versions;
+    let versions = versions.propose(app.clone(), &versions.current().unwrap()).unwrap().versions;
+    let charter = Charter { versions, ..Charter::default() };
+    scene.cluster.try_ask(0, Request::Amend(charter.into())).unwrap();
+    scene.cluster.run(3_000);
+    let row = Row::new([1.into()]);
+    scene.write(0, Write::Table(Edit::Insert { table: app.find("more").unwrap(), row }));
+    assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+
     scene.write(2, Write::Table(delete("items", 1)));
     visitor.phone.sync(&mut scene.cluster, 2);
     assert_eq!(visitor.rows()[0].len(), 1, "the removal has not arrived");

@@ -187,10 +187,11 @@ fn a_stamp_removes_a_row_that_its_edge_knows_only_as_removed() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "an older row is back")]
-fn known_issue_an_older_row_shows_until_a_write_of_several_rows_arrives() {
+fn a_stamp_removes_a_row_that_a_write_of_several_rows_or_a_delete_of_none_has_removed() -> Result<()>
+{
     let other = Edit::Delete { table: relation("contracts"), key: (KEY + 1).into() };
-    an_old_row_stays_away(&[insert(1), other], false).unwrap();
+    an_old_row_stays_away(&[insert(1), other], false)?;
+    an_old_row_stays_away(&[delete()], false)
 }
 
 #[test]
@@ -333,20 +334,25 @@ fn adds_that_cannot_fold_take_a_bounded_number_of_writers() -> Result<()> {
 #[test]
 fn an_edit_is_not_safe_while_an_earlier_one_of_its_edge_has_no_second_copy() -> Result<()> {
     let mut world = settled(3)?;
-    // The news of the first is lost, and the links fail again before a hello repairs that.
+    // A peer fetches an edit only with those before it. So the second is a stamp, which B is given too.
+    let second = vec![world.insert_tracer().0];
+    let Response::Prepared(second) = world.ask(A, Request::Prepare(operator(), second))?? else {
+        bail!("it was not prepared")
+    };
     let routes = world.isolate(A);
     let first = world.insert_tracer();
     world.write_at(A, first, false);
     world.run_for(50)?;
+    // A hears that B has the second, and B hears nothing.
     world.network.mend(&routes);
-    let second = world.insert_tracer();
-    let claim = world.write_safely_at(A, second)?;
-    world.run_for(150)?;
-    world.isolate(A);
+    world.network.cut(&[(A, B), (A, C)]);
+    let commit = Request::Commit(second, Durability::Safe);
+    let (script, answer) = std::sync::mpsc::channel();
+    world.call(A, commit.clone(), Call::Operator(Job::Script(script)));
+    world.durability(B, commit)?;
     let copied = world.read_edge(B)?;
-    assert!(!copied.has_tracer(1) && copied.has_tracer(2), "the script has gone astray");
-    world.run_for(2000)?;
-    assert_eq!(world.record.claims[claim].told, Told::Saved);
+    assert!(copied.has_tracer(1) && !copied.has_tracer(2), "the script has gone astray");
+    assert!(matches!(answer.try_recv()?, Some(Ok(Response::Written(Durability::Saved, _)))));
     Ok(())
 }
 

@@ -14,10 +14,12 @@ mod once_failed;
 mod own_adds;
 mod packs;
 mod pacts;
+mod removals;
 mod safe;
 mod sealed;
 mod slow;
 mod staleness;
+mod tables;
 mod tokens;
 mod whole;
 

@@ -29,7 +29,6 @@ use crate::{
         tree::Slot,
         tuning::DETOUR_MS,
     },
-    stored,
 };
 
 /// When the stamp will be committed.
@@ -42,6 +41,7 @@ pub(super) enum Commit {
 pub(super) struct OpenWrite {
     pub delivery: Option<Delivery>,
     wanted: Durability,
+    own_dots: DotSet,
     /// Its own edits, and the earlier ones that they rest on.
     dots: DotSet,
     /// What a read must have reached to reflect it. An edge that only carries it may not have.
@@ -76,13 +76,8 @@ pub(super) fn stamp(
     let mut stamp =
         Stamp { app, edit: None, batch: None, seen, rests_on, levels, priors: Priors::default() };
     if !edits.is_empty() {
-        let prepared = parts.edits.prepare(&mut author, &edits);
-        let prepared = prepared.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let edit = stored::encode(&prepared.delta);
-        if edit.len() > Stamp::EDIT_BYTES_MAX {
-            return Err(Refusal::TooLarge);
-        }
-        (stamp.edit, stamp.rests_on) = (Some(edit), prepared.rests_on);
+        let prepared = parts.edits.prepare(&mut author, &edits, commit == Commit::PerhapsLater)?;
+        (stamp.edit, stamp.rests_on) = (Some(prepared.encoding), prepared.rests_on);
     }
     if !updates.is_empty() {
         let packed = Updates::pack(&updates);
@@ -223,8 +218,9 @@ impl OpenWrite {
         let updates = stamp.batch.as_ref().map(Batch::updates).transpose()?.unwrap_or_default();
         let with_earlier = |edit: &Catalog| DotSet::join_all([edit.seen(), &stamp.rests_on]);
         let dots = edit.as_ref().map(with_earlier).unwrap_or_default();
+        let own_dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();
         if let Some((edit, bytes)) = edit.zip(stamp.edit) {
-            parts.edits.commit(edit, &bytes, io.disk);
+            parts.edits.commit(edit, bytes, &stamp.rests_on, io);
         }
         // A stamp of storage version 6 or earlier names the cluster's disks in place of its restoration.
         let priors = stamp.priors.within([restoration(parts), parts.roll_call.disks()]);
@@ -236,9 +232,11 @@ impl OpenWrite {
             .map(|batch| Delivery::start(batch, &updates, Reflection::Counts, parts, io));
         let batches_before = if delivery.is_some() { parts.ledgers.progress().0 } else { 0 };
         let Stamp { seen, levels, .. } = stamp;
+        let seen = seen.joined(&own_dots);
         Ok(Self {
             delivery,
             wanted,
+            own_dots,
             dots,
             seen,
             levels,
@@ -303,6 +301,7 @@ impl OpenWrite {
 
     pub fn is_ready(&self, parts: &Parts, links: &Links) -> bool {
         self.delivery.iter().all(Delivery::is_reflected)
+            && parts.edits.seen().covers(&self.own_dots)
             && self.durability(parts, links) >= self.wanted
     }
 

@@ -5,17 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftwood_flow::{App, Catalog};
-use driftwood_lattice::{Dot, DotSet, Lattice};
+use driftwood_lattice::{Dot, DotRun, DotSet, Lattice};
 use serde::{Deserialize, Serialize};
 
+use super::{encoding::decode_catalog, pages::Section};
 use crate::{
-    OpenError, Storage, WireError,
+    OpenError, Storage,
     storage::{Space, require},
     stored,
 };
-
-/// The checkpoint is stored in parts, so that writing it takes little memory.
-const PART_BYTES: usize = 256 << 10;
 
 pub(super) struct EditLog {
     least_bytes: usize,
@@ -34,47 +32,26 @@ pub(super) enum Origin {
     /// A client: it is on no other edge's disk until one says so.
     Client,
     Peer,
-    /// A peer's state less this edge's: it would be incomplete for any other edge.
+    /// Part of a peer's state less this edge's, or of many edits merged. It is not passed on.
     Difference,
 }
 
-/// Decodes a catalog from the network or the disk.
-pub(super) fn decode_catalog(bytes: &[u8], app: &App) -> Result<Catalog, WireError> {
-    let catalog: Catalog = stored::decode(bytes)?;
-    catalog.check(app).map_err(|_| WireError::Malformed)?;
-    Ok(catalog)
+/// Some of the edits that a peer wants.
+pub(super) struct Found {
+    /// Oldest first.
+    pub edits: Vec<Bytes>,
+    /// That of the last.
+    pub position: u64,
+    pub has_more: bool,
 }
 
-/// The dots of the edits on an edge's disk, read without starting an edge on it.
-pub fn stored_edits(disk: &mut dyn Storage) -> DotSet {
-    let mut checkpoint = Vec::new();
-    disk.scan(&Space::Catalog.key(&[]), &mut |_, part| checkpoint.extend_from_slice(part));
-    let mut dots = stored::decode::<Catalog>(&checkpoint).unwrap_or_default().seen().clone();
+/// Hands over the encoding of each entry on `disk`, and says whether all of them had one.
+pub(super) fn scan(disk: &mut dyn Storage, visit: &mut dyn FnMut(&[u8])) -> bool {
+    let mut is_sound = true;
     disk.scan(&Space::Edits.key(&[]), &mut |_, record| {
-        let edit =
-            stored::decode_front::<Origin>(record).and_then(|it| stored::decode::<Catalog>(it.1));
-        dots.merge(edit.unwrap_or_default().seen());
+        is_sound &= stored::decode_front::<Origin>(record).map(|(_, edit)| visit(edit)).is_ok();
     });
-    dots
-}
-
-/// The tables on an edge's disk, with every edit, read without starting an edge on it.
-pub(in crate::edge) fn stored_tables(
-    app: &App,
-    disk: &mut dyn Storage,
-) -> Result<Catalog, OpenError> {
-    let mut tables = Catalog::default();
-    EditLog::open(app, 0, disk, |_, _, edit, _| _ = tables.merge(&edit)).map(|_| tables)
-}
-
-/// Replaces the checkpoint, and returns its length.
-pub(in crate::edge) fn store_tables(tables: &Catalog, disk: &mut dyn Storage) -> usize {
-    disk.delete_prefix(&Space::Catalog.key(&[]));
-    let mut numbers = 0_u32..;
-    stored::encode_in_parts(tables, PART_BYTES, |part| {
-        let number = numbers.next().expect("parts can be numbered");
-        disk.put(&Space::Catalog.key(&[&number.to_be_bytes()]), part);
-    })
+    is_sound
 }
 
 fn key(position: u64) -> Vec<u8> {
@@ -82,32 +59,22 @@ fn key(position: u64) -> Vec<u8> {
 }
 
 impl EditLog {
-    /// Replays the checkpoint, as a difference at position 0, and then each entry with its encoding.
+    /// Replays each entry, with its position and its encoding.
     pub fn open(
         app: &App,
         least_bytes: usize,
+        checkpoint_bytes: usize,
         disk: &mut dyn Storage,
         mut replay: impl FnMut(u64, Origin, Catalog, &[u8]),
     ) -> Result<Self, OpenError> {
-        let mut checkpoint = Vec::new();
-        disk.scan(&Space::Catalog.key(&[]), &mut |_, part| checkpoint.extend_from_slice(part));
         let mut log = Self {
             least_bytes,
             entries: BTreeMap::new(),
             by_dot: BTreeMap::new(),
             next: 1,
             bytes: 0,
-            checkpoint_at_bytes: 2 * least_bytes + checkpoint.len() / 2,
+            checkpoint_at_bytes: 2 * least_bytes + checkpoint_bytes / 2,
         };
-        if !checkpoint.is_empty() {
-            let catalog = decode_catalog(&std::mem::take(&mut checkpoint), app);
-            replay(
-                0,
-                Origin::Difference,
-                catalog.map_err(|_| OpenError::Damaged("checkpoint"))?,
-                &[],
-            );
-        }
         let mut result = Ok(());
         disk.scan(&Space::Edits.key(&[]), &mut |key, record| {
             let entry = stored::decode_front(record)
@@ -134,8 +101,7 @@ impl EditLog {
     ) -> u64 {
         let record = [&stored::encode(&origin), edit].concat();
         let position = self.index(origin, dots, record.len());
-        // A whole state can be longer than the longest record that a database takes. Nobody is sent
-        // it from here, and the checkpoint, which is in parts, stores it in this transaction.
+        // Nobody is sent a difference from here, and the checkpoint stores it in this transaction.
         if origin != Origin::Difference || !self.is_checkpoint_due() {
             disk.put(&key(position), &record);
         }
@@ -166,6 +132,16 @@ impl EditLog {
         require(entry, "log of edits", disk).map(|(_, edit)| record.slice_ref(edit))
     }
 
+    /// The runs that can be passed on and have some of `dots`, each with its entry's position.
+    fn runs_among(&self, dots: &DotSet) -> impl Iterator<Item = (DotRun, u64)> {
+        dots.runs().flat_map(|wanted| {
+            let runs = self.by_dot.range(wanted.start()..).map(|(last, &(first, position))| {
+                (DotRun { actor: last.actor, first, last: last.seq }, position)
+            });
+            runs.take_while(move |(run, _)| run.start() <= wanted.end())
+        })
+    }
+
     /// The oldest edits with any of `dots`, until they come to `enough_bytes`. `None` if the log
     /// lacks some of the dots.
     pub fn find(
@@ -173,31 +149,26 @@ impl EditLog {
         dots: &DotSet,
         enough_bytes: usize,
         disk: &mut dyn Storage,
-    ) -> Option<Vec<Bytes>> {
-        let (mut positions, mut found) = (BTreeSet::new(), DotSet::default());
-        for wanted in dots.runs() {
-            let runs = self.by_dot.range(wanted.start()..);
-            for (last, &(first, position)) in runs.take_while(|(last, (first, _))| {
-                last.actor == wanted.actor && *first <= wanted.last
-            }) {
-                found.insert_run(driftwood_lattice::DotRun { first, last: last.seq, ..wanted });
-                positions.insert(position);
-            }
-        }
+    ) -> Option<Found> {
+        let (found, positions): (DotSet, BTreeSet<u64>) = self.runs_among(dots).unzip();
         if !found.covers(dots) {
             return None;
         }
-        let mut bytes = 0;
-        let has_room = |position: &u64| {
-            let before = bytes;
-            bytes += self.entries[position].0;
-            before < enough_bytes
-        };
-        positions
-            .into_iter()
-            .take_while(has_room)
-            .map(|position| Self::load(position, disk))
-            .collect()
+        let (mut edits, mut bytes, mut last) = (Vec::new(), 0, 0);
+        for &position in &positions {
+            if bytes >= enough_bytes {
+                break;
+            }
+            edits.push(Self::load(position, disk)?);
+            (bytes, last) = (bytes + self.entries[&position].0, position);
+        }
+        Some(Found { has_more: edits.len() < positions.len(), edits, position: last })
+    }
+
+    /// Those of `dots`, which this edge has, that it may have had before the entry at `position`.
+    pub fn before(&self, position: u64, dots: &DotSet) -> DotSet {
+        let later = self.runs_among(dots).filter(|&(_, it)| it > position);
+        dots.difference(&later.map(|(run, _)| run).collect())
     }
 
     pub fn appended_count(&self) -> u64 {
@@ -210,16 +181,22 @@ impl EditLog {
 
     /// Stores `safe`, which holds every entry but those that are `lone`, and drops the oldest.
     pub fn checkpoint(&mut self, safe: &Catalog, lone: &BTreeSet<u64>, disk: &mut dyn Storage) {
-        let checkpoint_bytes = store_tables(safe, disk);
-        self.entries.retain(|&position, (bytes, runs)| {
-            let stays = self.bytes <= self.least_bytes || lone.contains(&position);
-            if !stays {
-                self.bytes -= *bytes;
-                runs.iter().for_each(|last| _ = self.by_dot.remove(last));
-                disk.delete(&key(position));
+        Section::UnpagedCheckpoint.erase(disk);
+        let checkpoint_bytes = Section::Checkpoint.store(safe, disk);
+        for position in Vec::from_iter(self.entries.keys().copied()) {
+            if self.bytes > self.least_bytes && !lone.contains(&position) {
+                self.remove(position, disk);
             }
-            stays
-        });
+        }
         self.checkpoint_at_bytes = self.bytes + self.least_bytes + checkpoint_bytes / 2;
+    }
+
+    /// Drops an entry whose edit is stored elsewhere.
+    pub fn remove(&mut self, position: u64, disk: &mut dyn Storage) {
+        if let Some((bytes, runs)) = self.entries.remove(&position) {
+            self.bytes -= bytes;
+            runs.iter().for_each(|last| _ = self.by_dot.remove(last));
+            disk.delete(&key(position));
+        }
     }
 }

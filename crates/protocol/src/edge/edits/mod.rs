@@ -5,27 +5,40 @@
 //! copy of an edit, so one that died with its edge would stay on that device for good. Until
 //! an edge takes an edit from a client, the two share their memory.
 //!
-//! Edits spread by name first. The edge that takes one tells its links the dots, and the others tell
-//! those below them in the tree. Each asks *one* edge for what it lacks, so an edit crosses to each
-//! edge once. A digest in every hello finds whatever was lost, and the repair is the same question.
+//! Single edits spread by [`fetching`], and an edge that lacks many gets them in a [`transfer`].
+//!
+//! Invariant: an edge that shows an insert or a delete has every removal of that key which the edit's
+//! author had, unless all copies of that removal are lost. So no older row can follow the edit.
 
+mod deferred;
+mod encoding;
+mod fetching;
 mod log;
 mod lone;
 mod news;
+mod pages;
 mod removals;
+mod snapshots;
+mod transfer;
 mod unsettled;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Author, Catalog, Edit, EditError, Key, LargeJoin, RelationId, Replica};
-use driftwood_lattice::{DotRun, DotSet, Lattice};
-pub use log::stored_edits;
-use log::{EditLog, Origin, decode_catalog};
-pub(super) use log::{store_tables, stored_tables};
+use deferred::Deferred;
+use driftwood_flow::{App, Author, Catalog, Edit, Key, LargeJoin, RelationId, Replica};
+use driftwood_lattice::{DotSet, Lattice};
+use encoding::{Removed, decode_catalog, with_removals};
+use fetching::Source;
+use log::{EditLog, Origin};
 use lone::LoneEdits;
 use news::News;
+use pages::{PAGE_BYTES, Section};
 use removals::Removals;
+pub(super) use snapshots::MergedTables;
+pub use snapshots::stored_edits;
+use transfer::Transfer;
+pub(super) use transfer::{Holdings, Missing, Page, Portion};
 use unsettled::Unsettled;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,11 +46,11 @@ use super::{
     Io, Tuning,
     amendments::Amendments,
     links::{Neighbours, Written},
-    message::{Message, Missing, Topic},
-    tuning::RETRY_MS,
+    roll_call::RollCall,
 };
 use crate::{
-    EdgeId, Millis, OpenError, Storage, WireError, download::Publisher, relay::SealedEdit, stored,
+    EdgeId, OpenError, Refusal, Stamp, Storage, WireError, download::Publisher, relay::SealedEdit,
+    storage::require, stored,
 };
 
 /// How often relayed edits are gone through. A device has each edge's in order, but not all of them.
@@ -49,32 +62,25 @@ pub(super) struct Edits {
     /// All that any version of the application lets be written.
     pub vocabulary: Arc<App>,
     log: EditLog,
-    page_bytes: usize,
+    tuning: Tuning,
     /// In a cluster of one, saved is safe.
     is_alone: bool,
     /// Clients' edits that `safe` still lacks.
     lone: LoneEdits,
+    deferred: Deferred,
     removals: Removals,
     pub news: News,
     pub unsettled: Unsettled,
     digest: Option<u64>,
     sources: BTreeMap<EdgeId, Source>,
+    transfer: Option<Transfer>,
 }
 
 /// Edits that have their dots, and are merged nowhere yet.
 pub(super) struct Prepared {
-    pub delta: Catalog,
+    pub encoding: Bytes,
     /// The earlier edits without which it might not show.
     pub rests_on: DotSet,
-}
-
-/// A peer, as somewhere to get edits from.
-#[derive(Default)]
-struct Source {
-    has: DotSet,
-    asked: Option<(DotSet, Millis)>,
-    /// Its last hello had another digest. One may be chance: an edit was on its way.
-    differed: bool,
 }
 
 impl Edits {
@@ -89,35 +95,45 @@ impl Edits {
         let mut latest = Replica::new(version.app.clone());
         let mut safe = Publisher::new(safe_version.app.clone(), run);
         safe.open_packs(tuning.packs, disk);
-        let (mut lone, mut removals) = (LoneEdits::default(), Removals::default());
+        let (mut removals, mut lone) = (Removals::default(), LoneEdits::open(vocabulary, disk)?);
+        let checkpoint_bytes = Section::Checkpoint.read(vocabulary, disk, |page| {
+            removals.note(Origin::Difference, &page, &[], latest.catalog());
+            safe.merge_with_twin(&mut latest, &page);
+        })?;
+        if !lone.is_empty() {
+            removals.note(Origin::Difference, lone.backlog(), &[], latest.catalog());
+            latest.merge(lone.backlog());
+        }
         let mut unsettled = Unsettled::open(tuning.relay_bytes, disk)?;
-        let log =
-            EditLog::open(vocabulary, tuning.log_bytes, disk, |position, origin, edit, bytes| {
-                removals.note(origin, &edit, latest.catalog());
-                if origin == Origin::Peer && !is_alone {
-                    unsettled.note(&edit, bytes, safe.catalog().seen());
+        let replay = |position, origin, edit: Catalog, bytes: &[u8]| {
+            removals.note(origin, &edit, bytes, latest.catalog());
+            if origin == Origin::Peer && !is_alone {
+                unsettled.note(&edit, bytes, safe.catalog().seen());
+            }
+            match origin {
+                Origin::Client => {
+                    latest.merge(&edit);
+                    lone.push(position, edit, bytes.len());
                 }
-                match origin {
-                    Origin::Client => {
-                        latest.merge(&edit);
-                        lone.push(position, edit);
-                    }
-                    Origin::Peer | Origin::Difference => safe.merge_with_twin(&mut latest, &edit),
-                }
-            })?;
+                Origin::Peer | Origin::Difference => safe.merge_with_twin(&mut latest, &edit),
+            }
+        };
+        let log = EditLog::open(vocabulary, tuning.log_bytes, checkpoint_bytes, disk, replay)?;
         let mut edits = Self {
             latest,
             safe,
             vocabulary: vocabulary.clone(),
             log,
-            page_bytes: tuning.page_bytes,
+            tuning,
             is_alone,
             lone,
+            deferred: Deferred::open(disk)?,
             removals,
             news: News::default(),
             unsettled,
             digest: None,
             sources: BTreeMap::new(),
+            transfer: Transfer::load(disk)?,
         };
         edits.upgrade(&version.app, &safe_version.app, vocabulary.clone());
         Ok(edits)
@@ -165,7 +181,7 @@ impl Edits {
     }
 
     pub fn lone_count(&self) -> usize {
-        self.lone.len()
+        self.lone.len() + self.deferred.len()
     }
 
     pub fn decode(&self, edit: &[u8]) -> Result<Catalog, WireError> {
@@ -173,11 +189,17 @@ impl Edits {
     }
 
     /// Drafts a client's `edits` against the latest tables, so that they hold at an edge that lacks
-    /// the earlier edits of their keys. See [`removals`].
-    pub fn prepare(&self, author: &mut Author, edits: &[Edit]) -> Result<Prepared, EditError> {
-        let mut delta = self.latest.prepare(author, edits)?;
+    /// the earlier edits of their keys. See [`removals`]. A stamp `may_travel` to such an edge by itself.
+    pub fn prepare(
+        &self,
+        author: &mut Author,
+        edits: &[Edit],
+        may_travel: bool,
+    ) -> Result<Prepared, Refusal> {
+        let delta = self.latest.prepare(author, edits);
+        let mut delta = delta.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let mut rests_on = self.removals.unlisted().clone();
-        let mut deaths = BTreeMap::<RelationId, DotSet>::new();
+        let (mut deaths, mut removed) = (BTreeMap::<RelationId, DotSet>::new(), Vec::new());
         for edit in edits {
             let table = edit.table();
             let key = match edit {
@@ -187,31 +209,79 @@ impl Edits {
                 Edit::Update { key, .. } | Edit::Delete { key, .. } => key.clone(),
             };
             let removals = self.removals.of_key(table, key.clone(), &mut rests_on);
+            let rows = self.latest.catalog().table(table).get(&key).map(|(presence, _)| presence);
             if let Edit::Update { .. } = edit {
-                let rows = self.latest.catalog().table(table).get(&key);
-                rows.for_each(|(presence, _)| _ = rests_on.insert(presence));
                 // A removed row could hide the updated one. But to repeat its removal could leave
                 // the key with no row at all, so the update waits for the edit that removed it.
-                removals.for_each(|removal| _ = rests_on.insert(removal.edit));
-            } else {
-                removals.for_each(|it| _ = deaths.entry(table).or_default().insert_run(it.row));
+                rests_on.extend(rows.chain(removals.map(|removal| removal.edit)));
+                continue;
+            }
+            let rows = DotSet::from_iter(rows.chain(removals.map(|removal| removal.row)));
+            if deaths.entry(table).or_default().merge(&rows) && may_travel {
+                removed.push(Removed { table, key, rows });
             }
         }
         deaths.into_iter().for_each(|(table, dead)| delta.repeat_deaths(table, dead));
+        let plain = stored::encode(&delta);
+        // Without the list, later stamps only wait for this one more often. So it refuses no write.
+        let listed = may_travel.then(|| with_removals(&removed, &plain));
+        let fits = |it: &Bytes| it.len() <= Stamp::EDIT_BYTES_MAX;
+        let encoding = listed.into_iter().chain([plain]).find(fits).ok_or(Refusal::TooLarge)?;
         // An author's earlier dots may include those of stamps that were never committed.
-        Ok(Prepared { delta, rests_on: rests_on.intersection(self.seen()) })
+        Ok(Prepared { encoding, rests_on: rests_on.intersection(self.seen()) })
     }
 
-    /// Takes a client's edit, whose encoding is `bytes`.
-    pub fn commit(&mut self, edit: Catalog, bytes: &[u8], disk: &mut dyn Storage) {
+    /// Takes a client's edit, whose encoding is `bytes`. It shows once all that it `rests_on` is here.
+    pub fn commit(&mut self, edit: Catalog, bytes: Bytes, rests_on: &DotSet, io: &mut Io) {
+        // An update waits for its row inside the table.
+        let lacking = rests_on.difference(self.seen()).difference(&edit.awaited());
+        let is_early = !lacking.is_empty() && !self.seen().covers(edit.seen());
+        let name = edit.seen().iter().next();
+        match name.filter(|_| is_early) {
+            Some(name) => {
+                io.note("stamps_deferred");
+                self.deferred.add(name, lacking, bytes, io.disk);
+            }
+            None => self.show(edit, &bytes, io.disk),
+        }
+    }
+
+    fn show(&mut self, edit: Catalog, bytes: &[u8], disk: &mut dyn Storage) {
         self.note_news(None, &edit);
         if self.is_alone {
             self.merge_safe(Origin::Peer, &edit, bytes, disk);
         } else if !self.seen().covers(edit.seen()) {
             let position = self.record(Origin::Client, &edit, bytes, disk);
             self.latest.merge(&edit);
-            self.lone.push(position, edit);
+            self.lone.push(position, edit, bytes.len());
         }
+    }
+
+    fn show_deferred(&mut self, edits: Vec<Bytes>, disk: &mut dyn Storage) {
+        for bytes in edits {
+            if let Some(edit) = require(self.decode(&bytes).ok(), "deferred stamp", disk) {
+                self.show(edit, &bytes, disk);
+            }
+        }
+    }
+
+    /// Stops waiting for earlier edits. That is for a retired edge, which takes none.
+    pub fn show_all_deferred(&mut self, disk: &mut dyn Storage) {
+        let edits = self.deferred.take_if(|_| true, disk);
+        self.show_deferred(edits, disk);
+    }
+
+    /// Takes what came `from` a peer or, if from none, from a device.
+    fn take(
+        &mut self,
+        from: Option<EdgeId>,
+        origin: Origin,
+        edit: &Catalog,
+        bytes: &[u8],
+        disk: &mut dyn Storage,
+    ) {
+        self.note_news(from, edit);
+        self.merge_safe(origin, edit, bytes, disk);
     }
 
     fn note_news(&mut self, from: Option<EdgeId>, edit: &Catalog) {
@@ -227,7 +297,7 @@ impl Edits {
         disk: &mut dyn Storage,
     ) -> u64 {
         self.digest = None;
-        self.removals.note(origin, edit, self.latest.catalog());
+        self.removals.note(origin, edit, bytes, self.latest.catalog());
         self.log.append(origin, edit.seen(), bytes, disk)
     }
 
@@ -241,9 +311,23 @@ impl Edits {
         }
     }
 
-    /// Notes that a peer has `dots` on disk.
+    /// Notes that `peer` has `dots` on disk.
+    fn note_held_by(&mut self, peer: EdgeId, dots: &DotSet, io: &mut Io) {
+        self.confirm(dots, io.disk);
+        io.links.confirmations.note(peer, Written::Edits(dots));
+    }
+
+    /// Makes safe the lone edits that a second disk with `dots` allows.
     fn confirm(&mut self, dots: &DotSet, disk: &mut dyn Storage) {
         self.lone.note_copied(dots);
+        if let Some(backlog) = self.lone.pop_safe_backlog(disk) {
+            for page in backlog.pages_since(&DotSet::new(), PAGE_BYTES) {
+                self.log.append(Origin::Difference, page.seen(), &stored::encode(&page), disk);
+            }
+            self.safe.merge(&backlog);
+            // The log may have left pages to the checkpoint, and not every caller polls before it commits.
+            self.checkpoint_if_due(disk);
+        }
         while let Some(lone) = self.lone.pop_safe() {
             if let Some(bytes) = EditLog::confirm(lone.position, disk) {
                 self.unsettled.note(&lone.edit, &bytes, self.safe.catalog().seen());
@@ -255,14 +339,18 @@ impl Edits {
     /// Merges the `edits` that a device has relayed, but for any whose predecessors are missing.
     pub fn on_relayed(&mut self, edits: &[u8], restoration: u64, io: &mut Io) {
         let new = SealedEdit::split(edits).filter(|(it, _)| !self.is_published(&it.dots));
-        let opened = new.map_while(|(sealed, _)| self.unsettled.unseal(&sealed, restoration));
-        let mut waiting = Vec::from_iter(opened);
+        let open = |(sealed, _)| {
+            let (rests_on, bytes) = self.unsettled.unseal(&sealed, restoration)?;
+            // It does not decode if it was made under a SQL file that this edge has not heard of.
+            Some((rests_on, self.decode(&bytes).ok()?, bytes))
+        };
+        // Any later edit may count on a removal in one that cannot be read.
+        let mut waiting = Vec::from_iter(new.map_while(open));
         for _ in 0..RELAY_PASSES {
-            waiting.retain(|(rests_on, bytes)| {
+            waiting.retain(|(rests_on, edit, bytes)| {
                 let is_due = self.is_published(rests_on);
-                // It does not decode if it was made under a SQL file that this edge has not heard of.
-                if is_due && let Ok(edit) = self.decode(bytes) {
-                    self.take_relayed(&edit, bytes, io);
+                if is_due {
+                    self.take_relayed(edit, bytes, io);
                 }
                 !is_due
             });
@@ -274,8 +362,7 @@ impl Edits {
     /// have it, so it makes no client's write safe.
     fn take_relayed(&mut self, edit: &Catalog, bytes: &[u8], io: &mut Io) {
         io.note("relayed_edits_taken");
-        self.note_news(None, edit);
-        self.merge_safe(Origin::Peer, edit, bytes, io.disk);
+        self.take(None, Origin::Peer, edit, bytes, io.disk);
         // A client may have committed the same stamp here.
         if !self.is_published(edit.seen()) {
             self.unsettled.note(edit, bytes, self.safe.catalog().seen());
@@ -287,160 +374,41 @@ impl Edits {
         self.safe.catalog().seen().covers(dots)
     }
 
-    /// Finds the edits that every edge has by now. Call it once a round.
-    pub fn settle(&mut self, neighbours: &Neighbours, io: &mut Io) {
+    /// Finds the edits that every edge has by now, and those that have waited too long for a peer.
+    pub fn on_round(&mut self, neighbours: &Neighbours, roll_call: &mut RollCall, io: &mut Io) {
         self.unsettled.on_round(self.safe.catalog().seen(), neighbours, io);
+        if self.lone.on_round(self.tuning.lone_bytes, &mut self.log, io.disk) {
+            io.note("lone_edits_merged");
+        }
+        let abandoned = self.deferred.on_round(roll_call, io.disk);
+        abandoned.iter().for_each(|_| io.note("stamps_shown_without_lost_edits"));
+        self.show_deferred(abandoned, io.disk);
+        self.drop_needless_transfer(io.disk);
     }
 
     pub fn digest(&mut self) -> u64 {
         *self.digest.get_or_insert_with(|| xxh3_64(&stored::encode(self.latest.catalog().seen())))
     }
 
-    pub fn on_hello(&mut self, from: EdgeId, digest: u64, is_first: bool, io: &mut Io) {
-        let differs = digest != self.digest();
-        let differed =
-            std::mem::replace(&mut self.sources.entry(from).or_default().differed, differs);
-        if !differs {
-            io.links.confirmations.note(from, Written::Edits(self.seen()));
-        }
-        if differs && (differed || is_first) {
-            io.send(from, Message::News(self.seen().clone()));
-        } else if !differs && !self.lone.is_empty() {
-            self.confirm(&self.seen().clone(), io.disk);
-        }
-    }
-
-    pub fn on_news(&mut self, from: EdgeId, dots: &DotSet, io: &mut Io) {
-        self.confirm(dots, io.disk);
-        io.links.confirmations.note(from, Written::Edits(dots));
-        let lacking = dots.difference(self.seen());
-        self.sources.entry(from).or_default().has.merge(&lacking);
-    }
-
-    pub fn on_want(&self, from: EdgeId, dots: &DotSet, io: &mut Io) {
-        let edits = self.log.find(&dots.intersection(self.seen()), self.page_bytes / 2, io.disk);
-        io.send(from, edits.map_or(Message::Unlogged, Message::Edits));
-    }
-
-    pub fn on_edits(
-        &mut self,
-        from: EdgeId,
-        edits: &[Bytes],
-        io: &mut Io,
-    ) -> Result<(), WireError> {
-        let source = self.sources.entry(from).or_default();
-        let asked = source.asked.take().map(|(dots, _)| dots).unwrap_or_default();
-        if edits.is_empty() {
-            source.has = DotSet::default();
-        }
-        for bytes in edits {
-            let edit = self.decode(bytes)?;
-            // Without the edit before it, a delete could uncover a row which that one had replaced.
-            // So ask for both, once: what was asked for and has not come, the peer lacks too.
-            let mut lacking = edit.predecessors().difference(self.seen());
-            if !asked.covers(&lacking) && !self.seen().covers(edit.seen()) {
-                io.note("edits_asked_for_in_order");
-                let source = self.sources.entry(from).or_default();
-                [edit.seen(), &asked, &source.has].iter().for_each(|dots| _ = lacking.merge(dots));
-                let wanted = lacking.difference(self.latest.catalog().seen());
-                source.asked = Some((wanted.clone(), io.now + RETRY_MS));
-                io.send(from, Message::Want(wanted));
-                break;
-            }
-            self.on_edit(from, Origin::Peer, &edit, bytes, io);
-            // The peer calls an edit safe once this edge has what that rests on too. Most of it is
-            // by the authors of its predecessors, so say now what otherwise waits for a hello.
-            let predecessors = edit.predecessors();
-            let earlier =
-                DotSet::from_iter(predecessors.runs().map(|it| DotRun { first: 1, ..it }));
-            self.news.note_for(from, &earlier.intersection(self.latest.catalog().seen()));
-        }
-        Ok(())
-    }
-
-    fn on_edit(&mut self, from: EdgeId, origin: Origin, edit: &Catalog, bytes: &[u8], io: &mut Io) {
-        self.confirm(edit.seen(), io.disk);
-        io.links.confirmations.note(from, Written::Edits(edit.seen()));
-        self.note_news(Some(from), edit);
-        self.merge_safe(origin, edit, bytes, io.disk);
-    }
-
-    /// What to tell a peer when asking for all that is missing. Its answer goes to both replicas,
-    /// so it must complete the one that has less.
-    pub fn describe(&self) -> DotSet {
-        self.safe.catalog().seen().clone()
-    }
-
-    pub fn missing(&self, theirs: &DotSet, io: &mut Io) -> Missing {
-        match self.log.find(&self.seen().difference(theirs), usize::MAX, io.disk) {
-            Some(edits) => Missing::Logged(edits),
-            None => {
-                io.note("tables_sent_whole");
-                let difference = stored::encode(&self.latest.catalog().since(theirs));
-                Missing::State { unsettled: self.unsettled.beyond(theirs), difference }
-            }
-        }
-    }
-
-    pub fn on_missing(
-        &mut self,
-        from: EdgeId,
-        missing: &Missing,
-        io: &mut Io,
-    ) -> Result<(), WireError> {
-        self.sources.remove(&from);
-        let (edits, difference) = match missing {
-            Missing::Logged(edits) => (edits, None),
-            Missing::State { unsettled, difference } => (unsettled, Some(difference)),
-        };
-        let edits = edits.iter().map(|bytes| (Origin::Peer, bytes));
-        for (origin, bytes) in edits.chain(difference.map(|bytes| (Origin::Difference, bytes))) {
-            self.on_edit(from, origin, &self.decode(bytes)?, bytes, io);
-        }
-        Ok(())
-    }
-
-    /// Asks for edits that peers have, each from one of them.
-    pub fn fetch(&mut self, io: &mut Io) {
-        let seen = self.latest.catalog().seen();
-        let mut coming = DotSet::default();
-        for (&peer, source) in &mut self.sources {
-            let is_arriving = io.links.is_receiving(peer, Topic::Edits);
-            let is_lost = |(_, lost_at): &mut (DotSet, Millis)| {
-                *lost_at <= io.now && !is_arriving && !io.links.is_queued(peer, *lost_at, io.now)
-            };
-            if let Some((asked, _)) = source.asked.take_if(is_lost) {
-                // Let another peer have a turn. If none has them, the digests will tell again.
-                // A peer that is only slow is still asked for what it has announced since.
-                source.has = source.has.difference(&asked);
-            }
-            source.asked.iter().for_each(|(dots, _)| _ = coming.merge(dots));
-        }
-        let is_ready = |source: &Source| source.asked.is_none() && !source.has.is_empty();
-        for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| is_ready(source)) {
-            // An answer that was given up for lost may be coming after all.
-            if io.links.is_receiving(peer, Topic::Edits) {
-                continue;
-            }
-            source.has = source.has.difference(seen);
-            let wanted = source.has.difference(&coming);
-            if coming.merge(&wanted) {
-                source.asked = Some((wanted.clone(), io.now + RETRY_MS));
-                io.send(peer, Message::Want(wanted));
-            }
-        }
-    }
-
-    pub fn has_deadlines(&self) -> bool {
-        self.sources.values().any(|source| source.asked.is_some())
-    }
-
-    /// Tells the links what is new, which is also how an edit is acknowledged; and checkpoints.
+    /// Shows the stamps that were waiting for what has come. Tells the links what is new, which is also
+    /// how an edit is acknowledged; and checkpoints.
     pub fn poll(&mut self, neighbours: &Neighbours, io: &mut Io) {
-        self.news.tell(neighbours, io);
-        if self.log.is_checkpoint_due() {
-            io.note("tables_checkpointed");
-            self.log.checkpoint(self.safe.catalog(), &self.lone.positions(), io.disk);
+        while let due = self.deferred.take_due(self.latest.catalog().seen(), io.disk)
+            && !due.is_empty()
+        {
+            self.show_deferred(due, io.disk);
         }
+        self.news.tell(neighbours, io);
+        if self.checkpoint_if_due(io.disk) {
+            io.note("tables_checkpointed");
+        }
+    }
+
+    fn checkpoint_if_due(&mut self, disk: &mut dyn Storage) -> bool {
+        let is_due = self.log.is_checkpoint_due();
+        if is_due {
+            self.log.checkpoint(self.safe.catalog(), &self.lone.positions(), disk);
+        }
+        is_due
     }
 }

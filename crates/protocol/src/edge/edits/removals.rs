@@ -1,9 +1,9 @@
 //! Which rows of each key have been removed lately, so that a new edit of that key can stand alone.
 //!
 //! A table does not know which key a dead row had. But an edit can reach an edge before the earlier
-//! edits of its key, or outlive them: its stamp can be committed anywhere, and any peer may fetch it.
+//! edits of its key, or outlive them: its stamp can be committed anywhere.
 //! Rows that those edits removed would then show again. So a new insert or delete repeats the
-//! removals listed here, and waits for the edits whose removals are not listed.
+//! removals listed here, and [waits](super::deferred) for the edits whose removals are not listed.
 //!
 //! Invariant: every row that is dead in the latest tables is listed under its key, or was removed by
 //! an edit in that key's `unlisted` or in the common one. Cost: bounded by the two constants.
@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 use driftwood_flow::{Catalog, Key, RelationId};
 use driftwood_lattice::{Dot, DotRun, DotSet, Lattice};
 
-use super::log::Origin;
+use super::{encoding::listed_removals, log::Origin};
 
 /// The most removals that an edit repeats for one key.
 const ROWS_PER_KEY_MAX: usize = 16;
@@ -37,8 +37,8 @@ struct OfKey {
 
 #[derive(Clone, Copy)]
 pub(super) struct Removal {
-    /// The row's presence dot, or a run of the dots of rows that had not arrived.
-    pub row: DotRun,
+    /// The row's presence dot.
+    pub row: Dot,
     /// One dot of the edit that removed it. An edge has all of an edit or none.
     pub edit: Dot,
 }
@@ -55,23 +55,31 @@ impl Unlisted {
 }
 
 impl Removals {
-    /// Notes what `edit` is about to remove from `latest`.
-    pub fn note(&mut self, origin: Origin, edit: &Catalog, latest: &Catalog) {
+    /// Notes what `edit`, whose encoding is `bytes`, is about to remove from `latest`.
+    pub fn note(&mut self, origin: Origin, edit: &Catalog, bytes: &[u8], latest: &Catalog) {
         if origin == Origin::Difference {
             // A checkpoint or a peer's state does not say which keys its dead rows had.
             return edit.seen().runs().for_each(|run| self.unlisted.add(run.end()));
         }
         let Some(name) = edit.seen().iter().next() else { return };
-        // It may remove a row that has not arrived, and whose key may therefore be unknown.
-        if !latest.seen().covers(&edit.predecessors()) {
-            self.unlisted.add(name);
+        // It may remove a row that has not arrived, whose key only the edit itself can tell.
+        let mut absent = Vec::new();
+        if latest.lacks_some_killed_by(edit) {
+            let listed = listed_removals(bytes);
+            if listed.is_none() {
+                self.unlisted.add(name);
+            }
+            for it in listed.unwrap_or_default() {
+                let rows = it.rows.difference(latest.seen());
+                let rows = rows.difference(latest.table(it.table).dead());
+                if rows.len() > ROWS_PER_KEY_MAX as u64 {
+                    self.unlisted.add(name);
+                }
+                let rows = rows.iter().take(ROWS_PER_KEY_MAX);
+                absent.extend(rows.map(|row| (it.table, it.key.clone(), row)));
+            }
         }
-        let present =
-            latest.rows_removed_by(edit).map(|(table, key, row)| (table, key, row.into()));
-        let absent = latest.absent_removed_by(edit).flat_map(|(table, key, dots)| {
-            Vec::from_iter(dots.runs().map(|run| (table, key.clone(), run)))
-        });
-        for (table, key, row) in present.chain(absent) {
+        for (table, key, row) in latest.rows_removed_by(edit).chain(absent) {
             // The row that replaces it is the dot that peers acknowledge with an update of it.
             let name = edit.table(table).get(&key).next().map_or(name, |(presence, _)| presence);
             let of_key = match self.by_key.entry((table, key)) {

@@ -71,6 +71,11 @@ impl Confirmations {
         self.edits.get(&peer).is_some_and(|it| it.covers(dots))
     }
 
+    /// Those of `dots` that `peer` has not said that it has.
+    pub fn unconfirmed_edits(&self, peer: EdgeId, dots: &DotSet) -> DotSet {
+        self.edits.get(&peer).map_or_else(|| dots.clone(), |held| dots.difference(held))
+    }
+
     /// Forgets what `peer` has said. Returns the batches that no other has confirmed.
     pub fn forget(&mut self, peer: EdgeId) -> Vec<BatchId> {
         self.edits.remove(&peer);

@@ -1,0 +1,176 @@
+//! How single edits spread: by name first.
+//!
+//! The edge that takes one tells its links the dots, and the others tell those below them in the tree.
+//! Each asks *one* edge for what it lacks, so an edit crosses to each edge once. A digest in every
+//! hello finds whatever was lost, and the repair is the same question.
+//!
+//! Invariant: an edge merges a peer's edit only once it has all that the peer had before that edit.
+//! Otherwise a row that an earlier edit had removed could show after the edit. The peer has all of
+//! those, so an edit that is lost holds up no other.
+
+use bytes::Bytes;
+use driftwood_flow::Catalog;
+use driftwood_lattice::{DotRun, DotSet, Lattice};
+
+use super::{Edits, log::Origin};
+use crate::{
+    EdgeId, Millis, WireError,
+    edge::{
+        Io,
+        links::{Session, Written},
+        message::{Message, Topic},
+        tuning::RETRY_MS,
+    },
+};
+
+/// A peer, as somewhere to get edits from.
+#[derive(Default)]
+pub(super) struct Source {
+    has: DotSet,
+    asked: Option<(DotSet, Millis)>,
+    /// An answer that waits for earlier edits.
+    early: Option<Fetched>,
+    /// Its last hello had another digest. One may be chance: an edit was on its way.
+    differed: bool,
+}
+
+struct Fetched {
+    /// Each with its encoding.
+    edits: Vec<(Catalog, Bytes)>,
+    dots: DotSet,
+    /// What the peer had before them, and did not know this edge to have.
+    earlier: DotSet,
+    session: Session,
+}
+
+impl Edits {
+    pub fn on_hello(&mut self, from: EdgeId, digest: u64, is_first: bool, io: &mut Io) {
+        let differs = digest != self.digest();
+        let differed =
+            std::mem::replace(&mut self.sources.entry(from).or_default().differed, differs);
+        if !differs {
+            io.links.confirmations.note(from, Written::Edits(self.seen()));
+        }
+        if differs && (differed || is_first) {
+            io.send(from, Message::News(self.seen().clone()));
+        } else if !differs && !self.lone.is_empty() {
+            self.confirm(&self.seen().clone(), io.disk);
+        }
+    }
+
+    pub fn on_news(&mut self, from: EdgeId, dots: &DotSet, io: &mut Io) {
+        self.note_held_by(from, dots, io);
+        let lacking = dots.difference(self.seen());
+        self.sources.entry(from).or_default().has.merge(&lacking);
+    }
+
+    pub fn on_want(&self, from: EdgeId, dots: &DotSet, io: &mut Io) {
+        let wanted = dots.intersection(self.seen());
+        let Some(found) = self.log.find(&wanted, self.tuning.page_bytes / 2, io.disk) else {
+            return io.send(from, Message::Unlogged);
+        };
+        // Hellos keep this to the edits of the last round or two.
+        let unconfirmed = io.links.confirmations.unconfirmed_edits(from, self.seen());
+        let earlier = self.log.before(found.position, &unconfirmed.difference(&wanted));
+        io.send(from, Message::Edits { edits: found.edits, earlier });
+    }
+
+    pub fn on_edits(
+        &mut self,
+        from: EdgeId,
+        edits: Vec<Bytes>,
+        earlier: DotSet,
+        io: &mut Io,
+    ) -> Result<(), WireError> {
+        let source = self.sources.entry(from).or_default();
+        source.asked = None;
+        if edits.is_empty() {
+            (source.has, source.early) = (DotSet::default(), None);
+            return Ok(());
+        }
+        let decode = |bytes: Bytes| Ok((self.decode(&bytes)?, bytes));
+        let edits = edits.into_iter().map(decode).collect::<Result<Vec<_>, WireError>>()?;
+        let dots = DotSet::join_all(edits.iter().map(|(edit, _)| edit.seen()));
+        self.note_held_by(from, &dots, io);
+        // An edit's dots may have been wanted only in part.
+        let (earlier, session) = (earlier.difference(&dots), io.links.session(from));
+        let fetched = Fetched { edits, dots, earlier, session };
+        if self.seen().covers(&fetched.earlier) {
+            self.take_fetched(from, fetched, io);
+        } else {
+            io.note("edits_asked_for_in_order");
+            // One that waited already is dropped. The peer still has it, so it is asked for again.
+            self.sources.entry(from).or_default().early = Some(fetched);
+        }
+        Ok(())
+    }
+
+    fn take_fetched(&mut self, from: EdgeId, fetched: Fetched, io: &mut Io) {
+        for (edit, bytes) in fetched.edits {
+            self.take(Some(from), Origin::Peer, &edit, &bytes, io.disk);
+            // The peer calls an edit safe once this edge has what that rests on too. Most of it is
+            // by the authors of its predecessors, so say now what otherwise waits for a hello.
+            let predecessors = edit.predecessors();
+            let earlier =
+                DotSet::from_iter(predecessors.runs().map(|it| DotRun { first: 1, ..it }));
+            self.news.note_for(from, &earlier.intersection(self.latest.catalog().seen()));
+        }
+    }
+
+    /// Takes the answers that have waited for earlier edits, if those have come. One may free another.
+    fn take_early(&mut self, io: &mut Io) {
+        loop {
+            let seen = self.latest.catalog().seen();
+            let due = self.sources.iter_mut().find_map(|(&peer, source)| {
+                // A peer that has started again may have lost its disk, and so be no copy of them.
+                source.early.take_if(|it| it.session != io.links.session(peer));
+                Some((peer, source.early.take_if(|it| seen.covers(&it.earlier))?))
+            });
+            let Some((peer, fetched)) = due else { return };
+            self.take_fetched(peer, fetched, io);
+        }
+    }
+
+    /// Asks for edits that peers have, each from one of them.
+    pub fn fetch(&mut self, io: &mut Io) {
+        self.take_early(io);
+        let seen = self.latest.catalog().seen();
+        let (mut coming, mut waiting) = (DotSet::default(), DotSet::default());
+        for (&peer, source) in &mut self.sources {
+            let is_arriving = io.links.is_receiving(peer, Topic::Edits);
+            let is_lost = |(_, lost_at): &mut (DotSet, Millis)| {
+                *lost_at <= io.now && !is_arriving && !io.links.is_queued(peer, *lost_at, io.now)
+            };
+            if let Some((asked, _)) = source.asked.take_if(is_lost) {
+                // Let another peer have a turn. If none has them, the digests will tell again.
+                // A peer that is only slow is still asked for what it has announced since.
+                (source.has, source.early) = (source.has.difference(&asked), None);
+            }
+            source.asked.iter().for_each(|(dots, _)| _ = coming.merge(dots));
+            source.early.iter().for_each(|early| _ = waiting.merge(&early.dots));
+        }
+        let is_ready =
+            |it: &Source| it.asked.is_none() && (!it.has.is_empty() || it.early.is_some());
+        for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| is_ready(source)) {
+            // An answer that was given up for lost may be coming after all.
+            if io.links.is_receiving(peer, Topic::Edits) {
+                continue;
+            }
+            source.has = source.has.difference(seen);
+            // Two peers may have two edits in opposite orders, so no answer waits for another that waits.
+            let lacking = match &source.early {
+                Some(early) => early.earlier.difference(seen),
+                None => source.has.difference(&waiting),
+            };
+            let wanted = lacking.difference(&coming);
+            if coming.merge(&wanted) {
+                source.asked = Some((wanted.clone(), io.now + RETRY_MS));
+                io.send(peer, Message::Want(wanted));
+            }
+        }
+    }
+
+    pub fn has_deadlines(&self) -> bool {
+        self.sources.values().any(|source| source.asked.is_some())
+    }
+}

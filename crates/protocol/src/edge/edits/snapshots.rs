@@ -1,0 +1,82 @@
+//! Reading the tables on an edge's disk without starting an edge on it, as a restore does.
+//!
+//! Cost: a page of memory, however large the tables are.
+
+use driftwood_flow::{App, Catalog};
+use driftwood_lattice::{DotSet, Lattice};
+
+use super::{
+    deferred,
+    encoding::{decode_catalog, decode_unchecked},
+    log,
+    pages::{PAGE_BYTES, Section},
+};
+use crate::{OpenError, Storage, storage::Space, stored};
+
+/// Hands over the encoding of each page and edit. Together they are the latest tables.
+fn scan(disk: &mut dyn Storage, visit: &mut dyn FnMut(&[u8])) -> bool {
+    Section::Checkpoint.scan(disk, visit);
+    Section::Backlog.scan(disk, visit);
+    log::scan(disk, visit)
+}
+
+/// The dots of the edits on an edge's disk, shown or not.
+pub fn stored_edits(disk: &mut dyn Storage) -> DotSet {
+    let mut dots = DotSet::new();
+    let mut add = |bytes: &[u8]| _ = dots.merge(decode_unchecked(bytes).unwrap_or_default().seen());
+    scan(disk, &mut add);
+    deferred::scan(disk, |record| add(&record.edit));
+    dots
+}
+
+/// The merge of several snapshots' tables. It is kept as a checkpoint, on a scratch disk.
+#[derive(Default)]
+pub(in crate::edge) struct MergedTables {
+    seen: DotSet,
+    pages: u64,
+}
+
+impl MergedTables {
+    /// Adds to `scratch` what only `snapshot` has.
+    pub fn add(
+        &mut self,
+        app: &App,
+        snapshot: &mut dyn Storage,
+        scratch: &mut dyn Storage,
+    ) -> Result<(), OpenError> {
+        // What this snapshot's pages lack is judged by the earlier snapshots alone: its own dots
+        // may be named before their rows.
+        let earlier = self.seen.clone();
+        let (mut gathered, mut gathered_bytes, mut is_sound) = (Catalog::default(), 0, true);
+        let has_read_all = scan(snapshot, &mut |bytes| {
+            let Ok(part) = decode_catalog(bytes, app) else { return is_sound = false };
+            self.seen.merge(part.seen());
+            for page in part.pages_since(&earlier, PAGE_BYTES) {
+                // Small edits share a page.
+                gathered.merge(&page);
+                gathered_bytes += crate::wire::size(&page);
+                if gathered_bytes >= PAGE_BYTES {
+                    self.put(&std::mem::take(&mut gathered), scratch);
+                    gathered_bytes = 0;
+                }
+            }
+        });
+        // A snapshot without a new edit adds only deaths that are known.
+        if self.seen != earlier {
+            self.put(&gathered, scratch);
+        }
+        snapshot.scan(&Section::Deferred.prefix(), &mut |key, stamp| scratch.put(key, stamp));
+        if is_sound && has_read_all { Ok(()) } else { Err(OpenError::Damaged("checkpoint")) }
+    }
+
+    fn put(&mut self, page: &Catalog, scratch: &mut dyn Storage) {
+        scratch.put(&Section::Checkpoint.key(self.pages), &stored::encode(page));
+        self.pages += 1;
+    }
+
+    /// Replaces the tables on `disk` by those on `scratch`.
+    pub fn copy(scratch: &mut dyn Storage, disk: &mut dyn Storage) {
+        [Space::Catalog, Space::Edits].iter().for_each(|space| disk.delete_prefix(&space.key(&[])));
+        scratch.scan(&Space::Catalog.key(&[]), &mut |key, value| disk.put(key, value));
+    }
+}
