@@ -100,16 +100,10 @@ impl ClusterStatus {
             ));
         }
         let statuses = || self.edges.iter().filter_map(|edge| edge.status.as_ref());
-        let awaits_seal =
-            |it: &LedgerReport| it.trouble.as_deref() == Some(LedgerReport::AWAITS_SEAL);
         let text = if self.edges.iter().any(|edge| edge.status.is_none()) {
             "not every edge answers; start those that are down"
         } else if self.edges.iter().any(|edge| edge.trouble.is_some()) {
             "not every edge is well; see their logs, or wait if they have only just started"
-        } else if let Some((id, _)) = self.ledgers.iter().find(|(_, it)| awaits_seal(it)) {
-            return Some(format!(
-                "ledger {id} has lost updates, and later writes wait; if that lasts, seal it"
-            ));
         } else if self.ledgers.values().any(|ledger| ledger.trouble.is_some()) {
             "not every ledger is whole; check the network between its keepers, or wait a minute"
         } else if let Some(join) = statuses().flat_map(|status| &status.large_joins).next() {

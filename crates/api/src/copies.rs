@@ -62,8 +62,6 @@ pub(super) fn ledgers(edges: &[EdgeReport], layout: &Layout) -> BTreeMap<u16, Le
 }
 
 impl LedgerReport {
-    pub(super) const AWAITS_SEAL: &str = "short: writes wait";
-
     fn new(id: u16, keepers: BTreeSet<u16>, accounts: &Accounts) -> Self {
         let all = || accounts.values();
         let seats_where = |holds: fn(&LedgerStatus) -> bool| {
@@ -88,10 +86,6 @@ impl LedgerReport {
         report.copies = accounts.keys().filter(|seat| !short.contains(seat)).count();
         report.trouble = report.describe_trouble();
         report.advice = report.advise(id, &down);
-        // A keeper that is silent or behind may explain it, and then that is the trouble.
-        if report.trouble.is_none() && report.uncounted > 0 && all().any(|it| it.awaits_seal) {
-            report.trouble = Some(Self::AWAITS_SEAL.into());
-        }
         report
     }
 

@@ -103,7 +103,7 @@ pub struct LedgerStatus {
     pub unfolded_batches: usize,
     /// About how much room they take.
     pub unfolded_bytes: usize,
-    /// Those of them that wait for an earlier batch of their writer's.
+    /// How many runs of batches are counted ahead of an earlier batch of their writer's, which has not come.
     pub early_batches: usize,
     /// The other keepers that do not answer.
     pub silent: Vec<u16>,
@@ -115,7 +115,7 @@ pub struct LedgerStatus {
     pub behind: Vec<u16>,
     /// By how much, summed over its keys, its published totals exceed what this keeper has counted.
     pub uncounted: u64,
-    /// Writes wait behind updates that its totals count and this keeper lacks.
+    /// Its writes are not called safe until it is sealed or restored, as it is `destroyed`.
     #[serde(default)]
     pub awaits_seal: bool,
     /// It counts nothing more. Its writers are those that have handed over updates in doubt.

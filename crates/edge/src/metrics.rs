@@ -205,7 +205,9 @@ fn register_ledgers(registry: &mut Registry, ledgers: &[LedgerStatus]) {
     });
     gauge("folding", "0 while batches can only pile up", |it| it.folding.into());
     gauge("unfolded_bytes", "About the size of the batches held whole", |it| it.unfolded_bytes);
-    gauge("early_batches", "Batches that wait for an earlier one", |it| it.early_batches);
+    gauge("early_batches", "Runs of batches that are counted ahead of a missing one", |it| {
+        it.early_batches
+    });
     gauge("uncounted", "Published totals that this keeper has not counted", |it| {
         it.uncounted as usize
     });

@@ -1,15 +1,15 @@
 //! Updates to tallies, and the stamps that make each count once.
 //!
 //! An update is stamped when it is written: (home ledger, writer, sequence). The stamp never
-//! changes. A batch is a run of one writer's updates, *in order*, because a restored device cuts
-//! different batches from the same sequence, and a keeper must apply just the part above its mark.
+//! changes. A batch is a run of one writer's updates that ends between two writes. Batches count in any
+//! order. A restored device cuts different batches from the same sequence, so they may overlap.
 
 use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, LedgerId, Updates, WireError, cell::mix, stored};
+use crate::{Cell, LedgerId, Run, Updates, WireError, cell::mix, stored};
 
 /// One sequence of updates. An edge derives it from the caller's token, so none can be forged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,14 +31,9 @@ impl WriterId {
         Self::derive("driftwood edge writer", &lineage.to_le_bytes(), number)
     }
 
-    /// The writer under whose mark a ledger notes where this one's last gap ends.
-    pub(crate) fn of_gaps(self) -> Self {
+    /// The writer under whose mark a ledger notes how far this one's updates are in doubt.
+    pub(crate) fn of_notes(self) -> Self {
         Self::derive("driftwood gaps of a writer", &self.0, 0)
-    }
-
-    /// The writer under whose mark a ledger notes how far this one's updates count, though a gap precedes them.
-    pub(crate) fn of_stranded(self) -> Self {
-        Self::derive("driftwood stranded updates of a writer", &self.0, 0)
     }
 
     fn derive(context: &str, name: &[u8], number: u64) -> Self {
@@ -122,6 +117,12 @@ pub(crate) struct BatchId {
     pub last: u64,
 }
 
+impl BatchId {
+    pub fn run(self) -> Run {
+        Run { after: self.after, last: self.last }
+    }
+}
+
 /// Stamped updates, as edges store them and pass them on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Batch {
@@ -130,15 +131,9 @@ pub(crate) struct Batch {
     pub chain: u32,
     /// Encoded [`Updates`].
     pub body: Bytes,
-    /// Its writer has let go of all that comes before it. If a keeper lacks some of that, only
-    /// other edges can still bring it.
-    pub follows_folded: bool,
-    /// Its writer has shown a [`Voucher`](crate::Voucher) for all that comes before it.
-    pub is_vouched: bool,
 }
 
-/// A batch in a [`Stamp`](crate::Stamp), whose form clients keep. It is its writer's first, and so
-/// follows nothing.
+/// A batch in a [`Stamp`](crate::Stamp), whose form clients keep.
 pub(crate) mod in_stamp {
     use serde::{Deserializer, Serializer};
 
@@ -155,9 +150,8 @@ pub(crate) mod in_stamp {
 }
 
 impl Batch {
-    /// One that says nothing of what comes before it.
     pub fn new(id: BatchId, chain: u32, body: Bytes) -> Self {
-        Self { id, chain, body, follows_folded: false, is_vouched: false }
+        Self { id, chain, body }
     }
 
     /// Stamps `updates`, whose encoding is `body`, from `base` on.
@@ -167,16 +161,15 @@ impl Batch {
         base: Mark,
         updates: &Updates,
         body: Bytes,
-        follows_folded: bool,
     ) -> Result<Self, WireError> {
         let last = base.seq.checked_add(updates.len() as u64).ok_or(WireError::Malformed)?;
         let id = BatchId { ledger, writer, after: base.seq, last };
-        Ok(Self { follows_folded, ..Self::new(id, base.chain, body) })
+        Ok(Self::new(id, base.chain, body))
     }
 
-    /// Whether it only stands for updates that were lost with a ledger's disks. It holds none, and
-    /// its `chain` is that of its end.
-    pub fn is_filler(&self) -> bool {
+    /// Whether it only moves a mark. It then holds no updates, and its `chain` is that of its end.
+    /// Before storage version 7, such batches also took a writer past updates that were lost.
+    pub fn is_note(&self) -> bool {
         self.body.is_empty() && self.id.after < self.id.last
     }
 
@@ -193,7 +186,7 @@ impl Batch {
 
     /// Decodes the updates, which must be as many as the id says.
     pub fn updates(&self) -> Result<Updates, WireError> {
-        if self.is_filler() {
+        if self.is_note() {
             return Ok(Updates::default());
         }
         let updates = Updates::decode(&self.body)?;

@@ -13,6 +13,7 @@ pub mod download;
 mod edge;
 mod layout;
 mod migration;
+mod ranges;
 mod refusal;
 mod relay;
 mod remnant;
@@ -22,7 +23,6 @@ mod sync;
 mod unreflected;
 mod updates;
 mod version;
-mod voucher;
 mod wire;
 
 pub use batch::{Mark, Update, WriterId};
@@ -40,6 +40,7 @@ pub use edge::{
 };
 pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
 pub use migration::{STORAGE_VERSION, STORAGE_VERSIONS, migrate, version_by_records};
+pub use ranges::{Run, Span};
 pub use refusal::Refusal;
 pub use relay::{Coverage, RelayKeys, RelayReply, RelayRequest};
 pub use remnant::Remnant;
@@ -48,5 +49,4 @@ pub use sync::{Home, InDoubt, Receipt, Standing, SyncReply, SyncRequest, Upload}
 pub use unreflected::{SafePrefix, Unreflected};
 pub use updates::Updates;
 pub use version::{Version, VersionId};
-pub use voucher::Voucher;
 pub use wire::{PROTOCOL_VERSION, WireError};

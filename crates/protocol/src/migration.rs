@@ -36,6 +36,7 @@ pub fn migrate(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
     }
     if version < 7 {
         edge::migrate_carried_sums(disk)?;
+        edge::migrate_pile(disk)?;
     }
     Ok(())
 }

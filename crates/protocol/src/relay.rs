@@ -105,10 +105,6 @@ impl RelayKeys {
         Self(secrets.into_iter().map(key).collect())
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &[u8; 32]> {
-        self.0.iter()
-    }
-
     /// Encodes a [`SealedEdit`]. It opens only under the same [`restoration`](crate::Charter::restoration).
     ///
     /// The core has no randomness, so the tag is a keyed hash of the plaintext, and the cipher's key

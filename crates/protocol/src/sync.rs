@@ -10,8 +10,8 @@ use driftwood_flow::RelationId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Unreflected, Verdict, Version,
-    VersionId, Voucher, WireError, download, wire,
+    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Run, Span, Unreflected, Verdict,
+    Version, VersionId, WireError, download, wire,
 };
 
 /// One request of a sync.
@@ -35,7 +35,7 @@ pub struct SyncRequest {
     pub relay: RelayRequest,
 }
 
-/// Some of one writer's updates. With none, it only asks how the writer stands.
+/// Some of one writer's writes, each whole. With none, it only asks how the writer stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Upload {
     /// The writer's home.
@@ -47,14 +47,6 @@ pub struct Upload {
     pub base: Mark,
     /// Encoded [`Updates`](crate::Updates).
     pub updates: Bytes,
-    /// The ledger had folded the updates up to here before it was sealed, or restored from a backup.
-    /// The device no longer has them, so the ledger must not wait for any that it lacks.
-    pub lost_up_to: Option<Mark>,
-    /// The device was told that all before `base` is folded, and has let go of it. If a keeper lacks
-    /// some of that, the device cannot send it again.
-    pub follows_folded: bool,
-    /// The last that a receipt has brought for this writer.
-    pub voucher: Option<Voucher>,
 }
 
 /// An edge's answer to a [`SyncRequest`].
@@ -101,16 +93,13 @@ pub struct SyncReply {
 /// What became of an [`Upload`]. Whatever it says, the updates are on this edge's disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
-    /// These updates are on two edges' disks, and the edge knows of nothing that they wait behind. It
-    /// may know nothing of the writer's earlier ones.
+    /// These updates are on two edges' disks. That says nothing of the writer's earlier ones.
     pub safe: bool,
     /// How the writer stands at one of its keepers, if one answered in time.
     pub standing: Option<Standing>,
     /// What another keeper has counted, if that is more. It may have a clone's updates under the
     /// same stamps, which only the device can tell.
     pub further: Option<Mark>,
-    /// If they are safe, and the edge knows that no gap comes before them.
-    pub voucher: Option<Voucher>,
     /// The ledger has lost all its disks, and calls nothing safe until it is sealed or restored.
     pub is_destroyed: bool,
 }
@@ -129,16 +118,18 @@ pub struct InDoubt {
 /// How far a keeper has come with a writer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
-    /// What it has counted. If that is below the upload's base, the keeper lacks something: the
-    /// device sends again from its own folded mark. If it is not a place in the device's own
-    /// sequence, and the device still writes under this writer, the writer was cloned.
-    pub applied: Mark,
-    /// Every keeper has the updates up to here, so the device may forget them.
-    pub folded: u64,
+    /// The last span that it has counted, of those that start below the upload's end. If that lacks
+    /// something which the device still holds, the device sends again from its own folded mark. If its
+    /// end is not a place in the device's own sequence, and the device still writes under this writer,
+    /// the writer was cloned.
+    pub applied: Span,
+    /// Every keeper has these updates, so the device may forget them. It is the last such run that
+    /// starts below the upload's end.
+    pub folded: Run,
     /// The upload disagreed with what was counted before under the same stamps.
     pub forked: bool,
-    /// Some updates up to here may not count, though `applied` is past them. The ledger had lost them
-    /// and a copy of the device had let go of them, or keepers have counted different clones' updates.
+    /// Some updates up to here may not count, though `applied` has them. A total from lost disks may
+    /// hide them, or clones have used the same stamps.
     pub skipped: u64,
     /// In a sealed ledger, the writer's mark in the summary. Updates up to there are taken to be
     /// counted already, so it too must be a place in the device's own sequence.

@@ -21,12 +21,14 @@ pub struct Unreflected {
     pub(crate) sums: Option<Sums>,
 }
 
-/// How many of a writer's updates are safe.
+/// The end of a writer's safe updates, which is not yet folded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SafePrefix {
     /// As in an [`Upload`](crate::Upload).
     #[serde(with = "postcard::fixint::le")]
     pub nonce: u64,
+    /// How many of them are folded. A keeper may lack some of those for good.
+    pub after: u64,
     /// The place of the last.
     pub last: u64,
 }

@@ -1,9 +1,10 @@
 //! A run of one writer's updates, as it travels and is stored.
 //!
 //! Each distinct cell is named once, and each update is the position of its cell, in as few bits as
-//! that takes. A typical return is 5,000 updates of 2,200 cells, in 10 KB.
+//! that takes. A typical return is 5,000 updates of 2,200 cells, in 10 KB. If some write has
+//! several updates, a bit for each update follows, which says where the writes end.
 
-use std::{borrow::Cow, collections::BTreeMap, ops::Range};
+use std::{borrow::Cow, cell::LazyCell, collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use driftwood_flow::{App, Combine, RelationId, TallyKind};
@@ -20,6 +21,8 @@ pub struct Updates {
     positions: Vec<u16>,
     /// For each cell, how many of its updates have the amount 1.
     ones: Vec<u16>,
+    /// A bit for each update, set if its write goes on. Empty if none is set.
+    continued: Vec<u8>,
 }
 
 /// What is encoded in front of the positions.
@@ -39,7 +42,7 @@ impl Updates {
     /// The most bytes in one encoded batch.
     pub const BYTES_MAX: usize = 1 << 20;
 
-    /// As many of the first `updates` as fit in one batch: see [`Self::len`].
+    /// As many of the first `updates` as fit in one batch: see [`Self::len`]. Each is a write of its own.
     pub fn pack<'a>(updates: impl IntoIterator<Item = &'a Update>) -> Self {
         /// Room for a position and an amount, and for a cell's header if it is alone in its group.
         const STEP_BYTES: usize = 15;
@@ -83,7 +86,33 @@ impl Updates {
             *ones.get_mut(usize::from(position))? += 1;
         }
         head.others().for_each(|(at, _)| ones[usize::from(positions[at])] -= 1);
-        Some(Self { head, positions, ones })
+        Some(Self { head, positions, ones, continued: Vec::new() })
+    }
+
+    /// Groups the updates into writes: `continued` says of each whether its write goes on.
+    #[must_use]
+    pub fn in_writes(mut self, continued: &[bool]) -> Self {
+        let continued = &continued[..continued.len().min(self.len().saturating_sub(1))];
+        self.continued.clear();
+        for at in (0..continued.len()).filter(|&at| continued[at]) {
+            self.continued.resize(self.len().div_ceil(8), 0);
+            self.continued[at / 8] |= 1 << (at % 8);
+        }
+        self
+    }
+
+    /// Whether the place after the first `count` updates lies between two writes.
+    pub(crate) fn is_between_writes(&self, count: usize) -> bool {
+        let is_continued =
+            |at: usize| self.continued.get(at / 8).is_some_and(|it| it >> (at % 8) & 1 == 1);
+        count == 0 || count == self.len() || !is_continued(count - 1)
+    }
+
+    /// The part of `range` that is whole writes.
+    pub(crate) fn whole_writes(&self, range: Range<usize>) -> Range<usize> {
+        let mut places = (range.start..=range.end).filter(|&it| self.is_between_writes(it));
+        let start = places.next().unwrap_or(range.end);
+        start..places.next_back().unwrap_or(start)
     }
 
     /// The updates, in order.
@@ -110,18 +139,22 @@ impl Updates {
         base.then(self.head.span)
     }
 
-    /// The place after the first `count` of them.
-    pub(crate) fn mark_after(&self, base: Mark, count: usize) -> Mark {
-        match count {
+    /// Finds the place after any number of them, if they start at `base`. The two ends cost nothing,
+    /// and all other places cost one pass together.
+    pub(crate) fn marks(&self, base: Mark) -> impl Fn(usize) -> Mark {
+        let inner = LazyCell::new(move || {
+            let fingerprints = Vec::from_iter(self.cells().iter().map(|cell| cell.fingerprint()));
+            let (mut mark, mut chains) = (base, Vec::with_capacity(self.len()));
+            self.each(0..self.len(), |at, amount| {
+                chains.push(mark.chain);
+                mark = mark.next(fingerprints[at], amount);
+            });
+            chains
+        });
+        move |count| match count {
             0 => base,
             _ if count == self.len() => self.end(base),
-            _ => {
-                let fingerprints =
-                    Vec::from_iter(self.cells().iter().map(|cell| cell.fingerprint()));
-                let mut mark = base;
-                self.each(0..count, |at, amount| mark = mark.next(fingerprints[at], amount));
-                mark
-            }
+            _ => Mark { seq: base.seq + count as u64, chain: inner[count] },
         }
     }
 
@@ -145,24 +178,35 @@ impl Updates {
         }
     }
 
-    /// Some of the updates, in no order: how many for each cell have the amount 1, and each of the
-    /// others as its cell's position and its amount. For the whole run that costs nothing.
+    /// The updates in some `ranges`, which must be in order: how many for each cell have the amount 1,
+    /// and each of the others as its cell's position and its amount. For the whole run that costs nothing.
     pub(crate) fn tally(
         &self,
-        range: Range<usize>,
+        ranges: &[Range<usize>],
     ) -> (Cow<'_, [u16]>, impl Iterator<Item = (usize, u64)>) {
+        let is_within = |at: usize| {
+            ranges.get(ranges.partition_point(|it| it.end <= at)).is_some_and(|it| it.start <= at)
+        };
         let mut ones = Cow::from(&self.ones);
-        for outside in [0..range.start, range.end..self.len()] {
-            self.each(outside, |at, amount| ones.to_mut()[at] -= u16::from(amount == 1));
+        if ranges.iter().map(Range::len).sum::<usize>() < self.len() {
+            let mut at = 0;
+            self.each(0..self.len(), |position, amount| {
+                ones.to_mut()[position] -= u16::from(amount == 1 && !is_within(at));
+                at += 1;
+            });
         }
-        let others = self.head.others().filter(move |(at, _)| range.contains(at));
+        let others = self.head.others().filter(move |&(at, _)| is_within(at));
         (ones, others.map(|(at, amount)| (self.positions[at].into(), amount)))
     }
 
     /// What some of the updates come to for each cell. So many cells combine in this way, then so
     /// many in that.
-    pub(crate) fn totals(&self, range: Range<usize>, combines: &[(usize, Combine)]) -> Vec<u64> {
-        let (ones, others) = self.tally(range);
+    pub(crate) fn totals(
+        &self,
+        ranges: &[Range<usize>],
+        combines: &[(usize, Combine)],
+    ) -> Vec<u64> {
+        let (ones, others) = self.tally(ranges);
         let (mut totals, mut ends) = (Vec::with_capacity(ones.len()), Vec::new());
         for &(count, combine) in combines {
             let most = if combine == Combine::Sum { u16::MAX } else { 1 };
@@ -189,6 +233,7 @@ impl Updates {
             }
         }
         bytes.extend((bits > 0).then_some(pending as u8));
+        bytes.extend(&self.continued);
         bytes.into()
     }
 
@@ -203,18 +248,21 @@ impl Updates {
         if bytes.len() > Self::BYTES_MAX {
             return Err(WireError::Malformed);
         }
-        let (head, packed): (Head, _) = stored::decode_front(bytes)?;
+        let (head, rest): (Head, _) = stored::decode_front(bytes)?;
         let (count, cells, width) = (head.span.seq as usize, head.cells.len(), head.width());
         let amounts_reach: usize =
             head.amounts.iter().map(|&(ones, _)| usize::from(ones) + 1).sum();
         if head.span.seq > Self::COUNT_MAX as u64
             || cells.max(amounts_reach) > count
             || head.amounts.iter().any(|&(_, amount)| amount == 1)
-            || packed.len() != (count * width).div_ceil(8)
         {
             return Err(WireError::Malformed);
         }
-        Self::new(head, unpack_bits(packed, width, count)).ok_or(WireError::Malformed)
+        let (packed, continued) = (rest.split_at_checked((count * width).div_ceil(8)))
+            .filter(|(_, continued)| [0, count.div_ceil(8)].contains(&continued.len()))
+            .ok_or(WireError::Malformed)?;
+        let run = Self::new(head, unpack_bits(packed, width, count)).ok_or(WireError::Malformed)?;
+        Ok(Self { continued: continued.to_vec(), ..run })
     }
 
     /// How much some of the updates use of each group's limit, given the kind of its tally: their sum,
@@ -225,7 +273,8 @@ impl Updates {
         kinds: &[TallyKind],
         suits: impl Fn(usize, u64) -> bool,
     ) -> Option<Vec<u64>> {
-        let (ones, others) = self.tally(range);
+        let ranges = [range];
+        let (ones, others) = self.tally(&ranges);
         let (mut spent, mut ends) = (Vec::new(), Vec::new());
         for (number, group) in self.cells().groups().iter().enumerate() {
             let first = ends.last().copied().unwrap_or(0);
@@ -316,6 +365,17 @@ mod tests {
     }
 
     #[test]
+    fn the_ends_of_writes_read_back_and_cost_nothing_if_each_has_one_update() {
+        let cell = Cell { tally: RelationId(0), lane: Lane::Up, key: 1.into() };
+        let singly = Updates::pack(&vec![Update { cell, amount: 1 }; 10]);
+        assert_eq!(singly.clone().in_writes(&[false; 10]).encode(), singly.encode());
+        let continued = Vec::from_iter((1..=10).map(|place| ![3, 4, 9, 10].contains(&place)));
+        let run = Updates::decode(&singly.in_writes(&continued).encode()).unwrap();
+        let whole = [0..10, 1..10, 0..8, 2..9, 5..8].map(|range| run.whole_writes(range));
+        assert_eq!(whole, [0..10, 3..10, 0..4, 3..9, 8..8]);
+    }
+
+    #[test]
     fn any_part_of_a_run_reads_back_as_it_was_written() {
         for seed in 0..300 {
             let rng = &mut StdRng::seed_from_u64(seed);
@@ -340,16 +400,14 @@ mod tests {
                     let own = read.iter().filter(|update| update.cell == *cell);
                     own.fold(0, |total, update| combine.apply(total, update.amount))
                 };
-                let totals = run.totals(start..end, &[(cells.len(), combine)]);
+                let totals =
+                    run.totals(std::slice::from_ref(&(start..end)), &[(cells.len(), combine)]);
                 assert_eq!(totals, Vec::from_iter(cells.iter().map(total)));
             }
 
             let base = Mark { seq: 5, chain: rng.random() };
             for count in [end, count] {
-                assert_eq!(
-                    run.mark_after(base, count),
-                    written[..count].iter().fold(base, Mark::after)
-                );
+                assert_eq!(run.marks(base)(count), written[..count].iter().fold(base, Mark::after));
             }
         }
     }

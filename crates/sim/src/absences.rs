@@ -87,7 +87,7 @@ impl World {
             let status = process.context("an edge is down")?.edge.status(self.now);
             let is_drained = |it: &LedgerStatus| {
                 let is_folding = it.awaited.is_empty() && it.is_bound == it.mates.contains(&gone);
-                is_folding && it.unfolded_batches == it.early_batches
+                is_folding && it.unfolded_batches == 0
             };
             let is_done = !status.catching_up && status.ledgers.iter().all(is_drained);
             ensure!(is_done, "batches pile up: {status:?}");

@@ -107,7 +107,7 @@ impl World {
     }
 
     /// A phone has just called `claims` safe. No keeper's answer in `reply` may have shown that its
-    /// ledger has passed over one, for a clone's update or for a gap.
+    /// ledger has passed over one for a clone's update.
     pub fn check_not_known_to_be_dropped(
         &self,
         claims: &BTreeSet<usize>,
@@ -118,16 +118,13 @@ impl World {
             let Some(standing) = receipt.standing else { continue };
             let end =
                 Updates::decode(&upload.updates)?.unpack().iter().fold(upload.base, Mark::after);
-            let is_sealed = reply.sealed.contains(&upload.ledger);
-            let mut marks = [standing.applied].into_iter().chain(standing.summarized);
+            let mut marks = [standing.applied.end].into_iter().chain(standing.summarized);
             let differs = marks.any(|mark| mark.seq == end.seq && mark != end);
             for &number in claims {
                 let claim = &self.record.claims[number];
                 let writer = WriterId::of_device(&claim.writer, upload.nonce);
-                let is_skipped =
-                    !is_sealed && claim.copies.is_skipped && !self.is_on_an_edge(number);
                 ensure!(
-                    !(differs || is_skipped) || claim.stamp().is_none_or(|it| it.writer != writer),
+                    !differs || claim.stamp().is_none_or(|it| it.writer != writer),
                     "{:?} is called safe, though its keeper has counted {standing:?} without it",
                     claim.effect
                 );
@@ -137,18 +134,17 @@ impl World {
     }
 
     /// A phone may doubt a write only if its ledger is sealed, or a clone has written under its
-    /// writer, or the ledger has skipped it or a later one, or a lost total may hide it or a later one.
+    /// writer, or a lost total may hide it or a later one.
     pub fn check_new_doubts(&mut self, number: usize) -> Result<()> {
         let phone = &self.phones[number];
         let doubted = phone.claims_at(Stage::InDoubt..=Stage::InDoubt);
         for &at in doubted.difference(&phone.folder.doubted) {
             let claim = &self.record.claims[at];
             let stamp = claim.stamp().context("a phone's write has a stamp")?;
-            let (mut is_cloned, mut is_skipped, mut is_hidden) = (false, false, false);
+            let (mut is_cloned, mut is_hidden) = (false, false);
             for (number, other) in self.record.claims.iter().enumerate() {
                 if let Some(theirs) = other.stamp().filter(|it| it.writer == stamp.writer) {
                     is_cloned |= !phone.folder.wrote.contains(&number);
-                    is_skipped |= other.copies.is_skipped && stamp.seq <= theirs.seq;
                     // Doubt is kept for a writer's updates up to a place, and not for each.
                     let may_be_hidden = self.record.may_be_under_a_lost_total(other);
                     is_hidden |= may_be_hidden && stamp.seq <= theirs.seq;
@@ -158,7 +154,7 @@ impl World {
             let is_sealed =
                 phone.folder.knows_seal && self.record.sealed.is_none_or(|it| it == stamp.ledger);
             ensure!(
-                is_sealed || is_cloned || is_skipped || is_hidden,
+                is_sealed || is_cloned || is_hidden,
                 "phone {number} doubts {:?} for no reason",
                 claim.effect
             );
@@ -170,7 +166,7 @@ impl World {
                 !is_sealed || is_cloned && phone.device.status().forks > 0 || is_hidden && is_noted;
             let claim = &mut self.record.claims[at];
             // A clone's doubt excuses nothing: only a stamp that is really shared does.
-            claim.is_in_doubt |= is_sealed || is_skipped;
+            claim.is_in_doubt |= is_sealed;
             claim.has_other_doubt |= has_other_doubt;
             *self.paths.entry("doubts_explained").or_default() += 1;
         }

@@ -50,8 +50,6 @@ pub(super) struct Copies {
     lost_since_back: BTreeSet<EdgeId>,
     /// The edge of a cluster of one has had it, so one copy made it safe.
     was_alone: bool,
-    /// A filler has moved its writer's mark past it, so that mark is no copy.
-    pub is_skipped: bool,
     /// At some time a fault left it on no edge's disk.
     pub has_left_the_edges: bool,
     /// At some time after it was safe, only edges that had been given up, or had handed over, had it on disk.
@@ -67,8 +65,6 @@ pub(super) enum Excuse {
     /// Its request was lost or refused, or it was only prepared.
     NeverStored,
     Destroyed,
-    /// A writer's updates count in order, and every copy of an earlier one was destroyed before that was safe.
-    BehindDestroyed,
     /// A phone that was cloned with its witness wrote another update under the same stamp.
     SharesStamp,
     /// It has outlived its ledger's disks. One of them had it, or its phone or the keepers say that
@@ -82,14 +78,9 @@ impl Contents {
     }
 
     pub fn holds(&self, claim: &Claim) -> bool {
-        let is_real = |run: &StoredRun| match run.form {
-            StoredForm::Batch(_) => true,
-            StoredForm::Folded => !claim.copies.is_skipped,
-            StoredForm::Filler => false,
-        };
         match &claim.name {
             Some(Name::Edit(dots)) => self.edits.covers(dots),
-            Some(Name::Update(stamp)) => self.runs.iter().any(|it| stamp.is_in(it) && is_real(it)),
+            Some(Name::Update(stamp)) => self.runs.iter().any(|it| stamp.is_in(it)),
             None => false,
         }
     }
@@ -110,12 +101,7 @@ impl Contents {
                 }
             }),
             StoredForm::Folded => true,
-            StoredForm::Filler => false,
         })
-    }
-
-    fn skips(&self, stamp: UpdateStamp) -> bool {
-        self.runs.iter().any(|run| run.form == StoredForm::Filler && stamp.is_in(run))
     }
 }
 
@@ -123,10 +109,6 @@ impl UpdateStamp {
     fn is_in(self, run: &StoredRun) -> bool {
         (run.after < self.seq && self.seq <= run.last)
             && (run.ledger, run.writer) == (self.ledger, self.writer)
-    }
-
-    fn follows(self, other: Self) -> bool {
-        (self.ledger, self.writer) == (other.ledger, other.writer) && other.seq < self.seq
     }
 }
 
@@ -205,7 +187,6 @@ impl World {
     pub fn note_stored(&mut self, edge: EdgeId, disk: &Contents) {
         let process = self.edges[usize::from(edge.0)].process.as_ref();
         for claim in &mut self.record.claims {
-            claim.copies.is_skipped |= claim.stamp().is_some_and(|stamp| disk.skips(stamp));
             if disk.holds(claim) {
                 claim.copies.stored_at.insert(edge);
                 claim.copies.was_alone |= process.is_some_and(|it| it.had_alone(edge, claim));
@@ -311,8 +292,7 @@ impl World {
     /// Why a write need not be there, if it need not. Fails if that reason is not good enough for
     /// what its client was told.
     pub fn excuse(&self, number: usize) -> Result<Option<Excuse>> {
-        let claims = &self.record.claims;
-        let claim = &claims[number];
+        let claim = &self.record.claims[number];
         let stamp = claim.stamp();
         let is_sealed = stamp.is_some_and(|it| Some(it.ledger) == self.record.sealed);
         // A seal takes nothing that was called safe, unless two of the lost disks had it.
@@ -330,12 +310,7 @@ impl World {
                 || !claim.copies.lost_at.is_empty()
                 || self.record.is_reported_in_doubt(claim)
         };
-        let is_hole = |other: &&Claim| {
-            other.copies.is_destroyed
-                && !other.copies.is_skipped
-                && stamp.zip(other.stamp()).is_some_and(|(mine, theirs)| mine.follows(theirs))
-        };
-        let (excuse, destroyed) = match claims.iter().filter(is_hole).min_by_key(|it| it.stamp()) {
+        let excuse = match () {
             _ if claim.name.is_none() => {
                 let is_excused = claim.told == Told::Nothing || claim.is_void();
                 return Ok(is_excused.then_some(Excuse::NeverStored));
@@ -344,19 +319,16 @@ impl World {
             _ if self.record.is_stamp_reused(claim) => {
                 bail!("{} was never forked, but wrote twice under {stamp:?}", claim.writer)
             }
-            _ if claim.copies.is_destroyed => (Excuse::Destroyed, claim),
+            _ if claim.copies.is_destroyed => Excuse::Destroyed,
             _ if is_sealed && !claim.outlives_seal && !is_promised && is_doubtful() => {
                 return Ok(Some(Excuse::LedgerSealed));
             }
-            Some(hole) if !self.is_on_a_phone(number) && hole.told < Told::Safe => {
-                (Excuse::BehindDestroyed, hole)
-            }
             _ => return Ok(None),
         };
-        let Copies { lost_at, .. } = &destroyed.copies;
+        let Copies { lost_at, .. } = &claim.copies;
         let is_allowed = match claim.told {
             Told::Nothing | Told::Saved => true,
-            Told::Safe => lost_at.len() >= destroyed.copies.due_for_safe(),
+            Told::Safe => lost_at.len() >= claim.copies.due_for_safe(),
             // No other fault takes all of a ledger's good disks at once.
             Told::Folded => (is_sealed || self.record.is_restored) && lost_at.len() >= 3,
         };

@@ -190,12 +190,11 @@ impl World {
         Ok(())
     }
 
-    /// Every batch is folded, but for those behind one whose only copies were on lost disks.
+    /// Every batch is folded, and a writer has a gap only where every copy was on a lost disk.
     fn judge_batches(&self, edges: &[&Edge], lost: &Ledgers) -> Result<()> {
         let statuses = Vec::from_iter(edges.iter().map(|edge| edge.status(self.now)));
         let ledgers = statuses.iter().flat_map(|it| &it.ledgers);
-        let with_gap =
-            Ledgers::from_iter(ledgers.filter(|it| it.early_batches > 0).map(|it| it.id));
+        let with_gap = Ledgers::from_iter(ledgers.filter(|it| it.gaps > 0).map(|it| it.id));
         for ledger in self.layout.ledgers().filter(|ledger| !lost.contains(ledger)) {
             let books = statuses.iter().flat_map(|it| &it.ledgers).filter(|it| it.id == ledger);
             let writers = BTreeSet::from_iter(books.map(|it| it.writers));
@@ -208,10 +207,8 @@ impl World {
         for (edge, status) in edges.iter().zip(&statuses) {
             let mut kept = status.ledgers.iter().filter(|it| !lost.contains(&it.id));
             ensure!(
-                kept.all(|it| it.unfolded_batches == it.early_batches)
-                    && edge
-                        .carried_ledgers()
-                        .all(|id| with_gap.contains(&id) || lost.contains(&id)),
+                kept.all(|it| it.unfolded_batches == 0)
+                    && edge.carried_ledgers().all(|id| lost.contains(&id)),
                 "batches are stuck: {status:?}"
             );
         }

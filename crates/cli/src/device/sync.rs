@@ -61,8 +61,8 @@ fn shortfall(report: &SyncReport) -> Option<&'static str> {
     match (report.safe, report.current) {
         (true, true) => None,
         (false, _) if report.short_ledger.is_some() => Some(
-            "the writes are saved but not yet safe, as their ledger lacks updates that it had \
-             counted; if that lasts, `driftwood status` says what to do",
+            "the writes are saved but not yet safe, as their ledger has lost all its disks; \
+             `driftwood status` says what to do",
         ),
         (false, _) if report.in_doubt > 0 => Some(
             "the writes are not safe, and some are in doubt, as their ledger lost all its disks; \

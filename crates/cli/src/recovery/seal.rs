@@ -60,7 +60,7 @@ fn check_is_lost(change: &Change, keeper: EdgeId, ledger: u16, anyway: bool) -> 
         match kept.filter(|it| status.caught_up && (anyway || it.awaited.is_empty())) {
             Some(it) if it.destroyed || it.sealed || anyway => return Ok(()),
             // It has counted nothing, as when it was lost before any other edge had heard from it.
-            Some(it) if it.writers == 0 && it.unfolded_batches == it.early_batches => return Ok(()),
+            Some(it) if it.writers == 0 && it.unfolded_batches == 0 => return Ok(()),
             Some(LedgerStatus { writers, .. }) => bail!(
                 "edge {keeper} has a copy of ledger {ledger}, with {writers} writers, so it is not \
                  sealed; if that is only an old backup, or has all been written since the loss, use --anyway"

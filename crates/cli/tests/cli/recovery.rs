@@ -334,7 +334,7 @@ fn a_ledger_that_is_restored_alone_is_found_short_and_sealed_without_masking() {
 }
 
 #[test]
-fn status_and_the_phone_say_why_a_write_waits_for_a_seal() {
+fn a_ledger_that_is_short_of_its_totals_counts_on_and_status_advises_a_seal() {
     let mut site = Site::new(6);
     let phone = site.phone("early", 0);
     add_singly(&site.desk.profile(), 0, 20);
@@ -350,11 +350,12 @@ fn status_and_the_phone_say_why_a_write_waits_for_a_seal() {
     site.start(0..3);
     eventually(|| site.ledger(0)["uncounted"] == 40 && site.ledger(0)["copies"] == 3);
     phone.add("impressions", 8, 1).unwrap();
-    eventually(|| phone.sync().is_ok_and(|it| !it.safe && it.short_ledger == Some(0)));
-    site.desk.fails("status", "ledger 0 has lost updates, and later writes wait");
+    eventually(|| phone.sync().is_ok_and(|it| it.safe && it.short_ledger.is_none()));
+    site.assert_counts(8, 1);
+    assert_says(&site.desk.run("status --wait 60"), "`driftwood ledger seal 0 --anyway`");
 
     site.desk.run("ledger seal 0 --anyway");
-    eventually(|| phone.sync().is_ok_and(|it| it.safe && it.short_ledger.is_none()));
+    site.assert_counts(8, 1);
     assert_says(&site.desk.run("status --wait 60"), "every ledger is whole");
 }
 

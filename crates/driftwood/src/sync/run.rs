@@ -49,8 +49,8 @@ pub struct SyncReport {
     /// How many of all the device's writes are [in doubt](crate::Stage::InDoubt). Syncing again
     /// does not change them.
     pub in_doubt: u64,
-    /// The writes are not safe because this ledger lacks updates that it had counted. If that lasts,
-    /// it has lost its disks, and they wait until an operator seals it. None is lost meanwhile.
+    /// The writes are not safe because this ledger has lost all its disks. They wait
+    /// until an operator seals it. None is lost meanwhile.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub short_ledger: Option<u16>,
     /// Every subscription is as current as the edge's. If not, the edge is catching up, or cannot yet

@@ -166,8 +166,7 @@ fn damage_to_writes_is_reported_once_and_those_before_it_are_delivered() {
 }
 
 #[test]
-#[should_panic(expected = "half of a write has counted")]
-fn known_issue_a_write_that_reaches_into_a_damaged_page_counts_in_part() {
+fn no_part_of_a_write_that_reaches_into_a_damaged_page_counts() {
     let cluster = Cluster::running(1);
     let phone = cluster.phone("a");
     play(&phone, 63);
@@ -179,7 +178,7 @@ fn known_issue_a_write_that_reaches_into_a_damaged_page_counts_in_part() {
     let (phone, reader) = (cluster.phone("a"), cluster.phone("b"));
     phone.sync().unwrap();
     reader.sync().unwrap();
-    assert_ne!(reader.value("plays", 1).unwrap(), 64.into(), "half of a write has counted");
+    assert_eq!(reader.value("plays", 1).unwrap(), 63.into());
 }
 
 #[test]
@@ -476,7 +475,8 @@ fn writes_behind_damaged_ones_are_in_doubt_and_are_still_counted_once() {
 fn a_phone_stops_counting_writes_that_damage_took_before_its_first_sync() {
     let cluster = Cluster::running(1);
     let phone = cluster.phone("a");
-    play(&phone, 70);
+    play(&phone, 64);
+    play(&phone, 6);
     phone.add("plays", DAMAGED_SONG, 1).unwrap();
     drop(phone);
     damage_the_song(&cluster);

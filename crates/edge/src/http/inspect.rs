@@ -143,11 +143,11 @@ impl Service {
             silent: seats(&ledger.silent),
             awaited: seats(&ledger.awaited),
             unfolded_bytes: ledger.unfolded_bytes,
-            early_batches: ledger.early_batches,
+            early_batches: ledger.gaps,
             folding: ledger.is_folding(),
             behind: seats(&ledger.behind),
             uncounted: ledger.uncounted,
-            awaits_seal: ledger.awaits_seal,
+            awaits_seal: ledger.destroyed,
             sealed: ledger.sealed,
             destroyed: ledger.destroyed,
         });

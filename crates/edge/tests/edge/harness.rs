@@ -253,15 +253,7 @@ pub fn impressions(campaign: i64, count: u64) -> SyncRequest {
     let cell =
         Cell { tally: app.find("impressions").unwrap(), lane: Lane::Up, key: campaign.into() };
     let updates = Updates::pack([&Update { cell, amount: count }]).encode();
-    let upload = Upload {
-        ledger: LedgerId(0),
-        nonce: 1,
-        base: Mark::default(),
-        updates,
-        lost_up_to: None,
-        follows_folded: false,
-        voucher: None,
-    };
+    let upload = Upload { ledger: LedgerId(0), nonce: 1, base: Mark::default(), updates };
     SyncRequest {
         version: driftwood_protocol::VersionId::first(&app),
         uploads: vec![upload],

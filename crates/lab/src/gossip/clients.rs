@@ -166,15 +166,7 @@ impl Clients {
     ) {
         let ledger = cluster.layout.ledgers_of(home).next().expect("each edge keeps a ledger");
         let nonce: u64 = self.rng.random();
-        let uploads = vec![Upload {
-            lost_up_to: None,
-            follows_folded: false,
-            voucher: None,
-            ledger,
-            nonce,
-            base: Mark::default(),
-            updates,
-        }];
+        let uploads = vec![Upload { ledger, nonce, base: Mark::default(), updates }];
         let version = VersionId::first(&cluster.app);
         let request = SyncRequest {
             version,

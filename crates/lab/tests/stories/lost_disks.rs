@@ -265,7 +265,12 @@ fn a_phone_goes_on_after_its_ledger_lost_folds_that_no_other_edge_had_heard_of()
         phone.sync_fully(edge);
         scene.await_count(&scene.edges(), 1, 7);
         assert_shows_everywhere(&scene, &mut phone, &ALL_ADS);
-        assert_eq!(phone.count(1), 7);
+        // Its reset has left it the edge's bound, which is exact only at the cap.
+        assert!(phone.count(1) <= 7);
+        phone.add(1, CAP - 7);
+        phone.sync_fully(edge);
+        scene.await_count(&scene.edges(), 1, CAP);
+        assert_eq!(phone.count(1), CAP);
         scene.driftwood("status --wait 60").unwrap();
     }
 }

@@ -175,11 +175,12 @@ fn a_ledger_that_is_lost_before_it_has_published_counts_on_with_or_without_a_sea
         phone.add(1, 7);
         drain(&mut phone, D);
         scene.await_count(&scene.edges(), 1, 7);
-        // The ledger has skipped what the backup holds.
-        assert!(!settle(&mut backup, B));
+        // The backup has what the ledger has lost.
+        assert!(settle(&mut backup, B));
         backup.add(1, 1);
         backup.sync_fully(B);
-        assert_count_stays(&scene, 8);
+        scene.await_count(&scene.edges(), 1, 11);
+        assert_count_stays(&scene, 11);
     }
 }
 

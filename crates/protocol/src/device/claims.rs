@@ -75,7 +75,7 @@ impl Device {
         for stream in outbox.streams() {
             let mut next = stream.safe;
             while next < stream.head.seq {
-                let (_, updates) = stream.read(disk, next, stream.head.seq)?;
+                let updates = stream.read(disk, next, stream.head.seq)?.1.updates;
                 for Update { cell: Cell { tally, lane, key }, amount } in updates {
                     next += 1;
                     if outbox.is_in_doubt(WriteId(stream.offset + next)) {

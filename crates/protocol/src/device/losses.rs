@@ -94,10 +94,10 @@ impl Device {
         record.homing.flee(&reply.sealed, &reply.homes);
         let is_restored = record.restoration.is_some_and(|known| known < reply.restoration);
         if is_restored {
-            record.outbox.note_restoration(disk)?;
+            record.outbox.note_restoration();
             self.begin_reset(disk);
         }
-        let is_sealed = self.record.outbox.seal(disk, &reply.sealed)?;
+        let is_sealed = self.record.outbox.seal(&reply.sealed);
         self.record.restoration = self.record.restoration.max(Some(reply.restoration));
         Ok(is_sealed || is_restored)
     }

@@ -18,6 +18,7 @@ mod homing;
 mod losses;
 mod outbox;
 mod own_levels;
+mod page;
 mod record;
 mod replica;
 mod roles;
@@ -26,6 +27,7 @@ mod session;
 mod status;
 mod stream;
 mod unreflected;
+mod writes;
 
 pub use error::{Denial, DeviceError};
 pub(crate) use record::{has_sound_record, migrate_record};

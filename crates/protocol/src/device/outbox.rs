@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Stage, Strays, WriteId, stream::Stream};
-use crate::{LedgerId, OpenError, Receipt, Storage, Update};
+use super::{Stage, Strays, WriteId, stream::Stream, writes::Writes};
+use crate::{LedgerId, OpenError, Receipt, Storage};
 
 /// The record is rewritten with every write, so beyond this many runs a stream's are joined.
 const DOUBT_RUNS_MAX: usize = 256;
@@ -30,15 +30,15 @@ impl Outbox {
         disk: &mut dyn Storage,
         home: LedgerId,
         entropy: u128,
-        updates: &[Update],
+        writes: &Writes,
     ) -> Result<(), OpenError> {
         if self.open_stream(home).is_none() {
             let nonce = xxh3_64_with_seed(&entropy.to_le_bytes(), self.writers);
             self.streams.push(Stream::new(home, nonce, self.saved));
             self.writers += 1;
         }
-        self.streams.last_mut().expect("a stream is open").append(disk, updates)?;
-        self.saved += updates.len() as u64;
+        self.streams.last_mut().expect("a stream is open").append(disk, writes)?;
+        self.saved += writes.updates.len() as u64;
         Ok(())
     }
 
@@ -51,21 +51,21 @@ impl Outbox {
     /// counted or found in doubt. Says whether any of that is news.
     ///
     /// They stay `open`, since a mark beyond the end still shows a clone.
-    pub fn seal(&mut self, disk: &mut dyn Storage, sealed: &[LedgerId]) -> Result<bool, OpenError> {
+    pub fn seal(&mut self, sealed: &[LedgerId]) -> bool {
         let mut is_news = false;
         for stream in
             self.streams.iter_mut().filter(|it| !it.is_sealed && sealed.contains(&it.ledger))
         {
-            stream.note_loss(disk)?;
+            stream.note_loss();
             (stream.is_sealed, is_news) = (true, true);
         }
-        Ok(is_news)
+        is_news
     }
 
     /// Every ledger has gone back to a backup, perhaps to before it was sealed.
-    pub fn note_restoration(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
+    pub fn note_restoration(&mut self) {
         for stream in &mut self.streams {
-            stream.note_loss(disk)?;
+            stream.note_loss();
             let (folded, end) = (stream.offset + stream.folded, stream.offset + stream.head.seq);
             for (after, last) in self.doubts.iter_mut().filter(|it| folded < it.1 && it.1 <= end) {
                 *last = folded.max(*after);
@@ -74,7 +74,6 @@ impl Outbox {
             stream.is_sealed = false;
         }
         self.doubts.retain(|(after, last)| after < last);
-        Ok(())
     }
 
     /// Takes in the receipt for the updates of stream `nonce` above `base`, up to `end`, and the
@@ -92,22 +91,20 @@ impl Outbox {
         };
         let (safe_before, folded_before) = (stream.safe, stream.folded);
         self.forks += u64::from(stream.find_fork(disk, receipt, end)?);
-        if let Some(standing) = receipt.standing {
+        if let Some(folded) =
+            receipt.standing.map(|it| it.folded).filter(|it| it.after <= stream.folded)
+        {
             // Which updates are in doubt, a reply says only of those that were sent.
             let judged = if base <= stream.safe { end.max(stream.safe) } else { stream.safe };
-            stream
-                .fold(disk, standing.folded.min(if stream.is_sealed { judged } else { u64::MAX }));
+            stream.fold_writes(
+                disk,
+                folded.last.min(if stream.is_sealed { judged } else { u64::MAX }),
+            )?;
         }
-        // Safe includes all that came before, and what was folded cannot be sent again.
-        // After a loss, only a keeper can say that the gap has been filled.
-        let has_gap = match receipt.standing {
-            Some(standing) => standing.applied.seq < stream.folded,
-            None => stream.lost_up_to.is_some_and(|lost| lost.seq > 0),
-        };
-        if receipt.safe && base <= stream.safe && !has_gap {
+        // A write is called safe only with all that came before it.
+        if receipt.safe && base <= stream.safe {
             stream.safe = end.clamp(stream.safe, stream.head.seq);
         }
-        receipt.voucher.inspect(|&voucher| stream.keep_voucher(disk, voucher));
         let (offset, safe) = (stream.offset, stream.safe);
         let place = |seq: u64| seq.clamp(safe_before, safe);
         let mut runs = Vec::from_iter(in_doubt.map(|(after, last)| (place(after), place(last))));
@@ -117,8 +114,9 @@ impl Outbox {
             let summarized = standing.summarized.map_or(0, |mark| mark.seq);
             let judged = if stream.is_sealed { safe } else { stream.head.seq };
             runs.push((folded_before.max(summarized), standing.skipped.min(judged)));
-            if !stream.forked {
-                stream.verified = stream.verified.max(standing.applied.seq.min(safe));
+            let applied = standing.applied.run();
+            if !stream.forked && applied.after <= stream.verified.max(stream.folded) {
+                stream.verified = stream.verified.max(applied.last.min(safe));
             }
         }
         runs.extend(stream.forked.then_some((stream.verified, safe)));
@@ -157,7 +155,7 @@ impl Outbox {
         }
     }
 
-    /// Ends each stream before its first page that cannot be read. Says whether that has cost any
+    /// Ends each stream before its first write that cannot be read. Says whether that has cost any
     /// update that was not safe. Those are in doubt, since an edge may have them, and
     /// though those on later pages are still [sent](Stream::resume).
     pub fn cut_at_damage(&mut self, disk: &mut dyn Storage, strays: &Strays) -> bool {
@@ -252,12 +250,7 @@ impl Outbox {
             let is_recorded = !it.is_sealed
                 || self.in_doubt_within(it.offset + it.folded, it.offset + it.safe) == 0;
             let safe = if is_recorded { it.safe } else { it.folded };
-            // What follows damage waits for a roll call, and stays in doubt.
-            let is_given_up = !it.is_sealed
-                && it.lost_up_to.is_some()
-                && self.in_doubt_within(it.offset + safe, it.offset + it.head.seq)
-                    == it.head.seq - safe;
-            safe == it.head.seq || it.offset + safe >= count || is_given_up
+            safe == it.head.seq || it.offset + safe >= count
         })
     }
 
@@ -277,13 +270,13 @@ mod tests {
     use driftwood_lattice::Lane;
 
     use super::*;
-    use crate::{Cell, Mark, MemoryStorage, Standing, Updates};
+    use crate::{Cell, MemoryStorage, Update};
 
     #[test]
     fn a_device_that_returns_to_its_first_home_takes_a_new_writer_there() {
         let (mut outbox, disk) = (Outbox::default(), &mut MemoryStorage::default());
         let cell = Cell { tally: RelationId(1), lane: Lane::Up, key: 1.into() };
-        let updates = [Update { cell, amount: 1 }];
+        let updates = Writes { updates: vec![Update { cell, amount: 1 }], continued: vec![false] };
         for home in [0, 1] {
             outbox.append(disk, LedgerId(home), 7, &updates).unwrap();
         }
@@ -295,32 +288,5 @@ mod tests {
             [1, 2, 3].map(|it| outbox.stage(WriteId(it))),
             [Stage::Saved, Stage::Folded, Stage::Saved]
         );
-    }
-
-    /// Edges withhold such a receipt too, so no history shows this guard alone.
-    #[test]
-    fn a_write_is_not_safe_while_its_keeper_lacks_what_the_device_has_let_go_of() {
-        let cell = Cell { tally: RelationId(1), lane: Lane::Up, key: 1.into() };
-        let updates = vec![Update { cell, amount: 1 }; 2];
-        let stage_after = |standings: Vec<Option<Standing>>| {
-            let (mut outbox, disk) = (Outbox::default(), &mut MemoryStorage::default());
-            outbox.append(disk, LedgerId(0), 7, &updates).unwrap();
-            outbox.streams[0].fold(disk, 1);
-            let nonce = outbox.streams[0].nonce;
-            for standing in standings {
-                let receipt = Receipt { safe: true, standing, ..Receipt::default() };
-                outbox.note(disk, nonce, (1, 2), receipt, std::iter::empty()).unwrap();
-            }
-            outbox.stage(WriteId(2))
-        };
-        assert_eq!(stage_after(vec![Some(Standing::default())]), Stage::Saved);
-        // This keeper has just caught up.
-        let applied = Updates::pack(&updates[..1]).end(Mark::default());
-        assert_eq!(
-            stage_after(vec![Some(Standing { applied, ..Standing::default() })]),
-            Stage::Safe
-        );
-        assert_eq!(stage_after(vec![None]), Stage::Safe);
-        assert_eq!(stage_after(vec![Some(Standing::default()), None]), Stage::Safe);
     }
 }

@@ -7,7 +7,7 @@ use driftwood_lattice::{Lattice, Level};
 
 use super::{
     DeviceError, Stage, Status, WriteId, allowance, losses::Losses, own_levels::OwnLevel,
-    record::Record, salvage::note_subscription, unreflected::UnreflectedLedgers,
+    record::Record, salvage::note_subscription, unreflected::UnreflectedLedgers, writes::Writes,
 };
 use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, download::Subscriptions};
 
@@ -105,7 +105,9 @@ impl Device {
             updates.push(update);
         }
         if !updates.is_empty() {
-            self.record.outbox.append(disk, self.record.homing.home, self.entropy, &updates)?;
+            let apps = [&*self.app, self.subscriptions.followed()];
+            let writes = Writes::of_call(updates, apps, &self.role);
+            self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
             for ((tally, key), level) in levels {
                 OwnLevel::new(level).save(disk, tally, &key);
                 self.subscriptions.holder_mut().raise(tally, &key, level);

@@ -60,7 +60,7 @@ impl Device {
     ) -> Result<Option<Obstacle>, OpenError> {
         let mut first = None;
         while next < stream.head.seq {
-            for update in stream.read(disk, next, stream.head.seq)?.1 {
+            for update in stream.read(disk, next, stream.head.seq)?.1.updates {
                 next += 1;
                 if self.forbids(role, update.cell.tally) {
                     first.get_or_insert(update.cell.tally);

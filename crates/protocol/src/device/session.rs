@@ -14,11 +14,14 @@ use driftwood_flow::{Definition, RelationId, Withheld};
 use driftwood_lattice::{DotSet, Lattice};
 
 use super::{
-    Denial, Device, DeviceError, WriteId, allowance, carried, homing::Folding, losses,
+    Denial, Device, DeviceError, WriteId, allowance, carried,
+    homing::Folding,
+    losses,
     stream::Stream,
+    writes::{self, Writes},
 };
 use crate::{
-    Check, Coverage, Epoch, LedgerId, OpenError, Receipt, RelayRequest, Storage, SyncReply,
+    Check, Coverage, Epoch, LedgerId, OpenError, Receipt, RelayRequest, Run, Storage, SyncReply,
     SyncRequest, Update, Updates, Upload, Verdict, Version, VersionId,
     download::{self, DownloadError, Fetch, Piece, Progress},
     wire,
@@ -29,8 +32,6 @@ const PACKS_GIVEN_UP_MAX: u8 = 2;
 /// A sync asks at most this often for more edits to carry, as they may come faster than they are sent.
 const EDIT_PAGES_MAX: u8 = 16;
 
-/// About the most that one batch of updates takes on a link that drops.
-const SMALL_BATCH_BYTES: usize = 32 << 10;
 /// About the most that a request says of the edits that were shown, beside its cursors.
 const SHOWN_BYTES_MAX: usize = 128 << 10;
 
@@ -54,7 +55,7 @@ pub struct Session {
     /// The edge could not serve some download, as it has an earlier version or fewer edits.
     is_edge_behind: bool,
     suspended: Option<RelationId>,
-    /// A ledger in which some write is not safe, and which lacks what it once had.
+    /// A ledger in which some write is not safe, and which has lost all its disks.
     short_ledger: Option<LedgerId>,
     /// What the edge's last answer to a download said of the edits that the device has.
     coverage: Coverage,
@@ -132,8 +133,7 @@ pub struct Outcome {
     pub settled: bool,
     /// How many of all the device's writes are [in doubt](super::Stage::InDoubt).
     pub in_doubt: u64,
-    /// It is not settled, and this ledger lacks updates that it had counted. If that is not only so of
-    /// one keeper, the writes wait for an operator.
+    /// It is not settled, and this ledger has lost all its disks. The writes wait for an operator.
     pub short_ledger: Option<LedgerId>,
     /// Every subscription is as current as the edge's, and none is known to hold what may be lost.
     pub current: bool,
@@ -160,21 +160,6 @@ impl Session {
     /// Only hands over the writes, for a disk that has no room for downloads. It is never current.
     pub fn without_downloads(self) -> Self {
         Self { only_uploads: true, downloads: Vec::new(), ..self }
-    }
-
-    /// How many of the first `updates` the link is trusted with at once.
-    fn carried(&self, updates: &[Update]) -> usize {
-        let mut bytes = 0;
-        let has_room = |update: &&Update| {
-            let before = bytes;
-            bytes += wire::size(update);
-            before < SMALL_BATCH_BYTES
-        };
-        if self.has_small_pieces {
-            updates.iter().take_while(has_room).count()
-        } else {
-            updates.len()
-        }
     }
 
     /// The pack to fetch before the next request, if there is one.
@@ -307,14 +292,17 @@ impl Device {
         self.subscriptions.followed().may_write(&self.role, update.cell.tally).is_some()
     }
 
-    /// How many of the first `updates` go in one batch. Those that the cluster's version does not
-    /// allow yet go apart, so that all before them get through.
-    fn batch_len(&self, updates: &[Update]) -> usize {
-        let followed = self.subscriptions.followed();
-        match updates.iter().take_while(|it| self.is_allowed(it)).count() {
+    /// The first of `writes`, as many as go in one batch, and whether the cluster's version allows them.
+    /// Those that it does not allow yet go apart, so that all before them get through.
+    fn batch(&self, writes: &Writes, is_small: bool) -> (Updates, bool) {
+        let updates = &writes.updates;
+        let allowed = writes.whole(updates.iter().take_while(|it| self.is_allowed(it)).count());
+        let count = match allowed {
             0 => allowance::fitting(&self.app, &self.role, updates),
-            allowed => allowance::fitting(followed, &self.role, &updates[..allowed]),
-        }
+            _ => allowance::fitting(self.subscriptions.followed(), &self.role, &updates[..allowed]),
+        };
+        let count = if is_small { writes::small_len(&updates[..count]) } else { count };
+        (writes.pack(count), allowed > 0 || updates.is_empty())
     }
 
     /// The next request of a session that has no outcome yet. Changes nothing.
@@ -342,17 +330,11 @@ impl Device {
                 return Err(OpenError::Damaged("outbox").into());
             }
             let from = delivery.next.max(stream.folded);
-            let (base, mut updates) = stream.read(disk, from, delivery.goal)?;
-            updates.truncate(session.carried(&updates));
-            let batch = Updates::pack(&updates[..self.batch_len(&updates)]);
-            let is_allowed = updates.first().is_none_or(|it| self.is_allowed(it));
+            let (base, writes) = stream.read(disk, from, delivery.goal)?;
+            let (batch, is_allowed) = self.batch(&writes, session.has_small_pieces);
             let (end, updates) = (base.seq + batch.len() as u64, batch.encode());
             is_last &= end >= delivery.goal;
-            let &Stream { ledger, nonce, lost_up_to, .. } = stream;
-            let follows_folded = base.seq == stream.folded;
-            let voucher = stream.voucher(disk);
-            let upload =
-                Upload { ledger, nonce, base, updates, lost_up_to, follows_folded, voucher };
+            let upload = Upload { ledger: stream.ledger, nonce: stream.nonce, base, updates };
             if is_allowed {
                 bytes += upload.updates.len();
                 uploads.push(upload);
@@ -666,22 +648,22 @@ impl Device {
                 self.unreflected.note(disk, stream, end, &receipt)?;
             }
             // The edge shows only what this session has sent it, and only once a keeper has answered.
-            session.has_unshown |= receipt.standing.is_none_or(|it| end < it.folded);
+            session.has_unshown |= receipt.standing.is_none_or(|it| end < it.folded.last);
             outbox.note(disk, upload.nonce, (upload.base.seq, end), receipt, in_doubt)?;
             let Some(stream) = outbox.stream(upload.nonce) else { continue };
             // These updates may never count: their ledger is sealed, or a clone had others counted
             // under their stamps. Once the keeper is past the end of the stream, its hash cannot tell.
-            let is_overtaken = receipt.standing.is_some_and(|it| it.applied.seq > stream.head.seq);
+            let is_overtaken =
+                receipt.standing.is_some_and(|it| it.applied.end.seq > stream.head.seq);
             if stream.is_sealed || stream.forked || is_overtaken {
                 self.losses.epoch = None;
             }
-            let has_gap = receipt.standing.is_some_and(|it| it.applied.seq < stream.folded);
-            if has_gap || receipt.is_destroyed {
+            if receipt.is_destroyed {
                 session.short_ledger = Some(stream.ledger);
             }
             // What was safe can still be lost, one disk after another. Then only the device has it.
-            let is_lacking = receipt.standing.is_some_and(|it| it.applied.seq < upload.base.seq)
-                && stream.folded < upload.base.seq;
+            let held = Run { after: stream.folded, last: upload.base.seq };
+            let is_lacking = receipt.standing.is_some_and(|it| !it.applied.run().covers(held));
             session.deliveries.retain_mut(|delivery| {
                 if delivery.nonce != upload.nonce {
                     return true;

@@ -1,19 +1,20 @@
 //! One writer's sequence of updates, and the pages on disk that hold its unfolded tail.
 //!
-//! Invariant: `folded <= safe <= head.seq`, and every page from the one that holds `folded` on is
-//! on disk. Cost: a write rewrites one page; no update is kept in memory.
+//! Invariant: `folded <= safe <= head.seq`, each lies between two writes, and every page from the one
+//! that holds `folded` on is on disk. Cost: a write rewrites one page; no update is kept in memory.
 
 use serde::{Deserialize, Serialize};
 
-use super::Strays;
-use crate::{
-    LedgerId, Mark, OpenError, Receipt, Storage, Update, Updates, Voucher,
-    storage::{Space, require},
-    stored, wire,
+use super::{
+    Strays,
+    page::{PAGE_UPDATES, Page},
+    writes::Writes,
 };
-
-/// So many updates with integer keys take about 500 bytes.
-const PAGE_UPDATES: u64 = 64;
+use crate::{
+    LedgerId, Mark, OpenError, Receipt, Run, Storage, Updates,
+    ranges::Runs,
+    storage::{Space, require},
+};
 
 /// One writer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,18 +31,11 @@ pub(super) struct Stream {
     pub open: bool,
     pub forked: bool,
     pub is_sealed: bool,
-    /// Where `folded` stood when the device learned that its ledger was sealed or restored.
-    pub lost_up_to: Option<Mark>,
+    /// Earlier releases noted here what a ledger had lost. It keeps the stored form.
+    unused: Option<Mark>,
     /// How many of the safe updates a keeper's hash has shown to be this folder's, and not a clone's.
     /// Once the stream has forked, all that are above it are in doubt.
     pub verified: u64,
-}
-
-/// The updates from `base` on, whose `seq` is a multiple of [`PAGE_UPDATES`].
-#[derive(Serialize, Deserialize)]
-struct Page {
-    base: Mark,
-    updates: Vec<Update>,
 }
 
 impl Stream {
@@ -57,22 +51,21 @@ impl Stream {
             open: true,
             forked: false,
             is_sealed: false,
-            lost_up_to: None,
+            unused: None,
             verified: 0,
         }
     }
 
-    /// Stamps `updates` and puts them on disk.
-    pub fn append(&mut self, disk: &mut dyn Storage, updates: &[Update]) -> Result<(), OpenError> {
-        let mut rest = updates;
-        while !rest.is_empty() {
+    /// Stamps `writes` and puts them on disk.
+    pub fn append(&mut self, disk: &mut dyn Storage, writes: &Writes) -> Result<(), OpenError> {
+        let mut done = 0;
+        while done < writes.updates.len() {
             let mut page = self.page_at(disk, self.head.seq)?;
-            let room = PAGE_UPDATES as usize - page.updates.len();
-            let (fitting, later) = rest.split_at(room.min(rest.len()));
-            page.updates.extend_from_slice(fitting);
-            disk.put(&self.page_key(self.head.seq), &stored::encode(&page));
-            self.head = fitting.iter().fold(self.head, Mark::after);
-            rest = later;
+            let end = writes.updates.len().min(done + PAGE_UPDATES as usize - page.len());
+            page.extend(writes, done..end);
+            disk.put(&self.page_key(self.head.seq), &page.encode());
+            self.head = writes.updates[done..end].iter().fold(self.head, Mark::after);
+            done = end;
         }
         Ok(())
     }
@@ -83,18 +76,37 @@ impl Stream {
         disk: &mut dyn Storage,
         from: u64,
         to: u64,
-    ) -> Result<(Mark, Vec<Update>), OpenError> {
+    ) -> Result<(Mark, Writes), OpenError> {
         let to = to.clamp(from, self.head.seq).min(from + Updates::COUNT_MAX as u64);
-        let Page { base, mut updates } = self.page_at(disk, from)?;
-        let base = updates.drain(..(from - base.seq) as usize).fold(base, |at, it| at.after(&it));
-        let mut bytes = 0;
-        while from + (updates.len() as u64) < to && bytes < Updates::BYTES_MAX {
-            let page = self.page_at(disk, from + updates.len() as u64)?;
-            bytes += wire::size(&page);
-            updates.extend(page.updates);
+        let page = self.page_at(disk, from)?;
+        let (base, mut writes, mut bytes) = (page.mark_at(from), Writes::default(), 0);
+        page.read_into(&mut writes, from..to);
+        while from + (writes.updates.len() as u64) < to && bytes < Updates::BYTES_MAX {
+            let page = self.page_at(disk, from + writes.updates.len() as u64)?;
+            bytes += page.bytes();
+            page.read_into(&mut writes, from..to);
         }
-        updates.truncate((to - from) as usize);
-        Ok((base, updates))
+        Ok((base, writes))
+    }
+
+    /// The last place in `places` that lies between two writes, or else the first of them.
+    fn last_write_end(&self, disk: &mut dyn Storage, places: Run) -> Result<u64, OpenError> {
+        let mut place = places.last;
+        while places.after < place {
+            let page = self.page_at(disk, place - 1)?;
+            match page.write_ends().filter(|&end| end <= place).last() {
+                Some(end) => return Ok(end.max(places.after)),
+                None => place = page.base.seq,
+            }
+        }
+        Ok(places.after)
+    }
+
+    /// The first place in `places` that lies between two writes, or else the last of them.
+    fn first_write_end(&self, disk: &mut dyn Storage, places: Run) -> u64 {
+        let pages = (places.after..places.last).step_by(PAGE_UPDATES as usize);
+        let mut pages = pages.filter_map(|seq| self.page_at(disk, seq).ok());
+        pages.find_map(|page| page.write_ends().next()).unwrap_or(places.last)
     }
 
     /// Holds the marks in a receipt for the updates up to `end` against the stream's own, and closes it
@@ -109,7 +121,8 @@ impl Stream {
             return Ok(false);
         };
         let mut differs_at = standing.forked.then_some(end);
-        for mark in [standing.applied].into_iter().chain(receipt.further).chain(standing.summarized)
+        for mark in
+            [standing.applied.end].into_iter().chain(receipt.further).chain(standing.summarized)
         {
             if differs_at.is_none() && self.disowns(disk, mark)? {
                 differs_at = Some(mark.seq);
@@ -134,9 +147,17 @@ impl Stream {
     }
 
     /// The ledger has lost its disks. All that is left here must be sent again.
-    pub fn note_loss(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
-        self.lost_up_to = Some(self.read(disk, self.folded, self.folded)?.0);
+    pub fn note_loss(&mut self) {
         (self.safe, self.verified) = (self.folded, self.verified.min(self.folded));
+    }
+
+    /// Lets go of the whole writes up to `folded`. What is sent again must not begin within a write.
+    pub fn fold_writes(&mut self, disk: &mut dyn Storage, folded: u64) -> Result<(), OpenError> {
+        let folded = match folded < self.head.seq {
+            true => self.last_write_end(disk, Run { after: self.folded, last: folded })?,
+            false => folded,
+        };
+        self.fold(disk, folded);
         Ok(())
     }
 
@@ -146,7 +167,6 @@ impl Stream {
         for page in self.folded / PAGE_UPDATES..folded / PAGE_UPDATES {
             disk.delete(&self.page_key(page * PAGE_UPDATES));
         }
-        self.lost_up_to.take_if(|lost| lost.seq < folded);
         self.folded = folded;
         self.safe = self.safe.max(folded);
     }
@@ -155,11 +175,11 @@ impl Stream {
     pub fn catch_up(&mut self, disk: &mut dyn Storage, strays: &Strays) {
         let mut head = self.head;
         let mut visit = |key: &[u8], page: &[u8]| {
-            if let Ok(Page { base, updates }) = stored::decode(page)
-                && key == self.page_key(base.seq)
-                && base.seq + updates.len() as u64 > head.seq
+            if let Some(page) = Page::decode(page)
+                && key == self.page_key(page.base.seq)
+                && page.end().seq > head.seq
             {
-                head = updates.iter().fold(base, Mark::after);
+                head = page.end();
             }
         };
         self.scan_pages(disk, &mut visit);
@@ -169,8 +189,9 @@ impl Stream {
         self.head = head;
     }
 
-    /// Ends the stream before its first page that cannot be read, and says whether any is left. But if
-    /// edges have all of that page, and lack some later update, it lets go of the page instead.
+    /// Ends the stream before the first write that reaches into a page that cannot be read, and says
+    /// whether any is left. But if edges have all of that page, and lack some later update, it lets go of
+    /// the page instead.
     pub fn cut_at_damage(&mut self, disk: &mut dyn Storage, strays: &Strays) -> bool {
         // An old record knows nothing of later pages, and would give their write ids out again.
         let (end, mut unknown) = (self.page_key(self.head.seq + PAGE_UPDATES - 1), Vec::new());
@@ -180,45 +201,64 @@ impl Stream {
             let safe_pages = self.folded / PAGE_UPDATES..self.safe / PAGE_UPDATES;
             let is_damaged = |page: &u64| !self.recover_page(disk, page * PAGE_UPDATES, strays);
             if let Some(damaged) = safe_pages.rev().find(is_damaged) {
-                self.fold(disk, (damaged + 1) * PAGE_UPDATES);
+                let sound = Run { after: (damaged + 1) * PAGE_UPDATES, last: self.safe };
+                let folded = self.first_write_end(disk, sound);
+                self.fold(disk, folded);
             }
         }
         let first = self.folded - self.folded % PAGE_UPDATES;
         let places = (first..self.head.seq).step_by(PAGE_UPDATES as usize);
         let (sound, damaged): (Vec<_>, _) =
             places.partition(|&seq| self.recover_page(disk, seq, strays));
-        let Some(&cut) = damaged.first() else { return true };
-        // Later pages stay for `resume`, unless edges have them all.
-        let is_needed = |seq: u64| seq < cut || self.safe < self.head.seq;
-        let spent = sound.into_iter().filter(|&seq| !is_needed(seq)).chain(damaged);
-        spent.for_each(|seq| disk.delete(&self.page_key(seq)));
-        let last = (cut > first).then(|| self.page_at(disk, cut - 1).ok()).flatten();
+        damaged.iter().for_each(|&seq| disk.delete(&self.page_key(seq)));
+        let page = |&after: &u64| Run { after, last: self.head.seq.min(after + PAGE_UPDATES) };
+        let mut head = None;
+        for sound in Runs::from_iter(sound.iter().map(page)).iter() {
+            // Later pages stay for `resume`, unless edges have them all.
+            let is_needed = sound.after == first || self.safe < self.head.seq;
+            let end = self.last_write_end(disk, sound).ok().filter(|_| is_needed);
+            let end = self.truncate(disk, sound, end.unwrap_or(sound.after));
+            head = head.or(end.filter(|it| sound.after == first && self.folded <= it.seq));
+        }
+        if first == self.head.seq || head == Some(self.head) {
+            return true;
+        }
         self.open = false;
-        let Some(Page { base, updates }) = last else {
+        let Some(head) = head else {
             self.head.seq = first;
             return false;
         };
-        self.head = updates.iter().fold(base, Mark::after);
-        (self.safe, self.verified) = (self.safe.min(cut), self.verified.min(cut));
+        self.head = head;
+        (self.safe, self.verified) = (self.safe.min(head.seq), self.verified.min(head.seq));
         true
     }
 
-    /// Takes up the next run of pages that damage has cut off, as if all before it were folded, and
-    /// says whether there is one. Keepers skip the gap once no edge can fill it. The stream must have
-    /// nothing else to send.
+    /// Drops what a `run` of sound pages has above `end`. Returns the place there, if anything is left.
+    fn truncate(&self, disk: &mut dyn Storage, run: Run, end: u64) -> Option<Mark> {
+        let last = (run.after < end).then(|| self.page_at(disk, end - 1).ok()).flatten();
+        for seq in (end.next_multiple_of(PAGE_UPDATES)..run.last).step_by(PAGE_UPDATES as usize) {
+            disk.delete(&self.page_key(seq));
+        }
+        let last = last?.truncated(end);
+        disk.put(&self.page_key(end - 1), &last.encode());
+        Some(last.end())
+    }
+
+    /// Takes up the whole writes in the next run of pages that damage has cut off, as if all before them
+    /// were folded, and says whether there is such a run. The stream must have nothing else to send.
     pub fn resume(&mut self, disk: &mut dyn Storage) -> bool {
         let mut run: Option<(Mark, Mark)> = None;
         self.scan_pages(disk, &mut |_, page| {
-            if let Ok(Page { base, updates }) = stored::decode(page)
-                && run.map_or(base.seq > self.head.seq, |(_, end)| end == base)
+            if let Some(page) = Page::decode(page)
+                && run.map_or(page.base.seq > self.head.seq, |(_, end)| end == page.base)
             {
-                let start = run.map_or(base, |(start, _)| start);
-                run = Some((start, updates.iter().fold(base, Mark::after)));
+                run = Some((run.map_or(page.base, |(start, _)| start), page.end()));
             }
         });
         let Some((start, end)) = run else { return false };
         (self.folded, self.safe, self.head) = (start.seq, start.seq, end);
-        (self.lost_up_to, self.verified) = (Some(start), start.seq);
+        self.verified = self.first_write_end(disk, Run { after: start.seq, last: end.seq });
+        self.fold(disk, self.verified);
         true
     }
 
@@ -243,38 +283,21 @@ impl Stream {
         disk.delete_prefix(&self.prefix());
     }
 
-    /// Without one, an edge that reaches no keeper only shows the next updates later.
-    pub fn voucher(&self, disk: &mut dyn Storage) -> Option<Voucher> {
-        stored::decode(&disk.get(&self.voucher_key())?).ok()
-    }
-
-    /// Stores a voucher, unless it is a late one, or an upload's `follows_folded` will do as well.
-    pub fn keep_voucher(&self, disk: &mut dyn Storage, voucher: Voucher) {
-        if self.safe <= voucher.seq && self.folded < voucher.seq {
-            disk.put(&self.voucher_key(), &stored::encode(&voucher));
-        }
-    }
-
-    fn voucher_key(&self) -> Vec<u8> {
-        [&self.prefix()[..], b"v"].concat()
-    }
-
     /// The page in which the update after `seq` lies, or will lie.
     fn page_at(&self, disk: &mut dyn Storage, seq: u64) -> Result<Page, OpenError> {
         let first = seq - seq % PAGE_UPDATES;
         if first == self.head.seq {
-            return Ok(Page { base: self.head, updates: Vec::new() });
+            return Ok(Page::new(self.head));
         }
         let length = (self.head.seq - first).min(PAGE_UPDATES);
-        let page = disk.get(&self.page_key(seq)).and_then(|it| stored::decode::<Page>(&it).ok());
-        let page =
-            page.filter(|page| page.base.seq == first && page.updates.len() as u64 == length);
+        let page = disk.get(&self.page_key(seq)).and_then(|it| Page::decode(&it));
+        let page = page.filter(|page| page.base.seq == first && page.len() as u64 == length);
         // The error alone would not do: the call may have written before it came here.
         require(page, "outbox", disk).ok_or(OpenError::Damaged("outbox"))
     }
 
     fn scan_pages(&self, disk: &mut dyn Storage, visit: &mut dyn FnMut(&[u8], &[u8])) {
-        // A page's number starts with a zero, and the voucher's key does not.
+        // A page's number starts with a zero, and another key of storage versions 5 and 6 does not.
         disk.scan(&[&self.prefix()[..], &[0]].concat(), visit);
     }
 

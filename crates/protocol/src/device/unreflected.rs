@@ -47,11 +47,11 @@ impl UnreflectedLedgers {
         receipt: &Receipt,
     ) -> Result<(), OpenError> {
         // An attempt whose reply was lost may have had more folded than this one has sent.
-        let folded = receipt.standing.map_or(0, |standing| standing.folded);
+        let folded = receipt.standing.map_or(0, |standing| standing.folded.last);
         let last = if receipt.safe { end.max(folded) } else { folded }.min(stream.head.seq);
         let mut next = stream.safe;
         while next < last {
-            let (_, updates) = stream.read(disk, next, last)?;
+            let updates = stream.read(disk, next, last)?.1.updates;
             next += updates.len() as u64;
             self.entry(stream.ledger).extend(updates);
         }
@@ -73,7 +73,8 @@ impl UnreflectedLedgers {
         let with_writers = |noted: &Unreflected| {
             let streams = outbox.streams().iter().rev();
             let unfolded = streams.filter(|it| it.ledger == noted.ledger && it.folded < it.safe);
-            let unfolded = unfolded.map(|it| SafePrefix { nonce: it.nonce, last: it.safe });
+            let unfolded =
+                unfolded.map(|it| SafePrefix { nonce: it.nonce, after: it.folded, last: it.safe });
             let unfolded = unfolded.take(SyncRequest::UPLOADS_MAX).collect();
             Unreflected { unfolded, ..noted.clone() }
         };

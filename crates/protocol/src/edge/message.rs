@@ -10,7 +10,7 @@ use super::{
     clients::{GrowthWord, LookupMessage},
     edits::{Holdings, Missing, Page},
     gather::Gathered,
-    ledger::{FoldedAnswer, FoldedAsk, GapWord, Holding, MarksWord, Offered, Summary, Word},
+    ledger::{FoldedAnswer, FoldedAsk, Holding, MarksWord, Offered, Summary, Word},
     lineages::Lineages,
     links::{Places, Session, Silent},
     outage::Progress,
@@ -114,7 +114,6 @@ pub(super) enum Message {
     },
 
     /// About updates that a device has let go of, and that a keeper lacks.
-    Gap(GapWord),
 
     /// About a book that its edge has given up, and may erase once the keepers have all of it.
     Marks(LedgerId, MarksWord),
@@ -306,7 +305,6 @@ impl Message {
                 | Self::Answer(_)
                 | Self::Noted(_)
                 | Self::Pact(..)
-                | Self::Gap(_)
                 | Self::Marks(..)
                 | Self::TotalsKept(_)
         )

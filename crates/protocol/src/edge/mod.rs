@@ -46,8 +46,8 @@ use handover::Heirs;
 use identity::Identity;
 use lag::Lag;
 use ledger::Ledgers;
-pub(crate) use ledger::migrate_sealed_books;
 pub use ledger::{CellInDoubt, Doubts, StoredForm, StoredRun, stored_runs};
+pub(crate) use ledger::{migrate_pile, migrate_sealed_books};
 use links::{Links, Neighbours, Silences};
 use message::{Answer, Envelope, Hello, Message, Topic};
 pub use outage::Outage;
@@ -387,7 +387,6 @@ impl Edge {
             }
             Message::Have(session, holdings) => ledgers.on_have(from, session, holdings, tree, io),
             Message::Pact(ledger, word) => ledgers.on_word(from, ledger, word, tree, io),
-            Message::Gap(word) => ledgers.on_gap_word(from, word, io),
             Message::Marks(ledger, word) => ledgers.on_marks_word(from, ledger, word, tree, io),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),
             Message::Compare(_) if io.links.is_sending(from, Topic::Totals) => {}
@@ -564,16 +563,13 @@ impl Edge {
         }
         let is_cut_off = self.opened_at + SILENCE_MS <= now && io.links.alive(now).next().is_none();
         clients.poll(is_cut_off, parts, io);
-        parts.ledgers.pursue_gaps(&mut parts.roll_call, &mut parts.tree, io);
         parts.ledgers.poll(identity.catching_up, &mut parts.tree, io);
         // The first answer brings the edits in bulk. After it, the wait for the rest may be long.
         if (!identity.catching_up || catch_up.has_an_answer()) && !is_retired {
             parts.edits.fetch(io);
         }
         parts.edits.poll(neighbours, io);
-        let is_restored = parts.amendments.charter.restoration > 0;
         let Parts { ledgers, roll_call, tree, .. } = parts;
-        ledgers.watch_stranded(is_restored, roll_call, tree, io);
         ledgers.watch_excesses(identity.catching_up, is_new_round, roll_call, tree, io);
         let changed = parts.step(now);
         parts.watch_surplus(identity.catching_up, io);
@@ -590,7 +586,6 @@ impl Edge {
         let is_starting =
             !neighbours.members.is_empty() && self.lag.is_starting(|| Progress::of(parts), now);
         let is_too_old = !is_cut_off && self.reports.ages.is_too_old(&parts.tree.shape, now);
-        let is_too_old = is_too_old || parts.ledgers.withholds_safe_counts(is_cut_off, now);
         let footing =
             Footing { is_cut_off, is_behind, is_starting, may_be_stale: is_starting || is_too_old };
         let replies = clients.answer(footing, identity, catch_up, parts, io);

@@ -61,8 +61,6 @@ impl Salvage {
 
     /// Gives a keeper of `ledger`, once that is copied, the batches that only other snapshots hold.
     /// A carrier's may be safe writes that never reached a keeper. Marks keep them from counting twice.
-    ///
-    /// One behind a gap waits there, until its writer sends what comes before it, or has let go of that.
     pub fn add_batches(&self, ledger: LedgerId, disk: &mut dyn Storage) {
         let batches = self.batches.values().filter(|batch| batch.id.ledger == ledger);
         batches.for_each(|batch| store_if_new(batch, disk));

@@ -1,7 +1,7 @@
 //! Gathering what every edge holds, so as to tell what is lost from what is only out of reach.
 //!
 //! Roll calls are numbered within an [epoch](super::lineages), and run only when a device's
-//! [`Check`](crate::Check), or its claim of a gap, needs one. In each, an edge first passes on the
+//! [`Check`](crate::Check) needs one. In each, an edge first passes on the
 //! batches that it holds. It then [asks](super::catch_up) its mates for all that it lacks, and then,
 //! a level of the tree at a time, one edge of each sibling subtree that has gathered that whole
 //! subtree. At the root it has *completed* the call. So has any edge that has asked one which has.

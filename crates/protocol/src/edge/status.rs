@@ -21,8 +21,7 @@ pub struct Status {
     pub links: Vec<(EdgeId, bool)>,
     /// The ledgers that it keeps.
     pub ledgers: Vec<LedgerStatus>,
-    /// Silent edges that may have what some device was shown. It is not reset, and no gap that
-    /// it claims is filled, until they answer.
+    /// Silent edges that may have what some device was shown. It is not reset until they answer.
     pub resets_await: Vec<EdgeId>,
     /// The joins that keep views from being read here, or sent to devices.
     pub large_joins: Vec<LargeJoin>,
@@ -49,14 +48,14 @@ pub struct LedgerStatus {
     pub id: LedgerId,
     /// Its other keepers.
     pub mates: Vec<EdgeId>,
-    /// How many writers have a folded mark.
+    /// How many writers have a folded mark. One with gaps counts once more for each.
     pub writers: usize,
     /// Batches that some keeper may still lack.
     pub unfolded_batches: usize,
     /// About how much room they take.
     pub unfolded_bytes: usize,
-    /// Those of them that are not counted, because their writer's batch before them has not come.
-    pub early_batches: usize,
+    /// How many runs of updates are counted ahead of earlier ones of their writers, which have not come.
+    pub gaps: usize,
     /// The mates that do not answer.
     pub silent: Vec<EdgeId>,
     /// The mates whose state this keeper has yet to cover since its disk came into doubt.
@@ -71,8 +70,6 @@ pub struct LedgerStatus {
     pub behind: Vec<EdgeId>,
     /// By how much, summed over its keys, the ledger's published totals exceed what is counted here.
     pub uncounted: u64,
-    /// Writes wait behind updates that the ledger has lost, and for that reason it does not skip those.
-    pub awaits_seal: bool,
     /// It counts nothing more. Its writers and batches are those in doubt.
     pub sealed: bool,
     /// All its disks were lost: other edges have totals from it that no keeper can account for.

@@ -103,10 +103,8 @@ fn a_later_piece_is_not_safe_while_an_earlier_one_is_not() {
     let mut session = phone.device.begin_sync();
     cluster.cut_off.insert(0);
     phone.exchange(&mut cluster, 0, &mut session);
-    let (exchange, mut reply) = phone.send(&mut cluster, 1, &session);
-    assert!(!reply.receipts[0].safe);
-    // An edge that reaches no keeper cannot see the gap.
-    (reply.receipts[0].safe, reply.receipts[0].standing) = (true, None);
+    let (exchange, reply) = phone.send(&mut cluster, 1, &session);
+    assert!(reply.receipts[0].safe, "the script has gone astray");
     phone.device.receive(0, &mut phone.disk, &mut session, &exchange, &reply).unwrap();
     assert_eq!(phone.device.status().safe, 0);
 }

@@ -34,15 +34,7 @@ fn upload(
         amount,
     };
     let updates = Updates::pack(&Vec::from_iter(amounts.into_iter().map(update))).encode();
-    Upload {
-        ledger: LedgerId(0),
-        nonce,
-        base: Mark { seq, chain: 0 },
-        updates,
-        lost_up_to: None,
-        follows_folded: false,
-        voucher: None,
-    }
+    Upload { ledger: LedgerId(0), nonce, base: Mark { seq, chain: 0 }, updates }
 }
 
 fn sync(uploads: impl IntoIterator<Item = Upload>) -> Request {
@@ -361,34 +353,10 @@ fn a_carrier_adds_nothing_that_one_keeper_has_counted() {
 }
 
 #[test]
-fn a_carried_batch_behind_a_gap_that_never_closes_hides_no_later_count() {
-    let uploads = vec![(3, upload(1, 5, "impressions", [(7, 1000)]))];
-    assert_eq!(counts_after_a_split(&[0, 1, 2], uploads), [0, 5]);
-}
-
-#[test]
-fn a_gap_that_only_a_carrier_is_told_to_be_folded_is_filled() {
+fn a_batch_behind_a_gap_that_never_closes_counts_once_and_hides_no_later_count() {
     let batch = upload(1, 5, "impressions", [(7, 1000)]);
-    let uploads = vec![(0, batch.clone()), (3, Upload { follows_folded: true, ..batch })];
-    assert_eq!(counts_after_a_split(&[0, 1, 2], uploads), [1000, 1005]);
-}
-
-#[test]
-fn a_batch_behind_a_gap_earns_no_voucher() {
-    let mut cluster = Cluster::new(9);
-    for (seat, is_split) in [(0, false), (3, false), (3, true)] {
-        cluster.apart.extend([0, 1, 2].into_iter().filter(|_| is_split));
-        cluster.run(4000);
-        for seq in [0, 5] {
-            let nonce = cluster.now_ms;
-            let Request::Sync(caller, request) =
-                sync([upload(nonce, seq, "impressions", [(7, 1)])])
-            else {
-                unreachable!()
-            };
-            let receipt = cluster.sync(seat, caller, &request).receipts[0];
-            assert_eq!(receipt.voucher.is_some(), seq == 0, "{receipt:?}");
-        }
+    for uploads in [vec![(3, batch.clone())], vec![(0, batch.clone()), (3, batch)]] {
+        assert_eq!(counts_after_a_split(&[0, 1, 2], uploads), [1000, 1005]);
     }
 }
 
@@ -558,7 +526,13 @@ fn a_second_body_hides_nothing_though_each_of_its_carriers_becomes_a_keeper() {
 
 /// A clone's write, under the first stamps. It adds to a key of its own, and to campaign 7.
 fn twins_write(own_key: i64, amount: u64) -> Request {
-    sync([upload(1, 0, "impressions", [(own_key, 1), (7, amount)])])
+    sync([as_one_write(upload(1, 0, "impressions", [(own_key, 1), (7, amount)]))])
+}
+
+fn as_one_write(upload: Upload) -> Upload {
+    let updates = Updates::decode(&upload.updates).unwrap();
+    let continued = vec![true; updates.len()];
+    Upload { updates: updates.in_writes(&continued).encode(), ..upload }
 }
 
 /// Campaign 7 must have the `others`' adds, and that of each write whose own key shows.
@@ -588,8 +562,7 @@ fn a_clones_write_is_whole_or_absent_if_only_a_carrier_has_its_body() {
 }
 
 #[test]
-#[should_panic(expected = "a write counts in part")]
-fn known_issue_a_clones_write_counts_in_part_if_its_twins_mark_is_in_the_middle_of_it() {
+fn a_clones_write_is_whole_or_absent_if_its_twins_mark_is_in_the_middle_of_it() {
     let mut cluster = Cluster::new(3);
     cluster.try_ask(0, sync([upload(1, 0, "impressions", [(8, 1)])])).unwrap();
     cluster.try_ask(0, twins_write(100, 5)).unwrap();
@@ -609,14 +582,28 @@ fn a_batch_is_not_sent_to_other_phones_because_a_later_one_has_a_second_copy() {
 }
 
 #[test]
+fn a_batch_over_a_lone_one_is_not_called_safe_while_phones_are_not_sent_its_counts() {
+    let mut cluster = Cluster::new(3);
+    cluster.choked = Some((1, 400));
+    cluster.cut_off.insert(2);
+    cluster.try_ask(0, sync([upload(1, 0, "impressions", (0..1000).map(|key| (key, 1)))])).unwrap();
+    let Request::Sync(caller, request) = sync([upload(1, 999, "impressions", [(999, 1)])]) else {
+        unreachable!()
+    };
+    assert!(!cluster.sync(0, caller, &request).receipts[0].safe);
+    assert_eq!(
+        cluster.edge(0).status(cluster.now_ms).unsafe_batches,
+        1,
+        "the script has gone astray"
+    );
+}
+
+#[test]
 fn a_longer_batch_over_safe_ones_keeps_no_phone_from_being_current() {
     let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("honest"));
     cluster.cut_off.insert(2);
-    let mut voucher = None;
     for seq in [0, 1] {
-        let batch = Upload { voucher, ..upload(1, seq, "impressions", [(7, 1)]) };
-        let Request::Sync(caller, request) = sync([batch]) else { unreachable!() };
-        voucher = Some(cluster.sync(0, caller, &request).receipts[0].voucher.unwrap());
+        cluster.try_ask(0, sync([upload(1, seq, "impressions", [(7, 1)])])).unwrap();
     }
     cluster.cut_off.insert(0);
     cluster.run(4000);
@@ -625,17 +612,13 @@ fn a_longer_batch_over_safe_ones_keeps_no_phone_from_being_current() {
 }
 
 #[test]
-#[should_panic(expected = "it is not current")]
-fn known_issue_a_phone_with_a_voucher_keeps_others_from_being_current_at_a_cut_off_keeper() {
+fn closing_a_gap_at_a_cut_off_keeper_keeps_no_phone_from_being_current() {
     let (mut cluster, mut phone) = (Cluster::new(6), Phone::new("honest"));
     cluster.apart.extend([0, 3]);
     cluster.run(4000);
     let first = upload(1, 0, "impressions", [(7, 1)]);
-    let Request::Sync(caller, request) = sync([first.clone()]) else { unreachable!() };
-    let voucher = Some(cluster.sync(1, caller, &request).receipts[0].voucher.unwrap());
-    cluster
-        .try_ask(0, sync([Upload { voucher, ..upload(1, 1, "impressions", [(7, 1)]) }]))
-        .unwrap();
+    cluster.try_ask(1, sync([first.clone()])).unwrap();
+    cluster.try_ask(0, sync([upload(1, 1, "impressions", [(7, 1)])])).unwrap();
     cluster.cut_off.insert(0);
     cluster.run(4000);
     cluster.try_ask(0, sync([first])).unwrap();

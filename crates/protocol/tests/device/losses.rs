@@ -174,7 +174,7 @@ fn a_clone_lets_go_of_updates_that_were_not_counted_though_the_first_receipt_is_
     clone.show(2, 10);
     clone.lose_reply(&mut cluster, 0);
     clone.drain(&mut cluster, 0);
-    assert_eq!((cluster.settled_count(2), clone.device.status().forks), (1, 1));
+    assert_eq!((cluster.settled_count(2), clone.device.status().forks), (0, 1));
     assert_eq!((clone.ids("ads"), clone.count(2), clone.device.resets()), (vec![2], 0, 1));
 }
 

@@ -15,3 +15,4 @@ mod phone;
 mod reading;
 mod resumed;
 mod upgrades;
+mod whole;

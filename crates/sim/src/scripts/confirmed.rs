@@ -319,9 +319,9 @@ fn adds_that_cannot_fold_take_a_bounded_number_of_writers() -> Result<()> {
         world.run_for(1000)?;
     }
     world.run_for(20_000)?;
-    // This one follows an earlier batch of its writer, which its stand-in may lack.
+    // This one follows an earlier batch of its writer, and counts even if that is lost.
     let request = add(&mut world, Durability::Safe);
-    assert_eq!(world.durability(A, request)?, Durability::Saved);
+    assert_eq!(world.durability(A, request)?, Durability::Safe);
     world.network.mend(&routes);
     world.run_for(20_000)?;
     let request = add(&mut world, Durability::Safe);

@@ -337,7 +337,7 @@ fn a_carried_batch_that_is_not_safe_does_not_show() -> Result<()> {
 }
 
 #[test]
-fn a_stand_in_does_not_take_a_batch_that_follows_a_lone_one() -> Result<()> {
+fn a_batch_that_only_a_stand_in_has_counts_though_the_one_before_it_is_lost() -> Result<()> {
     let mut world = with_a_campaign(6, Tuning::default())?;
     let routes = world.split();
     world.run_for(5000)?;
@@ -350,15 +350,7 @@ fn a_stand_in_does_not_take_a_batch_that_follows_a_lone_one() -> Result<()> {
         let (ledger, end, updates) = (LedgerId(0), updates.end(base), updates.encode());
         let Phone { device, folder, .. } = &mut world.phones[0];
         let mut request = device.request(&mut folder.disk, &device.begin_download())?.request;
-        request.uploads = vec![Upload {
-            ledger,
-            nonce: 1,
-            base,
-            updates,
-            lost_up_to: None,
-            follows_folded: false,
-            voucher: None,
-        }];
+        request.uploads = vec![Upload { ledger, nonce: 1, base, updates }];
         let caller = Caller { subject: "another phone".into(), role: "phone".into() };
         // Only the second gets through to a stand-in, in between the retries of the first.
         world.network.drops_batches = true;
@@ -369,12 +361,11 @@ fn a_stand_in_does_not_take_a_batch_that_follows_a_lone_one() -> Result<()> {
     world.network.drops_batches = false;
     world.run_for(200)?;
     assert_eq!(world.status(D).events["batches_sent_to_stand_in"], 2, "the script has gone astray");
-    assert_eq!(world.status(D).unsafe_batches, 2);
-    world.run_for(3000)?;
-    assert_eq!(world.status(D).unsafe_batches, 0);
+    assert_eq!(world.status(D).unsafe_batches, 1);
+    world.wipe(D);
     world.network.mend(&routes);
-    world.run_for(10_000)?;
-    assert_eq!(world.read_level(D, "impressions")?, 2);
+    world.run_for(20_000)?;
+    assert_eq!([world.read_level(A, "impressions")?, world.read_level(D, "impressions")?], [1, 1]);
     Ok(())
 }
 

@@ -56,7 +56,7 @@ fn a_phone_is_counted_again_after_its_ledger_lost_folds_that_nobody_had_heard_of
 }
 
 #[test]
-fn a_gap_is_not_filled_over_a_batch_that_a_silent_edge_carries() -> Result<()> {
+fn a_batch_that_a_silent_edge_carries_holds_up_no_later_one_and_counts_after_it() -> Result<()> {
     let mut world = settled(6)?;
     let across = world.cut_the_keepers_off();
     assert_eq!(world.add_and_keep_syncing(3, A)?, Stage::Folded);
@@ -67,32 +67,32 @@ fn a_gap_is_not_filled_over_a_batch_that_a_silent_edge_carries() -> Result<()> {
     [A, B, C].into_iter().for_each(|edge| world.wipe(edge));
     world.network.mend(&Vec::from_iter(across.iter().copied().filter(|&(_, far)| far != E)));
     world.run_for(8000)?;
-    // Catching up would wait for E too, and so keep the gap open for another reason.
+    // Catching up would wait for E too.
     for edge in [A, B, C] {
         _ = world.ask(edge, Request::StopWaiting)?;
     }
-    assert_eq!(world.add_and_keep_syncing(100, A)?, Stage::Saved);
-    assert!(!world.status(A).catching_up, "the script has gone astray");
+    assert_eq!(world.add_and_keep_syncing(100, A)?, Stage::Folded);
+    assert_eq!(world.read_edge(A)?.levels[&(relation("impressions"), 1)].up, 100);
     world.network.mend(&[across, routes].concat());
     assert_eq!(world.keep_syncing(A)?, Stage::Folded);
     world.assert_all_count(120)
 }
 
 #[test]
-fn a_keeper_that_was_left_out_of_a_pact_fills_no_gap() -> Result<()> {
+fn a_keeper_that_was_left_out_of_a_pact_adopts_what_lies_before_its_own_batch() -> Result<()> {
     let tuning = Tuning { unfolded_bytes: 0, reserve_updates: 0, ..Tuning::default() };
     let mut world = settled_with(3, tuning)?;
     let routes = world.isolate(C);
     assert_eq!(world.add_and_keep_syncing(3, A)?, Stage::Folded);
     assert_eq!(world.add_and_keep_syncing(7, C)?, Stage::Saved);
-    assert_eq!(world.status(C).ledgers[0].early_batches, 1);
+    assert_eq!(world.status(C).ledgers[0].gaps, 1);
     world.network.mend(&routes);
     assert_eq!(world.keep_syncing(C)?, Stage::Folded);
     world.assert_all_count(10)
 }
 
-/// Phone 0's folder from before it handed over 3, which its ledger then folded, lost and skipped.
-fn with_a_backup_of_skipped_updates() -> Result<(World, usize)> {
+/// Phone 0's folder from before it handed over 3, which its ledger then folded and lost.
+fn with_a_backup_of_lost_updates() -> Result<(World, usize)> {
     let mut world = settled(6)?;
     let across = world.cut_the_keepers_off();
     world.write_on_phone(0, (relation("impressions"), 1, TallyOp::Add(3)))?;
@@ -109,32 +109,34 @@ fn with_a_backup_of_skipped_updates() -> Result<(World, usize)> {
 }
 
 #[test]
-fn a_backup_is_not_told_safe_of_updates_that_an_unsealed_ledger_has_skipped() -> Result<()> {
+fn a_backup_brings_back_the_updates_in_a_gap() -> Result<()> {
     for edge in [A, B, D] {
-        let (mut world, restored) = with_a_backup_of_skipped_updates()?;
-        // What was skipped is remembered as long as what was counted.
+        let (mut world, restored) = with_a_backup_of_lost_updates()?;
+        // A gap is remembered as long as what was counted.
         for keeper in [A, B, C] {
             world.wipe(keeper);
             world.run_for(8000)?;
         }
         (0..3).try_for_each(|_| world.sync(restored, edge).and_then(|()| world.run_for(2000)))?;
         let status = world.phones[restored].device.status();
-        assert_eq!((status.safe, status.in_doubt), (0, 1));
-        assert!(world.phones[restored].synced_from.is_some(), "it would go on trying other edges");
-        world.assert_all_count(7)?;
+        assert_eq!((status.safe, status.in_doubt), (1, 0));
+        world.keep_syncing(edge)?;
+        world.assert_all_count(10)?;
+        assert_eq!(world.status(A).ledgers[0].gaps, 0);
     }
     Ok(())
 }
 
 #[test]
-fn a_seal_does_not_take_what_was_skipped_before_it_for_counted() -> Result<()> {
-    let (mut world, restored) = with_a_backup_of_skipped_updates()?;
+fn a_seal_does_not_take_a_gap_for_counted() -> Result<()> {
+    let (mut world, restored) = with_a_backup_of_lost_updates()?;
     [A, B, C].into_iter().for_each(|edge| world.wipe(edge));
     let charter = world.seal(LedgerId(0))?;
     world.succeed(LedgerId(0), charter)?;
     (0..3).try_for_each(|_| world.sync(restored, D).and_then(|()| world.run_for(2000)))?;
-    assert_eq!(world.phones[restored].device.stage(WriteId(1)), Stage::InDoubt);
-    world.assert_all_count(7)
+    assert_eq!(world.phones[restored].device.stage(WriteId(1)), Stage::Folded);
+    world.keep_syncing(D)?;
+    world.assert_all_count(10)
 }
 
 /// An edge that keeps no ledger, and whose one add the first ledger has folded and lost.
@@ -185,7 +187,6 @@ fn an_edges_own_add_gets_past_a_gap_whoever_restarts_or_brings_it() -> Result<()
         if !is_heard {
             world.network.cut(&routes);
         }
-        // While an edge is silent, no keeper can fill the gap.
         let silent = world.isolate(E);
         let write = world.tally_write((relation("impressions"), 1, TallyOp::Add(7)));
         world.write_safely_at(joining, write)?;

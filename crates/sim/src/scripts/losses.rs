@@ -19,7 +19,7 @@ fn a_sealed_ledger_that_only_its_keepers_hold_masks_nothing_after_they_are_lost_
 }
 
 #[test]
-fn a_keeper_in_doubt_fills_no_gap_over_what_its_mates_have() -> Result<()> {
+fn a_keeper_in_doubt_that_counts_past_a_gap_gets_what_its_mates_have() -> Result<()> {
     let mut world = settled(3)?;
     let fold_a_probe = |world: &mut World| {
         world.hand_over_a_probe(0, A)?;
@@ -44,8 +44,7 @@ fn a_keeper_in_doubt_fills_no_gap_over_what_its_mates_have() -> Result<()> {
     let charter = Charter { restoration: 1, ..Charter::default() };
     world.ask(A, Request::Amend(charter.into()))??;
     fold_a_probe(&mut world)?;
-    // The final counts would not show a filler.
-    assert_eq!(world.status(A).ledgers[0].early_batches, 1, "the gap was filled");
+    assert_eq!(world.status(A).ledgers[0].gaps, 1, "the script has gone astray");
     world.network.mend(&routes);
     world.run_for(10_000)?;
     fold_a_probe(&mut world)?;
@@ -56,7 +55,7 @@ fn a_keeper_in_doubt_fills_no_gap_over_what_its_mates_have() -> Result<()> {
 }
 
 #[test]
-fn after_a_restore_a_phone_is_not_safe_until_a_keeper_has_filled_its_gap() -> Result<()> {
+fn after_a_restore_what_carriers_call_safe_counts_though_it_follows_a_gap() -> Result<()> {
     let mut world = settled(6)?;
     let mut snapshots = [A, EdgeId(3)].map(|edge| world.node(edge).disk.backup());
     for _ in 0..2 {
@@ -68,13 +67,14 @@ fn after_a_restore_a_phone_is_not_safe_until_a_keeper_has_filled_its_gap() -> Re
         world.restore_edge(edge, &mut snapshots)?;
     }
     world.run_for(8000)?;
-    [A, B, C].into_iter().for_each(|edge| drop(world.isolate(edge)));
-    for _ in 0..3 {
-        world.hand_over_a_probe(0, EdgeId(4))?;
-        world.run_for(4000)?;
-    }
-    assert_eq!(world.told()[2..], [Told::Nothing; 3]);
-    Ok(())
+    let routes = [A, B, C].map(|edge| world.isolate(edge)).concat();
+    world.hand_over_a_probe(0, EdgeId(4))?;
+    world.run_for(4000)?;
+    assert_eq!(world.told()[2], Told::Safe);
+    // The phone never comes back.
+    world.network.mend(&routes);
+    world.run_for(15_000)?;
+    world.assert_last_probe_shows()
 }
 
 #[test]
@@ -143,12 +143,12 @@ fn a_restore_counts_a_safe_batch_that_the_backup_has_only_at_a_carrier() -> Resu
 
 /// Seed 2562 of `--upgrades`.
 #[test]
-fn a_write_is_not_safe_on_a_mate_that_lacks_the_one_before_it() -> Result<()> {
+fn a_write_that_is_safe_on_a_mate_outlives_the_one_before_it() -> Result<()> {
     let mut world = settled(3)?;
     let routes = world.isolate(C);
     world.hand_over_a_probe(0, A)?;
     world.run_for(500)?;
-    world.isolate(B);
+    let apart = world.isolate(B);
     world.network.mend(&routes);
     // C hears only the next batch, and A hears what C says of it.
     world.hold((A, C));
@@ -158,7 +158,10 @@ fn a_write_is_not_safe_on_a_mate_that_lacks_the_one_before_it() -> Result<()> {
     world.network.cut(&[(A, C)]);
     held.into_iter().for_each(|it| world.after(1, crate::world::Event::Message((A, C), it)));
     world.run_for(2000)?;
-    assert_eq!(world.status(C).ledgers[0].early_batches, 1, "the script has gone astray");
-    assert_eq!(world.told(), [Told::Safe, Told::Nothing]);
-    Ok(())
+    assert_eq!(world.status(C).ledgers[0].gaps, 1, "the script has gone astray");
+    assert_eq!(world.told(), [Told::Safe; 2]);
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&[&apart[..], &[(A, C)]].concat());
+    world.run_for(20_000)?;
+    world.assert_last_probe_shows()
 }

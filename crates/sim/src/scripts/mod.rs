@@ -62,7 +62,7 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_paths() {
     }
     for path in [
         "answers_outdated",
-        "batches_early",
+        "batches_counted_early",
         "batches_sent_to_stand_in",
         "catch_ups_checked",
         "foundings_overruled",
@@ -140,7 +140,7 @@ fn two_keepers_fold_without_an_absent_third_and_lose_nothing() {
 
 #[test]
 fn a_sealed_ledger_reports_each_doubt_once_and_masks_nothing() {
-    let histories = (0..40).into_par_iter().map(|seed| play(seed, Mix::with_a_seal(seed)));
+    let histories = (0..100).into_par_iter().map(|seed| play(seed, Mix::with_a_seal(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
     assert!(summary.paths.contains_key("doubts_checked"));
@@ -150,7 +150,7 @@ fn a_sealed_ledger_reports_each_doubt_once_and_masks_nothing() {
 #[test]
 fn new_files_among_every_fault_break_no_promise() {
     let mix = |seed| Mix { has_upgrades: true, ..Mix::draw(seed) };
-    let seeds = (0..150).into_par_iter();
+    let seeds = (0..300).into_par_iter();
     let histories = seeds.map(|seed| play(seed, mix(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
@@ -165,7 +165,7 @@ fn a_restored_cluster_counts_what_phones_still_hold_once() {
     let histories = seeds.map(|seed| play(seed, Mix::with_a_restore(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
-    assert!(summary.paths.contains_key("gaps_filled"));
+    assert!(summary.paths.contains_key("batches_counted_early"));
 }
 
 /// A cluster that has settled, whose phones all have ledger 0 as their home.
@@ -542,13 +542,26 @@ fn a_ledger_that_is_lost_before_it_is_founded_excuses_only_its_own_counts() -> R
 }
 
 #[test]
-fn a_phone_does_not_believe_safe_from_a_ledger_that_has_lost_what_it_folded() -> Result<()> {
+fn a_write_is_safe_and_counts_though_its_ledger_has_lost_all_before_it() -> Result<()> {
     let mut world = settled(3)?;
     world.destroy_a_ledger()?;
     world.hand_over_a_probe(0, A)?;
     world.run_for(3000)?;
-    assert_eq!(world.told(), [Told::Folded, Told::Nothing]);
-    Ok(())
+    assert_eq!(world.told(), [Told::Folded, Told::Safe]);
+    world.assert_last_probe_shows()
+}
+
+impl World {
+    #[track_caller]
+    fn assert_last_probe_shows(&self) -> Result<()> {
+        let Some(Effect::Adds(place, added)) = self.record.claims.last().map(|it| it.effect) else {
+            bail!("the last write is no probe")
+        };
+        for edge in self.layout.edges() {
+            assert_ne!(self.read_edge(edge)?.levels[&place].up & added.up, 0, "at edge {edge}");
+        }
+        Ok(())
+    }
 }
 
 #[test]

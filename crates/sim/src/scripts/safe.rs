@@ -108,14 +108,11 @@ fn a_phones_batch_is_not_safe_on_an_edge_that_a_successor_would_not_wait_for() -
 
 /// Has a phone give A a batch of 10, which A copies to D, though both lack the safe batch before it.
 /// The phone does not hear the reply.
-fn hand_over_behind_a_gap(rotates: bool) -> Result<World> {
+fn hand_over_behind_a_gap() -> Result<World> {
     let mut world = settled(4)?;
     world.cut_off(&[A, D]);
     world.run_for(5000)?;
     world.hand_over_impressions(0, B, 1)?;
-    if let Some(process) = world.node(A).process.as_mut().filter(|_| rotates) {
-        process.edge.set_relay_keys(&driftwood_protocol::RelayKeys::new(["a later secret"]));
-    }
     world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(10)))?;
     world.sync(0, A)?;
     world.relaunch(0)?;
@@ -124,64 +121,49 @@ fn hand_over_behind_a_gap(rotates: bool) -> Result<World> {
 }
 
 #[test]
-fn a_cut_off_keeper_does_not_call_safe_what_it_keeps_from_current_phones() -> Result<()> {
-    // The phone may have no good voucher, and may have written more by then.
-    for (rotates, writes_more) in [(true, false), (true, true), (false, false), (false, true)] {
-        let mut world = hand_over_behind_a_gap(rotates)?;
+fn a_cut_off_keeper_sends_phones_a_safe_batch_and_not_the_lone_ones_around_it() -> Result<()> {
+    for writes_more in [false, true] {
+        let mut world = hand_over_behind_a_gap()?;
         let routes = world.isolate(A);
         if writes_more {
             world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(100)))?;
         }
-        // First the batch of 10 waits behind the gap. Then it waits behind what the phone has sent
-        // again, which A cannot tell from a batch that never had a second copy.
+        // The phone sends its first add again, which A cannot tell from one that never had a second copy.
         for _ in 0..2 {
             world.sync(0, A)?;
             world.run_for(6000)?;
-            assert_eq!(world.phones[0].device.stage(WriteId(2)), Stage::Saved);
+            let status = world.phones[0].device.status();
+            assert_eq!(status.safe, if writes_more { 1 } else { 2 });
         }
-        world.sync(1, A)?;
-        world.run_for(3000)?;
-        // With a voucher, D may have called the batch safe for all that A knows.
-        assert_eq!(world.phones[1].current_from.is_some(), rotates);
-        assert_eq!(world.send_level(A, "impressions")?, (0, rotates));
+        assert_eq!(world.send_level(A, "impressions")?, (10, true));
         world.network.mend(&routes);
         world.run_for(15_000)?;
         assert_eq!(world.sent_level(A, "impressions")?, if writes_more { 111 } else { 11 });
         world.sync(0, A)?;
         world.run_for(3000)?;
-        assert_eq!(world.phones[0].device.stage(WriteId(2)), Stage::Safe);
+        assert!(world.phones[0].device.stage(WriteId(2)) >= Stage::Safe);
     }
     Ok(())
 }
 
 #[test]
 fn a_batch_behind_a_gap_is_safe_and_shown_after_one_sync_at_a_keeper_with_a_link() -> Result<()> {
-    for rotates in [false, true] {
-        let mut world = hand_over_behind_a_gap(rotates)?;
-        world.sync(0, A)?;
-        world.run_for(3000)?;
-        assert_eq!(world.phones[0].device.stage(WriteId(2)), Stage::Safe);
-        assert_eq!(world.sent_level(A, "impressions")?, 11);
-    }
+    let mut world = hand_over_behind_a_gap()?;
+    world.sync(0, A)?;
+    world.run_for(3000)?;
+    assert_eq!(world.phones[0].device.stage(WriteId(2)), Stage::Safe);
+    assert_eq!(world.sent_level(A, "impressions")?, 11);
     Ok(())
 }
 
 /// Has carriers call a batch of 10 safe, which keeper A holds behind a gap. A is cut off, the phone
 /// closes the gap there, and another phone syncs. A has the batch from the phone, or else from a carrier.
-fn resend_before_a_carried_batch(
-    is_from_phone: bool,
-    rotates: bool,
-) -> Result<(World, Vec<Route>)> {
+fn resend_before_a_carried_batch(is_from_phone: bool) -> Result<(World, Vec<Route>)> {
     let (mut world, e) = (settled(5)?, EdgeId(4));
     world.cut_off(&[B, C]);
     let mut apart = if is_from_phone { Vec::new() } else { world.isolate(A) };
     world.run_for(8000)?;
     world.hand_over_impressions(0, B, 1)?;
-    for edge in [A, D, e] {
-        if let Some(process) = world.node(edge).process.as_mut().filter(|_| rotates) {
-            process.edge.set_relay_keys(&driftwood_protocol::RelayKeys::new(["a later secret"]));
-        }
-    }
     world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(10)))?;
     if is_from_phone {
         world.sync(0, A)?;
@@ -199,32 +181,25 @@ fn resend_before_a_carried_batch(
         world.run_for(15_000)?;
         world.network.cut(&to_carrier);
     }
-    assert_eq!(world.status(A).ledgers[0].early_batches, 1, "the script has gone astray");
+    assert_eq!(world.status(A).ledgers[0].gaps, 1, "the script has gone astray");
     world.run_for(8000)?;
     world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(100)))?;
     world.sync(0, A)?;
     world.run_for(6000)?;
     assert_eq!(world.read_level(A, "impressions")?, 111, "the script has gone astray");
-    let (level, is_current) = world.send_level(A, "impressions")?;
-    assert!(level >= 11 || !is_current, "it is current without a safe count");
+    assert_eq!(world.send_level(A, "impressions")?, (10, true), "it lacks a safe count");
     Ok((world, apart))
 }
 
 #[test]
-fn no_phone_is_current_while_a_batch_that_is_sent_again_holds_back_a_safe_one() -> Result<()> {
+fn a_batch_that_is_sent_again_holds_back_no_safe_one() -> Result<()> {
     for is_from_phone in [false, true] {
-        let (mut world, routes) = resend_before_a_carried_batch(is_from_phone, false)?;
+        let (mut world, routes) = resend_before_a_carried_batch(is_from_phone)?;
         world.network.mend(&routes);
         world.run_for(30_000)?;
         assert_eq!(world.sent_level(A, "impressions")?, 111);
     }
     Ok(())
-}
-
-#[test]
-#[should_panic(expected = "it is current without a safe count")]
-fn known_issue_after_a_rotation_a_cut_off_keeper_is_current_without_a_safe_batch() {
-    resend_before_a_carried_batch(false, true).unwrap();
 }
 
 #[test]
@@ -301,7 +276,7 @@ fn a_wiped_edge_answers_with_a_safe_count_that_it_had_carried_to_a_distant_keepe
 }
 
 #[test]
-fn totals_that_lack_a_batch_behind_a_gap_are_not_kept_for_it() -> Result<()> {
+fn a_batch_behind_a_gap_is_in_the_totals_that_are_kept_for_it() -> Result<()> {
     let mut world = settled(12)?;
     // Of the phone's keepers, only B is in the quorum of the carrier.
     let (carrier, apart) = (EdgeId(4), [6, 7].map(EdgeId));
@@ -318,8 +293,10 @@ fn totals_that_lack_a_batch_behind_a_gap_are_not_kept_for_it() -> Result<()> {
     world.hand_over_a_probe(0, carrier)?;
     world.relaunch(0)?;
     world.run_for(3000)?;
-    assert_eq!(world.status(C).ledgers[0].early_batches, 1, "the script has gone astray");
-    assert_eq!(sent(&mut world), before);
+    assert_eq!(world.status(C).ledgers[0].gaps, 1, "the script has gone astray");
+    assert!(sent(&mut world) > before, "the script has gone astray");
+    let Effect::Adds(place, added) = world.record.claims[2].effect else { bail!("no probe") };
+    assert_ne!(world.read_edge(carrier)?.levels[&place].up & added.up, 0);
     Ok(())
 }
 

@@ -65,13 +65,13 @@ impl World {
 
     /// Hands over `amounts` as the first updates of the writer with `nonce`, as often as one likes.
     fn upload(&mut self, edge: EdgeId, nonce: u64, amounts: &[u64]) -> Result<SyncReply> {
-        self.upload_above(edge, (nonce, Mark::default(), None), amounts)
+        self.upload_above(edge, (nonce, Mark::default()), amounts)
     }
 
     fn upload_above(
         &mut self,
         edge: EdgeId,
-        (nonce, base, lost_up_to): (u64, Mark, Option<Mark>),
+        (nonce, base): (u64, Mark),
         amounts: &[u64],
     ) -> Result<SyncReply> {
         for &amount in amounts {
@@ -81,15 +81,7 @@ impl World {
         let updates = Updates::pack(&updates).encode();
         let Phone { device, folder, .. } = &mut self.phones[0];
         let request = SyncRequest {
-            uploads: vec![Upload {
-                ledger: LEDGER,
-                nonce,
-                base,
-                updates,
-                lost_up_to,
-                follows_folded: false,
-                voucher: None,
-            }],
+            uploads: vec![Upload { ledger: LEDGER, nonce, base, updates }],
             ..device.request(&mut folder.disk, &device.begin_download())?.request
         };
         let caller = Caller { subject: "stranger".into(), role: "phone".into() };
@@ -156,7 +148,7 @@ fn a_clone_is_not_told_safe_of_stamps_under_which_a_sealed_ledger_has_its_origin
 }
 
 #[test]
-fn a_backup_is_not_told_safe_of_what_the_ledger_has_skipped_for_its_original() -> Result<()> {
+fn a_backup_brings_a_sealed_ledger_what_its_original_had_let_go_of() -> Result<()> {
     let mut world = settled(6)?;
     world.add_on_phone(1, 100)?;
     world.drain_phone(1, A)?;
@@ -175,8 +167,9 @@ fn a_backup_is_not_told_safe_of_what_the_ledger_has_skipped_for_its_original() -
     world.add_phone(world.phones[0].identity.clone(), D, backup)?;
     let restored = world.phones.len() - 1;
     world.drain_phone(restored, D)?;
+    // It has the witness too, and so takes itself for a clone.
     assert_eq!(world.phones[restored].device.stage(write), Stage::InDoubt);
-    world.assert_count(120)
+    world.assert_count(127)
 }
 
 #[test]
@@ -472,8 +465,8 @@ fn a_keeper_counts_the_batch_that_it_holds_in_the_middle_of_a_gap() -> Result<()
     world.lose_the_keepers();
     world.seal_and_succeed()?;
     let [second, fourth] = [1, 3].map(|seq| Mark { seq, chain: 7 });
-    world.upload_above(A, (1, second, None), &[10])?;
-    world.upload_above(A, (1, fourth, Some(fourth)), &[100])?;
+    world.upload_above(A, (1, second), &[10])?;
+    world.upload_above(A, (1, fourth), &[100])?;
     world.assert_count(111)
 }
 
@@ -573,28 +566,24 @@ fn a_lost_ledger_hides_no_later_counts_if_the_other_edges_restart_too() {
 
 /// Seed 97500922 of `--seals --slow-links`.
 #[test]
-#[should_panic(expected = "a safe add that has lost no copy is not counted")]
-fn known_issue_a_sealed_ledger_leaves_out_a_safe_add_behind_a_destroyed_one() {
-    let story = || {
-        let mut world = settled(6)?;
-        world.add_on_phone(1, 100)?;
-        world.drain_phone(1, A)?;
-        // With C apart the first add cannot fold, so the phone keeps it.
-        let routes = [world.cut_off(&[A, B, C]), world.isolate(C)].concat();
-        world.add_on_phone(0, 1)?;
-        world.sync(0, A)?;
-        world.run_for(500)?;
-        world.lose_the_keepers();
-        let write = world.add_on_phone(0, 10)?;
-        world.drain_phone(0, D)?;
-        assert_eq!(world.phones[0].device.stage(write), Stage::Safe, "the script has gone astray");
-        // The phone, which has the only copy of its first add, never syncs again.
-        world.network.mend(&routes);
-        world.run_for(8000)?;
-        world.seal_and_succeed()?;
-        world.run_for(60_000)?;
-        assert_eq!(world.cells_in_doubt()?[0].missing_max, 10);
-        anyhow::Ok(world.read_edge(A)?.levels[&(relation("impressions"), KEY)].up)
-    };
-    assert!(story().unwrap() >= 110, "a safe add that has lost no copy is not counted");
+fn a_sealed_ledger_counts_a_safe_add_behind_a_destroyed_one() -> Result<()> {
+    let mut world = settled(6)?;
+    world.add_on_phone(1, 100)?;
+    world.drain_phone(1, A)?;
+    // With C apart the first add cannot fold, so the phone keeps it.
+    let routes = [world.cut_off(&[A, B, C]), world.isolate(C)].concat();
+    world.add_on_phone(0, 1)?;
+    world.sync(0, A)?;
+    world.run_for(500)?;
+    world.lose_the_keepers();
+    let write = world.add_on_phone(0, 10)?;
+    world.drain_phone(0, D)?;
+    assert_eq!(world.phones[0].device.stage(write), Stage::Safe, "the script has gone astray");
+    // The phone, which has the only copy of its first add, never syncs again.
+    world.network.mend(&routes);
+    world.run_for(8000)?;
+    world.seal_and_succeed()?;
+    world.run_for(60_000)?;
+    assert_eq!(world.cells_in_doubt()?, []);
+    world.assert_count(110)
 }

@@ -4,9 +4,7 @@
 //! Cost: a batch is kept as the sync that drew it, and drawn again when it must be sent again.
 
 use driftwood_lattice::Lane;
-use driftwood_protocol::{
-    Cell, LedgerId, Mark, Receipt, SafePrefix, Update, Updates, Upload, Voucher,
-};
+use driftwood_protocol::{Cell, LedgerId, Mark, Receipt, SafePrefix, Update, Updates, Upload};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -27,7 +25,6 @@ struct Writer {
     nonce: u64,
     folded: Mark,
     safe: Mark,
-    voucher: Option<Voucher>,
     head: u64,
     /// The batches that end above `folded`, each with the place where it ends.
     batches: Vec<(u64, PlannedSync)>,
@@ -54,7 +51,6 @@ impl Outbox {
                 nonce,
                 folded: start,
                 safe: start,
-                voucher: None,
                 head: 0,
                 batches: vec![],
             });
@@ -77,7 +73,9 @@ impl Outbox {
     /// The safe impressions that some keeper may still lack.
     pub fn unfolded(&self) -> Vec<SafePrefix> {
         let unfolded = self.writers.iter().filter(|it| it.folded.seq < it.safe.seq);
-        unfolded.map(|it| SafePrefix { nonce: it.nonce, last: it.safe.seq }).collect()
+        unfolded
+            .map(|it| SafePrefix { nonce: it.nonce, after: it.folded.seq, last: it.safe.seq })
+            .collect()
     }
 
     /// How many of the open writer's impressions are not safe yet.
@@ -116,15 +114,7 @@ impl Outbox {
         campaigns.take(Updates::COUNT_MAX).for_each(|id| updates.push(impression(run, id)));
         let updates = Updates::pack(&updates);
         delivery.end = updates.end(base);
-        Upload {
-            ledger,
-            nonce: writer.nonce,
-            base,
-            updates: updates.encode(),
-            lost_up_to: None,
-            follows_folded: false,
-            voucher: writer.voucher,
-        }
+        Upload { ledger, nonce: writer.nonce, base, updates: updates.encode() }
     }
 
     /// Whether the upload in flight is the delivery's last.
@@ -137,17 +127,20 @@ impl Outbox {
         let writer = &mut self.writers[delivery.writer];
         let base = std::mem::replace(&mut delivery.next, delivery.end);
         if let Some(standing) = receipt.standing {
-            if standing.forked || standing.applied.seq > writer.head {
+            if standing.forked || standing.applied.end.seq > writer.head {
                 return Err(Wrong(format!("an honest writer at {} has {standing:?}", writer.head)));
             }
-            writer.fold([writer.safe, delivery.end], standing.folded);
+            if standing.folded.after <= writer.folded.seq {
+                writer.fold([writer.safe, delivery.end], standing.folded.last);
+            }
             // What was safe can still be lost, one disk after another. Then only the phone has it.
-            if standing.applied.seq.max(writer.folded.seq) < base.seq && !delivery.resent {
+            let held = driftwood_protocol::Run { after: writer.folded.seq, last: base.seq };
+            if !standing.applied.run().covers(held) && !delivery.resent {
                 (delivery.next, delivery.resent) = (writer.folded, true);
             }
         }
         if receipt.safe && base.seq <= writer.safe.seq && writer.safe.seq < delivery.end.seq {
-            (writer.safe, writer.voucher) = (delivery.end, receipt.voucher);
+            writer.safe = delivery.end;
         }
         Ok(delivery.next.seq < writer.head)
     }

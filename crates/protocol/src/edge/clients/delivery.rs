@@ -1,7 +1,7 @@
 //! One client's batch, from its arrival until there is something to tell the client.
 
 use crate::{
-    EdgeId, Mark, Millis, Receipt, Standing, Updates, Voucher,
+    EdgeId, Mark, Millis, Receipt, Run, Standing, Updates,
     batch::{Batch, BatchId},
     edge::{
         Io, Parts,
@@ -156,10 +156,11 @@ impl Delivery {
         self.is_reflected() && self.receipt(ledgers).safe && !ledgers.withholds(self.id)
     }
 
-    /// Whether it cannot be counted yet: a keeper lacks what comes before it, or none is known.
-    pub fn is_early(&self, ledgers: &Ledgers) -> bool {
-        let standing = self.receipt(ledgers).standing;
-        standing.is_some_and(|it| it.applied.seq < self.id.after) || !ledgers.exists(self.id.ledger)
+    /// Whether it has given its writer a further span at a keeper, or no keeper is known.
+    pub fn is_apart(&self, ledgers: &Ledgers) -> bool {
+        let applied = self.receipt(ledgers).standing.map(|it| it.applied.run());
+        applied.is_some_and(|it| 0 < it.after && it.after == self.id.after)
+            || !ledgers.exists(self.id.ledger)
     }
 
     /// The runs of its updates that are in doubt, each above one place and up to another.
@@ -169,30 +170,20 @@ impl Delivery {
         self.in_doubt.iter().copied().chain(skipped)
     }
 
-    /// Whether it is safe even if its client does not keep its writer's earlier batches.
+    /// Whether it is safe, and none of it is in doubt.
     pub fn is_safe_alone(&self, ledgers: &Ledgers) -> bool {
         let Receipt { safe, standing, .. } = self.receipt(ledgers);
         // A device is told that such updates are in doubt. For other clients there is only "saved".
         safe && standing.is_none_or(|it| it.skipped <= self.id.after)
-            && !self.is_early(ledgers)
-            && ledgers.needs_no_earlier(self.id, self.answer)
     }
 
     /// The receipt for a device.
     ///
-    /// A batch that waits behind a gap or behind a lone batch is not called safe, though it has two
-    /// copies: other devices are not sent its counts, and may be told that they are current. Its device
-    /// sees the gap in the receipt, and sends all that the keeper lacks.
-    pub fn vouched_receipt(&self, parts: &Parts) -> Receipt {
-        let ledgers = &parts.ledgers;
+    /// A batch is not called safe while a lone one has brought some of its updates first: other devices
+    /// are not sent those counts, and may be told that they are current.
+    pub fn device_receipt(&self, ledgers: &Ledgers) -> Receipt {
         let receipt = self.receipt(ledgers);
-        let is_waiting = self.is_early(ledgers) || ledgers.withholds_up_to(self.id);
-        let safe = receipt.safe && !is_waiting;
-        let is_due = safe && ledgers.follows_no_gap(self.id, receipt.standing);
-        let (restoration, keys) =
-            (parts.amendments.charter.restoration, parts.edits.unsettled.keys());
-        let voucher = is_due.then(|| Voucher::issue(self.id, restoration, keys)).flatten();
-        Receipt { safe, voucher, ..receipt }
+        Receipt { safe: receipt.safe && !ledgers.withholds(self.id), ..receipt }
     }
 
     pub fn receipt(&self, ledgers: &Ledgers) -> Receipt {
@@ -208,9 +199,12 @@ impl Delivery {
         let safe = self.is_confirmed && ledgers.can_count(self.id.ledger) && is_judged;
         // A device takes what is folded for safe.
         let folded_max = if safe { u64::MAX } else { self.id.after };
-        let standing = standing.map(|it| Standing { folded: it.folded.min(folded_max), ..it });
+        let standing = standing.map(|it| Standing {
+            folded: it.folded.within(Run { after: 0, last: folded_max }),
+            ..it
+        });
         let is_destroyed = ledgers.is_destroyed(self.id.ledger);
-        Receipt { safe, standing, further: self.further, voucher: None, is_destroyed }
+        Receipt { safe, standing, further: self.further, is_destroyed }
     }
 }
 

@@ -90,7 +90,7 @@ impl Lookup {
             let prefixes = it.unfolded.iter().map(|prefix| BatchId {
                 ledger: it.ledger,
                 writer: WriterId::of_device(&caller.subject, prefix.nonce),
-                after: 0,
+                after: prefix.after,
                 last: prefix.last,
             });
             let query = Query { ledger: it.ledger, prefixes: prefixes.collect(), cells };

@@ -1,7 +1,7 @@
 //! How fast one subject may write.
 //!
 //! The SQL file's limits bound one batch, and nothing stops a phone from sending another. So what
-//! lasts (amounts, new keys, new writers, batches behind a gap) has a price in time, and a subject
+//! lasts (amounts, new keys, new writers, gaps in a sequence) has a price in time, and a subject
 //! that owes too much is told when to come back. What takes room is also charged as
 //! [growth](super::growth), which all edges share.
 //!
@@ -28,12 +28,13 @@ use crate::{
 pub(super) const CREDIT_MS: Millis = 10 * ALLOWANCE_MS;
 /// The price of all that the SQL file allows in one batch.
 const ALLOWANCE_MS: Millis = 60_000;
-/// The price of any batch, and as growth that of a mark or of a batch behind a gap.
+/// The price of any batch, and as growth that of a span in the marks.
 const BATCH_MS: Millis = 20;
-/// The price of a batch behind a gap, which is held whole until the gap closes. Each byte adds 1.
+/// The price of a batch behind a gap, whose span three keepers hold until the gap closes. One for an
+/// unknown ledger is held whole, and each byte adds 1.
 const GAP_MS: Millis = 10_000;
 /// A batch costs at least 1 ms for this many bytes, since an edge that is cut off holds it whole.
-/// Behind a gap that is growth too: three keepers hold it on disk.
+/// For an unknown ledger that is growth too.
 const BATCH_BYTES_PER_MS: usize = 64;
 /// As growth, keys that are not integers also cost 1 ms for this many bytes, which all edges hold.
 const KEY_BYTES_PER_MS: usize = 16;
@@ -115,20 +116,26 @@ impl Price {
             return Ok(Self::default());
         }
         let standing = parts.ledgers.standing(id, false).unwrap_or_default();
-        let counted = standing.applied.seq.clamp(id.after, id.last) - id.after;
+        let (applied, is_folded) = (standing.applied.run(), standing.folded.covers(id.run()));
+        let follows = applied.after <= id.after && id.after <= applied.last;
+        let counted = if follows { applied.within(id.run()).len() } else { 0 };
         let price = Self::of_updates(role, updates, batch.body.len(), counted as usize, parts)?;
-        let Some(mut price) = price.filter(|it| standing.folded < id.last || it.growth_ms > 0)
-        else {
+        let Some(mut price) = price.filter(|it| !is_folded || it.growth_ms > 0) else {
             return Ok(Self::default());
         };
-        if id.after.max(standing.applied.seq) == 0 {
+        if id.after.max(applied.last) == 0 {
             price = price + Self::WRITER;
         }
         // A carrier cannot tell yet whether there is a gap.
-        if id.after > standing.applied.seq || !parts.ledgers.exists(id.ledger) {
-            price.growth_ms += BATCH_MS + (batch.body.len() / BATCH_BYTES_PER_MS) as Millis;
+        if !follows {
+            price.growth_ms += BATCH_MS;
         }
-        Ok(Self { gap_ms: GAP_MS + batch.body.len() as Millis, ..price })
+        price.gap_ms = GAP_MS;
+        if !parts.ledgers.exists(id.ledger) {
+            price.growth_ms += BATCH_MS + (batch.body.len() / BATCH_BYTES_PER_MS) as Millis;
+            price.gap_ms += batch.body.len() as Millis;
+        }
+        Ok(price)
     }
 
     /// Of checked `updates` of so many `bytes`, without the amounts of the first `counted`. `None` if
@@ -212,7 +219,11 @@ fn usage(
     if kinds.contains(&TallyKind::Set) {
         let cells = Vec::from_iter(updates.cells().iter());
         // Another keeper may count those that this one skips.
-        for (cell, length) in updates.tally(0..updates.len()).1.map(|(at, n)| (&cells[at], n)) {
+        for (cell, length) in updates
+            .tally(std::slice::from_ref(&(0..updates.len())))
+            .1
+            .map(|(at, n)| (&cells[at], n))
+        {
             let is_set = app[cell.tally].tally_kind() == Some(TallyKind::Set);
             if is_set && length / LENGTH_STEP > tree.total(cell) / LENGTH_STEP + 1 {
                 return Err(Refusal::AheadOfEdge(app[cell.tally].name.clone()));

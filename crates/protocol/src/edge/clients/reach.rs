@@ -148,7 +148,7 @@ pub(in crate::edge) fn on_want_counted(
 fn has_counted(batch: BatchId, Parts { ledgers, .. }: &Parts) -> bool {
     ledgers.speaks_for(batch.ledger)
         && !ledgers.is_sealed(batch.ledger)
-        && ledgers.standing(batch, false).is_some_and(|it| it.applied.seq >= batch.last)
+        && ledgers.standing(batch, false).is_some_and(|it| it.applied.run().covers(batch.run()))
 }
 
 pub(super) struct OpenReach {

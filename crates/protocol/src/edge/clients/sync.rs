@@ -11,15 +11,11 @@ use super::{
     pace::{Pace, Price, excess_ms},
 };
 use crate::{
-    Caller, Coverage, InDoubt, Mark, Millis, Refusal, RelayReply, RelayRequest, SyncReply,
-    SyncRequest, Updates, Upload, VersionId, WriterId,
-    batch::{Batch, BatchId},
+    Caller, Coverage, InDoubt, Millis, Refusal, RelayReply, RelayRequest, SyncReply, SyncRequest,
+    Updates, Upload, VersionId, WriterId,
+    batch::Batch,
     download,
-    edge::{
-        Io, Parts,
-        ledger::{Gap, Ledgers},
-        tuning::DETOUR_MS,
-    },
+    edge::{Io, Parts, ledger::Ledgers, tuning::DETOUR_MS},
 };
 
 /// Each this many bytes of relayed edits cost their subject a millisecond. So the most that a device
@@ -61,7 +57,6 @@ impl OpenSync {
         }
         let claimed = request.check.as_ref().map(|it| Updates::decode(&it.claims.totals));
         let claimed = claimed.transpose()?;
-        let losses = Vec::from_iter(request.uploads.iter().map(|upload| upload.lost_up_to));
         let stamp = |upload| stamp(upload, caller, parts);
         let batches = request.uploads.into_iter().map(stamp).collect::<Result<Vec<_>, _>>();
         let mut batches = batches.map_err(|refusal| match refusal {
@@ -70,16 +65,9 @@ impl OpenSync {
             }
             refusal => refusal,
         })?;
-        let (mut prices, mut gaps) = (Vec::new(), Vec::new());
-        for ((batch, updates), lost) in batches.iter().zip(losses) {
-            let price = Price::of_upload(&caller.role, batch, updates, parts, io.disk)?;
-            let lost = lost.filter(|&lost| is_loss_believed(lost, batch.id, &caller.role, parts));
-            let applied = parts.ledgers.standing(batch.id, false).unwrap_or_default().applied;
-            let moves_mark = lost.is_some_and(|lost| applied.seq < lost.seq)
-                && !app.may_write_tables(&caller.role);
-            prices.push(if moves_mark { price + Price::WRITER } else { price });
-            gaps.push(lost);
-        }
+        let price =
+            |(batch, updates): &_| Price::of_upload(&caller.role, batch, updates, parts, io.disk);
+        let mut prices = batches.iter().map(price).collect::<Result<Vec<_>, _>>()?;
         prices.truncate(Price::count_taken(&prices));
         batches.truncate(prices.len());
         if let Err(refusal) = pace.admit(caller, prices.iter().copied().sum(), parts, io) {
@@ -112,16 +100,8 @@ impl OpenSync {
             pace.debts.charge(relayer, price_ms, io);
             parts.edits.on_relayed(&edits, parts.amendments.charter.restoration, io);
         }
-        let mut behind_gaps = Vec::new();
-        for ((batch, _), lost) in batches.iter().zip(gaps) {
-            if let Some(lost) = lost {
-                parts.ledgers.report_gap(Gap::new(batch.id, lost), &mut parts.tree, io);
-                behind_gaps.push(batch.id);
-            }
-        }
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, parts, io);
         let deliveries = Vec::from_iter(batches.into_iter().map(start));
-        behind_gaps.into_iter().for_each(|id| parts.ledgers.note_early(id));
         Ok(Self {
             deliveries,
             prices,
@@ -191,7 +171,7 @@ impl OpenSync {
     /// Only a keeper knows of a gap, so a carrier can charge for it only now.
     pub fn charge_for_gaps(&self, debts: &mut Debts, ledgers: &Ledgers, io: &mut Io) {
         for (delivery, price) in self.deliveries.iter().zip(&self.prices) {
-            if delivery.is_early(ledgers) {
+            if delivery.is_apart(ledgers) {
                 debts.charge(self.debtor, price.gap_ms, io);
             }
         }
@@ -209,7 +189,7 @@ impl OpenSync {
         let version = &parts.amendments.safe_version;
         let is_news = self.version != version.id();
         let mut reply = SyncReply {
-            receipts: self.deliveries.iter().map(|d| d.vouched_receipt(parts)).collect(),
+            receipts: self.deliveries.iter().map(|d| d.device_receipt(&parts.ledgers)).collect(),
             in_doubt: (0..)
                 .zip(&self.deliveries)
                 .flat_map(|(upload, delivery)| {
@@ -268,17 +248,8 @@ impl OpenSync {
     }
 }
 
-/// Whether to take a device's word that the ledger has lost its updates up to `lost`. That leaves a
-/// mark for good, so the role must be one that could have written them.
-fn is_loss_believed(lost: Mark, id: BatchId, role: &str, parts: &Parts) -> bool {
-    let app = &parts.edits.vocabulary;
-    (parts.ledgers.is_sealed(id.ledger) || parts.amendments.charter.restoration > 0)
-        && (1..=id.after).contains(&lost.seq)
-        && app.relations().any(|(relation, _)| app.may_write(role, relation).is_some())
-}
-
 fn stamp(upload: Upload, caller: &Caller, parts: &Parts) -> Result<(Batch, Updates), Refusal> {
-    let Upload { ledger, nonce, base, updates: body, follows_folded, voucher, .. } = upload;
+    let Upload { ledger, nonce, base, updates: body } = upload;
     let (app, ledgers) = (&parts.edits.vocabulary, &parts.ledgers);
     if !ledgers.has_room_for(ledger) {
         return Err(Refusal::UnknownLedger(ledger));
@@ -289,8 +260,5 @@ fn stamp(upload: Upload, caller: &Caller, parts: &Parts) -> Result<(Batch, Updat
     }
     updates.check(app, &caller.role)?;
     let writer = WriterId::of_device(&caller.subject, nonce);
-    let batch = Batch::stamp(ledger, writer, base, &updates, body, follows_folded)?;
-    let (restoration, keys) = (parts.amendments.charter.restoration, parts.edits.unsettled.keys());
-    let is_vouched = voucher.is_some_and(|it| it.leads_to(batch.id, restoration, keys));
-    Ok((Batch { is_vouched, ..batch }, updates))
+    Ok((Batch::stamp(ledger, writer, base, &updates, body)?, updates))
 }

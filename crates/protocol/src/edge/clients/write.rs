@@ -103,9 +103,7 @@ pub(super) fn stamp(
             }
             Commit::PerhapsLater => (identity.lend_writer(), Mark::default()),
         };
-        // An edge keeps its own batches only as it keeps anyone's, until they are folded.
-        let follows_folded = base.seq > 0;
-        let batch = Batch::stamp(home, writer, base, &packed, body, follows_folded)?;
+        let batch = Batch::stamp(home, writer, base, &packed, body)?;
         if commit == Commit::PerhapsLater {
             let epoch = restoration(parts);
             stamp.priors = Priors::take(home, &packed, epoch, &mut parts.ledgers, &parts.tree);

@@ -73,10 +73,6 @@ impl Unsettled {
         Ok(Self { bytes_max, settled, ..Self::default() })
     }
 
-    pub fn keys(&self) -> &RelayKeys {
-        &self.keys
-    }
-
     pub fn set_keys(&mut self, keys: &RelayKeys) {
         if self.keys != *keys {
             self.keys = keys.clone();

@@ -2,7 +2,7 @@
 //!
 //! Unfolded batches come back as all batches do. Folded ones exist only as totals, and totals of
 //! two different sets of updates cannot be merged. So a keeper takes a mate's folded state only
-//! if that is at or above its own for *every* writer, and never overwrites anything else. Where it
+//! if that covers its own for *every* writer, and never overwrites anything else. Where it
 //! is ahead, it asks the mate to advance its copy that far, from the mate's unfolded batches.
 //!
 //! It has *covered* the mate once it has also counted what the mate had counted but not folded:
@@ -29,7 +29,7 @@ use super::{
     slice::Slice,
 };
 use crate::{
-    EdgeId, LedgerId, Mark, Millis, WriterId,
+    EdgeId, LedgerId, Millis, Run, Span, WriterId,
     edge::{
         Io,
         tree::{Cells, Entries, Tree, Vector},
@@ -42,7 +42,7 @@ const CLOSING_MS: u64 = 5000;
 
 /// What a mate had counted but not folded when it answered. Its batches are on their way.
 pub(super) struct Closing {
-    marks: Vec<(WriterId, u64)>,
+    marks: Vec<(WriterId, Run)>,
     pub pledge: Option<Pledge>,
     expires: Millis,
 }
@@ -53,7 +53,7 @@ pub(in crate::edge) struct FoldedAsk {
     generation: u64,
     ticket: u64,
     digests: Vec<u64>,
-    at_least: BTreeMap<WriterId, Mark>,
+    at_least: Marks,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -67,13 +67,13 @@ pub(in crate::edge) struct FoldedAnswer {
     behind: BTreeSet<EdgeId>,
     differs: Vec<bool>,
     /// All the marks in the buckets that differ.
-    pub(super) marks: BTreeMap<WriterId, Mark>,
+    pub(super) marks: Marks,
     pub(super) totals: Entries,
     doubts: Entries,
     /// For the writers of `marks`.
     doubts_by_writer: BTreeMap<WriterId, u64>,
-    /// The marks that are above the folded ones.
-    applied: BTreeMap<WriterId, Mark>,
+    /// The spans with some update that is not folded.
+    applied: Marks,
     /// The mate awaits others itself.
     is_in_doubt: bool,
     past: Past,
@@ -84,7 +84,7 @@ impl Book {
         let (ledger, generation) = (self.id, self.generation);
         let (digests, mut at_least) =
             (self.folded_marks.digests(), self.comparison.at_least.clone());
-        at_least.extend(&self.ahead);
+        at_least.extend(self.ahead.iter());
         FoldedAsk { ledger, generation, ticket: self.talks.ticket, digests, at_least }
     }
 
@@ -96,7 +96,7 @@ impl Book {
         cells: &mut Cells,
         io: &mut Io,
     ) {
-        let is_short = ask.at_least.iter().any(|(&it, mark)| mark.seq > self.applied(it).seq);
+        let is_short = ask.at_least.iter().any(|(it, span)| !self.has_counted(it, span.run()));
         let is_sealed_mate = self.past == Past::Sealed && self.mates.contains(&asker);
         if is_short && is_sealed_mate && self.awaited.insert(asker) {
             self.loosen_pact();
@@ -115,24 +115,20 @@ impl Book {
         let digests = self.folded_marks.digests().into_iter().enumerate();
         let differs: Vec<_> =
             digests.map(|(at, mine)| ask.digests.get(at) != Some(&mine)).collect();
-        let marks = self.folded_marks.iter().filter(|&(writer, _)| differs[Marks::bucket(writer)]);
-        let mut marks = BTreeMap::from_iter(marks);
+        let is_sent = |writer| differs[Marks::bucket(writer)];
+        let mut marks = Marks::from_iter(self.folded_marks.iter().filter(|it| is_sent(it.0)));
         let (mut totals, mut doubts) = (self.folded_totals.to_vector(), self.folded_doubts.clone());
         let mut doubts_by_writer = self.doubts_by_writer.clone();
-        doubts_by_writer.retain(|writer, _| marks.contains_key(writer));
-        for (&writer, wanted) in ask.at_least.iter().filter(|&(&w, _)| differs[Marks::bucket(w)]) {
-            let mut mark = self.folded(writer);
-            for slice in self.unfolded(writer, wanted.seq, pile, cells, io) {
-                slice.add_to(&mut totals);
-                slice.add_doubts_to(&mut doubts);
-                if slice.updates_in_doubt > 0 {
-                    *doubts_by_writer.entry(writer).or_default() +=
-                        u64::from(slice.updates_in_doubt);
-                }
-                mark = slice.mark_after(mark);
-                marks.insert(writer, mark);
+        doubts_by_writer.retain(|&writer, _| is_sent(writer));
+        let wanted = Marks::from_iter(ask.at_least.iter().filter(|it| is_sent(it.0)));
+        self.each_unfolded(&wanted, pile, cells, io, |writer, slice| {
+            slice.add_to(&mut totals);
+            slice.add_doubts_to(&mut doubts);
+            if slice.updates_in_doubt > 0 {
+                *doubts_by_writer.entry(writer).or_default() += u64::from(slice.updates_in_doubt);
             }
-        }
+            marks.extend(slice.spans.iter().map(|&span| (writer, span)));
+        });
         let [totals, doubts] = [totals, doubts].map(|sums| cells.entries(|slot| sums.get(slot)));
         FoldedAnswer {
             ledger: self.id,
@@ -151,45 +147,35 @@ impl Book {
         }
     }
 
-    /// The writer's updates from its folded mark up to `end`, as far as the pile has them. Of two
-    /// bodies under one stamp, it is the one that this keeper has counted.
-    fn unfolded(
+    /// Visits what this keeper has counted within `marks`, and not folded.
+    fn each_unfolded(
         &self,
-        writer: WriterId,
-        end: u64,
+        marks: &Marks,
         pile: &Pile,
         cells: &mut Cells,
         io: &mut Io,
-    ) -> Vec<Slice> {
-        let (mut slices, mut seq) = (Vec::new(), self.folded(writer).seq);
-        let held = pile.of_writer(self.id, writer);
-        let held = held.map(|(id, held)| (held.counted_from.unwrap_or(u64::MAX), id));
-        for (_, id) in BTreeSet::from_iter(held) {
-            let (last, seal) = (id.last.min(end), self.seal.as_deref());
-            if (id.after..last).contains(&seq)
-                && let Some(slice) = Slice::load(id, seq, last, seal, cells, io.disk)
+        mut visit: impl FnMut(WriterId, Slice),
+    ) {
+        for (id, counted) in pile.counted(self.id) {
+            let runs = counted.without(marks.lacking(id.writer, counted).iter());
+            if !runs.is_empty()
+                && let Some(slice) = Slice::load(id, &runs, self.seal.as_deref(), cells, io.disk)
             {
-                slices.push(slice);
-                seq = last;
+                visit(id.writer, slice);
             }
         }
-        slices
     }
 
-    /// The folded totals, with what the pile has up to `marks`.
+    /// The folded totals, with what the pile has within `marks`.
     pub(super) fn totals_at(
         &self,
-        marks: &BTreeMap<WriterId, Mark>,
+        marks: &Marks,
         pile: &Pile,
         cells: &mut Cells,
         io: &mut Io,
     ) -> Vector<u64> {
         let mut totals = self.folded_totals.to_vector();
-        for &writer in self.applied_marks.keys() {
-            let end = marks.get(&writer).map_or(0, |mark| mark.seq);
-            let slices = self.unfolded(writer, end, pile, cells, io);
-            slices.iter().for_each(|slice| slice.add_to(&mut totals));
-        }
+        self.each_unfolded(marks, pile, cells, io, |_, slice| slice.add_to(&mut totals));
         totals
     }
 
@@ -233,19 +219,19 @@ impl Book {
         if self.is_provisional {
             // The mate is not covered until it has all that this book kept. The next ask tells it so.
             let mut lacked = self.marks_ahead_of(answer);
-            lacked.retain(|(it, mine)| answer.applied.get(it).is_none_or(|it| it.seq < mine.seq));
+            lacked.retain(|&(it, mine)| !answer.applied.covers(it, mine.run()));
             if !lacked.is_empty() {
                 return self.ahead.extend(lacked);
             }
         }
-        self.ahead.clear();
+        self.ahead = Marks::default();
         if answer.past == Past::Known {
             self.set_past(Past::Known, tree, io);
         }
         if answer.is_in_doubt && !self.awaited.is_empty() && self.doubted.insert(mate) {
             self.await_mates();
         }
-        let marks = answer.applied.iter().map(|(&writer, mark)| (writer, mark.seq)).collect();
+        let marks = answer.applied.iter().map(|(writer, span)| (writer, span.run())).collect();
         let (pledge, expires) = (answer.pledge, io.now + CLOSING_MS);
         self.closing.insert(mate, Closing { marks, pledge, expires });
     }
@@ -279,10 +265,10 @@ impl Book {
     }
 
     fn lacks_some_of(&self, answer: &FoldedAnswer) -> bool {
-        answer.marks.iter().any(|(&writer, mark)| mark.seq > self.applied(writer).seq)
+        answer.marks.iter().any(|(writer, span)| !self.has_counted(writer, span.run()))
     }
 
-    /// Only for an answer whose marks are all at or above this keeper's folded ones.
+    /// Only for an answer whose marks cover this keeper's folded ones.
     fn replace_folded(
         &mut self,
         answer: &FoldedAnswer,
@@ -293,9 +279,9 @@ impl Book {
         self.leave_behind(self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)));
         // It may have published a body that the mate has not counted.
         *self.folded_totals.settle() = self.totals_at(&answer.marks, pile, &mut tree.cells, io);
-        for (&writer, &mark) in &answer.marks {
-            let doubts = answer.doubts_by_writer.get(&writer).copied().unwrap_or(0);
-            self.set_folded(writer, mark, doubts);
+        for (writer, span) in answer.marks.iter() {
+            self.add_folded(writer, span);
+            self.set_doubts(writer, answer.doubts_by_writer.get(&writer).copied().unwrap_or(0));
         }
         let (totals, doubts) = (self.folded_totals.settle(), &mut self.folded_doubts);
         for (ours, theirs) in [(totals, &answer.totals), (doubts, &answer.doubts)] {
@@ -309,11 +295,11 @@ impl Book {
         self.recount(pile, tree, io.disk);
     }
 
-    /// The folded marks that are above those in a mate's answer.
-    fn marks_ahead_of(&self, answer: &FoldedAnswer) -> Vec<(WriterId, Mark)> {
+    /// The folded spans that a mate's answer does not cover.
+    fn marks_ahead_of(&self, answer: &FoldedAnswer) -> Vec<(WriterId, Span)> {
         Vec::from_iter(self.folded_marks.iter().filter(|&(writer, mine)| {
             answer.differs.get(Marks::bucket(writer)) != Some(&false)
-                && answer.marks.get(&writer).is_none_or(|theirs| theirs.seq < mine.seq)
+                && !answer.marks.covers(writer, mine.run())
         }))
     }
 
@@ -331,7 +317,7 @@ impl Book {
         // One at a time, since each may void the other's pledge.
         for mate in Vec::from_iter(self.closing.keys().copied()) {
             let Some(mut closing) = self.closing.remove(&mate) else { continue };
-            let is_counted = |&mut (writer, seq): &mut _| self.applied(writer).seq >= seq;
+            let is_counted = |&mut (writer, run): &mut _| self.has_counted(writer, run);
             while closing.marks.pop_if(is_counted).is_some() {
                 closing.expires = io.now + CLOSING_MS;
             }

@@ -1,8 +1,9 @@
-//! One keeper's copy of one ledger: a mark for each writer, and a total for each cell.
+//! One keeper's copy of one ledger: the [marks](super::marks) of each writer, and a total for each cell.
 //!
-//! It is a grow-only set of updates, compressed. Invariant: the *folded* totals are exactly the
-//! updates up to the folded marks, and every update between those and the *applied* marks is in a
-//! batch of the pile. Only the folded part is checkpointed; the rest is counted again on a start.
+//! It is a grow-only set of writes, compressed. Any batch counts as soon as it comes, but for the
+//! stamps that the book has already. Invariant: the *folded* totals are exactly the writes within the
+//! folded marks, and every other update within the *applied* marks is counted from one batch of the
+//! pile. Only the folded part is checkpointed; the rest is counted again on a start.
 //! Where a stamp has had several bodies, a total is the [greatest](super::comparison) that a keeper came to.
 
 use std::{
@@ -10,7 +11,6 @@ use std::{
     sync::Arc,
 };
 
-use driftwood_flow::Combine;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
@@ -24,18 +24,18 @@ use super::{
     sealing::Seal,
     showing::Unshown,
     slice::{RecentSlices, Slice},
-    stranded::Stranded,
     summary::{Sending, Summary},
     totals::Totals,
     withheld::Withheld,
 };
 use crate::{
-    EdgeId, LedgerId, Mark, Millis, OpenError, Standing, Storage, Updates, WriterId,
+    EdgeId, LedgerId, Mark, Millis, OpenError, Run, Span, Standing, Storage, Updates, WriterId,
     batch::{Batch, BatchId},
     edge::{
         Io,
         tree::{Cells, Entries, Slot, Tree, Vector},
     },
+    ranges::Runs,
     storage::Space,
     stored,
 };
@@ -70,21 +70,20 @@ pub(super) struct Book {
     pub sending: Sending,
     /// Moves on whenever the folded part changes.
     pub generation: u64,
-    /// Writers whose folded marks here are known to be above some awaited mate's.
-    pub ahead: BTreeMap<WriterId, Mark>,
+    /// The folded spans that some awaited mate is known not to have folded.
+    pub ahead: Marks,
     pub closing: BTreeMap<EdgeId, Closing>,
-    /// Only the marks that are above the folded ones.
-    pub applied_marks: BTreeMap<WriterId, Mark>,
-    /// Of the updates up to the applied marks, but for those that are `withheld`.
+    /// Only the spans with some update that is not folded. They include the folded spans that they touch.
+    pub applied_marks: Marks,
+    /// Of the updates within the applied marks, but for those that are `withheld`.
     pub applied_totals: Totals,
     pub withheld: Withheld,
-    pub stranded: Stranded,
     pub unshown: Unshown,
     pub excesses: Excesses,
     pub comparison: Comparison,
     pub recent: RecentSlices,
-    /// Batches that start above their writer's applied mark.
-    early: BTreeSet<BatchId>,
+    /// Batches with nothing more to fold, which stay until others that they overlap are folded.
+    lingering: BTreeSet<BatchId>,
     unsaved: Unsaved,
 }
 
@@ -154,7 +153,8 @@ fn scan_writers<T: DeserializeOwned, All: Default + Extend<(WriterId, T)>>(
 /// What has been folded since the last checkpoint.
 #[derive(Default)]
 struct Unsaved {
-    writers: BTreeSet<WriterId>,
+    /// The spans that have changed or gone, each by its writer and its start.
+    spans: BTreeSet<(WriterId, u64)>,
     batches: Vec<BatchId>,
     due: Option<Millis>,
 }
@@ -180,7 +180,7 @@ impl Book {
         [&mut awaited, &mut behind]
             .into_iter()
             .for_each(|it| it.retain(|edge| mates.contains(edge)));
-        let folded_marks = scan_writers(&Space::Marks.key(&[&id.0.to_be_bytes()]), io.disk)?;
+        let folded_marks = Marks::load(id, io.disk)?;
         let (totals, doubts) = if past == Past::Sealed {
             let added = io.disk.get(&added_key(id)).map(|record| stored::decode(&record));
             (added.transpose().map_err(|_| damaged())?.unwrap_or_default(), totals)
@@ -218,7 +218,7 @@ impl Book {
             pact: Pact::None,
             behind: BTreeSet::new(),
             talks: Talks::new(io),
-            folded_marks: Marks::default(),
+            folded_marks: Marks::dense(),
             folded_totals: Totals::default(),
             seal: None,
             folded_doubts: Vector::default(),
@@ -226,17 +226,16 @@ impl Book {
             is_provisional: false,
             sending: Sending::default(),
             generation: 0,
-            ahead: BTreeMap::new(),
+            ahead: Marks::default(),
             closing: BTreeMap::new(),
-            applied_marks: BTreeMap::new(),
+            applied_marks: Marks::default(),
             applied_totals: Totals::default(),
             withheld: Withheld::default(),
-            stranded: Stranded::default(),
             unshown: Unshown::default(),
             excesses: Excesses::default(),
             comparison: Comparison::default(),
             recent: RecentSlices::default(),
-            early: BTreeSet::new(),
+            lingering: BTreeSet::new(),
             unsaved: Unsaved::default(),
         }
     }
@@ -253,11 +252,9 @@ impl Book {
         io.note("old_books_given_up");
         io.disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
         io.disk.delete_prefix(&doubts_key(self.id, &[]));
-        (self.folded_marks, self.folded_totals, self.doubts_by_writer) = Default::default();
+        self.folded_marks = Marks::dense();
+        (self.folded_totals, self.doubts_by_writer) = Default::default();
         (self.folded_doubts, self.ahead, self.is_provisional) = Default::default();
-        for id in Vec::from_iter(pile.of_ledger(self.id)) {
-            pile.note_uncounted(id, io.disk);
-        }
         self.await_mates();
         self.checkpoint(&mut tree.cells, io.disk);
         tree.save(io.disk);
@@ -266,7 +263,7 @@ impl Book {
 
     /// Works out the applied part afresh, from the folded part and the pile.
     pub fn recount(&mut self, pile: &mut Pile, tree: &mut Tree, disk: &mut dyn Storage) {
-        self.applied_marks.clear();
+        (self.applied_marks, self.lingering) = Default::default();
         let mut totals = self.folded_totals.to_vector();
         for (slot, base) in self.seal.iter().flat_map(|it| it.base.iter()).filter(|it| it.1 > 0) {
             *totals.entry(slot) = tree.cells.combine(slot).apply(totals.get(slot), base);
@@ -274,23 +271,40 @@ impl Book {
         self.applied_totals = Totals::followed(totals);
         self.sending.changes += 1;
         self.withheld = Withheld::default();
-        self.stranded.clear();
         self.publish_all(tree);
-        let counted_from = |id| pile.get(id).and_then(|held| held.counted_from);
-        self.early = pile.of_ledger(self.id).filter(|&id| counted_from(id).is_none()).collect();
-        let counted = pile.of_ledger(self.id).filter_map(|id| Some((counted_from(id)?, id)));
-        for (_, id) in BTreeSet::from_iter(counted) {
-            self.count_stored(id, pile, tree, disk);
+        self.admit_rest(pile, disk);
+        for id in Vec::from_iter(pile.of_ledger(self.id)) {
+            if let Some((batch, updates)) = Pile::load_updates(id, disk) {
+                self.count(&batch, &updates, pile, tree);
+            }
         }
-        for writer in BTreeSet::from_iter(self.early.iter().map(|id| id.writer)) {
-            self.apply_early(writer, pile, tree, disk);
-        }
-        self.sum_stranded(pile, tree, disk);
         self.excesses.note_recounted();
         self.show_all(tree);
     }
 
-    /// The totals of all the updates up to the applied marks, safe or not.
+    /// Admits each update in the pile whose stamp is neither folded nor admitted from any batch, as
+    /// when the batch was only carried before.
+    fn admit_rest(&self, pile: &mut Pile, disk: &mut dyn Storage) {
+        // These marks have no use for hashes.
+        let bare = |run: Run| {
+            let [start, end] = [run.after, run.last].map(|seq| Mark { seq, chain: 0 });
+            Span { start, end }
+        };
+        let held =
+            pile.of_ledger(self.id).filter_map(|id| Some((id, pile.get(id)?.admitted.clone())));
+        let held = Vec::from_iter(held);
+        let admitted =
+            held.iter().flat_map(|(id, runs)| runs.iter().map(|it| (id.writer, bare(it))));
+        let mut taken = Marks::from_iter(admitted);
+        for (id, admitted) in held {
+            let unfolded = self.folded_marks.lacking(id.writer, &id.run().into());
+            let rest = taken.lacking(id.writer, &unfolded);
+            taken.extend(rest.iter().map(|run| (id.writer, bare(run))));
+            pile.set_admitted(id, admitted.with(&rest), disk);
+        }
+    }
+
+    /// The totals of all the updates within the applied marks, safe or not.
     pub fn counted_totals(&self, cells: &Cells) -> Vector<u64> {
         let mut totals = self.applied_totals.to_vector();
         self.withheld.add_to(&mut totals, cells);
@@ -299,178 +313,177 @@ impl Book {
 
     /// What it has counted of the batches that have a second copy, without the slices that wait.
     #[inline]
-    pub fn safe_at_least(&self, slot: Slot, combine: Combine) -> u64 {
-        combine.apply(self.applied_totals.at_least(slot), self.stranded.total(slot))
-    }
-
-    pub fn early(&self) -> impl ExactSizeIterator<Item = BatchId> {
-        self.early.iter().copied()
-    }
-
-    pub fn folded(&self, writer: WriterId) -> Mark {
-        self.folded_marks.get(writer)
+    pub fn safe_at_least(&self, slot: Slot) -> u64 {
+        self.applied_totals.at_least(slot)
     }
 
     pub fn doubts_of(&self, writer: WriterId) -> u64 {
         self.doubts_by_writer.get(&writer).copied().unwrap_or(0)
     }
 
-    /// How many of the writer's updates nobody need hold any longer.
-    pub fn folded_for_good(&self, writer: WriterId) -> u64 {
-        if self.is_provisional { 0 } else { self.folded(writer).seq }
-    }
-
-    pub fn applied(&self, writer: WriterId) -> Mark {
-        self.applied_marks.get(&writer).copied().unwrap_or_else(|| self.folded(writer))
-    }
-
-    /// While a mate is behind, a writer is the third copy of its last `reserve` updates.
-    pub fn standing(&self, writer: WriterId, forked: bool, reserve: u64) -> Standing {
-        let kept = if self.behind.is_empty() { 0 } else { reserve };
-        let folded = self.folded_for_good(writer).saturating_sub(kept);
-        let folded = folded.min(self.excesses.held_back_above(writer).unwrap_or(u64::MAX));
-        let skipped = self.applied(writer.of_gaps()).seq;
-        let summarized = self.seal.as_ref().and_then(|seal| seal.summarized(writer));
-        Standing { applied: self.applied(writer), folded, forked, skipped, summarized }
-    }
-
-    /// Counts the part of a batch that is above its writer's mark, now or once the gap below it
-    /// closes. Says whether the batch disagrees with what was counted under the same stamps.
-    pub fn apply(
-        &mut self,
-        batch: &Batch,
-        updates: &Updates,
-        pile: &mut Pile,
-        tree: &mut Tree,
-        io: &mut Io,
-    ) -> bool {
-        if batch.id.after > self.applied(batch.id.writer).seq {
-            io.note("batches_early");
-            self.early.insert(batch.id);
-            return false;
+    /// The writer's last run that starts below `place`, of those that nobody need hold any longer.
+    pub fn folded_below(&self, writer: WriterId, place: u64) -> Run {
+        if self.is_provisional {
+            Run::default()
+        } else {
+            self.folded_marks.below(writer, place).run()
         }
-        let forked = self.count(batch, updates, pile, tree);
-        self.apply_early(batch.id.writer, pile, tree, io.disk);
-        forked
     }
 
-    fn count(&mut self, batch: &Batch, updates: &Updates, pile: &Pile, tree: &mut Tree) -> bool {
-        let mark = self.applied(batch.id.writer);
-        if !(batch.id.after..=batch.id.last).contains(&mark.seq) {
-            return false;
+    /// Whether nobody need hold these updates any longer.
+    pub fn has_folded(&self, writer: WriterId, run: Run) -> bool {
+        self.folded_below(writer, run.last).covers(run)
+    }
+
+    /// The writer's last span that starts below `place`, of all that are counted.
+    pub fn applied_below(&self, writer: WriterId, place: u64) -> Span {
+        let [folded, applied] =
+            [&self.folded_marks, &self.applied_marks].map(|marks| marks.below(writer, place));
+        if folded.end.seq <= applied.end.seq { applied } else { folded }
+    }
+
+    pub fn has_counted(&self, writer: WriterId, run: Run) -> bool {
+        self.applied_marks.covers(writer, run) || self.folded_marks.covers(writer, run)
+    }
+
+    /// The part of `runs` whose stamps it has not counted.
+    pub fn lacking(&self, writer: WriterId, runs: &Runs) -> Runs {
+        self.applied_marks.lacking(writer, &self.folded_marks.lacking(writer, runs))
+    }
+
+    /// How many spans are counted that do not start their writer's sequence.
+    pub fn gaps(&self) -> usize {
+        let is_folded =
+            |&(writer, span): &(_, Span)| !self.applied_marks.covers(writer, span.run());
+        self.folded_marks.later().filter(is_folded).chain(self.applied_marks.later()).count()
+    }
+
+    /// How far the writer's updates are [noted](super::notes) to be in doubt.
+    pub fn skipped(&self, writer: WriterId) -> u64 {
+        self.applied_below(writer.of_notes(), u64::MAX).end.seq
+    }
+
+    /// How the writer of a batch stands there. While a mate is behind, a writer is the third copy of
+    /// its last `reserve` updates.
+    pub fn standing(&self, id: BatchId, forked: bool, reserve: u64) -> Standing {
+        let (writer, mut folded) = (id.writer, self.folded_below(id.writer, id.last));
+        let kept = if self.behind.is_empty() { 0 } else { reserve };
+        let held_back = self.excesses.held_back_above(writer).unwrap_or(u64::MAX);
+        folded.last = folded.last.saturating_sub(kept).min(held_back);
+        let summarized = self.seal.as_ref().and_then(|seal| seal.summarized(writer));
+        let (applied, skipped) = (self.applied_below(writer, id.last), self.skipped(writer));
+        Standing { applied, folded, forked, skipped, summarized }
+    }
+
+    /// Whether a batch disagrees with what is counted, at the ends of the spans that it meets.
+    pub fn contradicts(&self, batch: &Batch, updates: &Updates) -> bool {
+        let (id, mark) = (batch.id, updates.marks(batch.base()));
+        let spans =
+            [&self.applied_marks, &self.folded_marks].map(|it| it.touching(id.writer, id.run()));
+        let mut ends = spans.into_iter().flatten().flat_map(|span| [span.start, span.end]);
+        !batch.is_note()
+            && ends.any(|end| {
+                (id.after..=id.last).contains(&end.seq)
+                    && end.contradicts(mark((end.seq - id.after) as usize))
+            })
+    }
+
+    /// Counts what is admitted of a batch in the pile.
+    pub fn count(&mut self, batch: &Batch, updates: &Updates, pile: &mut Pile, tree: &mut Tree) {
+        let id = batch.id;
+        let Some(held) = pile.get_mut(id) else { return };
+        held.counted = self.lacking(id.writer, &held.admitted);
+        if held.counted.is_empty() {
+            return;
         }
         let (seal, cells) = (self.seal.as_deref(), &mut tree.cells);
-        let slice = Slice::cut(batch, updates, mark.seq, batch.id.last, seal, cells);
-        let forked = slice.start.contradicts(mark) && !batch.is_filler();
-        if mark.seq < batch.id.last {
-            let slice = Arc::new(slice);
-            self.stranded.note_counted(batch.id, batch.is_filler());
-            if self.withheld.is_full() {
-                self.show_all(tree);
-            }
-            let follows_withheld = self.withheld.has_writer_of(batch.id);
-            match follows_withheld || pile.is_lone(batch.id) {
-                true => self.withheld.add(batch.id, slice.clone()),
-                false => self.applied_totals.add(slice.clone()),
-            }
-            self.unshown.note(batch.id, mark.seq == batch.id.after && !follows_withheld);
-            self.applied_marks.insert(batch.id.writer, slice.mark_after(mark));
-            self.excesses.note_counted(batch.id, &slice);
-            self.recent.keep(batch.id, slice);
-            self.sending.changes += 1;
+        let slice = Arc::new(Slice::cut(batch, updates, &held.counted, seal, cells));
+        let is_all = slice.whole == id.run().into();
+        if self.withheld.is_full() {
+            self.show_all(tree);
         }
-        forked
-    }
-
-    fn count_stored(
-        &mut self,
-        id: BatchId,
-        pile: &Pile,
-        tree: &mut Tree,
-        disk: &mut dyn Storage,
-    ) -> Option<Batch> {
-        let (batch, updates) = Pile::load_updates(id, disk)?;
-        self.count(&batch, &updates, pile, tree);
-        Some(batch)
-    }
-
-    fn apply_early(
-        &mut self,
-        writer: WriterId,
-        pile: &mut Pile,
-        tree: &mut Tree,
-        disk: &mut dyn Storage,
-    ) {
-        while let Some(&id) = self.early.range(BatchId::start(self.id, writer)..).next()
-            && id.writer == writer
-            && id.after <= self.applied(writer).seq
-        {
-            self.early.remove(&id);
-            let from = self.applied(writer).seq;
-            if let Some(batch) = self.count_stored(id, pile, tree, disk) {
-                pile.note_counted(&batch, from, disk);
-            }
+        match pile.is_lone(id) {
+            true => self.withheld.add(id, slice.clone()),
+            false => self.applied_totals.add(slice.clone()),
         }
+        self.unshown.note(id, is_all);
+        for &span in &slice.spans {
+            for folded in self.folded_marks.touching(id.writer, span.run()) {
+                if !self.applied_marks.covers(id.writer, folded.run()) {
+                    self.applied_marks.insert(id.writer, folded);
+                }
+            }
+            self.applied_marks.insert(id.writer, span);
+        }
+        self.excesses.note_counted(id, &slice);
+        self.recent.keep(id, slice);
+        self.sending.changes += 1;
     }
 
-    /// Folds, in order, the writer's batches that every mate has counted, or the partner in a
-    /// [pact](super::pact). Returns those that the pile no longer needs.
+    /// Folds a batch if every mate has counted it, or the partner in a [pact](super::pact). Returns
+    /// the batches that the pile no longer needs.
     pub fn fold(
         &mut self,
-        writer: WriterId,
+        id: BatchId,
         pile: &mut Pile,
         cells: &mut Cells,
         io: &mut Io,
     ) -> Vec<BatchId> {
-        let mut spent = Vec::new();
+        let may_fold = self.awaited.is_empty() && self.may_fold() && self.talks.pursued.is_empty();
+        let Some(held) = pile.get_mut(id).filter(|_| may_fold) else { return Vec::new() };
         let partner = self.sole_witness();
-        while self.awaited.is_empty() && self.may_fold() && self.talks.pursued.is_empty() {
-            let mark = self.folded(writer).seq;
-            let next = pile.of_writer(self.id, writer).take_while(|(id, _)| id.after <= mark).find(
-                |(id, held)| {
-                    let is_next = held.counted_from.is_some_and(|from| from <= mark);
-                    let is_counted = held.counted_by.len() == self.mates.len()
-                        || partner.is_some_and(|partner| held.counted_by.contains(&partner));
-                    id.last <= mark || is_next && is_counted
-                },
-            );
-            let Some((id, _)) = next else { break };
-            if mark < id.last {
-                let seal = self.seal.as_deref();
-                let load = || Slice::load(id, mark, id.last, seal, cells, io.disk).map(Arc::new);
-                let Some(slice) = self.recent.take(id, mark).or_else(load) else { break };
-                let doubts = self.doubts_of(writer) + u64::from(slice.updates_in_doubt);
-                self.set_folded(writer, slice.mark_after(self.folded(writer)), doubts);
-                slice.add_doubts_to(&mut self.folded_doubts);
-                if slice.is_filler() {
-                    self.plan_comparison();
-                }
-                self.folded_totals.add(slice);
-                if let Some(partner) = partner {
-                    io.note("batches_folded_at_two");
-                    self.leave_behind(self.mates.iter().copied().find(|&mate| mate != partner));
-                }
-            }
-            pile.remove(id);
-            spent.push(id);
+        if held.counted_by.len() == self.mates.len()
+            || partner.is_some_and(|partner| held.counted_by.contains(&partner))
+        {
+            self.fold_counted(id, &std::mem::take(&mut held.counted), cells, io);
+        }
+        if held.counted.is_empty() {
+            self.lingering.insert(id);
+        }
+        let is_spent = |it: &BatchId| self.folded_marks.covers(it.writer, it.run());
+        let spent = self.lingering.extract_if(BatchId::all_of(self.id, id.writer), is_spent);
+        let spent = Vec::from_iter(spent.filter(|&id| pile.remove(id).is_some()));
+        if !spent.is_empty() {
             self.unsaved.due.get_or_insert(io.now + CHECKPOINT_MS);
         }
         self.unsaved.batches.extend(&spent);
         spent
     }
 
-    /// `doubts` is how many of the updates up to `mark` are in doubt.
-    pub fn set_folded(&mut self, writer: WriterId, mark: Mark, doubts: u64) {
+    fn fold_counted(&mut self, id: BatchId, runs: &Runs, cells: &mut Cells, io: &mut Io) {
+        if runs.is_empty() {
+            return;
+        }
+        let load = || Slice::load(id, runs, self.seal.as_deref(), cells, io.disk).map(Arc::new);
+        let Some(slice) = self.recent.take(id, runs).or_else(load) else { return };
+        slice.spans.iter().for_each(|&span| self.add_folded(id.writer, span));
+        self.set_doubts(id.writer, self.doubts_of(id.writer) + u64::from(slice.updates_in_doubt));
+        slice.add_doubts_to(&mut self.folded_doubts);
+        if slice.is_note() {
+            self.plan_comparison();
+        }
+        self.folded_totals.add(slice);
+        if let Some(partner) = self.sole_witness() {
+            io.note("batches_folded_at_two");
+            self.leave_behind(self.mates.iter().copied().find(|&mate| mate != partner));
+        }
+    }
+
+    pub fn add_folded(&mut self, writer: WriterId, span: Span) {
+        let absorbed = self.folded_marks.touching(writer, span.run());
+        self.unsaved.spans.extend(absorbed.map(|it| (writer, it.start.seq)));
+        let joined = self.folded_marks.insert(writer, span);
+        self.unsaved.spans.insert((writer, joined.start.seq));
+        self.applied_marks.remove_within(writer, joined.run());
+        self.generation += 1;
+    }
+
+    /// Says how many of the writer's folded updates are in doubt. It must have just gained a span.
+    pub fn set_doubts(&mut self, writer: WriterId, doubts: u64) {
         match doubts {
             0 => self.doubts_by_writer.remove(&writer),
             _ => self.doubts_by_writer.insert(writer, doubts),
         };
-        self.folded_marks.set(writer, mark);
-        self.unsaved.writers.insert(writer);
-        self.generation += 1;
-        if self.applied(writer).seq <= mark.seq {
-            self.applied_marks.remove(&writer);
-        }
     }
 
     /// Whether a batch has been folded, and is still on disk.
@@ -498,12 +511,9 @@ impl Book {
         let (awaited, behind) = (self.awaited.clone(), self.behind.clone());
         let record = Record { awaited, past: self.past, pact: self.pact, behind, totals };
         disk.put(&Space::Ledgers.key(&[&ledger]), &stored::encode(&record));
-        let Unsaved { writers, batches, .. } = std::mem::take(&mut self.unsaved);
-        for writer in writers {
-            disk.put(
-                &Space::Marks.key(&[&ledger, &writer.0]),
-                &stored::encode(&self.folded(writer)),
-            );
+        let Unsaved { spans, batches, .. } = std::mem::take(&mut self.unsaved);
+        for (writer, after) in spans {
+            self.folded_marks.save(self.id, writer, after, disk);
             if self.past == Past::Sealed {
                 let key = doubts_key(self.id, &writer.0);
                 match self.doubts_by_writer.get(&writer) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use super::{Ledgers, book::Book, past::Past, pile::Pile};
 use crate::{
-    Cell, LedgerId, OpenError, Standing, Storage, WriterId,
+    Cell, LedgerId, OpenError, Storage, WriterId,
     batch::BatchId,
     edge::Io,
     storage::{Space, require},
@@ -111,55 +111,5 @@ impl Ledgers {
             }
         }
         sums.iter().any(|(cell, &sum)| is_changed_by(cell, sum))
-    }
-
-    /// Whether no gap before the batch can stay open, unless disks are lost. `answer` is a keeper's.
-    pub fn follows_no_gap(&self, id: BatchId, answer: Option<Standing>) -> bool {
-        let is_counted = answer.is_some_and(|it| id.last <= it.applied.seq) && !self.withholds(id);
-        is_counted
-            || self.pile.get(id).is_some_and(|held| held.is_vouched)
-            || self.countable(id.ledger, id.writer).contains(&id)
-    }
-
-    /// A writer's batches that its keepers are sure to count: each is safe, with all before it.
-    ///
-    /// What lies before a batch and is not here must be safe, as a voucher shows, or be claimed as a
-    /// [gap](super::claimed_gaps), which the keepers fill.
-    fn countable(&self, ledger: LedgerId, writer: WriterId) -> Vec<BatchId> {
-        let (mut countable, mut safe_up_to, mut has_unsafe) = (Vec::new(), 0, false);
-        if self.is_sealed(ledger) || !self.can_count(ledger) || self.is_behind_gap(ledger, writer) {
-            return countable;
-        }
-        for (id, held) in self.pile.of_writer(ledger, writer) {
-            if has_unsafe && id.after > safe_up_to {
-                break;
-            }
-            if id.after > safe_up_to && !held.is_vouched && !held.follows_folded {
-                continue;
-            }
-            let is_safe = !self.pile.is_lone(id);
-            safe_up_to = safe_up_to.max(if is_safe { id.last } else { id.after });
-            has_unsafe |= !is_safe;
-            countable.extend(is_safe.then_some(id));
-        }
-        countable
-    }
-
-    /// Whether a keeper is known to lack updates from before all of the writer's that are here.
-    fn is_behind_gap(&self, ledger: LedgerId, writer: WriterId) -> bool {
-        self.pile.of_writer(ledger, writer).next().is_some_and(|(_, held)| held.is_early)
-    }
-
-    /// How far the updates before a batch are safe, as a stand-in must be told.
-    pub(super) fn safe_up_to(&self, id @ BatchId { ledger, writer, .. }: BatchId) -> u64 {
-        let first = self.pile.first_lone(ledger, writer).unwrap_or(id);
-        if self.is_behind_gap(ledger, writer) { 0 } else { first.after }
-    }
-
-    /// Whether a copy here would make a batch safe. One that follows a lone batch could never be
-    /// counted if that were lost.
-    pub(super) fn may_stand_in(&self, id: BatchId, safe_up_to: u64) -> bool {
-        let leads_to_it = |(held, _): (BatchId, _)| (held.after..=held.last).contains(&id.after);
-        id.after <= safe_up_to || self.pile.of_writer(id.ledger, id.writer).rev().any(leads_to_it)
     }
 }

@@ -1,23 +1,22 @@
 //! Bringing keepers together that have counted different updates under one stamp.
 //!
-//! A clone, or a hostile phone, can give each keeper another body. And a filler can reach one keeper
-//! before the updates that it skips, and another after. Each keeper then has totals that its mates lack,
-//! though their marks are the same. The ledger publishes the greatest of each, so the keepers take that too.
+//! A clone, or a hostile phone, can give each keeper another body. Each keeper then has totals that its
+//! mates lack, though their marks are the same. The ledger publishes the greatest of each, so the keepers take that too.
 //!
 //! That counts nothing twice. At equal marks, each keeper's total of a cell is a sum of distinct updates
-//! below those marks, and all that is counted later lies above them.
+//! within those marks, and all that is counted later lies outside them.
 //!
 //! A keeper compares by [covering](super::adoption) a mate, and folds nothing meanwhile. It does so when
-//! it has folded a filler, as the note of a fork is. A writer can choose bodies with one hash, which
+//! it has folded a [note](super::notes), as of a fork. A writer can choose bodies with one hash, which
 //! leave no note, so it also does when its ledger's totals [stay above its own](super::excesses).
 //!
-//! Cost: nothing while no update is skipped or in doubt. Then the totals, once from each mate.
+//! Cost: nothing while no update is in doubt. Then the totals, once from each mate.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use super::{FoldedAnswer, book::Book, pile::Pile};
+use super::{FoldedAnswer, book::Book, marks::Marks, pile::Pile};
 use crate::{
-    EdgeId, Mark, Millis, WriterId,
+    EdgeId, Millis, Span, WriterId,
     edge::{Io, tree::Cells},
 };
 
@@ -30,7 +29,7 @@ pub(super) struct Comparison {
     due: BTreeSet<EdgeId>,
     not_before: Millis,
     /// The folded marks that were above a mate's. It is asked for its totals at these.
-    pub at_least: BTreeMap<WriterId, Mark>,
+    pub at_least: Marks,
 }
 
 impl Book {
@@ -42,7 +41,7 @@ impl Book {
     pub(super) fn begin_comparison(&mut self, io: &Io) {
         let Comparison { due, not_before, at_least } = &mut self.comparison;
         if self.talks.pursued.is_empty() && self.awaited.is_empty() && *not_before <= io.now {
-            at_least.clear();
+            *at_least = Marks::default();
             let is_due = |mate: &&EdgeId| due.contains(mate) && io.links.is_alive(**mate, io.now);
             self.talks.pursued.extend(self.mates.iter().filter(is_due));
         }
@@ -50,9 +49,9 @@ impl Book {
 
     /// Says whether the mate must be asked again, because its answer is short of this keeper's folded
     /// marks. One that has been asked for those lacks the updates, and compares when it has caught up.
-    pub(super) fn must_ask_further(&mut self, mate: EdgeId, ahead: &[(WriterId, Mark)]) -> bool {
+    pub(super) fn must_ask_further(&mut self, mate: EdgeId, ahead: &[(WriterId, Span)]) -> bool {
         let Comparison { due, at_least, .. } = &mut self.comparison;
-        let is_new = ahead.iter().any(|(writer, mark)| at_least.get(writer) != Some(mark));
+        let is_new = ahead.iter().any(|&(writer, span)| !at_least.covers(writer, span.run()));
         // Only while it pursues a mate do its own marks stand still.
         let must_ask = is_new && due.contains(&mate) && self.talks.pursued.contains(&mate);
         if must_ask {

@@ -118,7 +118,7 @@ impl Ledgers {
         io.note("batches_sent_to_stand_in");
         // All edges rank them alike, so a ledger's batches meet at one.
         edges.sort_by_key(|edge| mix(id.ledger.0.into(), edge.0.into()));
-        let offer = Offered::StandIn(batch, self.safe_up_to(id));
+        let offer = Offered::Batch(batch);
         self.offers.entry(edges[tries % edges.len()]).or_default().push(offer);
         true
     }

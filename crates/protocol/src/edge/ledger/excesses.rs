@@ -8,7 +8,7 @@
 //! But nearly always such an *excess* has only overtaken its batches. So a keeper first calls the
 //! updates under it "saved". If the excess outlasts a [roll call](crate::edge::roll_call), which
 //! brings in all that any edge has, its batches are lost. The updates under it are then counted as
-//! ever, and [noted](super::gaps) as in doubt.
+//! ever, and [noted](super::notes) as in doubt.
 //!
 //! Invariant: no update is put in doubt unless some counted batch is on no keeper's or carrier's disk.
 //! Cost: a pass over the totals in each round in which another edge has raised one of this edge's own nodes.
@@ -22,7 +22,7 @@ use driftwood_flow::Combine;
 
 use super::{Ledgers, book::Book, pile::Pile, slice::Slice};
 use crate::{
-    LedgerId, Storage, Ticket, Updates, WriterId,
+    LedgerId, Run, Storage, Ticket, Updates, WriterId,
     batch::BatchId,
     edge::{
         Io,
@@ -125,7 +125,8 @@ impl Excesses {
             if covers.is_empty() {
                 continue;
             }
-            let (adds, run) = (adds_of(id, &slice, disk), BatchId { after: slice.start.seq, ..id });
+            let (adds, run) =
+                (adds_of(id, &slice, disk), BatchId { after: slice.spans[0].start.seq, ..id });
             let mut last_lost = None;
             for (at, above) in covers {
                 let last = adds.get(&at.0).and_then(|it| last_under(it, above)).unwrap_or(id.last);
@@ -133,7 +134,10 @@ impl Excesses {
                     last_lost = last_lost.max(Some(last));
                 } else {
                     let held = self.held_back.entry(id.writer);
-                    held.or_insert(HeldBack { run, under: BTreeMap::new() }).under.insert(at, last);
+                    let held = held.or_insert(HeldBack { run, under: BTreeMap::new() });
+                    // A writer's batches count in any order.
+                    held.run = held.run.min(run);
+                    held.under.entry(at).and_modify(|it| *it = last.max(*it)).or_insert(last);
                 }
             }
             hidden.extend(last_lost.map(|last| BatchId { last, ..run }));
@@ -168,12 +172,14 @@ impl Excesses {
 
 /// For each slot, the place and the amount of each update in the counted part of a batch.
 fn adds_of(id: BatchId, slice: &Slice, disk: &mut dyn Storage) -> BTreeMap<Slot, Vec<(u64, u64)>> {
-    let (mut adds, mut seq) = (BTreeMap::<_, Vec<_>>::new(), slice.start.seq);
+    let mut adds = BTreeMap::<_, Vec<_>>::new();
     if let Some((_, updates)) = Pile::load_updates(id, disk) {
-        updates.each((seq - id.after) as usize..updates.len(), |position, amount| {
-            seq += 1;
-            adds.entry(slice.slots[position]).or_default().push((seq, amount));
-        });
+        for Run { after: mut seq, last } in slice.whole.iter() {
+            updates.each((seq - id.after) as usize..(last - id.after) as usize, |at, amount| {
+                seq += 1;
+                adds.entry(slice.slots[at]).or_default().push((seq, amount));
+            });
+        }
     }
     adds
 }
@@ -192,8 +198,7 @@ impl Book {
         if node != self.id.into() {
             return tree.sum_under(node, slot);
         }
-        let counted =
-            self.safe_at_least(slot, Combine::Sum).saturating_add(self.withheld.shown_total(slot));
+        let counted = self.safe_at_least(slot).saturating_add(self.withheld.shown_total(slot));
         // A seal has its own rule for the totals that it has kept.
         counted.max(self.seal.as_ref().map_or(0, |seal| seal.published.get(slot)))
     }
@@ -280,11 +285,6 @@ impl Book {
         false
     }
 
-    /// Whether it will count some batch behind a gap. A carrier may have summed that one.
-    fn awaits_filler(&self, pile: &Pile, tree: &Tree) -> bool {
-        self.has_claim(pile) && self.uncounted(tree) == 0 || self.awaits_stranding(pile)
-    }
-
     /// Takes what the search has not explained for lost.
     fn end_search(&mut self, tree: &mut Tree, io: &mut Io) {
         self.measure(false, tree);
@@ -333,7 +333,7 @@ impl Ledgers {
             if is_new_round {
                 book.begin_comparison(io);
             }
-            if book.search(is_new_round, roll_call, io) && !book.awaits_filler(&self.pile, tree) {
+            if book.search(is_new_round, roll_call, io) {
                 self.has_hidden |= !book.excesses.held_back.is_empty();
                 book.end_search(tree, io);
                 hidden.extend(book.excesses.settle_held_back());

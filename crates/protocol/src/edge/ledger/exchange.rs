@@ -5,9 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ledgers, SETTLE_MS, book::Book, courier::Errand, gaps::Gap, pile::Pile};
+use super::{Ledgers, SETTLE_MS, book::Book, courier::Errand, pile::Pile};
 use crate::{
-    EdgeId, LedgerId, Millis, Standing, Storage,
+    EdgeId, LedgerId, Millis, Run, Standing, Storage,
     batch::{Batch, BatchId},
     edge::{
         Io,
@@ -32,10 +32,6 @@ pub(in crate::edge) enum Offered {
     Batch(Batch),
     /// From a carrier whose client waits for totals that reflect the batch.
     Inquiry(Batch),
-    /// From a carrier. It has no answer.
-    Gap(Gap),
-    /// For an edge that does not keep its ledger. The writer's updates up to the number are safe.
-    StandIn(Batch, u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,8 +40,8 @@ pub(in crate::edge) struct Holding {
     on_disk: bool,
     /// From a keeper.
     standing: Option<Standing>,
-    /// How far the asker may take the writer to be folded. A device may be told less.
-    folded: u64,
+    /// What the asker may take to be folded, at the batch. A device may be told less.
+    folded: Run,
     /// The asker may fold on the strength of this answer.
     is_evidence: bool,
     is_destroyed: bool,
@@ -59,10 +55,8 @@ pub(in crate::edge) struct Holding {
 impl Offered {
     fn bytes(&self) -> usize {
         match self {
-            Self::Id(_) | Self::Gap(_) => size_of::<BatchId>(),
-            Self::Batch(batch) | Self::Inquiry(batch) | Self::StandIn(batch, _) => {
-                size_of::<Batch>() + batch.body.len()
-            }
+            Self::Id(_) => size_of::<BatchId>(),
+            Self::Batch(batch) | Self::Inquiry(batch) => size_of::<Batch>() + batch.body.len(),
         }
     }
 }
@@ -77,7 +71,7 @@ impl Ledgers {
     pub fn lacks_any(&self, offers: &[Offered]) -> bool {
         offers.iter().any(|offer| {
             let &Offered::Id(id) = offer else { return false };
-            let is_uncounted = |book: &Book| book.applied(id.writer).seq < id.last;
+            let is_uncounted = |book: &Book| !book.has_counted(id.writer, id.run());
             self.books.get(&id.ledger).is_some_and(is_uncounted) && !self.holds(id)
         })
     }
@@ -113,14 +107,7 @@ impl Ledgers {
     ) -> Option<Holding> {
         let (id, forked, totals) = match offer {
             Offered::Id(id) => (*id, false, None),
-            &Offered::Gap(gap) => {
-                self.fill(gap, tree, io);
-                return None;
-            }
-            Offered::StandIn(batch, safe_up_to) if !self.may_stand_in(batch.id, *safe_up_to) => {
-                return None;
-            }
-            Offered::Batch(batch) | Offered::Inquiry(batch) | Offered::StandIn(batch, _) => {
+            Offered::Batch(batch) | Offered::Inquiry(batch) => {
                 let updates = batch.updates().ok()?;
                 let forked = self.take(batch, &updates, Some(from), tree, io);
                 let is_answered = matches!(offer, Offered::Inquiry(_))
@@ -134,20 +121,15 @@ impl Ledgers {
             }
         };
         let standing = self.standing(id, forked);
-        let is_counted = standing.is_some_and(|standing| standing.applied.seq >= id.last);
+        let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
         let on_disk = is_counted || self.pile.get(id).is_some();
-        let book = self.books.get(&id.ledger);
-        // A mate may hold it behind a gap, which only its answer will show.
-        let may_be_stranded = is_counted && book.is_some_and(|book| book.mates.contains(&from));
-        if !may_be_stranded {
-            io.links.confirmations.note(from, Written::Batch(id));
-        }
+        io.links.confirmations.note(from, Written::Batch(id));
         self.note_copy(id, tree, io.disk);
         let book = self.books.get(&id.ledger);
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
         let folded = book
             .filter(|it| !it.behind.contains(&from))
-            .map_or(0, |it| it.folded_for_good(id.writer));
+            .map_or(Run::default(), |it| it.folded_below(id.writer, id.last));
         let is_evidence = is_counted && book.is_some_and(|book| book.gives_evidence_to(from));
         let is_unpublished = book.is_some_and(|book| !book.is_publishing());
         let is_destroyed = self.is_destroyed(id.ledger);
@@ -175,14 +157,8 @@ impl Ledgers {
     ) {
         for holding in holdings {
             let Holding { id, on_disk, standing, is_destroyed, ref totals, .. } = holding;
-            // Safe includes all that came before. A mate that lacks that gets it from here.
-            let is_counted_here = self.pile.get(id).is_some_and(|held| held.counted_from.is_some());
             if on_disk {
-                let is_stranded = standing.is_some_and(|it| it.applied.seq < id.last);
-                if !(is_counted_here && is_stranded) {
-                    io.links.confirmations.note(from, Written::Batch(id));
-                }
-                // Totals go all the same, since the mate may need them to close its gap.
+                io.links.confirmations.note(from, Written::Batch(id));
                 self.note_copy(id, tree, io.disk);
             }
             let is_served = standing.is_some() && !holding.is_unpublished;
@@ -197,20 +173,14 @@ impl Ledgers {
             if let Some(totals) = totals {
                 let node = tree.shape.nearest(self.me, id.ledger);
                 tree.hear(&[(node, totals.clone())], io.disk);
-                // Those of a batch that waits behind a gap do not count it.
-                if id.last <= standing.applied.seq {
-                    self.answers.totals.push((id, node, totals.clone()));
-                }
+                self.answers.totals.push((id, node, totals.clone()));
             }
             if !self.keeps(id.ledger) {
-                if is_served && let Some(held) = self.pile.get_mut(id) {
-                    held.is_early = standing.applied.seq < id.after;
-                }
                 match is_destroyed {
                     true => self.destroyed.insert(id.ledger),
                     false => self.destroyed.remove(&id.ledger),
                 };
-                self.on_keepers_word(from, &holding, tree, io);
+                self.on_keepers_word(from, &holding, io);
             } else if session == io.links.session(from) {
                 self.compare_marks(id, standing.applied, tree, io);
                 self.on_mates_word(from, &holding, tree, io);
@@ -220,33 +190,22 @@ impl Ledgers {
         }
     }
 
-    fn note_copy(&mut self, id: BatchId, tree: &mut Tree, disk: &mut dyn Storage) {
+    pub(super) fn note_copy(&mut self, id: BatchId, tree: &mut Tree, disk: &mut dyn Storage) {
         self.pile.note_copy(id);
-        self.release(id.ledger, id.writer, tree, disk);
+        self.release(id, tree, disk);
     }
 
-    fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, tree: &mut Tree, io: &mut Io) {
+    fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, io: &mut Io) {
         let &Holding { id, on_disk, folded, .. } = holding;
         if on_disk {
             self.undrained.remove(&id);
-        }
-        // Releasing a batch reads it, so it must not be erased while it waits behind an earlier one.
-        if id.last <= folded && self.former.has_writer_of(id) {
-            let held = self.pile.of_writer(id.ledger, id.writer).map(|(id, _)| id);
-            for safe in Vec::from_iter(held.filter(|id| id.last <= folded)) {
-                self.pile.note_copy(safe);
-            }
-            self.release(id.ledger, id.writer, tree, io.disk);
         }
         // A retired edge asks every keeper, even about a folded batch: it may have been this keeper's
         // partner in a pact, and so have the only other copy.
         if on_disk && let Some(next) = self.hand_over(id, keeper) {
             self.ask_keeper(id, next, Errand::Ask, io.now);
-        } else if folded < id.last {
+        } else if !folded.covers(id.run()) {
             if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
-                // The keeper may have the batch from before its writer claimed the gap.
-                let is_claim = self.pile.get(id).is_some_and(|it| it.is_early && it.follows_folded);
-                let errand = if is_claim { Errand::Deliver } else { errand };
                 self.ask_keeper(id, keeper, errand, io.now + 2 * pause_ms);
             }
         } else {
@@ -264,7 +223,7 @@ impl Ledgers {
             return;
         };
         // A mate folds only what this keeper has counted, so this disk has gone back unnoticed.
-        if folded > book.applied(id.writer).seq && book.awaited.insert(mate) {
+        if !book.has_counted(id.writer, folded) && book.awaited.insert(mate) {
             io.note("ledgers_found_behind");
             book.loosen_pact();
             book.checkpoint(&mut tree.cells, io.disk);
@@ -279,7 +238,7 @@ impl Ledgers {
                 self.end_wait(id, &[mate], io.now);
             }
             self.cancel(id, [mate]);
-            self.fold(id.ledger, id.writer, tree, io);
+            self.fold(id, tree, io);
         }
     }
 
@@ -310,7 +269,6 @@ impl Ledgers {
         self.close_books(catching_up, tree, io);
         self.check_given_up(io);
         self.retry_overdue(io);
-        self.skip_summarized(tree, io);
         self.run_errands(io);
         self.find_stand_ins(io);
         for (to, offers) in std::mem::take(&mut self.offers) {

@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{FoldedAnswer, FoldedAsk, Ledgers, book::Book, past::Past};
 use crate::{
-    EdgeId, LedgerId, Millis, WriterId,
+    EdgeId, LedgerId, Millis, Run, WriterId,
     edge::{Io, message::Message, tree::Tree, tuning::RETRY_MS},
+    ranges::Runs,
 };
 
 /// A page is then about 80 KB.
@@ -43,8 +44,8 @@ pub(super) struct Check {
 /// What a former keeper and a keeper say to each other.
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::edge) enum MarksWord {
-    /// "Have you counted each of these writers this far?"
-    Ask { nonce: u64, marks: Vec<(WriterId, u64)> },
+    /// "Have you counted each of these runs?"
+    Ask { nonce: u64, marks: Vec<(WriterId, Run)> },
     /// "I have."
     Reached { nonce: u64 },
     /// "I have not. Send your folded state, which I may be able to adopt."
@@ -73,7 +74,7 @@ impl Ledgers {
         book.checkpoint(&mut tree.cells, io.disk);
         for batch in book.take_reserve(io.disk) {
             if !self.holds(batch.id) {
-                self.pile.insert(&batch, None, None, io.disk);
+                self.pile.insert(&batch, Runs::default(), None, io.disk);
             }
         }
         self.withhold_former(ledger, tree, io.disk);
@@ -98,7 +99,7 @@ impl Ledgers {
                 {
                     check.ask_at = io.now + RETRY_MS;
                     let page = marks.iter().skip(check.reached).take(PAGE_MARKS);
-                    let marks = page.map(|(writer, mark)| (writer, mark.seq)).collect();
+                    let marks = page.map(|(writer, span)| (writer, span.run())).collect();
                     let ask = MarksWord::Ask { nonce: check.nonce, marks };
                     io.send(keeper, Message::Marks(ledger, ask));
                 }
@@ -126,7 +127,7 @@ impl Ledgers {
         let checked = given_up.and_then(|it| Some((&it.book, it.checks.get_mut(&from)?)));
         match (word, kept, checked) {
             (MarksWord::Ask { nonce, marks }, Some(book), _) => {
-                if marks.iter().all(|&(writer, seq)| book.applied(writer).seq >= seq) {
+                if marks.iter().all(|&(writer, run)| book.has_counted(writer, run)) {
                     io.send(from, Message::Marks(ledger, MarksWord::Reached { nonce }));
                 } else if book.may_adopt_given_up() {
                     io.send(from, Message::Marks(ledger, MarksWord::Want(book.ask())));

@@ -3,8 +3,11 @@
 
 use bytes::Bytes;
 
-use super::pile::{Header, parse_key};
-use crate::{LedgerId, Mark, Storage, WriterId, batch::BatchId, storage::Space, stored};
+use super::{
+    marks,
+    pile::{Header, parse_key},
+};
+use crate::{LedgerId, Run, Storage, WriterId, batch::BatchId, storage::Space, stored};
 
 /// The updates of one writer that lie above `after`, up to and including `last`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,29 +29,25 @@ pub struct StoredRun {
 pub enum StoredForm {
     /// One by one, as encoded [`Updates`](crate::Updates).
     Batch(Bytes),
-    /// In its ledger's totals, but for those that a filler stood for.
+    /// In its ledger's totals.
     Folded,
-    /// Not at all. This only moves the writer's mark past updates that were lost.
-    Filler,
 }
 
 /// The runs of updates on an edge's disk. They may overlap.
 pub fn stored_runs(disk: &mut dyn Storage) -> Vec<StoredRun> {
     let mut runs = Vec::new();
-    disk.scan(&Space::Marks.key(&[]), &mut |key, mark| {
-        if let (&[_, high, low, ..], Some(&writer), Ok(Mark { seq: last, .. })) =
-            (key, key.last_chunk(), stored::decode(mark))
-        {
-            let (ledger, writer) = (LedgerId(u16::from_be_bytes([high, low])), WriterId(writer));
-            runs.push(StoredRun { ledger, writer, after: 0, last, form: StoredForm::Folded });
+    disk.scan(&Space::Marks.key(&[]), &mut |key, record| {
+        if let Some((ledger, writer, span)) = marks::decode(key, record) {
+            let Run { after, last } = span.run();
+            runs.push(StoredRun { ledger, writer, after, last, form: StoredForm::Folded });
         }
     });
     disk.scan(&Space::Batches.key(&[]), &mut |key, record| {
         if let (Some(BatchId { ledger, writer, after, last }), Ok((_, body))) =
             (parse_key(key), stored::decode::<(Header, Bytes)>(record))
+            && !body.is_empty()
         {
-            let form = if body.is_empty() { StoredForm::Filler } else { StoredForm::Batch(body) };
-            runs.push(StoredRun { ledger, writer, after, last, form });
+            runs.push(StoredRun { ledger, writer, after, last, form: StoredForm::Batch(body) });
         }
     });
     runs

@@ -11,18 +11,17 @@
 mod adoption;
 mod book;
 mod carried;
-mod claimed_gaps;
 mod comparison;
 mod copying;
 mod courier;
 mod draining;
 mod excesses;
 mod exchange;
-mod gaps;
 mod given_up;
 mod inventory;
 mod marks;
 mod moving;
+mod notes;
 mod pact;
 mod past;
 mod pile;
@@ -30,7 +29,6 @@ mod reserve;
 mod sealing;
 mod showing;
 mod slice;
-mod stranded;
 mod summary;
 mod totals;
 mod withheld;
@@ -43,12 +41,9 @@ use std::{
 pub(super) use adoption::{FoldedAnswer, FoldedAsk};
 use book::Book;
 pub(crate) use book::migrate_sealed_books;
-use claimed_gaps::GapClaim;
-pub(super) use claimed_gaps::GapWord;
 use copying::Recopy;
 use courier::{Courier, Errand};
 pub(super) use exchange::{Holding, Offered};
-pub(super) use gaps::Gap;
 use given_up::GivenUp;
 pub(super) use given_up::MarksWord;
 pub use inventory::{StoredForm, StoredRun, stored_runs};
@@ -56,6 +51,7 @@ use pact::Pact;
 pub(super) use pact::Word;
 use past::Past;
 use pile::Pile;
+pub(crate) use pile::migrate_pile;
 pub(super) use pile::{store_if_new, stored_batches};
 use sealing::Seal;
 pub use sealing::{CellInDoubt, Doubts};
@@ -72,6 +68,7 @@ use crate::{
     Charter, EdgeId, Home, Layout, LedgerId, LedgerStatus, Mark, Millis, OpenError, Standing,
     Storage, Updates, WriterId,
     batch::{Batch, BatchId},
+    ranges::Runs,
 };
 
 /// By then a batch that one mate has sent to both others has usually reached both.
@@ -95,8 +92,6 @@ pub(super) struct Ledgers {
     /// For each writer with an add in the tree's overlay that may not be folded yet, the end of its last.
     overlaid: BTreeMap<(LedgerId, WriterId), u64>,
     has_released: bool,
-    /// The lone batches that hold back one which may have been called safe, and since when.
-    resent: BTreeMap<BatchId, Millis>,
     /// Whether a total may have hidden some updates since that was last asked.
     has_hidden: bool,
     couriers: BTreeMap<EdgeId, Courier>,
@@ -111,9 +106,6 @@ pub(super) struct Ledgers {
     answers: Answers,
     /// The batches that a roll call may still be waiting for.
     undrained: BTreeSet<BatchId>,
-    gap_claims: BTreeMap<(LedgerId, WriterId), GapClaim>,
-    /// When to look through the early batches for more of those.
-    find_claims_at: Millis,
 }
 
 /// What other edges have just said about batches, for the clients that wait on them.
@@ -172,7 +164,6 @@ impl Ledgers {
             former: Withheld::default(),
             overlaid: Self::load_overlaid(io.disk)?,
             has_released: false,
-            resent: BTreeMap::new(),
             has_hidden: false,
             couriers: BTreeMap::new(),
             recopies: VecDeque::new(),
@@ -182,15 +173,12 @@ impl Ledgers {
             seals,
             answers: Answers::default(),
             undrained: BTreeSet::new(),
-            gap_claims: BTreeMap::new(),
-            find_claims_at: io.now,
         };
         ledgers.load_former(tree, io.disk);
         ledgers.recopy(ledgers.pile.ids().collect(), io.now);
         for id in Vec::from_iter(ledgers.pile.ids()) {
-            ledgers.note_if_resent(id, io.now);
             match ledgers.keeps(id.ledger) {
-                true => ledgers.fold(id.ledger, id.writer, tree, io),
+                true => ledgers.fold(id, tree, io),
                 false => ledgers.carry(id, io.now, io),
             }
         }
@@ -221,15 +209,6 @@ impl Ledgers {
     /// Whether any batch of `writer` here has yet to be folded.
     pub fn holds_any(&self, ledger: LedgerId, writer: WriterId) -> bool {
         self.pile.of_writer(ledger, writer).next().is_some()
-    }
-
-    /// Whether the batch could still count without this disk's copies of its writer's earlier ones:
-    /// those are folded, or another keeper has counted it. `answer` is a keeper's, if it is carried.
-    pub fn needs_no_earlier(&self, id: BatchId, answer: Option<Standing>) -> bool {
-        let first = self.pile.of_writer(id.ledger, id.writer).next();
-        first.is_none_or(|(first, _)| id.after <= first.after)
-            || self.pile.get(id).is_none_or(|held| !held.counted_by.is_empty())
-            || answer.is_some_and(|it| id.last <= it.applied.seq)
     }
 
     pub fn exists(&self, ledger: LedgerId) -> bool {
@@ -271,38 +250,34 @@ impl Ledgers {
         io: &mut Io,
     ) -> bool {
         let id = batch.id;
-        let folded = self.books.get(&id.ledger).map_or(0, |book| book.folded_for_good(id.writer));
-        let is_new = id.after.max(folded) < id.last && self.pile.get(id).is_none();
-        let applied = self.books.get(&id.ledger).map(|book| book.applied(id.writer).seq);
-        let counted_from = applied.filter(|&mark| id.after <= mark);
-        if is_new {
-            self.note_if_filler(batch, tree, io);
-            let is_lone = from.is_none() && !self.is_alone;
-            let mates = self.books.get(&id.ledger).map(|book| &book.mates);
-            let is_alone = mates.is_some_and(|m| m.iter().all(|&m| !io.links.is_alive(m, io.now)));
-            let stand_in_at = io.now + if is_alone { 0 } else { DETOUR_MS };
-            self.pile.insert(batch, counted_from, is_lone.then_some(stand_in_at), io.disk);
-            self.note_if_resent(id, io.now);
-        } else {
-            self.pile.note_again(batch, io.disk);
-        }
-        let Some(book) = self.books.get_mut(&id.ledger) else {
-            if is_new {
-                self.carry(id, io.now + if from.is_some() { 0 } else { RETRY_MS }, io);
-            }
-            return false;
-        };
-        let forked = (is_new || counted_from.is_some())
-            && book.apply(batch, updates, &mut self.pile, tree, io);
+        let book = self.books.get(&id.ledger);
+        let is_folded = book.is_some_and(|book| book.has_folded(id.writer, id.run()));
+        let is_new = !id.run().is_empty() && !is_folded && !self.holds(id);
+        let forked = book.is_some_and(|book| book.contradicts(batch, updates));
         if forked {
             io.note("writers_forked");
         }
+        if !is_new {
+            return forked;
+        }
+        let admitted = book.map(|book| book.lacking(id.writer, &id.run().into()));
+        let is_lone = from.is_none() && !self.is_alone;
+        let is_alone =
+            book.is_some_and(|it| it.mates.iter().all(|&m| !io.links.is_alive(m, io.now)));
+        let stand_in_at = is_lone.then_some(io.now + if is_alone { 0 } else { DETOUR_MS });
+        self.pile.insert(batch, admitted.unwrap_or_default(), stand_in_at, io.disk);
+        let Some(book) = self.books.get_mut(&id.ledger) else {
+            self.carry(id, io.now + if from.is_some() { 0 } else { RETRY_MS }, io);
+            return false;
+        };
+        book.count(batch, updates, &mut self.pile, tree);
+        if book.applied_below(id.writer, id.last).start.seq == id.after && id.after > 0 {
+            io.note("batches_counted_early");
+        }
         let are_new = from.is_none_or(|from| !book.mates.contains(&from));
         self.note_hidden(id.ledger, are_new, tree, io);
-        if is_new {
-            self.pass_on(batch, from, io);
-            self.fold(id.ledger, id.writer, tree, io);
-        }
+        self.pass_on(batch, from, io);
+        self.fold(id, tree, io);
         forked
     }
 
@@ -364,17 +339,17 @@ impl Ledgers {
         self.layout.is_alone(self.me) && !self.is_alone
     }
 
-    fn fold(&mut self, ledger: LedgerId, writer: WriterId, tree: &mut Tree, io: &mut Io) {
+    fn fold(&mut self, id: BatchId, tree: &mut Tree, io: &mut Io) {
         if self.is_unfounded() {
             return;
         }
-        let Some(book) = self.books.get_mut(&ledger) else { return };
+        let Some(book) = self.books.get_mut(&id.ledger) else { return };
         let mates = book.mates.clone();
-        for id in book.fold(writer, &mut self.pile, &mut tree.cells, io) {
-            self.cancel(id, mates.iter().copied());
+        for spent in book.fold(id, &mut self.pile, &mut tree.cells, io) {
+            self.cancel(spent, mates.iter().copied());
+            // A lone batch is dropped too, if the same updates have been folded from another.
+            self.release(spent, tree, io.disk);
         }
-        // A lone batch is dropped too, if the same updates have been folded from another.
-        self.release(ledger, writer, tree, io.disk);
     }
 
     /// A peer has started again, perhaps without its disk: forgets what it said, and asks afresh.
@@ -390,8 +365,6 @@ impl Ledgers {
         }
         for book in self.books.values_mut().filter(|book| book.mates.contains(&peer)) {
             book.void_pledges();
-            let claims = self.gap_claims.iter_mut().filter(|((ledger, _), _)| *ledger == book.id);
-            claims.for_each(|(_, claim)| claim.ticket = None);
             if book.is_destroyed() {
                 // It may have been given a backup.
                 book.await_mates();
@@ -420,14 +393,13 @@ impl Ledgers {
     /// A carried batch is in no total until a keeper has it too. If totals waited for it, keepers'
     /// answers would wait for each other, all around the cluster.
     pub fn progress(&self) -> (u64, u64) {
-        self.pile.progress(|id| {
-            self.keeps(id.ledger) || self.former.has_writer_of(id) || self.is_overlaid(id)
-        })
+        self.pile
+            .progress(|id| self.keeps(id.ledger) || self.former.has(id) || self.is_overlaid(id))
     }
 
     pub fn standing(&self, id: BatchId, forked: bool) -> Option<Standing> {
         let reserve = self.tuning.reserve_updates;
-        self.books.get(&id.ledger).map(|book| book.standing(id.writer, forked, reserve))
+        self.books.get(&id.ledger).map(|book| book.standing(id, forked, reserve))
     }
 
     pub fn take_answers(&mut self) -> Answers {
@@ -511,7 +483,7 @@ impl Ledgers {
             // on without what the pair had, and only those batches can bring the books together.
             for batch in book.take_reserve(io.disk) {
                 if !self.holds(batch.id) {
-                    self.pile.insert(&batch, Some(batch.id.after), None, io.disk);
+                    self.pile.insert(&batch, Runs::default(), None, io.disk);
                     self.ask_afresh(batch.id, tree, io);
                 }
             }
@@ -546,8 +518,8 @@ impl Ledgers {
     }
 
     fn fold_all(&mut self, ledger: LedgerId, tree: &mut Tree, io: &mut Io) {
-        for writer in BTreeSet::from_iter(self.pile.of_ledger(ledger).map(|id| id.writer)) {
-            self.fold(ledger, writer, tree, io);
+        for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
+            self.fold(id, tree, io);
         }
     }
 
@@ -571,7 +543,7 @@ impl Ledgers {
             writers: book.folded_marks.len(),
             unfolded_batches: self.pile.of_ledger(book.id).count(),
             unfolded_bytes: self.pile.weight_bytes(book.id),
-            early_batches: book.early().len(),
+            gaps: book.gaps(),
             silent: book.mates.iter().copied().filter(|&mate| !links.is_alive(mate, now)).collect(),
             awaited: book.awaited.iter().copied().collect(),
             partner: book.pact.partner(),
@@ -579,7 +551,6 @@ impl Ledgers {
             is_behind: !book.talks.pursued.is_empty(),
             behind: book.behind.iter().copied().collect(),
             uncounted: book.uncounted(tree),
-            awaits_seal: book.has_claim(&self.pile) && book.uncounted(tree) > 0,
             sealed: self.is_sealed(book.id),
             destroyed: book.is_destroyed(),
         };
@@ -589,9 +560,7 @@ impl Ledgers {
     pub fn counted(&self, ledger: LedgerId, cell: &crate::Cell, tree: &Tree) -> Option<u64> {
         let book = self.books.get(&ledger)?;
         let totals = book.counted_totals(&tree.cells);
-        let total =
-            |slot| tree.cells.combine(slot).apply(totals.get(slot), book.stranded.total(slot));
-        Some(tree.cells.find(cell).map_or(0, total))
+        Some(tree.cells.find(cell).map_or(0, |slot| totals.get(slot)))
     }
 
     pub fn carried(&self) -> BTreeSet<LedgerId> {

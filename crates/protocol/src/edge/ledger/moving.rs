@@ -18,6 +18,7 @@ use crate::{
     EdgeId, Layout, LedgerCopy, LedgerId,
     batch::BatchId,
     edge::{Io, tree::Tree},
+    ranges::Runs,
 };
 
 impl Ledgers {
@@ -61,7 +62,7 @@ impl Ledgers {
         self.is_alone = is_alone;
         for id in Vec::from_iter(self.pile.ids()) {
             if is_alone {
-                self.pile.note_copy(id);
+                self.note_copy(id, tree, io.disk);
             }
             self.ask_afresh(id, tree, io);
         }
@@ -77,7 +78,7 @@ impl Ledgers {
         let ledger = book.id;
         // It may have counted some of them for a book that it has since given up.
         for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
-            self.pile.note_uncounted(id, io.disk);
+            self.pile.set_admitted(id, Runs::default(), io.disk);
         }
         book.past = past;
         book.await_mates();
@@ -94,7 +95,7 @@ impl Ledgers {
         for &mate in &book.mates {
             self.couriers.entry(mate).or_default().plan(id, Errand::Ask, io.now);
         }
-        self.fold(id.ledger, id.writer, tree, io);
+        self.fold(id, tree, io);
     }
 
     /// Whether this edge's own book can tell how a ledger stands. A new keeper must ask a mate.

@@ -1,8 +1,8 @@
 //! Telling a new ledger from one whose three disks were all lost.
 //!
 //! Both are empty, but only the second has totals that other edges remember. Those would swallow
-//! whatever it counted anew, and its old writers' batches would wait behind a gap for good. So
-//! while it is short of its published totals or its last summary, it folds nothing, and calls nothing safe.
+//! whatever it counted anew. So while
+//! it is short of its published totals or its last summary, it folds nothing, and calls nothing safe.
 //!
 //! If its summary is coarse, it also publishes nothing of its own. A seal would leave out the updates
 //! that such a summary may have, and a total that counted them would then hide later ones.
@@ -81,10 +81,7 @@ impl Book {
         let published =
             tree.published(self.id.into()).filter(|it| it.1 > 0 && self.past != Past::Sealed);
         published
-            .map(|(slot, total)| {
-                let combine = tree.cells.combine(slot);
-                total.saturating_sub(combine.apply(counted.get(slot), self.stranded.total(slot)))
-            })
+            .map(|(slot, total)| total.saturating_sub(counted.get(slot)))
             .fold(0, u64::saturating_add)
     }
 

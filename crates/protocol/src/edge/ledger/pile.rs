@@ -11,8 +11,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EdgeId, LedgerId, Millis, OpenError, Storage, Updates, WriterId,
+    EdgeId, LedgerId, Millis, OpenError, Run, Storage, Updates, WriterId,
     batch::{Batch, BatchId},
+    ranges::Runs,
     storage::{Space, require},
     stored,
 };
@@ -25,8 +26,6 @@ pub(super) struct Pile {
     held: BTreeMap<BatchId, Held>,
     /// The batches that are on no other edge's disk, in the order they came.
     lone: BTreeMap<u64, Lone>,
-    /// The same batches, by writer.
-    lone_ids: BTreeSet<BatchId>,
     /// How many batches have been lone in this run.
     taken: u64,
     /// The batches that are no longer lone, though the disk says so.
@@ -46,9 +45,11 @@ struct Lone {
 pub(super) struct Held {
     /// Its key in `lone`.
     place: Option<u64>,
-    /// For a keeper, where its writer's mark stood when it was counted; `None` while it is early.
-    /// Clones write different updates under the same stamps, so which batch came first matters.
-    pub counted_from: Option<u64>,
+    /// For a keeper, the updates that its book had from no other batch when this one came. Clones
+    /// write different updates under the same stamps, so which batch came first matters.
+    pub admitted: Runs,
+    /// Those of them that are counted from this batch, and not yet folded.
+    pub counted: Runs,
     /// The mates that have counted it, in their current sessions. At a retired edge, the keepers
     /// that have it.
     pub counted_by: Vec<EdgeId>,
@@ -58,12 +59,6 @@ pub(super) struct Held {
     pub waits: u8,
     /// It is asked about more often than the other waiting batches of its ledger.
     pub is_probe: bool,
-    /// For a carried batch: a keeper is known to lack what comes before it.
-    pub is_early: bool,
-    /// As in its [`Batch`].
-    pub follows_folded: bool,
-    /// Likewise.
-    pub is_vouched: bool,
     weight_bytes: usize,
 }
 
@@ -71,15 +66,13 @@ pub(super) struct Held {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header {
     chain: u32,
-    /// [`IS_COPY`], [`FOLLOWS_FOLDED`] and [`IS_VOUCHED`]. Version 2 had only the first, as a `bool` of the same byte.
+    /// [`IS_COPY`].
     flags: u8,
-    counted_from: Option<u64>,
+    admitted: Runs,
 }
 
 /// The batch came from another edge's disk.
 const IS_COPY: u8 = 1;
-const FOLLOWS_FOLDED: u8 = 2;
-const IS_VOUCHED: u8 = 4;
 
 impl Pile {
     pub fn open(disk: &mut dyn Storage, now: Millis) -> Result<Self, OpenError> {
@@ -91,10 +84,10 @@ impl Pile {
             // Nothing else decodes the updates of a batch that is only carried.
             let entry = parse_key(key).and_then(|id| decode(id, record));
             match entry.filter(|(_, batch)| batch.updates().is_ok()) {
-                Some((Header { flags, counted_from, .. }, batch)) => {
+                Some((Header { flags, admitted, .. }, batch)) => {
                     let is_copy = flags & IS_COPY != 0;
                     let is_copy = is_copy || copied.contains(&batch.id);
-                    pile.index(&batch, record.len(), counted_from, (!is_copy).then_some(now));
+                    pile.index(batch.id, record.len(), admitted, (!is_copy).then_some(now));
                 }
                 None => result = Err(OpenError::Damaged("batch")),
             }
@@ -106,76 +99,40 @@ impl Pile {
     pub fn insert(
         &mut self,
         batch: &Batch,
-        counted_from: Option<u64>,
+        admitted: Runs,
         stand_in_at: Option<Millis>,
         disk: &mut dyn Storage,
     ) {
-        self.index(batch, batch.body.len(), counted_from, stand_in_at);
+        self.index(batch.id, batch.body.len(), admitted, stand_in_at);
         self.store(batch, disk);
     }
 
-    /// Notes that an early batch has been counted after all.
-    pub fn note_counted(&mut self, batch: &Batch, from: u64, disk: &mut dyn Storage) {
-        self.held.entry(batch.id).and_modify(|held| held.counted_from = Some(from));
-        self.store(batch, disk);
-    }
-
-    /// Notes that no book here has counted the batch.
-    pub fn note_uncounted(&mut self, id: BatchId, disk: &mut dyn Storage) {
-        let was_counted =
-            self.held.get_mut(&id).and_then(|held| held.counted_from.take()).is_some();
-        if was_counted && let Some(batch) = Self::load(id, disk) {
+    /// Stores which of a batch's updates a book has admitted.
+    pub fn set_admitted(&mut self, id: BatchId, admitted: Runs, disk: &mut dyn Storage) {
+        if let Some(held) = self.held.get_mut(&id).filter(|held| held.admitted != admitted)
+            && let Some(batch) = Self::load(id, disk)
+        {
+            held.admitted = admitted;
             self.store(&batch, disk);
         }
     }
 
-    /// Notes what a batch that has come again says of the updates before it.
-    pub fn note_again(&mut self, again: &Batch, disk: &mut dyn Storage) {
-        let Some(held) = self.held.get_mut(&again.id) else { return };
-        let follows_folded = held.follows_folded || again.follows_folded;
-        let is_vouched = held.is_vouched || again.is_vouched;
-        // The stored body stays: a clone's may differ.
-        if (follows_folded, is_vouched) != (held.follows_folded, held.is_vouched)
-            && let Some(batch) = Self::load(again.id, disk)
-        {
-            (held.follows_folded, held.is_vouched) = (follows_folded, is_vouched);
-            self.store(&Batch { follows_folded, is_vouched, ..batch }, disk);
-        }
-    }
-
     fn store(&self, batch: &Batch, disk: &mut dyn Storage) {
-        let counted_from = self.get(batch.id).and_then(|held| held.counted_from);
-        let flags = if self.is_lone(batch.id) { 0 } else { IS_COPY }
-            | if batch.follows_folded { FOLLOWS_FOLDED } else { 0 }
-            | if batch.is_vouched { IS_VOUCHED } else { 0 };
-        let header = Header { chain: batch.chain, flags, counted_from };
+        let admitted = self.get(batch.id).map(|held| held.admitted.clone()).unwrap_or_default();
+        let flags = if self.is_lone(batch.id) { 0 } else { IS_COPY };
+        let header = Header { chain: batch.chain, flags, admitted };
         disk.put(&key(batch.id), &stored::encode(&(header, &batch.body)));
     }
 
-    fn index(
-        &mut self,
-        &Batch { id, follows_folded, is_vouched, .. }: &Batch,
-        bytes: usize,
-        counted_from: Option<u64>,
-        stand_in_at: Option<Millis>,
-    ) {
+    fn index(&mut self, id: BatchId, bytes: usize, admitted: Runs, stand_in_at: Option<Millis>) {
         let place = stand_in_at.map(|at| {
             self.lone.insert(self.taken, Lone { id, try_at: at, tries: 0 });
-            self.lone_ids.insert(id);
             self.taken += 1;
             self.taken - 1
         });
         let weight_bytes = bytes + OVERHEAD_BYTES;
         *self.weights_bytes.entry(id.ledger).or_default() += weight_bytes;
-        let held = Held {
-            place,
-            counted_from,
-            follows_folded,
-            is_vouched,
-            weight_bytes,
-            ..Held::default()
-        };
-        self.held.insert(id, held);
+        self.held.insert(id, Held { place, admitted, weight_bytes, ..Held::default() });
     }
 
     /// Reads a batch that the pile holds. `None` means damage, and that the commit will fail.
@@ -229,6 +186,12 @@ impl Pile {
         self.starting_at(BatchId::first_of(ledger)).take_while(move |id| id.ledger == ledger)
     }
 
+    /// The ledger's batches from which something is counted and not yet folded, and what that is.
+    pub fn counted(&self, ledger: LedgerId) -> impl Iterator<Item = (BatchId, &Runs)> {
+        let counted = self.of_ledger(ledger).map(|id| (id, &self.held[&id].counted));
+        counted.filter(|(_, runs)| !runs.is_empty())
+    }
+
     /// The batches from `first` on, in order of ledger and writer.
     pub fn starting_at(&self, first: BatchId) -> impl Iterator<Item = BatchId> {
         self.held.range(first..).map(|(&id, _)| id)
@@ -266,17 +229,11 @@ impl Pile {
     fn confirm_copy(&mut self, id: BatchId) {
         if let Some(place) = self.held.get_mut(&id).and_then(|held| held.place.take()) {
             self.lone.remove(&place);
-            self.lone_ids.remove(&id);
         }
     }
 
     pub fn is_lone(&self, id: BatchId) -> bool {
         self.held.get(&id).is_some_and(|held| held.place.is_some())
-    }
-
-    /// The lone batch of a writer's that starts lowest.
-    pub fn first_lone(&self, ledger: LedgerId, writer: WriterId) -> Option<BatchId> {
-        self.lone_ids.range(BatchId::all_of(ledger, writer)).next().copied()
     }
 
     pub fn lone_count(&self) -> usize {
@@ -329,21 +286,38 @@ impl BatchId {
 pub(in crate::edge) fn stored_batches(disk: &mut dyn Storage) -> Result<Vec<Batch>, OpenError> {
     let ids = Vec::from_iter(Pile::open(disk, 0)?.ids());
     let batches = ids.into_iter().filter_map(|id| Pile::load(id, disk));
-    Ok(batches.filter(|batch| !batch.is_filler()).collect())
+    Ok(batches.filter(|batch| !batch.is_note()).collect())
 }
 
 /// Puts a batch on the disk of an edge that is not running, as a client's that no book has counted.
 pub(in crate::edge) fn store_if_new(batch: &Batch, disk: &mut dyn Storage) {
     if disk.get(&key(batch.id)).is_none() {
-        Pile::default().insert(batch, None, Some(0), disk);
+        Pile::default().insert(batch, Runs::default(), Some(0), disk);
     }
+}
+
+/// Before storage version 7, a writer's batches counted in order. A header had the place from which its
+/// batch was counted, or none while it waited behind a gap. Such a batch counts when its book opens.
+pub(crate) fn migrate_pile(disk: &mut dyn Storage) -> Result<(), OpenError> {
+    let mut keys = Vec::new();
+    disk.scan(&Space::Batches.key(&[]), &mut |key, _| keys.push(key.to_vec()));
+    for key in keys {
+        let record = disk.get(&key).and_then(|record| stored::decode(&record).ok());
+        let (id, (chain, flags, counted_from, body)): (_, (u32, u8, Option<u64>, Bytes)) =
+            parse_key(&key).zip(record).ok_or(OpenError::Damaged("batch"))?;
+        let admitted = counted_from.map(|after| id.run().within(Run { after, last: id.last }));
+        let admitted = admitted.into_iter().collect();
+        disk.put(
+            &key,
+            &stored::encode(&(Header { chain, flags: flags & IS_COPY, admitted }, body)),
+        );
+    }
+    Ok(())
 }
 
 fn decode(id: BatchId, record: &[u8]) -> Option<(Header, Batch)> {
     let (header, body): (Header, Bytes) = stored::decode(record).ok()?;
-    let follows_folded = header.flags & FOLLOWS_FOLDED != 0;
-    let is_vouched = header.flags & IS_VOUCHED != 0;
-    let batch = Batch { id, chain: header.chain, body, follows_folded, is_vouched };
+    let batch = Batch::new(id, header.chain, body);
     Some((header, batch))
 }
 

@@ -14,8 +14,7 @@ use crate::{
     stored,
 };
 
-/// A keeper that is gone must fill no disk. Later batches are not kept: a writer's updates count in
-/// order, so they would be of no use without the first ones.
+/// A keeper that is gone must fill no disk, so later batches are not kept.
 const RESERVE_BYTES: usize = 16 << 20;
 /// What a batch weighs beside its size, so that there are at most 65,536.
 const OVERHEAD_BYTES: usize = 256;
@@ -41,7 +40,7 @@ impl Book {
                 && let Some(batch) = Pile::load(id, disk)
             {
                 let place = [BATCHES, &(weight_bytes as u64).to_be_bytes()].concat();
-                let record = (batch.id, batch.chain, &batch.body, batch.follows_folded);
+                let record = (batch.id, batch.chain, &batch.body);
                 disk.put(&key(self.id, &place), &stored::encode(&record));
                 weight_bytes += batch.body.len() + OVERHEAD_BYTES;
             }
@@ -53,10 +52,9 @@ impl Book {
     pub(super) fn take_reserve(&self, disk: &mut dyn Storage) -> Vec<Batch> {
         let mut batches = Vec::new();
         disk.scan(&key(self.id, BATCHES), &mut |_, record| {
-            let batch = stored::decode(record).map(|(id, chain, body, follows_folded)| Batch {
-                follows_folded,
-                ..Batch::new(id, chain, body)
-            });
+            // Before storage version 7, a flag followed.
+            let batch = stored::decode_front(record)
+                .map(|((id, chain, body), _)| Batch::new(id, chain, body));
             batches.push(batch.ok().filter(|it| it.updates().is_ok()))
         });
         disk.delete_prefix(&key(self.id, &[]));

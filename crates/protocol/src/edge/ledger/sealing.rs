@@ -8,8 +8,7 @@
 //! An update is *in doubt* if the summary may or may not have it, or if its cell's published total
 //! is above the summary's, so that adding it to that need not show. Every edge can tell from the seal.
 //!
-//! A writer's sequence resumes beyond a [gap](super::gaps), so its mark does not say how much it has
-//! handed over. So the book also counts each writer's updates in doubt.
+//! A mark does not say which of its updates are in doubt, so the book also counts those for each writer.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -17,7 +16,7 @@ use bytes::Bytes;
 use driftwood_flow::Combine;
 
 use super::{
-    Gap, Ledgers,
+    Ledgers,
     book::Book,
     past::Past,
     pile::Pile,
@@ -25,12 +24,13 @@ use super::{
     summary::{Coverage, Summary},
 };
 use crate::{
-    Cell, LedgerId, Mark, Refusal, Seals, Standing, Storage, Tuning, Updates, WriterId,
+    Cell, LedgerId, Mark, Refusal, Run, Seals, Standing, Storage, Tuning, Updates, WriterId,
     batch::BatchId,
     edge::{
         Io,
         tree::{Cells, Entries, Slot, Tree, Vector},
     },
+    ranges::Runs,
     stored,
 };
 
@@ -113,6 +113,12 @@ impl Seal {
         self.summarized(writer).map_or(0, |mark| mark.seq)
     }
 
+    /// The writer's updates that the summary is known to have.
+    fn summarized_runs(&self, writer: WriterId) -> Runs {
+        let Coverage { all_up_to, later, .. } = self.summary.coverage(writer, self.bucket_bits);
+        later.with(&Run { after: 0, last: all_up_to.seq }.into())
+    }
+
     /// The writer's mark in the summary, if that tells it apart.
     pub fn summarized(&self, writer: WriterId) -> Option<Mark> {
         Some(self.summary.coverage(writer, self.bucket_bits).all_up_to).filter(|mark| mark.seq > 0)
@@ -134,16 +140,20 @@ impl Seal {
         cells: &Cells,
         mut visit: impl FnMut(usize, u64, Fate),
     ) {
-        let Coverage { all_up_to, none_above } = self.summary.coverage(id.writer, self.bucket_bits);
+        let Coverage { all_up_to, none_above, later } =
+            self.summary.coverage(id.writer, self.bucket_bits);
+        let mut later = later.iter().peekable();
         let mut seq = id.after + range.start as u64;
         updates.each(range, |position, amount| {
             seq += 1;
+            while later.next_if(|run| run.last < seq).is_some() {}
+            let is_later = later.peek().is_some_and(|run| run.after < seq);
             let slot = slots[position];
             let fate = if cells.combine(slot) == Combine::Max {
                 // To count it twice would change nothing.
                 Fate::Added
-            } else if seq <= none_above && self.base.get(slot) > 0 {
-                if seq <= all_up_to.seq { Fate::Summarized } else { Fate::Recorded }
+            } else if (seq <= none_above || is_later) && self.base.get(slot) > 0 {
+                if seq <= all_up_to.seq || is_later { Fate::Summarized } else { Fate::Recorded }
             } else if self.excess(slot) > 0 {
                 Fate::PerhapsHidden
             } else {
@@ -177,7 +187,7 @@ impl Ledgers {
             return Ok(Seals::default());
         }
         let is_empty = book.awaited.is_empty()
-            && book.folded_marks.len() == 0
+            && book.folded_marks.is_empty()
             && book.applied_marks.is_empty();
         // A book that is not publishing may not have heard the totals yet.
         if !(book.is_destroyed() || (anyway || is_empty) && book.is_publishing()) {
@@ -272,28 +282,11 @@ impl Ledgers {
     /// The run of a batch's updates that a keeper has skipped, unless the summary has them.
     pub fn run_skipped(&self, id: BatchId, standing: Standing) -> Option<(u64, u64)> {
         let seal = self.seals.get(&id.ledger)?;
-        // The summary's marks may themselves have been moved past a gap, and then it has the note.
-        let skipped_before = seal.summarized_up_to(id.writer.of_gaps());
+        // The summary's marks may themselves cover updates in doubt, and then it has the note.
+        let skipped_before = seal.summarized_up_to(id.writer.of_notes());
         let counted = if id.after < skipped_before { 0 } else { seal.summarized_up_to(id.writer) };
         let last = standing.skipped.max(skipped_before).min(id.last);
         Some((id.after.max(counted), last)).filter(|(after, last)| after < last)
-    }
-
-    /// Gets writers past the updates that the summary has. An edge's own writers report no gaps.
-    pub(super) fn skip_summarized(&mut self, tree: &mut Tree, io: &mut Io) {
-        let mut early = Vec::new();
-        for book in self.books.values().filter(|book| book.awaited.is_empty()) {
-            let Some(seal) = &book.seal else { continue };
-            early.extend(book.early().filter(|id| id.after <= seal.summarized_up_to(id.writer)));
-        }
-        for id in early {
-            // An earlier filler may have had it counted and folded.
-            if self.holds(id)
-                && let Some(batch) = Pile::load(id, io.disk)
-            {
-                self.fill(Gap::new(id, batch.base()), tree, io);
-            }
-        }
     }
 
     /// The page of a sealed ledger's record that follows the writer `after`.
@@ -309,21 +302,10 @@ impl Ledgers {
         if !book.awaited.is_empty() {
             return Err(Refusal::CatchingUp);
         }
-        let (mut recorded, mut reached) = (book.folded_doubts.clone(), BTreeMap::new());
-        let mut unfolded = BTreeMap::new();
-        for id in self.pile.of_ledger(ledger) {
-            let seq = reached.get(&id.writer).copied().unwrap_or(book.folded(id.writer).seq);
-            // A batch behind a gap is wholly in doubt, since the gap may never close.
-            let seal = Some(seal).filter(|_| id.last <= book.applied(id.writer).seq);
-            let (from, cells) = (seq.max(id.after), &mut tree.cells);
-            if seq < id.last
-                && let Some(mut slice) = Slice::load(id, from, id.last, seal, cells, io.disk)
-            {
-                if seal.is_none() {
-                    slice.put_in_doubt();
-                }
+        let (mut recorded, mut unfolded) = (book.folded_doubts.clone(), BTreeMap::new());
+        for (id, runs) in self.pile.counted(ledger) {
+            if let Some(slice) = Slice::load(id, runs, Some(seal), &mut tree.cells, io.disk) {
                 slice.add_doubts_to(&mut recorded);
-                reached.insert(id.writer, id.last);
                 let count = unfolded.entry(id.writer).or_insert(book.doubts_of(id.writer));
                 *count += u64::from(slice.updates_in_doubt);
             }
@@ -372,9 +354,11 @@ impl Book {
             let is_hiding =
                 |(slot, _)| seal.excess(slot) > 0 && cells.combine(slot) == Combine::Sum;
             let may_hide = seal.published.iter().any(is_hiding);
-            for (writer, mark) in self.folded_marks.iter() {
-                let above = mark.seq.saturating_sub(seal.summarized_up_to(writer));
-                book.set_folded(writer, mark, if may_hide { above } else { 0 });
+            for (writer, span) in self.folded_marks.iter() {
+                book.add_folded(writer, span);
+                let above = Runs::from(span.run()).without(seal.summarized_runs(writer).iter());
+                let above: u64 = above.iter().filter(|_| may_hide).map(Run::len).sum();
+                book.set_doubts(writer, book.doubts_of(writer) + above);
             }
             let mut sums = self.folded_totals.to_vector();
             self.add_summarized(&mut sums, &seal, pile, cells, io.disk);
@@ -399,17 +383,12 @@ impl Book {
         cells: &mut Cells,
         disk: &mut dyn Storage,
     ) {
-        for &writer in self.applied_marks.keys() {
-            let mut seq = self.folded(writer).seq;
-            for (id, _) in pile.of_writer(self.id, writer) {
-                if (id.after..id.last).contains(&seq)
-                    && let Some(all) = Slice::load(id, seq, id.last, None, cells, disk)
-                    && let Some(added) = Slice::load(id, seq, id.last, Some(seal), cells, disk)
-                {
-                    all.add_to(sums);
-                    added.take_from(sums);
-                    seq = id.last;
-                }
+        for (id, runs) in pile.counted(self.id) {
+            if let Some(all) = Slice::load(id, runs, None, cells, disk)
+                && let Some(added) = Slice::load(id, runs, Some(seal), cells, disk)
+            {
+                all.add_to(sums);
+                added.take_from(sums);
             }
         }
     }

@@ -8,8 +8,6 @@
 
 use std::collections::BTreeSet;
 
-use driftwood_flow::Combine;
-
 use super::{
     Ledgers,
     book::Book,
@@ -99,10 +97,10 @@ impl Ledgers {
         slots: &[Slot],
         tree: &mut Tree,
     ) -> bool {
-        let is_withheld = batches.iter().any(|&id| self.withholds_up_to(id));
+        let is_withheld = batches.iter().any(|&id| self.withholds(id));
         let Some(book) = self.books.get_mut(&ledger).filter(|_| !is_withheld) else { return false };
         book.show(slots, tree);
-        book.is_publishing() && batches.iter().all(|id| id.last <= book.applied(id.writer).seq)
+        book.is_publishing() && batches.iter().all(|id| book.has_counted(id.writer, id.run()))
     }
 
     pub fn show_all(&mut self, tree: &mut Tree) {
@@ -131,8 +129,7 @@ impl Ledgers {
 
     /// What this edge's own books have counted and shown of a sum.
     pub fn shown_total(&self, slot: Slot) -> u64 {
-        let shown =
-            |it: &Book| [it.safe_at_least(slot, Combine::Sum), it.withheld.shown_total(slot)];
+        let shown = |it: &Book| [it.safe_at_least(slot), it.withheld.shown_total(slot)];
         self.books.values().flat_map(shown).fold(0, u64::saturating_add)
     }
 
@@ -210,7 +207,7 @@ impl Book {
         if self.is_publishing() && !self.is_muted {
             let totals = Vec::from_iter(amounts.map(|(slot, amount)| {
                 let combine = tree.cells.combine(slot);
-                let safe = combine.apply(self.safe_at_least(slot, combine), amount);
+                let safe = combine.apply(self.safe_at_least(slot), amount);
                 (slot, combine.apply(safe, self.withheld.shown_total(slot)))
             }));
             tree.count(self.id.into(), totals.into_iter());

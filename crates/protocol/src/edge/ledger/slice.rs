@@ -1,24 +1,30 @@
 //! What some of a batch's updates come to.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use driftwood_flow::Combine;
+use smallvec::SmallVec;
 
 use super::{
     pile::Pile,
     sealing::{Fate, Seal},
 };
 use crate::{
-    Mark, Millis, Storage, Updates,
+    Mark, Millis, Run, Span, Storage, Updates,
     batch::{Batch, BatchId},
     edge::tree::{Cells, Slot, Vector},
+    ranges::Runs,
 };
 
-/// The updates between two places in a batch, summed by cell.
+/// Some of a batch's updates, summed by cell.
+///
+/// A write that lies only in part within its spans is not in the sums: a clone has used the rest of
+/// its stamps.
 #[derive(Default)]
 pub(super) struct Slice {
-    pub start: Mark,
-    pub end: Mark,
+    pub spans: SmallVec<[Span; 1]>,
+    /// The updates that are in the sums.
+    pub whole: Runs,
     pub slots: Vec<Slot>,
     amounts: Vec<u64>,
     /// How the cells combine: so many in this way, then so many in that.
@@ -39,23 +45,39 @@ pub(super) struct RecentSlices {
 }
 
 impl Slice {
-    /// The updates above `after`, up to and including `last`. Both must lie within the batch.
+    /// The updates in `runs`, which must lie within the batch.
     pub fn cut(
         batch: &Batch,
         updates: &Updates,
-        after: u64,
-        last: u64,
+        runs: &Runs,
         seal: Option<&Seal>,
         cells: &mut Cells,
     ) -> Self {
-        let [from, to] = [after, last].map(|seq| (seq - batch.id.after) as usize);
-        let [start, end] = match batch.is_filler() {
-            true => [after, last].map(|seq| Mark { seq, chain: batch.chain }),
-            false => [from, to].map(|count| updates.mark_after(batch.base(), count)),
+        let after = batch.id.after;
+        if batch.is_note() {
+            let (start, end) =
+                (|seq| Mark { seq, chain: 0 }, |seq| Mark { seq, chain: batch.chain });
+            let spans = runs.iter().map(|it| Span { start: start(it.after), end: end(it.last) });
+            return Self { spans: spans.collect(), whole: runs.clone(), ..Self::default() };
+        }
+        let ranges = runs.iter().map(|it| (it.after - after) as usize..(it.last - after) as usize);
+        let ranges = SmallVec::<[_; 1]>::from_iter(ranges);
+        let mark = updates.marks(if after == 0 { Mark::default() } else { batch.base() });
+        let span = |range: &Range<usize>| {
+            let (start, mut end) = (mark(range.start), mark(range.end));
+            // The clone must learn that its write is left out, even if its twin's began alike.
+            end.chain ^= u32::from(updates.whole_writes(range.clone()) != *range);
+            Span { start, end }
         };
+        let spans = ranges.iter().map(span).collect();
+        let ranges =
+            SmallVec::<[_; 1]>::from_iter(ranges.into_iter().map(|it| updates.whole_writes(it)));
+        let place = |count: usize| after + count as u64;
+        let whole =
+            ranges.iter().map(|it| Run { after: place(it.start), last: place(it.end) }).collect();
         // Only a faulty edge passes on cells that the application lacks. Every keeper skips them.
-        let Some(slots) = cells.slots(updates.cells()).filter(|_| !batch.is_filler()) else {
-            return Self { start, end, ..Self::default() };
+        let Some(slots) = cells.slots(updates.cells()) else {
+            return Self { spans, whole, ..Self::default() };
         };
         let mut first = 0;
         let combines = Vec::from_iter(updates.cells().groups().iter().map(|group| {
@@ -63,48 +85,43 @@ impl Slice {
             (group.len(), cells.combine(slots[first - group.len()]))
         }));
         let Some(seal) = seal else {
-            let amounts = updates.totals(from..to, &combines);
-            return Self { start, end, amounts, slots, combines, ..Self::default() };
+            let amounts = updates.totals(&ranges, &combines);
+            return Self { spans, whole, amounts, slots, combines, ..Self::default() };
         };
         let (mut amounts, mut doubts) = (vec![0; slots.len()], vec![0; slots.len()]);
         let mut updates_in_doubt = 0;
-        seal.judge(batch.id, updates, from..to, &slots, cells, |position, amount, fate| {
-            updates_in_doubt += u32::from(fate.is_in_doubt());
-            let total = match fate {
-                Fate::Summarized => return,
-                Fate::Added | Fate::PerhapsHidden => &mut amounts[position],
-                Fate::Recorded => &mut doubts[position],
-            };
-            *total = cells.combine(slots[position]).apply(*total, amount);
-        });
-        Self { start, end, slots, amounts, combines, doubts, updates_in_doubt }
+        for range in ranges {
+            seal.judge(batch.id, updates, range, &slots, cells, |position, amount, fate| {
+                updates_in_doubt += u32::from(fate.is_in_doubt());
+                let total = match fate {
+                    Fate::Summarized => return,
+                    Fate::Added | Fate::PerhapsHidden => &mut amounts[position],
+                    Fate::Recorded => &mut doubts[position],
+                };
+                *total = cells.combine(slots[position]).apply(*total, amount);
+            });
+        }
+        Self { spans, whole, slots, amounts, combines, doubts, updates_in_doubt }
     }
 
     pub fn load(
         id: BatchId,
-        after: u64,
-        last: u64,
+        runs: &Runs,
         seal: Option<&Seal>,
         cells: &mut Cells,
         disk: &mut dyn Storage,
     ) -> Option<Self> {
         let (batch, updates) = Pile::load_updates(id, disk)?;
-        Some(Self::cut(&batch, &updates, after, last, seal, cells))
+        Some(Self::cut(&batch, &updates, runs, seal, cells))
     }
 
-    pub fn is_filler(&self) -> bool {
+    pub fn is_note(&self) -> bool {
         self.slots.is_empty()
     }
 
-    /// Where it takes a writer that was at `mark`.
-    pub fn mark_after(&self, mark: Mark) -> Mark {
-        // The hash is of what was really counted, so a fork shows in every later receipt, and not
-        // only in one that may be lost. A filler has no updates, and brings its own hash.
-        if self.is_filler() || mark.lacks_hash() {
-            self.end
-        } else {
-            mark.then(self.end.since(self.start))
-        }
+    /// The stamps that it takes.
+    pub fn runs(&self) -> Runs {
+        self.spans.iter().map(|span| span.run()).collect()
     }
 
     pub fn add_to(&self, totals: &mut Vector<u64>) {
@@ -115,13 +132,6 @@ impl Slice {
         if !self.doubts.is_empty() {
             self.add(&self.doubts, totals);
         }
-    }
-
-    /// Has all its updates recorded instead of counted.
-    pub fn put_in_doubt(&mut self) {
-        self.doubts = std::mem::replace(&mut self.amounts, vec![0; self.slots.len()]);
-        self.updates_in_doubt =
-            if self.slots.is_empty() { 0 } else { (self.end.seq - self.start.seq) as u32 };
     }
 
     fn add(&self, amounts: &[u64], totals: &mut Vector<u64>) {
@@ -168,15 +178,15 @@ impl RecentSlices {
         }
     }
 
-    /// The slice of the batch that starts above `after`, if it is still here.
-    pub fn get(&self, id: BatchId, after: u64) -> Option<Arc<Slice>> {
-        self.newer.get(&id).or(self.older.get(&id)).filter(|it| it.start.seq == after).cloned()
+    /// The slice of these `runs` of the batch, if it is still here.
+    pub fn get(&self, id: BatchId, runs: &Runs) -> Option<Arc<Slice>> {
+        self.newer.get(&id).or(self.older.get(&id)).filter(|it| it.runs() == *runs).cloned()
     }
 
     /// As [`Self::get`], for the last time.
-    pub fn take(&mut self, id: BatchId, after: u64) -> Option<Arc<Slice>> {
+    pub fn take(&mut self, id: BatchId, runs: &Runs) -> Option<Arc<Slice>> {
         let newer = self.newer.remove(&id).inspect(|it| self.newer_cells -= it.weight_cells());
-        newer.or_else(|| self.older.remove(&id)).filter(|slice| slice.start.seq == after)
+        newer.or_else(|| self.older.remove(&id)).filter(|slice| slice.runs() == *runs)
     }
 
     pub fn forget_old(&mut self, now: Millis) {

@@ -3,7 +3,8 @@
 //! Published totals do not say which updates they count, so nothing can be added to them. A summary
 //! does say: it is a book's totals and marks at one moment. A [seal](super::sealing) builds on it.
 //!
-//! Invariant: every update in a summary's totals lies at or below the mark in its writer's bucket.
+//! Invariant: every update in a summary's totals lies at or below the mark in its writer's bucket,
+//! or in one of its later spans.
 //! So any summary is sound, however old. Cost: the totals, and about 12 bytes for each of at most
 //! 16,384 writers. It is sent when the book has changed, at an average of 10 KB/s at most.
 
@@ -11,15 +12,16 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ledgers, book::Book, past::Past};
+use super::{Ledgers, book::Book, marks::Marks, past::Past};
 use crate::{
-    EdgeId, LedgerId, Mark, Storage, Tuning, WriterId,
+    EdgeId, LedgerId, Mark, Run, Span, Storage, Tuning, WriterId,
     edge::{
         Io,
         links::{Neighbours, Session},
         message::{Message, Topic},
         tree::{Cells, Entries, Tree},
     },
+    ranges::Runs,
     storage::{Space, require},
     stored, wire,
 };
@@ -34,6 +36,8 @@ pub(in crate::edge) struct Summary {
     marks: BTreeMap<u16, Highest>,
     /// Every other writer's mark, by its bucket and name, unless the ledger has too many writers.
     others: Option<BTreeMap<(u16, u32), Mark>>,
+    /// The spans that do not start a sequence. Those above do.
+    later: Marks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,12 +57,14 @@ impl Highest {
 }
 
 /// What a summary says of one writer.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Coverage {
     /// It has all of the writer's updates up to here,
     pub all_up_to: Mark,
-    /// and none above this.
+    /// and none above this,
     pub none_above: u64,
+    /// but for these.
+    pub later: Runs,
 }
 
 /// How far a book has come with sending its summary.
@@ -84,14 +90,18 @@ fn key(ledger: LedgerId) -> Vec<u8> {
 impl Summary {
     pub(super) fn coverage(&self, writer: WriterId, bucket_bits: u32) -> Coverage {
         let (bucket, name) = place(writer, bucket_bits);
-        let Some(highest) = self.marks.get(&bucket) else { return Coverage::default() };
+        let later = self.later.touching(writer, Run { after: 0, last: u64::MAX });
+        let later = later.map(Span::run).collect();
+        let Some(highest) = self.marks.get(&bucket) else {
+            return Coverage { later, ..Coverage::default() };
+        };
         let known = match &self.others {
             _ if highest.writer == name => Some(highest.mark()),
             Some(others) => Some(others.get(&(bucket, name)).copied().unwrap_or_default()),
             None => None,
         };
         let none_above = known.map_or(highest.seq, |mark| mark.seq);
-        Coverage { all_up_to: known.unwrap_or_default(), none_above }
+        Coverage { all_up_to: known.unwrap_or_default(), none_above, later }
     }
 
     /// Whether it cannot tell all its writers apart.
@@ -112,15 +122,20 @@ impl Summary {
     }
 
     /// Reads the form of storage version 3 too, which has no hashes and names one writer in each
-    /// bucket. It cannot be migrated: a seal holds it, and edges compare seals by their bytes.
+    /// bucket, and that of version 6, which has no later spans. They cannot be migrated: a seal holds
+    /// one, and edges compare seals by their bytes.
     pub(super) fn decode(record: &[u8]) -> Option<Self> {
-        stored::decode(record).ok().or_else(|| {
+        let in_order = || {
+            let (updates, totals, marks, others) = stored::decode(record).ok()?;
+            Some(Self { updates, totals, marks, others, later: Marks::default() })
+        };
+        stored::decode(record).ok().or_else(in_order).or_else(|| {
             let (updates, totals, marks): (_, _, BTreeMap<u16, (u64, [u8; 4])>) =
                 stored::decode(record).ok()?;
             let marks = marks.into_iter().map(|(bucket, (seq, writer))| {
                 (bucket, Highest { seq, writer: u32::from_le_bytes(writer), chain: 0 })
             });
-            Some(Self { updates, totals, marks: marks.collect(), others: None })
+            Some(Self { updates, totals, marks: marks.collect(), ..Self::default() })
         })
     }
 
@@ -138,12 +153,19 @@ impl Summary {
 
 impl Book {
     pub(super) fn summarize(&self, tuning: Tuning, cells: &mut Cells) -> Summary {
-        let folded =
-            self.folded_marks.iter().filter(|(it, _)| !self.applied_marks.contains_key(it));
+        let is_folded =
+            |&(writer, span): &(_, Span)| !self.applied_marks.covers(writer, span.run());
         let (mut updates, mut marks) = (0, BTreeMap::<_, Highest>::new());
-        let mut others = Some(BTreeMap::new());
-        for (writer, mark) in folded.chain(self.applied_marks.iter().map(|(&it, &mark)| (it, mark)))
+        let (mut others, mut later) = (Some(BTreeMap::new()), Marks::default());
+        for (writer, span) in
+            self.folded_marks.iter().filter(is_folded).chain(self.applied_marks.iter())
         {
+            updates += u128::from(span.run().len());
+            if span.start.seq > 0 {
+                later.insert(writer, span);
+                continue;
+            }
+            let mark = span.end;
             let (bucket, writer) = place(writer, tuning.summary_bucket_bits);
             let mine = Highest { seq: mark.seq, writer, chain: mark.chain };
             let highest = marks.entry(bucket).or_insert(mine);
@@ -154,10 +176,9 @@ impl Book {
                     .for_each(|it| _ = it.insert((bucket, lower.writer), lower.mark()));
             }
             others.take_if(|others| marks.len() + others.len() > tuning.summary_writers);
-            updates += u128::from(mark.seq);
         }
         let totals = self.counted_totals(cells);
-        Summary { updates, totals: cells.entries(|slot| totals.get(slot)), marks, others }
+        Summary { updates, totals: cells.entries(|slot| totals.get(slot)), marks, others, later }
     }
 }
 
@@ -213,7 +234,7 @@ mod tests {
         let marks = BTreeMap::from([(bucket, (5_u64, name.to_le_bytes()))]);
         let summary =
             Summary::decode(&stored::encode(&(5_u64, Entries::default(), marks))).unwrap();
-        let Coverage { all_up_to, none_above } = summary.coverage(writer, 14);
+        let Coverage { all_up_to, none_above, .. } = summary.coverage(writer, 14);
         assert!(all_up_to.lacks_hash() && summary.is_coarse());
         assert_eq!((all_up_to.seq, none_above), (5, 5));
     }

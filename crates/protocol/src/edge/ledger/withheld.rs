@@ -5,35 +5,26 @@
 //! tree holds a withheld count, devices are sent a sum of their own: what has been heard, and what
 //! the books have counted safely. All that is safe gets through, however long one batch stays lone.
 //!
-//! A writer's updates count in order, so a lone batch holds back that writer's later ones too.
-//! This edge tells no device that those are safe meanwhile, but a carrier may have.
-//!
 //! Cost: nearly every batch is safe before a reader asks for it, and then it has only waited here.
 //! One that was shown first is added to one more vector, and later taken out of it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeBounds,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, ops::RangeBounds, sync::Arc};
 
 use driftwood_flow::Combine;
 
 use super::{
     Ledgers,
     past::Past,
-    pile::{Pile, key_in, parse_key},
+    pile::{key_in, parse_key},
     sealing::Seal,
     slice::Slice,
 };
 use crate::{
-    LedgerId, Millis, Storage, WriterId,
+    LedgerId, Storage,
     batch::BatchId,
     cell::CellList,
-    edge::{
-        tree::{Cells, Node, Slot, Tree, Vector},
-        tuning::RETRY_MS,
-    },
+    edge::tree::{Cells, Node, Slot, Tree, Vector},
+    ranges::Runs,
     storage::Space,
 };
 
@@ -43,9 +34,8 @@ const UNSHOWN_CELLS_MAX: usize = 1 << 19;
 /// The counted parts of batches that are not safe yet.
 #[derive(Default)]
 pub(super) struct Withheld {
-    /// The batch of each part that is in the tree. A part is named as a batch of just its updates
-    /// would be. A writer's parts never overlap, and its shown ones come before the others.
-    shown: BTreeMap<BatchId, BatchId>,
+    /// The runs of each batch that are in the tree.
+    shown: BTreeMap<BatchId, Runs>,
     unshown: BTreeMap<BatchId, Part>,
     unshown_cells: usize,
     /// What the shown parts come to. A maximum cannot be taken back, and stays until none is left.
@@ -83,27 +73,27 @@ impl Withheld {
         self.unshown_cells
     }
 
-    /// Whether it holds anything of this batch's writer.
-    pub fn has_writer_of(&self, id: BatchId) -> bool {
-        self.first_of_writer(id).is_some()
+    /// Whether it holds anything of this batch.
+    pub fn has(&self, id: BatchId) -> bool {
+        self.shown.contains_key(&id) || self.unshown.contains_key(&id)
     }
 
-    fn first_of_writer(&self, BatchId { ledger, writer, .. }: BatchId) -> Option<BatchId> {
-        let parts = BatchId::all_of(ledger, writer);
-        let shown = self.shown.range(parts.clone()).next().map(|(&part, _)| part);
-        shown.or_else(|| self.unshown.range(parts).next().map(|(&part, _)| part))
+    /// Whether it holds a batch that has some of the stamps of `id`.
+    fn overlaps(&self, id: BatchId) -> bool {
+        let below = BatchId::start(id.ledger, id.writer)..BatchId { after: id.last, last: 0, ..id };
+        let shown = self.shown.range(below.clone()).rev().map(|it| it.0);
+        let mut held = shown.chain(self.unshown.range(below).rev().map(|it| it.0));
+        self.has(id) || held.any(|other| id.after < other.last)
     }
 
     pub fn add(&mut self, batch: BatchId, slice: Arc<Slice>) {
         self.unshown_cells += slice.weight_cells();
-        let part = BatchId { after: slice.start.seq, ..batch };
-        self.unshown.insert(part, Part { batch, slice, urgency: Urgency::None, is_old: false });
+        self.unshown.insert(batch, Part { batch, slice, urgency: Urgency::None, is_old: false });
     }
 
-    /// A batch's part, if that was the last of its writer's to be counted, and has not been shown.
+    /// A batch's part, if that has not been shown.
     pub fn unshown_mut(&mut self, batch: BatchId) -> Option<&mut Part> {
-        let last = self.unshown.range_mut(BatchId::all_of(batch.ledger, batch.writer)).next_back();
-        last.map(|(_, part)| part).filter(|part| part.batch == batch)
+        self.unshown.get_mut(&batch)
     }
 
     pub fn all_unshown_mut(&mut self) -> impl Iterator<Item = &mut Part> {
@@ -123,11 +113,10 @@ impl Withheld {
         is_due: impl Fn(&Part) -> bool,
         mut note: impl FnMut(&[Slot]),
     ) {
-        for (part, Part { batch, slice, .. }) in self.unshown.extract_if(parts, |_, it| is_due(it))
-        {
+        for (batch, Part { slice, .. }) in self.unshown.extract_if(parts, |_, it| is_due(it)) {
             self.unshown_cells -= slice.weight_cells();
             slice.add_to(&mut self.shown_totals);
-            self.shown.insert(part, batch);
+            self.shown.insert(batch, slice.runs());
             note(&slice.slots);
         }
     }
@@ -140,20 +129,14 @@ impl Withheld {
         self.unshown.values().for_each(|it| it.slice.add_to(totals));
     }
 
-    /// Lets go of a writer's first part, if that has been shown and is now safe. `load` gives the
-    /// updates of a batch that lie above a place.
+    /// Lets go of a batch's part, if that has been shown. `load` gives some runs of its updates.
     pub fn release_shown(
         &mut self,
-        (ledger, writer): (LedgerId, WriterId),
-        pile: &Pile,
-        load: impl FnOnce(BatchId, u64) -> Option<Arc<Slice>>,
+        id: BatchId,
+        load: impl FnOnce(&Runs) -> Option<Arc<Slice>>,
     ) -> Option<Arc<Slice>> {
-        let (&part, &batch) = self.shown.range(BatchId::all_of(ledger, writer)).next()?;
-        if pile.is_lone(batch) {
-            return None;
-        }
-        let slice = load(batch, part.after)?;
-        self.shown.remove(&part);
+        let slice = load(self.shown.get(&id)?)?;
+        self.shown.remove(&id);
         match self.shown.is_empty() {
             true => self.shown_totals = Vector::default(),
             false => slice.take_from(&mut self.shown_totals),
@@ -161,19 +144,9 @@ impl Withheld {
         Some(slice)
     }
 
-    /// Lets go of a writer's first part, if that has not been shown and is now safe.
-    pub fn release_unshown(
-        &mut self,
-        (ledger, writer): (LedgerId, WriterId),
-        pile: &Pile,
-    ) -> Option<Part> {
-        let parts = BatchId::all_of(ledger, writer);
-        let (&part, first) = self.unshown.range(parts.clone()).next()?;
-        if pile.is_lone(first.batch) || self.shown.range(parts).next().is_some() {
-            return None;
-        }
-        self.unshown_cells -= first.slice.weight_cells();
-        self.unshown.remove(&part)
+    /// Lets go of a batch's part, if that has not been shown.
+    pub fn release_unshown(&mut self, id: BatchId) -> Option<Part> {
+        self.unshown.remove(&id).inspect(|part| self.unshown_cells -= part.slice.weight_cells())
     }
 }
 
@@ -197,7 +170,7 @@ impl Ledgers {
         let combine = tree.cells.combine(slot);
         let own = self.books.values().map(|book| {
             let leaf = tree.total_of(book.id.into(), slot);
-            let safe = book.safe_at_least(slot, combine);
+            let safe = book.safe_at_least(slot);
             let withheld = book.withheld.shown_total(slot);
             // A book that has lost its past is below a leaf that other edges remember, which is safe.
             // Any other may have shown more than it now counts, if it has adopted a clone's updates.
@@ -226,37 +199,10 @@ impl Ledgers {
             .collect()
     }
 
-    /// Whether devices are not yet sent all that has been counted of this batch's writer.
+    /// Whether devices are not yet sent all that has been counted of this batch's updates. A lone
+    /// batch that overlaps it may have brought some of them first.
     pub fn withholds(&self, id: BatchId) -> bool {
-        self.books.get(&id.ledger).is_some_and(|book| book.withheld.has_writer_of(id))
-    }
-
-    /// The same, but only of the updates up to the end of this batch.
-    pub fn withholds_up_to(&self, id: BatchId) -> bool {
-        let first = self.books.get(&id.ledger).and_then(|book| book.withheld.first_of_writer(id));
-        first.is_some_and(|part| part.after < id.last)
-    }
-
-    /// Notes a lone batch if it holds back a later one that has a second copy, and a voucher. A device
-    /// sends a keeper such a batch again, but only another edge can tell that it is the one that was safe.
-    /// Any other holder of the later batch may have called that safe, since a carrier sees no gap.
-    pub(super) fn note_if_resent(&mut self, id: BatchId, now: Millis) {
-        let counted_from = self.pile.get(id).and_then(|held| held.counted_from);
-        if let Some(from) = counted_from.filter(|_| self.keeps(id.ledger) && self.pile.is_lone(id))
-        {
-            let of_writer = self.pile.of_writer(id.ledger, id.writer);
-            let mut later = of_writer.rev().take_while(|(it, _)| from < it.after);
-            if later.any(|(it, held)| held.is_vouched && !self.pile.is_lone(it)) {
-                self.resent.insert(id, now);
-            }
-        }
-    }
-
-    /// Whether devices are not sent some count that another edge may have called safe. With a link,
-    /// that nearly always ends within a round trip.
-    pub fn withholds_safe_counts(&mut self, is_cut_off: bool, now: Millis) -> bool {
-        self.resent.retain(|&id, _| self.pile.is_lone(id));
-        self.resent.values().any(|&since| is_cut_off || since + RETRY_MS <= now)
+        self.books.get(&id.ledger).is_some_and(|book| book.withheld.overlaps(id))
     }
 
     /// Whether a safe total may have risen where the tree has not, since the last call.
@@ -272,41 +218,28 @@ impl Ledgers {
         self.pile.save_copies(awaits_erasure, disk);
     }
 
-    /// Lets devices have as much of a writer's updates as is now safe.
-    pub(super) fn release(
-        &mut self,
-        ledger: LedgerId,
-        writer: WriterId,
-        tree: &mut Tree,
-        disk: &mut dyn Storage,
-    ) {
-        let mut load = |id: BatchId, after, seal: Option<&Seal>, disk: &mut dyn Storage| {
-            Slice::load(id, after, id.last, seal, &mut tree.cells, disk).map(Arc::new)
+    /// Lets devices have a batch's updates, if it is now safe.
+    pub(super) fn release(&mut self, id: BatchId, tree: &mut Tree, disk: &mut dyn Storage) {
+        if self.pile.is_lone(id) {
+            return;
+        }
+        let mut load = |runs: &Runs, seal: Option<&Seal>, disk: &mut dyn Storage| {
+            Slice::load(id, runs, seal, &mut tree.cells, disk).map(Arc::new)
         };
-        let mut forget = |id, after| {
+        if self.former.release_shown(id, |runs| load(runs, None, disk)).is_some() {
             disk.delete(&key_in(Space::Withheld, id));
-            // A batch that waited behind a lone one may have been folded and erased meanwhile. Its
-            // cells then stay withheld until no part is left.
-            match self.pile.get(id) {
-                Some(_) => load(id, after, None, disk),
-                None => Some(Arc::default()),
-            }
-        };
-        while self.former.release_shown((ledger, writer), &self.pile, &mut forget).is_some() {
             self.has_released = true;
         }
-        let Some(book) = self.books.get_mut(&ledger) else { return };
-        while let Some(slice) =
-            book.withheld.release_shown((ledger, writer), &self.pile, |id, after| {
-                book.recent.get(id, after).or_else(|| load(id, after, book.seal.as_deref(), disk))
-            })
-        {
+        let Some(book) = self.books.get_mut(&id.ledger) else { return };
+        if let Some(slice) = book.withheld.release_shown(id, |runs| {
+            book.recent.get(id, runs).or_else(|| load(runs, book.seal.as_deref(), disk))
+        }) {
             // The tree has it already, so the totals that later batches build on must have it too.
             book.applied_totals.add(slice);
             book.applied_totals.settle();
             self.has_released = true;
         }
-        while let Some(part) = book.withheld.release_unshown((ledger, writer), &self.pile) {
+        if let Some(part) = book.withheld.release_unshown(id) {
             book.show_released(part, tree);
             // Behind a withheld maximum, a safe one rises though the tree does not.
             self.has_released |= book.withheld.has_shown();
@@ -320,14 +253,8 @@ impl Ledgers {
         tree: &mut Tree,
         disk: &mut dyn Storage,
     ) {
-        let mut writers = BTreeSet::new();
-        let counted_from = |id| self.pile.get(id).and_then(|held| held.counted_from);
-        let counted = self.pile.of_ledger(ledger).filter_map(|id| Some((counted_from(id)?, id)));
-        for (_, id) in BTreeSet::from_iter(counted) {
-            if self.pile.is_lone(id) || writers.contains(&id.writer) {
-                writers.insert(id.writer);
-                disk.put(&key_in(Space::Withheld, id), &[]);
-            }
+        for id in self.pile.of_ledger(ledger).filter(|&id| self.pile.is_lone(id)) {
+            disk.put(&key_in(Space::Withheld, id), &[]);
         }
         self.load_former(tree, disk);
     }
@@ -342,12 +269,12 @@ impl Ledgers {
             if self.pile.get(id).is_none() {
                 disk.delete(&key_in(Space::Withheld, id));
             } else if let Some(slice) =
-                Slice::load(id, id.after, id.last, None, &mut tree.cells, disk)
+                Slice::load(id, &id.run().into(), None, &mut tree.cells, disk)
             {
                 self.former.add(id, Arc::new(slice));
                 self.former.show(.., |_| true, |_| {});
             }
         }
-        ids.into_iter().for_each(|id| self.release(id.ledger, id.writer, tree, disk));
+        ids.into_iter().for_each(|id| self.release(id, tree, disk));
     }
 }
