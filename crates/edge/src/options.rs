@@ -60,7 +60,7 @@ pub struct ServeOptions {
     #[arg(long, value_name = "FILE", env = "DRIFTWOOD_TLS_KEY", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
 
-    /// Let web pages of this origin call the API, such as https://app.example.com, or * for all.
+    /// Let web pages of this origin call the API, such as `https://app.example.com`, or `*` for all.
     /// It may be repeated.
     #[arg(
         long = "allow-origin",

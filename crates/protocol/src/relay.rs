@@ -66,7 +66,7 @@ pub(crate) struct SealedEdit<'a> {
     ciphertext: &'a [u8],
 }
 
-/// The keys of the edits that devices relay, and of [vouchers](crate::Voucher). The first seals, and
+/// The keys of the edits that devices relay. The first seals, and
 /// any opens. With none, an edge gives devices neither, and takes neither.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct RelayKeys(Vec<[u8; 32]>);
