@@ -109,12 +109,15 @@ fn every_registered_claim_is_checked_and_a_refusal_names_it() {
     for (token, expected) in [
         (own(json!({"iss": login.issuer})), "taken"),
         (own(json!({"aud": "game"})), "has an aud"),
+        (own(json!({"aud": []})), "has an aud"),
         (own(json!({"role": null})), "has no role"),
         (own(json!({"home": 1 << 16})), "home must be"),
         (own_key.token(json!({"crit": ["b64"]}), &claims), "has crit"),
         (own_key.token(json!({}), twice), "not a JWT"),
         (login.token(&key, json!({"aud": ["other", "game"], "home": "Paris"})), "taken"),
         (login.token(&key, json!({"aud": "other"})), "aud does not name"),
+        (login.token(&key, json!({"aud": []})), "aud does not name"),
+        (login.token(&key, json!({"sub": ""})), "sub must be a string that is not empty"),
         (login.token(&key, json!({"aud": null})), "has no aud"),
         (login.token(&key, json!({"iss": "https://other.test/"})), "iss is no issuer"),
     ] {

@@ -67,6 +67,11 @@ impl Body {
         text("role", &self.role)
     }
 
+    /// An empty list counts: it names no audience, so nobody may accept the token.
+    pub fn has_audience(&self) -> Result<bool, TokenError> {
+        self.audiences().map(|_| self.aud.is_some())
+    }
+
     pub fn audiences(&self) -> Result<Vec<&str>, TokenError> {
         let audiences = match &self.aud {
             None => Some(Vec::new()),

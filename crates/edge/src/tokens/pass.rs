@@ -38,9 +38,9 @@ pub struct TokenVerifier(DecodingKey);
 impl Pass {
     pub fn new(token: &str, charter: &Charter, keys: &IssuerKeys) -> Result<Self, TokenError> {
         let jwt = Jwt::parse(token)?;
-        match jwt.body.audiences()?.is_empty() {
-            true => Self::own(&jwt, charter),
-            false => Self::outside(&jwt, &charter.issuers, keys),
+        match jwt.body.has_audience()? {
+            true => Self::outside(&jwt, &charter.issuers, keys),
+            false => Self::own(&jwt, charter),
         }
     }
 
@@ -73,6 +73,13 @@ impl Pass {
             return Err(TokenError::Audience);
         }
         let mut claims = jwt.body.claims(role_of(&jwt.body, issuer)?, 0)?;
+        if claims.sub.is_empty() {
+            // All whom the issuer failed to name would be one subject.
+            return Err(TokenError::Mistyped {
+                claim: "sub",
+                expected: "a string that is not empty",
+            });
+        }
         claims.sub = Issuers::subject(iss, &claims.sub);
         let signer =
             Signer::Outside { iss: iss.to_owned(), audience: issuer.audience.clone(), key };
@@ -128,9 +135,9 @@ impl TokenVerifier {
     /// The claims of a good token.
     pub fn verify(&self, token: &str) -> Result<Claims, TokenError> {
         let jwt = Jwt::parse(token)?;
-        match jwt.body.audiences()?.is_empty() {
-            true => self.check(&jwt),
-            false => Err(TokenError::UnknownIssuer),
+        match jwt.body.has_audience()? {
+            true => Err(TokenError::UnknownIssuer),
+            false => self.check(&jwt),
         }
     }
 
