@@ -67,6 +67,31 @@ pub fn real(text: &str, decimal: Decimal) -> Result<f64, Flaw> {
     if real.is_finite() { Ok(real) } else { Err(Flaw::Invalid) }
 }
 
+/// Checks [`Decimal::LikelyPoint`] against a file's own numbers. A German spreadsheet separates
+/// fields by commas too, and writes a thousand as `1.000` beside a `"9,5"`.
+#[derive(Default)]
+pub struct Marks {
+    has_guess: bool,
+    has_decimal_comma: bool,
+}
+
+impl Marks {
+    /// Notes a number that was read, and says whether it shows, with an earlier one, that a point
+    /// may have been misread.
+    pub fn conflict(&mut self, text: &str) -> bool {
+        let may_be_grouped = text.as_bytes().iter().nth_back(3) == Some(&b'.');
+        if !may_be_grouped && !text.contains(',') {
+            return false;
+        }
+        match (with_mark(text, '.'), with_mark(text, ',')) {
+            (Some(point), Some(comma)) if point != comma => self.has_guess = true,
+            (None, Some(_)) => self.has_decimal_comma = true,
+            _ => return false,
+        }
+        self.has_guess && self.has_decimal_comma
+    }
+}
+
 /// The number as a program would write it.
 fn plain(text: &str, decimal: Decimal, prefers_point: bool) -> Result<String, Flaw> {
     let with_point = with_mark(text, '.').filter(|_| decimal != Decimal::Comma);
@@ -91,7 +116,8 @@ fn with_mark(text: &str, mark: char) -> Option<String> {
     let is_grouped_well = match groups[..] {
         // India has groups of two before the last.
         [first, ref middle @ .., last] => {
-            (1..=3).contains(&first.len())
+            exponent.is_empty()
+                && (1..=3).contains(&first.len())
                 && !first.starts_with('0')
                 && middle.iter().all(|it| it.len() == 3 || it.len() == 2 && group_mark == Some(','))
                 && last.len() == 3
@@ -164,6 +190,7 @@ mod tests {
         for (text, decimal, expected) in [
             ("1.234", LikelyPoint, Ok(1.234)),
             ("1.5e-07", Unknown, Ok(1.5e-7)),
+            ("1.234e+30", Unknown, Ok(1.234e30)),
             ("1,5E+03", Unknown, Ok(1500.0)),
             (".5", Unknown, Ok(0.5)),
             ("0,125", Unknown, Ok(0.125)),

@@ -99,7 +99,9 @@ const ITEMS: &str = "
                         active BOOLEAN, picture BYTEA);
     CREATE TABLE words (word TEXT PRIMARY KEY, meaning TEXT);
     CREATE TABLE hits (id BIGINT PRIMARY KEY, count COUNTER);
-    GRANT ALL ON items, words, hits TO operator;";
+    CREATE TABLE labels (label TEXT PRIMARY KEY);
+    CREATE TABLE notes (id BIGINT PRIMARY KEY, body TEXT NOT NULL);
+    GRANT ALL ON items, words, hits, labels, notes TO operator;";
 
 fn import(desk: &Desk, arguments: &str, file: impl AsRef<[u8]>) -> Result<String, String> {
     fs::write(desk.path(arguments.split(' ').nth(1).unwrap()), file).unwrap();
@@ -165,6 +167,56 @@ fn a_file_that_could_be_misread_is_refused_with_its_line_and_the_cause() {
     assert_eq!(desk.run("export items"), "");
     import(&desk, "items a.csv --decimal ,", "id;unit_price\n1.000;1,234\n").unwrap();
     assert_eq!(desk.json("read items 1000")["rows"][0]["unit_price"], 1.234);
+}
+
+#[test]
+fn a_title_is_not_taken_for_the_header_nor_a_row_for_a_title() {
+    let desk = Desk::new(ITEMS);
+    let _cluster = desk.up(1);
+    let joined = import(&desk, "items a.csv", "id,nmae\n1,A\nid,name\n2,B\n");
+    assert_says(&joined.unwrap_err(), "line 2 looks like a row, but the header is line 3");
+    import(&desk, "items a.csv", "Saved by,Ann\nid,name\n2,B\n").unwrap();
+    for title in ["Word", "Word;", "word,,"] {
+        import(&desk, "words a.csv", format!("{title}\nword;meaning\ntea;a drink\n")).unwrap();
+        assert_eq!(desk.run("export words --format csv"), "word,meaning\ntea,a drink\n");
+    }
+}
+
+#[test]
+fn a_file_with_decimal_commas_does_not_have_its_thousands_taken_for_fractions() {
+    let desk = Desk::new(ITEMS);
+    let _cluster = desk.up(1);
+    for rows in ["1,1.234\n2,\"9,5\"", "1,\"1.234,5\"\n2,1.234", "\"1,000\",1\n2.000.000,1"] {
+        let complaint = import(&desk, "items a.csv", format!("id,unit_price\n{rows}")).unwrap_err();
+        assert_says(&complaint, "line 3: ");
+        assert_says(&complaint, "--decimal ,");
+    }
+    assert_eq!(desk.run("export items"), "");
+    import(&desk, "items a.csv", "id,unit_price\n1,1.234\n2,\"1,234.5\"\n").unwrap();
+    import(&desk, "items a.csv", "id,unit_price,name\n1,\"9,5\",1.234\n").unwrap();
+}
+
+#[test]
+fn an_export_with_tabs_is_imported_without_options() {
+    let desk = Desk::new(ITEMS);
+    let _cluster = desk.up(1);
+    import(&desk, "items a.csv", "id,unit_price\n1,1.234\n2,-12.345\n3,1.234e30\n4,0.125\n")
+        .unwrap();
+    import(&desk, "labels a.csv", "label\n\"a,b\"\n\"a\tb\"\nlabel;label\nlabel\n").unwrap();
+    for name in ["items", "labels"] {
+        desk.run(&format!("export {name} a.tsv"));
+        let outcome = desk.json(&format!("import {name} a.tsv --changed-only"));
+        assert_eq!(outcome, json!({"written": 0, "unchanged": 4}), "{name}");
+    }
+}
+
+#[test]
+fn an_empty_field_in_text_that_cannot_be_null_names_the_option_that_reads_it() {
+    let desk = Desk::new(ITEMS);
+    let _cluster = desk.up(1);
+    assert_says(&import(&desk, "notes a.csv", "id,body\n1,\n").unwrap_err(), r"--null '\N'");
+    import(&desk, r"notes a.csv --null \N", "id,body\n1,\n").unwrap();
+    assert_eq!(desk.json("read notes 1")["rows"][0]["body"], "");
 }
 
 #[test]

@@ -49,7 +49,8 @@ pub fn run(options: &Options) -> Result<()> {
     let mut present = changed_only.then(|| Present::read(&mut client, &variable)).transpose()?;
     let (file, progress) = input.open()?;
     let rows: Box<dyn Iterator<Item = _>> = match Format::choose(*format, input.file.as_deref()) {
-        Format::Csv | Format::Tsv => Box::new(csv::rows(file, &variable, spelling)?),
+        Format::Csv => Box::new(csv::rows(file, b',', &variable, spelling)?),
+        Format::Tsv => Box::new(csv::rows(file, b'\t', &variable, spelling)?),
         Format::Jsonl => {
             let rows = json_lines(file, "a row (for CSV, give --format csv)");
             Box::new(rows.map(|line| Ok(line?.and_then(|row| Ok(respelled(&variable, row))))))

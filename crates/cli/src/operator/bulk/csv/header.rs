@@ -11,7 +11,7 @@ use driftwood_text::{
 
 use crate::operator::rows;
 
-const SEPARATORS: &[u8] = b",;\t|";
+const SEPARATORS: &[u8; 4] = b",;\t|";
 /// How far down the header may be.
 const LINES_MAX: usize = 20;
 
@@ -22,19 +22,23 @@ pub(super) struct Header<'a> {
     pub names: Vec<String>,
     /// For each name, its column.
     pub columns: Vec<Option<&'a ColumnSchema>>,
+    /// The lines before it, which are taken for a title.
+    pub above: Vec<Vec<u8>>,
 }
 
 impl<'a> Header<'a> {
-    /// The header, and the lines after it.
+    /// The header, and the lines after it. `separator` counts if the header has only one name.
     pub fn find(
         input: impl BufRead,
+        separator: u8,
         relation: &'a RelationSchema,
     ) -> Result<(Self, Lines<impl BufRead>)> {
         let (mut lines, mut seen, mut best) = (Lines::new(input), Vec::new(), None::<Self>);
-        while seen.len() < LINES_MAX && !best.as_ref().is_some_and(|it| it.is_certain(relation)) {
+        while seen.len() < LINES_MAX && !best.as_ref().is_some_and(|it| it.is_final(relation)) {
             let mut text = Vec::new();
             let Some(line) = lines.read(&mut text)? else { break };
-            for header in SEPARATORS.iter().filter_map(|&it| Self::new(line, &text, it, relation)) {
+            let separators = [separator].into_iter().chain(*SEPARATORS);
+            for header in separators.filter_map(|it| Self::new(line, &text, it, relation)) {
                 if best.as_ref().is_none_or(|best| header.rank(relation) > best.rank(relation)) {
                     best = Some(header);
                 }
@@ -42,7 +46,7 @@ impl<'a> Header<'a> {
             seen.push(text);
         }
         let is_binary = seen.iter().any(|line| line.contains(&0));
-        let header = match best.filter(|it| it.named().next().is_some()) {
+        let mut header = match best.filter(|it| it.named().next().is_some()) {
             Some(header) => header,
             None if is_binary => bail!("{NOT_UTF8} CSV"),
             None => bail!(
@@ -60,6 +64,8 @@ impl<'a> Header<'a> {
             eprintln!("note: the first column has no name, so it is left out");
         }
         let rest = Cursor::new(seen[line..].concat()).chain(lines.into_rest());
+        seen.truncate(line - 1);
+        header.above = seen;
         Ok((header, Lines::after(line, rest)))
     }
 
@@ -71,7 +77,7 @@ impl<'a> Header<'a> {
         let names = record.fields().map(|it| String::from_utf8_lossy(it.bytes).trim().to_owned());
         let names = Vec::from_iter(names);
         let columns = names.iter().map(|name| column_named(name, relation)).collect();
-        Some(Self { line, dialect, names, columns })
+        Some(Self { line, dialect, names, columns, above: Vec::new() })
     }
 
     fn named(&self) -> impl Iterator<Item = &'a ColumnSchema> {
@@ -89,15 +95,20 @@ impl<'a> Header<'a> {
         matches!(&*self.names[0], "" | "Unnamed: 0")
     }
 
-    /// A title may be some column's name by chance, but will hardly be the whole key's.
-    fn is_certain(&self, relation: &RelationSchema) -> bool {
+    /// Whether to look no further. A lone name, even the key's, may be a title.
+    fn is_final(&self, relation: &RelationSchema) -> bool {
+        self.is_sound(relation) && self.named().count() >= relation.columns.len().min(2)
+    }
+
+    /// Whether it names the whole key, and nothing but columns.
+    fn is_sound(&self, relation: &RelationSchema) -> bool {
         let key = &relation.columns[..relation.key_len.max(1)];
         key.iter().all(|part| self.named().any(|it| it == part)) && self.unknown().next().is_none()
     }
 
     /// Of two lines that rank alike, the earlier is the header.
     fn rank(&self, relation: &RelationSchema) -> (usize, bool) {
-        (self.named().count(), self.is_certain(relation))
+        (self.named().count(), self.is_sound(relation))
     }
 
     fn check(&self, relation: &RelationSchema) -> Result<()> {

@@ -9,7 +9,10 @@ mod read;
 use anyhow::Result;
 use driftwood::flow::Type;
 use driftwood_client::api::{ColumnSchema, JsonRow, RelationSchema};
-use driftwood_text::csv::write_field;
+use driftwood_text::{
+    cell::{self, Decimal},
+    csv::write_field,
+};
 use serde_json::Value as Json;
 
 pub(super) use self::read::{Spelling, bytes, rows};
@@ -61,6 +64,12 @@ impl Writer<'_> {
                 output.extend(format!(r"\{text}").as_bytes());
             }
             Json::String(text) => write_field(output, text, self.separator),
+            Json::Number(real) if real.is_f64() && self.separator != b',' => {
+                let text = real.to_string();
+                // Where commas do not separate, `1.234` could be thousands. `1.2340` cannot.
+                let is_ambiguous = cell::real(&text, Decimal::Unknown).is_err();
+                output.extend(text.bytes().chain(is_ambiguous.then_some(b'0')));
+            }
             other => serde_json::to_writer(output, other)?,
         }
         Ok(())

@@ -6,8 +6,8 @@ use anyhow::{Result, anyhow, bail, ensure};
 use driftwood::flow::Type;
 use driftwood_client::api::{ColumnSchema, JsonRow, RelationSchema, value_to_json};
 use driftwood_text::{
-    NOT_UTF8,
-    cell::{self, Decimal, Flaw},
+    Lines, NOT_UTF8,
+    cell::{self, Decimal, Flaw, Marks},
     csv::{Field, Record},
 };
 use serde_json::{Number, Value as Json};
@@ -30,10 +30,11 @@ pub struct Spelling {
 /// The rows of a file whose header names some of `relation`'s columns, in any order.
 pub fn rows<'a>(
     input: impl BufRead + 'a,
+    separator: u8,
     relation: &'a RelationSchema,
     spelling: &'a Spelling,
 ) -> Result<impl Iterator<Item = Result<Line<JsonRow>>> + 'a> {
-    let (header, mut lines) = Header::find(input, relation)?;
+    let (header, mut lines) = Header::find(input, separator, relation)?;
     let decimal = match spelling.decimal.as_deref() {
         Some(",") => Decimal::Comma,
         Some(_) => Decimal::Point,
@@ -41,13 +42,17 @@ pub fn rows<'a>(
         None => Decimal::Unknown,
     };
     let reader = Reader { relation, header, null: spelling.null.as_deref(), decimal };
-    let mut record = Record::default();
+    reader.check_title()?;
+    let (mut record, mut marks) = (Record::default(), Marks::default());
     Ok(iter::from_fn(move || {
         loop {
             match record.read(&mut lines, reader.header.dialect) {
                 Ok(true) if reader.is_blank(&record) => {}
                 Ok(true) => {
-                    return Some(Ok(Line { number: record.line, content: reader.row(&record) }));
+                    let content = reader.row(&record);
+                    let content = content
+                        .and_then(|row| reader.check_marks(&record, &mut marks).and(Ok(row)));
+                    return Some(Ok(Line { number: record.line, content }));
                 }
                 Ok(false) => return None,
                 Err(error) => return Some(Err(error.into())),
@@ -64,6 +69,42 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
+    /// Fails if a line above the header could be a row, as when two files were joined.
+    fn check_title(&self) -> Result<()> {
+        let mut record = Record::default();
+        for (number, line) in (1..).zip(&self.header.above) {
+            let is_row = record.read(&mut Lines::new(&line[..]), self.header.dialect).is_ok()
+                && record.fields().filter(|it| !it.bytes.is_empty()).count() > 1
+                && self.row(&record).is_ok();
+            ensure!(
+                !is_row,
+                "line {number} looks like a row, but the header is line {}; keep one header, and no row above it",
+                self.header.line
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails once the file has had both a number that was read by a guess, and a decimal comma.
+    fn check_marks(&self, record: &Record, marks: &mut Marks) -> Result<()> {
+        if self.decimal != Decimal::LikelyPoint {
+            return Ok(());
+        }
+        for (field, column) in record.fields().zip(&self.header.columns) {
+            let Some(column) = column.filter(|it| matches!(it.ty, Type::Int | Type::Real)) else {
+                continue;
+            };
+            let text = str::from_utf8(field.bytes)?.trim();
+            ensure!(
+                !marks.conflict(text),
+                "column {} has {text:?}, and an earlier number is written otherwise, so one such as 1.234 may have been misread; \
+                 say what comes before a fraction, with --decimal . or --decimal , and check any rows that were written",
+                column.name
+            );
+        }
+        Ok(())
+    }
+
     /// Whether it is a blank line, or a row that was cleared in a spreadsheet.
     fn is_blank(&self, record: &Record) -> bool {
         let is_alone = record.fields().len() == 1;
@@ -112,6 +153,14 @@ impl Reader<'_> {
         let is_null = is_marked
             || !is_textual(column) && ["", BACKSLASH_N, "NULL", "null"].contains(&text.trim());
         if is_null {
+            ensure!(
+                column.nullable
+                    || !column.default.is_null()
+                    || !is_textual(column)
+                    || !text.is_empty(),
+                r"column {} needs a value; if an empty field means empty text, give --null '\N'",
+                column.name
+            );
             return Ok((column.nullable || !text.trim().is_empty()).then_some(Json::Null));
         }
         if text == BACKSLASH_N && self.null.is_none() && !field.is_quoted {
