@@ -376,6 +376,8 @@ impl CatchUp {
         // what it vouches for covers all that this edge's lost disk had called safe.
         let Some(peer) = self.peers.get_mut(&from) else { return Ok(()) };
         let Some(question) = peer.take_question(answer.nonce) else { return Ok(()) };
+        // A long question's last acknowledgement may come after its answer, and would shut out the next.
+        io.links.withdraw(from, Topic::Ask);
         if parts.edits.is_early(&answer.edits) {
             peer.open = Some(Question { early_answer: Some(Box::new(answer)), ..question });
             return Ok(());
@@ -399,6 +401,9 @@ impl CatchUp {
         parts.roll_call.on_answer(from, answer.roll_call, io.disk);
         for batch in &answer.carried {
             parts.ledgers.take(batch, &batch.updates()?, Some(from), &mut parts.tree, io);
+            if answer.has_third_copies {
+                parts.ledgers.note_durable(batch.id);
+            }
         }
         peer.next_carried = answer.next_carried;
         if peer.next_carried.is_some() {
@@ -503,6 +508,9 @@ pub(super) fn answer(
             is_caught_up: !identity.catching_up,
             vouches: parts.quorum.vouches_for(from),
             absences: parts.quorum.absences_of(from),
+            has_third_copies: carried
+                .iter()
+                .all(|it| parts.ledgers.has_copy_beside(from, it.id, io.links)),
             carried,
             next_carried,
             summaries: (ask.summaries.iter())

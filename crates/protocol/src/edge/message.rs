@@ -34,6 +34,17 @@ pub(super) struct Envelope {
     pub era: u64,
     pub message: Message,
     pub places: Places,
+    pub resting: Option<Resting>,
+}
+
+/// Says that a message's totals count batches which are not known to be on three disks, but are on the receiver's.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Resting {
+    /// The receiver's run that has them.
+    #[serde(with = "postcard::fixint::le")]
+    pub run: u64,
+    /// Those that it may not have yet.
+    pub enclosed: Vec<Batch>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -212,6 +223,8 @@ pub(super) struct Answer {
     pub absences: Option<Absences>,
     /// A page of the batches that the sender carries for the asker's ledgers, if it asked for one.
     pub carried: Vec<Batch>,
+    /// Each of them is on a disk of neither the sender nor the asker too.
+    pub has_third_copies: bool,
     /// Where the next page begins, if there is one.
     pub next_carried: Option<BatchId>,
     pub summaries: Vec<(LedgerId, Summary)>,

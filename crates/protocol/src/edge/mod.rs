@@ -303,7 +303,10 @@ impl Edge {
         self.lag.note_message(from, is_new_session, now);
         if is_new_session {
             self.parts.ledgers.on_new_session(from, now);
+            let held = self.links.confirmations.held_by(from);
             self.parts.ledgers.recopy(self.links.confirmations.forget(from), now);
+            let io = &Io { now, disk, links: &mut self.links, counts: &mut self.counts };
+            self.parts.ledgers.forget_holder(from, held, io);
             self.parts.quorum.on_new_session(from);
             self.heirs.on_new_session(from);
         }
@@ -328,7 +331,13 @@ impl Edge {
         if envelope.era == self.links.era() && !may_be_dead {
             self.confirm_version(disk);
         }
-        let (is_understood, message) = (self.understands(&envelope), envelope.message);
+        let is_understood = self.understands(&envelope);
+        let Envelope { message, resting, .. } = envelope;
+        // What an earlier run had may have gone with its disk. And a retired edge takes no batch.
+        if resting.as_ref().is_some_and(|it| it.run != self.links.run() || self.is_retired()) {
+            *self.counts.events.entry("totals_without_their_batches_dropped").or_default() += 1;
+            return Ok(());
+        }
         if !is_understood {
             self.on_other_era(from, &message, now, disk);
             return Ok(());
@@ -341,6 +350,9 @@ impl Edge {
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
         let Parts { amendments, edits, ledgers, tree, own_adds, roll_call, quorum, .. } =
             &mut self.parts;
+        if let Some(resting) = resting {
+            ledgers.bear_totals(from, &resting.enclosed, tree, io)?;
+        }
         match message {
             Message::Hello(hello) => {
                 let is_first = io.links.hear_hello(from, &hello, now);
@@ -597,8 +609,7 @@ impl Edge {
         parts.save_shown(io.disk);
         let packs = parts.edits.safe.take_packs().into_iter();
         let packs = packs.map(|(id, bytes)| Output::Pack { id, bytes });
-        let (taken, safe) = parts.ledgers.progress();
-        self.links.release(taken, safe, now);
+        parts.ledgers.release_totals(io);
 
         let soon =
             if self.has_deadlines() || self.is_behind() { now + POLL_MS } else { Millis::MAX };

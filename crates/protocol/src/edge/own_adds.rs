@@ -19,7 +19,7 @@ use super::{
     ledger::Ledgers,
     tree::{Entries, Node, Scope, Slot, Tree},
 };
-use crate::{Epoch, LedgerId, Updates, batch::BatchId};
+use crate::{Epoch, LedgerId, Storage, Updates, batch::BatchId};
 
 /// A stamp with more prior totals than this, which is 32 KB, has none.
 const PRIORS_MAX: usize = 4096;
@@ -78,7 +78,8 @@ impl Priors {
         updates: &Updates,
         epoch: Epoch,
         ledgers: &mut Ledgers,
-        tree: &Tree,
+        tree: &mut Tree,
+        disk: &mut dyn Storage,
     ) -> Self {
         let scopes = tree.scopes(ledger);
         if scopes.len() * updates.cells().len() > PRIORS_MAX {
@@ -91,7 +92,7 @@ impl Priors {
                 Scope::Under(node) => (node, node),
                 Scope::All => (tree.shape.root(), tree.shape.root_with(ledger)),
             };
-            let mut totals = ledgers.durable_totals(held, &known, tree).into_iter();
+            let mut totals = ledgers.durable_totals(held, &known, tree, disk).into_iter();
             let totals = slots.iter().map(|slot| slot.and_then(|_| totals.next()).unwrap_or(0));
             (named, totals.map(u64::to_le_bytes).collect())
         };

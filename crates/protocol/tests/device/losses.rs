@@ -152,6 +152,8 @@ fn a_phone_is_reset_when_a_total_from_lost_disks_hides_its_later_impressions() {
     cluster.cut_off.insert(2);
     cluster.add_safely(1, 6);
     cluster.run(3_000);
+    let stand_in = (3..6).find(|&it| cluster.edge(it).carried_ledgers().next().is_some());
+    cluster.wipe(stand_in.unwrap());
     cluster.lose_both();
     assert!(phone.sync(&mut cluster, 0).current);
     phone.show(1, 4);

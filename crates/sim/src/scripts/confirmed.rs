@@ -294,8 +294,8 @@ fn an_add_is_not_lost_with_an_earlier_one_of_its_edge() -> Result<()> {
     world.wipe(A);
     world.network.mend(&[apart, from_d].concat());
     world.run_for(20_000)?;
-    // A had reported its total of 11, which would pass for the add. But the book lacks only the 1.
-    assert_eq!(world.status(B).ledgers[0].uncounted, 1);
+    // A had reported its total of 11, which would pass for the add. E was given both for that.
+    assert_eq!(world.status(B).ledgers[0].uncounted, 0);
     assert_eq!(add(&mut world, B, 100)?, Durability::Safe);
     assert_eq!(world.read_edge(B)?.levels[&(relation("impressions"), KEY)].up, 111);
     Ok(())

@@ -13,7 +13,7 @@ const F: EdgeId = EdgeId(5);
 
 impl World {
     /// Adds to key 0 over HTTP, and gives what the client is told.
-    fn add_and_wait(&mut self, edge: EdgeId, amount: i64) -> Result<Told> {
+    pub(super) fn add_and_wait(&mut self, edge: EdgeId, amount: i64) -> Result<Told> {
         let write = self.tally_write((relation("impressions"), 0, TallyOp::Add(amount)));
         let claim = self.write_safely_at(edge, write)?;
         self.run_for(5000)?;
@@ -32,17 +32,17 @@ impl World {
         Ok(device.stage(WriteId(device.status().saved)))
     }
 
-    fn impressions(&self) -> Result<Vec<u64>> {
+    pub(super) fn impressions(&self) -> Result<Vec<u64>> {
         self.layout.edges().map(|edge| self.read_level(edge, "impressions")).collect()
     }
 
-    /// Leaves a total of `amount` on the edges that are not `deaf`, whose batch has died with A and B.
+    /// Leaves a total of `amount` on the edges that are not `deaf`, whose batch has died with A, B and a stand-in.
     fn outlive_a_batch_of(&mut self, amount: i64, deaf: &[EdgeId]) -> Result<Vec<Route>> {
         let routes = self.cut_off(deaf);
         self.run_for(5000)?;
         assert_eq!(self.add_and_wait(A, amount)?, Told::Safe);
         self.run_for(5000)?;
-        [A, B].into_iter().for_each(|edge| self.wipe(edge));
+        [vec![A, B], self.carriers()].concat().into_iter().for_each(|edge| self.wipe(edge));
         Ok(routes)
     }
 
@@ -58,6 +58,11 @@ impl World {
             self.run_for(gap_ms)
         })
     }
+}
+
+/// Two keepers fold at once without a silent third, and so need no stand-in.
+fn with_eager_pacts() -> Result<World> {
+    settled_with(6, Tuning { unfolded_bytes: 0, ..Tuning::default() })
 }
 
 /// A total of 5 is lost, and the search for its batch waits for F. Returns F's routes.
@@ -93,7 +98,7 @@ fn an_edge_stamps_its_adds_for_another_ledger_than_the_one_with_a_lost_total() -
 #[test]
 fn a_lost_total_is_found_though_adds_go_on_under_it() -> Result<()> {
     for (gap_ms, delay_ms) in [(50, 20), (100, 20), (200, 20), (500, 20), (50, 200), (50, 400)] {
-        let mut world = settled(6)?;
+        let mut world = with_eager_pacts()?;
         let routes = world.outlive_a_batch_of(1000, &[C])?;
         world.network.mend(&routes);
         world.mix.weather.delay_ms = delay_ms;
@@ -144,7 +149,7 @@ fn known_issue_a_keeper_that_restarts_during_the_search_calls_a_hidden_add_safe(
 #[should_panic(expected = "an add is called safe under a total that its keeper has heard")]
 fn known_issue_an_add_under_a_lost_total_is_called_safe_for_four_rounds() {
     let is_hidden_and_safe_after = |pause_ms| {
-        let mut world = settled(6)?;
+        let mut world = with_eager_pacts()?;
         // Only F keeps the total, and it is away while the keepers recover.
         let routes = world.cut_off(&[C, D, E]);
         world.run_for(5000)?;
@@ -228,13 +233,14 @@ fn one_lost_disk_and_one_lost_witness_put_no_add_in_doubt() -> Result<()> {
     world.run_for(4000)?;
     world.add_and_wait(A, 5)?;
     world.network.mend(&away);
-    let apart = world.cut_off(&[A, B]);
+    let stand_ins = world.carriers();
+    let apart = world.cut_off(&[&[A, B][..], &stand_ins].concat());
     world.run_for(8000)?;
     assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved, "the script has gone astray");
     world.kill(B);
     world.node(B).disk.vouched = false;
     world.network.mend(&apart);
-    let away = world.isolate(A);
+    let away = world.cut_off(&[&[A][..], &stand_ins].concat());
     world.run_for(6000)?;
     world.network.mend(&away);
     assert_eq!(world.visit(&[C; 4])?, Stage::Folded);

@@ -319,7 +319,7 @@ fn a_total_from_lost_disks_does_not_cover_for_a_smaller_write_that_is_lost() -> 
     let routes = world.isolate(C);
     world.add_a_probe_at(A)?;
     world.run_for(3000)?;
-    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    [vec![A, B], world.carriers()].concat().into_iter().for_each(|edge| world.wipe(edge));
     world.network.mend(&routes);
     assert!(world.heal_and_judge().is_err_and(|why| why.to_string().contains("has counted 0b0")));
     Ok(())

@@ -1,6 +1,7 @@
 //! The first seeds of each kind, and scripts: for each history that once failed, and for those that
 //! random search misses. No test pins a seed, since a seed's path follows the protocol.
 
+mod barrier;
 mod catching_up;
 mod changes;
 mod confirmed;
@@ -506,7 +507,7 @@ fn a_ledger_that_lost_all_its_disks_says_so_and_calls_nothing_safe() -> Result<(
     Ok(())
 }
 
-/// Ledger 0 publishes a count and loses two disks, while its third keeper has never heard a mate.
+/// Ledger 0 publishes a count and loses its three copies, while its third keeper has never heard a mate.
 fn with_an_unfounded_ledger_lost() -> Result<World> {
     let mut world = World::new(1, Mix::quiet(6));
     let routes = world.isolate(C);
@@ -515,7 +516,7 @@ fn with_an_unfounded_ledger_lost() -> Result<World> {
     let write = world.tally_write((relation("impressions"), 1, TallyOp::Add(1)));
     world.write_at(A, write, false);
     world.run_for(5000)?;
-    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    [vec![A, B], world.carriers()].concat().into_iter().for_each(|edge| world.wipe(edge));
     world.network.mend(&routes);
     world.run_for(8000)?;
     world.hand_over_a_probe(0, A)?;

@@ -228,7 +228,12 @@ impl KeepersTotals {
         });
         if let Some(&member) = members.iter().cycle().nth(self.tries) {
             io.note("totals_sent_to_member");
-            io.send(member, Message::KeepTotals(id, self.node, self.entries.clone()));
+            let message = Message::KeepTotals(id, self.node, self.entries.clone());
+            // As a rule they passed the barrier at the keeper, and need not wait for this edge's own ledgers.
+            match parts.ledgers.has_heard_exposed(id.ledger) {
+                true => io.links.send_totals(member, message),
+                false => io.send(member, message),
+            }
             (self.send_at, self.tries) = (io.now + DETOUR_MS, self.tries + 1);
         }
     }

@@ -106,7 +106,8 @@ pub(super) fn stamp(
         let batch = Batch::stamp(home, writer, base, &packed, body)?;
         if commit == Commit::PerhapsLater {
             let epoch = restoration(parts);
-            stamp.priors = Priors::take(home, &packed, epoch, &mut parts.ledgers, &parts.tree);
+            stamp.priors =
+                Priors::take(home, &packed, epoch, &mut parts.ledgers, &mut parts.tree, io.disk);
             parts.own_adds.note_prepared(batch.id, &packed, &parts.tree);
         }
         stamp.batch = Some(batch);

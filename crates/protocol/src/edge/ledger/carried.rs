@@ -39,6 +39,7 @@ impl Ledgers {
         let last = self.overlaid.entry((id.ledger, id.writer)).or_default();
         *last = id.last.max(*last);
         io.disk.put(&overlaid_key(id), &stored::encode(&((id.ledger, id.writer), *last)));
+        self.expose(id, io.now, io);
     }
 
     pub(super) fn is_overlaid(&self, id: BatchId) -> bool {

@@ -4,6 +4,8 @@
 //! that confirmed it has started again since. And a client is told "safe" only of a copy that this
 //! edge [would recover](crate::edge::Parts::would_recover).
 
+use std::collections::BTreeSet;
+
 use super::{Ledgers, Offered, pile::Pile};
 use crate::{
     EdgeId, Millis,
@@ -48,7 +50,8 @@ impl Ledgers {
             self.offers.entry(mate).or_default().push(Offered::Id(id));
         }
         if tries > 0 && self.holds(id) {
-            self.offer_stand_in(id, tries - 1, |edge| counts(edge) && !mates.contains(&edge), io);
+            let edges = io.links.alive(io.now).filter(|it| counts(*it) && !mates.contains(it));
+            self.offer_stand_in(id, tries - 1, edges.collect(), io);
         }
     }
 
@@ -92,21 +95,21 @@ impl Ledgers {
         if self.is_served(id.ledger, io.now) {
             return false;
         }
-        let keepers = self.layout.keepers(id.ledger).to_vec();
-        self.offer_stand_in(id, tries, |edge| !keepers.contains(&edge), io)
+        let edges = io.links.alive(io.now).filter(|&it| !self.is_keeper(it, id.ledger));
+        self.offer_stand_in(id, tries, edges.collect(), io)
     }
 
-    /// Sends a batch to the next edge that `is_fit`, and says whether there was one. An edge in
+    /// Sends a batch to the next of `edges`, and says whether there was one. An edge in
     /// another failure domain is preferred.
-    fn offer_stand_in(
+    pub(super) fn offer_stand_in(
         &mut self,
         id: BatchId,
         tries: usize,
-        is_fit: impl Fn(EdgeId) -> bool,
+        edges: BTreeSet<EdgeId>,
         io: &mut Io,
     ) -> bool {
-        let mut edges = Vec::from_iter(io.links.alive(io.now));
-        edges.retain(|&edge| is_fit(edge) && !self.layout.is_retired(edge));
+        let mut edges = Vec::from_iter(edges);
+        edges.retain(|&edge| !self.layout.is_retired(edge));
         edges.retain(|&edge| !io.links.is_clogged(edge, io.now));
         if edges.iter().any(|&edge| !self.layout.share_domain(self.me, edge)) {
             edges.retain(|&edge| !self.layout.share_domain(self.me, edge));

@@ -198,9 +198,8 @@ impl Book {
         if node != self.id.into() {
             return tree.sum_under(node, slot);
         }
-        let counted = self.safe_at_least(slot).saturating_add(self.withheld.shown_total(slot));
         // A seal has its own rule for the totals that it has kept.
-        counted.max(self.seal.as_ref().map_or(0, |seal| seal.published.get(slot)))
+        self.shown_sum(slot).max(self.seal.as_ref().map_or(0, |seal| seal.published.get(slot)))
     }
 
     /// Drops the excesses that are explained or passed, and finds new ones.

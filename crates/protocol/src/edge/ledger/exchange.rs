@@ -11,7 +11,7 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        links::{Session, Written},
+        links::Session,
         message::Message,
         tree::{Entries, Tree},
         tuning::DETOUR_MS,
@@ -32,6 +32,10 @@ pub(in crate::edge) enum Offered {
     Batch(Batch),
     /// From a carrier whose client waits for totals that reflect the batch.
     Inquiry(Batch),
+    /// From a mate that has just been sent the batch by another. It has no answer.
+    Held(BatchId),
+    /// From a mate: the batch has its third copy on a stand-in, or is folded without one. It has no answer.
+    Durable(BatchId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -55,7 +59,7 @@ pub(in crate::edge) struct Holding {
 impl Offered {
     fn bytes(&self) -> usize {
         match self {
-            Self::Id(_) => size_of::<BatchId>(),
+            Self::Id(_) | Self::Held(_) | Self::Durable(_) => size_of::<BatchId>(),
             Self::Batch(batch) | Self::Inquiry(batch) => size_of::<Batch>() + batch.body.len(),
         }
     }
@@ -107,6 +111,14 @@ impl Ledgers {
     ) -> Option<Holding> {
         let (id, forked, totals) = match offer {
             Offered::Id(id) => (*id, false, None),
+            &Offered::Held(id) => {
+                self.note_holder(from, id, io);
+                return None;
+            }
+            &Offered::Durable(id) => {
+                self.note_durable(id);
+                return None;
+            }
             Offered::Batch(batch) | Offered::Inquiry(batch) => {
                 let updates = batch.updates().ok()?;
                 let forked = self.take(batch, &updates, Some(from), tree, io);
@@ -123,7 +135,7 @@ impl Ledgers {
         let standing = self.standing(id, forked);
         let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
         let on_disk = is_counted || self.pile.get(id).is_some();
-        io.links.confirmations.note(from, Written::Batch(id));
+        self.note_holder(from, id, io);
         self.note_copy(id, tree, io.disk);
         let book = self.books.get(&id.ledger);
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
@@ -158,7 +170,7 @@ impl Ledgers {
         for holding in holdings {
             let Holding { id, on_disk, standing, is_destroyed, ref totals, .. } = holding;
             if on_disk {
-                io.links.confirmations.note(from, Written::Batch(id));
+                self.note_holder(from, id, io);
                 self.note_copy(id, tree, io.disk);
             }
             let is_served = standing.is_some() && !holding.is_unpublished;
@@ -212,6 +224,7 @@ impl Ledgers {
             self.end_wait(id, &self.mates_in(id.ledger), io.now);
             if let Some(held) = self.pile.remove(id) {
                 self.cancel(id, held.asking);
+                self.note_durable(id);
                 Pile::erase(id, io.disk);
             }
         }
@@ -271,6 +284,7 @@ impl Ledgers {
         self.retry_overdue(io);
         self.run_errands(io);
         self.find_stand_ins(io);
+        self.find_third_disks(io);
         for (to, offers) in std::mem::take(&mut self.offers) {
             let mut offers = offers.into_iter().peekable();
             while offers.peek().is_some() {

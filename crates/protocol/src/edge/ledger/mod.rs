@@ -9,6 +9,7 @@
 //! current session, to a question about that very batch.
 
 mod adoption;
+mod barrier;
 mod book;
 mod carried;
 mod comparison;
@@ -39,6 +40,7 @@ use std::{
 };
 
 pub(super) use adoption::{FoldedAnswer, FoldedAsk};
+use barrier::Barrier;
 use book::Book;
 pub(crate) use book::migrate_sealed_books;
 use copying::Recopy;
@@ -87,6 +89,7 @@ pub(super) struct Ledgers {
     books: BTreeMap<LedgerId, Book>,
     given_up: BTreeMap<LedgerId, GivenUp>,
     pile: Pile,
+    barrier: Barrier,
     /// The lone batches that the tree has and no book does: of books that are gone.
     former: Withheld,
     /// For each writer with an add in the tree's overlay that may not be folded yet, the end of its last.
@@ -161,6 +164,7 @@ impl Ledgers {
             books,
             given_up,
             pile,
+            barrier: Barrier::default(),
             former: Withheld::default(),
             overlaid: Self::load_overlaid(io.disk)?,
             has_released: false,
@@ -175,6 +179,7 @@ impl Ledgers {
             undrained: BTreeSet::new(),
         };
         ledgers.load_former(tree, io.disk);
+        ledgers.open_barrier(io);
         ledgers.recopy(ledgers.pile.ids().collect(), io.now);
         for id in Vec::from_iter(ledgers.pile.ids()) {
             match ledgers.keeps(id.ledger) {
@@ -266,6 +271,7 @@ impl Ledgers {
             book.is_some_and(|it| it.mates.iter().all(|&m| !io.links.is_alive(m, io.now)));
         let stand_in_at = is_lone.then_some(io.now + if is_alone { 0 } else { DETOUR_MS });
         self.pile.insert(batch, admitted.unwrap_or_default(), stand_in_at, io.disk);
+        self.admit_to_barrier(id, from, io);
         let Some(book) = self.books.get_mut(&id.ledger) else {
             self.carry(id, io.now + if from.is_some() { 0 } else { RETRY_MS }, io);
             return false;
@@ -281,7 +287,8 @@ impl Ledgers {
         forked
     }
 
-    /// The first keeper to get a batch sends it to its mates. The others only ask about it.
+    /// The first keeper to get a batch sends it to its mates. The others tell each other at once that
+    /// they have it, since their totals wait for that, and ask about it later.
     fn pass_on(&mut self, batch: &Batch, from: Option<EdgeId>, io: &Io) {
         let mates = &self.books[&batch.id.ledger].mates;
         let is_first = from.is_none_or(|from| !mates.contains(&from));
@@ -293,6 +300,9 @@ impl Ledgers {
                 courier.note_sent(batch.id, batch.body.len(), io.now);
                 self.offers.entry(mate).or_default().push(Offered::Batch(batch.clone()));
             } else {
+                if !is_first && may_hear && from != Some(mate) {
+                    self.offers.entry(mate).or_default().push(Offered::Held(batch.id));
+                }
                 // On a grid, so that many questions share a message.
                 courier.plan(
                     batch.id,
@@ -349,6 +359,7 @@ impl Ledgers {
             self.cancel(spent, mates.iter().copied());
             // A lone batch is dropped too, if the same updates have been folded from another.
             self.release(spent, tree, io.disk);
+            self.announce_durable(spent, io);
         }
     }
 
@@ -388,13 +399,15 @@ impl Ledgers {
         self.books.get(&ledger).map_or(is_said_to_be, Book::is_destroyed)
     }
 
-    /// How many batches clients have brought, and how many of the first of them no total waits for.
-    ///
-    /// A carried batch is in no total until a keeper has it too. If totals waited for it, keepers'
-    /// answers would wait for each other, all around the cluster.
+    /// How many batches clients have brought, and how many came before the first that is counted
+    /// here and has no second copy.
     pub fn progress(&self) -> (u64, u64) {
-        self.pile
-            .progress(|id| self.keeps(id.ledger) || self.former.has(id) || self.is_overlaid(id))
+        self.pile.progress(|id| self.shows(id))
+    }
+
+    /// Whether this edge itself has put a batch that it holds into its totals, or will.
+    fn shows(&self, id: BatchId) -> bool {
+        self.keeps(id.ledger) || self.former.has(id) || self.is_overlaid(id)
     }
 
     pub fn standing(&self, id: BatchId, forked: bool) -> Option<Standing> {

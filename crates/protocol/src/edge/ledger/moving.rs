@@ -54,6 +54,9 @@ impl Ledgers {
         }
         self.couriers.clear();
         self.offers.clear();
+        self.expose_kept(io);
+        // The tree still has what the books that are gone had counted.
+        self.mark_carried(true, io.disk);
         self.set_alone(is_alone, tree, io);
     }
 

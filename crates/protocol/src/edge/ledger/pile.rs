@@ -62,6 +62,12 @@ pub(super) struct Held {
     weight_bytes: usize,
 }
 
+impl Held {
+    pub fn body_bytes(&self) -> usize {
+        self.weight_bytes - OVERHEAD_BYTES
+    }
+}
+
 /// What is stored in front of a batch's updates.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header {

@@ -270,6 +270,13 @@ impl Ledgers {
             seal.judge(id, updates, 0..updates.len(), &slots, cells, |_, _, fate| {
                 seq += 1;
                 match runs.last_mut() {
+                    // A device knows a write by its last update, so a doubt reaches to the end of it.
+                    Some((_, last))
+                        if *last + 1 == seq
+                            && !updates.is_between_writes((*last - id.after) as usize) =>
+                    {
+                        *last = seq
+                    }
                     _ if !fate.is_in_doubt() => {}
                     Some((_, last)) if *last + 1 == seq => *last = seq,
                     _ => runs.push((seq - 1, seq)),

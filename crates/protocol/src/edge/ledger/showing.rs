@@ -129,8 +129,7 @@ impl Ledgers {
 
     /// What this edge's own books have counted and shown of a sum.
     pub fn shown_total(&self, slot: Slot) -> u64 {
-        let shown = |it: &Book| [it.safe_at_least(slot), it.withheld.shown_total(slot)];
-        self.books.values().flat_map(shown).fold(0, u64::saturating_add)
+        self.books.values().map(|book| book.shown_sum(slot)).fold(0, u64::saturating_add)
     }
 
     /// About how many cells have counts that the tree does not show yet.
@@ -158,6 +157,11 @@ fn beyond_headroom(slice: &Slice, cells: &CellList, publisher: &Publisher) -> Ve
 }
 
 impl Book {
+    /// What it has counted and shown of a sum.
+    pub(super) fn shown_sum(&self, slot: Slot) -> u64 {
+        self.safe_at_least(slot).saturating_add(self.withheld.shown_total(slot))
+    }
+
     pub(super) fn show_all(&mut self, tree: &mut Tree) {
         self.show_with(|_| true, tree);
     }

@@ -23,7 +23,7 @@ use crate::{
     LedgerId, Storage,
     batch::BatchId,
     cell::CellList,
-    edge::tree::{Cells, Node, Slot, Tree, Vector},
+    edge::tree::{Cells, Slot, Tree, Vector},
     ranges::Runs,
     storage::Space,
 };
@@ -189,14 +189,6 @@ impl Ledgers {
             Combine::Max if withheld > 0 => 0,
             _ => total.saturating_sub(withheld),
         }
-    }
-
-    /// The totals of `slots` at a node, as far as they may leave this edge now.
-    pub fn durable_totals(&mut self, node: Node, slots: &[Slot], tree: &Tree) -> Vec<u64> {
-        slots
-            .iter()
-            .map(|&slot| self.less_withheld(tree.total_of(node, slot), slot, tree))
-            .collect()
     }
 
     /// Whether devices are not yet sent all that has been counted of this batch's updates. A lone

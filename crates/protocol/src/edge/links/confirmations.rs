@@ -1,4 +1,5 @@
-//! Which edge has said that it has which write on disk. This alone decides what is called safe.
+//! Which edge has said that it has which write on disk. This alone decides what is called safe, and
+//! which totals may leave.
 //!
 //! Invariant: it holds only the word of each peer's present run. A peer that starts again may have
 //! lost its disk, so all that it said is forgotten.
@@ -55,6 +56,16 @@ impl Confirmations {
             }
             Written::Batch(id) => self.batches.get(&id).into_iter().flatten().any(|&it| counts(it)),
         }
+    }
+
+    /// The peers that have a batch.
+    pub fn holders(&self, id: BatchId) -> impl Iterator<Item = EdgeId> {
+        self.batches.get(&id).into_iter().flatten().copied()
+    }
+
+    /// The batches that `peer` has.
+    pub fn held_by(&self, peer: EdgeId) -> Vec<BatchId> {
+        self.batches.iter().filter(|(_, peers)| peers.contains(&peer)).map(|(&id, _)| id).collect()
     }
 
     /// Notes that `peer` has stored totals which count a batch, though not the batch.

@@ -9,7 +9,7 @@ mod parcels;
 mod silences;
 mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use confirmations::Confirmations;
@@ -22,10 +22,10 @@ pub(super) use window::Places;
 use window::Window;
 
 use super::{
-    message::{Arrived, Envelope, Hello, Message, Piece, Topic},
+    message::{Arrived, Envelope, Hello, Message, Piece, Resting, Topic},
     tuning::{REQUEST_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
 };
-use crate::{EdgeId, Millis, Output, wire};
+use crate::{EdgeId, Millis, Output, batch::Batch, wire};
 
 /// Offers of up to this many pieces go whole, and so never wait for room.
 const WHOLE_OFFER_PIECES: usize = 8;
@@ -56,7 +56,7 @@ pub(super) struct Links {
     outputs: Vec<Output>,
     /// Messages with totals in them, that have been sent since the last `release`.
     counted: Vec<(EdgeId, Message)>,
-    withheld: VecDeque<Withheld>,
+    withheld: Vec<Withheld>,
 }
 
 #[derive(Default)]
@@ -77,10 +77,19 @@ struct Peer {
 }
 
 struct Withheld {
+    to: EdgeId,
+    message: Message,
     barrier: u64,
-    /// When the clients that wait for some of them have been answered without.
-    useless_at: Millis,
-    messages: Vec<(EdgeId, Message)>,
+    since: Millis,
+}
+
+/// Whether a message with totals may leave.
+pub(super) enum Clearance {
+    Held,
+    /// Every write under them is on three disks.
+    Free,
+    /// Those that are not are on the receiver's, or are enclosed.
+    RestingOnReceiver(Vec<Batch>),
 }
 
 impl Links {
@@ -96,7 +105,7 @@ impl Links {
             parcels: Parcels::new(piece_bytes),
             outputs: Vec::new(),
             counted: Vec::new(),
-            withheld: VecDeque::new(),
+            withheld: Vec::new(),
         }
     }
 
@@ -239,6 +248,16 @@ impl Links {
     }
 
     pub fn send(&mut self, to: EdgeId, message: Message, now: Millis) {
+        self.send_resting(to, message, None, now);
+    }
+
+    fn send_resting(
+        &mut self,
+        to: EdgeId,
+        message: Message,
+        resting: Option<Resting>,
+        now: Millis,
+    ) {
         let (topic, whole_bytes) = match message {
             // Offers are never dropped for another. Their senders ask for room first.
             Message::Offer(..) => {
@@ -246,10 +265,11 @@ impl Links {
             }
             _ => (message.topic(), self.piece_bytes),
         };
-        let (is_batches, window) =
-            (message.is_batches(), &mut self.peers.entry(to).or_default().window);
+        let is_batches = message.is_batches() || resting.iter().any(|it| !it.enclosed.is_empty());
+        let window = &mut self.peers.entry(to).or_default().window;
         let places = window.places();
-        let bytes = wire::encode(&Envelope { run: self.run, era: self.era, places, message });
+        let bytes =
+            wire::encode(&Envelope { run: self.run, era: self.era, places, message, resting });
         match topic {
             Some(topic) if bytes.len() > whole_bytes => self.parcels.park(to, topic, bytes),
             _ => {
@@ -289,36 +309,53 @@ impl Links {
         (window.bytes(self.piece_bytes, now), window.unacknowledged_bytes())
     }
 
-    /// Sends a message with totals in it, once every batch that they may count is safe.
-    ///
-    /// Totals merge by max. One that outlived the only disk with its batch would stand above its
-    /// ledger for good, and swallow as many later updates.
+    /// Sends a message with totals in it, once it has passed the barrier: see [`Self::release`].
     pub fn send_totals(&mut self, to: EdgeId, message: Message) {
         self.counted.push((to, message));
     }
 
-    /// Lets totals go whose batches are safe. Both numbers count batches taken from clients.
+    /// Puts the totals of this turn behind `barrier`, and sends all those that `clear` lets go. That
+    /// is given each message's receiver and barrier, and how long it has waited.
     ///
-    /// They wait for as long as that takes, or behind a slow mate none would ever go. Their senders
+    /// They wait for as long as it takes, or behind a slow mate none would ever go. Their senders
     /// make no second one of a topic meanwhile.
-    pub fn release(&mut self, taken: u64, safe: u64, now: Millis) {
-        if !self.counted.is_empty() {
-            let messages = std::mem::take(&mut self.counted);
-            self.withheld.push_back(Withheld {
-                barrier: taken,
-                useless_at: now + REQUEST_MS,
-                messages,
-            });
-        }
-        while let Some(held) = self.withheld.pop_front_if(|held| held.barrier <= safe) {
-            held.messages.into_iter().for_each(|(to, message)| self.send(to, message, now));
-        }
-        self.withheld.retain_mut(|held| {
-            if held.useless_at <= now {
-                held.messages.retain(|(_, message)| message.topic().is_some());
+    pub fn release(
+        &mut self,
+        barrier: u64,
+        now: Millis,
+        mut clear: impl FnMut(&Self, EdgeId, u64, Millis) -> Clearance,
+    ) {
+        let counted = self.counted.drain(..);
+        self.withheld.extend(counted.map(|(to, message)| Withheld {
+            to,
+            message,
+            barrier,
+            since: now,
+        }));
+        for held in std::mem::take(&mut self.withheld) {
+            let waited_ms = now - held.since;
+            match clear(self, held.to, held.barrier, waited_ms) {
+                Clearance::Free => self.send(held.to, held.message, now),
+                Clearance::RestingOnReceiver(enclosed) => {
+                    if let Some(run) = self.peers.get(&held.to).and_then(|peer| peer.run) {
+                        self.send_resting(
+                            held.to,
+                            held.message,
+                            Some(Resting { run, enclosed }),
+                            now,
+                        );
+                    }
+                }
+                // The client that waited for it has been answered without.
+                Clearance::Held if held.message.topic().is_none() && waited_ms >= REQUEST_MS => {}
+                Clearance::Held => self.withheld.push(held),
             }
-            !held.messages.is_empty()
-        });
+        }
+    }
+
+    /// The edges for which totals are withheld.
+    pub fn awaiting_totals(&self) -> BTreeSet<EdgeId> {
+        self.withheld.iter().map(|held| held.to).collect()
     }
 
     /// Takes a piece, and returns the whole message if that was its last.
@@ -339,7 +376,8 @@ impl Links {
 
     /// Whether the last message of `topic` to `edge` is still withheld, or going in pieces.
     pub fn is_sending(&self, edge: EdgeId, topic: Topic) -> bool {
-        let mut waiting = self.withheld.iter().flat_map(|held| &held.messages).chain(&self.counted);
+        let withheld = self.withheld.iter().map(|held| (&held.to, &held.message));
+        let mut waiting = withheld.chain(self.counted.iter().map(|(to, message)| (to, message)));
         self.parcels.is_sending(edge, topic)
             || waiting.any(|(to, message)| *to == edge && message.topic() == Some(topic))
     }

@@ -103,7 +103,7 @@ impl Shape {
         ledgers.flat_map(|&ledger| self.above(ledger))
     }
 
-    fn children(&self, node: Node) -> impl Iterator<Item = Node> {
+    pub fn children(&self, node: Node) -> impl Iterator<Item = Node> {
         let first = u64::from(node.index) * self.fan_out;
         node.level.checked_sub(1).into_iter().flat_map(move |level| {
             let count = self.ledger_count.div_ceil(self.fan_out.pow(level.into()));
