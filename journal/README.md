@@ -40,6 +40,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [dialling](dialling.md): slow name servers, dead addresses, proxies and a public certificate
 - [silent-mistakes](silent-mistakes.md): an edited file, a misspelt role, and a device that may not read
 - [console](console.md): watching a thousand edges from one
+- [console-truth](console-truth.md): why the console said that all was well when it was not
 
 **In a game**
 - [sdks](sdks.md): events are fetched, never called back; and the library's size

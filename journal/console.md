@@ -1,5 +1,7 @@
 # The console: ask when someone looks
 
+**Partly overturned** by [console-truth](console-truth.md): the shared survey, and "No framework".
+
 The starting design says only that there is one.
 
 ## A thousand edges from one page

@@ -5,7 +5,7 @@ use std::{env, time::Instant};
 use anyhow::{Context, Result};
 
 use crate::{
-    faults, python,
+    faults, javascript, python,
     shell::{self, cargo},
     tools,
 };
@@ -21,7 +21,8 @@ const STEPS: [(&str, &str); 5] = [
 ];
 
 pub fn lint_scripts() -> Result<()> {
-    python::check()
+    python::check()?;
+    javascript::check()
 }
 
 pub fn run() -> Result<()> {

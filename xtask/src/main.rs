@@ -5,6 +5,7 @@ mod check;
 mod demo;
 mod faults;
 mod fuzz;
+mod javascript;
 #[cfg(test)]
 mod links;
 mod mutants;

@@ -11,7 +11,10 @@ use driftwood_protocol::Layout;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Digest, EdgeStatus, LedgerReport, copies};
+use crate::{Digest, EdgeStatus, LedgerReport, Severity, copies, verdict};
+
+const DIFFERENCE: &str =
+    "the edges differ, as they do while writes spread; they agree within a minute of the last";
 
 /// Every edge and ledger. The edges were not all asked at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -20,6 +23,12 @@ pub struct ClusterStatus {
     pub ok: bool,
     /// If not, the gravest thing that is wrong, and what to do.
     pub shortfall: Option<String>,
+    /// How much it needs an operator.
+    pub severity: Severity,
+    /// A few lines that sum up the edges and the ledgers.
+    pub summary: String,
+    /// What else an operator should know, though it is no shortfall.
+    pub notes: Vec<String>,
     /// Whether every edge is known to show the same rows.
     pub agree: bool,
     /// By seat.
@@ -87,12 +96,27 @@ impl ClusterStatus {
         let agrees = |edge: &EdgeReport| edge.status.is_some() && edge.differs_in.is_empty();
         let agree = !digests.is_empty() && edges.iter().all(agrees);
         let ledgers = copies::ledgers(&edges, layout);
-        let mut status = Self { ok: false, shortfall: None, agree, edges, ledgers, digests };
-        status.shortfall = status.gravest_trouble();
+        let mut status = Self {
+            ok: false,
+            shortfall: None,
+            severity: Severity::Well,
+            summary: String::new(),
+            notes: Vec::new(),
+            agree,
+            edges,
+            ledgers,
+            digests,
+        };
+        let trouble = status.gravest_trouble();
+        status.notes = verdict::notes(&status);
+        status.severity = Severity::of(&status, trouble.is_some());
+        status.shortfall = trouble.or_else(|| (!agree).then(|| DIFFERENCE.into()));
         status.ok = status.shortfall.is_none();
+        status.summary = verdict::summary(&status);
         status
     }
 
+    /// Rows that differ are no trouble by themselves.
     fn gravest_trouble(&self) -> Option<String> {
         if let Some((id, _)) = self.ledgers.iter().find(|(_, it)| !it.destroyed.is_empty()) {
             return Some(format!(
@@ -118,8 +142,6 @@ impl ClusterStatus {
             "the edges have different versions of the application, as they do while one spreads"
         } else if self.digests.is_empty() {
             "this role may read nothing, so there is nothing to compare; GRANT it SELECT"
-        } else if !self.agree {
-            "the edges differ, as they do while writes spread; they agree within a minute of the last"
         } else {
             return None;
         };

@@ -35,7 +35,11 @@ pub struct LedgerReport {
     pub unfolded_bytes: usize,
     /// By how much its published totals exceed what any keeper has counted, summed over its keys.
     pub uncounted: u64,
-    /// What is wrong with it, if it is not whole.
+    /// Whether it has no trouble, and is not short of its published totals.
+    pub whole: bool,
+    /// Its trouble, or else `sealed`, `short` or `whole`.
+    pub state: String,
+    /// What is wrong with its keepers, if anything.
     pub trouble: Option<String>,
     /// What to do, if anything.
     pub advice: Option<String>,
@@ -86,6 +90,13 @@ impl LedgerReport {
         report.copies = accounts.keys().filter(|seat| !short.contains(seat)).count();
         report.trouble = report.describe_trouble();
         report.advice = report.advise(id, &down);
+        report.whole = report.trouble.is_none() && report.uncounted == 0;
+        report.state = match &report.trouble {
+            Some(trouble) => trouble.clone(),
+            None if report.sealed => "sealed".into(),
+            None if report.uncounted > 0 => "short".into(),
+            None => "whole".into(),
+        };
         report
     }
 

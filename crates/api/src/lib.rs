@@ -16,6 +16,7 @@ mod schema;
 mod sealing;
 mod status;
 mod values;
+mod verdict;
 mod write;
 
 pub use amend::AmendQuery;
@@ -30,13 +31,14 @@ pub use read::{
     Change, Condition, Digest, Digests, Page, ReadRequest, ReadScope, ReadTokenReply,
     ReadTokenRequest, ThresholdRequest, split_event_id,
 };
-pub use schema::{ColumnSchema, RelationKind, RelationSchema, Schema};
+pub use schema::{ColumnSchema, RelationKind, RelationSchema, Schema, Whoami};
 pub use sealing::{Doubts, KeyInDoubt, SealRequest, WriterInDoubt};
 pub use status::{EdgeList, EdgeStatus, Health, LedgerStatus, ProcessCost, Progress, Traffic};
 pub use values::{
     JsonKey, JsonRow, columns_from_json, is_rounded, key_from_json, row_from_json, row_to_json,
     value_from_json, value_from_text, value_to_json, whole_key_from_json,
 };
+pub use verdict::Severity;
 pub use write::{
     CommitRequest, Durability, Operation, PrepareReply, PrepareRequest, WriteReply, WriteRequest,
 };

@@ -15,8 +15,8 @@ pub struct ReadRequest {
     #[serde(default)]
     #[schema(value_type = Vec<Value>)]
     pub key: JsonKey,
-    /// Only rows that match each of these words. A word is a test such as `cap>=100`, or else
-    /// part of any column. A page may then be empty and still have a `next`.
+    /// Only rows that match each of these terms. A term is a test such as `cap >= 100` or
+    /// `name = "Oat milk"`, or else part of any column. A page may then be empty and still have a `next`.
     pub search: Option<String>,
     /// The `next` of the page before.
     pub after: Option<String>,

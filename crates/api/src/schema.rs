@@ -13,6 +13,25 @@ pub struct Schema {
     pub relations: Vec<RelationSchema>,
 }
 
+/// Who the caller is, what it may do besides read and write, and which edge it has reached.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Whoami {
+    /// The token's subject.
+    pub subject: String,
+    /// The token's role.
+    pub role: String,
+    /// Whether it may use the routes that need the role `operator`.
+    pub operates: bool,
+    /// The views of which it may ask why.
+    pub explains: Vec<String>,
+    /// This edge's seat.
+    pub edge: u16,
+    /// This edge's URL, as `/v1/edges` gives it.
+    pub url: Option<String>,
+    /// The version of the application that is in force. The schema changes only when this does.
+    pub application: String,
+}
+
 /// A variable or a view.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RelationSchema {

@@ -2,17 +2,11 @@
 
 use std::{collections::BTreeSet, fmt::Display, path::Path, time::Duration};
 
-use indicatif::HumanCount;
+pub use driftwood_text::counted;
 
 /// A time given in seconds, such as `0.5`.
 pub fn seconds(text: &str) -> anyhow::Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
-}
-
-/// Such as `1 row`, or `40,000 rows`.
-pub fn counted(count: impl TryInto<u64>, noun: &str) -> String {
-    let count = count.try_into().unwrap_or(u64::MAX);
-    format!("{} {noun}{}", HumanCount(count), if count == 1 { "" } else { "s" })
 }
 
 /// Such as `edge 3`, or `edges 1, 2, 5 and 20 more`.

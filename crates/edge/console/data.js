@@ -1,84 +1,169 @@
 // A variable or a view, a page at a time. The edge searches, so its size does not matter here.
 
-import { Refusal, call } from "./api.js";
-import { card, fill, h, table } from "./dom.js";
-import { counted } from "./format.js";
-import { whyCard } from "./why.js";
+import { Refusal, toJson } from "./api.js";
+import { card, h, onText, redraw, sentence, table } from "./dom.js";
+import { counted, duration } from "./format.js";
+import { Poll } from "./poll.js";
+import { WhyCard } from "./why.js";
+
+/** @import { Api, Edge, Replies, Row, Value } from "./api.js" */
+/** @import { Column, Content } from "./dom.js" */
+/** @typedef {{ key: string, row: Row }} KeyedRow */
 
 const PAGE_ROWS = 20;
-/** A search gives way after this many requests, each of which passes over many rows. */
-const REQUESTS_MAX = 10;
+/** A search that took long is repeated only after this many times as long, to spare the edge. */
+const REST_FACTOR = 10;
 
-export function dataPage(poller, relation) {
-  const search = h("input.wide", { id: "search", type: "search", ariaLabel: "Search", placeholder: hint(relation) });
-  const [rows, summary] = [h("", { id: "rows" }), h("span.note", { id: "summary" })];
-  const [back, onward] = ["Previous", "Next"].map((text) => h("button", { id: text.toLowerCase(), disabled: true }, text));
-  const why = relation.kind === "view" ? whyCard(poller, relation) : null;
-  // Where each page so far begins, and what the present one last showed.
-  let [starts, shown] = [[null], null];
+export class DataPage {
+  #edge;
+  #relation;
+  #why;
+  #search = "";
+  /** @type {(string | null)[]} Where each page so far begins. */
+  #starts = [null];
+  /** @type {Row[]} What a search has found, until it first ends. */
+  #found = [];
+  /** @type {Map<string, Row> | null} The rows of the answer before, by key. */
+  #earlier = null;
 
-  const refresh = poller.every(1000, () => readPage(relation, search.value, starts.at(-1)), (page) => {
-    fill(summary, page.mistake ?? `${counted(page.total, "row")} in all`, page.stale && ". This edge is catching up.");
-    summary.classList.toggle("mistake", Boolean(page.mistake));
-    if (JSON.stringify(page.rows) !== JSON.stringify(shown?.rows)) {
-      fill(rows, rowsTable(relation, page.rows, shown?.rows, why));
+  /**
+   * @param {Edge} edge
+   * @param {Api["RelationSchema"]} relation
+   * @param {boolean} mayAskWhy
+   */
+  constructor(edge, relation, mayAskWhy) {
+    this.#edge = edge;
+    this.#relation = relation;
+    this.#why = mayAskWhy ? new WhyCard(edge, relation) : null;
+    /** @type {Poll<Replies["read"] | Refusal>} */
+    this.poll = new Poll((tookMs) => Math.max(1000, REST_FACTOR * tookMs), (signal, progress) => this.#read(signal, progress));
+  }
+
+  close() {
+    this.#why?.close();
+  }
+
+  view() {
+    const { answer, error, ageS } = this.poll;
+    const page = answer instanceof Refusal ? null : answer;
+    const { name, kind, columns } = this.#relation;
+    const number = columns.findLast((column) => column.type === "BIGINT");
+    const search = h("input.wide", {
+      id: "search",
+      type: "search",
+      "aria-label": "Search",
+      placeholder: number ? `Search, or test as in ${number.name} >= 100` : "Search",
+      autocapitalize: "off",
+      onInput: onText((text) => {
+        this.#search = text;
+        this.#turnTo([null]);
+      }),
+    });
+    const isSearch = this.#search.trim() !== "";
+    const remark = () => {
+      if (answer instanceof Refusal) return h("p.note.mistake", sentence(answer.message));
+      if (!page) return !error && h("p.note", isSearch ? "Searching…" : "Reading…");
+      const more = this.#starts.length > 1 ? "more " : "";
+      return !page.rows.length && h("p.note", `No ${more}rows${isSearch ? " match" : ""}.`);
+    };
+    /** @type {(text: string, starts: false | (string | null)[]) => Content} */
+    const turn = (text, starts) =>
+      h("button", { id: text.toLowerCase(), disabled: !starts, onClick: () => starts && this.#turnTo(starts) }, text);
+    const age = page && ageS > 5 && `, as of ${duration(Math.round(ageS))} ago`;
+    const footer = h(
+      "footer",
+      h("span.note", { id: "summary" }, page && `${counted(page.total, "row")} in all`, age, page?.stale && ". This edge is catching up."),
+      h("", turn("Previous", this.#starts.length > 1 && this.#starts.slice(0, -1)), turn("Next", page?.next ? [...this.#starts, page.next] : false)),
+    );
+    const rows = h("", { id: "rows" }, this.#table(answer ? (page?.rows ?? []) : this.#found), remark());
+    const list = card([name, h("span.kind", kind.replace("_", " "))], search, rows, footer);
+    return this.#why ? h(".pair", list, this.#why.view()) : list;
+  }
+
+  /** @param {(string | null)[]} starts */
+  #turnTo(starts) {
+    [this.#starts, this.#found, this.#earlier] = [starts, [], null];
+    this.poll.startAfresh();
+    redraw();
+  }
+
+  /**
+   * The edge gives way after so many rows that do not match, so this goes on until the page is
+   * full or the rows end. Only then is it known that there are no more.
+   * @param {AbortSignal} signal
+   * @param {() => void} progress
+   */
+  async #read(signal, progress) {
+    const question = { relation: this.#relation.name, search: this.#search, stale: true };
+    /** @type {Row[]} */
+    const rows = [];
+    let [after, stale] = [this.#starts.at(-1), false];
+    try {
+      for (;;) {
+        const page = await this.#edge.call("read", signal, { ...question, after, limit: PAGE_ROWS - rows.length });
+        rows.push(...page.rows);
+        [after, stale, this.#found] = [page.next, stale || page.stale, rows];
+        progress();
+        if (after && rows.length < PAGE_ROWS) continue;
+        const last = this.poll.answer;
+        this.#earlier = last && "rows" in last ? new Map(this.#keyed(last.rows).map(({ key, row }) => [key, row])) : null;
+        return { ...page, rows, stale };
+      }
+    } catch (error) {
+      // A mistake in the search belongs beside it.
+      if (error instanceof Refusal && error.code === "invalid") return error;
+      throw error;
     }
-    [back.disabled, onward.disabled, shown] = [starts.length === 1, !page.next, page];
-  });
-  const turnTo = (newStarts) => {
-    [starts, shown, back.disabled, onward.disabled] = [newStarts, null, true, true];
-    refresh();
-  };
-  search.oninput = () => turnTo([null]);
-  back.onclick = () => turnTo(starts.slice(0, -1));
-  onward.onclick = () => turnTo([...starts, shown.next]);
+  }
 
-  const title = [relation.name, h("span.kind", relation.kind.replace("_", " "))];
-  const list = card(title, search, rows, h("footer", summary, h("", back, onward)));
-  return [why ? h(".pair", list, why.element) : list];
-}
+  /** @param {Row} row */
+  #keyOf(row) {
+    return this.#relation.columns.slice(0, this.#relation.key_len).map(({ name }) => row[name]);
+  }
 
-function hint({ columns }) {
-  const number = columns.findLast((column) => column.type === "BIGINT");
-  return number ? `Search, or test as in ${number.name}>=100` : "Search";
-}
+  /**
+   * A view may have several rows under one key, so they are numbered.
+   * @param {Row[]} rows
+   * @returns {KeyedRow[]}
+   */
+  #keyed(rows) {
+    const counts = new Map();
+    return rows.map((row) => {
+      const key = toJson(this.#keyOf(row));
+      counts.set(key, (counts.get(key) ?? 0) + 1);
+      return { key: `${key}${counts.get(key)}`, row };
+    });
+  }
 
-async function readPage(relation, search, after) {
-  let page = { rows: [], next: after };
-  try {
-    for (let requests = 0; requests < REQUESTS_MAX; requests++) {
-      const limit = PAGE_ROWS - page.rows.length;
-      const more = await call("read", { relation: relation.name, search, after: page.next, limit, stale: true });
-      page = { ...more, rows: [...page.rows, ...more.rows] };
-      if (!page.next || page.rows.length >= PAGE_ROWS) break;
+  /** @param {Row[]} rows */
+  #table(rows) {
+    const [earlier, why] = [this.#earlier, this.#why];
+    /** @type {Column<KeyedRow>[]} */
+    const columns = this.#relation.columns.map(({ name, type }) => ({
+      heading: name,
+      style: type === "BIGINT" || type === "DOUBLE PRECISION" ? "number" : undefined,
+      cell: ({ key, row: { [name]: value } }) => {
+        const isFresh = earlier && earlier.get(key)?.[name] !== value;
+        // A new value is a new element, so that it flashes again.
+        const properties = { key: String(value), title: type === "TEXT" ? value : null };
+        return h(isFresh ? "span.value.fresh" : "span.value", properties, shown(type, value));
+      },
+    }));
+    if (why) {
+      columns.push({ heading: "", style: "ask", cell: ({ row }) => h("button.quiet", { onClick: () => why.ask(this.#keyOf(row)) }, "Why?") });
     }
-    return page;
-  } catch (error) {
-    if (error instanceof Refusal && error.code === "invalid") return { rows: [], mistake: error.message };
-    throw error;
+    return table(columns, this.#keyed(rows), ({ key }) => key);
   }
 }
 
-/** Values that differ from those in `earlier` flash. */
-function rowsTable(relation, rows, earlier, why) {
-  const keyOf = (row) => relation.columns.slice(0, relation.key_len).map(({ name }) => row[name]);
-  const before = new Map(earlier?.map((row) => [JSON.stringify(keyOf(row)), row]));
-  const column = ({ name, type }) => {
-    const cell = (row) => {
-      const old = before.get(JSON.stringify(keyOf(row)));
-      const isNew = earlier && JSON.stringify(old?.[name]) !== JSON.stringify(row[name]);
-      return h(isNew ? "span.value.fresh" : "span.value", value(type, row[name]));
-    };
-    return [name, cell, type === "BIGINT" || type === "DOUBLE PRECISION"];
-  };
-  const ask = ["", (row) => h("button.quiet", { onclick: () => why.ask(keyOf(row)) }, "Why?"), true];
-  const columns = [...relation.columns.map(column), ...(why ? [ask] : [])];
-  return [table(columns, rows), !rows.length && h("p.note", "No rows.")];
-}
-
-function value(type, json) {
-  if (json === null) return h("span.note", "NULL");
-  if (type !== "BYTEA") return json.rawJSON ?? String(json);
-  const length = Math.floor((json.replace(/=+$/, "").length * 3) / 4);
-  return [h("code", json.length > 16 ? `${json.slice(0, 16)}…` : json), h("span.note", ` ${counted(length, "byte")}`)];
+/**
+ * @param {string} type
+ * @param {Value} value
+ */
+function shown(type, value) {
+  if (value === null) return h("span.note", "NULL");
+  const text = String(value);
+  if (type !== "BYTEA") return text;
+  const length = Math.floor((text.replace(/=+$/, "").length * 3) / 4);
+  return [h("code", text.length > 16 ? `${text.slice(0, 16)}…` : text), h("span.note", ` ${counted(length, "byte")}`)];
 }

@@ -1,104 +1,103 @@
 // The dataflow graph, from the variables down to the views, with the rate at each node.
 
-import { call } from "./api.js";
-import { card, fill, h, svg } from "./dom.js";
+import { card, dataLink, h, onText } from "./dom.js";
 import { counted, growth, rate } from "./format.js";
+import { NODE, arrange } from "./layout.js";
+import { Poll } from "./poll.js";
+import { Viewport } from "./viewport.js";
 
-const NODE = { width: 300, height: 58, gapX: 28, gapY: 30 };
+/** @import { Api, Edge } from "./api.js" */
+/** @import { Layout, Point } from "./layout.js" */
+/** @typedef {Api["GraphNode"] & { perSecond: number | null }} Node */
+
 /** Rates are over this many answers, since changes come in bursts. */
 const WINDOW = 5;
 
-export function dataflowPage(poller) {
-  const canvas = h(".scroll", { id: "graph" });
-  let [shape, shown, recent] = [null, [], []];
-  poller.every(1000, () => call("graph"), ({ nodes }) => {
-    const newShape = JSON.stringify(nodes.map((node) => [node.label, node.inputs]));
-    if (newShape !== shape) [shape, shown, recent] = [newShape, draw(canvas, nodes), []];
-    recent = [...recent.slice(-WINDOW), { nodes, time: performance.now() / 1000 }];
-    const seconds = recent.at(-1).time - recent[0].time;
-    nodes.forEach((node, place) => {
-      const before = recent[0].nodes[place].activity;
-      const perSecond = seconds && before !== null ? growth(before, node.activity, seconds) : null;
-      const unit = node.kind?.endsWith("counter") ? "added" : "changes";
-      fill(
-        shown[place].figures,
-        node.rows !== null && h("span", counted(node.rows, "row")),
-        node.activity !== null && h("span.rate", `${rate(perSecond)} ${unit}/s`),
-      );
-      for (const part of shown[place].live) part.classList.toggle("live", perSecond > 0);
+export class DataflowPage {
+  #readable;
+  #viewport = new Viewport();
+  /** The one view to show, with what feeds it. Empty for all. */
+  #focus = "";
+  #shape = "";
+  /** @type {Layout | null} Made again only when the shape or the focus changes. */
+  #layout = null;
+  /** @type {{ nodes: Api["GraphNode"][], time: number }[]} */
+  #recent = [];
+
+  /**
+   * @param {Edge} edge
+   * @param {Set<string>} readable The variables and views that have a page.
+   */
+  constructor(edge, readable) {
+    this.#readable = readable;
+    this.poll = new Poll(() => 1000, async (signal) => this.#withRates((await edge.call("graph", signal)).nodes));
+  }
+
+  view() {
+    const nodes = this.poll.answer ?? [];
+    const views = nodes.filter(({ kind }) => kind === "view").map(({ label }) => h("option", { value: label }, label));
+    const onChange = onText((name) => {
+      [this.#focus, this.#layout] = [name, null];
+      this.#viewport.fit();
     });
-  });
-  const legend = h(".legend", h("span", h("i.dot.outline"), "runs on edges"), h("span", h("i.dot.outline.holder"), "on devices too"));
-  const note = h("p.note", "Rates are this edge's. An operator without one is worked out together with the one below it.");
-  return [card("Dataflow", legend, canvas, note)];
-}
-
-/** Returns, for each node, where its figures go and what lights up while it is busy. */
-function draw(canvas, nodes) {
-  const spots = arrange(nodes);
-  const width = Math.max(...spots.map((spot) => spot.x)) + NODE.width;
-  const height = Math.max(...spots.map((spot) => spot.y)) + NODE.height;
-  const wires = svg("svg", { width, height });
-  const shown = nodes.map((node, place) => box(node, spots[place]));
-  nodes.forEach((node, place) => {
-    for (const input of node.inputs) {
-      shown[input].live.push(wires.appendChild(wire(spots[input], spots[place])));
-    }
-  });
-  const sheet = h(".sheet", wires, shown.map(({ live }) => live[0]));
-  Object.assign(sheet.style, { width: `${width}px`, height: `${height}px` });
-  fill(canvas, sheet);
-  return shown;
-}
-
-function box(node, { x, y }) {
-  const [, operator, details] = node.label.match(/^(\S+) ?(.*)$/s);
-  const figures = h(".figures");
-  const element = node.kind
-    ? h("a.node.relation", { href: `#data/${node.label}` }, h("", h("strong", node.label), h("span.kind", node.kind.replace("_", " "))), figures)
-    : h(".node", { title: node.label }, h("", h("strong", operator), figures), h("code", details.replace(/^\[([^[]*)\]$/, "$1")));
-  element.classList.toggle("holder", node.runs_on_holder);
-  const size = { width: `${NODE.width}px`, height: `${NODE.height}px` };
-  Object.assign(element.style, { left: `${x}px`, top: `${y}px`, ...size });
-  return { figures, live: [element] };
-}
-
-function wire(from, to) {
-  const [x1, y1, x2, y2] = [from.x + NODE.width / 2, from.y + NODE.height, to.x + NODE.width / 2, to.y];
-  const middle = (y1 + y2) / 2;
-  return svg("path", { d: `M${x1},${y1} C${x1},${middle} ${x2},${middle} ${x2},${y2}` });
-}
-
-/** Each node just above its first reader, and as near to being over its readers as there is room. */
-function arrange(nodes) {
-  const readers = nodes.map(() => []);
-  const ranks = [];
-  nodes.forEach((node, place) => {
-    node.inputs.forEach((input) => readers[input].push(place));
-    ranks.push(Math.max(0, ...node.inputs.map((input) => ranks[input] + 1)));
-  });
-  for (let place = nodes.length - 1; place >= 0; place--) {
-    if (readers[place].length) ranks[place] = Math.min(...readers[place].map((it) => ranks[it])) - 1;
+    const choice = views.length > 1 && h("select", { id: "focus", "aria-label": "View", onChange }, h("option", { value: "" }, "All views"), views);
+    if (nodes.length) this.#layout ??= arrange(nodes, feeding(nodes, this.#focus));
+    const { width, height, boxes, wires } = this.#layout ?? { width: 1, height: 1, boxes: [], wires: [] };
+    const paths = wires.map(({ from, path }) => h(nodes[from].perSecond ? "path.live" : "path", { d: path }));
+    const graph = this.#viewport.view({ width, height }, [h("svg", { width, height }, paths), boxes.map((box) => this.#box(nodes[box.place], box))]);
+    const legend = h(
+      ".legend",
+      h("span", h("i.dot.outline"), "runs on edges"),
+      h("span", h("i.dot.outline.holder"), "on devices too"),
+      h("span", "Rates are this edge's. An operator without one is worked out with the one below it."),
+    );
+    return card("Dataflow", h(".tools", choice, this.#viewport.controls()), graph, h("footer", legend));
   }
-  const columns = [];
-  for (let rank = Math.max(...ranks); rank >= 0; rank--) {
-    const over = (reader, place) => {
-      const { inputs } = nodes[reader];
-      return columns[reader] + inputs.indexOf(place) - (inputs.length - 1) / 2;
-    };
-    const wish = (place) => readers[place].reduce((sum, it) => sum + over(it, place), 0) / readers[place].length;
-    const row = [...ranks.keys()].filter((place) => ranks[place] === rank);
-    const read = row.filter((place) => readers[place].length).sort((a, b) => wish(a) - wish(b));
-    let free = -Infinity;
-    for (const place of read) free = (columns[place] = Math.max(free, wish(place))) + 1;
-    // What nothing reads goes to the right of all that is below it.
-    for (const place of row.filter((place) => !readers[place].length)) {
-      columns[place] = Math.max(-1, ...columns.filter((column) => column !== undefined)) + 1;
-    }
+
+  /**
+   * @param {Api["GraphNode"][]} nodes
+   * @returns {Node[]}
+   */
+  #withRates(nodes) {
+    const shape = JSON.stringify(nodes.map((node) => [node.label, node.inputs]));
+    if (shape !== this.#shape) [this.#shape, this.#layout, this.#recent] = [shape, null, []];
+    const time = performance.now() / 1000;
+    this.#recent = [...this.#recent.slice(-WINDOW), { nodes, time }];
+    const [first] = this.#recent;
+    return nodes.map((node, place) => {
+      const before = first.nodes[place].activity;
+      const isKnown = time > first.time && before != null && node.activity != null;
+      return { ...node, perSecond: isKnown ? growth(before, node.activity ?? 0, time - first.time) : null };
+    });
   }
-  const left = Math.min(...columns);
-  return ranks.map((rank, place) => ({
-    x: (columns[place] - left) * (NODE.width + NODE.gapX),
-    y: rank * (NODE.height + NODE.gapY),
-  }));
+
+  /**
+   * @param {Node} node
+   * @param {Point} corner
+   */
+  #box({ label, kind, rows, activity, perSecond, runs_on_holder }, { x, y }) {
+    const style = { left: `${x}px`, top: `${y}px`, width: `${NODE.width}px`, height: `${NODE.height}px` };
+    const classes = `${runs_on_holder ? ".holder" : ""}${perSecond ? ".live" : ""}`;
+    const flow = activity != null && h("span.rate", `${rate(perSecond)} ${kind?.endsWith("counter") ? "added" : "changes"}/s`);
+    if (kind) {
+      const properties = { style, title: label, href: this.#readable.has(label) ? dataLink(label) : null, draggable: false };
+      const name = h("", h("strong", label), h("span.kind", kind.replace("_", " ")));
+      return h(`a.node.relation${classes}`, properties, name, h(".figures", rows != null && h("span", counted(rows, "row")), flow));
+    }
+    const [operator] = label.split(" ");
+    const details = label.slice(operator.length + 1).replace(/^\[([^[]*)\]$/, "$1");
+    return h(`.node${classes}`, { style, title: label }, h("", h("strong", operator), h(".figures", flow)), h("code", details));
+  }
+}
+
+/**
+ * The places of the view `name` and of all that it reads. All places, if there is no such view.
+ * @param {Api["GraphNode"][]} nodes
+ * @param {string} name
+ */
+function feeding(nodes, name) {
+  const view = nodes.findIndex(({ kind, label }) => kind === "view" && label === name);
+  const places = new Set(view < 0 ? nodes.keys() : [view]);
+  for (const place of places) nodes[place].inputs.forEach((input) => places.add(input));
+  return [...places].sort((a, b) => a - b);
 }

@@ -1,48 +1,98 @@
-// Builds elements. Text is only ever added as text, so no stored value can become markup.
+// Describes elements, which Preact then patches into the page. An element that has not changed is
+// left alone, so it keeps its scrolling, selection and focus. Text never becomes markup.
 
-/** `h("td.number", { title: "…" }, children…)`. The properties may be left out. */
+import { createElement, render } from "./vendor/preact.js";
+
+/** @typedef {import("./vendor/preact.js").ComponentChildren} Content */
+/** @typedef {"good" | "busy" | "warn" | "bad" | "unknown"} Tone */
+/**
+ * @template Item
+ * @typedef {object} Column
+ * @property {string} heading
+ * @property {(item: Item) => Content} cell
+ * @property {string} [style] The class of its cells, such as `number`.
+ */
+
+/** @type {() => Content} */
+let screen = () => null;
+
+/** @param {() => Content} view Describes the whole page, now and at each `redraw`. */
+export function show(view) {
+  screen = view;
+  render(null, document.body);
+  redraw();
+}
+
+export function redraw() {
+  render(screen(), document.body);
+}
+
+/**
+ * `h("td.number", { title: "…" }, children…)`. The properties may be left out.
+ * @param {string} selector
+ * @param {...(Content | Record<string, unknown>)} children
+ * @returns {Content}
+ */
 export function h(selector, ...children) {
   const [tag, ...classes] = selector.split(".");
-  const element = document.createElement(tag || "div");
-  element.classList.add(...classes);
-  if (children[0]?.constructor === Object) Object.assign(element, children.shift());
-  return fill(element, ...children);
+  const properties = children[0]?.constructor === Object ? Object(children.shift()) : {};
+  return createElement(tag || "div", { class: classes.join(" ") || null, ...properties }, ...children);
 }
 
-export function svg(tag, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  return fill(element, ...children);
-}
+/** @type {(title: Content, extra: Content, ...body: Content[]) => Content} */
+export const card = (title, extra, ...body) => h("section.card", h("header", h("h2", title), extra), ...body);
 
-/** Replaces the children. Lists are spread, and what is false or missing is skipped. */
-export function fill(element, ...children) {
-  element.replaceChildren(...children.flat(Infinity).filter((child) => child || child === 0));
-  return element;
-}
-
-export const card = (title, extra, ...body) =>
-  h("section.card", h("header", h("h2", title), extra), body);
-
-/** `tone` is good, busy, warn or bad. */
+/** @type {(tone: Tone, text: string) => Content} */
 export const badge = (tone, text) => h(`span.badge.${tone}`, text);
 
-/** A column is a heading, the cell of an item, and whether it is a number. */
-export function table(columns, items) {
-  const cell = (tag, isNumber, content) => h(isNumber ? `${tag}.number` : tag, content);
-  const row = (item) => h("tr", columns.map(([, of, isNumber]) => cell("td", isNumber, of(item))));
-  const headings = columns.map(([heading, , isNumber]) => cell("th", isNumber, heading));
-  return h(".scroll", h("table", h("thead", h("tr", headings)), h("tbody", items.map(row))));
+/** @type {(tone: Tone, title: string, ...body: Content[]) => Content} */
+export const banner = (tone, title, ...body) => h(`.banner.${tone}`, h("strong", title), ...body);
+
+/**
+ * An edge's message as a sentence, with what it has in backticks as code.
+ * @param {string} text
+ */
+export function sentence(text) {
+  const whole = text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
+  return whole.split("`").map((part, place) => (place % 2 ? h("code", part) : part));
 }
 
+/**
+ * @template Item
+ * @param {Column<Item>[]} columns
+ * @param {Item[]} items
+ * @param {(item: Item) => string | number} keyOf A row stays the same element for as long as this is the same.
+ */
+export function table(columns, items, keyOf) {
+  /** @param {Item} item */
+  const cells = (item) => columns.map(({ heading, cell, style }) => h("td", { class: style, "data-heading": heading }, cell(item)));
+  const headings = columns.map(({ heading, style }) => h("th", { class: style }, heading));
+  const rows = items.map((item) => h("tr", { key: keyOf(item) }, cells(item)));
+  return h(".scroll", h("table", h("thead", h("tr", headings)), h("tbody", rows)));
+}
+
+/** @param {number[]} values */
 export function sparkline(values) {
   const top = Math.max(...values) || 1;
-  const x = (index) => (100 * index) / Math.max(values.length - 1, 1);
-  const points = values.map((value, index) => `${x(index)},${28 - (26 * value) / top}`).join(" ");
-  return svg(
-    "svg",
-    { class: "sparkline", viewBox: "0 0 100 30", preserveAspectRatio: "none" },
-    values.length > 1 && svg("polygon", { points: `0,30 ${points} 100,30` }),
-    svg("polyline", { points }),
+  const step = 100 / Math.max(values.length - 1, 1);
+  const points = values.map((value, index) => `${index * step},${28 - (26 * value) / top}`).join(" ");
+  return h(
+    "svg.sparkline",
+    { viewBox: "0 0 100 30", preserveAspectRatio: "none", "aria-hidden": true },
+    values.length > 1 && h("polygon", { points: `0,30 ${points} 100,30` }),
+    h("polyline", { points }),
   );
 }
+
+/**
+ * The `onInput` of a field.
+ * @param {(text: string) => void} take
+ * @returns {(event: { currentTarget: HTMLInputElement }) => void}
+ */
+export const onText = (take) => (event) => {
+  take(event.currentTarget.value);
+  redraw();
+};
+
+/** @param {string} name Of a variable or view. */
+export const dataLink = (name) => `#data/${encodeURIComponent(name)}`;

@@ -1,79 +1,66 @@
-// Signing in, the frame around the pages, and which page the address names.
+// Signing in and out. The token lives for as long as this tab does.
 
-import { Refusal, call, session } from "./api.js";
-import { clusterPage } from "./cluster.js";
-import { dataPage } from "./data.js";
-import { dataflowPage } from "./dataflow.js";
-import { fill, h } from "./dom.js";
-import { Poller } from "./poll.js";
+import { h, redraw, sentence, show } from "./dom.js";
+import { brand, frame } from "./frame.js";
+import { Session } from "./session.js";
 
-const brand = () => h(".brand", h("img", { src: "logo.svg", alt: "" }), "Driftwood");
-let poller = null;
+const TOKEN = "driftwood-token";
 
-addEventListener("hashchange", open);
-open();
+/** @type {Session | null} All that was learnt with a token is in here, and goes with it. */
+let session = null;
 
-function open() {
-  poller?.stop();
+addEventListener("hashchange", follow);
+addEventListener("resize", redraw);
+// What is shown grows old even when nothing happens.
+setInterval(redraw, 250);
+follow();
+
+function follow() {
   // What follows # is never sent anywhere. It is not left in the address either.
-  if (location.hash.startsWith("#token=")) {
-    session.open(location.hash.slice("#token=".length));
-    history.replaceState(null, "", "#cluster");
+  const link = new URLSearchParams(location.hash.slice(1));
+  const token = link.get("token");
+  if (token !== null) {
+    history.replaceState(null, "", `#${link.get("page") ?? ""}`);
+    return signIn(token);
   }
-  if (!session.token()) return signIn();
-
-  const [nav, notice, page] = [h("nav"), h("", { id: "notice", role: "alert" }), h(".page")];
-  fill(document.body, h(".frame", nav, h("main", notice, page)));
-  poller = new Poller((error) => {
-    if (error?.code === "unauthorized") return signIn(error.message);
-    const text = error instanceof Refusal ? error.message : "This edge does not answer. What is shown may be out of date.";
-    fill(notice, error && h(".banner.bad", text));
-  });
-  let fingerprint = null;
-  poller.every(5000, () => call("schema"), (schema) => {
-    if (fingerprint && fingerprint !== schema.fingerprint) return open();
-    if (fingerprint) return;
-    fingerprint = schema.fingerprint;
-    const relations = schema.relations.filter((relation) => relation.readable);
-    fill(nav, menu(relations));
-    fill(page, choosePage(relations));
-  });
+  if (session) return session.route();
+  const kept = sessionStorage.getItem(TOKEN);
+  return kept ? signIn(kept) : signOut();
 }
 
-function choosePage(relations) {
-  const relation = relations.find(({ name }) => location.hash === `#data/${name}`);
-  if (relation) return dataPage(poller, relation);
-  return location.hash === "#dataflow" ? dataflowPage(poller) : clusterPage(poller);
+/** @param {string} pasted */
+function signIn(pasted) {
+  const token = pasted.trim().replace(/^bearer\s+/i, "");
+  const stranger = token.match(/[^\w.~+/=-]/u)?.[0];
+  if (stranger) return signOut(`no token has “${stranger}” in it, so this one was cut short or changed; copy it again`);
+  if (!token) return signOut("the token is empty");
+  session?.close();
+  sessionStorage.setItem(TOKEN, token);
+  const opened = (session = new Session(token, signOut));
+  show(() => frame(opened, () => signOut()));
 }
 
-function menu(relations) {
-  const link = (href, text) => h("a", { href, ariaCurrent: href === (location.hash || "#cluster") ? "page" : null }, text);
-  const group = (title, isView) => {
-    const members = relations.filter(({ kind }) => (kind === "view") === isView);
-    return members.length > 0 && [h("h3", title), members.map(({ name }) => link(`#data/${name}`, name))];
-  };
-  const leave = h("button.quiet", { onclick: () => signIn() }, "Sign out");
-  return [
-    brand(),
-    link("#cluster", "Cluster"),
-    link("#dataflow", "Dataflow"),
-    group("Variables", false),
-    group("Views", true),
-    h("footer", h("code", location.host), leave),
-  ];
-}
-
-function signIn(reason) {
-  poller?.stop();
-  session.close();
-  const token = h("input", { id: "token", type: "password", required: true, placeholder: "Token", ariaLabel: "Token" });
-  const onsubmit = (event) => {
+/** @param {string} [reason] */
+function signOut(reason) {
+  session?.close();
+  session = null;
+  sessionStorage.removeItem(TOKEN);
+  /** @param {SubmitEvent & { currentTarget: HTMLFormElement }} event */
+  const onSubmit = (event) => {
     event.preventDefault();
-    session.open(token.value);
-    open();
+    signIn(String(new FormData(event.currentTarget).get("token")));
   };
-  const help = h("p.note", "Paste a token, or run ", h("code", "driftwood console"), " for a link.");
-  const mistake = reason && h("p.note.mistake", { id: "refusal" }, reason);
-  fill(document.body, h("form.card.entrance", { onsubmit }, brand(), help, token, mistake, h("button.primary", "Sign in")));
-  token.focus();
+  const field = { id: "token", name: "token", type: "password", required: true, placeholder: "Token", "aria-label": "Token" };
+  show(() =>
+    h(
+      "form.card.entrance",
+      { onSubmit },
+      brand(),
+      h("p.note", "Paste a token, or run ", h("code", "driftwood console"), " for a link."),
+      h("input", field),
+      reason && h("p.note.mistake", { id: "refusal", role: "alert" }, sentence(reason)),
+      h("button.primary", "Sign in"),
+    ),
+  );
+  document.getElementById("token")?.focus();
 }

@@ -3,54 +3,80 @@
 // An edge's lag is the time since the furthest edge had more than it has now. That needs no
 // edge's clock, and is as fine as surveys are frequent.
 
-import { growth } from "./format.js";
+import { difference, growth } from "./format.js";
+
+/** @import { Api } from "./api.js" */
+/** @import { Count } from "./format.js" */
+/** @typedef {{ lag: number, syncRate: number | null, gossipRate: number | null }} EdgeTrend */
+/** @typedef {"lag" | "syncRate" | "updateRate"} Figure */
+/** @typedef {{ time: number } & Api["Progress"] & Partial<Record<Figure, number | null>>} Moment */
 
 const SURVEYS_KEPT = 120;
-const MEASURES = ["edits", "updates"];
+const MEASURES = /** @type {const} */ (["edits", "updates"]);
 
 export class Trends {
-  /** For each survey: its time in seconds, the furthest progress, and the cluster's rates. */
-  history = [];
+  /** @type {Map<number, EdgeTrend>} By seat, for the edges that answered the last survey. */
+  edges = new Map();
+  /** @type {Moment[]} For each survey: its time in seconds, the furthest progress, and the cluster's rates. */
+  #history = [];
+  /** @type {Map<number, Api["EdgeStatus"]>} */
   #statuses = new Map();
 
-  /** Adds `lag`, `syncRate` and `gossipRate` to each edge. False if the survey is not new. */
+  /** @param {Api["Survey"]} survey */
   take({ taken_ms, cluster }) {
-    const time = taken_ms / 1000;
-    if (time === this.history.at(-1)?.time) return false;
-    if (time < this.history.at(-1)?.time) this.history = [];
-    const last = this.history.at(-1);
-    const edges = cluster.edges.filter((edge) => edge.status);
-    const now = { time };
-    for (const measure of MEASURES) {
-      now[measure] = Math.max(0, ...edges.map((edge) => edge.status.progress[measure]));
+    const time = Number(taken_ms) / 1000;
+    const lastTime = this.#history.at(-1)?.time ?? -1;
+    if (time === lastTime) return;
+    // The edge that takes the surveys has restarted.
+    if (time < lastTime) this.#history = [];
+    const last = this.#history.at(-1);
+    const statuses = cluster.edges.flatMap((edge) => edge.status ?? []);
+    /** @type {Moment} */
+    const now = { time, edits: 0, updates: 0 };
+    for (const { progress } of statuses) {
+      for (const measure of MEASURES) if (progress[measure] > now[measure]) now[measure] = progress[measure];
     }
-    this.history = [...this.history.slice(1 - SURVEYS_KEPT), now];
+    this.#history = [...this.#history.slice(1 - SURVEYS_KEPT), now];
 
-    for (const edge of edges) {
-      const before = last && this.#statuses.get(edge.edge);
-      const rateOf = (total) => before && growth(total(before), total(edge.status), time - last.time);
-      edge.syncRate = rateOf((status) => status.syncs);
-      edge.gossipRate = rateOf(({ received }) => received.wire_bytes - received.batch_bytes);
-      edge.lag = Math.max(...MEASURES.map((it) => time - this.#passedAt(it, edge.status.progress[it])));
+    this.edges = new Map();
+    for (const status of statuses) {
+      const before = this.#statuses.get(status.edge);
+      /** @param {(status: Api["EdgeStatus"]) => Count} total */
+      const rateOf = (total) => (last && before ? growth(total(before), total(status), time - last.time) : null);
+      this.edges.set(status.edge, {
+        syncRate: rateOf(({ syncs }) => syncs),
+        gossipRate: rateOf(({ received }) => difference(received.wire_bytes, received.batch_bytes)),
+        lag: Math.max(...MEASURES.map((it) => time - (this.#passedAt(it, status.progress[it]) ?? time))),
+      });
     }
-    this.#statuses = new Map(edges.map((edge) => [edge.edge, edge.status]));
+    this.#statuses = new Map(statuses.map((status) => [status.edge, status]));
 
-    now.lag = Math.max(0, ...edges.map((edge) => edge.lag));
-    now.syncRate = last && edges.reduce((sum, edge) => sum + (edge.syncRate ?? 0), 0);
+    const trends = [...this.edges.values()];
+    now.lag = Math.max(0, ...trends.map(({ lag }) => lag));
+    now.syncRate = last && trends.reduce((sum, { syncRate }) => sum + (syncRate ?? 0), 0);
     now.updateRate = last && growth(last.updates, now.updates, time - last.time);
-    return true;
   }
 
-  series(name) {
-    return this.history.map((survey) => survey[name]).filter((value) => value != null);
+  /** @param {Figure} figure */
+  latest(figure) {
+    return this.#history.at(-1)?.[figure];
   }
 
-  /** About when the furthest edge first had more than `value`. */
+  /** @param {Figure} figure */
+  series(figure) {
+    return this.#history.flatMap((moment) => moment[figure] ?? []);
+  }
+
+  /**
+   * About when the furthest edge first had more than `value`, if it has.
+   * @param {keyof Api["Progress"]} measure
+   * @param {Count} value
+   */
   #passedAt(measure, value) {
-    const place = this.history.findIndex((survey) => survey[measure] > value);
-    if (place <= 0) return this.history.at(place).time;
-    const [from, to] = this.history.slice(place - 1, place + 1);
-    const share = (value + 1 - from[measure]) / (to[measure] - from[measure]);
+    const place = this.#history.findIndex((moment) => moment[measure] > value);
+    if (place <= 0) return this.#history[place]?.time;
+    const [from, to] = this.#history.slice(place - 1, place + 1);
+    const share = (difference(value, from[measure]) + 1) / difference(to[measure], from[measure]);
     return from.time + share * (to.time - from.time);
   }
 }

@@ -1,53 +1,86 @@
 // Why a view has a row, or lacks it. The answer follows the data for as long as it is open.
 
-import { Refusal, call, typed } from "./api.js";
-import { card, fill, h } from "./dom.js";
+import { Refusal, Unreachable, typed } from "./api.js";
+import { banner, card, h, onText, redraw, sentence } from "./dom.js";
 import { counted } from "./format.js";
+import { Poll } from "./poll.js";
 
-export function whyCard(poller, view) {
-  const columns = view.columns.slice(0, view.key_len);
-  const fields = columns.map(({ name }) => h("input", { placeholder: name, ariaLabel: name }));
-  const answer = h("", { id: "why" }, h("p.note", "Give a key, also of a row that is not showing."));
-  let key = null;
+/** @import { Api, Edge, Value } from "./api.js" */
+/** @import { Content } from "./dom.js" */
 
-  const refresh = poller.every(2000, () => key && ask(view, key), (why) => fill(answer, explanation(view, why)));
-  const onsubmit = (event) => {
-    event.preventDefault();
-    const given = fields.findLastIndex((field) => field.value) + 1;
-    key = columns.slice(0, given).map((column, place) => typed(column, fields[place].value));
-    refresh();
-  };
-  const form = h("form", { id: "ask", onsubmit }, fields, h("button.primary", "Why?"));
-  return {
-    element: card("Why is it showing, or not?", null, form, answer),
-    ask(chosen) {
-      key = chosen;
-      fields.forEach((field, place) => (field.value = key[place]?.rawJSON ?? key[place]));
-      refresh();
-    },
-  };
-}
+export class WhyCard {
+  #name;
+  #columns;
+  #poll;
+  /** @type {string[]} What is in the fields. */
+  #texts;
+  /** @type {Value[] | null} What is being asked about. */
+  #key = null;
 
-async function ask(view, key) {
-  try {
-    return await call("why", { view: view.name, key });
-  } catch (error) {
-    if (error instanceof Refusal && error.code !== "unauthorized") return { mistake: error.message };
-    throw error;
+  /**
+   * @param {Edge} edge
+   * @param {Api["RelationSchema"]} view
+   */
+  constructor(edge, view) {
+    this.#name = view.name;
+    this.#columns = view.columns.slice(0, view.key_len);
+    this.#texts = this.#columns.map(() => "");
+    this.#poll = new Poll(() => 2000, (signal) => edge.call("why", signal, { view: view.name, key: this.#key }));
+  }
+
+  /** @param {Value[]} key Or its first columns. */
+  ask(key) {
+    this.#key = key;
+    this.#texts = this.#columns.map((_, place) => String(key[place] ?? ""));
+    this.#poll.startAfresh();
+    redraw();
+  }
+
+  close() {
+    this.#key = null;
+    this.#poll.stop();
+  }
+
+  view() {
+    const fields = this.#columns.map(({ name }, place) => {
+      const onInput = onText((text) => (this.#texts[place] = text));
+      return h("input", { placeholder: name, "aria-label": name, autocapitalize: "off", value: this.#texts[place], onInput });
+    });
+    /** @param {SubmitEvent} event */
+    const onSubmit = (event) => {
+      event.preventDefault();
+      const given = this.#texts.findLastIndex((text) => text) + 1;
+      this.ask(this.#columns.slice(0, given).map((column, place) => typed(column, this.#texts[place])));
+    };
+    const onClick = () => {
+      this.close();
+      redraw();
+    };
+    const close = this.#key && h("button.quiet", { id: "close", onClick }, "Close");
+    const form = h("form", { id: "ask", onSubmit }, fields, h("button.primary", "Why?"));
+    return h(this.#key ? "aside.open" : "aside", card("Why is it showing, or not?", close, form, h("", { id: "why" }, this.#answer())));
+  }
+
+  #answer() {
+    const { answer: why, error, isOld } = this.#poll;
+    if (!this.#key) return h("p.note", "Give a key, also of a row that is not showing.");
+    if (error instanceof Refusal) return h("p.note.mistake", sentence(error.message));
+    if (error && !(error instanceof Unreachable)) throw error;
+    if (!why) return h("p.note", "Asking…");
+    return h(
+      isOld ? ".old" : "",
+      banner(why.showing ? "good" : "warn", `${why.showing ? "In" : "Not in"} ${this.#name}`),
+      why.trails.map(trail),
+      why.trails_left_out > 0 && h("p.note", `And ${counted(why.trails_left_out, "more way")}.`),
+      why.cut_short && h("p.note", "Too many rows bear on this to look at them all. Give more of the key."),
+    );
   }
 }
 
-function explanation(view, why) {
-  if (why.mistake) return h("p.note.mistake", why.mistake);
-  return [
-    h(why.showing ? ".banner.good" : ".banner.warn", h("strong", `${why.showing ? "In" : "Not in"} ${view.name}`)),
-    why.trails.map(trail),
-    why.trails_left_out > 0 && h("p.note", `And ${counted(why.trails_left_out, "more way")}.`),
-    why.cut_short && h("p.note", "Too many rows bear on this to look at them all. Give more of the key."),
-  ];
-}
-
+/**
+ * @param {Api["Trail"]} trail
+ * @returns {Content}
+ */
 function trail({ reasons }) {
-  const line = ({ holds, text, examples }) => h(holds ? "li.for" : "li.against", text, examples.map(trail));
-  return h("ul.trail", reasons.map(line));
+  return h("ul.trail", reasons.map(({ holds, text, examples }) => h(holds ? "li.for" : "li.against", text, examples.map(trail))));
 }

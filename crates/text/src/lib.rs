@@ -40,6 +40,16 @@ pub fn read_verbatim(path: &Path) -> io::Result<String> {
     })
 }
 
+/// Such as `1 row`, or `40,000 rows`.
+pub fn counted(count: impl TryInto<u64>, noun: &str) -> String {
+    let count = count.try_into().unwrap_or(u64::MAX);
+    let mut digits = count.to_string();
+    for place in (1..digits.len()).rev().skip(2).step_by(3) {
+        digits.insert(place, ',');
+    }
+    format!("{digits} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
 /// A mistake in a TOML file. It does not quote the line, which may hold a token.
 #[derive(Debug, thiserror::Error)]
 #[error("{}{message}", .line.map(|line| format!("line {line}: ")).unwrap_or_default())]

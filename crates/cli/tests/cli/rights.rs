@@ -19,7 +19,7 @@ fn roles_of(method: &str, path: &str) -> Option<&'static [&'static str]> {
             &["operator", "administrator"]
         }
         (_, "/metrics") => &["monitor", "operator", "administrator"],
-        (_, "/health" | "/ready" | "/v1/openapi.json" | "/v1/edges") => &ROLES,
+        (_, "/health" | "/ready" | "/v1/openapi.json" | "/v1/edges" | "/v1/whoami") => &ROLES,
         (_, "/v1/schema" | "/v1/digests" | "/v1/why" | "/v1/device/sync" | "/v1/threshold")
         | (_, "/v1/read" | "/v1/read-token" | "/v1/write" | "/v1/write/prepare")
         | (_, "/v1/packs/{id}")

@@ -20,7 +20,8 @@ use crate::{
 };
 
 /// The routes by which an operator sees that an edge lacks the seal key, and gives it one.
-const ROUTES_WITHOUT_SEAL: [&str; 7] = [
+const ROUTES_WITHOUT_SEAL: [&str; 8] = [
+    "/v1/whoami",
     "/v1/status",
     "/v1/cluster",
     "/v1/digests",
@@ -91,7 +92,7 @@ pub(super) fn refusal(service: &Service, pass: Pass) -> impl Future<Output = Fai
     }
 }
 
-fn is_operator(role: &str) -> bool {
+pub(super) fn is_operator(role: &str) -> bool {
     role == OPERATOR_ROLE || role == ADMINISTRATOR_ROLE
 }
 

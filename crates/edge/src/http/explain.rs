@@ -1,7 +1,7 @@
 //! Routes that show how views are derived.
 
 use axum::{Extension, Json, body::Body, extract::State};
-use driftwood_flow::Outline;
+use driftwood_flow::{App, Outline, RelationId};
 use driftwood_protocol::{Caller, Refusal};
 
 use super::{Shared, auth::require_operator, body::SMALL_BYTES};
@@ -33,8 +33,7 @@ pub(super) async fn why(
         committed.check_current(&pinned, view, &caller.role)?;
         committed.check_stale(false)?;
         let (replica, app) = (committed.replica(), committed.replica().app());
-        let mut inputs = app.variables_of(view).into_iter();
-        if let Some(hidden) = inputs.find(|input| !app.may_read(&caller.role, *input)) {
+        if let Some(hidden) = hidden_input(app, &caller.role, view) {
             return Err(Refusal::MayNotRead(app[hidden].name.clone()).into());
         }
         committed.check_derived(view)?;
@@ -47,6 +46,11 @@ pub(super) async fn why(
         })
     });
     why.await.map(Json)
+}
+
+/// A variable under `view` that `role` may not read.
+pub(super) fn hidden_input(app: &App, role: &str, view: RelationId) -> Option<RelationId> {
+    app.variables_of(view).into_iter().find(|input| !app.may_read(role, *input))
 }
 
 /// The dataflow graph, with what has passed through it

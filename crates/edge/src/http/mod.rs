@@ -129,6 +129,7 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(explain::why))
         .routes(routes!(explain::graph))
         .routes(routes!(inspect::schema))
+        .routes(routes!(console::whoami))
         .routes(routes!(inspect::digests))
         .routes(routes!(inspect::status))
         .routes(routes!(survey::cluster))

@@ -1,11 +1,15 @@
 //! The whole cluster's status from one edge, which asks the others for a client that cannot.
 //!
 //! Cost: a connection and two requests for each edge, only while someone asks, and at most
-//! [`EDGES_PER_S`] of them a second, however many ask.
+//! [`EDGES_PER_S`] of them a second for each role, however many ask.
+//!
+//! Invariant: a caller gets only what its own token would have found. Digests depend on the role,
+//! so each role has its own survey, and one in which an edge refused the token is not shared.
 
 use std::{
+    collections::HashMap,
     error::Error,
-    sync::Arc,
+    sync::{self, Arc},
     time::{Duration, Instant},
 };
 
@@ -29,7 +33,10 @@ use tokio::{sync::Mutex, time::timeout};
 
 use super::{Shared, auth::require_operator};
 use crate::{
-    api::{ClusterStatus, Digest, Digests, EdgeReport, EdgeStatus, ErrorBody, Survey},
+    api::{
+        ClusterStatus, Digest, Digests, EdgeReport, EdgeStatus, ErrorBody, ErrorCode, ErrorDetail,
+        Survey,
+    },
     failure::Failure,
     keyring::Keyring,
     network, tls,
@@ -47,8 +54,26 @@ type Trouble = Box<dyn Error + Send + Sync>;
 /// Asks the other edges, and remembers what they said.
 pub(crate) struct Surveyor {
     keyring: Arc<Keyring>,
-    /// The last survey as JSON, and until when it will do.
-    last: Mutex<Option<(Instant, Bytes)>>,
+    /// By role. Whoever holds the inner lock is taking a survey.
+    last: sync::Mutex<HashMap<String, Arc<Mutex<Option<Taken>>>>>,
+}
+
+struct Taken {
+    json: Bytes,
+    /// It serves the callers that came before this, so those who waited for it do not each take another.
+    until: Instant,
+    /// The token that it was taken with, if some edge refused that.
+    only_for: Option<HeaderValue>,
+}
+
+/// An edge's answer that is an error.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", .0.message)]
+struct Refused(ErrorDetail);
+
+struct Finding {
+    report: EdgeReport,
+    refused_token: bool,
 }
 
 /// How every edge and ledger is doing
@@ -66,48 +91,66 @@ pub(super) async fn cluster(
 ) -> Result<impl IntoResponse, Failure> {
     require_operator(&caller)?;
     let charter = service.charter.borrow().clone();
-    let json = service.surveyor.survey(&charter, &headers[AUTHORIZATION], service.started).await;
+    let json = service
+        .surveyor
+        .survey(&charter, &caller.role, &headers[AUTHORIZATION], service.started)
+        .await;
     Ok(([(CONTENT_TYPE, "application/json")], json))
 }
 
 impl Surveyor {
     pub fn new(keyring: Arc<Keyring>) -> Self {
-        Self { keyring, last: Mutex::default() }
+        Self { keyring, last: sync::Mutex::default() }
     }
 
     async fn survey(
         &self,
         charter: &Charter,
+        role: &str,
         authorization: &HeaderValue,
         started: Instant,
     ) -> Bytes {
-        let mut last = self.last.lock().await;
-        if let Some((_, json)) = last.as_ref().filter(|(until, _)| Instant::now() < *until) {
+        let came = Instant::now();
+        let last = {
+            let mut by_role = self.last.lock().expect("nothing panics under this lock");
+            by_role.entry(role.to_owned()).or_default().clone()
+        };
+        let mut last = last.lock().await;
+        if let Some(Taken { json, until, only_for }) = &*last
+            && came < *until
+            && only_for.as_ref().is_none_or(|token| token == authorization)
+        {
             return json.clone();
         }
         let began = Instant::now();
         let edges = charter.roster.iter().filter(|&(seat, _)| !charter.layout.is_retired(seat));
         let asks =
             Vec::from_iter(edges.map(|(seat, at)| self.report(seat, &at.client, authorization)));
-        let mut reports: Vec<_> =
-            stream::iter(asks).buffer_unordered(EDGES_AT_ONCE).collect().await;
+        let findings: Vec<_> = stream::iter(asks).buffer_unordered(EDGES_AT_ONCE).collect().await;
+        let only_for = findings.iter().any(|it| it.refused_token).then(|| authorization.clone());
+        let mut reports = Vec::from_iter(findings.into_iter().map(|it| it.report));
         reports.sort_by_key(|report| report.edge);
         let period = Duration::from_secs_f64(reports.len() as f64 / EDGES_PER_S).max(PERIOD_MIN);
         let taken_ms = (began - started).as_millis() as u64;
         let survey = Survey { taken_ms, cluster: ClusterStatus::new(reports, &charter.layout) };
         let json = serde_json::to_vec(&survey).expect("a survey is plain data");
-        last.insert((began + period, json.into())).1.clone()
+        let until = (began + period).max(Instant::now());
+        last.insert(Taken { json: json.into(), until, only_for }).json.clone()
     }
 
-    async fn report(&self, seat: EdgeId, address: &str, token: &HeaderValue) -> EdgeReport {
-        let answer = match timeout(EDGE_TIME_MAX, self.ask(seat, address, token)).await {
+    async fn report(&self, seat: EdgeId, address: &str, token: &HeaderValue) -> Finding {
+        let outcome = timeout(EDGE_TIME_MAX, self.ask(seat, address, token)).await;
+        let refused_token = matches!(&outcome, Ok(Err(trouble))
+            if trouble.downcast_ref().is_some_and(|Refused(it)| it.code == ErrorCode::Unauthorized));
+        let answer = match outcome {
             Ok(answer) => answer.map_err(|trouble| match trouble.downcast::<std::io::Error>() {
                 Ok(error) => format!("down: {}", error.kind()),
                 Err(trouble) => format!("failing: {trouble}"),
             }),
             Err(_) => Err(format!("down: no answer in {} s", EDGE_TIME_MAX.as_secs())),
         };
-        EdgeReport::new(seat.0, format!("https://{address}"), answer)
+        let report = EdgeReport::new(seat.0, format!("https://{address}"), answer);
+        Finding { report, refused_token }
     }
 
     /// The token goes only to a holder of this cluster's certificate for `seat`.
@@ -146,5 +189,5 @@ async fn get<Reply: DeserializeOwned>(
     if head.status.is_success() {
         return Ok(serde_json::from_slice(&body)?);
     }
-    Err(serde_json::from_slice::<ErrorBody>(&body)?.error.message.into())
+    Err(Refused(serde_json::from_slice::<ErrorBody>(&body)?.error).into())
 }

@@ -77,6 +77,7 @@ pub fn requests() -> Samples {
         ("threshold", threshold),
         ("read-token", token),
         ("read-by-url", "v1/relations/notes?key=oak&key=1&limit=5&stale=true"),
+        ("search", "v1/relations/notes?search=topic+%3D+'o''ak'+and+page%3E0+note+is+null+%22a%22"),
         ("changes", "v1/relations/available/changes?cursor=1"),
         ("digests", "v1/digests?stale=false"),
         ("status", "v1/status"),

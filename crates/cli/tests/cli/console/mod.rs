@@ -1,5 +1,10 @@
 //! The web console, in a real browser, against running edges.
 
+mod layout;
+mod roles;
+mod searches;
+mod verdicts;
+
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
 use serde_json::json;
 
@@ -9,7 +14,11 @@ use crate::{
 };
 
 fn signed_in(desk: &Desk) -> Browser {
-    Browser::open(desk.json("console")["url"].as_str().unwrap())
+    Browser::open(&link(desk))
+}
+
+fn link(desk: &Desk) -> String {
+    desk.json("console")["url"].as_str().unwrap().to_owned()
 }
 
 #[test]
@@ -22,8 +31,10 @@ fn the_console_shows_nothing_without_a_good_token_and_a_phone_only_its_view() {
     browser.picture("entrance");
 
     browser.types("#token", &desk.run("token phone-1 --role phone"));
-    browser.sees("#notice", "needs the role `operator`");
-    assert_eq!(browser.count("nav a[href^=\"#data/\"]"), 1);
+    browser.sees("#summary", "0 rows");
+    assert_eq!(browser.text("nav .links a"), "ads");
+    assert_eq!(browser.count("nav a"), 1);
+    assert_eq!((browser.count(".card"), browser.text("#notice")), (1, String::new()));
 }
 
 #[test]
@@ -42,7 +53,7 @@ fn the_console_sees_an_edge_die_and_its_ledger_fall_short() {
     browser.picture("cluster");
 
     cluster.kill(0);
-    browser.sees("#notice", "This edge does not answer");
+    browser.sees("#notice", "does not answer");
 }
 
 #[test]

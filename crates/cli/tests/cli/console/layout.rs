@@ -1,0 +1,115 @@
+//! The page can be read and used at every width, and while it updates.
+
+use driftwood_testkit::eventually;
+use serde_json::json;
+
+use super::link;
+use crate::{
+    browser::Browser,
+    harness::{Desk, PINECREST},
+};
+
+const SHOPS: &str = include_str!("../../../../../examples/shops/app.sql");
+const WIDTHS_PX: [u32; 3] = [390, 768, 1440];
+
+/// How many points along the wires lie inside a node.
+const POINTS_BEHIND_NODES: &str = "[...document.querySelectorAll('#graph path')].flatMap((wire) => {
+    const boxes = [...document.querySelectorAll('.node')].map((it) => it.getBoundingClientRect());
+    const along = (_, step) => wire.getPointAtLength(wire.getTotalLength() * step / 200);
+    const points = Array.from({ length: 200 }, along).map((it) => it.matrixTransform(wire.getScreenCTM()));
+    return points.filter(({ x, y }) =>
+        boxes.some((it) => x > it.left && x < it.right && y > it.top + 1 && y < it.bottom - 1));
+}).length";
+
+fn with_ads(desk: &Desk) {
+    let campaign =
+        |id| json!({"id": id, "contract": 1, "cap": 1_000_000_000_000_u64, "payload": "aGVsbG8="});
+    let rows = String::from_iter((0..30).map(|id| format!("{}\n", campaign(id))));
+    desk.feed("import campaigns", &rows).unwrap();
+    desk.run("write insert contracts id=1 active=true");
+}
+
+#[test]
+fn the_graph_fits_every_window_zooms_and_has_no_wire_behind_a_node() {
+    // The added view has a wire that must pass several rows of nodes.
+    let far = "CREATE VIEW far AS SELECT sku FROM recalls UNION SELECT sku FROM withdraw;";
+    let desk = Desk::new(&format!("{SHOPS} {far}"));
+    let _cluster = desk.up(1);
+    for width in WIDTHS_PX {
+        let browser = Browser::with_width(&link(&desk), width);
+        browser.click("nav a[href=\"#dataflow\"]");
+        browser.sees("#graph", "withdraw");
+        eventually(|| browser.shows_whole(".node"));
+        assert!(browser.count("#graph path") >= 15 && browser.count("#graph path[d*=V]") > 0);
+        assert_eq!(browser.evaluate(POINTS_BEHIND_NODES), 0);
+
+        let node_width = "document.querySelector('.node').getBoundingClientRect().width";
+        let fitted = browser.evaluate(node_width).as_f64().unwrap();
+        browser.click("#zoom-in");
+        assert!(browser.evaluate(node_width).as_f64().unwrap() > 1.3 * fitted);
+        assert!(!browser.shows_whole(".node"));
+        browser.click("#fit");
+        eventually(|| browser.shows_whole(".node"));
+
+        browser.click("#focus option:nth-child(4)");
+        eventually(|| browser.count(".node.relation") == 3 && browser.shows_whole(".node"));
+    }
+}
+
+#[test]
+fn edges_can_be_read_and_why_answers_on_screen_at_every_width() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(3);
+    with_ads(&desk);
+    desk.run("status --wait 60");
+    cluster.kill(2);
+    for width in WIDTHS_PX {
+        let browser = Browser::with_width(&link(&desk), width);
+        browser.sees("#edges", "down");
+        browser.evaluate("document.querySelector('#edges').scrollIntoView({ block: 'center' })");
+        assert!(browser.shows_whole("#edges td"), "{width}");
+        assert_eq!(browser.evaluate("document.documentElement.scrollWidth <= innerWidth"), true);
+
+        browser.click("nav a[href=\"#data/ads\"]");
+        for row in ["first-child", "last-child"] {
+            browser.click(&format!("#rows tr:{row} button"));
+            browser.sees("#why", "In ads");
+            assert!(browser.shows_whole("#why .banner, #why li"), "{width}");
+            browser.click("#close");
+        }
+    }
+}
+
+#[test]
+fn an_update_keeps_scrolling_selection_focus_and_a_click_that_has_begun() {
+    let desk = Desk::new(PINECREST);
+    let _cluster = desk.up(1);
+    with_ads(&desk);
+    let browser = Browser::with_width(&link(&desk), 390);
+    let element = |selector: &str| format!("document.querySelector('{selector}')");
+
+    browser.sees("#agreement", "30");
+    browser.evaluate(&format!("{}.focus()", element("#agreement a")));
+    browser.evaluate(&format!("getSelection().selectAllChildren({})", element("#edges code")));
+    let state = "[scrollY, document.activeElement.innerText, String(getSelection())]";
+    let before = browser.evaluate(state);
+    assert!(before[0] != 0 && before[1] == "contracts" && before[2] != "", "{before}");
+    desk.run("write delete campaigns 29");
+    browser.sees("#agreement", "29");
+    assert_eq!(browser.evaluate(state), before);
+
+    browser.click("nav a[href=\"#data/campaigns\"]");
+    browser.sees("#rows", "1000");
+    browser.evaluate(&format!("{}.scrollLeft = 40", element("#rows .scroll")));
+    desk.run("write update campaigns 0 cap=7777");
+    browser.sees("#rows", "7777");
+    assert_eq!(browser.evaluate(&format!("{}.scrollLeft", element("#rows .scroll"))), 40);
+
+    browser.click("nav a[href=\"#data/ads\"]");
+    browser.sees("#summary", "29 rows");
+    browser.clicks_slowly("#rows button", || {
+        desk.run("write delete campaigns 5");
+        browser.sees("#summary", "28 rows");
+    });
+    browser.sees("#why", "In ads");
+}

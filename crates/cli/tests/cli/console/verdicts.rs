@@ -1,0 +1,200 @@
+//! What the banner says of the cluster, and what the page says when it cannot know.
+
+use std::time::{Duration, Instant};
+
+use driftwood_testkit::{eventually, within};
+use rustix::process::Signal;
+use serde_json::Value as Json;
+
+use super::signed_in;
+use crate::{
+    browser::Browser,
+    harness::{Desk, PINECREST, assert_says, signal},
+};
+
+const WARNING_MAX: Duration = Duration::from_secs(5);
+
+/// Wakes a paused process, also when a test fails.
+struct Paused(u32);
+
+impl Paused {
+    fn new(process: u32) -> Self {
+        signal(process, Signal::STOP);
+        Self(process)
+    }
+}
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        signal(self.0, Signal::CONT);
+    }
+}
+
+fn watching_edge_0(desk: &Desk) -> Browser {
+    let browser = Browser::open(desk.json("console --at 0")["url"].as_str().unwrap());
+    browser.sees("#verdict", "All is well");
+    browser
+}
+
+fn is_grey(browser: &Browser) -> bool {
+    browser.evaluate("getComputedStyle(document.querySelector('.tile')).filter") == "grayscale(1)"
+}
+
+#[track_caller]
+fn assert_edge_0_is_missed(browser: &Browser, desk: &Desk) {
+    let edges = desk.profile().edges;
+    let address = edges[0].trim_start_matches("https://");
+    assert_says(&browser.text("#notice"), &format!("Edge 0 at {address} does not answer"));
+    assert!(!browser.text("body").contains("All is well") && is_grey(browser));
+    for (seat, url) in edges.iter().enumerate() {
+        assert_eq!(browser.count(&format!("#notice a[href^=\"{url}/\"]")), u64::from(seat > 0));
+    }
+}
+
+#[test]
+fn a_killed_edge_is_named_within_five_seconds_and_its_page_leads_to_another() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(3);
+    let browser = watching_edge_0(&desk);
+    assert!(!is_grey(&browser));
+    cluster.kill(0);
+    within(WARNING_MAX, "the warning", || browser.text("#notice").contains("Edge 0"));
+    assert_edge_0_is_missed(&browser, &desk);
+    assert_eq!(browser.count("a[href*=token]"), 0);
+
+    browser.click(&format!("#notice a[href^=\"{}/\"]", desk.profile().edges[2]));
+    browser.sees("#whoami", "operator at edge 2");
+    browser.sees("#tiles", "2 of 3");
+    assert_eq!(browser.evaluate("location.hash"), "#cluster");
+}
+
+#[test]
+fn a_paused_edge_is_named_within_five_seconds_and_until_it_wakes() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(3);
+    let browser = watching_edge_0(&desk);
+    let paused = Paused::new(cluster.edges[0]);
+    within(WARNING_MAX, "the warning", || browser.text("#notice").contains("Edge 0"));
+    let since = Instant::now();
+    while since.elapsed() < Duration::from_secs(3) {
+        assert_edge_0_is_missed(&browser, &desk);
+    }
+    // Nor does another page, or a hidden tab, which asks nothing, make it go.
+    browser.click("nav a[href=\"#data/ads\"]");
+    browser.evaluate(
+        "Object.defineProperty(document, 'hidden', { value: true, configurable: true }) && 0",
+    );
+    browser.click("nav a[href=\"#cluster\"]");
+    browser.sees("#verdict", "Not known");
+    assert_edge_0_is_missed(&browser, &desk);
+    browser.evaluate("delete document.hidden");
+
+    drop(paused);
+    browser.sees("#verdict", "All is well");
+    assert!(browser.text("#notice").is_empty() && !is_grey(&browser));
+}
+
+#[test]
+fn another_edge_that_hangs_is_not_blamed_on_the_one_that_serves_the_page() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(3);
+    let browser = watching_edge_0(&desk);
+    let _paused = Paused::new(cluster.edges[1]);
+    eventually(|| {
+        assert_eq!(browser.text("#notice"), "");
+        browser.text("#edges tbody tr").contains("no answer in 3 s")
+    });
+}
+
+/// Waits until the banner has `title`, and checks it against every sentence of `status`.
+#[track_caller]
+fn assert_banner_is_status(desk: &Desk, title: &str, part: &str) {
+    let browser = signed_in(desk);
+    browser.sees("#verdict", part);
+    browser.sees("#verdict strong", title);
+    let output = desk.command("status --json").output().unwrap().stdout;
+    let status: Json =
+        serde_json::Deserializer::from_slice(&output).into_iter().next().unwrap().unwrap();
+    let printed = desk.feed("status", "").unwrap_or_else(|text| text);
+    let lines = [&status["shortfall"], &status["summary"]].into_iter();
+    let lines = lines.chain(status["notes"].as_array().unwrap()).filter_map(Json::as_str);
+    for line in lines.flat_map(str::lines) {
+        assert_says(&printed, line);
+        assert_says(
+            &browser.text("#verdict").to_lowercase(),
+            &line.to_lowercase().replace('`', ""),
+        );
+    }
+}
+
+#[test]
+fn the_banner_says_that_a_view_is_suspended() {
+    let desk = Desk::new(
+        "CREATE TABLE a (id BIGINT PRIMARY KEY); CREATE TABLE b (id BIGINT PRIMARY KEY);
+         CREATE VIEW few AS SELECT a.id FROM a, b WHERE a.id + b.id = 1;
+         GRANT ALL ON a, b, few TO operator;",
+    );
+    let _cluster = desk.up(1);
+    let ids = |count| String::from_iter((0..count).map(|id| format!("{{\"id\":{id}}}\n")));
+    desk.feed("import a", &ids(12_000)).unwrap();
+    desk.feed("import b", &ids(1_000)).unwrap();
+    assert_banner_is_status(&desk, "Needs attention", "A view is suspended");
+
+    let browser = signed_in(&desk);
+    browser.click("nav a[href=\"#data/few\"]");
+    browser.sees("#notice", "suspended");
+    assert!(!browser.text("#rows").contains("No rows"));
+}
+
+#[test]
+fn the_banner_has_the_notes_of_status_and_then_does_not_say_that_all_is_well() {
+    let desk = Desk::new(PINECREST);
+    drop(desk.up(1));
+    let longer = format!("{PINECREST}\nCREATE TABLE more (id BIGINT PRIMARY KEY);");
+    std::fs::write(desk.path("longer.sql"), longer).unwrap();
+    let _edge =
+        desk.start("serve longer.sql --cluster driftwood-cluster --exit-with-parent --edge 0");
+    desk.run("status --wait 60");
+    assert_banner_is_status(&desk, "Worth a look", "never applied: 0");
+}
+
+#[test]
+fn a_count_that_no_javascript_number_holds_is_shown_and_followed_exactly() {
+    let desk = Desk::new(
+        "CREATE TABLE bytes (id BIGINT PRIMARY KEY, total COUNTER); GRANT SELECT ON bytes TO operator;
+         GRANT INSERT ON bytes TO operator WITH (max_amount = 9007199254740993);",
+    );
+    let cluster = desk.up(3);
+    desk.run("write add bytes 9007199254740995 --amount 9007199254740993");
+    let browser = watching_edge_0(&desk);
+    browser.click("nav a[href=\"#dataflow\"]");
+    browser.sees("#graph", "0 added/s");
+    desk.run("write add bytes 9007199254740995 --amount 2");
+    browser.sees("#graph .live", "added/s");
+    browser.click("nav a[href=\"#data/bytes\"]");
+    browser.sees("#rows tbody td:last-child", "9007199254740995");
+    browser.click("nav a[href=\"#cluster\"]");
+    cluster.kill(1);
+    browser.sees("#tiles", "2 of 3");
+    assert_eq!(browser.text("#notice"), "");
+}
+
+#[test]
+fn a_script_error_is_not_taken_for_a_dead_edge_and_the_page_recovers() {
+    let desk = Desk::new(PINECREST);
+    let _cluster = desk.up(1);
+    let browser = watching_edge_0(&desk);
+    // One is met while drawing, and the other while taking an answer.
+    for method in ["Number.prototype.toLocaleString", "JSON.parse"] {
+        let fault = "function (...all) {
+            if (new Error().stack.includes('/console/')) throw new Error('planted');
+            return kept.apply(this, all);
+        }";
+        browser.evaluate(&format!("void (window.kept = {method}, {method} = {fault})"));
+        browser.sees("#notice", "The console has a fault");
+        assert_says(&browser.text("#notice"), "planted");
+        assert!(!browser.text("body").contains("All is well"));
+        browser.evaluate(&format!("void ({method} = kept)"));
+        browser.sees("#verdict", "All is well");
+    }
+}

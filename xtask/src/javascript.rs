@@ -1,0 +1,58 @@
+//! Lints the console's JavaScript, checks its types against the API's, and checks its libraries.
+//!
+//! The tools and their settings are in `xtask/javascript`, and are installed in `target/javascript`.
+
+use std::{fs, path::Path, process::Command};
+
+use anyhow::{Result, ensure};
+
+use crate::{
+    shell::{self, root},
+    tools,
+};
+
+/// Each file in the console's `vendor`, and where npm has it.
+const VENDORED: [(&str, &str); 4] = [
+    ("dagre.js", "@dagrejs/dagre/dist/dagre.esm.js"),
+    ("dagre.LICENSE.txt", "@dagrejs/dagre/LICENSE"),
+    ("preact.js", "preact/dist/preact.mjs"),
+    ("preact.LICENSE.txt", "preact/LICENSE"),
+];
+
+pub fn check() -> Result<()> {
+    let home = root().join("target/javascript");
+    install(&home)?;
+    let modules = home.join("node_modules");
+    for (name, source) in VENDORED {
+        let (copy, source) =
+            (root().join("crates/edge/console/vendor").join(name), modules.join(source));
+        ensure!(fs::read(&copy)? == fs::read(&source)?, "copy {source:?} to {copy:?}");
+    }
+    let run = |program: &Path, arguments: &str| {
+        shell::run(Command::new(program).current_dir(root()).args(arguments.split(' ')))
+    };
+    run(
+        &modules.join(".bin/eslint"),
+        "--config target/javascript/eslint.config.js crates/edge/console xtask/javascript",
+    )?;
+    run(Path::new("node"), "target/javascript/api-types.js")?;
+    run(&modules.join(".bin/tsc"), "--project target/javascript")
+}
+
+fn install(home: &Path) -> Result<()> {
+    tools::install_programs(&[("node", "nodejs"), ("npm", "npm")])?;
+    fs::create_dir_all(home)?;
+    for file in fs::read_dir(root().join("xtask/javascript"))? {
+        let file = file?;
+        fs::copy(file.path(), home.join(file.file_name()))?;
+    }
+    // `npm ci` empties `node_modules`, so this copy is there only after it has succeeded.
+    let (lock, installed) =
+        (fs::read(home.join("package-lock.json"))?, home.join("node_modules/lock"));
+    if fs::read(&installed).ok().as_ref() != Some(&lock) {
+        let options = ["ci", "--ignore-scripts", "--no-audit", "--no-fund"];
+        shell::run(Command::new("npm").current_dir(home).args(options))?;
+        fs::write(installed, lock)?;
+    }
+    Ok(())
+}
