@@ -213,6 +213,8 @@ impl World {
                 let released = EdgeNode { is_released: true, stopped, ..EdgeNode::default() };
                 let retired = std::mem::replace(node, released);
                 self.note_released(retired.disk.contents(), retired.has_new_disk);
+                // A backup that came after it had handed over is lost with it.
+                self.note_spread(edge, retired.has_new_disk);
                 self.administration.at_work.retain(
                     |_, other| !matches!(other.goal, Goal::Retire { edge: it, .. } if it == edge),
                 );
@@ -235,7 +237,11 @@ impl World {
             return Ok(());
         }
         earlier.push(decided.clone());
-        self.layout = decided.layout.clone();
+        let before = std::mem::replace(&mut self.layout, decided.layout.clone());
+        let is_given_up = |&edge: &EdgeId| {
+            self.layout.is_retired(edge) && !before.is_retired(edge) && !self.layout.is_settled()
+        };
+        self.record.given_up.extend(before.edges().filter(is_given_up));
         for seat in self.edges.len() as u16..self.layout.edge_count() {
             let file = self.administration.charter.clone();
             self.edges.push(EdgeNode { file, ..EdgeNode::default() });

@@ -4,7 +4,7 @@
 //! a disk that a fault destroyed. A replica that drops the last copy by itself excuses nothing.
 //! A write that comes back, in a late message or on a backup, is required again.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use driftwood_lattice::{DotSet, Lattice, Level};
@@ -32,7 +32,7 @@ pub(super) enum Name {
     Update(UpdateStamp),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct UpdateStamp {
     pub ledger: LedgerId,
     pub writer: WriterId,
@@ -102,6 +102,18 @@ impl Contents {
             }),
             StoredForm::Folded => true,
         })
+    }
+}
+
+impl fmt::Debug for UpdateStamp {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            out,
+            "ledger {}, writer {:.6}, number {}",
+            self.ledger,
+            self.writer.to_string(),
+            self.seq
+        )
     }
 }
 
@@ -200,6 +212,7 @@ impl World {
     /// Notes that a fault has destroyed a disk of `edge`. What replaces it must be in place.
     pub fn note_destroyed(&mut self, edge: EdgeId, disk: &Contents) {
         self.record.disks_lost += 1;
+        self.note_spread(edge, true);
         for number in 0..self.record.claims.len() {
             let claim = &self.record.claims[number];
             if disk.holds(claim) && self.holders(claim).all(|holder| holder != edge) {
@@ -214,6 +227,7 @@ impl World {
 
     /// Notes the writes that are left only on edges for which an administrator has said not to wait.
     pub fn note_out_of_reach(&mut self) {
+        self.note_outlived();
         for number in 0..self.record.claims.len() {
             let is_given_up = |edge| self.layout.stage(edge) == Some(Stage::Retired);
             let holders = Vec::from_iter(self.holders(&self.record.claims[number]));

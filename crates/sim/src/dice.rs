@@ -40,6 +40,7 @@ pub(super) enum Source {
     Link(Route),
     /// Between an edge and its clients.
     ClientLink(EdgeId),
+    Aims,
 }
 
 pub(super) struct Dice {

@@ -61,6 +61,8 @@ pub(super) struct EdgeNode {
     pub has_first_files: bool,
     /// It was a cluster of one at its last commit, on this disk. A real edge notes that in a file.
     pub is_noted_alone: bool,
+    /// It had a pact at its last commit, or wished for one.
+    pub has_a_partner: bool,
     /// How often its disk has been replaced.
     pub losses: u32,
     /// What it has called safe, on any of its disks.
@@ -251,6 +253,9 @@ impl World {
                 self.note_commit(id, &before)?;
                 if has_written || is_starting {
                     self.check_edge(id)?;
+                } else if self.node(id).has_a_partner {
+                    // A pact comes into force without a write.
+                    self.note_left_out(id);
                 }
                 self.note_edges_charter(id)?;
                 outputs.into_iter().try_for_each(|output| self.release(id, output))?;
@@ -281,6 +286,7 @@ impl World {
         let contents = disk.contents().clone();
         if !Arc::ptr_eq(before, &contents) || process.was_alone || is_alone(&process.edge, id) {
             self.note_stored(id, &contents);
+            self.note_spread(id, false);
         }
         Ok(())
     }
@@ -390,6 +396,9 @@ impl World {
 
     pub fn check_edge(&mut self, id: EdgeId) -> Result<()> {
         let reading = self.read_edge(id).with_context(|| format!("edge {id}"))?;
+        self.note_left_out(id);
+        self.check_shows_only_what_has_spread(id, &reading)
+            .with_context(|| format!("edge {id}"))?;
         let node = self.node(id);
         node.reading.advance(reading).with_context(|| format!("edge {id}"))?;
         if let Some(process) = node.process.as_ref().filter(|_| node.is_damaged || !node.was_whole)

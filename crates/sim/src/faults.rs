@@ -169,13 +169,18 @@ impl World {
 
     /// Whether each of the edge's ledgers would still have a keeper with all its data.
     pub fn may_lose_disk(&self, edge: EdgeId) -> bool {
+        self.may_lose_disks(&[edge])
+    }
+
+    pub fn may_lose_disks(&self, edges: &[EdgeId]) -> bool {
         if self.ghost.is_some() || self.administration.is_giving_up() {
             return false;
         }
-        self.layout.ledgers_of(edge).all(|ledger| {
+        edges.iter().flat_map(|&edge| self.layout.ledgers_of(edge)).all(|ledger| {
             let keepers = self.layout.keepers(ledger);
-            let is_bad =
-                |&&keeper: &&EdgeId| keeper == edge || self.edges[usize::from(keeper.0)].is_damaged;
+            let is_bad = |keeper: &&EdgeId| {
+                edges.contains(keeper) || self.edges[usize::from(keeper.0)].is_damaged
+            };
             // A ledger that is being founded has all its keepers for established ones.
             let established =
                 Some(self.layout.established(ledger).count()).filter(|&count| count > 0);

@@ -77,6 +77,7 @@ impl World {
         let version = edge.charter().versions.current().map(|it| it.id());
         version.into_iter().for_each(|it| self.record.note_version(it, seat, false));
         self.note_stored(seat, &contents);
+        self.note_spread(seat, false);
         self.note_path("messages_to_ghosts");
         for output in outputs {
             if let Output::Send { to, message, .. } = output {

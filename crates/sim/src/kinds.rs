@@ -13,6 +13,8 @@ const KINDS: &[&str] = &[
     "--changes",
     "--restores",
     "--double-losses",
+    "--aimed 2",
+    "--aimed 3",
     "--upgrades",
     "--slow-links",
 ];
@@ -25,11 +27,15 @@ const PAIRS: &[&str] = &[
     "--changes --upgrades",
     "--restores --upgrades",
     "--double-losses --upgrades",
+    "--aimed 2 --upgrades",
+    "--aimed 3 --upgrades",
     "--absences --slow-links",
     "--seals --slow-links",
     "--changes --slow-links",
     "--restores --slow-links",
     "--double-losses --slow-links",
+    "--aimed 2 --slow-links",
+    "--aimed 3 --slow-links",
     "--upgrades --slow-links",
 ];
 
@@ -62,6 +68,9 @@ pub(super) struct Kind {
     /// End each history with the loss of two disks, which alone had some safe writes.
     #[arg(long, group = "plot")]
     double_losses: bool,
+    /// Now and then destroy all the disks of a write that is on only so many.
+    #[arg(long, group = "plot", value_name = "DISKS", value_parser = clap::value_parser!(u8).range(2..=3))]
+    aimed: Option<u8>,
     /// Give the links between edges so little bandwidth that messages queue, also after healing.
     #[arg(long, conflicts_with = "calm")]
     slow_links: bool,
@@ -97,7 +106,10 @@ impl Kind {
             () if self.changes => Mix::with_changes(seed),
             () if self.restores => Mix::with_a_restore(seed),
             () if self.double_losses => Mix::with_double_losses(seed),
-            () => Mix::draw(seed),
+            () => match self.aimed {
+                Some(disks) => Mix::with_aimed_losses(seed, disks.into()),
+                None => Mix::draw(seed),
+            },
         };
         let mix = Mix { has_upgrades: self.upgrades, ..mix };
         let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };

@@ -4,6 +4,7 @@
 //! checks the invariants after every commit, then heals everything and demands agreement.
 
 mod absences;
+mod aims;
 mod assurances;
 mod changes;
 mod copies;
@@ -27,6 +28,7 @@ mod schema;
 #[cfg(test)]
 mod scripts;
 mod seals;
+mod spread;
 mod upgrades;
 mod verdict;
 mod world;

@@ -42,6 +42,8 @@ pub(super) struct Mix {
     pub has_a_restore: bool,
     /// In the end pairs of edges lose their disks, with what only they had.
     pub has_double_losses: bool,
+    /// Now and then some write that is on so many disks loses them all.
+    pub aimed_disks: Option<usize>,
 }
 
 /// What the network does to each message. Shares run from 0 to 1.
@@ -86,6 +88,7 @@ impl Mix {
             change_gap_ms: None,
             has_a_restore: false,
             has_double_losses: false,
+            aimed_disks: None,
         }
     }
 
@@ -151,6 +154,19 @@ impl Mix {
         let mix = Self::draw(seed);
         let edges = mix.edges.clamp(3, 12);
         Self { edges, duration_ms: 4000, bad_disks: 2, has_double_losses: true, ..mix }
+    }
+
+    /// Partitions keep writes on few disks for long. In a quarter, pairs of keepers fold by themselves.
+    pub fn with_aimed_losses(seed: u64, disks: usize) -> Self {
+        let mut mix = Self::draw(seed);
+        let partitions = [Fault::Partition, Fault::PartitionOneWay, Fault::PartitionNonTransitive];
+        mix.faults.extend(partitions.repeat(1 + mix.faults.len() / 6));
+        if seed.is_multiple_of(4) {
+            mix.tuning.unfolded_bytes = 0;
+        }
+        let edges = if mix.edges < 4 { 6 } else { mix.edges.min(12) };
+        let duration_ms = mix.duration_ms + 5000;
+        Self { edges, duration_ms, bad_disks: 2, aimed_disks: Some(disks), ..mix }
     }
 
     /// A small cluster that changes. In a third of them, pairs of keepers fold by themselves too.

@@ -16,6 +16,7 @@ use super::{
     copies::{Copies, Name},
     operators::OPERATOR,
     schema::{WIDEST, relation},
+    spread::Spread,
 };
 
 const PROBES_PER_KEY: u32 = 24;
@@ -43,6 +44,8 @@ pub(super) struct Record {
     pub unfounded: BTreeSet<LedgerId>,
     /// The ledger that has lost all its disks, and is to be sealed.
     pub sealed: Option<LedgerId>,
+    /// The edges that were retired without waiting for other keepers to have what they had.
+    pub given_up: BTreeSet<EdgeId>,
     /// The whole cluster has gone back to a backup.
     pub is_restored: bool,
     /// What each keeper of the sealed ledger last reported.
@@ -76,6 +79,7 @@ pub(super) struct Claim {
     /// Once it has been on some disk.
     pub name: Option<Name>,
     pub copies: Copies,
+    pub spread: Spread,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -172,6 +176,7 @@ impl Record {
             outlives_seal: false,
             name: None,
             copies: Copies::default(),
+            spread: Spread::default(),
         }));
         write
     }
@@ -247,7 +252,12 @@ impl Record {
         let Effect::Adds(place, _) = claim.effect else { return false };
         let is_here = |it: &&Claim| matches!(it.effect, Effect::Adds(at, _) if at == place);
         let mut adds = self.claims.iter().filter(is_here);
-        adds.any(|it| it.copies.was_out_of_reach || self.is_safe_and_lost(it))
+        adds.any(|it| self.may_be_outlived(it))
+    }
+
+    /// Whether a total may have counted the write, and no edge's book ever will.
+    pub fn may_be_outlived(&self, claim: &Claim) -> bool {
+        claim.spread.may_be_outlived || claim.copies.has_been_safe() && self.shares_stamp(claim)
     }
 
     /// Whether a summary with so many `bits` of buckets may take `claim` for one that it has: a lost
@@ -298,12 +308,16 @@ impl Claim {
         self.name.is_none() && matches!(self.effect, Effect::Other)
     }
 
+    pub fn is_by_an_operator(&self) -> bool {
+        self.writer == OPERATOR
+    }
+
     /// The most that its client has heard.
     pub fn status(&self) -> &'static str {
         match self.told {
             Told::Safe | Told::Folded => "safe",
             _ if self.is_in_doubt => "in doubt",
-            Told::Nothing if self.writer == OPERATOR => "unacknowledged",
+            Told::Nothing if self.is_by_an_operator() => "unacknowledged",
             Told::Nothing | Told::Saved => "saved",
         }
     }
@@ -382,6 +396,12 @@ impl Reading {
 
     pub fn tracers_not_in(&self, other: &Self) -> impl Iterator<Item = i64> {
         self.tracers.iter().copied().filter(|&id| !other.has_tracer(id))
+    }
+
+    /// Whether `effect` is a probe, and its digit is set.
+    pub fn has_probe(&self, effect: Effect) -> bool {
+        let is_set = |probe: Probe| Some(self.levels.get(&probe.place())?.up & probe.amount() != 0);
+        Probe::of_effect(effect).and_then(is_set) == Some(true)
     }
 
     pub fn has_tracer(&self, id: i64) -> bool {

@@ -82,13 +82,13 @@ impl World {
     }
 
     /// A keeper that has never been whole cannot be told from a wiped one. If published updates then
-    /// die with two other disks, or with one and a fork, the ledger rightly says that it is destroyed.
+    /// die with three disks, or with one and a fork, the ledger rightly says that it is destroyed.
     /// That excuses its batches from folding, and no write from counting.
     fn lost_unfounded_ledgers(&self) -> Ledgers {
         let processes = self.edges.iter().filter_map(|node| node.process.as_ref());
         let ledgers = processes.flat_map(|process| process.edge.status(self.now).ledgers);
         let has_lost_a_total =
-            |ledger| self.record.claims_for(ledger).any(|it| self.record.is_safe_and_lost(it));
+            |ledger| self.record.claims_for(ledger).any(|it| self.record.may_be_outlived(it));
         let destroyed =
             ledgers.filter(|it| it.destroyed && has_lost_a_total(it.id)).map(|it| it.id);
         &destroyed.collect() & &self.record.unfounded
@@ -125,6 +125,7 @@ impl World {
         judge_views(replica, &reading)?;
         self.judge_claims(&reading)?;
         self.judge_books(&edges)?;
+        self.judge_totals(&edges, &reading)?;
         let version = edges[0].charter().versions.current().map(|it| it.id());
         Ok(Agreement { since: self.now, reading, version })
     }
@@ -221,9 +222,11 @@ impl World {
             match self.excuse(number)? {
                 None => required.push(claim),
                 // A total that outlived its update hides others of no greater sum, so that the
-                // writes to its key show only as a sum. Totals leave an edge only once they are safe.
+                // writes to its key show only as a sum. That takes three of its own disks, or a fork.
                 // `judge_books` looks for each of them where nothing hides it.
-                Some(_) if claim.copies.has_been_safe() => blurred.extend(claim.effect.place()),
+                Some(_) if self.record.may_be_outlived(claim) => {
+                    blurred.extend(claim.effect.place())
+                }
                 Some(_) => {}
             }
         }

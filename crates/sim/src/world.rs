@@ -73,6 +73,8 @@ pub(super) enum Event {
     /// Some client does something.
     Act,
     Strike,
+    /// All the disks of some write that has so many are lost.
+    Aim(usize),
     Upgrade,
     /// Some edge goes away for long.
     Absence,
@@ -135,6 +137,9 @@ impl World {
         if self.mix.change_gap_ms.is_some() {
             self.after(1500, Event::Change);
         }
+        if let Some(disks) = self.mix.aimed_disks {
+            self.after(5000, Event::Aim(disks));
+        }
         if self.mix.has_absences {
             self.after(2000, Event::Absence);
         }
@@ -179,6 +184,7 @@ impl World {
         Some(match event {
             Event::Act => Source::Workload,
             Event::Strike => Source::Faults,
+            Event::Aim(_) => Source::Aims,
             Event::Upgrade => Source::Upgrades,
             Event::Absence => Source::Absences,
             Event::Change => Source::Changes,
@@ -206,7 +212,7 @@ impl World {
             Event::Part(attempt) => self.on_part(*attempt)?,
             Event::Undo(undo) => self.undo(undo),
             Event::Round(administrator) => self.turn_round(administrator)?,
-            Event::Act | Event::Upgrade | Event::Strike | Event::Change
+            Event::Act | Event::Upgrade | Event::Strike | Event::Change | Event::Aim(_)
                 if self.now >= self.mix.duration_ms => {}
             Event::Change => {
                 self.again(self.mix.change_gap_ms.unwrap_or(1), event);
@@ -214,6 +220,7 @@ impl World {
             }
             Event::Absence if self.mix.has_absences => self.start_absence()?,
             Event::Absence => {}
+            Event::Aim(disks) => self.aim_a_loss(disks)?,
             Event::Act => {
                 self.again(self.mix.action_gap_ms, event);
                 let phone = self.rng.random_range(0..self.phones.len());

@@ -1,0 +1,151 @@
+//! How many disks each add has reached, and which totals that allows.
+//!
+//! Totals merge by max, so one that outlives a write hides as much of later writes. The guarantee is
+//! that this takes the loss of three disks that held that very write. It holds just when no edge ever
+//! shows a write which is neither on its own disk nor on three, and that is checked at each commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use driftwood_lattice::{Lane, Level};
+use driftwood_protocol::{Cell, Edge, EdgeId, Stage};
+
+use super::{
+    record::{Claim, Effect, Place, Reading},
+    schema::WIDEST,
+    world::World,
+};
+
+const DISKS: usize = 3;
+
+/// Where one add is, and has been.
+#[derive(Debug, Default)]
+pub(super) struct Spread {
+    pub holders: BTreeSet<EdgeId>,
+    /// The seats that have lost a disk with it, since three keepers last held it.
+    lost: BTreeSet<EdgeId>,
+    /// How many of three keepers it could be folded without, for a pact or in a small cluster, until
+    /// three hold it. Each counts as a lost disk.
+    left_out: usize,
+    /// At some time enough disks were lost or given up for a total to have outlived it.
+    pub may_be_outlived: bool,
+}
+
+impl Spread {
+    /// Whether a total that counts it may be on an edge that lacks it.
+    fn may_be_published(&self) -> bool {
+        self.holders.len() >= DISKS
+            || self.holders.union(&self.lost).count() + self.left_out >= DISKS
+    }
+}
+
+impl World {
+    /// Notes which adds the disks in `seat` hold now. Those that a fault has just destroyed `are_lost`.
+    /// So are those that an edge drops after an administrator has given it up for dead.
+    pub fn note_spread(&mut self, seat: EdgeId, are_lost: bool) {
+        let are_lost = are_lost || self.record.given_up.contains(&seat);
+        let ghost = self.ghost.as_ref().filter(|ghost| ghost.seat == seat).map(|it| &it.disk);
+        let disks = [Some(&self.edges[usize::from(seat.0)].disk), ghost];
+        for claim in &mut self.record.claims {
+            let (Some(stamp), Effect::Adds(..)) = (claim.stamp(), claim.effect) else { continue };
+            let is_held = disks.iter().flatten().any(|disk| disk.contents().holds(claim));
+            let spread = &mut claim.spread;
+            if !is_held && spread.holders.remove(&seat) && are_lost {
+                spread.lost.insert(seat);
+            }
+            if is_held && spread.holders.insert(seat) {
+                let keepers = self.layout.staying(stamp.ledger);
+                if keepers.filter(|keeper| spread.holders.contains(keeper)).count() >= DISKS {
+                    (spread.lost, spread.left_out) = (BTreeSet::new(), 0);
+                }
+            }
+        }
+        if are_lost {
+            self.note_outlived();
+        }
+    }
+
+    /// Notes the adds that `seat` may fold with fewer than three keepers. A fold reaches the disk only
+    /// later, so this goes by what the edge says of its ledgers.
+    pub fn note_left_out(&mut self, seat: EdgeId) {
+        let Some(books) = self.edge(seat).map(|edge| edge.status(0).ledgers) else { return };
+        self.node(seat).has_a_partner = books.iter().any(|book| book.partner.is_some());
+        for book in books.iter().filter(|book| book.is_bound || 1 + book.mates.len() < DISKS) {
+            let left_out = DISKS - if book.is_bound { 2 } else { 1 + book.mates.len() };
+            for claim in &mut self.record.claims {
+                let is_here = claim.stamp().is_some_and(|stamp| stamp.ledger == book.id);
+                let Spread { holders, left_out: so_far, .. } = &mut claim.spread;
+                let has_all =
+                    book.mates.len() >= 2 && book.mates.iter().all(|it| holders.contains(it));
+                if is_here && holders.contains(&seat) && !has_all {
+                    *so_far = left_out.max(*so_far);
+                }
+            }
+        }
+    }
+
+    /// Notes the adds that are left on no disk, or only on those that nobody waits for.
+    pub fn note_outlived(&mut self) {
+        let is_given_up = |&edge: &EdgeId| self.layout.stage(edge) == Some(Stage::Retired);
+        for Claim { spread, .. } in &mut self.record.claims {
+            spread.may_be_outlived |=
+                spread.holders.iter().all(is_given_up) && spread.may_be_published();
+        }
+    }
+
+    /// No count at `edge` may have an add that two lost disks elsewhere could take from under it.
+    pub fn check_shows_only_what_has_spread(&self, edge: EdgeId, reading: &Reading) -> Result<()> {
+        // It answers no reads and sends no totals, and has erased what it had handed over.
+        if self.edge(edge).is_none_or(Edge::is_retired) {
+            return Ok(());
+        }
+        let mut barred = BTreeMap::<Place, Level>::new();
+        for claim in &self.record.claims {
+            let Effect::Adds(place, added) = claim.effect else { continue };
+            let spread = &claim.spread;
+            if spread.may_be_published()
+                || spread.holders.contains(&edge)
+                || spread.may_be_outlived
+                || self.record.shares_stamp(claim)
+            {
+                continue;
+            }
+            let sum = barred.entry(place).or_default();
+            *sum = Level { up: sum.up + added.up, down: sum.down + added.down };
+            let (shown, written) = (reading.levels[&place], self.record.ceilings[&place]);
+            ensure!(
+                !reading.has_probe(claim.effect)
+                    && shown.up + sum.up <= written.up
+                    && shown.down + sum.down <= written.down,
+                "it shows {shown:?} with an add that has not reached three disks, or its own: \
+                 perhaps {:?} by {}, {:?}, {spread:?}",
+                claim.effect,
+                claim.writer,
+                claim.name
+            );
+        }
+        Ok(())
+    }
+
+    /// Once edges agree, each count has all that the books hold.
+    pub fn judge_totals(&self, edges: &[&Edge], reading: &Reading) -> Result<()> {
+        for edge in self.layout.edges() {
+            self.check_shows_only_what_has_spread(edge, reading)?;
+        }
+        let adds = self.record.claims.iter().filter(|it| matches!(it.effect, Effect::Adds(..)));
+        for place @ (tally, key) in BTreeSet::from_iter(adds.filter_map(|it| it.effect.place())) {
+            for lane in [Lane::Up, Lane::Down] {
+                let cell = Cell { tally, lane, key: key.into() };
+                let in_book =
+                    |ledger| edges.iter().filter_map(|it| it.counted(ledger, &cell)).max();
+                let in_books: u64 = self.layout.ledgers().filter_map(in_book).sum();
+                let (name, shown) = (&WIDEST[tally].name, reading.levels[&place].lane(lane));
+                ensure!(
+                    in_books <= shown,
+                    "{name}[{key}] is {shown}, but the books hold {in_books}"
+                );
+            }
+        }
+        Ok(())
+    }
+}
