@@ -8,13 +8,17 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from itertools import count as numbers, product
 
+from losses import NEVER, Losses
+
 TABLES = ("contracts", "campaigns", "members")
 VARIABLES = (*TABLES, "impressions")
-FIRST_MARK, DIGITS, NEVER = 1000, 16, float("inf")
+FIRST_MARK, DIGITS = 1000, 16
 HIGH_BITS = int("2" * DIGITS, 4)
 WRITES = ("write", "commit", "record")
-# The checks that need a copy of each safe write to survive. Two lost disks may destroy them all.
-NEED_A_COPY = {"nothing_lost", "nothing_doubled", "all_or_none", "current_is_right", "no_doubt"}
+# The checks that a total breaks if it outlives its writes. That takes three lost disks.
+NEED_EXACT_TOTALS = {"nothing_lost", "all_or_none", "current_is_right", "no_doubt"}
+# The checks of a phone that rest on safe writes. Two lost disks may destroy some, and reset it.
+NEED_SAFE_WRITES = {"never_backward", "nothing_comes_back", "current_is_right"}
 # The checks that do not hold of a phone whose disk was damaged, or whose cluster was restored.
 NEED_NO_RESET = {"never_backward", "nothing_comes_back", "nothing_vanishes", "no_doubt"}
 
@@ -83,23 +87,24 @@ def lasting(history, now, but_for_twins=False):
     With `but_for_twins`, also those that must unless a twin's add under the same stamp has.
     """
     past = [entry for entry in history if entry["start"] < now]
-    losses = [entry for entry in past if entry.get("kind") in ("wipe", "restore", "damage")]
+    losses = Losses(past)
     restores = [entry["start"] for entry in past if entry.get("kind") == "restore_all"]
     twins = set() if but_for_twins else set().union(*shared_stamps(past))
     quiet = [entry["start"] for entry in past if entry["op"] == "quiet"]
     safe_syncs = [e for e in past if e["op"] == "sync" and e.get("safe")]
     prepared = {e["update"]["id"]: e for e in past if e["op"] == "prepare"}
 
+    sent_at = {e["update"]["id"]: e["start"] for e in reversed(past) if e["op"] in WRITES}
+    reads = [e for e in past if e["op"] == "read" and e["ok"] and "rows" in e and e["end"] < now]
+    kept_reads = [e for e in reads if not losses.take(e)]
+
     def replica(entry):
         return entry["node"], entry["life"]
 
-    def may_be_lost(entry, spread_by=quiet):
-        return any(
-            replica(loss) == replica(entry)
-            and entry["end"] > loss["kept_until"]
-            and not any(entry["end"] < time < loss["start"] for time in spread_by)
-            for loss in losses
-        )
+    def is_shown_by_a_kept_disk(entry):
+        update, until = entry["update"], losses.agreement_after(entry["end"])
+        later = (e for e in kept_reads if sent_at[update["id"]] < e["end"] and e["start"] < until)
+        return any(shows(read["rows"], update) for read in later)
 
     def is_undone(entry):
         """A backup is only known to have what was agreed before it."""
@@ -111,17 +116,32 @@ def lasting(history, now, but_for_twins=False):
     def lasts(entry):
         if is_undone(entry) or entry["update"]["id"] in twins:
             return False
-        if entry["op"] == "record":
-            syncs = [sync["start"] for sync in safe_syncs if replica(sync) == replica(entry)]
-            return not may_be_lost(entry, syncs)
-        # A stamped edit that is only saved may rest on edits that only the preparing edge had.
+        return not may_be_destroyed(entry) or is_shown_by_a_kept_disk(entry)
+
+    def may_be_destroyed(entry):
+        """Whether lost disks may have had all the copies that its client was promised."""
+        number = entry["update"]["id"]
+        if entry["op"] == "record":  # A phone keeps an add until three edges have it.
+            syncs = [s for s in safe_syncs if replica(s) == replica(entry)]
+            safe_at = min((s["end"] for s in syncs if s["start"] > entry["end"]), default=NEVER)
+            return losses.take(entry, [sync["start"] for sync in syncs]) or (
+                losses.take(entry) and losses.may_take_two_copies(entry["start"], safe_at)
+            )
+        # A stamped edit may rest on edits that only the preparing edge had.
         is_stamped_edit = entry["op"] == "commit" and entry["update"]["kind"] != "add"
-        rests_on_lost = is_stamped_edit and may_be_lost(prepared[entry["update"]["id"]])
-        return entry["safe"] or not (may_be_lost(entry) or rests_on_lost)
+        is_taken = losses.take(entry) or (is_stamped_edit and losses.take(prepared[number]))
+        return is_taken and (
+            not entry["safe"] or losses.may_take_two_copies(sent_at[number], entry["end"])
+        )
 
     return {
         e["update"]["id"]: e["update"] for e in past if e["op"] in WRITES and e["ok"] and lasts(e)
     }
+
+
+def excused_safe_writes(history):
+    safe = {e["update"]["id"] for e in history if e["op"] in ("write", "commit") and e.get("safe")}
+    return safe - lasting(history, NEVER).keys()
 
 
 def times_counted(add, counts):
@@ -129,19 +149,15 @@ def times_counted(add, counts):
     return counts[key] // unit % 4
 
 
-def two_disks_lost_at(history):
-    """When a second edge's disk was first lost with no agreement since the one before."""
-    lost = 0
-    for entry in history:
-        is_loss = entry.get("kind") in ("wipe", "restore") and entry["node"].isupper()
-        lost = 0 if entry["op"] == "quiet" else lost + is_loss
-        if lost > 1:
-            return entry["start"]
-    return NEVER
+def shows(rows, update):
+    if update["kind"] == "add":
+        key, unit = update["amounts"][1]
+        return any(r["campaign"] == key and r["count"] // unit % 4 for r in rows["impressions"])
+    return any(tag(row) == update["id"] for row in rows[update["table"]])
 
 
 def missing_adds(history, rows, now):
-    if two_disks_lost_at(history) < now:
+    if Losses(history).three_disks_lost_at() < now:
         return []
     counts = counts_in(rows["impressions"])
     adds = (update for update in lasting(history, now).values() if update["kind"] == "add")
@@ -196,7 +212,9 @@ def add_up_to(budgets, choices):
 class Judge:
     def __init__(self, history):
         self.history, self.broken, self.judged = history, [], Counter()
-        self.two_disks_lost_at, self.called_safe = two_disks_lost_at(history), set()
+        losses, self.called_safe = Losses(history), set()
+        self.double_losses, self.three_disks_lost_at = losses.spells(2), losses.three_disks_lost_at()
+        self.lasting = lasting(history, NEVER) if self.double_losses else {}
         self.has = defaultdict(Bound)  # By (node, life).
         self.safe = defaultdict(Bound)  # What an edge has called safe, by (node, life).
         self.agreed, self.sent, self.cut = Bound(), Counter(), set()
@@ -205,6 +223,7 @@ class Judge:
         self.began, self.made_by = {}, {}  # When an update was first sent, and surely stamped.
         self.full_until, self.was_full, self.behind = {}, set(), {}
         self.suspects, self.damaged, self.restored_all, self.unsent = set(), set(), False, {}
+        self.emptied = set()  # The edges that have lost a disk, and answered no read since.
         self.twins, self.twins_adds = set(), set().union(*shared_stamps(history))
         self.agreeing = {read["start"] for entry in history for read in entry.get("reads", ())}
         self.since_agreement = set()  # The updates that were sent, or sent again, since the last.
@@ -228,8 +247,10 @@ class Judge:
                     self.versions[update["table"], update["key"]].append(update["id"])
 
     def expect(self, holds, check, entry, otherwise):
-        may_reset = entry.get("phone") and check in ("never_backward", "nothing_comes_back")
-        if entry["end"] > self.two_disks_lost_at and (may_reset or check in NEED_A_COPY):
+        may_reset = entry.get("phone") and check in NEED_SAFE_WRITES
+        if entry["end"] > self.three_disks_lost_at and (may_reset or check in NEED_EXACT_TOTALS):
+            return
+        if may_reset and self.has_lost_two_disks(entry["end"]):
             return
         is_suspect = self.restored_all or entry.get("node") in self.suspects
         if entry.get("phone") and is_suspect and check in NEED_NO_RESET:
@@ -238,6 +259,10 @@ class Judge:
         if not holds:
             where = f"{entry['op']} at {entry.get('node', 'all')}, {entry['start']:.2f} s"
             self.broken.append((check, f"{where}: {otherwise}"))
+
+    def has_lost_two_disks(self, time):
+        """Whether two edges have, since the last agreement."""
+        return any(since <= time <= until for since, until in self.double_losses)
 
     def run(self):
         ends = (("start", 0), ("end", 1))
@@ -316,9 +341,18 @@ class Judge:
         if kind in ("wipe", "restore") and node.isupper():
             next_life, safe = (node, entry["life"] + 1), self.safe[node, entry["life"]]
             self.safe[next_life] = Bound(set(safe.edits), set(safe.dead))
-            if entry["start"] < self.two_disks_lost_at:
-                self.has[next_life].merge(self.safe[next_life])
+            if entry["start"] < self.three_disks_lost_at:
                 self.has[next_life].merge(self.agreed)
+            if not self.has_lost_two_disks(entry["start"]):
+                self.has[next_life].merge(self.safe[next_life])
+            else:  # An edge that is still catching up may have waited for this disk.
+                for name in self.emptied - {node}:
+                    life = max(life for other, life in self.has if other == name)
+                    has = self.has[name, life]
+                    has.edits, has.dead = has.edits & self.agreed.edits, has.dead & self.agreed.dead
+                    if entry["start"] >= self.three_disks_lost_at:
+                        self.has[name, life] = Bound(adds=has.adds)
+            self.emptied.add(node)
         if kind == "cloned":
             self.twins.add(node)
         if kind == "restore" and node in self.twins:  # The old folder, or the twin's, may have one.
@@ -420,6 +454,10 @@ class Judge:
         versions = self.sent_versions(table, key, entry)
         deletes = [n for n in versions if self.updates[n]["kind"] == "delete"]
         inserts = [n for n in versions if n in had.edits and self.updates[n]["kind"] == "insert"]
+        if entry.get("phone") and self.has_lost_two_disks(entry["end"]):  # It may have been reset.
+            inserts = [n for n in inserts if n in self.lasting]
+            if not inserts:
+                return True
         if not inserts and any(
             self.updates[n]["kind"] == "update" for n in had.edits & {*versions}
         ):
@@ -477,6 +515,7 @@ class Judge:
         rows, has = shown(entry), self.replica(entry)
         if entry["start"] > self.behind.get(entry["node"], NEVER):
             del self.behind[entry["node"]]
+            self.emptied.discard(entry["node"])
         if "campaigns" in rows:
             first = had.copy()
             if "before" in entry:
@@ -648,14 +687,17 @@ class Judge:
         if not same_state(reads):
             return
         rows, must = reads[0]["rows"], lasting(self.history, entry["start"])
-        if entry["start"] > self.two_disks_lost_at:
+        if entry["start"] > self.three_disks_lost_at:
             self.agreed, must = Bound(), {}
+        if self.has_lost_two_disks(entry["start"]):  # What is not agreed now was destroyed.
+            self.called_safe, self.current, self.was_current = set(), {}, {}
+            self.safe.clear()
         for number in (n for n, update in must.items() if update["kind"] != "add"):
             self.learn(self.agreed, number)
         self.agreed.merge(self.check_variables(rows, self.agreed, entry, "nothing_lost"))
         self.check_sums(counts_in(rows["impressions"]), must, entry)
         for read in reads:
-            if self.restored_all and read.get("phone"):
+            if read.get("phone") and (self.restored_all or self.has_lost_two_disks(entry["start"])):
                 del self.has[read["node"], read["life"]]
             if "rows" in read:  # An edge's later adds must show on top of the agreed counts.
                 self.replica(read).adds = {0: {"amounts": self.agreed.counts.copy()}}

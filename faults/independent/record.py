@@ -94,6 +94,14 @@ class Faults:
         edge.set_clock(offset_s)
         yield
 
+    def aim(self, add, victims):
+        """Parts some edges from the rest, and has all lose their disks while they alone have writes."""
+        random, at = self.random, self.random.uniform(2, 10)
+        sides = [[e.name for e in self.world.edges if (e in victims) == it] for it in (True, False)]
+        add(at, 9, self.split(sides, False, False), "links")
+        faults = [(random.choice((self.wipe, self.restore))(edge), edge) for edge in victims]
+        return sum(add(at + random.uniform(7, 8), 0.5, fault, edge) for fault, edge in faults)
+
     def plan(self, mix):
         """One round's steps, as (time, fault). Each fault is there twice: to begin and to end."""
         random, edges, steps, busy = self.random, self.world.edges, [], defaultdict(list)
@@ -108,6 +116,8 @@ class Faults:
             return True
 
         disks = self.disks - mix.plan(add, ROUND_S)
+        if disks > 1 and len(edges) > disks and random.random() < 0.7:
+            disks -= self.aim(add, random.sample(edges, disks))
         at, losses = 0, sorted(random.uniform(3, ROUND_S - 5) for _ in range(disks))
         while (at := at + random.uniform(0.3, 2)) < ROUND_S:
             length_s = min(random.choice((0.3, 2, 5, 8, 14)), ROUND_S - at)
