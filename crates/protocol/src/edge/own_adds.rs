@@ -54,10 +54,11 @@ pub(super) struct OwnAdd {
     id: BatchId,
     slots: Vec<Slot>,
     amounts: Vec<u64>,
-    /// Totals that do not count it, and that this edge has shown.
+    /// The tree must come to these and its amounts. This edge has shown as much.
     known: Baseline,
-    /// The same in the narrowest scope, by its stamp's word. They may be more than this edge has heard.
-    stamped: Option<Vec<u64>>,
+    /// Its stamp's priors, if it was prepared elsewhere. They may be more than this edge has heard, but
+    /// unlike `known` they cannot count it already.
+    stamped: Option<Baseline>,
     /// A prepared stamp may come any number of times.
     is_prepared: bool,
 }
@@ -187,13 +188,13 @@ impl OwnAdds {
             Some((_, baseline)) => baseline.clone(),
             None => Baseline::shown(id.ledger, updates, tree),
         };
-        let mut stamped = None;
+        let mut stamped: Option<Baseline> = None;
         if let Some(priors) = priors.filter(|_| remembered.is_none()) {
             // What reads see now may count the stamp, if it has been committed before.
             for (scope, totals) in &mut known.0 {
                 let priors = priors.in_scope(*scope, id.ledger, slots.len(), tree);
                 totals.iter_mut().zip(&priors).for_each(|(it, &prior)| *it = prior.min(*it));
-                stamped.get_or_insert(priors);
+                stamped.get_or_insert(Baseline(Vec::new())).0.push((*scope, priors));
             }
         }
         Some(OwnAdd { id, slots, amounts, known, stamped, is_prepared: priors.is_some() })
@@ -209,10 +210,7 @@ impl OwnAdds {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Vec<Slot> {
-        let OwnAdd { id, slots, amounts, mut known, stamped, is_prepared } = add;
-        if let Some(stamped) = stamped.filter(|_| !is_counted) {
-            known.0[0].1 = stamped;
-        }
+        let OwnAdd { id, slots, amounts, known, stamped, is_prepared } = add;
         let is_hidden = |&at: &usize| {
             let (slot, combine) = (slots[at], tree.cells.combine(slots[at]));
             let is_short =
@@ -228,8 +226,9 @@ impl OwnAdds {
             return slots;
         }
         io.note("adds_overlaid");
+        let priors = stamped.unwrap_or(known);
         for at in hidden {
-            tree.show_add(slots[at], amounts[at], known.of_cell(at), io.disk);
+            tree.show_add(slots[at], amounts[at], priors.of_cell(at), io.disk);
         }
         ledgers.note_overlaid(id, io);
         self.folded_rounds = 0;

@@ -155,3 +155,30 @@ fn a_stamp_from_before_a_restore_does_not_bring_back_its_prior() -> Result<()> {
     assert_eq!((world.shown(A)?, world.shown(D)?), (1, 1));
     Ok(())
 }
+
+/// D has heard of the stamp, and not of a greater add that its prior counts.
+#[test]
+fn a_stamp_that_is_committed_again_is_not_put_on_top_of_a_total_that_has_it() -> Result<()> {
+    let (mut world, near, far) = (settled(9)?, EdgeId(3), EdgeId(6));
+    let across = (3..6).flat_map(|near| (6..9).map(move |far| (EdgeId(far), EdgeId(near))));
+    world.network.cut(&Vec::from_iter(across));
+    let add = |world: &mut World, amount| {
+        vec![world.tally_write((relation("impressions"), 0, TallyOp::Add(amount))).0]
+    };
+    let (greater, stamped) = (add(&mut world, 100), add(&mut world, 1));
+    world.save(far, greater)?;
+    while world.read_level(A, "impressions")? == 0 {
+        world.run_for(10)?;
+    }
+    let prepared = world.request(A, Request::Prepare(super::slow::operator(), stamped))?;
+    let Response::Prepared(stamp) = prepared else { bail!("{prepared:?}") };
+    world.request(A, Request::Commit(stamp.clone(), Durability::Safe))?;
+    while world.read_level(near, "impressions")? == 0 {
+        world.run_for(10)?;
+    }
+    assert_eq!(world.read_level(near, "impressions")?, 1, "the script has gone astray");
+    world.request(near, Request::Commit(stamp, Durability::Safe))?;
+    let count = world.read_level(near, "impressions")?;
+    assert!([1, 101].contains(&count), "{count}");
+    Ok(())
+}
