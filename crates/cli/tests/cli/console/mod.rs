@@ -13,6 +13,12 @@ use crate::{
     harness::{Desk, PINECREST},
 };
 
+/// A promise of a survey, asked for with the page's token.
+const SURVEY: &str = "fetch('../v1/cluster', {
+    cache: 'no-store',
+    headers: { authorization: `Bearer ${sessionStorage['driftwood-token']}` },
+}).then((reply) => reply.json())";
+
 fn signed_in(desk: &Desk) -> Browser {
     Browser::open(&link(desk))
 }

@@ -2,7 +2,7 @@
 
 use driftwood_testkit::{eventually, for_a_while};
 
-use super::{link, signed_in};
+use super::{SURVEY, link, signed_in};
 use crate::{
     browser::Browser,
     harness::{Desk, PINECREST},
@@ -48,11 +48,10 @@ fn one_viewers_role_does_not_decide_what_another_sees() {
         browser.sees("#verdict", "All is well");
     }
     // Each asks as soon as the other has been answered, well within the time that a survey is kept.
-    let ask = "fetch('../v1/cluster', { headers: { authorization: `Bearer ${sessionStorage['driftwood-token']}` } })
-        .then((reply) => reply.json()).then((survey) => survey.cluster.digests.length)";
+    let ask = format!("{SURVEY}.then((survey) => survey.cluster.digests.length)");
     for_a_while(|| {
         for (browser, relations) in &viewers {
-            assert_eq!(browser.evaluate(ask), *relations);
+            assert_eq!(browser.evaluate(&ask), *relations);
             assert_eq!(browser.count("#agreement tbody tr"), *relations);
         }
     });

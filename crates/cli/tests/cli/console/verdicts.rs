@@ -6,7 +6,7 @@ use driftwood_testkit::{eventually, within};
 use rustix::process::Signal;
 use serde_json::Value as Json;
 
-use super::signed_in;
+use super::{SURVEY, signed_in};
 use crate::{
     browser::Browser,
     harness::{Desk, PINECREST, assert_says, signal},
@@ -104,6 +104,10 @@ fn another_edge_that_hangs_is_not_blamed_on_the_one_that_serves_the_page() {
         assert_eq!(browser.text("#notice"), "");
         browser.text("#edges tbody tr").contains("no answer in 3 s")
     });
+    // Each survey now waits for that edge, so viewers who queue must share one.
+    let times = format!("Promise.all([1, 2, 3, 4].map(() => {SURVEY}.then((it) => it.taken_ms)))");
+    let surveys = browser.evaluate(&format!("{times}.then((all) => new Set(all).size)"));
+    assert!(surveys.as_u64().unwrap() <= 2, "{surveys}");
 }
 
 /// Waits until the banner has `title`, and checks it against every sentence of `status`.
