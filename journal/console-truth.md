@@ -31,6 +31,11 @@ Digests cover what the caller may read, and the cache ignored the caller.
 Reading that code showed another fault. A survey that waited 3 s for a silent edge had expired before it ended, so each viewer in the queue took
 another. It now serves all who came while it ran.
 
+## Measured
+
+One machine, under a load of about 40 on 32 cores, with a debug build. A paused edge was named after 3.4 s, the notice was there at each of 400 looks in the next 40 s,
+and "All is well" came back 1.3 s after it woke. A search for the last of 1,000,000 rows took 0.6 to 0.8 s in six runs.
+
 ## Large counts
 
 They were kept as opaque JSON, which threw in the first `Math.max`. They are `bigint`s now. The API's types are generated from `openapi.json` with
