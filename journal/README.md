@@ -16,6 +16,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 
 **Counting once**
 - [a proposal for exact counts](counting-proposal/proposal.md), [the objections to it](counting-proposal/objections.md), and their model
+- [whole-writes](whole-writes.md): marks as ranges, where writes end, and clones' twins
 - [three-disks](three-disks.md): when a total may leave an edge
 - [ledgers](ledgers.md), [gossip](gossip.md): between edges
 - [tree-of-totals](tree-of-totals.md), [a-thousand-edges](a-thousand-edges.md), [edge-memory](edge-memory.md): at 30, 300 and 1,000 edges

@@ -1,5 +1,7 @@
 # Safe, or in doubt
 
+**Overturned in part:** writes now [count in any order](whole-writes.md), so gaps are neither claimed nor filled.
+
 **Changes** [witness.md](witness.md) and [sealing.md](sealing.md), which left two kinds of uncounted update as stops. The counts of histories are ours.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Sealing a ledger, and restoring a cluster
 
+**Overturned in part:** writes now [count in any order](whole-writes.md), so gaps are neither claimed nor filled.
+
 **Confirms** rule 9 of the starting design's tallies, and adds what it left out: where the totals live, and what becomes of the phones. The counts of
 histories are ours.
 

@@ -81,7 +81,7 @@ class Phones(Mix):
                 add(at, 0.5, self.damage(phone), phone)
         add(random.uniform(1, 10), 0.5, self.clone(p, q), p, q)
         self.load.replays, self.load.twins = True, (p, q)
-        return self.faults.disks  # A lost disk would meet a known issue of clones.
+        return self.faults.disks  # With an old disk, a clone's write may count in part.
 
     def clone(self, original, twin):
         for phone in (original, twin):

@@ -16,7 +16,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Two SQL files with one id for two variables would have mixed their data](clashing-ids.md)
 - [An edge or a phone whose clock said 1970 refused the cluster's certificates](clock-at-1970.md)
 - [A cloned phone was told "safe" of an add that was lost](cloned-phone-told-safe.md)
-- [Open: a clone's write can count in part](clones-write-in-part.md)
+- [A clone's write could count in part](clones-write-in-part.md)
 - [Edges that were short of CPU made each other slower, and never recovered from a split](collapse-after-a-split.md)
 - [`replace` did not say whom it waited for, and `cluster up` gave up on an edge that was catching up](commands-that-waited-in-silence.md)
 - [A file that passed the check of its joins could still use up an edge's memory](computed-text.md)
@@ -154,6 +154,6 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A link's window forgot what was queued whenever the peer's run changed](window-forgot-its-queue.md)
 - [An edge that went back to its former data folder was vouched for](witness-of-a-former-folder.md)
 - [A witness without room emptied a phone, doubled a write, or locked the folder](witness-without-room.md)
-- [Open: a write that reaches into a damaged page counts in part](write-across-a-damaged-page.md)
+- [A write that reached into a damaged page counted in part](write-across-a-damaged-page.md)
 - [A phone keeps its lost adds to a tally that it may only write](write-only-tally-keeps-lost-adds.md)
 - [A bad sector at the start of the log lost writes without a word](zeroed-log-header.md)

@@ -1,5 +1,7 @@
 # A carrier showed a batch that its keepers would never count
 
+**Overturned:** writes now [count in any order](../whole-writes.md), so nothing waits behind a gap, and there are no vouchers.
+
 **How it showed.** In a partition, a hostile phone gave a carrier 1,000 behind a gap that it never closed. Every edge showed 1,000 for good, and an honest add of 5 left it at 1,000.
 Two bodies under one stamp did the same, if the carriers restarted as the split healed.
 

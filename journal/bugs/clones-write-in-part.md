@@ -1,4 +1,6 @@
-# Open: a clone's write can count in part
+# A clone's write could count in part
+
+**Fixed** since: see [whole writes](../whole-writes.md#twins).
 
 **How it showed.** An independent check cloned phones with their witnesses, and had each write add to a campaign and to a key of its own. Five of seven histories ended with a write that showed in one and not in the other. No disk was lost.
 In seed 5005 of `faults/independent --mix phones`, twins added 6 and 5 to one campaign under the same stamps. Both of their own keys showed, and the campaign rose by 6.

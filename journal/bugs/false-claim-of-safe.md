@@ -1,5 +1,7 @@
 # A cut-off keeper believed a phone which said that its batch had been safe
 
+**Overturned:** writes now [count in any order](../whole-writes.md), so nothing waits behind a gap, and there are no vouchers.
+
 **How it showed.** A hostile phone had a later batch copied, and gave the batch before it to a keeper that was cut off, marked as safe. Other phones were sent that count from one disk.
 
 **Cause.** [An earlier fix](resent-batch-holds-back-a-safe-one.md) took the phone's word, so that a batch which is sent again would not hold back a safe one behind it.

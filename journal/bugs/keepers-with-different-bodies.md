@@ -1,5 +1,7 @@
 # Keepers that had counted different bodies under one stamp differed for good
 
+**Mostly overturned:** keepers now [count both bodies](../whole-writes.md#twins), and compare totals only as a last resort.
+
 **How it showed.** A phone gave each keeper another body under one stamp, with no fault at all. Each keeper then took its mates' totals for lost ones.
 Honest adds to those keys were put in doubt, `status` called the ledger short, and one lost disk hid later counts. A phone that is cloned with its witness does the same.
 

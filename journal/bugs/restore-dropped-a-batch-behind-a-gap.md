@@ -1,5 +1,7 @@
 # `restore --all` dropped a batch that lay behind a gap
 
+**Overturned:** writes now [count in any order](../whole-writes.md), so nothing waits behind a gap, and there are no vouchers.
+
 **How it showed.** A ledger's snapshot was taken first. A phone's add was then folded, and its next was safe at a carrier when that edge's snapshot was taken. The phone let go of both.
 After the restore neither counted, though the backup had the second.
 

@@ -1,5 +1,7 @@
 # An update behind a destroyed one never counted
 
+**Overturned:** writes now [count in any order](../whole-writes.md), so nothing waits behind a gap, and there are no vouchers.
+
 **How it showed.** A phone's first add is safe on two edges, and its second reaches a third. Both disks are lost, and the phone is restored from before either. The second add was on three healthy disks, and never counted.
 
 **Cause.** A writer's mark has no holes. Keepers skip a gap only when the writer says that it has let go of it, and this phone never did.

@@ -1,4 +1,6 @@
-# Open: a write that reaches into a damaged page counts in part
+# A write that reached into a damaged page counted in part
+
+**Fixed** since: see [whole writes](../whole-writes.md).
 
 **How it showed.** An independent check gave a phone 300 unsent writes of three adds each, and zeroed one page of its database. The phone reported the loss. But of the write at each end of the lost updates, one or two adds counted at every edge, and the rest did not.
 

@@ -115,9 +115,25 @@ pub(crate) struct BatchId {
     pub writer: WriterId,
     pub after: u64,
     pub last: u64,
+    /// Of a device's batch, whose clone may send another body under the same stamps. An edge's own
+    /// batches have none, and nor have those from before storage version 7.
+    pub digest: Option<[u8; 16]>,
+}
+
+/// The form of a [`BatchId`] without a digest, as stamps, read tokens and old records have it.
+pub(crate) type Stamps = (LedgerId, WriterId, u64, u64);
+
+impl From<Stamps> for BatchId {
+    fn from((ledger, writer, after, last): Stamps) -> Self {
+        Self { ledger, writer, after, last, digest: None }
+    }
 }
 
 impl BatchId {
+    pub fn stamps(self) -> Stamps {
+        (self.ledger, self.writer, self.after, self.last)
+    }
+
     pub fn run(self) -> Run {
         Run { after: self.after, last: self.last }
     }
@@ -137,15 +153,15 @@ pub(crate) struct Batch {
 pub(crate) mod in_stamp {
     use serde::{Deserializer, Serializer};
 
-    use super::{Batch, BatchId, Bytes, Deserialize, Serialize};
+    use super::{Batch, Bytes, Deserialize, Serialize, Stamps};
 
-    pub fn serialize<S: Serializer>(batch: &Option<Batch>, to: S) -> Result<S::Ok, S::Error> {
-        batch.as_ref().map(|it| (it.id, it.chain, &it.body)).serialize(to)
+    pub fn serialize<S: Serializer>(batch: &Option<Box<Batch>>, to: S) -> Result<S::Ok, S::Error> {
+        batch.as_ref().map(|it| (it.id.stamps(), it.chain, &it.body)).serialize(to)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Batch>, D::Error> {
-        let parts = Option::<(BatchId, u32, Bytes)>::deserialize(from)?;
-        Ok(parts.map(|(id, chain, body)| Batch::new(id, chain, body)))
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Box<Batch>>, D::Error> {
+        let parts = Option::<(Stamps, u32, Bytes)>::deserialize(from)?;
+        Ok(parts.map(|(id, chain, body)| Batch::new(id.into(), chain, body).into()))
     }
 }
 
@@ -163,8 +179,17 @@ impl Batch {
         body: Bytes,
     ) -> Result<Self, WireError> {
         let last = base.seq.checked_add(updates.len() as u64).ok_or(WireError::Malformed)?;
-        let id = BatchId { ledger, writer, after: base.seq, last };
+        let id = (ledger, writer, base.seq, last).into();
         Ok(Self::new(id, base.chain, body))
+    }
+
+    /// Has its id name its body too.
+    #[must_use]
+    pub fn with_digest(mut self) -> Self {
+        let hash = blake3::Hasher::new().update(&self.body).finalize();
+        self.id.digest =
+            hash.as_bytes().first_chunk().copied().filter(|_| !self.id.run().is_empty());
+        self
     }
 
     /// Whether it only moves a mark. It then holds no updates, and its `chain` is that of its end.

@@ -51,6 +51,11 @@ impl Runs {
         self.0.iter().copied()
     }
 
+    pub fn overlaps(&self, run: Run) -> bool {
+        let next = self.0.get(self.0.partition_point(|it| it.last <= run.after));
+        next.is_some_and(|it| !it.within(run).is_empty())
+    }
+
     #[must_use]
     pub fn with(&self, other: &Self) -> Self {
         self.iter().chain(other.iter()).collect()

@@ -1,6 +1,6 @@
 //! Writes that were saved under one role, and that the next token's role may not make.
 //!
-//! Edges refuse them, and a writer's updates count only in order. They cannot be stamped anew, since
+//! Edges refuse them, and a writer's updates are sent only in order. They cannot be stamped anew, since
 //! a backup of the folder may have handed them over. So they wait for a role that may make them, and
 //! new writes take another writer.
 

@@ -7,7 +7,7 @@ use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
 use super::ancestry::Revision;
-use crate::{Cell, EdgeId, VersionId, WireError, batch::BatchId, stored};
+use crate::{Cell, EdgeId, VersionId, WireError, batch::Stamps, stored};
 
 /// A lower bound on what a client has seen. It is only ever waited for and never merged, so a
 /// forged one harms nobody but its bearer.
@@ -33,7 +33,7 @@ pub(crate) struct More {
     /// Stands for edits whose dots are too scattered to list.
     pub edits: Option<EditsAt>,
     /// A write with too many numbers to list, which its edge did not show yet.
-    pub batch: Option<BatchId>,
+    pub batch: Option<Stamps>,
 }
 
 /// One set of edits, by its digest.

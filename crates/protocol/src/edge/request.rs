@@ -99,7 +99,7 @@ pub struct Stamp {
     /// An encoded catalog delta.
     pub(crate) edit: Option<Bytes>,
     #[serde(with = "crate::batch::in_stamp")]
-    pub(crate) batch: Option<Batch>,
+    pub(crate) batch: Option<Box<Batch>>,
     /// The edits that the stamping edge had. A read that reflects the write has them too. Beyond
     /// [`Self::SEEN_BYTES_MAX`] some are left out, though none that the write rests on.
     pub(crate) seen: DotSet,
@@ -122,7 +122,7 @@ impl Stamp {
     /// The stamp as bytes, whose length depends neither on totals nor on the lengths in a set.
     pub fn encode(&self) -> Bytes {
         let padding = stored::padding_for(self.levels.values().copied())
-            + self.batch.as_ref().map_or(0, Batch::padding);
+            + self.batch.as_deref().map_or(0, Batch::padding);
         let padding = vec![0; padding].into();
         let (rests_on, priors) = (stored::encode(&self.rests_on), stored::encode(&self.priors));
         [stored::encode(self), rests_on, priors, padding].concat().into()

@@ -288,7 +288,7 @@ fn two_stories_under_one_stamp_leave_the_edges_in_agreement() {
     for (seat, amount) in [(0, 3), (1, 5)] {
         cluster.try_ask(seat, sync([upload(1, 0, "impressions", [(7, amount)])])).unwrap();
     }
-    assert_eq!(cluster.settled_count(7), 5);
+    assert_eq!(cluster.settled_count(7), 8);
 }
 
 /// Splits nine edges with `apart` on one side, gives each upload to its edge, and heals. Gives the count
@@ -464,7 +464,7 @@ fn two_bodies_with_one_hash_put_no_honest_add_in_doubt() {
     let mut cluster = Cluster::new(6);
     let story = |(seat, amount)| (seat, sync([upload(1, 0, "impressions", [(7, amount)])]));
     cluster.ask_at_once([(0, more), (1, less), (2, less)].map(story));
-    assert_an_honest_add_shows(&mut cluster, more);
+    assert_an_honest_add_shows(&mut cluster, more + less);
 }
 
 #[test]
@@ -480,8 +480,7 @@ fn a_keeper_that_was_left_out_of_a_pact_keeps_the_body_that_it_has_shown() {
 }
 
 #[test]
-#[should_panic(expected = "an honest add is hidden")]
-fn known_issue_a_body_that_is_lost_before_its_keepers_compare_hides_later_counts() {
+fn two_bodies_and_a_lost_disk_before_anything_folds_hide_no_later_count() {
     let mut cluster = Cluster::new(6);
     // Nothing folds, and so nothing is compared, while the third keeper is away.
     cluster.cut_off.insert(2);
@@ -542,8 +541,7 @@ fn assert_whole_or_absent(cluster: &mut Cluster, others: u64, writes: &[(i64, u6
 }
 
 #[test]
-#[should_panic(expected = "a write counts in part")]
-fn known_issue_a_clones_write_counts_in_part_if_two_keepers_have_different_bodies() {
+fn a_clones_write_is_whole_or_absent_if_two_keepers_have_different_bodies() {
     let mut cluster = Cluster::new(6);
     cluster.ask_at_once([(0, twins_write(100, 5)), (1, twins_write(101, 6))]);
     assert_whole_or_absent(&mut cluster, 0, &[(100, 5), (101, 6)]);

@@ -6,6 +6,8 @@ use driftwood_protocol::{
     device::{Device, Stage, Strays, WriteId},
 };
 
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
 use crate::{
     cluster::{APP, Cluster, id},
     phone::Phone,
@@ -123,4 +125,96 @@ fn a_later_batch_counts_and_folds_before_an_earlier_one_and_each_counts_once() {
     (0..3).for_each(|seat| cluster.restart(seat));
     assert_eq!((ledger(&cluster).gaps, ledger(&cluster).writers), (0, 1));
     assert_eq!(phone.device.status().forks, 0);
+}
+
+/// A phone and its clones, each of which has this many writes that they share and no edge has.
+fn clones<const N: usize>(shared: usize) -> [Phone; N] {
+    let mut phone = Phone::with_role("a", "phone");
+    (0..shared).for_each(|_| _ = phone.show_together([SHARED, 1]));
+    std::array::from_fn(|_| phone.copy(true))
+}
+
+/// Each write adds 1 here, and 1 to each of some keys of its own.
+const SHARED: i64 = 0;
+
+#[test]
+fn clones_at_different_keepers_have_each_write_counted_once() {
+    let mut cluster = Cluster::new(6);
+    cluster.cut_off.extend([0, 1, 2]);
+    for (seat, mut clone) in (0..).zip(clones::<3>(2)) {
+        // Their writes end in different places.
+        let own = 10 * (1 + i64::from(seat));
+        (0..2).for_each(|_| _ = clone.show_together((own..=own + i64::from(seat)).chain([SHARED])));
+        clone.sync(&mut cluster, seat);
+        cluster.restart(seat);
+    }
+    assert_eq!([SHARED, 1, 10, 21, 32].map(|it| cluster.settled_count(it)), [8, 2, 2, 2, 2]);
+    for seat in 0..3 {
+        cluster.restart(seat);
+        let ledger = cluster.edge(seat).status(cluster.now_ms).ledgers.remove(0);
+        assert_eq!((ledger.uncounted, ledger.unfolded_batches), (0, 0));
+    }
+}
+
+#[test]
+fn a_late_twin_that_shares_a_batch_with_a_new_write_is_counted_by_no_keeper() {
+    let (mut cluster, [mut phone, mut clone]) = (Cluster::new(3), clones(1));
+    cluster.cut_off.insert(2);
+    phone.show_together([SHARED, 10]);
+    phone.sync(&mut cluster, 0);
+    [20, 30].into_iter().for_each(|own| _ = clone.show_together([SHARED, own]));
+    clone.sync(&mut cluster, 1);
+    cluster.run(3000);
+    assert_eq!([SHARED, 10, 20, 30].map(|it| count(&cluster, it)), [3, 1, 0, 1]);
+    let counts = [SHARED, 10, 20, 30].map(|it| cluster.settled_count(it));
+    assert_eq!(counts[0], 1 + counts[1..].iter().sum::<u64>());
+}
+
+#[test]
+fn a_keeper_that_has_lost_its_disk_takes_no_part_of_a_late_twin() {
+    let (mut cluster, [mut phone, mut clone]) = (Cluster::new(3), clones(1));
+    phone.show_together([SHARED, 10]);
+    phone.drain(&mut cluster, 0);
+    cluster.run(2000);
+    cluster.cut_off.insert(2);
+    cluster.wipe(2);
+    clone.show_together([SHARED, 20]);
+    clone.lose_reply(&mut cluster, 2);
+    assert_eq!([SHARED, 10, 20].map(|it| cluster.settled_count(it)), [2, 1, 0]);
+}
+
+#[test]
+fn every_write_of_clones_is_whole_or_absent_whatever_the_splits_and_restarts() {
+    for seed in 0..60 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (mut cluster, mut clones) = (Cluster::new(5), clones::<3>(rng.random_range(1..3)));
+        let (shared, mut writes) = (clones[0].device.status().saved / 2, Vec::new());
+        for _ in 0..25 {
+            let (clone, seat) = (rng.random_range(0..3), rng.random_range(0..5));
+            match rng.random_range(0..10) {
+                0..4 => {
+                    let first = 10 * (1 + writes.len() as i64);
+                    let own = first..first + rng.random_range(1..4);
+                    let write = clones[clone].show_together(own.clone().chain([SHARED]));
+                    writes.push((own, clone, write));
+                }
+                4 | 5 => clones[clone].lose_reply(&mut cluster, seat),
+                6 => _ = clones[clone].sync(&mut cluster, seat),
+                7 | 8 => cluster.apart = (0..5).filter(|_| rng.random_bool(0.4)).collect(),
+                _ => cluster.restart(seat),
+            }
+        }
+        cluster.apart.clear();
+        (0..6).for_each(|turn| _ = clones[turn % 3].sync(&mut cluster, turn as u16 % 3));
+        let mut left = cluster.settled_count(SHARED) - shared;
+        assert_eq!(count(&cluster, 1), shared, "seed {seed}");
+        for (own, clone, write) in writes {
+            let counts = Vec::from_iter(own.map(|key| count(&cluster, key)));
+            assert!(counts.iter().all(|&it| it == counts[0] && it <= 1), "seed {seed}");
+            let is_reported = clones[clone].device.stage(write) == Stage::InDoubt;
+            assert!(counts[0] == 1 || is_reported, "seed {seed}: a write is dropped in silence");
+            left = left.checked_sub(counts[0]).expect("a write counts in part");
+        }
+        assert_eq!(left, 0, "seed {seed}");
+    }
 }

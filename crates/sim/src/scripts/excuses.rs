@@ -121,8 +121,7 @@ fn with_a_fork_that_is_one_update_behind() -> Result<World> {
 
 /// Seeds 1000897 and 1014067 of `--changes`, 1019935 of `--double-losses`, 1003393 of `--upgrades`.
 #[test]
-fn a_stamp_stays_safe_for_a_fork_that_writes_under_it_after_one_of_its_disks_is_lost() -> Result<()>
-{
+fn the_copies_of_a_stamp_do_not_make_a_forks_write_under_it_safe() -> Result<()> {
     let mut world = with_a_fork_that_is_one_update_behind()?;
     let mut routes = world.isolate(C);
     world.sync(0, A)?;
@@ -132,10 +131,9 @@ fn a_stamp_stays_safe_for_a_fork_that_writes_under_it_after_one_of_its_disks_is_
     let checked = world.paths["safe_writes_checked"];
     world.hand_over_a_probe(2, A)?;
     world.run_for(3000)?;
-    assert!(world.paths["safe_writes_checked"] > checked, "the edge has not called the stamp safe");
-    // The receipt also shows the fork, so the phone does not pass that on.
+    assert_eq!(world.paths["safe_writes_checked"], checked, "the edge has called the stamp safe");
     assert_eq!(world.told()[1..], [Told::Safe, Told::Nothing]);
-    assert_eq!(world.phones[2].device.status().in_doubt, 1);
+    assert_eq!(world.phones[2].device.status().forks, 1);
     world.network.mend(&routes);
     let shared = Some(Excuse::SharesStamp);
     assert_eq!(world.excuses()?, [None, shared, shared]);
@@ -158,8 +156,7 @@ fn the_lost_disk_of_an_update_that_is_gone_is_no_copy_of_a_forks_update() -> Res
 
 /// Seed 5005024 of `--changes` once met this.
 #[test]
-fn the_lost_disk_of_an_update_counts_for_a_fork_if_it_was_lost_after_the_update_came_back()
--> Result<()> {
+fn nor_do_the_copies_of_an_update_that_has_come_back_make_a_forks_safe() -> Result<()> {
     let mut world = with_a_fork_that_is_one_update_behind()?;
     let routes = world.isolate(B);
     world.sync(0, B)?;
@@ -176,7 +173,7 @@ fn the_lost_disk_of_an_update_counts_for_a_fork_if_it_was_lost_after_the_update_
     let checked = world.paths["safe_writes_checked"];
     world.hand_over_a_probe(2, A)?;
     world.run_for(3000)?;
-    assert!(world.paths["safe_writes_checked"] > checked, "the edge has not called the stamp safe");
+    assert_eq!(world.paths["safe_writes_checked"], checked, "the edge has called the stamp safe");
     Ok(())
 }
 

@@ -92,6 +92,7 @@ impl Lookup {
                 writer: WriterId::of_device(&caller.subject, prefix.nonce),
                 after: prefix.after,
                 last: prefix.last,
+                digest: None,
             });
             let query = Query { ledger: it.ledger, prefixes: prefixes.collect(), cells };
             Some(Self::start(query, caller, debts, io))

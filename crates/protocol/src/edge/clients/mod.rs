@@ -56,7 +56,7 @@ pub(super) struct Clients {
 }
 
 enum Open {
-    Sync(OpenSync),
+    Sync(Box<OpenSync>),
     Write(Box<OpenWrite>),
     Reach(OpenReach),
     Settled(Result<Response, Refusal>),
@@ -180,7 +180,8 @@ impl Clients {
         }
         for (_, deadline, open) in &mut self.waiting {
             match open {
-                Open::Sync(OpenSync { deliveries, check, lookups, .. }) => {
+                Open::Sync(sync) => {
+                    let OpenSync { deliveries, check, lookups, .. } = &mut **sync;
                     if deliveries.iter().all(Delivery::is_reflected) {
                         lookups.iter_mut().for_each(|lookup| lookup.poll(parts, io));
                     }
@@ -261,9 +262,8 @@ impl Open {
         io: &mut Io,
     ) -> Self {
         let open = match request {
-            Request::Sync(caller, request) => {
-                OpenSync::start(&caller, request, pace, parts, io).map(Open::Sync)
-            }
+            Request::Sync(caller, request) => OpenSync::start(&caller, request, pace, parts, io)
+                .map(|sync| Open::Sync(sync.into())),
             Request::Write(caller, writes, wanted) => {
                 write::stamp(&caller, writes, Commit::Now, identity, pace, parts, io)
                     .and_then(|stamp| OpenWrite::start(stamp, Commit::Now, wanted, parts, io))

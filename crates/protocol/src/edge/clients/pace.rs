@@ -17,7 +17,7 @@ use super::{
     growth,
 };
 use crate::{
-    Caller, Millis, Refusal, Storage, Updates,
+    Caller, Millis, Refusal, Updates,
     batch::Batch,
     cell::Keys,
     edge::{Io, Parts, tree::Tree},
@@ -102,17 +102,15 @@ impl Price {
     /// Of a writer, whose mark three keepers hold for ever.
     pub const WRITER: Self = Self { now_ms: 1000, gap_ms: 0, growth_ms: BATCH_MS };
 
-    /// Sending again what this edge already has is free. A stamp does not show that, since the body
-    /// under it may be another.
+    /// Sending again what this edge already has is free.
     pub fn of_upload(
         role: &str,
         batch: &Batch,
         updates: &Updates,
         parts: &Parts,
-        disk: &mut dyn Storage,
     ) -> Result<Self, Refusal> {
         let id = batch.id;
-        if id.last == id.after || parts.ledgers.holds_same(batch, disk) {
+        if id.last == id.after || parts.ledgers.holds(id) {
             return Ok(Self::default());
         }
         let standing = parts.ledgers.standing(id, false).unwrap_or_default();

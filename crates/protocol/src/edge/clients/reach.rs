@@ -89,7 +89,7 @@ pub(super) fn of_write(
     if can_list(unshown.clone().map(|(cell, _)| cell)) {
         token.levels.extend(unshown.map(|(cell, &level)| (cell.clone(), level)));
     } else {
-        token.more.batch = batch;
+        token.more.batch = batch.map(BatchId::stamps);
     }
     token
 }
@@ -188,7 +188,7 @@ impl OpenReach {
             self.token.more.edits = None;
         }
         let is_unreflected = |it: &BatchId| !reflected.0.contains(it) && !has_counted(*it, parts);
-        if let Some(batch) = self.token.more.batch.filter(is_unreflected) {
+        if let Some(batch) = self.token.more.batch.map(BatchId::from).filter(is_unreflected) {
             if self.ask_at <= io.now {
                 self.ask_at = io.now + DETOUR_MS;
                 let keepers = parts.ledgers.keepers_to_try(batch.ledger, io).into_iter();

@@ -65,8 +65,7 @@ impl OpenSync {
             }
             refusal => refusal,
         })?;
-        let price =
-            |(batch, updates): &_| Price::of_upload(&caller.role, batch, updates, parts, io.disk);
+        let price = |(batch, updates): &_| Price::of_upload(&caller.role, batch, updates, parts);
         let mut prices = batches.iter().map(price).collect::<Result<Vec<_>, _>>()?;
         prices.truncate(Price::count_taken(&prices));
         batches.truncate(prices.len());
@@ -260,5 +259,5 @@ fn stamp(upload: Upload, caller: &Caller, parts: &Parts) -> Result<(Batch, Updat
     }
     updates.check(app, &caller.role)?;
     let writer = WriterId::of_device(&caller.subject, nonce);
-    Ok((Batch::stamp(ledger, writer, base, &updates, body)?, updates))
+    Ok((Batch::stamp(ledger, writer, base, &updates, body)?.with_digest(), updates))
 }

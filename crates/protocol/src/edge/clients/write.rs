@@ -110,7 +110,7 @@ pub(super) fn stamp(
                 Priors::take(home, &packed, epoch, &mut parts.ledgers, &mut parts.tree, io.disk);
             parts.own_adds.note_prepared(batch.id, &packed, &parts.tree);
         }
-        stamp.batch = Some(batch);
+        stamp.batch = Some(batch.into());
     }
     if commit == Commit::PerhapsLater {
         stamp.seen = abridge(stamp.seen, Stamp::SEEN_BYTES_MAX).joined(&stamp.rests_on);
@@ -214,7 +214,7 @@ impl OpenWrite {
             return Err(Refusal::Sealed(batch.id.ledger));
         }
         let edit = stamp.edit.as_ref().map(|bytes| parts.edits.decode(bytes)).transpose()?;
-        let updates = stamp.batch.as_ref().map(Batch::updates).transpose()?.unwrap_or_default();
+        let updates = stamp.batch.as_deref().map(Batch::updates).transpose()?.unwrap_or_default();
         let with_earlier = |edit: &Catalog| DotSet::join_all([edit.seen(), &stamp.rests_on]);
         let dots = edit.as_ref().map(with_earlier).unwrap_or_default();
         let own_dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();
@@ -228,7 +228,7 @@ impl OpenWrite {
             .and_then(|batch| parts.own_adds.begin(batch.id, &updates, priors, &mut parts.tree));
         let delivery = stamp
             .batch
-            .map(|batch| Delivery::start(batch, &updates, Reflection::Counts, parts, io));
+            .map(|batch| Delivery::start(*batch, &updates, Reflection::Counts, parts, io));
         let batches_before = if delivery.is_some() { parts.ledgers.progress().0 } else { 0 };
         let Stamp { seen, levels, .. } = stamp;
         let seen = seen.joined(&own_dots);

@@ -265,7 +265,9 @@ impl Book {
     }
 
     fn lacks_some_of(&self, answer: &FoldedAnswer) -> bool {
-        answer.marks.iter().any(|(writer, span)| !self.has_counted(writer, span.run()))
+        // What a new book has counted under the mate's folded stamps may be a clone's.
+        let is_new = !self.is_publishing() && self.folded_marks.is_empty();
+        answer.marks.iter().any(|(writer, span)| is_new || !self.has_counted(writer, span.run()))
     }
 
     /// Only for an answer whose marks cover this keeper's folded ones.
@@ -277,8 +279,10 @@ impl Book {
         io: &mut Io,
     ) {
         self.leave_behind(self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)));
-        // It may have published a body that the mate has not counted.
-        *self.folded_totals.settle() = self.totals_at(&answer.marks, pile, &mut tree.cells, io);
+        if self.is_publishing() {
+            // It may have published a body that the mate has not counted.
+            *self.folded_totals.settle() = self.totals_at(&answer.marks, pile, &mut tree.cells, io);
+        }
         for (writer, span) in answer.marks.iter() {
             self.add_folded(writer, span);
             self.set_doubts(writer, answer.doubts_by_writer.get(&writer).copied().unwrap_or(0));

@@ -2,9 +2,9 @@
 //!
 //! It is a grow-only set of writes, compressed. Any batch counts as soon as it comes, but for the
 //! stamps that the book has already. Invariant: the *folded* totals are exactly the writes within the
-//! folded marks, and every other update within the *applied* marks is counted from one batch of the
+//! folded marks, and every other update within the *applied* marks is counted from a batch of the
 //! pile. Only the folded part is checkpointed; the rest is counted again on a start.
-//! Where a stamp has had several bodies, a total is the [greatest](super::comparison) that a keeper came to.
+//! Where a stamp has had several bodies, see [`twins`](super::twins).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -275,7 +275,7 @@ impl Book {
         self.admit_rest(pile, disk);
         for id in Vec::from_iter(pile.of_ledger(self.id)) {
             if let Some((batch, updates)) = Pile::load_updates(id, disk) {
-                self.count(&batch, &updates, pile, tree);
+                self.count(&batch, &updates, pile, tree, disk);
             }
         }
         self.excesses.note_recounted();
@@ -301,6 +301,7 @@ impl Book {
             let rest = taken.lacking(id.writer, &unfolded);
             taken.extend(rest.iter().map(|run| (id.writer, bare(run))));
             pile.set_admitted(id, admitted.with(&rest), disk);
+            pile.get_mut(id).into_iter().for_each(|held| held.counted = Runs::default());
         }
     }
 
@@ -346,9 +347,14 @@ impl Book {
         self.applied_marks.covers(writer, run) || self.folded_marks.covers(writer, run)
     }
 
+    /// The part of `runs` whose stamps it has not folded.
+    pub fn unfolded(&self, writer: WriterId, runs: &Runs) -> Runs {
+        self.folded_marks.lacking(writer, runs)
+    }
+
     /// The part of `runs` whose stamps it has not counted.
     pub fn lacking(&self, writer: WriterId, runs: &Runs) -> Runs {
-        self.applied_marks.lacking(writer, &self.folded_marks.lacking(writer, runs))
+        self.applied_marks.lacking(writer, &self.unfolded(writer, runs))
     }
 
     /// How many spans are counted that do not start their writer's sequence.
@@ -388,16 +394,23 @@ impl Book {
             })
     }
 
-    /// Counts what is admitted of a batch in the pile.
-    pub fn count(&mut self, batch: &Batch, updates: &Updates, pile: &mut Pile, tree: &mut Tree) {
+    /// Counts what is admitted of a batch in the pile, and not counted yet. Says whether there was any.
+    pub fn count(
+        &mut self,
+        batch: &Batch,
+        updates: &Updates,
+        pile: &mut Pile,
+        tree: &mut Tree,
+        disk: &mut dyn Storage,
+    ) -> bool {
         let id = batch.id;
-        let Some(held) = pile.get_mut(id) else { return };
-        held.counted = self.lacking(id.writer, &held.admitted);
-        if held.counted.is_empty() {
-            return;
-        }
+        let fresh =
+            pile.get(id).map(|held| self.lacking(id.writer, &held.admitted)).unwrap_or_default();
+        let runs = fresh.with(&self.uncounted_twins((id, updates), &fresh, pile, disk));
+        let Some(held) = pile.get_mut(id).filter(|_| !runs.is_empty()) else { return false };
+        held.counted = held.counted.with(&runs);
         let (seal, cells) = (self.seal.as_deref(), &mut tree.cells);
-        let slice = Arc::new(Slice::cut(batch, updates, &held.counted, seal, cells));
+        let slice = Arc::new(Slice::cut(batch, updates, &runs, seal, cells));
         let is_all = slice.whole == id.run().into();
         if self.withheld.is_full() {
             self.show_all(tree);
@@ -418,6 +431,7 @@ impl Book {
         self.excesses.note_counted(id, &slice);
         self.recent.keep(id, slice);
         self.sending.changes += 1;
+        true
     }
 
     /// Folds a batch if every mate has counted it, or the partner in a [pact](super::pact). Returns
@@ -430,15 +444,20 @@ impl Book {
         io: &mut Io,
     ) -> Vec<BatchId> {
         let may_fold = self.awaited.is_empty() && self.may_fold() && self.talks.pursued.is_empty();
-        let Some(held) = pile.get_mut(id).filter(|_| may_fold) else { return Vec::new() };
-        let partner = self.sole_witness();
-        if held.counted_by.len() == self.mates.len()
-            || partner.is_some_and(|partner| held.counted_by.contains(&partner))
-        {
-            self.fold_counted(id, &std::mem::take(&mut held.counted), cells, io);
+        if !may_fold || pile.get(id).is_none() {
+            return Vec::new();
         }
-        if held.counted.is_empty() {
-            self.lingering.insert(id);
+        let (group, partner) = (pile.with_twins(id), self.sole_witness());
+        let is_agreed = group.iter().filter_map(|&id| pile.get(id)).all(|held| {
+            held.counted_by.len() == self.mates.len()
+                || partner.is_some_and(|partner| held.counted_by.contains(&partner))
+        });
+        for id in group {
+            if let Some(held) = pile.get_mut(id).filter(|held| is_agreed || held.counted.is_empty())
+            {
+                self.fold_counted(id, &std::mem::take(&mut held.counted), cells, io);
+                self.lingering.insert(id);
+            }
         }
         let is_spent = |it: &BatchId| self.folded_marks.covers(it.writer, it.run());
         let spent = self.lingering.extract_if(BatchId::all_of(self.id, id.writer), is_spent);

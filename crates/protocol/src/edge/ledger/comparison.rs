@@ -1,7 +1,8 @@
 //! Bringing keepers together that have counted different updates under one stamp.
 //!
-//! A clone, or a hostile phone, can give each keeper another body. Each keeper then has totals that its
-//! mates lack, though their marks are the same. The ledger publishes the greatest of each, so the keepers take that too.
+//! Keepers normally fold the same [twins](super::twins). But one that was left out of a pact, or that had an
+//! old disk, may have shown a body that its mates never admit. It then has totals that they lack, though
+//! their marks are the same. The ledger publishes the greatest of each, so the keepers take that too.
 //!
 //! That counts nothing twice. At equal marks, each keeper's total of a cell is a sum of distinct updates
 //! within those marks, and all that is counted later lies outside them.

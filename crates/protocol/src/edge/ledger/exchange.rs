@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ledgers, SETTLE_MS, book::Book, courier::Errand, pile::Pile};
+use super::{Ledgers, SETTLE_MS, book::Book, courier::Errand, pile::Pile, twins::Admissions};
 use crate::{
     EdgeId, LedgerId, Millis, Run, Standing, Storage,
     batch::{Batch, BatchId},
@@ -16,6 +16,7 @@ use crate::{
         tree::{Entries, Tree},
         tuning::DETOUR_MS,
     },
+    ranges::Runs,
 };
 
 /// A message of offers is closed once it is this long.
@@ -30,6 +31,8 @@ pub(in crate::edge) enum Offered {
     /// Only its name.
     Id(BatchId),
     Batch(Batch),
+    /// From a mate, with the updates that it has [admitted](super::twins).
+    Admitted(Batch, Runs),
     /// From a carrier whose client waits for totals that reflect the batch.
     Inquiry(Batch),
     /// From a mate that has just been sent the batch by another. It has no answer.
@@ -48,6 +51,7 @@ pub(in crate::edge) struct Holding {
     folded: Run,
     /// The asker may fold on the strength of this answer.
     is_evidence: bool,
+    admissions: Admissions,
     is_destroyed: bool,
     /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
     is_unpublished: bool,
@@ -60,7 +64,9 @@ impl Offered {
     fn bytes(&self) -> usize {
         match self {
             Self::Id(_) | Self::Held(_) | Self::Durable(_) => size_of::<BatchId>(),
-            Self::Batch(batch) | Self::Inquiry(batch) => size_of::<Batch>() + batch.body.len(),
+            Self::Batch(batch) | Self::Admitted(batch, _) | Self::Inquiry(batch) => {
+                size_of::<Batch>() + batch.body.len()
+            }
         }
     }
 }
@@ -119,9 +125,12 @@ impl Ledgers {
                 self.note_durable(id);
                 return None;
             }
-            Offered::Batch(batch) | Offered::Inquiry(batch) => {
+            Offered::Batch(batch) | Offered::Admitted(batch, _) | Offered::Inquiry(batch) => {
                 let updates = batch.updates().ok()?;
                 let forked = self.take(batch, &updates, Some(from), tree, io);
+                if let Offered::Admitted(_, runs) = offer {
+                    self.admit(from, batch.id, runs, tree, io);
+                }
                 let is_answered = matches!(offer, Offered::Inquiry(_))
                     && self.books.get(&batch.id.ledger).is_some_and(Book::is_publishing);
                 let totals = is_answered.then(|| {
@@ -134,7 +143,10 @@ impl Ledgers {
         };
         let standing = self.standing(id, forked);
         let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
-        let on_disk = is_counted || self.pile.get(id).is_some();
+        // A clone may have sent another body under the stamps of a device's batch.
+        let is_folded =
+            self.books.get(&id.ledger).is_some_and(|it| it.has_folded(id.writer, id.run()));
+        let on_disk = self.holds(id) || if id.digest.is_some() { is_folded } else { is_counted };
         self.note_holder(from, id, io);
         self.note_copy(id, tree, io.disk);
         let book = self.books.get(&id.ledger);
@@ -142,7 +154,8 @@ impl Ledgers {
         let folded = book
             .filter(|it| !it.behind.contains(&from))
             .map_or(Run::default(), |it| it.folded_below(id.writer, id.last));
-        let is_evidence = is_counted && book.is_some_and(|book| book.gives_evidence_to(from));
+        let is_evidence =
+            is_counted && on_disk && book.is_some_and(|book| book.gives_evidence_to(from));
         let is_unpublished = book.is_some_and(|book| !book.is_publishing());
         let is_destroyed = self.is_destroyed(id.ledger);
         let may_be_hidden = self.may_be_hidden(id);
@@ -152,6 +165,7 @@ impl Ledgers {
             standing,
             folded,
             is_evidence,
+            admissions: self.admissions(from, id),
             is_destroyed,
             is_unpublished,
             may_be_hidden,
@@ -241,7 +255,8 @@ impl Ledgers {
             book.loosen_pact();
             book.checkpoint(&mut tree.cells, io.disk);
         }
-        if !is_evidence {
+        let is_agreed = self.merge_admissions((mate, id), (&holding.admissions, folded), tree, io);
+        if !(is_evidence && is_agreed) {
             if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
                 self.couriers.entry(mate).or_default().plan(id, errand, io.now + pause_ms);
             }
@@ -328,7 +343,8 @@ impl Ledgers {
     }
 
     fn run_errands(&mut self, io: &mut Io) {
-        for (&peer, courier) in &mut self.couriers {
+        let mut couriers = std::mem::take(&mut self.couriers);
+        for (&peer, courier) in &mut couriers {
             // A silent mate is still asked, a window at a time: the same edge may keep another
             // ledger, for which this one carries batches that must move on to the next keeper.
             let mut room_bytes = io.links.room_bytes(peer, io.now);
@@ -346,11 +362,12 @@ impl Ledgers {
                 // It may have been folded since the errand was planned.
                 let is_delivered = errand == Errand::Deliver && self.pile.get(id).is_some();
                 let batch = is_delivered.then(|| Pile::load(id, io.disk)).flatten();
-                let offer = batch.map_or(Offered::Id(id), Offered::Batch);
+                let offer = batch.map_or(Offered::Id(id), |batch| self.offer_to(peer, batch));
                 courier.note_sent(id, offer.bytes(), io.now);
                 room_bytes = room_bytes.saturating_sub(offer.bytes());
                 self.offers.entry(peer).or_default().push(offer);
             }
         }
+        self.couriers = couriers;
     }
 }

@@ -43,7 +43,7 @@ pub fn stored_runs(disk: &mut dyn Storage) -> Vec<StoredRun> {
         }
     });
     disk.scan(&Space::Batches.key(&[]), &mut |key, record| {
-        if let (Some(BatchId { ledger, writer, after, last }), Ok((_, body))) =
+        if let (Some(BatchId { ledger, writer, after, last, .. }), Ok((_, body))) =
             (parse_key(key), stored::decode::<(Header, Bytes)>(record))
             && !body.is_empty()
         {

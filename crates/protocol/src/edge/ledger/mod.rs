@@ -32,6 +32,7 @@ mod showing;
 mod slice;
 mod summary;
 mod totals;
+mod twins;
 mod withheld;
 
 use std::{
@@ -68,7 +69,7 @@ use super::{
 };
 use crate::{
     Charter, EdgeId, Home, Layout, LedgerId, LedgerStatus, Mark, Millis, OpenError, Standing,
-    Storage, Updates, WriterId,
+    Updates, WriterId,
     batch::{Batch, BatchId},
     ranges::Runs,
 };
@@ -206,11 +207,6 @@ impl Ledgers {
         self.pile.get(id).is_some()
     }
 
-    /// Whether it holds these very updates under the batch's stamp.
-    pub fn holds_same(&self, batch: &Batch, disk: &mut dyn Storage) -> bool {
-        self.holds(batch.id) && Pile::load(batch.id, disk).is_some_and(|it| it.body == batch.body)
-    }
-
     /// Whether any batch of `writer` here has yet to be folded.
     pub fn holds_any(&self, ledger: LedgerId, writer: WriterId) -> bool {
         self.pile.of_writer(ledger, writer).next().is_some()
@@ -276,7 +272,7 @@ impl Ledgers {
             self.carry(id, io.now + if from.is_some() { 0 } else { RETRY_MS }, io);
             return false;
         };
-        book.count(batch, updates, &mut self.pile, tree);
+        book.count(batch, updates, &mut self.pile, tree, io.disk);
         if book.applied_below(id.writer, id.last).start.seq == id.after && id.after > 0 {
             io.note("batches_counted_early");
         }
@@ -293,12 +289,13 @@ impl Ledgers {
         let mates = &self.books[&batch.id.ledger].mates;
         let is_first = from.is_none_or(|from| !mates.contains(&from));
         for &mate in mates {
+            let offer = is_first.then(|| self.offer_to(mate, batch.clone()));
             let courier = self.couriers.entry(mate).or_default();
             // Just after a start no link is alive yet, and a mate that is only asked thinks itself behind.
             let may_hear = io.links.is_alive(mate, io.now) || !io.links.is_suspect(mate, io.now);
             if is_first && may_hear && !io.links.is_clogged(mate, io.now) {
                 courier.note_sent(batch.id, batch.body.len(), io.now);
-                self.offers.entry(mate).or_default().push(Offered::Batch(batch.clone()));
+                self.offers.entry(mate).or_default().extend(offer);
             } else {
                 if !is_first && may_hear && from != Some(mate) {
                     self.offers.entry(mate).or_default().push(Offered::Held(batch.id));

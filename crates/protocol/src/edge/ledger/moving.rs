@@ -18,7 +18,6 @@ use crate::{
     EdgeId, Layout, LedgerCopy, LedgerId,
     batch::BatchId,
     edge::{Io, tree::Tree},
-    ranges::Runs,
 };
 
 impl Ledgers {
@@ -79,10 +78,6 @@ impl Ledgers {
     pub(super) fn take_on(&mut self, mut book: Book, past: Past, tree: &mut Tree, io: &mut Io) {
         io.note("ledgers_taken_on");
         let ledger = book.id;
-        // It may have counted some of them for a book that it has since given up.
-        for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
-            self.pile.set_admitted(id, Runs::default(), io.disk);
-        }
         book.past = past;
         book.await_mates();
         book.recount(&mut self.pile, tree, io.disk);

@@ -38,7 +38,7 @@ impl Ledgers {
     /// Notes that updates of the writer of `id` are in doubt, up to the place `last`.
     pub(super) fn note_skipped(&mut self, id: BatchId, last: u64, tree: &mut Tree, io: &mut Io) {
         if self.books[&id.ledger].skipped(id.writer) < last {
-            let id = BatchId { writer: id.writer.of_notes(), after: 0, last, ..id };
+            let id = BatchId { writer: id.writer.of_notes(), after: 0, last, digest: None, ..id };
             let note = Batch::new(id, NOTE_CHAIN, Bytes::new());
             self.take(&note, &Updates::default(), None, tree, io);
         }

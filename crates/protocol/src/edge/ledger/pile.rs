@@ -45,8 +45,8 @@ struct Lone {
 pub(super) struct Held {
     /// Its key in `lone`.
     place: Option<u64>,
-    /// For a keeper, the updates that its book had from no other batch when this one came. Clones
-    /// write different updates under the same stamps, so which batch came first matters.
+    /// For a keeper, the updates whose stamps were new when it came here, or to a mate. Clones write
+    /// different updates under the same stamps, so [which came first matters](super::twins).
     pub admitted: Runs,
     /// Those of them that are counted from this batch, and not yet folded.
     pub counted: Runs,
@@ -212,6 +212,15 @@ impl Pile {
         self.held.range(BatchId::all_of(ledger, writer)).map(|(&id, held)| (id, held))
     }
 
+    /// The other batches with updates that have some of the stamps of `id`.
+    pub fn overlapping(&self, id: BatchId) -> impl Iterator<Item = (BatchId, &Held)> {
+        let at = |after| BatchId { after, ..BatchId::start(id.ledger, id.writer) };
+        let near = self.held.range(
+            at(id.after.saturating_sub(Updates::COUNT_MAX as u64))..at(id.last.max(id.after)),
+        );
+        near.map(|(&it, held)| (it, held)).filter(move |&(it, _)| it != id && id.after < it.last)
+    }
+
     /// Notes that another edge has had the batch on disk. That lets its totals go.
     pub fn note_copy(&mut self, id: BatchId) {
         self.unsaved_copies.extend(self.is_lone(id).then_some(id));
@@ -279,12 +288,19 @@ impl BatchId {
 
     /// At or below every id of the writer's.
     pub(super) fn start(ledger: LedgerId, writer: WriterId) -> Self {
-        Self { ledger, writer, after: 0, last: 0 }
+        Self { ledger, writer, after: 0, last: 0, digest: None }
     }
 
     /// Every id that the writer may have.
     pub(super) fn all_of(ledger: LedgerId, writer: WriterId) -> RangeInclusive<Self> {
-        Self::start(ledger, writer)..=Self { ledger, writer, after: u64::MAX, last: u64::MAX }
+        let digest = Some([u8::MAX; 16]);
+        Self::start(ledger, writer)..=Self {
+            ledger,
+            writer,
+            after: u64::MAX,
+            last: u64::MAX,
+            digest,
+        }
     }
 }
 
@@ -331,18 +347,22 @@ fn key(id: BatchId) -> Vec<u8> {
     key_in(Space::Batches, id)
 }
 
-pub(super) fn key_in(space: Space, BatchId { ledger, writer, after, last }: BatchId) -> Vec<u8> {
-    space.key(&[&ledger.0.to_be_bytes(), &writer.0, &after.to_be_bytes(), &last.to_be_bytes()])
+pub(super) fn key_in(space: Space, id: BatchId) -> Vec<u8> {
+    let (after, last) = (id.after.to_be_bytes(), id.last.to_be_bytes());
+    let digest = id.digest.as_slice().as_flattened();
+    space.key(&[&id.ledger.0.to_be_bytes(), &id.writer.0, &after, &last, digest])
 }
 
 pub(super) fn parse_key(key: &[u8]) -> Option<BatchId> {
     let (ledger, rest) = key.get(1..)?.split_first_chunk()?;
     let (writer, rest) = rest.split_first_chunk()?;
-    let (after, last) = rest.split_first_chunk()?;
+    let (after, rest) = rest.split_first_chunk()?;
+    let (last, digest) = rest.split_first_chunk()?;
     Some(BatchId {
         ledger: LedgerId(u16::from_be_bytes(*ledger)),
         writer: WriterId(*writer),
         after: u64::from_be_bytes(*after),
-        last: u64::from_be_bytes(last.try_into().ok()?),
+        last: u64::from_be_bytes(*last),
+        digest: if digest.is_empty() { None } else { Some(digest.try_into().ok()?) },
     })
 }

@@ -9,7 +9,7 @@
 use super::{book::Book, pile::Pile};
 use crate::{
     LedgerId, Storage,
-    batch::{Batch, BatchId},
+    batch::{Batch, BatchId, Stamps},
     storage::{Space, require},
     stored,
 };
@@ -40,8 +40,8 @@ impl Book {
                 && let Some(batch) = Pile::load(id, disk)
             {
                 let place = [BATCHES, &(weight_bytes as u64).to_be_bytes()].concat();
-                let record = (batch.id, batch.chain, &batch.body);
-                disk.put(&key(self.id, &place), &stored::encode(&record));
+                let record = stored::encode(&(id.stamps(), batch.chain, &batch.body));
+                disk.put(&key(self.id, &place), &[record, stored::encode(&id.digest)].concat());
                 weight_bytes += batch.body.len() + OVERHEAD_BYTES;
             }
         }
@@ -52,9 +52,13 @@ impl Book {
     pub(super) fn take_reserve(&self, disk: &mut dyn Storage) -> Vec<Batch> {
         let mut batches = Vec::new();
         disk.scan(&key(self.id, BATCHES), &mut |_, record| {
-            // Before storage version 7, a flag followed.
-            let batch = stored::decode_front(record)
-                .map(|((id, chain, body), _)| Batch::new(id, chain, body));
+            let batch = stored::decode_front(record).map(
+                |((stamps, chain, body), rest): ((Stamps, _, _), _)| {
+                    // Before storage version 7, a flag stood in the place of the digest.
+                    let digest = stored::decode(rest).unwrap_or_default();
+                    Batch::new(BatchId { digest, ..BatchId::from(stamps) }, chain, body)
+                },
+            );
             batches.push(batch.ok().filter(|it| it.updates().is_ok()))
         });
         disk.delete_prefix(&key(self.id, &[]));

@@ -80,7 +80,12 @@ impl Withheld {
 
     /// Whether it holds a batch that has some of the stamps of `id`.
     fn overlaps(&self, id: BatchId) -> bool {
-        let below = BatchId::start(id.ledger, id.writer)..BatchId { after: id.last, last: 0, ..id };
+        let below = BatchId::start(id.ledger, id.writer)..BatchId {
+            after: id.last,
+            last: 0,
+            digest: None,
+            ..id
+        };
         let shown = self.shown.range(below.clone()).rev().map(|it| it.0);
         let mut held = shown.chain(self.unshown.range(below).rev().map(|it| it.0));
         self.has(id) || held.any(|other| id.after < other.last)
