@@ -54,6 +54,6 @@ and reaches peers as a difference of states.
 | The peak of one that joins | 1,549 MB | 440 MB |
 | The peak of a start | 630 MB | 418 MB |
 | The peak of `restore --all` | 1,170 MB | 59 MB |
-| Growth over 140,000 updates of 100 rows, cut off | about 250 MB | none |
+| Growth over 140,000 updates of 100 rows, cut off | 257 MB | none |
 
 That `grow` took 12 s before and 17 s now, and that restore 24 s and 32 s. The old build was a release build, and the new one was not.

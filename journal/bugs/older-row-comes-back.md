@@ -38,6 +38,6 @@ An edit can reach an edge in four ways, and each now keeps one invariant: an edg
 **Cost.** A prepared insert or delete of an existing row grows by its key and about 15 bytes. A plain write does not grow. An edit that follows a concurrent one at its peer may wait a round trip for that.
 A stamp that is committed far from its edge, after that edge has restarted in a partition, is now unseen until the sides meet, where it used to show.
 
-**What stays.** An edge that retires shows its waiting stamps at once, since it takes no more edits and must hand over all that it has.
+An edge that retires takes no more edits, and no part in roll calls. We first had it show its waiting stamps at once, which left the bug in. It now hands them to two mates, where they go on waiting.
 
 **Tests.** `no_older_row_comes_back_in_random_histories` judges every edge at every step, from reads alone. The scripts beside it, and `a_stamp_removes_a_row_that_a_write_of_several_rows_or_a_delete_of_none_has_removed`.

@@ -124,13 +124,8 @@ impl Catalog {
     /// For a delta: the dots of the earlier edits whose rows and cells it removes or updates.
     pub fn predecessors(&self) -> DotSet {
         let mut dots = DotSet::join_all(self.tables.values().map(Table::dead));
-        dots.merge(&self.awaited());
+        dots.merge(&self.tables.values().flat_map(Table::awaited).collect());
         dots.difference(&self.seen)
-    }
-
-    /// The presence dots of the rows that it updates, and does not have.
-    pub fn awaited(&self) -> DotSet {
-        self.tables.values().flat_map(Table::awaited).collect()
     }
 
     /// Has a delta repeat that some dots of `table` are dead.

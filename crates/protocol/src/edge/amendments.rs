@@ -246,9 +246,6 @@ impl Edge {
         identity.may_vote &= !has_missed_some;
         identity.save(io.disk);
         parts.edits.set_alone(is_alone, io.disk);
-        if layout.is_retired(me) {
-            parts.edits.show_all_deferred(io.disk);
-        }
         parts.ledgers.show_all(&mut parts.tree);
         if layout != before {
             parts.tree.reshape(Shape::new(layout, self.tuning.fan_out), me, io.disk);

@@ -2,6 +2,7 @@
 //!
 //! A retired edge takes nothing more, from clients or from edges, so what it holds is a fixed set.
 //! Its batches go to their keepers as any carrier's do, and its edits are fetched as any edge's are.
+//! Stamps that it has saved and not shown are sent to its mates.
 //! It may stop once all of them, and all that its books had folded, are on two other disks. A replaced
 //! edge only falls silent: its word would be taken for that of the machine that now has its seat.
 
@@ -10,7 +11,7 @@ use std::collections::BTreeSet;
 use driftwood_lattice::Lattice;
 
 use super::{Edge, message::Message};
-use crate::{EdgeId, Testimony};
+use crate::{EdgeId, Millis, Storage, Testimony};
 
 /// The keepers that have been seen to hold every edit of a retired edge.
 #[derive(Default)]
@@ -45,7 +46,7 @@ impl Edge {
         let has_all_edits = match message {
             Message::Hello(hello) => hello.edits_digest == self.parts.edits.digest(),
             Message::News(dots) => dots.covers(self.parts.edits.seen()),
-            Message::Offer(..) | Message::Edits { .. } => return false,
+            Message::Offer(..) | Message::Edits { .. } | Message::Stamps(_) => return false,
             Message::Answer(_) | Message::Page { .. } => return false,
             _ => false,
         };
@@ -56,8 +57,25 @@ impl Edge {
         true
     }
 
+    pub(super) fn heirs_needed(&self) -> usize {
+        self.neighbours.mates.len().min(2)
+    }
+
+    /// Call it once a round.
+    pub(super) fn hand_over_stamps(&mut self, now: Millis, disk: &mut dyn Storage) {
+        if !self.is_retired() {
+            return;
+        }
+        for &mate in &self.neighbours.mates {
+            let stamps = self.parts.edits.deferred.page_for(mate, self.tuning.page_bytes, disk);
+            if !stamps.is_empty() {
+                self.links.send(mate, Message::Stamps(stamps), now);
+            }
+        }
+    }
+
     pub(super) fn testify(&self) -> Testimony {
-        let has_heirs = self.heirs.0.len() >= self.neighbours.mates.len().min(2);
+        let has_heirs = self.heirs.0.len() >= self.heirs_needed();
         Testimony {
             edge: self.identity.seat,
             lineage: self.identity.lineage(),
@@ -65,7 +83,10 @@ impl Edge {
             is_caught_up: !self.is_catching_up(),
             may_vote: self.identity.may_vote,
             ledgers: self.parts.ledgers.copies(),
-            has_handed_over: self.is_retired() && has_heirs && self.parts.ledgers.has_handed_over(),
+            has_handed_over: self.is_retired()
+                && has_heirs
+                && self.parts.edits.deferred.is_empty()
+                && self.parts.ledgers.has_handed_over(),
         }
     }
 }

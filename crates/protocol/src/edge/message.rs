@@ -1,14 +1,14 @@
 //! Everything that edges say to each other. Any message may be lost, repeated or overtaken.
 
 use bytes::Bytes;
-use driftwood_lattice::DotSet;
+use driftwood_lattice::{Dot, DotSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
     ancestry::Forebears,
     catch_up::Credit,
     clients::{GrowthWord, LookupMessage},
-    edits::{Holdings, Missing, Page},
+    edits::{DeferredStamp, Holdings, Missing, Page},
     gather::Gathered,
     ledger::{FoldedAnswer, FoldedAsk, Holding, MarksWord, Offered, Summary, Word},
     lineages::Lineages,
@@ -154,6 +154,11 @@ pub(super) enum Message {
 
     /// About the totals of updates that a device's lists must reflect.
     Lookup(LookupMessage),
+
+    /// From a retired edge: "These stamps wait for edits that I will never take. Keep them."
+    Stamps(Vec<DeferredStamp>),
+    /// The answer, with their names.
+    StampsKept(Vec<Dot>),
 }
 
 /// The heartbeat of a link.
@@ -263,6 +268,7 @@ pub(super) enum Topic {
     Totals,
     Answer,
     Page,
+    Stamps,
     News,
     Charter,
     Summary(LedgerId),
@@ -288,6 +294,7 @@ impl Message {
             Self::Counted(..) => Some(Topic::Counted),
             Self::Lookup(message) => message.topic(),
             Self::Answer(_) => Some(Topic::Answer),
+            Self::Stamps(_) => Some(Topic::Stamps),
             Self::Page { .. } => Some(Topic::Page),
             Self::Charter(_) => Some(Topic::Charter),
             Self::News(_) => Some(Topic::News),
@@ -315,6 +322,7 @@ impl Message {
             Self::News(_)
                 | Self::Edits { .. }
                 | Self::Page { .. }
+                | Self::StampsKept(_)
                 | Self::Answer(_)
                 | Self::Noted(_)
                 | Self::Pact(..)

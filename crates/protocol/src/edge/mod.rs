@@ -309,6 +309,7 @@ impl Edge {
             self.parts.ledgers.forget_holder(from, held, io);
             self.parts.quorum.on_new_session(from);
             self.heirs.on_new_session(from);
+            self.parts.edits.deferred.forget_heir(from);
         }
         // A run that has ended may have lost its disk, and its successor may have caught up since.
         // To believe it would call an edit safe that has one copy.
@@ -342,7 +343,7 @@ impl Edge {
             self.on_other_era(from, &message, now, disk);
             return Ok(());
         }
-        let is_retired = self.is_retired();
+        let (is_retired, heirs_needed) = (self.is_retired(), self.heirs_needed());
         if is_retired && !self.screen(from, &message) {
             return Ok(());
         }
@@ -389,6 +390,16 @@ impl Edge {
             Message::Want(dots) => edits.on_want(from, &dots, io),
             Message::Edits { edits: deltas, earlier } => {
                 edits.on_edits(from, deltas, earlier, io)?
+            }
+            Message::Stamps(stamps) => {
+                let names = stamps.iter().map(|stamp| stamp.name).collect();
+                for stamp in stamps {
+                    edits.commit_passed_on(stamp.edit, &stamp.lacking, io)?;
+                }
+                io.send(from, Message::StampsKept(names));
+            }
+            Message::StampsKept(names) => {
+                edits.deferred.note_taken_over(from, &names, heirs_needed, io.disk)
             }
             Message::Unlogged => self.catch_up.request(from),
             Message::Offer(session, offers) => {
@@ -534,6 +545,7 @@ impl Edge {
             let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
             self.parts.edits.on_round(&self.neighbours, &mut self.parts.roll_call, io);
             self.say_hellos(now);
+            self.hand_over_stamps(now, disk);
         }
         self.regain_vote(now, disk);
         if self.charter().layout.is_alone(self.identity.seat) && !self.identity.catching_up {

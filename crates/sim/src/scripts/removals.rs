@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use driftwood_protocol::Stamp;
+use driftwood_protocol::{Charter, Stamp};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::{slow::operator, *};
@@ -112,7 +112,7 @@ fn commit(world: &mut World, edge: EdgeId, stamp: Stamp) -> Result<()> {
 
 /// A and B have a row. B replaces it more often than a stamp repeats, and prepares its delete, which
 /// is committed at D. Then D meets A.
-fn defer_a_delete() -> Result<(World, Notes)> {
+fn defer_a_delete() -> Result<(World, Notes, Stamp)> {
     let (mut world, mut notes) = (apart(Tuning::default())?, Notes::default());
     notes.write(&mut world, A, &[1], true)?;
     world.network.mend(&routes_between(A, B));
@@ -120,18 +120,18 @@ fn defer_a_delete() -> Result<(World, Notes)> {
     world.network.cut(&routes_between(A, B));
     (0..20).try_for_each(|_| notes.write(&mut world, B, &[1], true))?;
     let stamp = notes.prepare(&mut world, B, &[1], false)?;
-    commit(&mut world, D, stamp)?;
+    commit(&mut world, D, stamp.clone())?;
     assert_eq!(world.status(D).unsafe_edits, 1);
     world.kill(D);
     world.network.mend(&routes_between(A, D));
     notes.watch(&mut world, 20_000)?;
     assert_eq!(shown_writes(&world, D), [0].into());
-    Ok((world, notes))
+    Ok((world, notes, stamp))
 }
 
 #[test]
 fn a_stamp_is_saved_and_shows_once_the_removals_that_it_does_not_repeat_have_come() -> Result<()> {
-    let (mut world, notes) = defer_a_delete()?;
+    let (mut world, notes, _) = defer_a_delete()?;
     heal(&mut world);
     notes.watch(&mut world, 6000)?;
     for edge in EDGES {
@@ -144,12 +144,40 @@ fn a_stamp_is_saved_and_shows_once_the_removals_that_it_does_not_repeat_have_com
 
 #[test]
 fn a_stamp_shows_without_the_edits_before_it_once_no_edge_has_them() -> Result<()> {
-    let (mut world, _) = defer_a_delete()?;
+    let (mut world, _, stamp) = defer_a_delete()?;
     world.wipe(B);
     heal(&mut world);
     world.run_for(30_000)?;
     for edge in EDGES {
         assert_eq!(shown_writes(&world, edge), [0, 21].into());
+    }
+    // The row that the lost edits had removed is back, so the delete is never called safe.
+    let told = world.request(D, Request::Commit(stamp, Durability::Safe))?;
+    assert!(matches!(told, Response::Written(Durability::Saved, _)));
+    Ok(())
+}
+
+#[test]
+fn an_edge_that_retires_hands_over_a_stamp_that_it_has_not_shown() -> Result<()> {
+    let (mut world, notes, _) = defer_a_delete()?;
+    world.impose(world.layout.retiring(D)?.settled(), &[A, C, D])?;
+    let has_handed_over =
+        |world: &mut World| match world.ask(D, Request::Amend(Charter::default().into()))?? {
+            Response::Amended(testimony) => Ok(testimony.has_handed_over),
+            other => bail!("an amendment was answered with {other:?}"),
+        };
+    notes.watch(&mut world, 5000)?;
+    assert!(!has_handed_over(&mut world)? && world.status(D).unsafe_edits == 1);
+    world.network.mend(&[routes_between(C, D), routes_between(A, C)].concat());
+    notes.watch(&mut world, 8000)?;
+    assert!(has_handed_over(&mut world)?);
+
+    world.isolate(D);
+    world.wipe(D);
+    world.network.mend(&[routes_between(A, B), routes_between(B, C)].concat());
+    world.run_for(10_000)?;
+    for edge in [A, B, C] {
+        assert_eq!(shown_writes(&world, edge).len(), 22);
     }
     Ok(())
 }

@@ -180,6 +180,14 @@ fn a_cut_off_edge_keeps_many_edits_of_few_rows_in_bounded_room() -> Result<()> {
     // What is merged is one by one neither in the log nor in memory. Each edit took over 50 bytes.
     assert!(sizes[2] < sizes[0] + 5000, "{sizes:?}");
 
+    // Its peers say what they have, and can get none of its edits.
+    world.network.chokes.extend([((A, B), 150), ((A, C), 150)]);
+    world.network.mend(&routes);
+    world.run_for(5000)?;
+    assert!(*world.core(A).edits_for_devices() == *before.seen(), "an unsafe edit is published");
+    let routes = world.isolate(A);
+    world.network.chokes.clear();
+
     let latest = world.core(A).replica().catalog().clone();
     world.kill(A);
     world.run_for(8000)?;

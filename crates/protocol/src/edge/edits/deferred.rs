@@ -3,7 +3,7 @@
 //! A stamp can be committed at an edge that lacks an earlier [removal](super::removals) of its keys,
 //! which it does not repeat. If the edge showed the stamp, the removed row could arrive and show after it.
 //! If a [roll call](crate::edge::roll_call) finds that no edge has those edits, they are lost, and
-//! the stamp waits no longer.
+//! the stamp waits no longer. A retired edge takes no edits, so it hands its stamps to other edges.
 //!
 //! Cost: a record on disk and a few dots in memory for each stamp, while it waits.
 
@@ -14,25 +14,29 @@ use driftwood_lattice::{Dot, DotSet};
 use serde::{Deserialize, Serialize};
 
 use super::pages::Section;
-use crate::{OpenError, Storage, Ticket, edge::roll_call::RollCall, storage::require, stored};
+use crate::{
+    EdgeId, OpenError, Storage, Ticket, edge::roll_call::RollCall, storage::require, stored,
+};
 
 /// Edits that are only on their way come within this many rounds, and need no roll call.
 const PATIENCE_ROUNDS: u32 = 4;
 
 /// Each stamp is named by the first of its dots.
 #[derive(Default)]
-pub(super) struct Deferred {
+pub(in crate::edge) struct Deferred {
     /// By one dot that they lack.
     waiting: BTreeMap<Dot, BTreeSet<Dot>>,
     rounds: u32,
     /// The roll call that is under way, and the stamps that waited when it was asked for.
     search: Option<(Ticket, BTreeSet<Dot>)>,
+    /// At a retired edge, the peers that have taken over each stamp.
+    heirs: BTreeMap<Dot, BTreeSet<EdgeId>>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Record {
-    name: Dot,
-    lacking: DotSet,
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::edge) struct Record {
+    pub name: Dot,
+    pub lacking: DotSet,
     pub edit: Bytes,
 }
 
@@ -70,6 +74,10 @@ impl Deferred {
         self.waiting.entry(awaited).or_default().insert(name);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     pub fn len(&self) -> usize {
         self.waiting.values().map(BTreeSet::len).sum()
     }
@@ -93,7 +101,7 @@ impl Deferred {
 
     /// Has every edge asked for what the stamps lack. Takes out those that have waited in vain.
     pub fn on_round(&mut self, roll_call: &mut RollCall, disk: &mut dyn Storage) -> Vec<Bytes> {
-        if self.waiting.is_empty() {
+        if self.is_empty() {
             *self = Self::default();
             return Vec::new();
         }
@@ -113,8 +121,46 @@ impl Deferred {
         Vec::new()
     }
 
+    /// Those that `peer` has not taken over, until they come to `enough_bytes`.
+    pub fn page_for(
+        &self,
+        peer: EdgeId,
+        enough_bytes: usize,
+        disk: &mut dyn Storage,
+    ) -> Vec<Record> {
+        let is_taken = |name: &Dot| self.heirs.get(name).is_some_and(|it| it.contains(&peer));
+        let mut names = self.waiting.values().flatten().filter(|name| !is_taken(name));
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        while let Some(record) =
+            names.next().filter(|_| bytes < enough_bytes).and_then(|&it| load(it, disk))
+        {
+            bytes += crate::wire::size(&record);
+            page.push(record);
+        }
+        page
+    }
+
+    /// Notes that `peer` has stored the stamps with these `names`, and drops those that `enough` peers have.
+    pub fn note_taken_over(
+        &mut self,
+        peer: EdgeId,
+        names: &[Dot],
+        enough: usize,
+        disk: &mut dyn Storage,
+    ) {
+        names.iter().for_each(|&name| _ = self.heirs.entry(name).or_default().insert(peer));
+        let taken = self.heirs.extract_if(.., |_, heirs| heirs.len() >= enough);
+        let taken = BTreeSet::from_iter(taken.map(|(name, _)| name));
+        self.take_if(|name| taken.contains(name), disk);
+    }
+
+    /// A peer has started again, perhaps without its disk.
+    pub fn forget_heir(&mut self, peer: EdgeId) {
+        self.heirs.values_mut().for_each(|heirs| _ = heirs.remove(&peer));
+    }
+
     /// Takes out those whose names are `chosen`, whatever they lack.
-    pub fn take_if(&mut self, chosen: impl Fn(&Dot) -> bool, disk: &mut dyn Storage) -> Vec<Bytes> {
+    fn take_if(&mut self, chosen: impl Fn(&Dot) -> bool, disk: &mut dyn Storage) -> Vec<Bytes> {
         let mut edits = Vec::new();
         self.waiting.retain(|_, names| {
             for name in names.extract_if(.., &chosen) {

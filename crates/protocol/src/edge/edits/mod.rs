@@ -26,6 +26,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use deferred::Deferred;
+pub(super) use deferred::Record as DeferredStamp;
 use driftwood_flow::{App, Author, Catalog, Edit, Key, LargeJoin, RelationId, Replica};
 use driftwood_lattice::{DotSet, Lattice};
 use encoding::{Removed, decode_catalog, with_removals};
@@ -67,7 +68,7 @@ pub(super) struct Edits {
     is_alone: bool,
     /// Clients' edits that `safe` still lacks.
     lone: LoneEdits,
-    deferred: Deferred,
+    pub deferred: Deferred,
     removals: Removals,
     pub news: News,
     pub unsettled: Unsettled,
@@ -233,8 +234,7 @@ impl Edits {
 
     /// Takes a client's edit, whose encoding is `bytes`. It shows once all that it `rests_on` is here.
     pub fn commit(&mut self, edit: Catalog, bytes: Bytes, rests_on: &DotSet, io: &mut Io) {
-        // An update waits for its row inside the table.
-        let lacking = rests_on.difference(self.seen()).difference(&edit.awaited());
+        let lacking = rests_on.difference(self.seen());
         let is_early = !lacking.is_empty() && !self.seen().covers(edit.seen());
         let name = edit.seen().iter().next();
         match name.filter(|_| is_early) {
@@ -265,10 +265,21 @@ impl Edits {
         }
     }
 
-    /// Stops waiting for earlier edits. That is for a retired edge, which takes none.
-    pub fn show_all_deferred(&mut self, disk: &mut dyn Storage) {
-        let edits = self.deferred.take_if(|_| true, disk);
-        self.show_deferred(edits, disk);
+    /// Takes an edit that another edge has passed on as it was stamped, and perhaps not shown.
+    pub fn commit_passed_on(
+        &mut self,
+        bytes: Bytes,
+        rests_on: &DotSet,
+        io: &mut Io,
+    ) -> Result<(), WireError> {
+        let edit = self.decode(&bytes)?;
+        let dots = edit.seen().clone();
+        self.commit(edit, bytes, rests_on, io);
+        // The sender's news of it may have come first.
+        if io.links.confirmations.any(Written::Edits(&dots), |it| !io.links.may_be_dead(it)) {
+            self.confirm(&dots, io.disk);
+        }
+        Ok(())
     }
 
     /// Takes what came `from` a peer or, if from none, from a device.
