@@ -81,6 +81,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A lone edge did not get over a start on a full disk](lone-edge-on-a-full-disk.md)
 - [Open: adds that pass a lost total during the search for it are called safe](lost-totals-that-still-hide-adds.md)
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
+- [A lost disk took only part of a write with edits and adds](mixed-write-in-part.md)
 - [A view with large values could not be paged](next-too-large.md)
 - [An offline phone was refused a write that it could have made online](offline-write-refused.md)
 - [An older row came back until the write that removed it arrived](older-row-comes-back.md)

@@ -147,6 +147,8 @@ pub(crate) struct Batch {
     pub chain: u32,
     /// Encoded [`Updates`].
     pub body: Bytes,
+    /// The edits of tables that its writes made too, which must not outlive it, nor it them. Empty for a device's.
+    pub edits: Bytes,
 }
 
 /// A batch in a [`Stamp`](crate::Stamp), whose form clients keep.
@@ -167,7 +169,7 @@ pub(crate) mod in_stamp {
 
 impl Batch {
     pub fn new(id: BatchId, chain: u32, body: Bytes) -> Self {
-        Self { id, chain, body }
+        Self { id, chain, body, edits: Bytes::new() }
     }
 
     /// Stamps `updates`, whose encoding is `body`, from `base` on.
@@ -202,6 +204,11 @@ impl Batch {
     pub fn padding(&self) -> usize {
         let amounts = self.updates().map_or(0, |updates| updates.padding());
         amounts + stored::padding_for([self.body.len() as u64])
+    }
+
+    /// What it takes on a disk or a link, besides its name.
+    pub fn bytes(&self) -> usize {
+        self.body.len() + self.edits.len()
     }
 
     /// The place before the first update.

@@ -50,6 +50,12 @@ impl World {
                 }
                 return self.read_at(edge);
             }
+            2 if self.rng.random_bool(0.5) => {
+                let probe = self.record.next_probe();
+                let writes = vec![self.insert_tracer(), self.tally_write(probe)];
+                let is_retried = self.rng.random_bool(0.5);
+                return self.write_together_at(edge, writes, is_retried);
+            }
             2 => self.insert_tracer(),
             3 => return self.delete_tracer(edge),
             5 => {

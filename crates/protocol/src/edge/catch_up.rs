@@ -479,7 +479,8 @@ pub(super) fn answer(
     if !REPLIES.into_iter().any(|topic| io.links.is_sending(from, topic)) {
         let Portion { page, last } = parts.edits.missing(&ask.edits, io);
         if let Some(page) = page {
-            io.send(from, Message::Page { nonce: ask.nonce, page, has_answer: last.is_some() });
+            let page = Message::Page { nonce: ask.nonce, page, has_answer: last.is_some() };
+            parts.ledgers.send_edits(from, page, io);
         }
         let Some(edits) = last else { return };
         io.note("questions_answered");

@@ -277,9 +277,20 @@ impl Edge {
                 Err(WireError::Malformed)
             }
         });
-        if handled.is_err() {
+        if handled.and(self.commit_enclosed_edits(now, disk)).is_err() {
             *self.counts.events.entry("messages_malformed").or_default() += 1;
         }
+    }
+
+    /// Commits the edits of the batches that a message has brought, in the transaction that stores those.
+    fn commit_enclosed_edits(
+        &mut self,
+        now: Millis,
+        disk: &mut dyn Storage,
+    ) -> Result<(), WireError> {
+        let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
+        let enclosed = self.parts.ledgers.take_enclosed_edits();
+        enclosed.iter().try_for_each(|edits| self.parts.edits.commit_enclosed(edits, io))
     }
 
     /// Tells it that the message which comes next has waited this long in its shell.
@@ -387,7 +398,11 @@ impl Edge {
                 self.lag.note_news(from, &dots, now);
                 edits.on_news(from, &dots, io);
             }
-            Message::Want(dots) => edits.on_want(from, &dots, io),
+            Message::Want(_) if io.links.is_sending(from, Topic::Edits) => {}
+            Message::Want(dots) => {
+                let answer = edits.answer_want(from, &dots, io);
+                ledgers.send_edits(from, answer, io);
+            }
             Message::Edits { edits: deltas, earlier } => {
                 edits.on_edits(from, deltas, earlier, io)?
             }

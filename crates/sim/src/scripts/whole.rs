@@ -3,48 +3,63 @@
 use super::*;
 
 impl World {
-    /// Saves one write at A that inserts a tracer and adds an impression.
-    fn save_an_edit_and_an_add(&mut self) -> Result<()> {
+    /// Saves one write that inserts two tracers and adds an impression.
+    fn save_edits_and_an_add(&mut self, edge: EdgeId) -> Result<()> {
         let add = self.tally_write((relation("impressions"), 0, TallyOp::Add(1))).0;
-        let insert = self.insert_tracer().0;
-        self.save(A, vec![insert, add])
+        let writes = vec![self.insert_tracer().0, add, self.insert_tracer().0];
+        self.save(edge, writes)
     }
 
-    fn shows_only_part(&self, edge: EdgeId) -> Result<bool> {
-        let has_edit = self.core(edge).replica().read(relation("tracers")).len() == 1;
-        Ok(has_edit != (self.read_level(edge, "impressions")? == 1))
+    /// How many of its tracers and of its impressions `edge` shows.
+    fn parts_at(&self, edge: EdgeId) -> Result<(u64, u64)> {
+        let tracers = self.core(edge).replica().read(relation("tracers")).len();
+        Ok((tracers, self.read_level(edge, "impressions")?))
     }
 }
 
+/// Its adds may show at another moment, which is a stop of the promise.
 #[test]
-#[should_panic(expected = "an edge shows part of a write")]
-fn known_issue_other_edges_show_the_edits_and_the_adds_of_a_write_apart() {
-    let story = || {
-        let (mut world, mut was_torn) = (settled(6)?, false);
-        world.save_an_edit_and_an_add()?;
-        for _ in 0..500 {
-            was_torn |= world.shows_only_part(EdgeId(5))?;
-            world.run_for(10)?;
+fn other_edges_show_the_edits_of_a_write_together_and_soon_its_adds_too() -> Result<()> {
+    let mut world = settled(6)?;
+    world.save_edits_and_an_add(A)?;
+    for _ in 0..500 {
+        for edge in world.seats() {
+            assert_ne!(world.parts_at(edge)?.0, 1, "an edge shows one of two edits");
         }
-        assert!(!world.shows_only_part(EdgeId(5))?, "the script has gone astray");
-        anyhow::Ok(was_torn)
-    };
-    assert!(!story().unwrap(), "an edge shows part of a write");
+        world.run_for(10)?;
+    }
+    world.seats().try_for_each(|edge| world.parts_at(edge).map(|it| assert_eq!(it, (2, 1))))
 }
 
 #[test]
-#[should_panic(expected = "part of a write has outlived the rest")]
-fn known_issue_a_lost_disk_takes_only_part_of_a_saved_write() {
-    let story = || {
+fn a_lost_disk_leaves_no_edit_of_a_write_whose_batch_had_no_copy() -> Result<()> {
+    // A restart forgets what is on its way, and must not forget that the edits have a batch.
+    for restarts in [false, true] {
         let mut world = settled(3)?;
         world.network.drops_batches = true;
-        world.save_an_edit_and_an_add()?;
-        world.run_for(100)?;
+        world.save_edits_and_an_add(A)?;
+        if restarts {
+            world.kill(A);
+        }
+        world.run_for(if restarts { 6000 } else { 100 })?;
         world.wipe(A);
         world.run_for(100)?;
         world.network.drops_batches = false;
         world.run_for(60_000)?;
-        world.shows_only_part(B)
-    };
-    assert!(!story().unwrap(), "part of a write has outlived the rest");
+        let parts = world.parts_at(B)?;
+        assert!([(0, 0), (2, 1)].contains(&parts), "part of a write has outlived the rest");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lost_disk_leaves_the_edits_of_a_write_whose_batch_had_a_copy() -> Result<()> {
+    let mut world = settled(3)?;
+    // No peer's question for the edits is heard.
+    world.network.cut(&[(B, A), (C, A)]);
+    world.save_edits_and_an_add(A)?;
+    world.wipe(A);
+    world.network.mend(&[(B, A), (C, A)]);
+    world.run_for(20_000)?;
+    world.seats().try_for_each(|edge| world.parts_at(edge).map(|it| assert_eq!(it, (2, 1))))
 }

@@ -22,6 +22,7 @@ use crate::{
     download::abridge,
     edge::{
         Io, Parts,
+        edits::enclose,
         identity::Identity,
         links::{Links, Written},
         message::Message,
@@ -76,7 +77,8 @@ pub(super) fn stamp(
     let mut stamp =
         Stamp { app, edit: None, batch: None, seen, rests_on, levels, priors: Priors::default() };
     if !edits.is_empty() {
-        let prepared = parts.edits.prepare(&mut author, &edits, commit == Commit::PerhapsLater)?;
+        let may_travel = commit == Commit::PerhapsLater || !updates.is_empty();
+        let prepared = parts.edits.prepare(&mut author, &edits, may_travel)?;
         (stamp.edit, stamp.rests_on) = (Some(prepared.encoding), prepared.rests_on);
     }
     if !updates.is_empty() {
@@ -200,7 +202,7 @@ fn update(
 
 impl OpenWrite {
     pub fn start(
-        stamp: Stamp,
+        mut stamp: Stamp,
         commit: Commit,
         wanted: Durability,
         parts: &mut Parts,
@@ -219,6 +221,7 @@ impl OpenWrite {
         let dots = edit.as_ref().map(with_earlier).unwrap_or_default();
         let own_dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();
         if let Some((edit, bytes)) = edit.zip(stamp.edit) {
+            stamp.batch.iter_mut().for_each(|batch| batch.edits = enclose(&bytes, &stamp.rests_on));
             parts.edits.commit(edit, bytes, &stamp.rests_on, io);
         }
         // A stamp of storage version 6 or earlier names the cluster's disks in place of its restoration.

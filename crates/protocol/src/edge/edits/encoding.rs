@@ -1,6 +1,6 @@
 //! An edit as bytes, on disk, in messages and in stamps.
 //!
-//! It is a catalog. A prepared one can reach an edge before the rows that it removes, and a dot does
+//! It is a catalog. One in a stamp or a batch can reach an edge before the rows that it removes, and a dot does
 //! not show its row's key. So in front of the catalog it lists those rows by key.
 
 use bytes::Bytes;

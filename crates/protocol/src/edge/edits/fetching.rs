@@ -64,15 +64,16 @@ impl Edits {
         self.sources.entry(from).or_default().has.merge(&lacking);
     }
 
-    pub fn on_want(&self, from: EdgeId, dots: &DotSet, io: &mut Io) {
+    /// The answer to a peer that wants `dots`.
+    pub fn answer_want(&self, from: EdgeId, dots: &DotSet, io: &mut Io) -> Message {
         let wanted = dots.intersection(self.seen());
         let Some(found) = self.log.find(&wanted, self.tuning.page_bytes / 2, io.disk) else {
-            return io.send(from, Message::Unlogged);
+            return Message::Unlogged;
         };
         // Hellos keep this to the edits of the last round or two.
         let unconfirmed = io.links.confirmations.unconfirmed_edits(from, self.seen());
         let earlier = self.log.before(found.position, &unconfirmed.difference(&wanted));
-        io.send(from, Message::Edits { edits: found.edits, earlier });
+        Message::Edits { edits: found.edits, earlier }
     }
 
     pub fn on_edits(

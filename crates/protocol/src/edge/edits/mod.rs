@@ -15,6 +15,7 @@ mod encoding;
 mod fetching;
 mod log;
 mod lone;
+mod mixed;
 mod news;
 mod pages;
 mod removals;
@@ -33,6 +34,7 @@ use encoding::{Removed, decode_catalog, with_removals};
 use fetching::Source;
 use log::{EditLog, Origin};
 use lone::LoneEdits;
+pub(super) use mixed::enclose;
 use news::News;
 use pages::{PAGE_BYTES, Section};
 use removals::Removals;
@@ -190,7 +192,7 @@ impl Edits {
     }
 
     /// Drafts a client's `edits` against the latest tables, so that they hold at an edge that lacks
-    /// the earlier edits of their keys. See [`removals`]. A stamp `may_travel` to such an edge by itself.
+    /// the earlier edits of their keys. See [`removals`]. It `may_travel` to such an edge in a stamp or a batch.
     pub fn prepare(
         &self,
         author: &mut Author,

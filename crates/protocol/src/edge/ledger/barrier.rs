@@ -28,6 +28,7 @@ use crate::{
     edge::{
         Io,
         links::{Clearance, Links, Written},
+        message::Message,
         tree::{Node, Slot, Tree, Vector},
         tuning::DETOUR_MS,
     },
@@ -51,6 +52,8 @@ pub(super) struct Barrier {
     carried_since: Option<Vec<BatchId>>,
     /// Whether the tree may count exposed batches that are only carried. Otherwise those are only overlaid.
     is_marked: bool,
+    /// No exposed batch from this place on encloses edits.
+    edits_end: u64,
     sums: Sums,
 }
 
@@ -94,7 +97,7 @@ impl Ledgers {
     pub(super) fn open_barrier(&mut self, io: &mut Io) {
         self.barrier.is_marked = io.disk.get(&mark_key()).is_some();
         for id in Vec::from_iter(self.pile.ids()) {
-            if self.barrier.is_marked || self.shows(id) {
+            if self.barrier.is_marked || self.shows(id) || self.has_edits(id) {
                 self.expose(id, io.now + DETOUR_MS, io);
             }
         }
@@ -111,6 +114,7 @@ impl Ledgers {
                 self.expose(id, io.now + DETOUR_MS, io)
             }
             Some(_) => self.expose(id, io.now, io),
+            None if from.is_none() && self.has_edits(id) => self.expose(id, io.now + DETOUR_MS, io),
             None => self.barrier.carried_since.iter_mut().for_each(|it| it.push(id)),
         }
     }
@@ -123,6 +127,21 @@ impl Ledgers {
             exposed.insert(*next_place, Exposed { id, patient_until, try_at, tries: 0 });
             places.insert(id, *next_place);
             *next_place += 1;
+            if self.has_edits(id) {
+                self.barrier.edits_end = self.barrier.next_place;
+            }
+        }
+    }
+
+    fn has_edits(&self, id: BatchId) -> bool {
+        self.pile.get(id).is_some_and(|held| held.has_edits)
+    }
+
+    /// Sends a message with edits. It waits as totals do, if one of them may belong to an exposed batch.
+    pub fn send_edits(&self, to: EdgeId, message: Message, io: &mut Io) {
+        match self.barrier.exposed.range(..self.barrier.edits_end).next() {
+            Some(_) => io.links.send_totals(to, message),
+            None => io.send(to, message),
         }
     }
 

@@ -65,7 +65,7 @@ impl Offered {
         match self {
             Self::Id(_) | Self::Held(_) | Self::Durable(_) => size_of::<BatchId>(),
             Self::Batch(batch) | Self::Admitted(batch, _) | Self::Inquiry(batch) => {
-                size_of::<Batch>() + batch.body.len()
+                size_of::<Batch>() + batch.bytes()
             }
         }
     }

@@ -43,8 +43,8 @@ pub fn stored_runs(disk: &mut dyn Storage) -> Vec<StoredRun> {
         }
     });
     disk.scan(&Space::Batches.key(&[]), &mut |key, record| {
-        if let (Some(BatchId { ledger, writer, after, last, .. }), Ok((_, body))) =
-            (parse_key(key), stored::decode::<(Header, Bytes)>(record))
+        if let (Some(BatchId { ledger, writer, after, last, .. }), Ok(((_, body), _))) =
+            (parse_key(key), stored::decode_front::<(Header, Bytes)>(record))
             && !body.is_empty()
         {
             runs.push(StoredRun { ledger, writer, after, last, form: StoredForm::Batch(body) });

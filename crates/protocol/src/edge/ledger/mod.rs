@@ -91,6 +91,8 @@ pub(super) struct Ledgers {
     given_up: BTreeMap<LedgerId, GivenUp>,
     pile: Pile,
     barrier: Barrier,
+    /// Of the batches that the present message has brought.
+    enclosed_edits: Vec<bytes::Bytes>,
     /// The lone batches that the tree has and no book does: of books that are gone.
     former: Withheld,
     /// For each writer with an add in the tree's overlay that may not be folded yet, the end of its last.
@@ -166,6 +168,7 @@ impl Ledgers {
             given_up,
             pile,
             barrier: Barrier::default(),
+            enclosed_edits: Vec::new(),
             former: Withheld::default(),
             overlaid: Self::load_overlaid(io.disk)?,
             has_released: false,
@@ -267,6 +270,9 @@ impl Ledgers {
             book.is_some_and(|it| it.mates.iter().all(|&m| !io.links.is_alive(m, io.now)));
         let stand_in_at = is_lone.then_some(io.now + if is_alone { 0 } else { DETOUR_MS });
         self.pile.insert(batch, admitted.unwrap_or_default(), stand_in_at, io.disk);
+        if from.is_some() && !batch.edits.is_empty() {
+            self.enclosed_edits.push(batch.edits.clone());
+        }
         self.admit_to_barrier(id, from, io);
         let Some(book) = self.books.get_mut(&id.ledger) else {
             self.carry(id, io.now + if from.is_some() { 0 } else { RETRY_MS }, io);
@@ -294,7 +300,7 @@ impl Ledgers {
             // Just after a start no link is alive yet, and a mate that is only asked thinks itself behind.
             let may_hear = io.links.is_alive(mate, io.now) || !io.links.is_suspect(mate, io.now);
             if is_first && may_hear && !io.links.is_clogged(mate, io.now) {
-                courier.note_sent(batch.id, batch.body.len(), io.now);
+                courier.note_sent(batch.id, batch.bytes(), io.now);
                 self.offers.entry(mate).or_default().extend(offer);
             } else {
                 if !is_first && may_hear && from != Some(mate) {
@@ -412,6 +418,11 @@ impl Ledgers {
         self.books.get(&id.ledger).map(|book| book.standing(id, forked, reserve))
     }
 
+    /// The edits in the batches that other edges have sent. They must be committed in this transaction.
+    pub fn take_enclosed_edits(&mut self) -> Vec<bytes::Bytes> {
+        std::mem::take(&mut self.enclosed_edits)
+    }
+
     pub fn take_answers(&mut self) -> Answers {
         std::mem::take(&mut self.answers)
     }
@@ -440,7 +451,7 @@ impl Ledgers {
         let (mut page, mut bytes) = (Vec::new(), 0);
         while let Some(id) = ids.next_if(|_| bytes < 2 * self.tuning.page_bytes) {
             let batch = Pile::load(id, io.disk);
-            bytes += size_of::<Batch>() + batch.as_ref().map_or(0, |it| it.body.len());
+            bytes += size_of::<Batch>() + batch.as_ref().map_or(0, Batch::bytes);
             page.extend(batch);
         }
         (page, ids.next())

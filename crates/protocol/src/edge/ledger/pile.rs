@@ -59,6 +59,8 @@ pub(super) struct Held {
     pub waits: u8,
     /// It is asked about more often than the other waiting batches of its ledger.
     pub is_probe: bool,
+    /// Whether it encloses edits of tables.
+    pub has_edits: bool,
     weight_bytes: usize,
 }
 
@@ -93,7 +95,7 @@ impl Pile {
                 Some((Header { flags, admitted, .. }, batch)) => {
                     let is_copy = flags & IS_COPY != 0;
                     let is_copy = is_copy || copied.contains(&batch.id);
-                    pile.index(batch.id, record.len(), admitted, (!is_copy).then_some(now));
+                    pile.index(&batch, record.len(), admitted, (!is_copy).then_some(now));
                 }
                 None => result = Err(OpenError::Damaged("batch")),
             }
@@ -109,7 +111,7 @@ impl Pile {
         stand_in_at: Option<Millis>,
         disk: &mut dyn Storage,
     ) {
-        self.index(batch.id, batch.body.len(), admitted, stand_in_at);
+        self.index(batch, batch.bytes(), admitted, stand_in_at);
         self.store(batch, disk);
     }
 
@@ -127,10 +129,14 @@ impl Pile {
         let admitted = self.get(batch.id).map(|held| held.admitted.clone()).unwrap_or_default();
         let flags = if self.is_lone(batch.id) { 0 } else { IS_COPY };
         let header = Header { chain: batch.chain, flags, admitted };
-        disk.put(&key(batch.id), &stored::encode(&(header, &batch.body)));
+        disk.put(
+            &key(batch.id),
+            &[stored::encode(&(header, &batch.body)), batch.edits.clone()].concat(),
+        );
     }
 
-    fn index(&mut self, id: BatchId, bytes: usize, admitted: Runs, stand_in_at: Option<Millis>) {
+    fn index(&mut self, batch: &Batch, bytes: usize, admitted: Runs, stand_in_at: Option<Millis>) {
+        let (id, has_edits) = (batch.id, !batch.edits.is_empty());
         let place = stand_in_at.map(|at| {
             self.lone.insert(self.taken, Lone { id, try_at: at, tries: 0 });
             self.taken += 1;
@@ -138,7 +144,7 @@ impl Pile {
         });
         let weight_bytes = bytes + OVERHEAD_BYTES;
         *self.weights_bytes.entry(id.ledger).or_default() += weight_bytes;
-        self.held.insert(id, Held { place, admitted, weight_bytes, ..Held::default() });
+        self.held.insert(id, Held { place, admitted, has_edits, weight_bytes, ..Held::default() });
     }
 
     /// Reads a batch that the pile holds. `None` means damage, and that the commit will fail.
@@ -338,8 +344,9 @@ pub(crate) fn migrate_pile(disk: &mut dyn Storage) -> Result<(), OpenError> {
 }
 
 fn decode(id: BatchId, record: &[u8]) -> Option<(Header, Batch)> {
-    let (header, body): (Header, Bytes) = stored::decode(record).ok()?;
-    let batch = Batch::new(id, header.chain, body);
+    let ((header, body), edits): ((Header, Bytes), _) = stored::decode_front(record).ok()?;
+    let batch =
+        Batch { edits: Bytes::copy_from_slice(edits), ..Batch::new(id, header.chain, body) };
     Some((header, batch))
 }
 
