@@ -88,6 +88,7 @@ groups:
       - alert: DriftwoodLedgerHidesUpdates
         expr: >-
           min by (ledger) (driftwood_ledger_uncounted) > 0
+          or max by (ledger) (driftwood_ledger_lost) > 0
         for: 10m
         labels: { severity: critical }
         annotations:

@@ -79,7 +79,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A listener on a huge product would have used up the game's memory](listener-on-a-huge-product.md)
 - [On a busy machine the load tool let no phone leave between two stops](load-skips-every-step.md)
 - [A lone edge did not get over a start on a full disk](lone-edge-on-a-full-disk.md)
-- [Open: adds that pass a lost total during the search for it are called safe](lost-totals-that-still-hide-adds.md)
+- [Adds that passed a lost total during the search for it were called safe](lost-totals-that-still-hide-adds.md)
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
 - [A lost disk took only part of a write with edits and adds](mixed-write-in-part.md)
 - [A view with large values could not be paged](next-too-large.md)

@@ -1,4 +1,6 @@
-# Open: adds that pass a lost total during the search for it are called safe
+# Adds that passed a lost total during the search for it were called safe
+
+**Fixed: see [the last section](#the-fix).** The rest describes `9cbd458`, and names tests that have since become ordinary ones.
 
 **How it showed.** `driftwood-lab sim --double-losses --slow-links` failed at seeds 50020227, 60501310 and 73100040. Both disks of a safe add were lost after its total was published.
 New adds took the count past that total before every edge had answered the search for its batch. In the last seed, the keepers had found the total lost already, and a restart made them search again.
@@ -39,3 +41,26 @@ The healthy ledger's keepers first saw that as an excess at 46.6 s, when the lay
 At 47.1 s they counted a phone's add of 4,096 while they still took the total to have overtaken its batches. It was called safe at 47.3 s, and the count never rose by it. In a script of the same steps the add was only "saved", so the test plays the seed.
 
 *Tests:* `known_issue_a_sealed_ledger_that_restarts_during_the_search_calls_a_hidden_add_safe` and `known_issue_what_a_seal_leaves_out_hides_a_safe_add_to_another_ledger`.
+
+## The fix
+
+[Totals now wait for three disks](../three-disks.md), so all of this takes three lost disks, or both of a pact. For those:
+
+- **Restarts.** Each book stores its open and lost excesses, and each writer's updates that are held back.
+- **The four rounds.** An excess at the leaf is suspected at once. A total now leaves its keeper only after its batches are on three disks, so in a healthy cluster no mate is behind it. Above the leaf, totals still overtake reports whenever a read token is reached,
+  so the four rounds stay there, but only while no disk is known to have been lost since a roll call. A keeper looks for excesses before it counts the next batch, and also while it catches up.
+- **Passing.** The keeper that published a total has had that much ever since, unless it lost its disk. So the keepers tell each other the totals that they are short of, and answer with their count when they heard each, and what carriers' backlogs have brought since.
+  A passed total is lost only if the greatest such count and all those backlogs together fall short of it. A power cut cannot cause that, which was the fault of the rule that we took out.
+
+Designs for passing that we worked through on paper, and dropped:
+
+| Design | Why not |
+|---|---|
+| Doubt if two or three seats have had new lineages | Power cuts look the same |
+| A flag on each batch, "counted under no excess", and only flagged batches explain a total | Under load two keepers each hold batches that the other's excess needs, and neither clears them. Breaking the cycle takes numbered eras for each keeper |
+| A mate vouches for each batch that is held back | Keepers count in different orders, so each vouches for the batch that the other holds back |
+| Hold back by refusing to fold | The roll call waits for folding |
+| Replicated notes for holding and releasing | Two more marks for good, for each phone that meets a passing excess |
+
+What is left errs towards "safe", and only when the count has passed the total, so that it is exactly the sum of the writes that edges hold. [The promises](../../docs/promises.md#where-the-promises-stop) state it.
+The simulator's excuse `lost_totals_passed_unjudged` is gone.

@@ -35,6 +35,12 @@ pub struct LedgerReport {
     pub unfolded_bytes: usize,
     /// By how much its published totals exceed what any keeper has counted, summed over its keys.
     pub uncounted: u64,
+    /// By how much totals that have outlived their writes stand above its counts, summed over the keys.
+    #[serde(default)]
+    pub lost: u64,
+    /// The keeper without which the other two fold, in a pact. What they fold has only two disks.
+    #[serde(default)]
+    pub left_out: Option<u16>,
     /// Whether it has no trouble, and is not short of its published totals.
     pub whole: bool,
     /// Its trouble, or else `sealed`, `short` or `whole`.
@@ -83,6 +89,8 @@ impl LedgerReport {
             unfolded_batches: all().map(|it| it.unfolded_batches).max().unwrap_or(0),
             unfolded_bytes: all().map(|it| it.unfolded_bytes).max().unwrap_or(0),
             uncounted: all().map(|it| it.uncounted).min().unwrap_or(0),
+            lost: all().map(|it| it.lost).max().unwrap_or(0),
+            left_out: all().find_map(|it| it.left_out),
             keepers,
             ..Self::default()
         };
@@ -90,14 +98,19 @@ impl LedgerReport {
         report.copies = accounts.keys().filter(|seat| !short.contains(seat)).count();
         report.trouble = report.describe_trouble();
         report.advice = report.advise(id, &down);
-        report.whole = report.trouble.is_none() && report.uncounted == 0;
+        report.whole = report.trouble.is_none() && !report.is_short();
         report.state = match &report.trouble {
             Some(trouble) => trouble.clone(),
             None if report.sealed => "sealed".into(),
-            None if report.uncounted > 0 => "short".into(),
+            None if report.is_short() => "short".into(),
             None => "whole".into(),
         };
         report
+    }
+
+    /// Whether some total stands above what its keepers have counted.
+    pub fn is_short(&self) -> bool {
+        self.uncounted > 0 || self.lost > 0
     }
 
     fn describe_trouble(&self) -> Option<String> {
@@ -129,6 +142,12 @@ impl LedgerReport {
             )
         } else if down.len() == self.keepers.len() {
             format!("No keeper answers, so its writes wait on other edges. {start}")
+        } else if let Some(seat) = self.left_out {
+            let remedy = if down.is_empty() { "Check the network to that edge." } else { &start };
+            format!(
+                "A pact has left out edge {seat}: new counts have only two disks until it is back, \
+                 and nothing piles up. {remedy}"
+            )
         } else if !down.is_empty() && self.folding {
             format!("The others fold what they have, so nothing piles up. {start}")
         } else if !down.is_empty() {
@@ -144,8 +163,14 @@ impl LedgerReport {
         } else if self.uncounted > 0 {
             format!(
                 "Its published totals are {} above what its keepers have, and hide as many later updates. \
-                 If two disks were lost and that does not fall, `driftwood ledger seal {id} --anyway`.",
+                 If disks were lost and that does not fall, `driftwood ledger seal {id} --anyway`.",
                 self.uncounted
+            )
+        } else if self.lost > 0 {
+            format!(
+                "Totals that include it have outlived their writes, and hide its next {} counts. \
+                 Devices are told that those are in doubt. It ends when the counts pass the totals.",
+                self.lost
             )
         } else {
             return None;

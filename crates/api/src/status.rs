@@ -115,6 +115,13 @@ pub struct LedgerStatus {
     pub behind: Vec<u16>,
     /// By how much, summed over its keys, its published totals exceed what this keeper has counted.
     pub uncounted: u64,
+    /// By how much totals that have outlived their writes stand above the counts, summed over the keys.
+    /// They may be totals of several ledgers together. They hide as many later updates.
+    #[serde(default)]
+    pub lost: u64,
+    /// The keeper without which a pact folds now. What it folds has only two disks.
+    #[serde(default)]
+    pub left_out: Option<u16>,
     /// Its writes are not called safe until it is sealed or restored, as it is `destroyed`.
     #[serde(default)]
     pub awaits_seal: bool,

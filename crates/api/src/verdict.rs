@@ -35,7 +35,7 @@ impl Severity {
             Self::Critical
         } else if has_trouble {
             Self::Warning
-        } else if !survey.notes.is_empty() || ledgers().any(|ledger| ledger.uncounted > 0) {
+        } else if !survey.notes.is_empty() || ledgers().any(|ledger| ledger.is_short()) {
             Self::Notice
         } else if survey.agree {
             Self::Well
@@ -52,8 +52,7 @@ pub(super) fn notes(survey: &ClusterStatus) -> Vec<String> {
 pub(super) fn summary(survey: &ClusterStatus) -> String {
     let answering = || survey.edges.iter().filter(|edge| edge.status.is_some());
     let agreeing = answering().filter(|edge| edge.differs_in.is_empty()).count();
-    let short =
-        Vec::from_iter(survey.ledgers.iter().filter(|it| it.1.uncounted > 0).map(|it| it.0));
+    let short = Vec::from_iter(survey.ledgers.iter().filter(|it| it.1.is_short()).map(|it| it.0));
     let of_short = (!short.is_empty())
         .then(|| format!("Ledgers that are short of their published totals: {}.", list(short)));
     let of_all = match (&survey.shortfall, survey.edges.len()) {

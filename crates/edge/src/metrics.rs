@@ -211,6 +211,8 @@ fn register_ledgers(registry: &mut Registry, ledgers: &[LedgerStatus]) {
     gauge("uncounted", "Published totals that this keeper has not counted", |it| {
         it.uncounted as usize
     });
+    gauge("lost", "How much totals that have outlived their writes hide", |it| it.lost as usize);
+    gauge("pact", "1 while it folds without a keeper", |it| it.left_out.is_some().into());
     gauge("destroyed", "1 if all its disks were lost, until it is sealed", |it| {
         it.destroyed.into()
     });

@@ -4,8 +4,7 @@
 
 use anyhow::{Context, Result, ensure};
 use driftwood_flow::TallyOp;
-use driftwood_lattice::Lane;
-use driftwood_protocol::{Cell, EdgeId};
+use driftwood_protocol::EdgeId;
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
@@ -115,12 +114,6 @@ impl World {
         let (add, first) = ((place.0, place.1, TallyOp::Add(1)), self.record.claims.len());
         let count = |world: &Self| anyhow::Ok(world.read_edge(edge)?.levels[&place].up);
         let before = count(self)?;
-        let cell = Cell { tally: place.0, lane: Lane::Up, key: place.1.into() };
-        let is_seeking = self
-            .layout
-            .edges()
-            .filter_map(|it| self.edge(it))
-            .any(|it| it.is_seeking_updates(&cell));
         for number in 0..self.phones.len() {
             self.write_on_phone(number, add)?;
         }
@@ -131,23 +124,11 @@ impl World {
         };
         let safe = self.record.claims[first..].iter().filter(is_safe).count() as u64;
         let after = count(self)?;
-        if after < before + safe && is_seeking && after <= self.counted_in_books(&cell) {
-            // See `known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe`.
-            self.note_path("lost_totals_passed_unjudged");
-            return Ok(());
-        }
         ensure!(before + safe <= after, "{safe} safe adds take {place:?} from {before} to {after}");
         if safe > 0 {
             self.note_path("adds_after_a_loss_checked");
         }
         Ok(())
-    }
-
-    /// What the ledgers have really counted of a counter, without any total that has outlived its updates.
-    fn counted_in_books(&self, cell: &Cell) -> u64 {
-        let counted =
-            |ledger| self.edge(*self.layout.keepers(ledger).first()?)?.counted(ledger, cell);
-        self.layout.ledgers().filter_map(counted).sum()
     }
 
     /// Cuts every route between `side` and the other edges.

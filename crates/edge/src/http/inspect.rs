@@ -147,6 +147,8 @@ impl Service {
             folding: ledger.is_folding(),
             behind: seats(&ledger.behind),
             uncounted: ledger.uncounted,
+            lost: ledger.lost,
+            left_out: ledger.left_out.map(|edge| edge.0),
             awaits_seal: ledger.destroyed,
             sealed: ledger.sealed,
             destroyed: ledger.destroyed,

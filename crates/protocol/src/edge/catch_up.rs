@@ -401,6 +401,7 @@ impl CatchUp {
         parts.roll_call.on_answer(from, answer.roll_call, io.disk);
         for batch in &answer.carried {
             parts.ledgers.take(batch, &batch.updates()?, Some(from), &mut parts.tree, io);
+            parts.ledgers.note_carried_by(from, batch.id, false);
             if answer.has_third_copies {
                 parts.ledgers.note_durable(batch.id);
             }

@@ -64,6 +64,11 @@ impl Lineages {
         self.0.get(&seat).is_none_or(|entry| entry.rank <= 1 && entry.promotions == 0)
     }
 
+    /// Whether some seat has had another lineage before.
+    pub fn has_changed(&self) -> bool {
+        self.0.values().any(|entry| entry.rank > 1)
+    }
+
     /// Puts an edge's own lineage in its seat. A wiped edge cannot know the rank of its predecessor,
     /// so it does this again after each merge.
     pub fn insist_on(&mut self, seat: EdgeId, lineage: u64) {

@@ -10,7 +10,7 @@ use super::{
     clients::{GrowthWord, LookupMessage},
     edits::{DeferredStamp, Holdings, Missing, Page},
     gather::Gathered,
-    ledger::{FoldedAnswer, FoldedAsk, Holding, MarksWord, Offered, Summary, Word},
+    ledger::{Account, FoldedAnswer, FoldedAsk, Holding, MarksWord, Offered, Summary, Word},
     lineages::Lineages,
     links::{Places, Session, Silent},
     outage::Progress,
@@ -159,6 +159,11 @@ pub(super) enum Message {
     Stamps(Vec<DeferredStamp>),
     /// The answer, with their names.
     StampsKept(Vec<Dot>),
+
+    /// "I was short of these totals of our ledger. Were you?"
+    Excesses(LedgerId, Entries),
+    /// The answer.
+    Evidence(LedgerId, Account),
 }
 
 /// The heartbeat of a link.
@@ -281,6 +286,8 @@ pub(super) enum Topic {
     /// Each long offer has a topic of its own.
     Offer(u64),
     Counted,
+    Excesses(LedgerId),
+    Evidence(LedgerId),
     Lookup,
 }
 
@@ -295,6 +302,8 @@ impl Message {
             Self::Lookup(message) => message.topic(),
             Self::Answer(_) => Some(Topic::Answer),
             Self::Stamps(_) => Some(Topic::Stamps),
+            Self::Excesses(ledger, _) => Some(Topic::Excesses(*ledger)),
+            Self::Evidence(ledger, _) => Some(Topic::Evidence(*ledger)),
             Self::Page { .. } => Some(Topic::Page),
             Self::Charter(_) => Some(Topic::Charter),
             Self::News(_) => Some(Topic::News),

@@ -426,6 +426,10 @@ impl Edge {
             Message::Have(session, holdings) => ledgers.on_have(from, session, holdings, tree, io),
             Message::Pact(ledger, word) => ledgers.on_word(from, ledger, word, tree, io),
             Message::Marks(ledger, word) => ledgers.on_marks_word(from, ledger, word, tree, io),
+            Message::Excesses(ledger, totals) => {
+                ledgers.on_excesses(from, ledger, &totals, tree, io)
+            }
+            Message::Evidence(ledger, account) => ledgers.on_evidence(from, ledger, &account, tree),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),
             Message::Compare(_) if io.links.is_sending(from, Topic::Totals) => {}
             Message::Compare(theirs) => {
@@ -609,7 +613,7 @@ impl Edge {
         }
         parts.edits.poll(neighbours, io);
         let Parts { ledgers, roll_call, tree, .. } = parts;
-        ledgers.watch_excesses(identity.catching_up, is_new_round, roll_call, tree, io);
+        ledgers.watch_excesses(is_new_round, roll_call, tree, io);
         let changed = parts.step(now);
         parts.watch_surplus(identity.catching_up, io);
         self.reports.poll(&parts.tree, now);
@@ -749,13 +753,6 @@ impl Edge {
     /// if a total has outlived its updates. For checks only: it takes a pass over all the cells.
     pub fn counted(&self, ledger: crate::LedgerId, cell: &Cell) -> Option<u64> {
         self.parts.ledgers.counted(ledger, cell, &self.parts.tree)
-    }
-
-    /// Whether it has heard of a total of `cell` above what is counted, and cannot yet tell if the
-    /// updates are lost. For checks only.
-    pub fn is_seeking_updates(&self, cell: &Cell) -> bool {
-        let slot = self.parts.tree.cells.find(cell);
-        slot.is_some_and(|slot| self.parts.ledgers.has_open_excess(slot))
     }
 
     /// How the edge is doing.

@@ -91,6 +91,10 @@ pub(crate) fn migrate_lineages(disk: &mut dyn Storage) {
 }
 
 impl CallStage {
+    pub fn has_completed_any(self) -> bool {
+        self.completed > 0
+    }
+
     /// The epoch that devices are told.
     fn promoted_epoch(self) -> Epoch {
         Epoch(self.epoch.0 ^ self.promotions)

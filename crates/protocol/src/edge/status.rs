@@ -70,6 +70,11 @@ pub struct LedgerStatus {
     pub behind: Vec<EdgeId>,
     /// By how much, summed over its keys, the ledger's published totals exceed what is counted here.
     pub uncounted: u64,
+    /// By how much totals that are known to have outlived their writes still stand above the counts, at
+    /// the ledger or at a node above it, summed over the keys.
+    pub lost: u64,
+    /// The mate without which a pact folds now. What it folds has only two disks.
+    pub left_out: Option<EdgeId>,
     /// It counts nothing more. Its writers and batches are those in doubt.
     pub sealed: bool,
     /// All its disks were lost: other edges have totals from it that no keeper can account for.

@@ -36,18 +36,40 @@ impl World {
         self.layout.edges().map(|edge| self.read_level(edge, "impressions")).collect()
     }
 
-    /// Leaves a total of `amount` on the edges that are not `deaf`, whose batch has died with A, B and a stand-in.
-    fn outlive_a_batch_of(&mut self, amount: i64, deaf: &[EdgeId]) -> Result<Vec<Route>> {
+    /// Has A count `amount`, and tell all the edges that are not `deaf`.
+    fn spread_a_total_of(&mut self, amount: i64, deaf: &[EdgeId]) -> Result<Vec<Route>> {
         let routes = self.cut_off(deaf);
         self.run_for(5000)?;
         assert_eq!(self.add_and_wait(A, amount)?, Told::Safe);
         self.run_for(5000)?;
-        [vec![A, B], self.carriers()].concat().into_iter().for_each(|edge| self.wipe(edge));
         Ok(routes)
     }
 
+    fn lose_its_disks(&mut self, loss: Loss) {
+        let stand_ins = if loss == Loss::Three { self.carriers() } else { Vec::new() };
+        [A, B].into_iter().chain(stand_ins).for_each(|edge| self.wipe(edge));
+    }
+
+    /// Leaves a total of 5 on the edges that are not `deaf`, whose batch has died with three disks.
     fn outlive_a_batch(&mut self, deaf: &[EdgeId]) -> Result<Vec<Route>> {
-        self.outlive_a_batch_of(5, deaf)
+        let routes = self.spread_a_total_of(5, deaf)?;
+        self.lose_its_disks(Loss::Three);
+        Ok(routes)
+    }
+
+    /// After two losses the phone's last add must be folded, and the count `sum`. Otherwise it must be in doubt.
+    fn assert_exact_or_in_doubt(&mut self, loss: Loss, sum: u64) -> Result<()> {
+        let stage = self.visit(&[C; 5])?;
+        assert_eq!(
+            stage,
+            if loss == Loss::Two { Stage::Folded } else { Stage::InDoubt },
+            "{loss:?}"
+        );
+        assert!(
+            self.impressions()?.iter().all(|&it| (it == sum) == (loss == Loss::Two)),
+            "{loss:?}"
+        );
+        self.heal_and_judge().map(drop)
     }
 
     /// For 30 s, phone 0 adds 1 and syncs at C every `gap_ms`.
@@ -60,16 +82,34 @@ impl World {
     }
 }
 
-/// Two keepers fold at once without a silent third, and so need no stand-in.
-fn with_eager_pacts() -> Result<World> {
-    settled_with(6, Tuning { unfolded_bytes: 0, ..Tuning::default() })
+/// Which disks are lost, of an add that was made while C was away.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Loss {
+    /// A's and B's. A stand-in has the third copy.
+    Two,
+    /// The stand-in's too.
+    Three,
+    /// A's and B's, which have folded the add without a third copy.
+    Pact,
 }
 
-/// A total of 5 is lost, and the search for its batch waits for F. Returns F's routes.
-fn while_the_search_waits() -> Result<(World, Vec<Route>)> {
-    let mut world = settled(6)?;
+const LOSSES: [Loss; 3] = [Loss::Two, Loss::Three, Loss::Pact];
+
+impl Loss {
+    fn cluster(self, edges: u16) -> Result<World> {
+        match self {
+            Self::Pact => settled_with(edges, Tuning { unfolded_bytes: 0, ..Tuning::default() }),
+            _ => settled(edges),
+        }
+    }
+}
+
+/// A total of 5 has lost its disks, and a search for its batch would wait for F. Returns F's routes.
+fn while_the_search_waits(loss: Loss) -> Result<(World, Vec<Route>)> {
+    let mut world = loss.cluster(6)?;
     let away = world.isolate(F);
-    let routes = world.outlive_a_batch(&[C])?;
+    let routes = world.spread_a_total_of(5, &[C])?;
+    world.lose_its_disks(loss);
     world.network.mend(&routes);
     world.run_for(12_000)?;
     Ok((world, away))
@@ -98,13 +138,14 @@ fn an_edge_stamps_its_adds_for_another_ledger_than_the_one_with_a_lost_total() -
 #[test]
 fn a_lost_total_is_found_though_adds_go_on_under_it() -> Result<()> {
     for (gap_ms, delay_ms) in [(50, 20), (100, 20), (200, 20), (500, 20), (50, 200), (50, 400)] {
-        let mut world = with_eager_pacts()?;
-        let routes = world.outlive_a_batch_of(1000, &[C])?;
+        let mut world = Loss::Pact.cluster(6)?;
+        let routes = world.spread_a_total_of(1000, &[C])?;
+        world.lose_its_disks(Loss::Pact);
         world.network.mend(&routes);
         world.mix.weather.delay_ms = delay_ms;
         world.add_steadily(gap_ms)?;
         assert_eq!(world.impressions()?, [1000; 6], "with an add every {gap_ms} ms");
-        // Only those may be safe that C took before it had heard the total for four rounds.
+        // Only those may be safe that C took before it had heard the total.
         let status = world.phones[0].device.status();
         assert!(status.safe * gap_ms < 5000, "{status:?}");
         assert!(status.in_doubt * gap_ms > 20_000, "{status:?}");
@@ -115,91 +156,140 @@ fn a_lost_total_is_found_though_adds_go_on_under_it() -> Result<()> {
 
 /// Seeds 50020227 and 60501310 of `--double-losses --slow-links`.
 #[test]
-#[should_panic(expected = "an add is called safe, and a lost total hides some of it")]
-fn known_issue_an_add_that_passes_a_lost_total_during_the_search_is_called_safe() {
-    let story = || {
-        let (mut world, away) = while_the_search_waits()?;
-        assert_eq!(world.add_and_visit(7, &[C])?, Stage::Saved, "the script has gone astray");
-        world.network.mend(&away);
-        let stage = world.visit(&[C; 4])?;
-        anyhow::Ok(stage == Stage::InDoubt || world.impressions()? == [12; 6])
-    };
-    assert!(story().unwrap(), "an add is called safe, and a lost total hides some of it");
+fn an_add_that_passes_a_lost_total_during_the_search_is_in_doubt() -> Result<()> {
+    for loss in LOSSES {
+        // The phone asks its keeper's mate too, and the last amount is just the one that was lost.
+        for (amount, edges) in [(7, &[C][..]), (7, &[C, B, D]), (5, &[D, A])] {
+            let (mut world, away) = while_the_search_waits(loss)?;
+            let stage = world.add_and_visit(amount, edges)?;
+            assert!(loss == Loss::Two || stage == Stage::Saved, "{loss:?}: {stage:?}");
+            world.network.mend(&away);
+            world.assert_exact_or_in_doubt(loss, 5 + amount as u64)?;
+        }
+    }
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "an add that was held back is called safe after a restart")]
-fn known_issue_a_keeper_that_restarts_during_the_search_calls_a_hidden_add_safe() {
-    let story = || {
-        let (mut world, away) = while_the_search_waits()?;
-        [A, B].into_iter().try_for_each(|edge| world.ask(edge, Request::StopWaiting).map(drop))?;
-        world.run_for(5000)?;
-        assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved, "the script has gone astray");
-        world.kill(C);
-        world.run_for(8000)?;
-        world.visit(&[C])?;
-        world.network.mend(&away);
-        let stage = world.visit(&[C; 4])?;
-        anyhow::Ok(stage == Stage::InDoubt || world.impressions()? == [8; 6])
-    };
-    assert!(story().unwrap(), "an add that was held back is called safe after a restart");
+fn what_a_search_holds_back_outlives_a_restart() -> Result<()> {
+    for loss in LOSSES {
+        for (amount, restarted) in [(3, &[C][..]), (3, &[A, B, C]), (7, &[A, B, C])] {
+            let (mut world, away) = while_the_search_waits(loss)?;
+            [A, B]
+                .into_iter()
+                .try_for_each(|edge| world.ask(edge, Request::StopWaiting).map(drop))?;
+            world.run_for(5000)?;
+            world.add_and_visit(amount, &[C])?;
+            restarted.iter().for_each(|&edge| world.kill(edge));
+            world.run_for(8000)?;
+            let stage = world.visit(&[C])?;
+            assert!(loss == Loss::Two || stage == Stage::Saved, "{loss:?}: {stage:?}");
+            world.network.mend(&away);
+            world.assert_exact_or_in_doubt(loss, 5 + amount as u64)?;
+        }
+    }
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "an add is called safe under a total that its keeper has heard")]
-fn known_issue_an_add_under_a_lost_total_is_called_safe_for_four_rounds() {
-    let is_hidden_and_safe_after = |pause_ms| {
-        let mut world = with_eager_pacts()?;
-        // Only F keeps the total, and it is away while the keepers recover.
-        let routes = world.cut_off(&[C, D, E]);
-        world.run_for(5000)?;
-        assert_eq!(world.add_and_wait(A, 5)?, Told::Safe, "the script has gone astray");
-        let away = world.isolate(F);
-        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+fn an_add_is_held_back_from_the_moment_that_its_keeper_hears_a_lost_total() -> Result<()> {
+    for loss in LOSSES {
+        // Only one edge keeps the total, and it is away while the keepers recover.
+        let mut world = loss.cluster(6)?;
+        let routes = world.spread_a_total_of(5, &[C, D])?;
+        let last = if world.carriers().contains(&F) { E } else { F };
+        world.lose_its_disks(loss);
+        if loss == Loss::Pact {
+            world.wipe(E);
+        }
+        let away = world.isolate(last);
         world.network.mend(&routes);
         world.run_for(8000)?;
         [A, B].into_iter().try_for_each(|edge| world.ask(edge, Request::StopWaiting).map(drop))?;
         world.run_for(8000)?;
-        // While totals change, they come in reports. One that a comparison brings is suspected at once.
+        // While totals change they are not compared, which would have them suspected at once.
         world.write_on_phone(1, (relation("impressions"), 1, TallyOp::Add(1)))?;
         world.sync(1, C)?;
         world.run_for(500)?;
         world.network.mend(&away);
-        world.run_for(pause_ms)?;
-        assert_eq!(world.read_level(A, "impressions")?, 5, "the script has gone astray");
-        let stage = world.add_and_visit(3, &[A])?;
-        world.run_for(30_000)?;
-        anyhow::Ok(matches!(stage, Stage::Safe | Stage::Folded) && world.impressions()? != [8; 6])
-    };
-    assert!(!is_hidden_and_safe_after(5000).unwrap(), "the script has gone astray");
-    assert!(
-        !is_hidden_and_safe_after(2000).unwrap(),
-        "an add is called safe under a total that its keeper has heard"
-    );
+        while world.read_level(A, "impressions")? < 5 {
+            world.run_for(10)?;
+        }
+        world.add_and_visit(3, &[A])?;
+        world.assert_exact_or_in_doubt(loss, 8)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lost_total_above_the_leaf_holds_adds_back_at_once_too() -> Result<()> {
+    // The first two ledgers have a parent, and the third's keepers hold only that.
+    let mut world = settled_with(9, Tuning { fan_out: 2, ..Tuning::default() })?;
+    let routes = world.outlive_a_batch(&[C, D, E, F])?;
+    world.network.mend(&routes);
+    while world.read_level(C, "impressions")? < 5 {
+        world.run_for(10)?;
+    }
+    world.add_and_visit(3, &[C])?;
+    world.assert_exact_or_in_doubt(Loss::Three, 8)?;
+    world.run_for(2000)?;
+    let ledger = world.status(C).ledgers.remove(0);
+    assert_eq!((ledger.uncounted, ledger.lost), (0, 2));
+    Ok(())
 }
 
 /// Seed 73100040 of `--double-losses --slow-links`.
 #[test]
-#[should_panic(expected = "an add is called safe under a total that its keepers had found lost")]
-fn known_issue_an_add_that_passes_a_lost_total_just_after_a_restart_is_called_safe() {
-    let story = || {
-        let mut world = with_a_lost_total_of_five()?;
-        world.run_for(20_000)?;
-        // The second search waits for F, as it waits for slow links in the seed.
-        let away = world.isolate(F);
+fn what_a_search_has_found_outlives_a_restart() -> Result<()> {
+    for loss in LOSSES {
+        let mut world = loss.cluster(6)?;
+        let routes = world.spread_a_total_of(5, &[C])?;
+        world.lose_its_disks(loss);
+        world.network.mend(&routes);
+        world.run_for(32_000)?;
+        // A second search would wait for F, as it waits for slow links in the seed.
+        world.isolate(F);
         [A, B, C].into_iter().for_each(|edge| world.kill(edge));
         world.run_for(2000)?;
-        assert_eq!(world.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
-        world.add_and_visit(7, &[C])?;
-        world.network.mend(&away);
-        let stage = world.visit(&[C; 4])?;
-        assert!(matches!(stage, Stage::Folded | Stage::InDoubt), "the script has gone astray");
-        anyhow::Ok(stage == Stage::InDoubt || world.impressions()? == [12; 6])
-    };
-    assert!(
-        story().unwrap(),
-        "an add is called safe under a total that its keepers had found lost"
-    );
+        assert_eq!(world.status(C).ledgers[0].lost, if loss == Loss::Two { 0 } else { 5 });
+        let stage = world.add_and_visit(7, &[C, C])?;
+        assert_eq!(stage, if loss == Loss::Two { Stage::Folded } else { Stage::InDoubt });
+        assert_eq!(world.read_level(C, "impressions")?, if loss == Loss::Two { 12 } else { 7 });
+        assert_eq!(world.status(C).ledgers[0].lost, 0);
+    }
+    Ok(())
+}
+
+/// All three keepers are short of the total, and the phone brings its add before the stand-in does.
+#[test]
+fn an_add_that_is_sent_again_under_its_own_total_is_safe_after_two_lost_disks() -> Result<()> {
+    let mut world = settled(6)?;
+    let routes = world.cut_off(&[C]);
+    world.run_for(5000)?;
+    world.add_and_visit(5, &[A])?;
+    let stand_ins = world.carriers();
+    let away = world.cut_off(&stand_ins);
+    world.lose_its_disks(Loss::Two);
+    world.network.mend(&routes);
+    world.run_for(12_000)?;
+    assert_eq!(world.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
+    world.visit(&[C, C])?;
+    assert_eq!(world.status(C).ledgers[0].uncounted, 0, "the script has gone astray");
+    world.network.mend(&away);
+    world.assert_exact_or_in_doubt(Loss::Two, 5)
+}
+
+#[test]
+fn status_says_which_keeper_a_pact_has_left_out() -> Result<()> {
+    for (loss, left_out) in [(Loss::Two, None), (Loss::Pact, Some(C))] {
+        let mut world = loss.cluster(6)?;
+        let routes = world.spread_a_total_of(5, &[C])?;
+        assert_eq!(world.status(A).ledgers[0].left_out, left_out);
+        world.network.mend(&routes);
+        world.run_for(5000)?;
+        assert_eq!(world.status(A).ledgers[0].left_out, None);
+    }
+    Ok(())
 }
 
 #[test]
@@ -425,15 +515,14 @@ fn with_a_carriers_sum_above_a_seal() -> Result<World> {
 
 /// Seed 97510763 of `--seals --slow-links`.
 #[test]
-#[should_panic(expected = "a sealed ledger calls a hidden add safe after a restart")]
-fn known_issue_a_sealed_ledger_that_restarts_during_the_search_calls_a_hidden_add_safe() {
+fn a_sealed_ledger_that_restarts_during_the_search_calls_no_hidden_add_safe() {
     let stage_after = |restarted: &[EdgeId]| {
         let mut world = with_a_carriers_sum_above_a_seal()?;
-        // A restart begins the search anew, and it waits for F.
+        // If a restart began the search anew, it would wait for F.
         let away = world.isolate(F);
         [A, B, C].into_iter().for_each(|edge| world.kill(edge));
         world.run_for(8000)?;
-        assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved, "the script has gone astray");
+        assert_eq!(world.add_and_visit(3, &[C])?, Stage::InDoubt);
         restarted.iter().for_each(|&edge| world.kill(edge));
         world.run_for(8000)?;
         world.network.mend(&away);

@@ -17,6 +17,7 @@ use super::{
     adoption::Closing,
     comparison::Comparison,
     excesses::Excesses,
+    held_back::HeldBack,
     marks::Marks,
     pact::{Pact, Talks},
     past::Past,
@@ -80,6 +81,7 @@ pub(super) struct Book {
     pub withheld: Withheld,
     pub unshown: Unshown,
     pub excesses: Excesses,
+    pub held_back: HeldBack,
     pub comparison: Comparison,
     pub recent: RecentSlices,
     /// Batches with nothing more to fold, which stay until others that they overlap are folded.
@@ -233,6 +235,7 @@ impl Book {
             withheld: Withheld::default(),
             unshown: Unshown::default(),
             excesses: Excesses::default(),
+            held_back: HeldBack::default(),
             comparison: Comparison::default(),
             recent: RecentSlices::default(),
             lingering: BTreeSet::new(),
@@ -374,7 +377,7 @@ impl Book {
     pub fn standing(&self, id: BatchId, forked: bool, reserve: u64) -> Standing {
         let (writer, mut folded) = (id.writer, self.folded_below(id.writer, id.last));
         let kept = if self.behind.is_empty() { 0 } else { reserve };
-        let held_back = self.excesses.held_back_above(writer).unwrap_or(u64::MAX);
+        let held_back = self.held_back.above(writer).unwrap_or(u64::MAX);
         folded.last = folded.last.saturating_sub(kept).min(held_back);
         let summarized = self.seal.as_ref().and_then(|seal| seal.summarized(writer));
         let (applied, skipped) = (self.applied_below(writer, id.last), self.skipped(writer));
@@ -394,7 +397,7 @@ impl Book {
             })
     }
 
-    /// Counts what is admitted of a batch in the pile, and not counted yet. Says whether there was any.
+    /// Counts what is admitted of a batch in the pile, and not counted yet. Gives that, if there was any.
     pub fn count(
         &mut self,
         batch: &Batch,
@@ -402,12 +405,12 @@ impl Book {
         pile: &mut Pile,
         tree: &mut Tree,
         disk: &mut dyn Storage,
-    ) -> bool {
+    ) -> Option<Arc<Slice>> {
         let id = batch.id;
         let fresh =
             pile.get(id).map(|held| self.lacking(id.writer, &held.admitted)).unwrap_or_default();
         let runs = fresh.with(&self.uncounted_twins((id, updates), &fresh, pile, disk));
-        let Some(held) = pile.get_mut(id).filter(|_| !runs.is_empty()) else { return false };
+        let held = pile.get_mut(id).filter(|_| !runs.is_empty())?;
         held.counted = held.counted.with(&runs);
         let (seal, cells) = (self.seal.as_deref(), &mut tree.cells);
         let slice = Arc::new(Slice::cut(batch, updates, &runs, seal, cells));
@@ -428,10 +431,9 @@ impl Book {
             }
             self.applied_marks.insert(id.writer, span);
         }
-        self.excesses.note_counted(id, &slice);
-        self.recent.keep(id, slice);
+        self.recent.keep(id, slice.clone());
         self.sending.changes += 1;
-        true
+        Some(slice)
     }
 
     /// Folds a batch if every mate has counted it, or the partner in a [pact](super::pact). Returns

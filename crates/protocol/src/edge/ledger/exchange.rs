@@ -141,6 +141,7 @@ impl Ledgers {
                 (batch.id, forked, totals)
             }
         };
+        self.note_carried_by(from, id, matches!(offer, Offered::Inquiry(_)));
         let standing = self.standing(id, forked);
         let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
         // A clone may have sent another body under the stamps of a device's batch.

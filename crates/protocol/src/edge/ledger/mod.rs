@@ -19,6 +19,7 @@ mod draining;
 mod excesses;
 mod exchange;
 mod given_up;
+mod held_back;
 mod inventory;
 mod marks;
 mod moving;
@@ -46,6 +47,7 @@ use book::Book;
 pub(crate) use book::migrate_sealed_books;
 use copying::Recopy;
 use courier::{Courier, Errand};
+pub(super) use excesses::Account;
 pub(super) use exchange::{Holding, Offered};
 use given_up::GivenUp;
 pub(super) use given_up::MarksWord;
@@ -146,6 +148,7 @@ impl Ledgers {
             let mut book = Book::open(ledger, mates, &mut tree.cells, io)?;
             book.seal = seals.get(&ledger).filter(|_| book.past == Past::Sealed).cloned();
             book.recount(&mut pile, tree, io.disk);
+            book.load_excesses(tree, io.disk)?;
             if !vouched {
                 book.pact = Pact::None;
                 book.await_mates();
@@ -278,12 +281,12 @@ impl Ledgers {
             self.carry(id, io.now + if from.is_some() { 0 } else { RETRY_MS }, io);
             return false;
         };
-        book.count(batch, updates, &mut self.pile, tree, io.disk);
+        book.notice_excesses(tree);
+        let counted = book.count(batch, updates, &mut self.pile, tree, io.disk);
         if book.applied_below(id.writer, id.last).start.seq == id.after && id.after > 0 {
             io.note("batches_counted_early");
         }
-        let are_new = from.is_none_or(|from| !book.mates.contains(&from));
-        self.note_hidden(id.ledger, are_new, tree, io);
+        self.note_counted(id, updates, counted, tree, io);
         self.pass_on(batch, from, io);
         self.fold(id, tree, io);
         forked
@@ -572,6 +575,8 @@ impl Ledgers {
             is_behind: !book.talks.pursued.is_empty(),
             behind: book.behind.iter().copied().collect(),
             uncounted: book.uncounted(tree),
+            lost: book.excesses.lost(),
+            left_out: book.left_out(),
             sealed: self.is_sealed(book.id),
             destroyed: book.is_destroyed(),
         };

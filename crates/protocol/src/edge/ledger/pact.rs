@@ -114,6 +114,12 @@ impl Book {
         }
     }
 
+    /// The mate without which this keeper folds now.
+    pub(super) fn left_out(&self) -> Option<EdgeId> {
+        let partner = self.sole_witness()?;
+        self.mates.iter().copied().find(|&mate| mate != partner)
+    }
+
     /// Whether the other mate may be bound to this keeper, and so vouch for it without `edge`.
     pub(super) fn has_left_out(&self, edge: EdgeId) -> bool {
         let bound = self.closing.iter().filter(|(_, it)| it.pledge == Some(Pledge::Bound));
