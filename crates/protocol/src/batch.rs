@@ -200,10 +200,11 @@ impl Batch {
         self.body.is_empty() && self.id.after < self.id.last
     }
 
-    /// How many bytes more its body would take in a stamp, if each amount were as long as can be.
+    /// How many bytes more it would take in a stamp, if each number were as long as can be.
     pub fn padding(&self) -> usize {
         let amounts = self.updates().map_or(0, |updates| updates.padding());
-        amounts + stored::padding_for([self.body.len() as u64])
+        let numbers = [self.body.len() as u64, self.id.after, self.id.last, self.chain.into()];
+        amounts + stored::padding_for(numbers)
     }
 
     /// What it takes on a disk or a link, besides its name.

@@ -278,6 +278,7 @@ impl World {
             return Ok(());
         };
         for (request, wrote) in process.wrote.drain(..) {
+            self.record.prepares.entry(request).and_modify(|stamps| *stamps += 1);
             for &claim in self.record.requests.get(&request).into_iter().flatten() {
                 let claim = Some(&mut self.record.claims[claim]).filter(|it| it.name.is_none());
                 claim.map_or(Ok(()), |it| it.name_after(&wrote))?;

@@ -33,6 +33,11 @@ pub(super) struct Record {
     pub claims: Vec<Claim>,
     /// The claims that each request to write is for. An edge may take one long after its client left.
     pub requests: BTreeMap<RequestId, Vec<usize>>,
+    /// For each request to prepare a write of tallies, how often an edge has stamped it. The network
+    /// may repeat such a request.
+    pub prepares: BTreeMap<RequestId, usize>,
+    /// The first claim of each prepared write that has been sent to be committed.
+    pub commits: BTreeSet<usize>,
     /// Tracers that someone has tried to delete.
     pub doomed: BTreeSet<i64>,
     probes: u32,
@@ -205,6 +210,15 @@ impl Record {
 
     pub fn claims_for(&self, ledger: LedgerId) -> impl Iterator<Item = &Claim> {
         self.claims.iter().filter(move |claim| claim.stamp().is_some_and(|it| it.ledger == ledger))
+    }
+
+    /// How many prepared writes of tallies have reached no disk.
+    pub fn uncommitted_adds(&self) -> usize {
+        let is_stored = |&&first: &&usize| {
+            self.claims[self.claims[first].write.clone()].iter().any(|it| it.stamp().is_some())
+        };
+        let stamped: usize = self.prepares.values().sum();
+        stamped.saturating_sub(self.commits.iter().filter(is_stored).count())
     }
 
     /// Whether its phone was forked, and a copy wrote another update under a stamp of its write.

@@ -191,7 +191,8 @@ impl World {
         Ok(())
     }
 
-    /// Every batch is folded, and a writer has a gap only where every copy was on a lost disk.
+    /// Every batch is folded, and a writer has a gap only where every copy was on a lost disk, or a
+    /// prepared add was never committed.
     fn judge_batches(&self, edges: &[&Edge], lost: &Ledgers) -> Result<()> {
         let statuses = Vec::from_iter(edges.iter().map(|edge| edge.status(self.now)));
         let ledgers = statuses.iter().flat_map(|it| &it.ledgers);
@@ -201,10 +202,18 @@ impl World {
             let writers = BTreeSet::from_iter(books.map(|it| it.writers));
             ensure!(writers.len() == 1, "the keepers of ledger {ledger} differ: {statuses:?}");
         }
-        for &ledger in with_gap.difference(lost) {
-            let is_explained = self.has_destroyed_update(ledger);
-            ensure!(is_explained, "ledger {ledger} lacks a batch that no fault has destroyed");
-        }
+        let gaps_of = |ledger| {
+            let books = statuses.iter().flat_map(|it| &it.ledgers).filter(|it| it.id == ledger);
+            books.map(|it| it.gaps).max().unwrap_or(0)
+        };
+        let whole =
+            Vec::from_iter(with_gap.difference(lost).filter(|&&it| !self.has_destroyed_update(it)));
+        let (gaps, uncommitted) =
+            (whole.iter().map(|&&it| gaps_of(it)).sum::<usize>(), self.record.uncommitted_adds());
+        ensure!(
+            gaps <= uncommitted,
+            "ledgers {whole:?} lack a batch that no fault has destroyed: {gaps} gaps, for {uncommitted} stamps"
+        );
         for (edge, status) in edges.iter().zip(&statuses) {
             let mut kept = status.ledgers.iter().filter(|it| !lost.contains(&it.id));
             ensure!(

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use bytes::Bytes;
-use driftwood_protocol::{EdgeId, Layout, Millis, Refusal, Request, RequestId, Response};
+use driftwood_protocol::{EdgeId, Layout, Millis, Refusal, Request, RequestId, Response, Write};
 use rand::RngExt;
 
 use super::{
@@ -260,6 +260,17 @@ impl World {
         self.after(CLIENT_PATIENCE_MS, Event::GiveUp(id));
         if let Call::Operator(Job::Write(claims) | Job::Commit(claims, ..)) = &call {
             self.record.requests.insert(id, claims.clone());
+        }
+        match (&request, &call) {
+            (Request::Prepare(_, writes), _)
+                if writes.iter().any(|it| matches!(it, Write::Tally(..))) =>
+            {
+                self.record.prepares.insert(id, 0);
+            }
+            (Request::Commit(..), Call::Operator(Job::Write(claims) | Job::Commit(claims, ..))) => {
+                self.record.commits.extend(claims.first());
+            }
+            _ => {}
         }
         self.calls.insert(id, call);
         if !matches!(request, Request::Write(..)) {

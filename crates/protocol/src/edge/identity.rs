@@ -3,7 +3,7 @@
 //! A reused dot or stamp makes a new write vanish. So an edge's names outlive a start only if the
 //! witness vouches for the disk; otherwise it begins a new *lineage*, and has to catch up.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use driftwood_flow::Author;
 use serde::{Deserialize, Serialize};
@@ -13,9 +13,6 @@ use crate::{
     Charter, EdgeId, LedgerId, Mark, OpenError, Start, Storage, WriterId, storage::Space, stored,
 };
 
-/// How many writers a run uses for one ledger at most. Each costs 28 bytes on three keepers, for good.
-const WRITERS_MAX: usize = 1024;
-
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Identity {
     pub seat: EdgeId,
@@ -24,9 +21,9 @@ pub(super) struct Identity {
     lineage: u128,
     pub author: Author,
     pub stream: Stream,
-    /// The other writers that this run has used, in the order of their last use.
+    /// The writers that this run has used for other ledgers.
     #[serde(skip)]
-    resting: VecDeque<Stream>,
+    resting: BTreeMap<LedgerId, Stream>,
     writers: u64,
     /// Kept on disk, so that a start in the middle of catching up does not end it.
     pub catching_up: bool,
@@ -59,7 +56,7 @@ impl Identity {
             lineage: start.entropy,
             author: Author::new(start.entropy),
             stream: Stream { number: 0, home: LedgerId(0), mark: Mark::default() },
-            resting: VecDeque::new(),
+            resting: BTreeMap::new(),
             writers: 0,
             // Even if the charter says that it is alone: the charter may be as old as the disk.
             catching_up: true,
@@ -89,37 +86,24 @@ impl Identity {
         xxh3_64(&self.lineage.to_le_bytes())
     }
 
-    /// The writer of the next updates that this edge stamps for `home` and applies in one go.
+    /// The writer of the next updates that this edge stamps for `home`. A sequence lives in one ledger.
     ///
-    /// A writer's batches count in order, and no client keeps these to send them again. So a batch
-    /// should not follow one that `is_unfolded`, which could be lost and strand it. Writers take
-    /// turns instead. Only if all [`WRITERS_MAX`] are busy does it follow one, and then a stand-in's
-    /// copy cannot make it safe.
-    pub fn stream_to(
-        &mut self,
-        home: LedgerId,
-        is_unfolded: impl Fn(WriterId) -> bool,
-    ) -> WriterId {
-        let lineage = self.lineage;
-        let is_free = |it: &Stream| !is_unfolded(WriterId::of_edge(lineage, it.number));
-        if self.stream.home != home || !is_free(&self.stream) {
-            self.resting.push_back(self.stream.clone());
-            // A sequence lives in one ledger.
-            let is_full = self.resting.iter().filter(|it| it.home == home).count() >= WRITERS_MAX;
-            let next = self.resting.iter().position(|it| it.home == home);
-            let next = next.filter(|&at| is_full || is_free(&self.resting[at]));
-            self.stream = next.and_then(|at| self.resting.remove(at)).unwrap_or_else(|| {
+    /// Prepared writes are in it too. One that is never committed leaves a gap, which blocks nothing.
+    pub fn stream_to(&mut self, home: LedgerId) -> WriterId {
+        if self.stream.home != home {
+            let next = self.resting.remove(&home).unwrap_or_else(|| {
                 self.writers += 1;
                 Stream { number: self.writers, home, mark: Mark::default() }
             });
+            let last = std::mem::replace(&mut self.stream, next);
+            self.resting.insert(last.home, last);
         }
-        WriterId::of_edge(lineage, self.stream.number)
+        WriterId::of_edge(self.lineage, self.stream.number)
     }
 
-    /// A writer for one prepared write. Its client may never commit it, and the gap would block
-    /// any writer that went on.
-    pub fn lend_writer(&mut self) -> WriterId {
-        self.writers += 1;
-        WriterId::of_edge(self.lineage, self.writers)
+    /// Whether this run stamps updates as `writer`.
+    pub fn writes_as(&self, writer: WriterId) -> bool {
+        let mut streams = self.resting.values().chain([&self.stream]);
+        streams.any(|it| WriterId::of_edge(self.lineage, it.number) == writer)
     }
 }

@@ -453,7 +453,7 @@ impl Edge {
             Message::KeepBounds(batch, bounds) => {
                 own_adds.hear(&bounds, ledgers, tree, io);
                 if tree.has_overlay() && ledgers.holds(batch) {
-                    ledgers.note_overlaid(batch, io);
+                    ledgers.note_overlaid(batch, false, io);
                 }
                 io.send(from, Message::TotalsKept(batch));
             }
@@ -582,6 +582,7 @@ impl Edge {
                 neighbours.probe_afresh();
             }
             parts.on_round(io);
+            parts.ledgers.merge_lone(|it| identity.writes_as(it), &mut parts.tree, io);
         }
         catch_up.gathered.set_disks(parts.roll_call.disks());
         if identity.catching_up && catch_up.is_complete(identity, neighbours, &parts.ledgers, io) {

@@ -230,7 +230,7 @@ impl OwnAdds {
         for at in hidden {
             tree.show_add(slots[at], amounts[at], priors.of_cell(at), io.disk);
         }
-        ledgers.note_overlaid(id, io);
+        ledgers.note_overlaid(id, is_prepared, io);
         self.folded_rounds = 0;
         slots
     }
@@ -238,7 +238,9 @@ impl OwnAdds {
     /// Has reads see what another edge's do.
     pub fn hear(&mut self, bounds: &Bounds, ledgers: &mut Ledgers, tree: &mut Tree, io: &mut Io) {
         if tree.hear_bounds(&bounds.totals, io.disk) {
-            bounds.future_ledger.inspect(|&it| ledgers.note_overlaid(BatchId::first_of(it), io));
+            bounds
+                .future_ledger
+                .inspect(|&it| ledgers.note_overlaid(BatchId::first_of(it), false, io));
             self.folded_rounds = 0;
         }
     }

@@ -1,5 +1,6 @@
 //! The device's core against real edges, on storage in memory.
 
+mod backlog;
 mod cluster;
 mod crossing;
 mod currency;

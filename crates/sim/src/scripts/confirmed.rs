@@ -302,7 +302,7 @@ fn an_add_is_not_lost_with_an_earlier_one_of_its_edge() -> Result<()> {
 }
 
 #[test]
-fn adds_that_cannot_fold_take_a_bounded_number_of_writers() -> Result<()> {
+fn adds_that_cannot_fold_take_one_writer() -> Result<()> {
     let mut world = settled(6)?;
     let routes = [world.isolate(B), world.isolate(C)].concat();
     world.run_for(5000)?;
@@ -327,7 +327,7 @@ fn adds_that_cannot_fold_take_a_bounded_number_of_writers() -> Result<()> {
     let request = add(&mut world, Durability::Safe);
     assert_eq!(world.durability(A, request)?, Durability::Safe);
     assert_eq!(world.read_edge(B)?.levels[&(relation("impressions"), KEY)].up, 3002);
-    assert_eq!(world.status(B).ledgers[0].writers, 1024);
+    assert_eq!(world.status(B).ledgers[0].writers, 1);
     Ok(())
 }
 

@@ -126,16 +126,24 @@ fn known_issue_each_abandoned_edit_leaves_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "marks are left")]
-fn known_issue_each_prepared_add_leaves_a_mark() {
-    let mut world = settled(3).unwrap();
-    for _ in 0..200 {
-        let stamp = world.prepare(A, vec![add(0)]).unwrap();
-        world.token_of_a_commit(A, stamp).unwrap();
+fn prepared_adds_share_a_mark_and_only_an_abandoned_one_leaves_a_gap() -> Result<()> {
+    let mut world = settled(3)?;
+    let writers = world.status(A).ledgers[0].writers;
+    let mut abandoned = None;
+    for number in 0..200 {
+        let stamp = world.prepare(A, vec![add(0)])?;
+        match number {
+            50 => abandoned = Some(stamp),
+            _ => drop(world.token_of_a_commit(A, stamp)?),
+        }
     }
-    world.run_for(60_000).unwrap();
-    let marks = world.status(A).ledgers[0].writers;
-    assert!(marks < 100, "{marks} marks are left of adds to one key");
+    for gaps in [1, 0] {
+        world.run_for(10_000)?;
+        let ledger = world.status(A).ledgers.remove(0);
+        assert_eq!((ledger.writers, ledger.gaps), (writers + 1 + gaps, gaps));
+        abandoned.take().map(|stamp| world.token_of_a_commit(B, stamp)).transpose()?;
+    }
+    Ok(())
 }
 
 #[test]

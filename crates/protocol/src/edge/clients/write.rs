@@ -15,8 +15,8 @@ use super::{
     reach,
 };
 use crate::{
-    Caller, Cell, Durability, EdgeId, Epoch, Mark, Millis, Refusal, Response, Stamp, Update,
-    Updates, Write,
+    Caller, Cell, Durability, EdgeId, Epoch, Millis, Refusal, Response, Stamp, Update, Updates,
+    Write,
     batch::{Batch, BatchId},
     device::DeviceError,
     download::abridge,
@@ -96,15 +96,8 @@ pub(super) fn stamp(
         }
         let home = parts.ledgers.own_home(identity.stream.home);
         let home = parts.ledgers.clear_of_lost_totals(home, &packed, &mut parts.tree);
-        let (writer, base) = match commit {
-            Commit::Now => {
-                let writer = identity.stream_to(home, |it| parts.ledgers.holds_any(home, it));
-                let base = identity.stream.mark;
-                identity.stream.mark = packed.end(base);
-                (writer, base)
-            }
-            Commit::PerhapsLater => (identity.lend_writer(), Mark::default()),
-        };
+        let (writer, base) = (identity.stream_to(home), identity.stream.mark);
+        identity.stream.mark = packed.end(base);
         let batch = Batch::stamp(home, writer, base, &packed, body)?;
         if commit == Commit::PerhapsLater {
             let epoch = restoration(parts);

@@ -210,7 +210,28 @@ impl Ledgers {
         }
     }
 
-    /// The same, for a reason that the mates would be slow to learn.
+    /// Has what waits for any of `parts` wait for the batch that is about to [replace](super::merging) them.
+    pub(super) fn expose_merged(
+        &mut self,
+        parts: &[BatchId],
+        id: BatchId,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        if self.barrier.sums.up_to > 0 {
+            // The merged batch takes a place that may be summed already, so all its parts must be.
+            self.sum_exposed(tree, io.disk);
+        }
+        let Barrier { exposed, places, carried_since, .. } = &mut self.barrier;
+        let parts = parts.iter().filter_map(|part| exposed.remove_entry(&places.remove(part)?));
+        if let Some((place, first)) = parts.min_by_key(|(place, _)| *place) {
+            exposed.insert(place, Exposed { id, ..first });
+            places.insert(id, place);
+        }
+        carried_since.take_if(|_| !self.books.contains_key(&id.ledger));
+    }
+
+    /// As [`Self::note_durable`], for a reason that the mates would be slow to learn.
     pub(super) fn announce_durable(&mut self, id: BatchId, io: &Io) {
         if self.barrier.places.contains_key(&id) {
             self.note_durable(id);

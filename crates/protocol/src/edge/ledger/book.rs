@@ -507,6 +507,12 @@ impl Book {
         };
     }
 
+    /// Some lone batches have been [merged](super::merging) into one.
+    pub fn note_merged(&mut self, parts: &[BatchId], merged: BatchId) {
+        self.withheld.note_merged(parts, merged);
+        parts.iter().for_each(|part| _ = self.lingering.remove(part));
+    }
+
     /// Whether a batch has been folded, and is still on disk.
     pub fn awaits_erasure(&self, id: BatchId) -> bool {
         self.unsaved.batches.contains(&id)

@@ -21,24 +21,35 @@ const WEIGHED_MAX: usize = 64;
 /// A writer, and the end of its last overlaid batch.
 type Overlaid = ((LedgerId, WriterId), u64);
 
-fn overlaid_key(BatchId { ledger, writer, .. }: BatchId) -> Vec<u8> {
-    Space::Overlaid.key(&[&ledger.0.to_be_bytes(), &writer.0])
+/// A prepared stamp may come again, so it has a record of its own. A writer's other batches share one.
+fn overlaid_key(BatchId { ledger, writer, after, .. }: BatchId, is_prepared: bool) -> Vec<u8> {
+    let place = if is_prepared { &after.to_be_bytes()[..] } else { &[] };
+    Space::Overlaid.key(&[&ledger.0.to_be_bytes(), &writer.0, place])
 }
 
 impl Ledgers {
     pub(super) fn load_overlaid(
         disk: &mut dyn Storage,
     ) -> Result<BTreeMap<(LedgerId, WriterId), u64>, OpenError> {
-        let mut records = Vec::new();
-        disk.scan(&Space::Overlaid.key(&[]), &mut |_, record| records.push(stored::decode(record)));
-        records.into_iter().collect::<Result<_, _>>().map_err(|_| OpenError::Damaged("overlay"))
+        let mut ends = Some(BTreeMap::new());
+        disk.scan(&Space::Overlaid.key(&[]), &mut |_, record| match (
+            &mut ends,
+            stored::decode::<Overlaid>(record),
+        ) {
+            (Some(ends), Ok((writer, last))) => {
+                ends.entry(writer).and_modify(|it| *it = last.max(*it)).or_insert(last);
+            }
+            _ => ends = None,
+        });
+        ends.ok_or(OpenError::Damaged("overlay"))
     }
 
     /// Notes that the overlay has a batch. No total leaves before that batch may.
-    pub fn note_overlaid(&mut self, id: BatchId, io: &mut Io) {
+    pub fn note_overlaid(&mut self, id: BatchId, is_prepared: bool, io: &mut Io) {
         let last = self.overlaid.entry((id.ledger, id.writer)).or_default();
         *last = id.last.max(*last);
-        io.disk.put(&overlaid_key(id), &stored::encode(&((id.ledger, id.writer), *last)));
+        let record = stored::encode(&((id.ledger, id.writer), *last));
+        io.disk.put(&overlaid_key(id, is_prepared), &record);
         self.expose(id, io.now, io);
     }
 
@@ -46,9 +57,9 @@ impl Ledgers {
         self.overlaid.contains_key(&(id.ledger, id.writer))
     }
 
-    /// Whether the overlay has a prepared stamp, folded or not. Each has a writer of its own.
+    /// Whether the overlay has a prepared stamp, folded or not.
     pub fn was_overlaid(id: BatchId, disk: &mut dyn Storage) -> bool {
-        let Some(record) = disk.get(&overlaid_key(id)) else { return false };
+        let Some(record) = disk.get(&overlaid_key(id, true)) else { return false };
         require(stored::decode::<Overlaid>(&record).ok(), "overlay", disk).is_some()
     }
 

@@ -182,6 +182,7 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) {
+        self.merging.note_answer();
         for holding in holdings {
             let Holding { id, on_disk, standing, is_destroyed, ref totals, .. } = holding;
             if on_disk {

@@ -22,6 +22,7 @@ mod given_up;
 mod held_back;
 mod inventory;
 mod marks;
+mod merging;
 mod moving;
 mod notes;
 mod pact;
@@ -52,6 +53,7 @@ pub(super) use exchange::{Holding, Offered};
 use given_up::GivenUp;
 pub(super) use given_up::MarksWord;
 pub use inventory::{StoredForm, StoredRun, stored_runs};
+use merging::Merging;
 use pact::Pact;
 pub(super) use pact::Word;
 use past::Past;
@@ -95,6 +97,7 @@ pub(super) struct Ledgers {
     barrier: Barrier,
     /// Of the batches that the present message has brought.
     enclosed_edits: Vec<bytes::Bytes>,
+    merging: Merging,
     /// The lone batches that the tree has and no book does: of books that are gone.
     former: Withheld,
     /// For each writer with an add in the tree's overlay that may not be folded yet, the end of its last.
@@ -172,6 +175,7 @@ impl Ledgers {
             pile,
             barrier: Barrier::default(),
             enclosed_edits: Vec::new(),
+            merging: Merging::default(),
             former: Withheld::default(),
             overlaid: Self::load_overlaid(io.disk)?,
             has_released: false,
@@ -211,11 +215,6 @@ impl Ledgers {
 
     pub fn holds(&self, id: BatchId) -> bool {
         self.pile.get(id).is_some()
-    }
-
-    /// Whether any batch of `writer` here has yet to be folded.
-    pub fn holds_any(&self, ledger: LedgerId, writer: WriterId) -> bool {
-        self.pile.of_writer(ledger, writer).next().is_some()
     }
 
     pub fn exists(&self, ledger: LedgerId) -> bool {

@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
 };
 
 use bytes::Bytes;
@@ -255,6 +255,37 @@ impl Pile {
 
     pub fn is_lone(&self, id: BatchId) -> bool {
         self.held.get(&id).is_some_and(|held| held.place.is_some())
+    }
+
+    /// Whether it is lone, and came before so many had been.
+    pub fn is_lone_before(&self, id: BatchId, taken: u64) -> bool {
+        self.held.get(&id).and_then(|held| held.place).is_some_and(|place| place < taken)
+    }
+
+    /// How many batches have been lone in this run.
+    pub fn taken(&self) -> u64 {
+        self.taken
+    }
+
+    /// The batches that are still lone, of those that came while that number was in `taken`.
+    pub fn lone_between(&self, taken: Range<u64>) -> impl Iterator<Item = BatchId> {
+        self.lone.range(taken).map(|(_, lone)| lone.id)
+    }
+
+    /// Puts a lone batch in the place of the first of the lone `parts` that it was merged from.
+    pub fn replace(&mut self, parts: &[BatchId], merged: &Batch, disk: &mut dyn Storage) {
+        let first = parts.iter().filter_map(|&id| self.get(id)?.place).min();
+        let Some((place, lone)) = first.and_then(|it| self.lone.remove_entry(&it)) else { return };
+        let held = Vec::from_iter(parts.iter().filter_map(|&id| self.remove(id)));
+        parts.iter().for_each(|&id| Self::erase(id, disk));
+        let admitted = held.iter().flat_map(|it| it.admitted.iter()).collect();
+        self.index(merged, merged.bytes(), admitted, None);
+        self.held.entry(merged.id).and_modify(|it| {
+            (it.place, it.counted) =
+                (Some(place), held.iter().flat_map(|it| it.counted.iter()).collect())
+        });
+        self.lone.insert(place, Lone { id: merged.id, ..lone });
+        self.store(merged, disk);
     }
 
     pub fn lone_count(&self) -> usize {

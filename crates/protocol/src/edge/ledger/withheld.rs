@@ -78,6 +78,18 @@ impl Withheld {
         self.shown.contains_key(&id) || self.unshown.contains_key(&id)
     }
 
+    pub fn has_unshown(&self, id: BatchId) -> bool {
+        self.unshown.contains_key(&id)
+    }
+
+    /// Holds what it has shown of `parts` under the name of the batch that replaces them.
+    pub fn note_merged(&mut self, parts: &[BatchId], merged: BatchId) {
+        let shown = Vec::from_iter(parts.iter().filter_map(|part| self.shown.remove(part)));
+        if !shown.is_empty() {
+            self.shown.insert(merged, shown.iter().flat_map(Runs::iter).collect());
+        }
+    }
+
     /// Whether it holds a batch that has some of the stamps of `id`.
     fn overlaps(&self, id: BatchId) -> bool {
         let below = BatchId::start(id.ledger, id.writer)..BatchId {
