@@ -215,7 +215,8 @@ fn an_add_is_held_back_from_the_moment_that_its_keeper_hears_a_lost_total() -> R
         while world.read_level(A, "impressions")? < 5 {
             world.run_for(10)?;
         }
-        world.add_and_visit(3, &[A])?;
+        let stage = world.add_and_visit(3, &[A])?;
+        assert!(loss == Loss::Two || matches!(stage, Stage::Saved | Stage::InDoubt), "{stage:?}");
         world.assert_exact_or_in_doubt(loss, 8)?;
     }
     Ok(())
@@ -228,9 +229,13 @@ fn a_lost_total_above_the_leaf_holds_adds_back_at_once_too() -> Result<()> {
     let routes = world.outlive_a_batch(&[C, D, E, F])?;
     world.network.mend(&routes);
     while world.read_level(C, "impressions")? < 5 {
-        world.run_for(10)?;
+        // While totals change they are not compared, which would have them suspected at once.
+        let write = world.tally_write((relation("impressions"), 1, TallyOp::Add(1)));
+        world.write_at(C, write, false);
+        world.run_for(200)?;
     }
-    world.add_and_visit(3, &[C])?;
+    let stage = world.add_and_visit(3, &[C])?;
+    assert!(matches!(stage, Stage::Saved | Stage::InDoubt), "{stage:?}");
     world.assert_exact_or_in_doubt(Loss::Three, 8)?;
     world.run_for(2000)?;
     let ledger = world.status(C).ledgers.remove(0);

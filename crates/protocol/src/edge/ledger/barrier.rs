@@ -81,7 +81,9 @@ fn mark_key() -> Vec<u8> {
 }
 
 fn is_answering(mate: EdgeId, io: &Io) -> bool {
-    io.links.is_alive(mate, io.now) && !io.links.is_suspect(mate, io.now)
+    io.links.is_alive(mate, io.now)
+        && !io.links.is_suspect(mate, io.now)
+        && !io.links.is_clogged(mate, io.now)
 }
 
 impl Barrier {
