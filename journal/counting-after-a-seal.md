@@ -1,5 +1,7 @@
 # Counting after a seal
 
+**Overturned in part** by [exact-summaries.md](exact-summaries.md): a summary now has every mark, and a seal holds none.
+
 **Changes** [sealing.md](sealing.md), where a sealed ledger counted nothing.
 
 ## The problem

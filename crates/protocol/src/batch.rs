@@ -36,6 +36,16 @@ impl WriterId {
         Self::derive("driftwood gaps of a writer", &self.0, 0)
     }
 
+    /// The writer under whose marks a sealed ledger notes which of this one's updates its summary had.
+    pub(crate) fn of_summary(self) -> Self {
+        Self::derive("driftwood summarized updates of a writer", &self.0, 0)
+    }
+
+    /// The writer whose mark shows that a sealed ledger has taken its summary.
+    pub(crate) fn of_seal() -> Self {
+        Self::derive("driftwood seal", &[], 0)
+    }
+
     fn derive(context: &str, name: &[u8], number: u64) -> Self {
         let mut id = [0; 16];
         let mut hasher = blake3::Hasher::new_derive_key(context);

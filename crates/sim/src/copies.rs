@@ -125,10 +125,6 @@ impl UpdateStamp {
 }
 
 impl Copies {
-    pub fn was_on_a_lost_disk(&self) -> bool {
-        !self.lost_at.is_empty()
-    }
-
     fn due_for_safe(&self) -> usize {
         if self.was_alone { 1 } else { 2 }
     }
@@ -310,15 +306,7 @@ impl World {
         let stamp = claim.stamp();
         let is_sealed = stamp.is_some_and(|it| Some(it.ledger) == self.record.sealed);
         // A seal takes nothing that was called safe, unless two of the lost disks had it.
-        // Or unless a coarse summary cannot tell it from another writer's, and the keepers say so.
-        let is_mistaken = || {
-            self.mix.has_coarse_summaries()
-                && self.record.may_be_mistaken(claim, self.mix.tuning.summary_bucket_bits)
-                && self.record.is_reported_in_doubt(claim)
-        };
-        let is_promised = claim.told >= Told::Safe
-            && claim.copies.lost_at.len() < 2
-            && !(is_sealed && is_mistaken());
+        let is_promised = claim.told >= Told::Safe && claim.copies.lost_at.len() < 2;
         let is_doubtful = || {
             claim.is_in_doubt
                 || !claim.copies.lost_at.is_empty()

@@ -53,9 +53,9 @@ pub(super) struct Kind {
     /// End each history with the loss of a whole ledger, and its sealing.
     #[arg(long, group = "plot")]
     seals: bool,
-    /// Give the sealed ledger a summary of a few buckets, like that of a ledger with many writers.
+    /// Give the sealed ledger a summary of many pages, like that of a ledger with many writers.
     #[arg(long, requires = "seals")]
-    coarse_summaries: bool,
+    large_summaries: bool,
     /// Apply new SQL files too, and update the phones' games, among all else.
     #[arg(long)]
     upgrades: bool,
@@ -113,7 +113,7 @@ impl Kind {
         };
         let mix = Mix { has_upgrades: self.upgrades, ..mix };
         let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };
-        let mix = if self.coarse_summaries { mix.with_coarse_summaries(seed) } else { mix };
+        let mix = if self.large_summaries { mix.with_large_summaries(seed) } else { mix };
         if self.no_packs { mix } else { mix.with_packs(seed) }
     }
 }

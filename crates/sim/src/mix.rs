@@ -131,15 +131,10 @@ impl Mix {
         }
     }
 
-    /// With summaries like those of a large ledger, which mistake one writer for another.
-    /// A history has too few writers to fill the shipped buckets.
-    pub fn with_coarse_summaries(self, seed: u64) -> Self {
-        let summary_bucket_bits = 1 + (seed % 4) as u32;
-        Self { tuning: Tuning { summary_writers: 0, summary_bucket_bits, ..self.tuning }, ..self }
-    }
-
-    pub fn has_coarse_summaries(&self) -> bool {
-        self.tuning.summary_writers == 0
+    /// With pages so small that a summary takes many, as that of a ledger with many writers does.
+    pub fn with_large_summaries(self, seed: u64) -> Self {
+        let page_bytes = 25 << (seed % 4);
+        Self { tuning: Tuning { page_bytes, ..self.tuning }, ..self }
     }
 
     /// As with a seal, and no phone is copied: a copy may hold what its original has reported as lost.

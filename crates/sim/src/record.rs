@@ -8,9 +8,7 @@ use std::{
 use anyhow::{Result, ensure};
 use driftwood_flow::{Key, RelationId, Rows, TallyKind, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
-use driftwood_protocol::{
-    Doubts, EdgeId, LedgerId, Millis, RequestId, Update, VersionId, WriterId,
-};
+use driftwood_protocol::{Doubts, EdgeId, LedgerId, Millis, RequestId, Update, VersionId};
 
 use super::{
     copies::{Copies, Name},
@@ -272,21 +270,6 @@ impl Record {
     /// Whether a total may have counted the write, and no edge's book ever will.
     pub fn may_be_outlived(&self, claim: &Claim) -> bool {
         claim.spread.may_be_outlived || claim.copies.has_been_safe() && self.shares_stamp(claim)
-    }
-
-    /// Whether a summary with so many `bits` of buckets may take `claim` for one that it has: a lost
-    /// disk had come as far with another writer in the same bucket.
-    pub fn may_be_mistaken(&self, claim: &Claim, bits: u32) -> bool {
-        let Some(mine) = claim.stamp() else { return false };
-        let bucket = |writer: WriterId| {
-            u128::from_str_radix(&writer.to_string(), 16).map(|it| it >> (128 - bits))
-        };
-        let lost = self.claims_for(mine.ledger).filter(|it| it.copies.was_on_a_lost_disk());
-        lost.filter_map(Claim::stamp).any(|it| {
-            it.writer != mine.writer
-                && mine.seq <= it.seq
-                && bucket(it.writer) == bucket(mine.writer)
-        })
     }
 
     /// Reads a replica, and checks that it shows nothing that was not written, or twice.

@@ -70,10 +70,7 @@ impl World {
         self.inject(Fault::TotalPowerCut, keepers[0], 0, 400)?;
         let counted = self.record.claims_for(ledger).filter(|claim| claim.outlives_seal).count();
         *self.paths.entry("writes_counted_after_a_seal").or_default() += counted as u64;
-        // See `known_issue_a_large_ledger_that_is_alive_at_its_seal_reports_its_doubts_inexactly`.
-        if !(turns_up && self.mix.has_coarse_summaries()) {
-            keepers.iter().try_for_each(|&keeper| self.check_doubts(keeper, ledger))?;
-        }
+        keepers.iter().try_for_each(|&keeper| self.check_doubts(keeper, ledger))?;
         if is_quiet {
             self.count_exactly_at(&Vec::from_iter(self.layout.edges()))?;
         }
@@ -185,14 +182,23 @@ impl World {
             let (claims, claim) = (&self.record.claims, &self.record.claims[claim]);
             is_listed(claim) || !claims[claim.write.clone()].iter().any(is_listed)
         });
-        for probe in told.values().copied().filter_map(Probe::of_effect) {
-            let is_reported = sums.iter().any(|sum| probe.is_in(sum));
-            ensure!(is_reported, "edge {keeper} does not report {probe:?}");
+        // A write is in doubt as a whole, and the report has those of its keys that may lack it.
+        for &claim in told.keys() {
+            let write = &self.record.claims[self.record.claims[claim].write.clone()];
+            let probes = write.iter().map(|it| Probe::of_effect(it.effect));
+            let Some(probes) = probes.collect::<Option<Vec<_>>>() else { continue };
+            let is_reported = probes.iter().any(|probe| sums.iter().any(|sum| probe.is_in(sum)));
+            ensure!(is_reported, "edge {keeper} reports none of {probes:?}");
             *self.paths.entry("doubts_checked").or_default() += 1;
         }
         let reported: u64 = doubts.writers.iter().map(|&(_, updates)| updates).sum();
         let probes: u64 = sums.iter().map(|sum| u64::from(sum.amount.count_ones())).sum();
-        let least = probes.max(told.len() as u64);
+        // A total that is found after the seal also hides what was called safe before, which has no writer listed.
+        let event = "totals_found_without_batches";
+        let mut edges = self.edges.iter().filter_map(|node| node.process.as_ref());
+        let has_found = self.paths.contains_key(event)
+            || edges.any(|it| it.edge.status(0).events.contains_key(event));
+        let least = if has_found { 0 } else { probes }.max(told.len() as u64);
         ensure!(reported >= least, "edge {keeper} reports {reported} updates of {least}");
         Ok(())
     }

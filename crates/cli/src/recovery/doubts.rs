@@ -34,8 +34,10 @@ pub fn run(&Options { ledger, ref site }: &Options) -> Result<()> {
     let writers =
         doubts.writers.iter().take(ROWS_MAX).map(|it| [it.writer.clone(), it.updates.to_string()]);
     let mut sections = vec![summary(&doubts)];
-    if !doubts.writers.is_empty() {
+    if !doubts.keys.is_empty() {
         sections.push(table(["variable", "key", "in doubt", "missing at most"], keys));
+    }
+    if !doubts.writers.is_empty() {
         sections.push(table(["writer", "updates"], writers));
     }
     if doubts.keys.len().max(doubts.writers.len()) > ROWS_MAX {

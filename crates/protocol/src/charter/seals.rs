@@ -8,7 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error as _};
 
 use crate::{LedgerId, edge::Entries, stored};
 
-/// Each sealed ledger, with the totals that it had published and then its summary, if any. A seal is never lifted.
+/// Each sealed ledger, with the totals that it had published and then its summary, if any: the totals of that,
+/// and a digest in place of its marks. A seal is never lifted.
 ///
 /// The totals are kept here because no ledger's disk has them any more, and every edge has this.
 /// Two seals of one ledger are both lower bounds, so either's totals will do. But what keepers have

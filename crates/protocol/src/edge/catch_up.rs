@@ -21,7 +21,7 @@ use super::{
     edits::{Page, Portion},
     gather::Gathered,
     identity::Identity,
-    ledger::{Ledgers, Summary},
+    ledger::Ledgers,
     links::Neighbours,
     message::{Answer, Ask, Message, Topic},
     own_adds::Bounds,
@@ -389,7 +389,9 @@ impl CatchUp {
         }
         parts.tree.hear(&answer.totals, io.disk);
         parts.own_adds.hear(&answer.bounds, &mut parts.ledgers, &mut parts.tree, io);
-        answer.summaries.iter().for_each(|(ledger, summary)| summary.keep(*ledger, io.disk));
+        for (ledger, summary) in &answer.summaries {
+            parts.ledgers.keep_summary(*ledger, summary, &mut parts.tree, io);
+        }
         answer.ledgers.iter().for_each(|a| parts.ledgers.adopt(from, a, &mut parts.tree, io));
         if let Some(lineages) = &answer.lineages {
             parts.roll_call.on_lineages(from, lineages, true, io);
@@ -446,7 +448,7 @@ impl Peer {
         let Some(Question { nonce, .. }) = self.open else { return };
         let (edits, totals) = (parts.edits.describe(), parts.tree.describe(edge));
         let (charter_digest, ledgers) = (parts.amendments.digest, parts.ledgers.ask(edge));
-        let summaries = parts.ledgers.summaries_wanted(is_catching_up);
+        let summaries = parts.ledgers.ask_summaries(is_catching_up, io.disk);
         // Once is enough: what the peer takes on later was never on the disk that is lost.
         let carried_from = (is_catching_up && self.answered.is_none())
             .then(|| self.next_carried.unwrap_or(BatchId::first_of(LedgerId(0))));
@@ -515,9 +517,7 @@ pub(super) fn answer(
                 .all(|it| parts.ledgers.has_copy_beside(from, it.id, io.links)),
             carried,
             next_carried,
-            summaries: (ask.summaries.iter())
-                .filter_map(|&ledger| Some((ledger, Summary::load(ledger, io.disk)?)))
-                .collect(),
+            summaries: parts.ledgers.answer_summaries(&ask.summaries, io.disk),
         };
         io.links.send_totals(from, Message::Answer(answer));
     }

@@ -10,7 +10,10 @@ use super::{
     clients::{GrowthWord, LookupMessage},
     edits::{DeferredStamp, Holdings, Missing, Page},
     gather::Gathered,
-    ledger::{Account, FoldedAnswer, FoldedAsk, Holding, MarksWord, Offered, Summary, Word},
+    ledger::{
+        Account, FoldedAnswer, FoldedAsk, Holding, MarksWord, Offered, Position, Summary,
+        SummaryAsk, SummaryPage, Word,
+    },
     lineages::Lineages,
     links::{Places, Session, Silent},
     outage::Progress,
@@ -113,18 +116,13 @@ pub(super) enum Message {
     WantHello,
 
     /// "Keep this, in case my ledger loses all its disks."
-    Summary {
-        ledger: LedgerId,
-        changes: u64,
-        summary: Summary,
-    },
-    /// The answer, which echoes `changes`.
+    Summary(LedgerId, SummaryPage),
+    /// The answer. A page is not kept if the holder lacks one that it follows.
     SummaryKept {
         ledger: LedgerId,
-        changes: u64,
+        position: Position,
+        is_kept: bool,
     },
-
-    /// About updates that a device has let go of, and that a keeper lacks.
 
     /// About a book that its edge has given up, and may erase once the keepers have all of it.
     Marks(LedgerId, MarksWord),
@@ -199,7 +197,7 @@ pub(super) struct Ask {
     pub edits: Holdings,
     pub totals: Vec<(Node, Buckets)>,
     pub ledgers: Vec<FoldedAsk>,
-    pub summaries: Vec<LedgerId>,
+    pub summaries: Vec<SummaryAsk>,
     /// From an edge that is catching up: "Send what you carry for my ledgers, from this batch on."
     pub carried_from: Option<BatchId>,
     /// "But not these, which I have." They are in order.
@@ -312,7 +310,7 @@ impl Message {
             Self::Lineages { .. } => Some(Topic::Lineages),
             Self::Absences(..) => Some(Topic::Absences),
             Self::Marks(ledger, MarksWord::Folded(_)) => Some(Topic::GivenUp(*ledger)),
-            Self::Summary { ledger, .. } => Some(Topic::Summary(*ledger)),
+            Self::Summary(ledger, _) => Some(Topic::Summary(*ledger)),
             Self::Gathered(_) => Some(Topic::Gathered),
             _ => None,
         }

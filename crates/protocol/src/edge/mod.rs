@@ -458,12 +458,9 @@ impl Edge {
                 io.send(from, Message::TotalsKept(batch));
             }
             Message::TotalsKept(batch) => io.links.confirmations.note_totals(from, batch),
-            Message::Summary { ledger, changes, summary } => {
-                summary.keep(ledger, io.disk);
-                io.send(from, Message::SummaryKept { ledger, changes });
-            }
-            Message::SummaryKept { ledger, changes } => {
-                ledgers.on_summary_kept(from, ledger, changes, io)
+            Message::Summary(ledger, page) => ledgers.on_summary(from, ledger, page, io),
+            Message::SummaryKept { ledger, position, is_kept } => {
+                ledgers.on_summary_kept(ledger, position, is_kept, io)
             }
             Message::Ask(ask) => {
                 self.catch_up.on_ask(from, &ask, io);

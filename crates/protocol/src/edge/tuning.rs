@@ -21,13 +21,8 @@ pub struct Tuning {
     pub unfolded_bytes: usize,
     /// A device then keeps this many of its updates, as their third copy.
     pub reserve_updates: u64,
-    /// A ledger's summary names every writer, up to this many. Beyond that it names one in each bucket.
-    pub summary_writers: usize,
     /// Devices are given at most this much of the edits that some edge may lack: the newest.
     pub relay_bytes: usize,
-    /// It has two to this power of buckets, from 1 to 16. Stored summaries do not say how many, so it
-    /// must be the same on every edge, for good.
-    pub summary_bucket_bits: u32,
     /// When it makes packs for devices, and how it cuts them.
     pub packs: crate::download::PackSizes,
 }
@@ -43,9 +38,7 @@ impl Default for Tuning {
             prompt_cells: 512,
             unfolded_bytes: 4 << 20,
             reserve_updates: 1 << 16,
-            summary_writers: 1 << 14,
             relay_bytes: 256 << 10,
-            summary_bucket_bits: 14,
             packs: Default::default(),
         }
     }

@@ -15,5 +15,6 @@ mod losses;
 mod phone;
 mod reading;
 mod resumed;
+mod sealed;
 mod upgrades;
 mod whole;

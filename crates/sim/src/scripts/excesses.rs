@@ -544,8 +544,7 @@ fn a_sealed_ledger_that_restarts_during_the_search_calls_no_hidden_add_safe() {
 }
 
 #[test]
-#[should_panic(expected = "the report lacks an update that a carrier's sum hides")]
-fn known_issue_doubts_omit_what_a_carriers_sum_hides_after_the_seal() {
+fn doubts_list_what_a_stamp_on_a_lost_total_hides_after_the_seal() {
     let story = || {
         let mut world = with_a_carriers_sum_above_a_seal()?;
         assert_eq!(world.add_and_visit(3, &[C; 4])?, Stage::InDoubt, "the script has gone astray");
@@ -555,7 +554,7 @@ fn known_issue_doubts_omit_what_a_carriers_sum_hides_after_the_seal() {
             other => bail!("{other:?}"),
         }
     };
-    assert!(story().unwrap() >= 3, "the report lacks an update that a carrier's sum hides");
+    assert!(story().unwrap() >= 3, "the report lacks an update that the stamp hides");
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! What a sealed ledger counts, and what it leaves in doubt.
 
 use driftwood_protocol::{
-    Cell, CellInDoubt, Charter, LedgerId, Mark, SyncReply, SyncRequest, Update, Updates, Upload,
-    WriterId,
+    Cell, CellInDoubt, Charter, LedgerId, Mark, Storage, SyncReply, SyncRequest, Update, Updates,
+    Upload, WriterId,
     device::{Stage, WriteId},
 };
 
@@ -216,32 +216,67 @@ fn an_update_is_in_doubt_where_more_was_published_than_the_summary_has() -> Resu
     world.assert_count(117)
 }
 
-/// A sealed ledger whose summary has writer 0, and another in its bucket. Gives the other's nonce.
-fn with_two_writers_in_a_bucket(tuning: Tuning) -> Result<(World, u64)> {
-    let first_digits = |nonce| WriterId::of_device("stranger", nonce).to_string()[..4].to_owned();
-    let neighbour = (1..).find(|&nonce| first_digits(nonce) == first_digits(0)).context("none")?;
-    let mut world = settled_with(6, tuning)?;
+/// A writer in the same bucket of an old summary as writer 0.
+const NEIGHBOUR: u64 = 462;
+
+/// The first byte of a summary's key.
+const SUMMARIES: u8 = 9;
+/// What `9cbd458` stored of [`with_two_writers_in_a_bucket`]: up to where it names its other writers.
+const OLD_SUMMARY: &[u8] = &[
+    1, 3, 1, 1, 213, 141, 142, 226, 7, 0, 1, 2, 4, 4, 4, 4, 1, 0, 1, 12, 1, 145, 32, 2, 168, 136,
+    236, 115, 114, 193, 158, 51,
+];
+/// The rest, for a ledger of up to 16,384 writers, and for a larger one.
+const NAMING_ALL: &[u8] = &[1, 1, 145, 32, 169, 135, 132, 173, 3, 1, 122, 254, 97, 25];
+const COARSE: &[u8] = &[0];
+
+impl World {
+    fn erase_summaries(&mut self, edge: EdgeId) {
+        self.node(edge).disk.delete_prefix(&[SUMMARIES]);
+        self.node(edge).disk.commit().unwrap();
+    }
+
+    /// Leaves the edge with no summary but the old one that ends so.
+    fn store_old_summary(&mut self, edge: EdgeId, end: &[u8]) {
+        self.erase_summaries(edge);
+        let disk = &mut self.node(edge).disk;
+        disk.put(&[SUMMARIES, 0, 0], &[OLD_SUMMARY, end].concat());
+        disk.commit().unwrap();
+    }
+}
+
+/// A ledger that has lost its disks. Its summary is an old one that ends so, if that is given.
+fn with_two_writers_in_a_bucket(old_end: Option<&[u8]>) -> Result<World> {
+    let mut world = settled(6)?;
     world.upload(A, 0, &[1, 1])?;
-    world.upload(A, neighbour, &[10])?;
+    world.upload(A, NEIGHBOUR, &[10])?;
+    world.run_for(8000)?;
+    if let Some(end) = old_end {
+        [3, 4, 5].into_iter().for_each(|edge| world.store_old_summary(EdgeId(edge), end));
+    }
     world.lose_the_keepers();
+    Ok(world)
+}
+
+#[test]
+fn a_summary_tells_apart_writers_that_shared_a_bucket_as_does_an_old_one_of_a_small_ledger()
+-> Result<()> {
+    for old_end in [None, Some(NAMING_ALL)] {
+        let mut world = with_two_writers_in_a_bucket(old_end)?;
+        world.seal_and_succeed()?;
+        assert_eq!(world.upload(D, NEIGHBOUR, &[10, 20, 40])?.in_doubt, []);
+        assert_eq!(world.upload(D, 0, &[1, 1, 5])?.in_doubt, []);
+        world.assert_count(77)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_writer_that_shares_a_bucket_of_a_coarse_summary_is_in_doubt_up_to_its_highest_mark()
+-> Result<()> {
+    let mut world = with_two_writers_in_a_bucket(Some(COARSE))?;
     world.seal_and_succeed()?;
-    Ok((world, neighbour))
-}
-
-/// Seed 7002310 of `--seals` once met this.
-#[test]
-fn a_small_ledger_tells_apart_writers_that_share_a_bucket() -> Result<()> {
-    let (mut world, neighbour) = with_two_writers_in_a_bucket(Tuning::default())?;
-    assert_eq!(world.upload(D, neighbour, &[10, 20, 40])?.in_doubt, []);
-    assert_eq!(world.upload(D, 0, &[1, 1, 5])?.in_doubt, []);
-    world.assert_count(77)
-}
-
-#[test]
-fn a_writer_that_shares_a_bucket_is_in_doubt_up_to_the_highest_mark_there() -> Result<()> {
-    let (mut world, neighbour) =
-        with_two_writers_in_a_bucket(Tuning { summary_writers: 1, ..Tuning::default() })?;
-    let reply = world.upload(D, neighbour, &[10, 20, 40])?;
+    let reply = world.upload(D, NEIGHBOUR, &[10, 20, 40])?;
     assert_eq!(Vec::from_iter(reply.in_doubt.iter().map(|it| (it.after, it.last))), [(0, 2)]);
     assert_eq!(world.upload(D, 0, &[1, 1, 5])?.in_doubt, []);
     // What is recorded and what is counted both outlive each keeper's disk, and a restart.
@@ -370,31 +405,21 @@ fn keepers_that_seal_on_different_summaries_count_nothing_twice() -> Result<()> 
 fn what_a_destroyed_ledger_has_published_hides_no_add_that_is_called_safe() -> Result<()> {
     // A keeper may also count on after another has made the seal.
     for is_after_the_draft in [false, true] {
-        let mut world = with_a_coarse_summary()?;
-        world.lose_the_keepers();
+        let mut world = with_two_writers_in_a_bucket(Some(COARSE))?;
         world.run_for(8000)?;
         let routes = if is_after_the_draft { world.isolate(A) } else { Vec::new() };
         let charter = is_after_the_draft.then(|| world.seal(LEDGER)).transpose()?;
         // The summary cannot tell this writer from its own, so the sealed book leaves it out.
-        world.upload(B, 100, &[1000])?;
+        world.upload(B, NEIGHBOUR, &[1000])?;
         world.network.mend(&routes);
         let charter = charter.map_or_else(|| world.seal(LEDGER), Ok)?;
         world.succeed(LEDGER, charter)?;
-        world.assert_count(8)?;
-        let reply = world.upload(D, 0, &[1, 7])?;
-        assert!(reply.receipts[0].safe && reply.in_doubt.iter().all(|it| it.last < 2));
-        world.assert_count(15)?;
+        world.assert_count(12)?;
+        let reply = world.upload(D, 0, &[1, 1, 7])?;
+        assert!(reply.receipts[0].safe && reply.in_doubt.iter().all(|it| it.last < 3));
+        world.assert_count(19)?;
     }
     Ok(())
-}
-
-/// A ledger of eight writers, each of which has added 1, and whose summary has two buckets.
-fn with_a_coarse_summary() -> Result<World> {
-    let tuning = Tuning { summary_writers: 0, summary_bucket_bits: 1, ..Tuning::default() };
-    let mut world = settled_with(6, tuning)?;
-    (0..8).try_for_each(|nonce| world.upload(A, nonce, &[1]).map(drop))?;
-    world.run_for(8000)?;
-    Ok(world)
 }
 
 /// A sealed ledger that has counted 21, and whose total an old disk has then raised to 101.
@@ -422,40 +447,203 @@ fn an_old_disk_that_turns_up_after_the_seal_hides_no_add_that_is_called_safe() -
 }
 
 #[test]
-#[should_panic(expected = "the report lacks an update that an old disk's total hides")]
-fn known_issue_doubts_omit_what_an_old_disk_hides_after_the_seal() {
-    let story = || {
-        let mut world = with_an_old_disk_after_the_seal()?;
-        assert_eq!(world.upload(D, 2, &[7])?.in_doubt.len(), 1, "the script has gone astray");
-        world.assert_count(101)?;
-        world.cells_in_doubt()
+fn doubts_list_what_an_old_disk_hides_after_the_seal_even_once_it_is_passed() -> Result<()> {
+    let mut world = with_an_old_disk_after_the_seal()?;
+    assert_eq!(world.upload(D, 2, &[7])?.in_doubt.len(), 1);
+    world.assert_count(101)?;
+    // The 20 from before the disk turned up is hidden too.
+    assert_eq!(
+        world.cells_in_doubt()?,
+        [CellInDoubt { cell: cell(), amount: 27, missing_max: 27 }]
+    );
+    world.upload(D, 2, &[7, 1000])?;
+    for edge in [A, B, C] {
+        world.wipe(edge);
+        world.run_for(8000)?;
+    }
+    world.inject(Fault::TotalPowerCut, A, 0, 400)?;
+    world.assert_count(1028)?;
+    let Response::Doubts(doubts) = world.ask(B, Request::Doubts(LEDGER, None))?? else {
+        bail!("no report")
     };
-    let listed = story().unwrap().iter().map(|it| it.amount).sum::<u64>();
-    assert!(listed >= 7, "the report lacks an update that an old disk's total hides");
+    assert_eq!(doubts.cells, [CellInDoubt { cell: cell(), amount: 1027, missing_max: 100 }]);
+    assert_eq!(doubts.writers, [(WriterId::of_device("stranger", 2), 2)]);
+    Ok(())
 }
 
 #[test]
-fn a_summary_of_few_buckets_hides_nothing_that_is_called_safe_after_the_seal() {
-    let mix = |seed| Mix::with_a_seal(seed).with_coarse_summaries(seed);
+fn a_ledger_that_is_alive_at_its_seal_has_nothing_in_doubt_that_it_has_counted() -> Result<()> {
+    let mut world = settled_with(6, Tuning { page_bytes: 25, ..Tuning::default() })?;
+    (0..8).try_for_each(|nonce| world.upload(A, nonce, &[1]).map(drop))?;
+    let sealed = world.lose_a_seal()?;
+    world.upload(A, 100, &[1000])?;
+    world.succeed(LEDGER, sealed)?;
+    world.assert_count(1008)?;
+    assert_eq!(world.upload(A, 100, &[1000])?.in_doubt, []);
+    assert_eq!(world.cells_in_doubt()?, []);
+    Ok(())
+}
+
+#[test]
+fn an_update_that_the_summary_has_is_not_in_doubt_though_later_ones_of_its_key_are() -> Result<()> {
+    let mut world = settled_with(6, Tuning { log_bytes: 1, ..Tuning::default() })?;
+    world.run_for(20_000)?;
+    // The first summary leaves at once, and the next too late.
+    for amounts in [&[10][..], &[10, 2]] {
+        world.upload(A, 0, amounts)?;
+        world.run_for(2000)?;
+    }
+    world.lose_the_keepers();
+    world.seal_and_succeed()?;
+    world.run_for(8000)?;
+    // A keeper that has yet to get the summary back cannot tell.
+    [3, 4, 5].into_iter().for_each(|edge| world.erase_summaries(EdgeId(edge)));
+    let routes = [(A, B), (B, A), (A, C), (C, A)];
+    world.network.cut(&routes);
+    world.wipe(A);
+    world.run_for(5000)?;
+    let reply = world.upload(A, 0, &[10, 2, 5])?;
+    assert!(reply.sealed == [LEDGER] && !reply.receipts[0].safe, "{reply:?}");
+    world.network.mend(&routes);
+    world.run_for(8000)?;
+    for edge in [D, A] {
+        let reply = world.upload(edge, 0, &[10, 2, 5])?;
+        assert!(reply.receipts[0].safe);
+        assert_eq!(Vec::from_iter(reply.in_doubt.iter().map(|it| (it.after, it.last))), [(1, 3)]);
+    }
+    assert_eq!(world.cells_in_doubt()?, [CellInDoubt { cell: cell(), amount: 7, missing_max: 2 }]);
+    world.assert_count(17)
+}
+
+#[test]
+fn a_seal_whose_summary_no_disk_has_any_more_hides_no_add_that_is_called_safe() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[100])?;
+    world.run_for(8000)?;
+    let sealed = world.lose_a_seal()?;
+    [3, 4, 5].into_iter().for_each(|edge| world.erase_summaries(EdgeId(edge)));
+    world.lose_the_keepers();
+    world.succeed(LEDGER, sealed)?;
+    world.run_for(15_000)?;
+    let reply = world.upload(D, 1, &[7])?;
+    assert!(reply.receipts[0].safe && reply.in_doubt.len() == 1, "{reply:?}");
+    assert_eq!(world.cells_in_doubt()?, [CellInDoubt { cell: cell(), amount: 7, missing_max: 7 }]);
+    world.assert_count(100)
+}
+
+#[test]
+fn a_holder_that_has_lost_its_disk_is_sent_the_whole_summary_again() -> Result<()> {
+    let mut world = settled(6)?;
+    for (nonce, amount) in [(0, 1), (1, 10)] {
+        world.upload(A, nonce, &[amount])?;
+        world.run_for(3000)?;
+    }
+    for edge in [3, 4, 5].map(EdgeId) {
+        world.wipe(edge);
+        world.run_for(8000)?;
+    }
+    world.lose_the_keepers();
+    world.seal_and_succeed()?;
+    assert_eq!(world.upload(D, 0, &[1, 100])?.in_doubt, []);
+    world.assert_count(111)
+}
+
+#[test]
+fn an_old_seal_takes_no_folded_update_for_an_unfolded_one_that_its_summary_has() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[1, 1])?;
+    world.record.allow(relation("impressions"), KEY, TallyOp::Add(10));
+    world.store_old_summary(C, NAMING_ALL);
+    let sealed = world.lose_a_seal()?;
+    world.upload(A, 0, &[1, 1, 100])?;
+    let routes = [A, B, C].map(|edge| world.isolate(edge)).concat();
+    for edge in [A, B, C] {
+        world.upload(edge, NEIGHBOUR, &[10])?;
+        world.ask(edge, Request::Amend(sealed.clone().into()))??;
+    }
+    world.network.mend(&routes);
+    world.succeed(LEDGER, sealed)?;
+    world.upload(D, 2, &[1000])?;
+    world.assert_count(1112)
+}
+
+#[test]
+fn an_old_seal_that_meets_a_new_one_counts_nothing_twice() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[1, 1])?;
+    world.record.allow(relation("impressions"), KEY, TallyOp::Add(10));
+    world.store_old_summary(C, NAMING_ALL);
+    let old = world.lose_a_seal()?;
+    let Response::Amended(new) = world.ask(A, Request::Seal { ledger: LEDGER, anyway: true })??
+    else {
+        bail!("no seal")
+    };
+    world.succeed(LEDGER, new.charter)?;
+    world.upload(A, NEIGHBOUR, &[10])?;
+    world.assert_count(12)?;
+    world.ask(A, Request::Amend(old.into()))??;
+    world.assert_count(12)
+}
+
+#[test]
+fn a_seal_publishes_no_write_that_only_its_maker_has() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[1])?;
+    world.network.drops_batches = true;
+    world.upload(C, 1, &[100])?;
+    let sealed = world.lose_a_seal()?;
+    world.network.drops_batches = false;
+    world.succeed(LEDGER, sealed)?;
+    assert_eq!(world.upload(D, 2, &[10])?.in_doubt, []);
+    world.assert_count(11)
+}
+
+#[test]
+fn a_write_is_in_doubt_as_a_whole_if_a_total_may_hide_its_first_add() -> Result<()> {
+    let mut world = with_more_published_than_summarized()?;
+    let adds = [KEY, KEY + 1].map(|key| (relation("impressions"), key, TallyOp::Add(7)));
+    world.write_together_on_phone(0, &adds)?;
+    world.drain_phone(0, D)?;
+    assert_eq!(world.phones[0].device.stage(WriteId(2)), Stage::InDoubt);
+    assert_eq!(world.cells_in_doubt()?, [CellInDoubt { cell: cell(), amount: 7, missing_max: 2 }]);
+    Ok(())
+}
+
+#[test]
+fn a_summary_has_no_write_that_only_its_sender_has() -> Result<()> {
+    let mut world = settled(6)?;
+    world.upload(A, 0, &[1])?;
+    world.run_for(3000)?;
+    world.network.drops_batches = true;
+    world.upload(A, 1, &[100_000; 20_000])?;
+    world.run_for(3000)?;
+    world.lose_the_keepers();
+    world.network.drops_batches = false;
+    world.seal_and_succeed()?;
+    world.assert_count(1)
+}
+
+#[test]
+fn a_ledger_that_is_lost_while_its_summary_is_half_sent_counts_nothing_twice() -> Result<()> {
+    let mut world = settled_with(6, Tuning { page_bytes: 25, ..Tuning::default() })?;
+    (0..30).try_for_each(|nonce| world.upload(A, nonce, &[1]).map(drop))?;
+    // Each new holder is sent a new log, a bucket or two in a round.
+    for edge in [3, 4, 5].map(EdgeId) {
+        world.wipe(edge);
+        world.run_for(4000)?;
+    }
+    world.lose_the_keepers();
+    world.seal_and_succeed()?;
+    (0..30).try_for_each(|nonce| world.upload(D, nonce, &[1]).map(drop))?;
+    world.assert_count(30)
+}
+
+#[test]
+fn a_summary_of_many_pages_hides_nothing_that_is_called_safe_after_the_seal() {
+    let mix = |seed| Mix::with_a_seal(seed).with_large_summaries(seed);
     let histories = (0..40).into_par_iter().map(|seed| play(seed, mix(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
-}
-
-/// The book has counted the update, and no longer knows its cells. Devices go by the seal alone.
-#[test]
-#[should_panic(expected = "the report lacks an update that is in doubt")]
-fn known_issue_a_large_ledger_that_is_alive_at_its_seal_reports_its_doubts_inexactly() {
-    let story = || {
-        let mut world = with_a_coarse_summary()?;
-        let sealed = world.lose_a_seal()?;
-        world.upload(A, 100, &[1000])?;
-        world.succeed(LEDGER, sealed)?;
-        world.assert_count(1008)?;
-        let is_in_doubt = !world.upload(A, 100, &[1000])?.in_doubt.is_empty();
-        anyhow::Ok(!is_in_doubt || !world.cells_in_doubt()?.is_empty())
-    };
-    assert!(story().unwrap(), "the report lacks an update that is in doubt");
 }
 
 #[test]
@@ -470,11 +658,11 @@ fn a_keeper_counts_the_batch_that_it_holds_in_the_middle_of_a_gap() -> Result<()
     world.assert_count(111)
 }
 
-/// Seed 27000800 of `--seals --coarse-summaries`.
 #[test]
 fn a_phone_is_not_reset_for_an_add_that_a_destroyed_ledger_holds_and_does_not_show() -> Result<()> {
-    let mut world = settled_with(6, Tuning { summary_writers: 0, ..Tuning::default() })?;
-    world.write_over_http(A, "budget", TallyOp::Add(1))?;
+    let mut world = settled(6)?;
+    let write = world.tally_write((relation("impressions"), KEY, TallyOp::Add(12)));
+    world.write_at(A, write, false);
     world.run_for(5000)?;
     let Phone { device, folder, .. } = &mut world.phones[0];
     device.subscribe(&mut folder.disk, relation("impressions"))?;
@@ -487,6 +675,7 @@ fn a_phone_is_not_reset_for_an_add_that_a_destroyed_ledger_holds_and_does_not_sh
     world.sync(0, A)?;
     world.run_for(100)?;
     assert_eq!(world.phones[0].device.status().safe, 1, "the script has gone astray");
+    [3, 4, 5].into_iter().for_each(|edge| world.store_old_summary(EdgeId(edge), COARSE));
     world.lose_the_keepers();
     world.network.mend(&routes);
     (0..3).try_for_each(|_| world.drain_phone(0, D))?;

@@ -11,6 +11,7 @@ use crate::{
         tree::{Entries, Node},
         tuning::DETOUR_MS,
     },
+    ranges::Runs,
 };
 
 pub(super) struct Delivery {
@@ -18,8 +19,10 @@ pub(super) struct Delivery {
     forked: bool,
     /// Whether its ledger was sealed when it came.
     was_sealed: bool,
-    /// If so, the runs of its updates that the seal leaves in doubt.
-    in_doubt: Vec<(u64, u64)>,
+    /// If so, the updates that the seal alone would put in doubt.
+    under_seal: Runs,
+    /// Those that the keeper which has answered has in doubt.
+    in_doubt: Runs,
     /// For another ledger's batch: this edge's totals reflect it only once a keeper has answered.
     inquiry: Option<Inquiry>,
     answer: Option<Standing>,
@@ -84,7 +87,7 @@ impl Delivery {
             Inquiry { batch, untried, asked: None }
         });
         let was_sealed = parts.ledgers.is_sealed(id.ledger);
-        let in_doubt = parts.ledgers.runs_in_doubt(id, updates, &mut parts.tree.cells);
+        let under_seal = parts.ledgers.runs_under_seal(id, updates, &mut parts.tree.cells);
         // A new batch is on its way to the keepers, whose answers confirm it.
         let is_new = parts.ledgers.is_lone(id);
         let (seek_at, seeks) = if is_new { (io.now + DETOUR_MS, 1) } else { (io.now, 0) };
@@ -93,7 +96,8 @@ impl Delivery {
             id,
             forked,
             was_sealed,
-            in_doubt,
+            under_seal,
+            in_doubt: Runs::default(),
             inquiry,
             answer,
             totals: None,
@@ -125,6 +129,8 @@ impl Delivery {
         let Some(inquiry) = &mut self.inquiry else { return };
         self.answer = answers.standings.iter().find(|(id, _)| *id == self.id).map(|it| it.1);
         if self.answer.is_some() {
+            let in_doubt = answers.in_doubt.iter().find(|(id, _)| *id == self.id);
+            self.in_doubt = in_doubt.map(|(_, runs)| runs.clone()).unwrap_or_default();
             self.is_held_back = answers.held_back.contains(&self.id);
             self.inquiry = None;
         } else if inquiry.asked.is_none_or(|(_, until)| until <= io.now) {
@@ -163,11 +169,12 @@ impl Delivery {
             || !ledgers.exists(self.id.ledger)
     }
 
-    /// The runs of its updates that are in doubt, each above one place and up to another.
-    pub fn in_doubt(&self, ledgers: &Ledgers) -> impl Iterator<Item = (u64, u64)> {
-        let skipped =
-            self.receipt(ledgers).standing.and_then(|it| ledgers.run_skipped(self.id, it));
-        self.in_doubt.iter().copied().chain(skipped)
+    /// The updates that a sealed ledger has in doubt.
+    pub fn in_doubt(&self, ledgers: &Ledgers) -> Runs {
+        match ledgers.speaks_for(self.id.ledger) {
+            true => ledgers.runs_in_doubt(self.id, &self.under_seal),
+            false => self.in_doubt.clone(),
+        }
     }
 
     /// Whether it is safe, and none of it is in doubt.

@@ -192,11 +192,12 @@ impl OpenSync {
             in_doubt: (0..)
                 .zip(&self.deliveries)
                 .flat_map(|(upload, delivery)| {
-                    delivery.in_doubt(&parts.ledgers).map(move |(after, last)| InDoubt {
+                    let runs = delivery.in_doubt(&parts.ledgers);
+                    Vec::from_iter(runs.iter().map(|run| InDoubt {
                         upload,
-                        after,
-                        last,
-                    })
+                        after: run.after,
+                        last: run.last,
+                    }))
                 })
                 .collect(),
             homes: parts.ledgers.homes(io.links, io.now),

@@ -70,6 +70,7 @@ pub(in crate::edge) struct FoldedAnswer {
     pub(super) marks: Marks,
     pub(super) totals: Entries,
     doubts: Entries,
+    lost_totals: Entries,
     /// For the writers of `marks`.
     doubts_by_writer: BTreeMap<WriterId, u64>,
     /// The spans with some update that is not folded.
@@ -140,6 +141,7 @@ impl Book {
             marks,
             totals,
             doubts,
+            lost_totals: cells.entries(|slot| self.lost_totals.get(slot)),
             doubts_by_writer,
             applied: self.applied_marks.clone(),
             is_in_doubt: !self.awaited.is_empty(),
@@ -192,12 +194,15 @@ impl Book {
         if answer.generation != self.generation || is_void || !self.must_cover(mate) {
             return;
         }
+        for (slot, total) in tree.cells.resolve(&answer.lost_totals) {
+            *self.lost_totals.entry(slot) = total.max(self.lost_totals.get(slot));
+        }
         if self.lacks_some_of(answer) {
-            if self.is_provisional {
+            let ahead = self.marks_ahead_of(answer);
+            if std::mem::take(&mut self.is_provisional) && !ahead.is_empty() {
                 // The mate has gone on without this book, perhaps from the summary alone.
                 return self.start_afresh(pile, tree, io);
             }
-            let ahead = self.marks_ahead_of(answer);
             if !ahead.is_empty() {
                 io.note("ledgers_ahead_of_mate");
                 self.ahead.extend(ahead);

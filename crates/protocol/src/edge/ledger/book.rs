@@ -25,7 +25,8 @@ use super::{
     sealing::Seal,
     showing::Unshown,
     slice::{RecentSlices, Slice},
-    summary::{Sending, Summary},
+    summary::Summary,
+    summary_log::Sending,
     totals::Totals,
     withheld::Withheld,
 };
@@ -60,7 +61,7 @@ pub(super) struct Book {
     pub talks: Talks,
     pub folded_marks: Marks,
     pub folded_totals: Totals,
-    /// If the ledger is sealed. The applied totals then include its summary's, and the folded do not.
+    /// If the ledger is sealed. The applied totals then include an old summary's, and the folded do not.
     pub seal: Option<Arc<Seal>>,
     /// What a sealed book has folded without counting it.
     pub folded_doubts: Vector<u64>,
@@ -68,7 +69,11 @@ pub(super) struct Book {
     pub doubts_by_writer: BTreeMap<WriterId, u64>,
     /// The folded part is from before the seal, and may yet be given up for a mate's.
     pub is_provisional: bool,
+    /// For a sealed book: the greatest total of each cell that it has found to have outlived its writes.
+    pub lost_totals: Vector<u64>,
     pub sending: Sending,
+    /// Some updates of its ledger's summary that it has not counted, when it last looked.
+    pub lacked: Option<(WriterId, Run)>,
     /// Moves on whenever the folded part changes.
     pub generation: u64,
     /// The folded spans that some awaited mate is known not to have folded.
@@ -102,6 +107,10 @@ pub(super) struct Record {
 
 fn added_key(ledger: LedgerId) -> Vec<u8> {
     Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"+"])
+}
+
+fn lost_totals_key(ledger: LedgerId) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"!"])
 }
 
 fn provisional_key(ledger: LedgerId) -> Vec<u8> {
@@ -192,11 +201,16 @@ impl Book {
         let (mut folded_totals, mut folded_doubts) = (Totals::default(), Vector::default());
         cells.resolve(&doubts).for_each(|(slot, n)| *folded_doubts.entry(slot) = n);
         cells.resolve(&totals).for_each(|(slot, n)| *folded_totals.settle().entry(slot) = n);
+        let (record, mut lost_totals) = (io.disk.get(&lost_totals_key(id)), Vector::default());
+        if let Some(record) = record {
+            let entries = stored::decode(&record).map_err(|_| damaged())?;
+            cells.resolve(&entries).for_each(|(slot, n)| *lost_totals.entry(slot) = n);
+        }
         Ok(Self {
+            lost_totals,
             awaited,
             past,
-            is_muted: past == Past::Missing
-                && Summary::load(id, io.disk).is_some_and(|it| it.is_coarse()),
+            is_muted: past == Past::Missing && Summary::is_coarse(id, io.disk),
             pact,
             behind,
             folded_marks,
@@ -226,7 +240,9 @@ impl Book {
             folded_doubts: Vector::default(),
             doubts_by_writer: BTreeMap::new(),
             is_provisional: false,
+            lost_totals: Vector::default(),
             sending: Sending::default(),
+            lacked: None,
             generation: 0,
             ahead: Marks::default(),
             closing: BTreeMap::new(),
@@ -268,11 +284,11 @@ impl Book {
     pub fn recount(&mut self, pile: &mut Pile, tree: &mut Tree, disk: &mut dyn Storage) {
         (self.applied_marks, self.lingering) = Default::default();
         let mut totals = self.folded_totals.to_vector();
-        for (slot, base) in self.seal.iter().flat_map(|it| it.base.iter()).filter(|it| it.1 > 0) {
+        for (slot, base) in self.seal.iter().flat_map(|seal| seal.beside_book()) {
             *totals.entry(slot) = tree.cells.combine(slot).apply(totals.get(slot), base);
         }
         self.applied_totals = Totals::followed(totals);
-        self.sending.changes += 1;
+        self.sending.restart();
         self.withheld = Withheld::default();
         self.publish_all(tree);
         self.admit_rest(pile, disk);
@@ -379,7 +395,7 @@ impl Book {
         let kept = if self.behind.is_empty() { 0 } else { reserve };
         let held_back = self.held_back.above(writer).unwrap_or(u64::MAX);
         folded.last = folded.last.saturating_sub(kept).min(held_back);
-        let summarized = self.seal.as_ref().and_then(|seal| seal.summarized(writer));
+        let summarized = self.summarized_mark(writer);
         let (applied, skipped) = (self.applied_below(writer, id.last), self.skipped(writer));
         Standing { applied, folded, forked, skipped, summarized }
     }
@@ -432,7 +448,7 @@ impl Book {
             self.applied_marks.insert(id.writer, span);
         }
         self.recent.keep(id, slice.clone());
-        self.sending.changes += 1;
+        self.sending.note_counted(id.writer);
         Some(slice)
     }
 
@@ -518,6 +534,10 @@ impl Book {
         self.unsaved.batches.contains(&id)
     }
 
+    pub fn plan_checkpoint(&mut self, at: Millis) {
+        self.unsaved.due = Some(at);
+    }
+
     pub fn is_checkpoint_due(&self, now: Millis) -> bool {
         self.unsaved.due.is_some_and(|due| due <= now) || self.unsaved.batches.len() >= 500
     }
@@ -530,6 +550,8 @@ impl Book {
         if self.past == Past::Sealed {
             disk.put(&added_key(self.id), &stored::encode(&totals));
             totals = cells.entries(|slot| self.folded_doubts.get(slot));
+            let lost_totals = cells.entries(|slot| self.lost_totals.get(slot));
+            disk.put(&lost_totals_key(self.id), &stored::encode(&lost_totals));
             match self.is_provisional {
                 true => disk.put(&provisional_key(self.id), &[]),
                 false => disk.delete(&provisional_key(self.id)),

@@ -251,8 +251,9 @@ impl Book {
         if node != self.id.into() {
             return tree.sum_under(node, slot);
         }
-        // A seal has its own rule for the totals that it has kept.
-        self.shown_sum(slot).max(self.seal.as_ref().map_or(0, |seal| seal.published.get(slot)))
+        // A seal has its own rule for what its totals have above its summary's.
+        let seal = self.seal.as_ref().filter(|_| !self.lacks_summary());
+        self.shown_sum(slot).max(seal.map_or(0, |seal| seal.published.get(slot)))
     }
 
     /// Must come before it counts a batch, which a total that it has just heard may hide.
@@ -388,11 +389,18 @@ impl Book {
     fn end_search(&mut self, tree: &mut Tree, io: &mut Io) {
         self.measure(tree);
         let Excesses { all, search, is_unsaved, .. } = &mut self.excesses;
-        for excess in all.values_mut().filter(|it| it.suspicion == Suspicion::Sought) {
+        let mut lost = Vec::new();
+        for (&place, excess) in all.iter_mut().filter(|it| it.1.suspicion == Suspicion::Sought) {
             io.note("totals_found_without_batches");
+            lost.push((place, excess.total, excess.left));
             (excess.suspicion, *is_unsaved) = (Suspicion::Lost, true);
         }
         *search = None;
+        let leaf = self.id.into();
+        for ((slot, node), total, left) in lost {
+            let reach = self.under(leaf, slot, tree).saturating_add(left);
+            self.note_lost_total(slot, if node == leaf { total } else { reach }, io);
+        }
     }
 }
 

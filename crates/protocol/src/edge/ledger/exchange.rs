@@ -56,6 +56,8 @@ pub(in crate::edge) struct Holding {
     /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
     is_unpublished: bool,
     may_be_hidden: bool,
+    /// For an inquiry: the updates that a sealed ledger has in doubt.
+    in_doubt: Runs,
     /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
     totals: Option<Entries>,
 }
@@ -115,6 +117,7 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Option<Holding> {
+        let mut in_doubt = Runs::default();
         let (id, forked, totals) = match offer {
             Offered::Id(id) => (*id, false, None),
             &Offered::Held(id) => {
@@ -134,6 +137,8 @@ impl Ledgers {
                 let is_answered = matches!(offer, Offered::Inquiry(_))
                     && self.books.get(&batch.id.ledger).is_some_and(Book::is_publishing);
                 let totals = is_answered.then(|| {
+                    let under_seal = self.runs_under_seal(batch.id, &updates, &mut tree.cells);
+                    in_doubt = self.runs_in_doubt(batch.id, &under_seal);
                     let slots = self.reflect(batch.id, &updates, tree);
                     let values = tree.totals_for(from, batch.id.ledger, &slots);
                     Entries::listed(updates.cells(), &values)
@@ -170,6 +175,7 @@ impl Ledgers {
             is_destroyed,
             is_unpublished,
             may_be_hidden,
+            in_doubt,
             totals,
         })
     }
@@ -196,6 +202,7 @@ impl Ledgers {
             let Some(standing) = standing else { continue };
             if totals.is_some() {
                 self.answers.standings.push((id, standing));
+                self.answers.in_doubt.push((id, holding.in_doubt.clone()));
                 self.answers.held_back.extend(holding.may_be_hidden.then_some(id));
             }
             if let Some(totals) = totals {

@@ -35,6 +35,8 @@ struct Entry {
 }
 
 impl Marks {
+    pub const BUCKETS: usize = 1 << BUCKET_BITS;
+
     /// An empty set that is meant for all of a ledger's writers.
     pub fn dense() -> Self {
         Self { buckets: vec![Vec::new(); 1 << BUCKET_BITS], others: BTreeMap::new() }

@@ -15,6 +15,7 @@ mod carried;
 mod comparison;
 mod copying;
 mod courier;
+mod doubts;
 mod draining;
 mod excesses;
 mod exchange;
@@ -25,6 +26,7 @@ mod marks;
 mod merging;
 mod moving;
 mod notes;
+mod old_summary;
 mod pact;
 mod past;
 mod pile;
@@ -33,6 +35,7 @@ mod sealing;
 mod showing;
 mod slice;
 mod summary;
+mod summary_log;
 mod totals;
 mod twins;
 mod withheld;
@@ -48,6 +51,7 @@ use book::Book;
 pub(crate) use book::migrate_sealed_books;
 use copying::Recopy;
 use courier::{Courier, Errand};
+pub use doubts::{CellInDoubt, Doubts};
 pub(super) use excesses::Account;
 pub(super) use exchange::{Holding, Offered};
 use given_up::GivenUp;
@@ -61,8 +65,8 @@ use pile::Pile;
 pub(crate) use pile::migrate_pile;
 pub(super) use pile::{store_if_new, stored_batches};
 use sealing::Seal;
-pub use sealing::{CellInDoubt, Doubts};
-pub(super) use summary::Summary;
+pub(super) use summary::{Summary, SummaryAsk};
+pub(super) use summary_log::{Position, SummaryPage};
 use withheld::Withheld;
 
 use super::{
@@ -128,6 +132,8 @@ pub(super) struct Answers {
     pub totals: Vec<(BatchId, Node, Entries)>,
     /// Those of their batches that a total [may hide](excesses).
     pub held_back: Vec<BatchId>,
+    /// The updates in those batches that a sealed ledger has in doubt.
+    pub in_doubt: Vec<(BatchId, Runs)>,
     /// Mates' marks that are above this keeper's.
     pub further: Vec<(BatchId, Mark)>,
 }
@@ -144,7 +150,7 @@ impl Ledgers {
     ) -> Result<Self, OpenError> {
         let mut pile = Pile::open(io.disk, io.now + RETRY_MS)?;
         let layout = charter.layout.clone();
-        let seals = Self::decode_seals(&charter.seals, &BTreeMap::new(), tuning, &mut tree.cells);
+        let seals = Self::decode_seals(&charter.seals, &BTreeMap::new(), &mut tree.cells);
         let mut books = BTreeMap::new();
         for ledger in layout.ledgers_of(me) {
             let mates = layout.keepers(ledger).iter().copied().filter(|&edge| edge != me).collect();
@@ -529,7 +535,7 @@ impl Ledgers {
     /// Folds what was held up while a book awaited its mates, its past or a pact.
     fn close_books(&mut self, catching_up: bool, tree: &mut Tree, io: &mut Io) {
         let closed = self.books.values_mut().filter_map(|book| {
-            let is_traced = !catching_up && book.trace_past(self.tuning, tree, io);
+            let is_traced = !catching_up && book.trace_past(tree, io);
             let is_closed = book.close(&mut tree.cells, io);
             let is_full = self.pile.weight_bytes(book.id) > self.tuning.unfolded_bytes;
             let is_freed = book.mind_pact(is_full, &mut tree.cells, io);

@@ -1,10 +1,10 @@
 //! Telling a new ledger from one whose three disks were all lost.
 //!
 //! Both are empty, but only the second has totals that other edges remember. Those would swallow
-//! whatever it counted anew. So while
-//! it is short of its published totals or its last summary, it folds nothing, and calls nothing safe.
+//! whatever it counted anew. So while it is short of its published totals or its last summary, it
+//! folds nothing, and calls nothing safe.
 //!
-//! If its summary is coarse, it also publishes nothing of its own. A seal would leave out the updates
+//! If its summary is [coarse](super::old_summary), it also publishes nothing of its own. A seal would leave out the updates
 //! that such a summary may have, and a total that counted them would then hide later ones.
 //!
 //! Invariant: an empty book publishes nothing until its edge has caught up. So a total that it
@@ -13,8 +13,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{book::Book, summary::Summary};
-use crate::edge::{Io, Tuning, tree::Tree};
+use super::{
+    book::Book,
+    summary::{Summary, Writers},
+};
+use crate::{
+    Storage,
+    edge::{Io, tree::Tree},
+};
 
 /// Whether a book goes back to the beginning of its ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,20 +40,16 @@ pub(super) enum Past {
 
 impl Book {
     /// Looks into the past of a book whose edge has caught up. Says whether it has just been found.
-    pub(super) fn trace_past(&mut self, tuning: Tuning, tree: &mut Tree, io: &mut Io) -> bool {
+    pub(super) fn trace_past(&mut self, tree: &mut Tree, io: &mut Io) -> bool {
         if self.may_fold() || self.past == Past::Inherited && !self.awaited.is_empty() {
             return false;
         }
         let counted = self.counted_totals(&tree.cells);
-        let summary = Summary::load(self.id, io.disk);
-        let coarse = Tuning { summary_writers: 0, ..tuning };
         // New updates can take it past the old totals, but not past the old writers' marks.
         let is_short =
             tree.published(self.id.into()).any(|(slot, total)| total > counted.get(slot))
-                || summary
-                    .as_ref()
-                    .is_some_and(|it| !self.summarize(coarse, &mut tree.cells).covers(it));
-        if is_short && !self.is_muted && summary.is_some_and(|it| it.is_coarse()) {
+                || self.is_short_of_summary(io.disk);
+        if is_short && !self.is_muted && Summary::is_coarse(self.id, io.disk) {
             self.is_muted = true;
             // What it has published so far must outlive a restart.
             tree.save(io.disk);
@@ -61,6 +63,26 @@ impl Book {
         }
         self.set_past(if is_short { Past::Missing } else { Past::Known }, tree, io);
         !is_short
+    }
+
+    fn is_short_of_summary(&mut self, disk: &mut dyn Storage) -> bool {
+        // A summary may be large, so it is read again only once the span that was lacking has come.
+        if self.lacked.is_some_and(|(writer, run)| !self.has_counted(writer, run)) {
+            return true;
+        }
+        let Some(summary) = Summary::load(self.id, 0, disk) else { return false };
+        match &summary.writers {
+            Writers::Listed(marks) => {
+                let mut runs = marks.iter().map(|&(writer, span)| (writer, span.run()));
+                self.lacked = runs.find(|&(writer, run)| !self.has_counted(writer, run));
+                self.lacked.is_some()
+            }
+            Writers::Bucketed(buckets) => {
+                self.counted_updates() < summary.updates
+                    || !buckets.are_reached_by(self.counted_marks())
+            }
+            Writers::Digest(_) => false,
+        }
     }
 
     pub(super) fn set_past(&mut self, past: Past, tree: &mut Tree, io: &mut Io) {

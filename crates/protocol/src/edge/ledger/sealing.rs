@@ -3,12 +3,11 @@
 //! Its published totals stay in the tree for good, but nobody knows which updates they count. So the
 //! book starts afresh from the ledger's last [summary](super::summary), which does know, and counts
 //! what it is handed as any book does, each update once. What it publishes is a sum of distinct
-//! updates, and so merges by max with the old totals.
+//! updates, and so merges by max with the old totals. Where those are higher, updates are [in doubt](super::doubts).
 //!
-//! An update is *in doubt* if the summary may or may not have it, or if its cell's published total
-//! is above the summary's, so that adding it to that need not show. Every edge can tell from the seal.
-//!
-//! A mark does not say which of its updates are in doubt, so the book also counts those for each writer.
+//! The charter holds only totals, and the digest of the summary's marks. A keeper takes that summary as
+//! its folded state, and from then on it is copied and recovered with the rest of the book. An
+//! [old summary](super::old_summary) cannot be taken so. It stays in the charter, beside the book.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -18,13 +17,16 @@ use driftwood_flow::Combine;
 use super::{
     Ledgers,
     book::Book,
+    marks::Marks,
+    old_summary::Coverage,
     past::Past,
     pile::Pile,
     slice::Slice,
-    summary::{Coverage, Summary},
+    summary::{Summary, Writers},
+    summary_log,
 };
 use crate::{
-    Cell, LedgerId, Mark, Refusal, Run, Seals, Standing, Storage, Tuning, Updates, WriterId,
+    LedgerId, Mark, Refusal, Run, Seals, Span, Storage, Updates, WriterId,
     batch::BatchId,
     edge::{
         Io,
@@ -34,30 +36,8 @@ use crate::{
     stored,
 };
 
-/// How many writers a page of [`Doubts`] names at most.
-const PAGE_WRITERS: usize = 20_000;
-
-/// The updates that a sealed ledger has been handed, and that may or may not be in its totals.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Doubts {
-    /// What they come to for each cell. Only the first page has this.
-    pub cells: Vec<CellInDoubt>,
-    /// How many of them each writer handed over, in the order of the writers.
-    pub writers: Vec<(WriterId, u64)>,
-    /// Whether more writers follow.
-    pub has_more: bool,
-}
-
-/// The updates in doubt for one cell.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct CellInDoubt {
-    /// The cell.
-    pub cell: Cell,
-    /// What they come to.
-    pub amount: u64,
-    /// The most that the cell's total can lack of that.
-    pub missing_max: u64,
-}
+/// The mark of [`WriterId::of_seal`] in a book that has taken its seal's summary.
+const TAKEN: Span = Span { start: Mark { seq: 0, chain: 0 }, end: Mark { seq: 1, chain: 0 } };
 
 /// One of the charter's seals, decoded.
 #[derive(Default)]
@@ -65,32 +45,33 @@ pub(super) struct Seal {
     encoded: Bytes,
     pub published: Vector<u64>,
     summary: Summary,
-    bucket_bits: u32,
-    /// The summary's totals, which the book adds to.
+    /// The summary's totals.
     pub base: Vector<u64>,
 }
 
 /// What a sealed ledger makes of one update.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Fate {
-    /// The summary has it.
+    /// An old summary has it.
     Summarized,
     /// It is added to the summary's total.
     Added,
     /// The same, but the published total is higher than the summary's, and may hide it.
     PerhapsHidden,
-    /// The summary may have it, so it is only recorded.
+    /// It is added and shows, but its write has another update that is in doubt.
+    BesideDoubt,
+    /// A coarse summary may have it, so it is only recorded.
     Recorded,
 }
 
 impl Fate {
     pub fn is_in_doubt(self) -> bool {
-        matches!(self, Self::PerhapsHidden | Self::Recorded)
+        matches!(self, Self::PerhapsHidden | Self::BesideDoubt | Self::Recorded)
     }
 }
 
 impl Seal {
-    fn decode(encoded: &Bytes, tuning: Tuning, cells: &mut Cells) -> Self {
+    fn decode(encoded: &Bytes, cells: &mut Cells) -> Self {
         let (totals, rest): (Entries, _) = stored::decode_front(encoded).unwrap_or_default();
         // Without a summary, the book starts from nothing, which is as sound.
         let summary = Summary::decode(rest).unwrap_or_default();
@@ -99,38 +80,38 @@ impl Seal {
             cells.resolve(entries).for_each(|(slot, total)| *totals.entry(slot) = total);
             totals
         });
-        Self {
-            encoded: encoded.clone(),
-            published,
-            summary,
-            bucket_bits: tuning.summary_bucket_bits,
-            base,
+        Self { encoded: encoded.clone(), published, summary, base }
+    }
+
+    /// The totals that the book's own are added to: those of an old summary.
+    pub fn beside_book(&self) -> impl Iterator<Item = (Slot, u64)> {
+        self.base.iter().filter(|it| it.1 > 0 && self.summary.digest().is_none())
+    }
+
+    pub fn names(&self, summary: &Summary) -> bool {
+        self.summary.digest().is_some_and(|digest| summary.digest() == Some(digest))
+    }
+
+    /// The summary that it names, if that is on this disk.
+    pub fn load_summary(&self, ledger: LedgerId, disk: &mut dyn Storage) -> Option<Summary> {
+        self.summary.digest().and_then(|_| summary_log::load_same(ledger, &self.summary, disk))
+    }
+
+    /// What an old summary says of the writer.
+    pub fn coverage(&self, writer: WriterId) -> Coverage {
+        match &self.summary.writers {
+            Writers::Bucketed(buckets) => buckets.coverage(writer),
+            _ => Coverage::default(),
         }
     }
 
-    /// How many of the writer's updates the summary is known to have.
-    pub fn summarized_up_to(&self, writer: WriterId) -> u64 {
-        self.summarized(writer).map_or(0, |mark| mark.seq)
-    }
-
-    /// The writer's updates that the summary is known to have.
-    fn summarized_runs(&self, writer: WriterId) -> Runs {
-        let Coverage { all_up_to, later, .. } = self.summary.coverage(writer, self.bucket_bits);
-        later.with(&Run { after: 0, last: all_up_to.seq }.into())
-    }
-
-    /// The writer's mark in the summary, if that tells it apart.
-    pub fn summarized(&self, writer: WriterId) -> Option<Mark> {
-        Some(self.summary.coverage(writer, self.bucket_bits).all_up_to).filter(|mark| mark.seq > 0)
-    }
-
     /// How far the published total is above the summary's.
-    fn excess(&self, slot: Slot) -> u64 {
+    pub fn excess(&self, slot: Slot) -> u64 {
         self.published.get(slot).saturating_sub(self.base.get(slot))
     }
 
     /// Visits the updates in `range` of the batch `id`, each as its cell's position in `slots`, its
-    /// amount and its fate.
+    /// amount and its fate. The range must be whole writes.
     pub fn judge(
         &self,
         id: BatchId,
@@ -140,26 +121,31 @@ impl Seal {
         cells: &Cells,
         mut visit: impl FnMut(usize, u64, Fate),
     ) {
-        let Coverage { all_up_to, none_above, later } =
-            self.summary.coverage(id.writer, self.bucket_bits);
-        let mut later = later.iter().peekable();
-        let mut seq = id.after + range.start as u64;
+        let Coverage { all_up_to, none_above } = self.coverage(id.writer);
+        let (mut count, mut write) = (range.start, Vec::new());
         updates.each(range, |position, amount| {
-            seq += 1;
-            while later.next_if(|run| run.last < seq).is_some() {}
-            let is_later = later.peek().is_some_and(|run| run.after < seq);
+            count += 1;
+            let seq = id.after + count as u64;
             let slot = slots[position];
             let fate = if cells.combine(slot) == Combine::Max {
                 // To count it twice would change nothing.
                 Fate::Added
-            } else if (seq <= none_above || is_later) && self.base.get(slot) > 0 {
-                if seq <= all_up_to.seq || is_later { Fate::Summarized } else { Fate::Recorded }
+            } else if seq <= none_above && self.base.get(slot) > 0 {
+                if seq <= all_up_to.seq { Fate::Summarized } else { Fate::Recorded }
             } else if self.excess(slot) > 0 {
                 Fate::PerhapsHidden
             } else {
                 Fate::Added
             };
-            visit(position, amount, fate);
+            write.push((position, amount, fate));
+            // A device is told of each write as a whole.
+            if updates.is_between_writes(count) {
+                let is_in_doubt = write.iter().any(|(.., fate)| fate.is_in_doubt());
+                for (position, amount, fate) in write.drain(..) {
+                    let is_beside = is_in_doubt && fate == Fate::Added;
+                    visit(position, amount, if is_beside { Fate::BesideDoubt } else { fate });
+                }
+            }
         });
     }
 }
@@ -194,9 +180,9 @@ impl Ledgers {
             return Err(Refusal::NotDestroyed(ledger));
         }
         book.show_all(tree);
-        let own = book.may_fold().then(|| book.summarize(self.tuning, &mut tree.cells));
+        let own = book.may_fold().then(|| book.summarize_folded(&mut tree.cells));
         let summary =
-            Summary::load(ledger, disk).into_iter().chain(own).max_by_key(|it| it.updates);
+            Summary::load(ledger, 0, disk).into_iter().chain(own).max_by_key(|it| it.updates);
         // A total that this book accounts for hides nothing: the summary or the pile has its updates.
         // That is not so of a muted book, whose seal may leave some of those out.
         let (counted, mut published) = (book.counted_totals(&tree.cells), Vector::default());
@@ -209,7 +195,8 @@ impl Ledgers {
             *published.entry(slot) = total.max(published.get(slot));
         }
         let totals = tree.cells.entries(|slot| published.get(slot));
-        let summary = summary.as_ref().map(stored::encode).unwrap_or_default();
+        summary.iter().for_each(|summary| summary.save(ledger, disk));
+        let summary = summary.map(|it| it.for_seal().encode()).unwrap_or_default();
         Ok(Seals([(ledger, [stored::encode(&totals), summary].concat().into())].into()))
     }
 
@@ -217,19 +204,18 @@ impl Ledgers {
     pub(super) fn decode_seals(
         seals: &Seals,
         known: &BTreeMap<LedgerId, Arc<Seal>>,
-        tuning: Tuning,
         cells: &mut Cells,
     ) -> BTreeMap<LedgerId, Arc<Seal>> {
         let decode = |(&ledger, encoded): (&LedgerId, &Bytes)| {
             let known = known.get(&ledger).filter(|seal| seal.encoded == encoded).cloned();
-            (ledger, known.unwrap_or_else(|| Seal::decode(encoded, tuning, cells).into()))
+            (ledger, known.unwrap_or_else(|| Seal::decode(encoded, cells).into()))
         };
         seals.0.iter().map(decode).collect()
     }
 
     /// Takes up the charter's seals, at a start or in a new era.
     pub fn honour(&mut self, seals: &Seals, tree: &mut Tree, io: &mut Io) {
-        self.seals = Self::decode_seals(seals, &self.seals, self.tuning, &mut tree.cells);
+        self.seals = Self::decode_seals(seals, &self.seals, &mut tree.cells);
         for (ledger, seal) in self.seals.clone() {
             let Some(book) = self.books.get_mut(&ledger) else { continue };
             tree.count(ledger.into(), seal.published.iter());
@@ -250,112 +236,90 @@ impl Ledgers {
             self.books.remove(&ledger).into_iter().for_each(|book| book.erase(io.disk));
             self.withhold_former(ledger, tree, io.disk);
             self.take_on(successor, Past::Sealed, tree, io);
+            self.take_summary(ledger, tree, io);
             for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
                 self.ask_afresh(id, tree, io);
             }
         }
     }
 
-    /// The runs of a batch's updates that are in doubt, each above one place and up to another.
-    pub fn runs_in_doubt(
-        &self,
-        id: BatchId,
-        updates: &Updates,
-        cells: &mut Cells,
-    ) -> Vec<(u64, u64)> {
-        let (mut runs, mut seq) = (Vec::new(), id.after);
-        if let Some(seal) = self.seals.get(&id.ledger)
-            && let Some(slots) = cells.slots(updates.cells())
+    /// Has a sealed book take its seal's summary, if it wants that, and this disk has it.
+    pub(super) fn take_summary(&mut self, ledger: LedgerId, tree: &mut Tree, io: &mut Io) {
+        if let Some(book) = self.books.get_mut(&ledger).filter(|book| book.wants_summary())
+            && let Some(summary) =
+                book.seal.as_ref().and_then(|it| it.load_summary(ledger, io.disk))
         {
-            seal.judge(id, updates, 0..updates.len(), &slots, cells, |_, _, fate| {
-                seq += 1;
-                match runs.last_mut() {
-                    // A device knows a write by its last update, so a doubt reaches to the end of it.
-                    Some((_, last))
-                        if *last + 1 == seq
-                            && !updates.is_between_writes((*last - id.after) as usize) =>
-                    {
-                        *last = seq
-                    }
-                    _ if !fate.is_in_doubt() => {}
-                    Some((_, last)) if *last + 1 == seq => *last = seq,
-                    _ => runs.push((seq - 1, seq)),
-                }
-            });
+            io.note("summaries_taken");
+            book.take_summary(&summary, &mut self.pile, tree, io);
         }
-        runs
-    }
-
-    /// The run of a batch's updates that a keeper has skipped, unless the summary has them.
-    pub fn run_skipped(&self, id: BatchId, standing: Standing) -> Option<(u64, u64)> {
-        let seal = self.seals.get(&id.ledger)?;
-        // The summary's marks may themselves cover updates in doubt, and then it has the note.
-        let skipped_before = seal.summarized_up_to(id.writer.of_notes());
-        let counted = if id.after < skipped_before { 0 } else { seal.summarized_up_to(id.writer) };
-        let last = standing.skipped.max(skipped_before).min(id.last);
-        Some((id.after.max(counted), last)).filter(|(after, last)| after < last)
-    }
-
-    /// The page of a sealed ledger's record that follows the writer `after`.
-    pub fn doubts(
-        &mut self,
-        ledger: LedgerId,
-        after: Option<WriterId>,
-        tree: &mut Tree,
-        io: &mut Io,
-    ) -> Result<Doubts, Refusal> {
-        let book = self.books.get(&ledger).ok_or(Refusal::NotAKeeper(ledger))?;
-        let seal = book.seal.as_deref().ok_or(Refusal::NotSealed(ledger))?;
-        if !book.awaited.is_empty() {
-            return Err(Refusal::CatchingUp);
-        }
-        let (mut recorded, mut unfolded) = (book.folded_doubts.clone(), BTreeMap::new());
-        for (id, runs) in self.pile.counted(ledger) {
-            if let Some(slice) = Slice::load(id, runs, Some(seal), &mut tree.cells, io.disk) {
-                slice.add_doubts_to(&mut recorded);
-                let count = unfolded.entry(id.writer).or_insert(book.doubts_of(id.writer));
-                *count += u64::from(slice.updates_in_doubt);
-            }
-        }
-        let counted = book.counted_totals(&tree.cells);
-        let in_doubt =
-            (0..tree.cells.len() as Slot).filter(|_| after.is_none()).filter_map(|slot| {
-                let is_hidden = seal.excess(slot) > 0 && tree.cells.combine(slot) == Combine::Sum;
-                let hidden = if is_hidden { counted.get(slot) - seal.base.get(slot) } else { 0 };
-                // The greater of the two sums shows, so the total can lack only the lesser.
-                let [amount, missing_max] = [hidden, hidden.min(seal.excess(slot))]
-                    .map(|it| it.saturating_add(recorded.get(slot)));
-                (amount > 0).then(|| CellInDoubt {
-                    cell: tree.cells.cell(slot).clone(),
-                    amount,
-                    missing_max,
-                })
-            });
-        let mut cells = Vec::from_iter(in_doubt);
-        cells.sort_by(|a, b| a.cell.cmp(&b.cell));
-
-        let is_listed = |&(writer, count): &(WriterId, u64)| after < Some(writer) && count > 0;
-        let folded = book.doubts_by_writer.iter().map(|(&writer, &count)| (writer, count));
-        let folded = folded.filter(is_listed).take(PAGE_WRITERS + 1);
-        let page = BTreeMap::from_iter(folded.chain(unfolded.into_iter().filter(is_listed)));
-        let has_more = page.len() > PAGE_WRITERS;
-        let writers = page.into_iter().take(PAGE_WRITERS);
-        Ok(Doubts { cells, writers: writers.collect(), has_more })
     }
 }
 
 impl Book {
+    /// Whether its seal names a summary that is not in its folded part.
+    pub(super) fn lacks_summary(&self) -> bool {
+        self.seal.as_ref().is_some_and(|seal| seal.summary.digest().is_some())
+            && !self.folded_marks.covers(WriterId::of_seal(), TAKEN.run())
+    }
+
+    /// Once the keepers have gone on without the summary, its totals cannot be merged with theirs.
+    pub(super) fn wants_summary(&self) -> bool {
+        self.is_provisional && self.lacks_summary()
+    }
+
+    /// The writer's updates that the seal's summary is known to have.
+    pub(super) fn summarized(&self, writer: WriterId) -> Runs {
+        let Some(seal) = &self.seal else { return Runs::default() };
+        let old = Run { after: 0, last: seal.coverage(writer).all_up_to.seq };
+        let taken =
+            self.folded_marks.touching(writer.of_summary(), Run { after: 0, last: u64::MAX });
+        taken.map(Span::run).chain([old]).collect()
+    }
+
+    /// The writer's mark in the seal's summary, if that tells it apart.
+    pub(super) fn summarized_mark(&self, writer: WriterId) -> Option<Mark> {
+        let old = self.seal.as_ref()?.coverage(writer).all_up_to;
+        let taken = self.folded_marks.below(writer.of_summary(), 1).end;
+        [old, taken].into_iter().find(|mark| mark.seq > 0)
+    }
+
+    /// Merges the summary into the folded part. Each span is also marked under a second writer, so that
+    /// a device which sends it again is not told that it is in doubt.
+    fn take_summary(&mut self, summary: &Summary, pile: &mut Pile, tree: &mut Tree, io: &mut Io) {
+        let Writers::Listed(spans) = &summary.writers else { return };
+        let mut marks = Marks::dense();
+        marks.extend(spans.iter().copied());
+        // Both are sums of distinct updates. With what the pile has of the summary, a live book's has both.
+        let mut totals = self.totals_at(&marks, pile, &mut tree.cells, io);
+        for (slot, total) in tree.cells.resolve(&summary.totals) {
+            *totals.entry(slot) = total.max(totals.get(slot));
+        }
+        *self.folded_totals.settle() = totals;
+        for &(writer, span) in spans {
+            let new = self.folded_marks.lacking(writer, &span.run().into());
+            let known = span.run().len() - new.iter().map(Run::len).sum::<u64>();
+            self.set_doubts(writer, self.doubts_of(writer).saturating_sub(known));
+            self.add_folded(writer, span);
+            self.add_folded(writer.of_summary(), span);
+        }
+        self.add_folded(WriterId::of_seal(), TAKEN);
+        self.await_mates();
+        self.checkpoint(&mut tree.cells, io.disk);
+        self.recount(pile, tree, io.disk);
+    }
+
     /// The book that takes this one's place under `seal`.
     ///
     /// A ledger may be alive when its seal arrives, and have folded more than the summary has. The
     /// book keeps that: later updates lie above both its marks and the summary's, and so add to the
     /// greater of the two totals. But it may be on an old disk, whose mates have gone on without it.
-    /// So what it keeps is *provisional* until both mates have it too.
+    /// So what it keeps is *provisional* until both mates have it too. So is a summary that it takes.
     fn sealed(&mut self, seal: Arc<Seal>, pile: &Pile, cells: &mut Cells, io: &mut Io) -> Self {
         let mut book = Self::new(self.id, self.mates.clone(), io);
         let is_alive = self.may_fold();
+        book.is_provisional = is_alive || seal.summary.digest().is_some();
+        book.seal = Some(seal.clone());
         if is_alive {
-            book.is_provisional = true;
             // Devices are told by the seal alone what is in doubt. Which cells the folded updates
             // were for is no longer known, so the record must allow for any above the summary.
             let is_hiding =
@@ -363,24 +327,26 @@ impl Book {
             let may_hide = seal.published.iter().any(is_hiding);
             for (writer, span) in self.folded_marks.iter() {
                 book.add_folded(writer, span);
-                let above = Runs::from(span.run()).without(seal.summarized_runs(writer).iter());
+                let above = Runs::from(span.run()).without(book.summarized(writer).iter());
                 let above: u64 = above.iter().filter(|_| may_hide).map(Run::len).sum();
                 book.set_doubts(writer, book.doubts_of(writer) + above);
             }
             let mut sums = self.folded_totals.to_vector();
             self.add_summarized(&mut sums, &seal, pile, cells, io.disk);
-            for (slot, sum) in sums.iter().filter(|it| it.1 > 0) {
+            for (slot, base) in seal.beside_book() {
+                *sums.entry(slot) = sums.get(slot).saturating_sub(base);
+            }
+            for slot in 0..cells.len() as Slot {
                 *book.folded_totals.settle().entry(slot) = match cells.combine(slot) {
-                    Combine::Sum => sum.saturating_sub(seal.base.get(slot)),
+                    Combine::Sum => sums.get(slot),
                     Combine::Max => self.folded_totals.settle().get(slot),
                 };
             }
         }
-        book.seal = Some(seal);
         book
     }
 
-    /// Adds to `sums` the unfolded updates that the sealed book will leave to the summary. Without
+    /// Adds to `sums` the unfolded updates that the sealed book will leave to an old summary. Without
     /// them, taking the summary's totals from the folded ones would take away other updates.
     fn add_summarized(
         &self,

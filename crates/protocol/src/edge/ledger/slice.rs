@@ -95,7 +95,7 @@ impl Slice {
                 updates_in_doubt += u32::from(fate.is_in_doubt());
                 let total = match fate {
                     Fate::Summarized => return,
-                    Fate::Added | Fate::PerhapsHidden => &mut amounts[position],
+                    Fate::Added | Fate::PerhapsHidden | Fate::BesideDoubt => &mut amounts[position],
                     Fate::Recorded => &mut doubts[position],
                 };
                 *total = cells.combine(slots[position]).apply(*total, amount);

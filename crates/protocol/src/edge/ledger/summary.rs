@@ -1,241 +1,197 @@
-//! What a ledger leaves with an edge outside it, in case all its disks are lost.
+//! What a ledger leaves with edges outside it, in case all its disks are lost.
 //!
 //! Published totals do not say which updates they count, so nothing can be added to them. A summary
-//! does say: it is a book's totals and marks at one moment. A [seal](super::sealing) builds on it.
+//! does say: it is a book's totals and all its marks, at one moment. A [seal](super::sealing) builds on it.
 //!
-//! Invariant: every update in a summary's totals lies at or below the mark in its writer's bucket,
-//! or in one of its later spans.
-//! So any summary is sound, however old. Cost: the totals, and about 12 bytes for each of at most
-//! 16,384 writers. It is sent when the book has changed, at an average of 10 KB/s at most.
+//! Invariant: a summary's totals are those of the updates within its marks. So any summary is sound,
+//! however old.
 
-use std::collections::BTreeMap;
-
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Ledgers, book::Book, marks::Marks, past::Past};
+use super::{Ledgers, book::Book, old_summary::Buckets, summary_log};
 use crate::{
-    EdgeId, LedgerId, Mark, Run, Span, Storage, Tuning, WriterId,
+    LedgerId, Span, Storage, WriterId,
     edge::{
         Io,
-        links::{Neighbours, Session},
-        message::{Message, Topic},
         tree::{Cells, Entries, Tree},
     },
-    ranges::Runs,
     storage::{Space, require},
-    stored, wire,
+    stored,
 };
+
+/// No summary of storage version 6 starts so: it would have totals, and no updates.
+const TAG: [u8; 2] = [0, 1];
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(in crate::edge) struct Summary {
-    /// How many updates it covers. Of two summaries, the one with more is kept. Writers choose their
-    /// own marks, so 64 bits could fill up. As a varint, it reads what was stored with 64.
+    /// How many updates it covers. Of two summaries, the one with more is used. Writers choose their
+    /// own marks, so 64 bits could fill up.
     pub(super) updates: u128,
     pub(super) totals: Entries,
-    /// The highest mark in each bucket of writers.
-    marks: BTreeMap<u16, Highest>,
-    /// Every other writer's mark, by its bucket and name, unless the ledger has too many writers.
-    others: Option<BTreeMap<(u16, u32), Mark>>,
-    /// The spans that do not start a sequence. Those above do.
-    later: Marks,
+    pub(super) writers: Writers,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Highest {
-    seq: u64,
-    /// Tells the writer that has this mark from the others in its bucket.
-    #[serde(with = "postcard::fixint::le")]
-    writer: u32,
-    #[serde(with = "postcard::fixint::le")]
-    chain: u32,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Writers {
+    /// From storage version 6 or earlier. The default has no writer.
+    Bucketed(Buckets),
+    Listed(Vec<(WriterId, Span)>),
+    /// In a seal, which has no room for the list.
+    Digest(u64),
 }
 
-impl Highest {
-    fn mark(self) -> Mark {
-        Mark { seq: self.seq, chain: self.chain }
+impl Default for Writers {
+    fn default() -> Self {
+        Self::Bucketed(Buckets::default())
     }
 }
 
-/// What a summary says of one writer.
-#[derive(Clone, Default)]
-pub(super) struct Coverage {
-    /// It has all of the writer's updates up to here,
-    pub all_up_to: Mark,
-    /// and none above this,
-    pub none_above: u64,
-    /// but for these.
-    pub later: Runs,
+/// "Send your summary of this ledger, if it covers more updates than this."
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::edge) struct SummaryAsk {
+    ledger: LedgerId,
+    updates: u128,
 }
 
-/// How far a book has come with sending its summary.
-#[derive(Default)]
-pub(super) struct Sending {
-    /// Rises whenever the book counts anything.
-    pub changes: u64,
-    /// The `changes` that a holder has acknowledged, and in which session.
-    acknowledged: Option<(Session, u64)>,
-    owed_bytes: usize,
-}
-
-/// A writer's bucket, and its name within that. Writers are hashes, so any of their bits will do.
-fn place(writer: WriterId, bucket_bits: u32) -> (u16, u32) {
-    let bits = u128::from_be_bytes(writer.0);
-    ((bits >> (128 - bucket_bits)) as u16, bits as u32)
-}
-
-fn key(ledger: LedgerId) -> Vec<u8> {
+fn bucketed_key(ledger: LedgerId) -> Vec<u8> {
     Space::Summaries.key(&[&ledger.0.to_be_bytes()])
 }
 
 impl Summary {
-    pub(super) fn coverage(&self, writer: WriterId, bucket_bits: u32) -> Coverage {
-        let (bucket, name) = place(writer, bucket_bits);
-        let later = self.later.touching(writer, Run { after: 0, last: u64::MAX });
-        let later = later.map(Span::run).collect();
-        let Some(highest) = self.marks.get(&bucket) else {
-            return Coverage { later, ..Coverage::default() };
-        };
-        let known = match &self.others {
-            _ if highest.writer == name => Some(highest.mark()),
-            Some(others) => Some(others.get(&(bucket, name)).copied().unwrap_or_default()),
-            None => None,
-        };
-        let none_above = known.map_or(highest.seq, |mark| mark.seq);
-        Coverage { all_up_to: known.unwrap_or_default(), none_above, later }
+    pub(super) fn encode(&self) -> Bytes {
+        match &self.writers {
+            Writers::Bucketed(buckets) => stored::encode(&(self.updates, &self.totals, buckets)),
+            _ => stored::encode(&(TAG, self)),
+        }
     }
 
-    /// Whether it cannot tell all its writers apart.
-    pub(super) fn is_coarse(&self) -> bool {
-        self.others.is_none()
-    }
-
-    /// Whether it may have every update that `other` has.
-    pub(super) fn covers(&self, other: &Self) -> bool {
-        let seq = |bucket| self.marks.get(bucket).map_or(0, |highest| highest.seq);
-        other.updates <= self.updates && other.marks.iter().all(|(at, it)| it.seq <= seq(at))
-    }
-
-    /// The summary of `ledger` that this edge holds.
-    pub fn load(ledger: LedgerId, disk: &mut dyn Storage) -> Option<Self> {
-        let record = disk.get(&key(ledger))?;
-        require(Self::decode(&record), "summary of a ledger", disk)
-    }
-
-    /// Reads the form of storage version 3 too, which has no hashes and names one writer in each
-    /// bucket, and that of version 6, which has no later spans. They cannot be migrated: a seal holds
-    /// one, and edges compare seals by their bytes.
+    /// Earlier forms are read, and not migrated: a seal holds one, and edges compare seals by their bytes.
     pub(super) fn decode(record: &[u8]) -> Option<Self> {
-        let in_order = || {
-            let (updates, totals, marks, others) = stored::decode(record).ok()?;
-            Some(Self { updates, totals, marks, others, later: Marks::default() })
-        };
-        stored::decode(record).ok().or_else(in_order).or_else(|| {
-            let (updates, totals, marks): (_, _, BTreeMap<u16, (u64, [u8; 4])>) =
-                stored::decode(record).ok()?;
-            let marks = marks.into_iter().map(|(bucket, (seq, writer))| {
-                (bucket, Highest { seq, writer: u32::from_le_bytes(writer), chain: 0 })
-            });
-            Some(Self { updates, totals, marks: marks.collect(), ..Self::default() })
+        match stored::decode(record) {
+            Ok((TAG, summary)) => Some(summary),
+            _ => Buckets::decode_summary(record),
+        }
+    }
+
+    /// The summary as a seal holds it.
+    pub(super) fn for_seal(&self) -> Self {
+        let writers = self.digest().map_or_else(|| self.writers.clone(), Writers::Digest);
+        Self { updates: self.updates, totals: self.totals.clone(), writers }
+    }
+
+    pub(super) fn digest(&self) -> Option<u64> {
+        match &self.writers {
+            Writers::Bucketed(_) => None,
+            Writers::Listed(marks) => Some(xxh3_64(&stored::encode(marks))),
+            &Writers::Digest(digest) => Some(digest),
+        }
+    }
+
+    /// The fullest summary of `ledger` on this disk, if it covers more than so many `updates`.
+    pub(super) fn load(ledger: LedgerId, updates: u128, disk: &mut dyn Storage) -> Option<Self> {
+        let old = Self::load_bucketed(ledger, disk).filter(|old| old.updates > updates);
+        // At equal counts, the one that lists its writers is better.
+        let updates = old.as_ref().map_or(updates, |old| old.updates - 1);
+        summary_log::load_fullest(ledger, updates, disk).or(old)
+    }
+
+    /// Whether the fullest summary on this disk cannot tell all its writers apart.
+    pub(super) fn is_coarse(ledger: LedgerId, disk: &mut dyn Storage) -> bool {
+        Self::load_bucketed(ledger, disk).is_some_and(|old| {
+            matches!(&old.writers, Writers::Bucketed(buckets) if buckets.is_coarse())
+                && summary_log::most_updates(ledger, disk) < old.updates
         })
     }
 
-    /// Stores it, unless the edge holds one that covers as much.
-    pub fn keep(&self, ledger: LedgerId, disk: &mut dyn Storage) {
-        let held = disk.get(&key(ledger)).and_then(|record| {
-            let updates = stored::decode_front(&record).ok().map(|(updates, _)| updates);
-            require(updates, "summary of a ledger", disk)
-        });
-        if held.unwrap_or(0) < self.updates {
-            disk.put(&key(ledger), &stored::encode(self));
+    fn load_bucketed(ledger: LedgerId, disk: &mut dyn Storage) -> Option<Self> {
+        let record = disk.get(&bucketed_key(ledger))?;
+        require(Self::decode(&record), "summary of a ledger", disk)
+    }
+
+    /// How many updates the fullest summary on this disk covers.
+    fn most_updates(ledger: LedgerId, disk: &mut dyn Storage) -> u128 {
+        let old = Self::load_bucketed(ledger, disk).map_or(0, |old| old.updates);
+        old.max(summary_log::most_updates(ledger, disk))
+    }
+
+    pub(super) fn save(&self, ledger: LedgerId, disk: &mut dyn Storage) {
+        match &self.writers {
+            Writers::Listed(marks) => summary_log::save_whole(ledger, self, marks, disk),
+            _ => disk.put(&bucketed_key(ledger), &self.encode()),
         }
     }
 }
 
 impl Book {
-    pub(super) fn summarize(&self, tuning: Tuning, cells: &mut Cells) -> Summary {
-        let is_folded =
-            |&(writer, span): &(_, Span)| !self.applied_marks.covers(writer, span.run());
-        let (mut updates, mut marks) = (0, BTreeMap::<_, Highest>::new());
-        let (mut others, mut later) = (Some(BTreeMap::new()), Marks::default());
-        for (writer, span) in
-            self.folded_marks.iter().filter(is_folded).chain(self.applied_marks.iter())
-        {
-            updates += u128::from(span.run().len());
-            if span.start.seq > 0 {
-                later.insert(writer, span);
-                continue;
-            }
-            let mark = span.end;
-            let (bucket, writer) = place(writer, tuning.summary_bucket_bits);
-            let mine = Highest { seq: mark.seq, writer, chain: mark.chain };
-            let highest = marks.entry(bucket).or_insert(mine);
-            if *highest != mine {
-                let lower = std::mem::replace(highest, mine.max(*highest)).min(mine);
-                others
-                    .iter_mut()
-                    .for_each(|it| _ = it.insert((bucket, lower.writer), lower.mark()));
-            }
-            others.take_if(|others| marks.len() + others.len() > tuning.summary_writers);
+    /// All that it has counted, as spans that do not overlap.
+    pub(super) fn counted_marks(&self) -> impl Iterator<Item = (WriterId, Span)> {
+        let is_whole = |&(writer, span): &(_, Span)| !self.applied_marks.covers(writer, span.run());
+        self.folded_marks.iter().filter(is_whole).chain(self.applied_marks.iter())
+    }
+
+    pub(super) fn counted_updates(&self) -> u128 {
+        self.counted_marks().map(|(_, span)| u128::from(span.run().len())).sum()
+    }
+
+    /// A seal's totals reach every edge at once, so they must count no batch that could still be lost.
+    pub(super) fn summarize_folded(&self, cells: &mut Cells) -> Summary {
+        let (marks, totals) =
+            (Vec::from_iter(self.folded_marks.iter()), self.folded_totals.to_vector());
+        Summary {
+            updates: marks.iter().map(|(_, span)| u128::from(span.run().len())).sum(),
+            totals: cells.entries(|slot| totals.get(slot)),
+            writers: Writers::Listed(marks),
         }
-        let totals = self.counted_totals(cells);
-        Summary { updates, totals: cells.entries(|slot| totals.get(slot)), marks, others, later }
     }
 }
 
 impl Ledgers {
-    /// Sends the summaries that are due. Call it with each round's reports: a summary that is as
-    /// new as the published totals leaves nothing in doubt.
-    pub fn send_summaries(&mut self, neighbours: &Neighbours, tree: &mut Tree, io: &mut Io) {
-        let round_bytes = self.tuning.log_bytes.div_ceil(256);
-        for book in self.books.values_mut().filter(|book| book.past == Past::Known) {
-            let sending = &mut book.sending;
-            sending.owed_bytes = sending.owed_bytes.saturating_sub(round_bytes);
-            let contacts = neighbours.siblings.iter().filter_map(|sibling| sibling.contact);
-            let outsiders = Vec::from_iter(contacts.filter(|edge| !book.mates.contains(edge)));
-            // The keepers spread their summaries over the contacts, which they ask when they catch up.
-            let Some(&holder) = outsiders.get(usize::from(self.me.0) % outsiders.len().max(1))
-            else {
-                continue;
+    /// The summaries that this edge may need in order to seal its ledgers, or to take up their seals.
+    pub fn ask_summaries(&self, is_catching_up: bool, disk: &mut dyn Storage) -> Vec<SummaryAsk> {
+        let ask = |book: &Book| {
+            let updates = match &book.seal {
+                Some(_) => book.wants_summary().then_some(0),
+                None if !book.may_fold() => Some(Summary::most_updates(book.id, disk)),
+                None => is_catching_up
+                    .then(|| book.counted_updates().max(Summary::most_updates(book.id, disk))),
             };
-            let (session, changes) = (io.links.session(holder), sending.changes);
-            if sending.acknowledged == Some((session, changes))
-                || sending.owed_bytes > 0
-                || io.links.is_sending(holder, Topic::Summary(book.id))
-            {
-                continue;
-            }
-            let summary = book.summarize(self.tuning, &mut tree.cells);
-            book.sending.owed_bytes = wire::size(&summary);
-            io.links.send_totals(holder, Message::Summary { ledger: book.id, changes, summary });
+            Some(SummaryAsk { ledger: book.id, updates: updates? })
+        };
+        self.books.values().filter_map(ask).collect()
+    }
+
+    pub fn answer_summaries(
+        &self,
+        asks: &[SummaryAsk],
+        disk: &mut dyn Storage,
+    ) -> Vec<(LedgerId, Summary)> {
+        let answer = |&SummaryAsk { ledger, updates }: &SummaryAsk| {
+            let summary = match self.seals.get(&ledger) {
+                Some(seal) => seal.load_summary(ledger, disk),
+                None => Summary::load(ledger, updates, disk),
+            };
+            Some((ledger, summary?))
+        };
+        asks.iter().filter_map(answer).collect()
+    }
+
+    /// Stores a summary that was asked for, if it is the seal's, or the fullest of a ledger that has none.
+    pub fn keep_summary(
+        &mut self,
+        ledger: LedgerId,
+        summary: &Summary,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let is_kept = match self.seals.get(&ledger) {
+            Some(seal) => seal.names(summary),
+            None => Summary::most_updates(ledger, io.disk) < summary.updates,
+        };
+        if is_kept {
+            summary.save(ledger, io.disk);
+            self.take_summary(ledger, tree, io);
         }
-    }
-
-    pub fn on_summary_kept(&mut self, holder: EdgeId, ledger: LedgerId, changes: u64, io: &Io) {
-        if let Some(book) = self.books.get_mut(&ledger) {
-            book.sending.acknowledged = Some((io.links.session(holder), changes));
-        }
-    }
-
-    /// The ledgers whose summaries this edge may need in order to seal them.
-    pub fn summaries_wanted(&self, is_catching_up: bool) -> Vec<LedgerId> {
-        let may_be_short = |book: &&Book| is_catching_up || !book.may_fold();
-        self.books.values().filter(may_be_short).map(|book| book.id).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_summary_of_storage_version_3_covers_what_it_did() {
-        let writer = WriterId([7; 16]);
-        let (bucket, name) = place(writer, 14);
-        let marks = BTreeMap::from([(bucket, (5_u64, name.to_le_bytes()))]);
-        let summary =
-            Summary::decode(&stored::encode(&(5_u64, Entries::default(), marks))).unwrap();
-        let Coverage { all_up_to, none_above, .. } = summary.coverage(writer, 14);
-        assert!(all_up_to.lacks_hash() && summary.is_coarse());
-        assert_eq!((all_up_to.seq, none_above), (5, 5));
     }
 }

@@ -451,7 +451,7 @@ mod tests {
         let mut messages = vec![Message::Totals(Vec::new())];
         for ledger in [LedgerId(0), LedgerId(1)] {
             messages.extend([
-                Message::Summary { ledger, changes: 0, summary: Default::default() },
+                Message::Summary(ledger, Default::default()),
                 Message::Report(Report::empty(ledger.into())),
             ]);
         }
