@@ -397,6 +397,13 @@ impl World {
 
     pub fn check_edge(&mut self, id: EdgeId) -> Result<()> {
         let reading = self.read_edge(id).with_context(|| format!("edge {id}"))?;
+        let EdgeNode { disk, process, .. } = &self.edges[usize::from(id.0)];
+        let unstored = reading.dots.difference(&disk.contents().edits);
+        let is_frozen = process.as_ref().is_some_and(|it| it.is_frozen);
+        ensure!(
+            unstored.is_empty() || is_frozen,
+            "edge {id} shows {unstored:?}, which its disk lacks"
+        );
         self.note_left_out(id);
         self.check_shows_only_what_has_spread(id, &reading)
             .with_context(|| format!("edge {id}"))?;

@@ -54,11 +54,8 @@ pub(super) struct OwnAdd {
     id: BatchId,
     slots: Vec<Slot>,
     amounts: Vec<u64>,
-    /// The tree must come to these and its amounts. This edge has shown as much.
-    known: Baseline,
-    /// Its stamp's priors, if it was prepared elsewhere. They may be more than this edge has heard, but
-    /// unlike `known` they cannot count it already.
-    stamped: Option<Baseline>,
+    /// Totals that do not count it.
+    priors: Baseline,
     /// A prepared stamp may come any number of times.
     is_prepared: bool,
 }
@@ -184,20 +181,18 @@ impl OwnAdds {
             amounts[at] = tree.cells.combine(slots[at]).apply(amounts[at], amount);
         });
         let remembered = priors.and_then(|_| self.prepared.iter().rfind(|it| it.0 == id));
-        let mut known = match remembered {
-            Some((_, baseline)) => baseline.clone(),
-            None => Baseline::shown(id.ledger, updates, tree),
-        };
-        let mut stamped: Option<Baseline> = None;
-        if let Some(priors) = priors.filter(|_| remembered.is_none()) {
+        let is_prepared = priors.is_some();
+        let priors = match (remembered, priors) {
+            (Some((_, baseline)), _) => baseline.clone(),
             // What reads see now may count the stamp, if it has been committed before.
-            for (scope, totals) in &mut known.0 {
-                let priors = priors.in_scope(*scope, id.ledger, slots.len(), tree);
-                totals.iter_mut().zip(&priors).for_each(|(it, &prior)| *it = prior.min(*it));
-                stamped.get_or_insert(Baseline(Vec::new())).0.push((*scope, priors));
+            (None, Some(priors)) => {
+                let in_scope =
+                    |scope| (scope, priors.in_scope(scope, id.ledger, slots.len(), tree));
+                Baseline(tree.scopes(id.ledger).into_iter().map(in_scope).collect())
             }
-        }
-        Some(OwnAdd { id, slots, amounts, known, stamped, is_prepared: priors.is_some() })
+            (None, None) => Baseline::shown(id.ledger, updates, tree),
+        };
+        Some(OwnAdd { id, slots, amounts, priors, is_prepared })
     }
 
     /// Has reads see an add. It `is_counted` if a keeper has raised this edge's totals by it. Returns the
@@ -210,12 +205,12 @@ impl OwnAdds {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Vec<Slot> {
-        let OwnAdd { id, slots, amounts, known, stamped, is_prepared } = add;
+        let OwnAdd { id, slots, amounts, priors, is_prepared } = add;
         let is_hidden = |&at: &usize| {
             let (slot, combine) = (slots[at], tree.cells.combine(slots[at]));
             let is_short =
                 |(scope, prior)| tree.total_in(scope, slot) < combine.apply(prior, amounts[at]);
-            !is_counted || known.of_cell(at).any(is_short)
+            !is_counted || priors.of_cell(at).any(is_short)
         };
         let hidden = Vec::from_iter((0..slots.len()).filter(is_hidden));
         // A seal counts such a ledger's adds on top of its summary, and a bound would hide them.
@@ -226,7 +221,6 @@ impl OwnAdds {
             return slots;
         }
         io.note("adds_overlaid");
-        let priors = stamped.unwrap_or(known);
         for at in hidden {
             tree.show_add(slots[at], amounts[at], priors.of_cell(at), io.disk);
         }
