@@ -24,6 +24,8 @@ pub(super) struct EditLog {
     next: u64,
     bytes: usize,
     checkpoint_at_bytes: usize,
+    /// An entry was left for the next checkpoint to store. That stays due even if the log shrinks.
+    owes_checkpoint: bool,
 }
 
 /// Where an entry came from.
@@ -74,6 +76,7 @@ impl EditLog {
             next: 1,
             bytes: 0,
             checkpoint_at_bytes: 2 * least_bytes + checkpoint_bytes / 2,
+            owes_checkpoint: false,
         };
         let mut result = Ok(());
         disk.scan(&Space::Edits.key(&[]), &mut |key, record| {
@@ -104,6 +107,8 @@ impl EditLog {
         // Nobody is sent a difference from here, and the checkpoint stores it in this transaction.
         if origin != Origin::Difference || !self.is_checkpoint_due() {
             disk.put(&key(position), &record);
+        } else {
+            self.owes_checkpoint = true;
         }
         position
     }
@@ -176,11 +181,12 @@ impl EditLog {
     }
 
     pub fn is_checkpoint_due(&self) -> bool {
-        self.bytes > self.checkpoint_at_bytes
+        self.owes_checkpoint || self.bytes > self.checkpoint_at_bytes
     }
 
     /// Stores `safe`, which holds every entry but those that are `lone`, and drops the oldest.
     pub fn checkpoint(&mut self, safe: &Catalog, lone: &BTreeSet<u64>, disk: &mut dyn Storage) {
+        self.owes_checkpoint = false;
         Section::UnpagedCheckpoint.erase(disk);
         let checkpoint_bytes = Section::Checkpoint.store(safe, disk);
         for position in Vec::from_iter(self.entries.keys().copied()) {
@@ -198,5 +204,24 @@ impl EditLog {
             runs.iter().for_each(|last| _ = self.by_dot.remove(last));
             disk.delete(&key(position));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStorage;
+
+    #[test]
+    fn a_difference_that_was_left_to_the_checkpoint_keeps_that_due_though_the_log_shrinks() {
+        let (app, disk) = (App::from_sql("").unwrap(), &mut MemoryStorage::default());
+        let mut log = EditLog::open(&app, 50, 0, disk, |_, _, _, _| {}).unwrap();
+        let lone = log.append(Origin::Client, &DotSet::new(), &[0; 90], disk);
+        let difference = log.append(Origin::Difference, &DotSet::new(), &[0; 20], disk);
+        assert_eq!(disk.get(&key(difference)), None);
+        log.remove(lone, disk);
+        assert!(log.is_checkpoint_due());
+        log.checkpoint(&Catalog::default(), &BTreeSet::new(), disk);
+        assert!(!log.is_checkpoint_due());
     }
 }
