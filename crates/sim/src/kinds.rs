@@ -15,6 +15,7 @@ const KINDS: &[&str] = &[
     "--double-losses",
     "--aimed 2",
     "--aimed 3",
+    "--forks",
     "--upgrades",
     "--slow-links",
 ];
@@ -36,6 +37,7 @@ const PAIRS: &[&str] = &[
     "--double-losses --slow-links",
     "--aimed 2 --slow-links",
     "--aimed 3 --slow-links",
+    "--forks --slow-links",
     "--upgrades --slow-links",
 ];
 
@@ -71,6 +73,9 @@ pub(super) struct Kind {
     /// Now and then destroy all the disks of a write that is on only so many.
     #[arg(long, group = "plot", value_name = "DISKS", value_parser = clap::value_parser!(u8).range(2..=3))]
     aimed: Option<u8>,
+    /// Clone phones with their witnesses often, and lose no disk.
+    #[arg(long, group = "plot")]
+    forks: bool,
     /// Give the links between edges so little bandwidth that messages queue, also after healing.
     #[arg(long, conflicts_with = "calm")]
     slow_links: bool,
@@ -106,6 +111,7 @@ impl Kind {
             () if self.changes => Mix::with_changes(seed),
             () if self.restores => Mix::with_a_restore(seed),
             () if self.double_losses => Mix::with_double_losses(seed),
+            () if self.forks => Mix::with_forks(seed),
             () => match self.aimed {
                 Some(disks) => Mix::with_aimed_losses(seed, disks.into()),
                 None => Mix::draw(seed),

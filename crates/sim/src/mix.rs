@@ -164,6 +164,16 @@ impl Mix {
         Self { edges, duration_ms, bad_disks: 2, aimed_disks: Some(disks), ..mix }
     }
 
+    /// With no lost disk, nothing excuses a fork's write from counting whole or not at all.
+    pub fn with_forks(seed: u64) -> Self {
+        let mut mix = Self::draw(seed);
+        let lossy = [Fault::WipeDisk, Fault::OldDisk, Fault::CorruptDisk];
+        mix.faults.retain(|fault| !lossy.contains(fault));
+        let extra = [Fault::PhoneForked, Fault::Partition];
+        mix.faults.extend(extra.repeat(1 + mix.faults.len() / 4));
+        Self { edges: mix.edges.min(9), ..mix }
+    }
+
     /// A small cluster that changes. In a third of them, pairs of keepers fold by themselves too.
     pub fn with_changes(seed: u64) -> Self {
         let mix = Self::draw(seed);

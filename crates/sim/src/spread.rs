@@ -70,6 +70,7 @@ impl World {
     pub fn note_left_out(&mut self, seat: EdgeId) {
         let Some(books) = self.edge(seat).map(|edge| edge.status(0).ledgers) else { return };
         self.node(seat).has_a_partner = books.iter().any(|book| book.partner.is_some());
+        self.record.has_had_a_pact |= books.iter().any(|book| book.is_bound);
         for book in books.iter().filter(|book| book.is_bound || 1 + book.mates.len() < DISKS) {
             let left_out = DISKS - if book.is_bound { 2 } else { 1 + book.mates.len() };
             for claim in &mut self.record.claims {

@@ -368,3 +368,69 @@ fn phones_that_synced_between_two_losses_end_as_the_edges_do() {
         assert!(summary.paths.get(path) >= Some(&10), "few histories reached {path}");
     }
 }
+
+#[test]
+fn losses_that_are_aimed_at_a_writes_disks_hide_nothing_that_the_guarantee_forbids() {
+    for (disks, path) in [(2, "two_holders_lost"), (3, "three_holders_lost")] {
+        let histories =
+            (0..60).into_par_iter().map(|seed| play(seed, Mix::with_aimed_losses(seed, disks)));
+        let summary = histories.reduce(Summary::default, Summary::plus);
+        assert_eq!(
+            summary.failed_seeds,
+            [0; 0],
+            "{:?}",
+            summary.stories.first().map(|story| &story.0)
+        );
+        assert!(summary.paths.get(path) >= Some(&10), "{:?}", summary.paths);
+    }
+}
+
+#[test]
+fn a_forks_writes_count_whole_or_not_at_all() {
+    let histories = (0..60).into_par_iter().map(|seed| play(seed, Mix::with_forks(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    let shared = summary.fates.values().filter_map(|fates| fates.get("shares_stamp"));
+    assert!(shared.sum::<u64>() >= 100, "{:?}", summary.fates);
+}
+
+#[test]
+fn the_judge_refuses_a_total_whose_add_is_on_two_other_disks() -> Result<()> {
+    let (world, _) = with_writes_on_a_pair()?;
+    let reading = world.read_edge(A)?;
+    world.check_shows_only_what_has_spread(B, &reading)?;
+    assert!(world.check_shows_only_what_has_spread(C, &reading).is_err());
+    Ok(())
+}
+
+#[test]
+fn only_three_lost_disks_that_held_an_add_excuse_a_total_that_outlives_it() -> Result<()> {
+    for (side, lost, is_excused) in [
+        (&[A, B][..], [A, B, C], false),
+        (&[A, B, D], [A, B, C], false),
+        (&[A, B, D], [A, B, D], true),
+    ] {
+        let mut world = settled(6)?;
+        world.cut_off(side);
+        world.run_for(8000)?;
+        world.add_a_probe_at(A)?;
+        world.run_for(3000)?;
+        assert_eq!(Vec::from_iter(world.record.claims[0].spread.holders.clone()), side);
+        lost.into_iter().for_each(|edge| world.wipe(edge));
+        assert_eq!(world.record.may_be_outlived(&world.record.claims[0]), is_excused, "{lost:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_judge_refuses_a_write_that_counts_in_part() -> Result<()> {
+    let mut world = settled(3)?;
+    let probes = world.record.next_two_probes().map(|probe| world.tally_write(probe));
+    world.write_together_at(A, probes[..1].to_vec(), false);
+    // The second add is never sent, and is taken for a part of the same write.
+    let second = world.record.claim(probes[1].1.context("it adds")?, "operator");
+    world.record.claims.iter_mut().for_each(|claim| claim.write = 0..second + 1);
+    world.run_for(2000)?;
+    assert!(world.heal_and_judge().is_err_and(|why| why.to_string().contains("counts in part")));
+    Ok(())
+}
