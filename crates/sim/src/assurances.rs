@@ -302,7 +302,11 @@ impl World {
         let mates = layout.ledgers_of(edge).flat_map(|it| layout.keepers(it)).copied();
         let ahead = Vec::from_iter(mates).into_iter().find(is_ahead);
         let outrun = process.outrun.filter(|it| is_sound(it) && self.ghost.is_none());
-        if let Some((mate, _)) = outrun.filter(|&(_, since)| since + NOTICE_MS <= now) {
+        let slowness_ms =
+            |mate| self.link_delay_ms((edge, mate)) + self.link_delay_ms((mate, edge));
+        let is_due =
+            |&(mate, since): &(EdgeId, Millis)| since + NOTICE_MS + slowness_ms(mate) <= now;
+        if let Some((mate, _)) = outrun.filter(is_due) {
             ensure!(process.edge.is_behind(), "edge {edge} cannot tell that it is behind {mate}");
             *self.paths.entry("full_disks_found_behind").or_default() += 1;
         }

@@ -61,8 +61,8 @@ pub(super) struct EdgeNode {
     pub has_first_files: bool,
     /// It was a cluster of one at its last commit, on this disk. A real edge notes that in a file.
     pub is_noted_alone: bool,
-    /// It had a pact at its last commit, or wished for one.
-    pub has_a_partner: bool,
+    /// At its last commit it had a pact, or a ledger with fewer than three keepers.
+    pub may_fold_short: bool,
     /// How often its disk has been replaced.
     pub losses: u32,
     /// What it has called safe, on any of its disks.
@@ -253,8 +253,8 @@ impl World {
                 self.note_commit(id, &before)?;
                 if has_written || is_starting {
                     self.check_edge(id)?;
-                } else if self.node(id).has_a_partner {
-                    // A pact comes into force without a write.
+                } else if self.node(id).may_fold_short {
+                    // A fold needs no write.
                     self.note_left_out(id);
                 }
                 self.note_edges_charter(id)?;

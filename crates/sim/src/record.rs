@@ -49,8 +49,8 @@ pub(super) struct Record {
     pub sealed: Option<LedgerId>,
     /// The edges that were retired without waiting for other keepers to have what they had.
     pub given_up: BTreeSet<EdgeId>,
-    /// Two keepers have agreed to fold without the third.
-    pub has_had_a_pact: bool,
+    /// Two keepers have folded something without the third.
+    pub has_folded_at_two: bool,
     /// The whole cluster has gone back to a backup.
     pub is_restored: bool,
     /// What each keeper of the sealed ledger last reported.
@@ -274,7 +274,7 @@ impl Record {
         // Every keeper counts a fork's write that one has admitted, unless its disk is lost first or a
         // pact has left it out.
         let may_drop_a_fork =
-            self.disks_lost > 0 || self.has_had_a_pact || !self.given_up.is_empty();
+            self.disks_lost > 0 || self.has_folded_at_two || !self.given_up.is_empty();
         claim.spread.may_be_outlived
             || may_drop_a_fork && claim.copies.has_been_safe() && self.shares_stamp(claim)
     }

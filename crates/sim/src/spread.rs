@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use driftwood_lattice::{Lane, Level};
-use driftwood_protocol::{Cell, Edge, EdgeId, Stage};
+use driftwood_protocol::{Cell, Edge, EdgeId, LedgerStatus, Stage};
 
 use super::{
+    edges::{EdgeNode, Process},
     record::{Claim, Effect, Place, Reading},
     schema::WIDEST,
     world::World,
@@ -24,7 +25,7 @@ pub(super) struct Spread {
     pub holders: BTreeSet<EdgeId>,
     /// The seats that have lost a disk with it, since three keepers last held it.
     lost: BTreeSet<EdgeId>,
-    /// How many of three keepers it could be folded without, for a pact or in a small cluster, until
+    /// How many of three keepers it was folded without, for a pact or in a small cluster, until
     /// three hold it. Each counts as a lost disk.
     left_out: usize,
     /// At some time enough disks were lost or given up for a total to have outlived it.
@@ -65,23 +66,33 @@ impl World {
         }
     }
 
-    /// Notes the adds that `seat` may fold with fewer than three keepers. A fold reaches the disk only
-    /// later, so this goes by what the edge says of its ledgers.
+    /// Notes the adds that `seat` has folded with fewer than three keepers. A pact alone excuses
+    /// nothing: it is in force long before its keepers fold by themselves.
     pub fn note_left_out(&mut self, seat: EdgeId) {
-        let Some(books) = self.edge(seat).map(|edge| edge.status(0).ledgers) else { return };
-        self.node(seat).has_a_partner = books.iter().any(|book| book.partner.is_some());
-        self.record.has_had_a_pact |= books.iter().any(|book| book.is_bound);
-        for book in books.iter().filter(|book| book.is_bound || 1 + book.mates.len() < DISKS) {
-            let left_out = DISKS - if book.is_bound { 2 } else { 1 + book.mates.len() };
+        let EdgeNode { process: Some(Process { edge, .. }), may_fold_short, .. } =
+            &mut self.edges[usize::from(seat.0)]
+        else {
+            return;
+        };
+        let books = edge.status(0).ledgers;
+        let is_short =
+            |book: &&LedgerStatus| book.partner.is_some() || 1 + book.mates.len() < DISKS;
+        *may_fold_short = books.iter().any(|book| is_short(&book));
+        for book in books.iter().filter(is_short) {
+            let left_out = DISKS - (1 + book.mates.len()).min(2);
             for claim in &mut self.record.claims {
-                let is_here = claim.stamp().is_some_and(|stamp| stamp.ledger == book.id);
-                let Spread { holders, left_out: so_far, .. } = &mut claim.spread;
-                let has_all =
-                    book.mates.len() >= 2 && book.mates.iter().all(|it| holders.contains(it));
-                if is_here && holders.contains(&seat) && !has_all {
-                    *so_far = left_out.max(*so_far);
+                let Some(stamp) = claim.stamp().filter(|it| it.ledger == book.id) else { continue };
+                let spread = &mut claim.spread;
+                let has_all = book.partner.is_some()
+                    && book.mates.iter().all(|it| spread.holders.contains(it));
+                if spread.left_out < left_out
+                    && !has_all
+                    && edge.has_folded(stamp.ledger, stamp.writer, stamp.seq)
+                {
+                    spread.left_out = left_out;
                 }
             }
+            self.record.has_folded_at_two |= book.partner.is_some() && !book.behind.is_empty();
         }
     }
 

@@ -747,6 +747,11 @@ impl Edge {
         self.parts.ledgers.carried().into_iter()
     }
 
+    /// Whether it has folded a writer's update number `seq`. Its disk says so only later. For checks only.
+    pub fn has_folded(&self, ledger: crate::LedgerId, writer: crate::WriterId, seq: u64) -> bool {
+        self.parts.ledgers.has_folded_update(ledger, writer, seq)
+    }
+
     /// What its own copy of `ledger` has counted of `cell`, if it keeps that ledger. Reads show more
     /// if a total has outlived its updates. For checks only: it takes a pass over all the cells.
     pub fn counted(&self, ledger: crate::LedgerId, cell: &Cell) -> Option<u64> {

@@ -214,7 +214,8 @@ mod tests {
 
     #[test]
     fn a_difference_that_was_left_to_the_checkpoint_keeps_that_due_though_the_log_shrinks() {
-        let (app, disk) = (App::from_sql("").unwrap(), &mut MemoryStorage::default());
+        let (app, disk) =
+            (App::from_sql("CREATE SET s (id BIGINT);").unwrap(), &mut MemoryStorage::default());
         let mut log = EditLog::open(&app, 50, 0, disk, |_, _, _, _| {}).unwrap();
         let lone = log.append(Origin::Client, &DotSet::new(), &[0; 90], disk);
         let difference = log.append(Origin::Difference, &DotSet::new(), &[0; 20], disk);

@@ -594,6 +594,11 @@ impl Ledgers {
         Some(tree.cells.find(cell).map_or(0, |slot| totals.get(slot)))
     }
 
+    pub fn has_folded_update(&self, ledger: LedgerId, writer: crate::WriterId, seq: u64) -> bool {
+        let run = crate::Run { after: seq.saturating_sub(1), last: seq };
+        self.books.get(&ledger).is_some_and(|book| book.has_folded(writer, run))
+    }
+
     pub fn carried(&self) -> BTreeSet<LedgerId> {
         self.pile.ids().map(|id| id.ledger).filter(|id| !self.books.contains_key(id)).collect()
     }
