@@ -294,7 +294,11 @@ impl World {
         let Some(process) = &self.edges[usize::from(edge.0)].process else { return Ok(()) };
         let layout = &process.edge.charter().layout;
         let is_ahead = |&mate: &EdgeId| {
-            self.read_edge(mate).is_ok_and(|it| it.covers(&mine) && !mine.covers(&it))
+            // What a mate shows only to its own readers is sent to no edge, full or not.
+            let shares_all = self.edge(mate).is_some_and(|it| !it.shows_adds_of_its_own());
+            let has_more =
+                |it: &Reading| !mine.dots.covers(&it.dots) || shares_all && !mine.covers(it);
+            self.read_edge(mate).is_ok_and(|it| it.covers(&mine) && has_more(&it))
         };
         let is_sound = |&(mate, since): &(EdgeId, Millis)| {
             self.is_untroubled((edge, mate), since) && !self.edges[usize::from(mate.0)].disk.is_full
@@ -302,11 +306,7 @@ impl World {
         let mates = layout.ledgers_of(edge).flat_map(|it| layout.keepers(it)).copied();
         let ahead = Vec::from_iter(mates).into_iter().find(is_ahead);
         let outrun = process.outrun.filter(|it| is_sound(it) && self.ghost.is_none());
-        let slowness_ms =
-            |mate| self.link_delay_ms((edge, mate)) + self.link_delay_ms((mate, edge));
-        let is_due =
-            |&(mate, since): &(EdgeId, Millis)| since + NOTICE_MS + slowness_ms(mate) <= now;
-        if let Some((mate, _)) = outrun.filter(is_due) {
+        if let Some((mate, _)) = outrun.filter(|&(_, since)| since + NOTICE_MS <= now) {
             ensure!(process.edge.is_behind(), "edge {edge} cannot tell that it is behind {mate}");
             *self.paths.entry("full_disks_found_behind").or_default() += 1;
         }

@@ -105,12 +105,6 @@ impl World {
         Some(ends_us / 1000 + latency_ms - self.now)
     }
 
-    /// By how much a message on `route` is later for its link's latency and queue.
-    pub fn link_delay_ms(&self, route: Route) -> u64 {
-        let busy_until_ms = self.network.busy_until_us.get(&route).map_or(0, |us| us / 1000);
-        self.mix.capacity.map_or(0, |it| it.latency_ms + busy_until_ms.saturating_sub(self.now))
-    }
-
     /// Carries a request to `edge`, or its reply.
     pub fn travel(&mut self, edge: EdgeId, arrival: impl Fn() -> Event) {
         self.drawing_from(Source::ClientLink(edge), |world| world.travel_after(0, arrival));

@@ -139,11 +139,14 @@ impl World {
         Ok(())
     }
 
-    /// Once edges agree, each count has all that the books hold.
+    /// Once edges agree, each count has all that the books hold. If it has more, it has outlived its
+    /// writes, and some edge's status must say so.
     pub fn judge_totals(&self, edges: &[&Edge], reading: &Reading) -> Result<()> {
         for edge in self.layout.edges() {
             self.check_shows_only_what_has_spread(edge, reading)?;
         }
+        let mut books = edges.iter().flat_map(|edge| edge.status(self.now).ledgers);
+        let is_reported = books.any(|it| it.lost + it.uncounted > 0 || it.destroyed || it.sealed);
         let adds = self.record.claims.iter().filter(|it| matches!(it.effect, Effect::Adds(..)));
         for place @ (tally, key) in BTreeSet::from_iter(adds.filter_map(|it| it.effect.place())) {
             for lane in [Lane::Up, Lane::Down] {
@@ -155,6 +158,10 @@ impl World {
                 ensure!(
                     in_books <= shown,
                     "{name}[{key}] is {shown}, but the books hold {in_books}"
+                );
+                ensure!(
+                    in_books == shown || is_reported,
+                    "{name}[{key}] is {shown}, the books hold {in_books}, and no status says so"
                 );
             }
         }

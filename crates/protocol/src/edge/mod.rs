@@ -747,6 +747,11 @@ impl Edge {
         self.parts.ledgers.carried().into_iter()
     }
 
+    /// Whether its readers see adds that are in none of the totals that it shares. For checks only.
+    pub fn shows_adds_of_its_own(&self) -> bool {
+        self.parts.tree.is_overlay_ahead()
+    }
+
     /// Whether it has folded a writer's update number `seq`. Its disk says so only later. For checks only.
     pub fn has_folded(&self, ledger: crate::LedgerId, writer: crate::WriterId, seq: u64) -> bool {
         self.parts.ledgers.has_folded_update(ledger, writer, seq)
