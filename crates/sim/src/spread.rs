@@ -51,8 +51,13 @@ impl World {
             let (Some(stamp), Effect::Adds(..)) = (claim.stamp(), claim.effect) else { continue };
             let is_held = disks.iter().flatten().any(|disk| disk.contents().holds(claim));
             let spread = &mut claim.spread;
-            if !is_held && spread.holders.remove(&seat) && are_lost {
-                spread.lost.insert(seat);
+            if !is_held && spread.holders.remove(&seat) {
+                spread.lost.extend(are_lost.then_some(seat));
+                // A cluster that shrinks to one or two edges has only so many disks.
+                if !are_lost && self.layout.ledgers().any(|it| it == stamp.ledger) {
+                    let keepers = self.layout.keepers(stamp.ledger).len();
+                    spread.left_out = spread.left_out.max(DISKS.saturating_sub(keepers));
+                }
             }
             if is_held && spread.holders.insert(seat) {
                 let keepers = self.layout.staying(stamp.ledger);
