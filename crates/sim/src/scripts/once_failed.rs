@@ -40,7 +40,7 @@ impl World {
         self.node(edge).reading.levels[&(relation("impressions"), 0)].up
     }
 
-    fn run_until(&mut self, has_happened: impl Fn(&mut Self) -> bool) -> Result<()> {
+    pub(super) fn run_until(&mut self, has_happened: impl Fn(&mut Self) -> bool) -> Result<()> {
         let deadline = self.now + 60_000;
         while !has_happened(self) {
             anyhow::ensure!(self.now < deadline, ASTRAY);

@@ -63,3 +63,25 @@ fn a_lost_disk_leaves_the_edits_of_a_write_whose_batch_had_a_copy() -> Result<()
     world.run_for(20_000)?;
     world.seats().try_for_each(|edge| world.parts_at(edge).map(|it| assert_eq!(it, (2, 1))))
 }
+
+#[test]
+fn the_merged_backlog_of_a_cut_off_edge_keeps_each_write_whole() -> Result<()> {
+    let mut world = settled_with(3, Tuning { lone_bytes: 2000, ..Tuning::default() })?;
+    let routes = world.isolate(A);
+    world.run_for(5000)?;
+    (0..1100).try_for_each(|_| world.save_edits_and_an_add(A))?;
+    world.run_for(5000)?;
+    let events = world.status(A).events;
+    assert!(events.contains_key("batches_merged") && events.contains_key("lone_edits_merged"));
+
+    // Its disk is lost as soon as another edge has anything of them.
+    world.network.mend(&routes);
+    world.run_until(|it| it.parts_at(B).is_ok_and(|parts| parts != (0, 0)))?;
+    world.wipe(A);
+    world.run_for(20_000)?;
+    for edge in world.seats() {
+        let (tracers, impressions) = world.parts_at(edge)?;
+        assert!(tracers == 2 * impressions && impressions > 0, "{tracers} and {impressions}");
+    }
+    Ok(())
+}
