@@ -45,6 +45,9 @@ A restore writes what each snapshot adds to a scratch database, page by page. A 
 The newest 256 KB stay single, so phones carry what they did. So do those of the last three rounds, or a healthy bulk import would be merged before its peers had fetched it. The backlog becomes safe as a whole,
 and reaches peers as a difference of states.
 
+**A bug that this brought.** The log leaves a large difference for the checkpoint of the same transaction to store. Merging lone edits shrinks the log, so that checkpoint could cease to be due,
+and the edge confirmed edits that it had only in memory. The simulator found it within twenty minutes. The log now remembers that it owes a checkpoint.
+
 ## Results
 
 | Resident memory | `9cbd458` | Now |
@@ -57,3 +60,7 @@ and reaches peers as a difference of states.
 | Growth over 140,000 updates of 100 rows, cut off | 257 MB | none |
 
 That `grow` took 12 s before and 17 s now, and that restore 24 s and 32 s. The old build was a release build, and the new one was not.
+
+With a million small rows, edges rested at 294 to 362 MB. None passed 380 MB during the same `grow`, and the restore took 47 MB.
+
+**What is left.** The staged pages are merged in one turn, so a live edge that is repaired by hundreds of MB pauses for about as long as it takes to start. A change of the layout costs the page that is under way.
