@@ -1,5 +1,7 @@
 # Model-checking the ledger
 
+**Overturned in part:** the model's marks are now sets, since writes [count in any order](whole-writes.md). No history of it then needs the two rules about sessions, which guarded batches behind gaps. They stay, so that a folded batch has three copies. The model has no clones.
+
 `cargo test -p driftwood-protocol --test ledger -- --nocapture` visits every history of one small
 ledger, with stateright. It took 19 s on a busy machine. All figures here are ours.
 

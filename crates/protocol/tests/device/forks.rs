@@ -1,8 +1,11 @@
 //! What a phone is told when a clone that has its witness writes under the same stamps.
 
-use driftwood_protocol::{LedgerId, device::Stage};
+use driftwood_protocol::{LedgerId, Tuning, device::Stage};
 
-use crate::{cluster::Cluster, phone::Phone};
+use crate::{
+    cluster::{APP, Cluster},
+    phone::Phone,
+};
 
 /// A phone whose one update is folded, and its clone.
 fn twins(cluster: &mut Cluster) -> (Phone, Phone) {
@@ -62,6 +65,27 @@ fn a_mate_that_has_counted_a_clones_updates_does_not_make_others_safe() {
         cluster.cut_off.clear();
         clone.show(3, clone_writes);
         assert!(!clone.sync(&mut cluster, 2).safe);
+        assert_eq!(clone.device.status().in_doubt, clone_writes as u64);
+    }
+}
+
+#[test]
+fn mates_that_have_folded_a_clones_updates_in_a_pact_do_not_make_others_safe() {
+    for clone_writes in [2, 5] {
+        let tuning = Tuning { unfolded_bytes: 0, ..Tuning::default() };
+        let mut cluster = Cluster::running(APP.clone(), 3, tuning);
+        let (mut phone, mut clone) = twins(&mut cluster);
+        cluster.cut_off.insert(2);
+        cluster.run(8000);
+        phone.show(2, 5);
+        phone.sync(&mut cluster, 0);
+        // The third keeper hears its mates again, but their book is too long to reach it.
+        cluster.choked = Some((2, 700));
+        cluster.cut_off.clear();
+        cluster.run(3000);
+        clone.show(3, clone_writes);
+        let session = clone.device.begin_sync().without_downloads();
+        assert!(!clone.finish(&mut cluster, 2, session).safe);
         assert_eq!(clone.device.status().in_doubt, clone_writes as u64);
     }
 }

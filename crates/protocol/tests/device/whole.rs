@@ -112,7 +112,7 @@ fn a_later_batch_counts_and_folds_before_an_earlier_one_and_each_counts_once() {
     cluster.cut_off.insert(0);
     let mut session = phone.device.begin_sync();
     phone.exchange(&mut cluster, 0, &mut session);
-    phone.exchange(&mut cluster, 1, &mut session);
+    phone.send(&mut cluster, 1, &session);
     // The first batch is lost with its only disk.
     cluster.wipe(0);
     assert_eq!([1, 2].map(|campaign| cluster.settled_count(campaign)), [0, 7]);
@@ -120,6 +120,8 @@ fn a_later_batch_counts_and_folds_before_an_earlier_one_and_each_counts_once() {
     (0..3).for_each(|seat| cluster.restart(seat));
     assert_eq!((ledger(&cluster).gaps, ledger(&cluster).unfolded_batches), (1, 0));
 
+    // The phone hears that the second is folded, and must keep the first.
+    phone.exchange(&mut cluster, 1, &mut session);
     phone.drain(&mut cluster, 2);
     assert_eq!([1, 2].map(|campaign| cluster.settled_count(campaign)), [50_000, 7]);
     (0..3).for_each(|seat| cluster.restart(seat));
@@ -154,6 +156,30 @@ fn clones_at_different_keepers_have_each_write_counted_once() {
         let ledger = cluster.edge(seat).status(cluster.now_ms).ledgers.remove(0);
         assert_eq!((ledger.uncounted, ledger.unfolded_batches), (0, 0));
     }
+}
+
+#[test]
+fn no_keeper_folds_a_write_while_its_twin_is_still_on_its_way_to_one() {
+    let (mut cluster, [mut phone, mut clone]) = (Cluster::new(3), clones(1));
+    cluster.cut_off.extend([0, 1]);
+    phone.show_together([SHARED, 10]);
+    clone.show_together((1000..3000).chain([SHARED]));
+    phone.lose_reply(&mut cluster, 0);
+    clone.lose_reply(&mut cluster, 1);
+    // Only the clone's batch is too long to reach the third keeper.
+    cluster.choked = Some((2, 3000));
+    cluster.cut_off.clear();
+    cluster.run(12_000);
+    let status = |cluster: &Cluster, seat| cluster.edge(seat).status(cluster.now_ms);
+    assert_eq!(
+        [0, 1, 2].map(|seat| status(&cluster, seat).ledgers[0].writers),
+        [1; 3],
+        "only the note"
+    );
+    (0..3).for_each(|seat| cluster.restart(seat));
+    cluster.choked = None;
+    assert_eq!([SHARED, 10, 1000].map(|it| cluster.settled_count(it)), [3, 1, 1]);
+    assert!((0..3).all(|seat| status(&cluster, seat).ledgers[0].uncounted == 0));
 }
 
 #[test]

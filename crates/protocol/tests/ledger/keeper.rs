@@ -2,7 +2,7 @@
 
 use crate::model::Ledger;
 
-/// For each of two writers, how many of its updates.
+/// For each of two writers, a bit for each of its updates.
 pub type Marks = [u8; 2];
 
 /// The updates of `writer` above `after`, up to and including `last`.
@@ -79,18 +79,24 @@ pub struct FoldedAnswer {
     pub pledge: Option<Stage>,
 }
 
-/// The total of the updates up to `marks`. Each adds a power of four of its own.
+/// The total of the updates in `marks`. Each adds a power of four of its own.
 pub fn worth(marks: Marks) -> u16 {
-    let digits = (0..marks[0]).chain(3..3 + marks[1]);
-    digits.map(|digit| 1 << (2 * digit)).sum()
+    let updates = marks[0] | marks[1] << 3;
+    (0..6).filter(|digit| updates >> digit & 1 == 1).map(|digit| 1 << (2 * digit)).sum()
 }
 
 pub fn covers(marks: Marks, others: Marks) -> bool {
-    marks[0] >= others[0] && marks[1] >= others[1]
+    join(marks, others) == marks
 }
 
 pub fn join(marks: Marks, others: Marks) -> Marks {
-    [0, 1].map(|at| marks[at].max(others[at]))
+    [0, 1].map(|at| marks[at] | others[at])
+}
+
+impl Batch {
+    pub fn marks(self) -> Marks {
+        [0, 1].map(|at| if at == self.writer { (1 << self.last) - (1 << self.after) } else { 0 })
+    }
 }
 
 impl Keeper {
@@ -146,13 +152,7 @@ impl Keeper {
 
     /// `Book::recount`.
     pub fn applied(&self, ledger: &Ledger) -> Marks {
-        let mut marks = self.folded;
-        for (_, batch) in self.held(ledger) {
-            if batch.after <= marks[batch.writer] {
-                marks[batch.writer] = batch.last.max(marks[batch.writer]);
-            }
-        }
-        marks
+        self.held(ledger).map(|(_, batch)| batch.marks()).fold(self.folded, join)
     }
 
     /// `Book::close`, then `Book::fold`: both follow every event.
@@ -173,12 +173,11 @@ impl Keeper {
         let needed = if ledger.has(Rule::FoldAtThree) { 2 } else { 1 };
         while let Some((bit, batch)) = self.held(ledger).find(|&(bit, batch)| {
             let counted_by = self.mates.iter().filter(|mate| mate.counted & bit != 0).count();
-            let mark = self.folded[batch.writer];
             let has_partners_word =
                 matches!(self.pact, Some((it, Stage::Bound)) if self.mates[it].counted & bit != 0);
-            batch.last <= mark || batch.after <= mark && (counted_by >= needed || has_partners_word)
+            covers(self.folded, batch.marks()) || counted_by >= needed || has_partners_word
         }) {
-            advance(&mut self.folded, &mut self.total, batch.writer, batch.last);
+            advance(&mut self.folded, &mut self.total, batch.marks());
             self.pile &= !bit;
             self.mates.iter_mut().for_each(|mate| mate.counted &= !bit);
         }
@@ -187,13 +186,9 @@ impl Keeper {
     /// `Book::answer`.
     pub fn answer(&self, asker: usize, at_least: Marks, ledger: &Ledger) -> FoldedAnswer {
         let (mut marks, mut total) = (self.folded, self.total);
-        for (_, Batch { writer, after, last }) in self.held(ledger) {
-            if after <= marks[writer] {
-                advance(&mut marks, &mut total, writer, last.min(at_least[writer]));
-            }
-        }
         let applied = self.applied(ledger);
-        let applied = [0, 1].map(|at| if applied[at] > self.folded[at] { applied[at] } else { 0 });
+        advance(&mut marks, &mut total, [0, 1].map(|at| applied[at] & at_least[at]));
+        let applied = [0, 1].map(|at| applied[at] & !self.folded[at]);
         let is_whole = !self.is_in_doubt() || !ledger.has(Rule::PledgeOnlyWhole);
         let pact =
             self.pact.filter(|&(to, stage)| to == asker && stage != Stage::Ending && is_whole);
@@ -242,9 +237,9 @@ impl Keeper {
     }
 }
 
-/// `Slice::add_to`: adds the writer's updates above its mark, up to `last`.
-fn advance(marks: &mut Marks, total: &mut u16, writer: usize, last: u8) {
+/// `Slice::add_to`: adds those of the `updates` that the marks lack.
+fn advance(marks: &mut Marks, total: &mut u16, updates: Marks) {
     let before = worth(*marks);
-    marks[writer] = last.max(marks[writer]);
+    *marks = join(*marks, updates);
     *total += worth(*marks) - before;
 }

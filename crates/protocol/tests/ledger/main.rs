@@ -96,14 +96,13 @@ fn folding_needs_all_three_keepers() {
     breaks(WHOLE, Rule::FoldAtThree, Ledger::new(ONE_BATCH, 0));
 }
 
+/// Since batches count in any order, a keeper that covers its mates gets every batch that it had
+/// answered for. Stale answers then only cost a folded batch its third copy for a while.
 #[test]
-fn a_new_run_must_void_what_the_last_one_said() {
-    breaks(WHOLE, Rule::ForgetOldSession, Ledger::new(IN_SEQUENCE, 1));
-}
-
-#[test]
-fn an_answer_must_echo_the_session() {
-    breaks(WHOLE, Rule::EchoSession, Ledger { delays: true, ..Ledger::new(IN_SEQUENCE, 1) });
+fn an_answer_from_a_run_that_has_ended_loses_nothing() {
+    for rule in [Rule::ForgetOldSession, Rule::EchoSession] {
+        holds(Ledger { delays: true, without: Some(rule), ..Ledger::new(ONE_BATCH, 1) });
+    }
 }
 
 #[test]

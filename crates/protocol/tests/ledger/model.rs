@@ -12,7 +12,7 @@ pub const WHOLE: &str = "a keeper that is whole has counted all that was ever fo
 /// With pacts, a keeper may be left behind, so this takes the place of [`WHOLE`].
 pub const JOINED: &str = "a bound keeper, and any two whole ones, have counted all that was folded";
 pub const MERGES: &str = "of any two folded states, some keeper has counted both";
-pub const EXACT: &str = "folded totals are exactly the updates up to the folded marks";
+pub const EXACT: &str = "folded totals are exactly the updates within the folded marks";
 
 #[derive(Debug)]
 pub struct Ledger {
@@ -103,7 +103,7 @@ impl Ledger {
     fn answers(&self, state: &State, link: Link) -> Vec<Answer> {
         let (asker, mate) = (&state.keepers[link.0], &state.keepers[seat(link)]);
         let applied = mate.applied(self);
-        let counted = asker.held(self).filter(|(_, batch)| batch.last <= applied[batch.writer]);
+        let counted = asker.held(self).filter(|(_, batch)| covers(applied, batch.marks()));
         let counted = counted.filter(|_| mate.gives_evidence_to(reverse(link).1, self));
         let mut answers = Vec::from_iter(counted.map(|(bit, _)| Answer::Have(link, bit)));
         if self.pacts || asker.mates[link.1].cover != Cover::Covered {
@@ -121,6 +121,7 @@ impl Ledger {
         if whole > usize::from(self.pacts) {
             let [first, second] = state.released;
             let disks = (0..=first).flat_map(|first| (0..=second).map(move |it| [first, it]));
+            let disks = disks.filter(|&folded| covers(state.released, folded));
             steps.extend(disks.map(|folded| Step::LoseDisk(keeper, folded)));
         }
     }
@@ -231,7 +232,7 @@ impl Model for Ledger {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for (seat, keeper) in state.keepers.iter().enumerate() {
             let is_new = |&(bit, batch): &(u8, Batch)| {
-                keeper.pile & bit == 0 && keeper.folded[batch.writer] < batch.last
+                keeper.pile & bit == 0 && !covers(keeper.folded, batch.marks())
             };
             steps.extend(self.batches().filter(is_new).map(|(bit, _)| Step::Take(seat, bit)));
             for answer in [0, 1].into_iter().flat_map(|mate| self.answers(state, (seat, mate))) {
@@ -305,7 +306,7 @@ impl Model for Ledger {
                 "all is folded after every fault",
                 |ledger: &Self, state: &State| {
                     let is_done = |keeper: &Keeper| {
-                        ledger.batches.iter().all(|batch| batch.last <= keeper.folded[batch.writer])
+                        ledger.batches.iter().all(|batch| covers(keeper.folded, batch.marks()))
                     };
                     state.faults == ledger.faults && state.keepers.iter().all(is_done)
                 },

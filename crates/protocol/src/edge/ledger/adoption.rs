@@ -82,9 +82,9 @@ pub(in crate::edge) struct FoldedAnswer {
 
 impl Book {
     pub(super) fn ask(&self) -> FoldedAsk {
-        let (ledger, generation) = (self.id, self.generation);
+        let (ledger, generation) = (self.id, self.generation());
         let (digests, mut at_least) =
-            (self.folded_marks.digests(), self.comparison.at_least.clone());
+            (self.folded_marks().digests(), self.comparison.at_least.clone());
         at_least.extend(self.ahead.iter());
         FoldedAsk { ledger, generation, ticket: self.talks.ticket, digests, at_least }
     }
@@ -113,13 +113,13 @@ impl Book {
         cells: &mut Cells,
         io: &mut Io,
     ) -> FoldedAnswer {
-        let digests = self.folded_marks.digests().into_iter().enumerate();
+        let digests = self.folded_marks().digests().into_iter().enumerate();
         let differs: Vec<_> =
             digests.map(|(at, mine)| ask.digests.get(at) != Some(&mine)).collect();
         let is_sent = |writer| differs[Marks::bucket(writer)];
-        let mut marks = Marks::from_iter(self.folded_marks.iter().filter(|it| is_sent(it.0)));
-        let (mut totals, mut doubts) = (self.folded_totals.to_vector(), self.folded_doubts.clone());
-        let mut doubts_by_writer = self.doubts_by_writer.clone();
+        let mut marks = Marks::from_iter(self.folded_marks().iter().filter(|it| is_sent(it.0)));
+        let (mut totals, mut doubts) = (self.folded_totals(), self.folded_doubts().clone());
+        let mut doubts_by_writer = self.doubts_by_writer().clone();
         doubts_by_writer.retain(|&writer, _| is_sent(writer));
         let wanted = Marks::from_iter(ask.at_least.iter().filter(|it| is_sent(it.0)));
         self.each_unfolded(&wanted, pile, cells, io, |writer, slice| {
@@ -143,7 +143,7 @@ impl Book {
             doubts,
             lost_totals: cells.entries(|slot| self.lost_totals.get(slot)),
             doubts_by_writer,
-            applied: self.applied_marks.clone(),
+            applied: self.applied_marks().clone(),
             is_in_doubt: !self.awaited.is_empty(),
             past: self.past,
         }
@@ -176,7 +176,7 @@ impl Book {
         cells: &mut Cells,
         io: &mut Io,
     ) -> Vector<u64> {
-        let mut totals = self.folded_totals.to_vector();
+        let mut totals = self.folded_totals();
         self.each_unfolded(marks, pile, cells, io, |_, slice| slice.add_to(&mut totals));
         totals
     }
@@ -191,7 +191,7 @@ impl Book {
         io: &mut Io,
     ) {
         let is_void = answer.pledge.is_some() && answer.ticket != self.talks.ticket;
-        if answer.generation != self.generation || is_void || !self.must_cover(mate) {
+        if answer.generation != self.generation() || is_void || !self.must_cover(mate) {
             return;
         }
         for (slot, total) in tree.cells.resolve(&answer.lost_totals) {
@@ -258,7 +258,7 @@ impl Book {
         io: &mut Io,
     ) {
         // The ticket tells this run's generations from an earlier run's.
-        if (answer.ticket, answer.generation) == (self.talks.ticket, self.generation)
+        if (answer.ticket, answer.generation) == (self.talks.ticket, self.generation())
             && self.may_adopt_given_up()
             && self.lacks_some_of(answer)
             && self.marks_ahead_of(answer).is_empty()
@@ -271,7 +271,7 @@ impl Book {
 
     fn lacks_some_of(&self, answer: &FoldedAnswer) -> bool {
         // What a new book has counted under the mate's folded stamps may be a clone's.
-        let is_new = !self.is_publishing() && self.folded_marks.is_empty();
+        let is_new = !self.is_publishing() && self.folded_marks().is_empty();
         answer.marks.iter().any(|(writer, span)| is_new || !self.has_counted(writer, span.run()))
     }
 
@@ -284,20 +284,23 @@ impl Book {
         io: &mut Io,
     ) {
         self.leave_behind(self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)));
-        if self.is_publishing() {
+        let mut totals = match self.is_publishing() {
             // It may have published a body that the mate has not counted.
-            *self.folded_totals.settle() = self.totals_at(&answer.marks, pile, &mut tree.cells, io);
-        }
+            true => self.totals_at(&answer.marks, pile, &mut tree.cells, io),
+            false => self.folded_totals(),
+        };
         for (writer, span) in answer.marks.iter() {
             self.add_folded(writer, span);
             self.set_doubts(writer, answer.doubts_by_writer.get(&writer).copied().unwrap_or(0));
         }
-        let (totals, doubts) = (self.folded_totals.settle(), &mut self.folded_doubts);
-        for (ours, theirs) in [(totals, &answer.totals), (doubts, &answer.doubts)] {
+        let mut doubts = self.folded_doubts().clone();
+        for (ours, theirs) in [(&mut totals, &answer.totals), (&mut doubts, &answer.doubts)] {
             for (slot, theirs) in tree.cells.resolve(theirs) {
                 *ours.entry(slot) = theirs.max(ours.get(slot));
             }
         }
+        self.set_folded_totals(totals);
+        self.set_folded_doubts(doubts);
         self.checkpoint(&mut tree.cells, io.disk);
         // If a writer was cloned, the mate may have counted less than this keeper has shown.
         tree.save(io.disk);
@@ -306,7 +309,7 @@ impl Book {
 
     /// The folded spans that a mate's answer does not cover.
     fn marks_ahead_of(&self, answer: &FoldedAnswer) -> Vec<(WriterId, Span)> {
-        Vec::from_iter(self.folded_marks.iter().filter(|&(writer, mine)| {
+        Vec::from_iter(self.folded_marks().iter().filter(|&(writer, mine)| {
             answer.differs.get(Marks::bucket(writer)) != Some(&false)
                 && !answer.marks.covers(writer, mine.run())
         }))
@@ -317,7 +320,7 @@ impl Book {
         self.awaited.extend(&self.mates);
         self.closing.clear();
         self.loosen_pact();
-        self.generation += 1;
+        self.void_answers();
     }
 
     /// Finishes with the mates that are now covered, and says whether there were any.

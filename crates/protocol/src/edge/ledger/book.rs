@@ -45,6 +45,8 @@ use crate::{
 /// The longest that folded batches stay on disk.
 const CHECKPOINT_MS: u64 = 5000;
 
+/// Only this file changes the marks and the folded totals. Each public field is the state of one module
+/// beside it, or is read by all.
 pub(super) struct Book {
     pub id: LedgerId,
     pub mates: Vec<EdgeId>,
@@ -59,14 +61,14 @@ pub(super) struct Book {
     /// The mates that may lack some of the folded part, because it was folded without them.
     pub behind: BTreeSet<EdgeId>,
     pub talks: Talks,
-    pub folded_marks: Marks,
-    pub folded_totals: Totals,
+    folded_marks: Marks,
+    folded_totals: Totals,
     /// If the ledger is sealed. The applied totals then include an old summary's, and the folded do not.
     pub seal: Option<Arc<Seal>>,
     /// What a sealed book has folded without counting it.
-    pub folded_doubts: Vector<u64>,
+    folded_doubts: Vector<u64>,
     /// How many of each writer's folded updates a sealed book has in doubt, unless that is none.
-    pub doubts_by_writer: BTreeMap<WriterId, u64>,
+    doubts_by_writer: BTreeMap<WriterId, u64>,
     /// The folded part is from before the seal, and may yet be given up for a mate's.
     pub is_provisional: bool,
     /// For a sealed book: the greatest total of each cell that it has found to have outlived its writes.
@@ -75,12 +77,12 @@ pub(super) struct Book {
     /// Some updates of its ledger's summary that it has not counted, when it last looked.
     pub lacked: Option<(WriterId, Run)>,
     /// Moves on whenever the folded part changes.
-    pub generation: u64,
+    generation: u64,
     /// The folded spans that some awaited mate is known not to have folded.
     pub ahead: Marks,
     pub closing: BTreeMap<EdgeId, Closing>,
     /// Only the spans with some update that is not folded. They include the folded spans that they touch.
-    pub applied_marks: Marks,
+    applied_marks: Marks,
     /// Of the updates within the applied marks, but for those that are `withheld`.
     pub applied_totals: Totals,
     pub withheld: Withheld,
@@ -88,7 +90,7 @@ pub(super) struct Book {
     pub excesses: Excesses,
     pub held_back: HeldBack,
     pub comparison: Comparison,
-    pub recent: RecentSlices,
+    recent: RecentSlices,
     /// Batches with nothing more to fold, which stay until others that they overlap are folded.
     lingering: BTreeSet<BatchId>,
     unsaved: Unsaved,
@@ -335,6 +337,57 @@ impl Book {
     #[inline]
     pub fn safe_at_least(&self, slot: Slot) -> u64 {
         self.applied_totals.at_least(slot)
+    }
+
+    pub fn folded_marks(&self) -> &Marks {
+        &self.folded_marks
+    }
+
+    pub fn applied_marks(&self) -> &Marks {
+        &self.applied_marks
+    }
+
+    pub fn folded_totals(&self) -> Vector<u64> {
+        self.folded_totals.to_vector()
+    }
+
+    /// For when spans are folded without their batches. [`Self::recount`] must follow.
+    pub fn set_folded_totals(&mut self, totals: Vector<u64>) {
+        *self.folded_totals.settle() = totals;
+    }
+
+    pub fn folded_doubts(&self) -> &Vector<u64> {
+        &self.folded_doubts
+    }
+
+    pub fn set_folded_doubts(&mut self, doubts: Vector<u64>) {
+        self.folded_doubts = doubts;
+    }
+
+    /// Starts from the folded part of a book that this edge had given up, and still has on disk.
+    pub fn inherit(&mut self, old: Self) {
+        (self.folded_marks, self.folded_totals) = (old.folded_marks, old.folded_totals);
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Mates' answers that are on their way no longer count.
+    pub fn void_answers(&mut self) {
+        self.generation += 1;
+    }
+
+    pub fn recent_slice(&self, id: BatchId, runs: &Runs) -> Option<Arc<Slice>> {
+        self.recent.get(id, runs)
+    }
+
+    pub fn forget_old_slices(&mut self, now: Millis) {
+        self.recent.forget_old(now);
+    }
+
+    pub fn doubts_by_writer(&self) -> &BTreeMap<WriterId, u64> {
+        &self.doubts_by_writer
     }
 
     pub fn doubts_of(&self, writer: WriterId) -> u64 {

@@ -57,7 +57,7 @@ impl Book {
         let must_ask = is_new && due.contains(&mate) && self.talks.pursued.contains(&mate);
         if must_ask {
             at_least.extend(ahead.iter().copied());
-            self.generation += 1;
+            self.void_answers();
         }
         must_ask
     }

@@ -90,7 +90,7 @@ impl Ledgers {
             return Err(Refusal::CatchingUp);
         }
         let (mut recorded, mut by_writer) =
-            (book.folded_doubts.clone(), book.doubts_by_writer.clone());
+            (book.folded_doubts().clone(), book.doubts_by_writer().clone());
         for (id, runs) in self.pile.counted(ledger) {
             if let Some(slice) = Slice::load(id, runs, Some(seal), &mut tree.cells, io.disk) {
                 slice.add_doubts_to(&mut recorded);

@@ -365,7 +365,7 @@ impl Book {
                     // Answers from before the roll call's end do not count.
                     all.values_mut().for_each(|it| it.of_mates.clear());
                     self.closing.clear();
-                    self.generation += 1;
+                    self.void_answers();
                     self.talks.pursued.extend(&self.mates);
                     self.plan_comparison();
                 }

@@ -321,7 +321,7 @@ impl Ledgers {
             }
         }
         for book in self.books.values_mut() {
-            book.recent.forget_old(io.now);
+            book.forget_old_slices(io.now);
             if book.is_checkpoint_due(io.now) {
                 book.checkpoint(&mut tree.cells, io.disk);
             }

@@ -87,7 +87,7 @@ impl Ledgers {
     /// Erases the books that enough keepers have, and asks about the others.
     pub(super) fn check_given_up(&mut self, io: &mut Io) {
         for (ledger, mut given_up) in std::mem::take(&mut self.given_up) {
-            let (marks, keepers) = (&given_up.book.folded_marks, self.layout.keepers(ledger));
+            let (marks, keepers) = (given_up.book.folded_marks(), self.layout.keepers(ledger));
             let mut copies = 0;
             for &keeper in keepers {
                 let check = given_up.checks.entry(keeper).or_insert_with(|| Check::new(0, io));

@@ -74,7 +74,8 @@ impl Group {
     }
 
     /// Takes in a batch that starts no earlier than the group, if one batch can stand for both.
-    fn absorb(&mut self, next: Self) -> Result<(), Self> {
+    /// Otherwise gives it back.
+    fn absorb(&mut self, next: Self) -> Option<Self> {
         let (start, len) = ((next.base.seq - self.base.seq) as usize, self.updates.len());
         let shared = len.saturating_sub(start).min(next.updates.len());
         // A device's batch is known by the digest of its body, so only one that it has sent can stand for others.
@@ -99,9 +100,9 @@ impl Group {
             self.edits.extend(next.edits);
             (self.end, self.bytes) = (next.end, self.bytes + next.bytes);
         } else {
-            return Err(next);
+            return Some(next);
         }
-        Ok(())
+        None
     }
 
     /// One of its parts if that has all, or else a new batch.
@@ -195,7 +196,7 @@ impl Ledgers {
         for id in ids {
             let Some(next) = Group::load(id, io.disk) else { continue };
             let rest = match &mut open {
-                Some(group) => group.absorb(next).err(),
+                Some(group) => group.absorb(next),
                 None => Some(next),
             };
             if let Some(closed) = rest.and_then(|next| open.replace(next)) {

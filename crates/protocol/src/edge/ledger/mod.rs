@@ -569,7 +569,7 @@ impl Ledgers {
         let status = |book: &Book| LedgerStatus {
             id: book.id,
             mates: book.mates.to_vec(),
-            writers: book.folded_marks.len(),
+            writers: book.folded_marks().len(),
             unfolded_batches: self.pile.of_ledger(book.id).count(),
             unfolded_bytes: self.pile.weight_bytes(book.id),
             gaps: book.gaps(),

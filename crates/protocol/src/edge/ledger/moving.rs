@@ -47,7 +47,7 @@ impl Ledgers {
             let mut book = Book::new(ledger, mates, io);
             // A seat that comes back starts from what is still on the disk, as an old disk would.
             if let Some(GivenUp { book: old, .. }) = self.given_up.remove(&ledger) {
-                (book.folded_marks, book.folded_totals) = (old.folded_marks, old.folded_totals);
+                book.inherit(old);
             }
             self.take_on(book, Past::Inherited, tree, io);
         }

@@ -232,7 +232,7 @@ impl Book {
                 io.note("keepers_left_behind");
                 self.talks.pursued.insert(mate);
                 self.closing.remove(&mate);
-                self.generation += 1;
+                self.void_answers();
             }
             Word::YouAreBehind(ticket) if !self.talks.pursued.contains(&mate) => {
                 self.say(mate, Word::Covered(ticket), io);

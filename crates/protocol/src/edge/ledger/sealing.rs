@@ -173,8 +173,8 @@ impl Ledgers {
             return Ok(Seals::default());
         }
         let is_empty = book.awaited.is_empty()
-            && book.folded_marks.is_empty()
-            && book.applied_marks.is_empty();
+            && book.folded_marks().is_empty()
+            && book.applied_marks().is_empty();
         // A book that is not publishing may not have heard the totals yet.
         if !(book.is_destroyed() || (anyway || is_empty) && book.is_publishing()) {
             return Err(Refusal::NotDestroyed(ledger));
@@ -259,7 +259,7 @@ impl Book {
     /// Whether its seal names a summary that is not in its folded part.
     pub(super) fn lacks_summary(&self) -> bool {
         self.seal.as_ref().is_some_and(|seal| seal.summary.digest().is_some())
-            && !self.folded_marks.covers(WriterId::of_seal(), TAKEN.run())
+            && !self.folded_marks().covers(WriterId::of_seal(), TAKEN.run())
     }
 
     /// Once the keepers have gone on without the summary, its totals cannot be merged with theirs.
@@ -272,14 +272,14 @@ impl Book {
         let Some(seal) = &self.seal else { return Runs::default() };
         let old = Run { after: 0, last: seal.coverage(writer).all_up_to.seq };
         let taken =
-            self.folded_marks.touching(writer.of_summary(), Run { after: 0, last: u64::MAX });
+            self.folded_marks().touching(writer.of_summary(), Run { after: 0, last: u64::MAX });
         taken.map(Span::run).chain([old]).collect()
     }
 
     /// The writer's mark in the seal's summary, if that tells it apart.
     pub(super) fn summarized_mark(&self, writer: WriterId) -> Option<Mark> {
         let old = self.seal.as_ref()?.coverage(writer).all_up_to;
-        let taken = self.folded_marks.below(writer.of_summary(), 1).end;
+        let taken = self.folded_marks().below(writer.of_summary(), 1).end;
         [old, taken].into_iter().find(|mark| mark.seq > 0)
     }
 
@@ -294,9 +294,9 @@ impl Book {
         for (slot, total) in tree.cells.resolve(&summary.totals) {
             *totals.entry(slot) = total.max(totals.get(slot));
         }
-        *self.folded_totals.settle() = totals;
+        self.set_folded_totals(totals);
         for &(writer, span) in spans {
-            let new = self.folded_marks.lacking(writer, &span.run().into());
+            let new = self.folded_marks().lacking(writer, &span.run().into());
             let known = span.run().len() - new.iter().map(Run::len).sum::<u64>();
             self.set_doubts(writer, self.doubts_of(writer).saturating_sub(known));
             self.add_folded(writer, span);
@@ -325,23 +325,22 @@ impl Book {
             let is_hiding =
                 |(slot, _)| seal.excess(slot) > 0 && cells.combine(slot) == Combine::Sum;
             let may_hide = seal.published.iter().any(is_hiding);
-            for (writer, span) in self.folded_marks.iter() {
+            for (writer, span) in self.folded_marks().iter() {
                 book.add_folded(writer, span);
                 let above = Runs::from(span.run()).without(book.summarized(writer).iter());
                 let above: u64 = above.iter().filter(|_| may_hide).map(Run::len).sum();
                 book.set_doubts(writer, book.doubts_of(writer) + above);
             }
-            let mut sums = self.folded_totals.to_vector();
+            let mut sums = self.folded_totals();
             self.add_summarized(&mut sums, &seal, pile, cells, io.disk);
             for (slot, base) in seal.beside_book() {
                 *sums.entry(slot) = sums.get(slot).saturating_sub(base);
             }
-            for slot in 0..cells.len() as Slot {
-                *book.folded_totals.settle().entry(slot) = match cells.combine(slot) {
-                    Combine::Sum => sums.get(slot),
-                    Combine::Max => self.folded_totals.settle().get(slot),
-                };
+            let folded = self.folded_totals();
+            for slot in (0..cells.len() as Slot).filter(|&it| cells.combine(it) == Combine::Max) {
+                *sums.entry(slot) = folded.get(slot);
             }
+            book.set_folded_totals(sums);
         }
         book
     }

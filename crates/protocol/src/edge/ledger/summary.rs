@@ -127,8 +127,9 @@ impl Summary {
 impl Book {
     /// All that it has counted, as spans that do not overlap.
     pub(super) fn counted_marks(&self) -> impl Iterator<Item = (WriterId, Span)> {
-        let is_whole = |&(writer, span): &(_, Span)| !self.applied_marks.covers(writer, span.run());
-        self.folded_marks.iter().filter(is_whole).chain(self.applied_marks.iter())
+        let is_whole =
+            |&(writer, span): &(_, Span)| !self.applied_marks().covers(writer, span.run());
+        self.folded_marks().iter().filter(is_whole).chain(self.applied_marks().iter())
     }
 
     pub(super) fn counted_updates(&self) -> u128 {
@@ -137,8 +138,7 @@ impl Book {
 
     /// A seal's totals reach every edge at once, so they must count no batch that could still be lost.
     pub(super) fn summarize_folded(&self, cells: &mut Cells) -> Summary {
-        let (marks, totals) =
-            (Vec::from_iter(self.folded_marks.iter()), self.folded_totals.to_vector());
+        let (marks, totals) = (Vec::from_iter(self.folded_marks().iter()), self.folded_totals());
         Summary {
             updates: marks.iter().map(|(_, span)| u128::from(span.run().len())).sum(),
             totals: cells.entries(|slot| totals.get(slot)),

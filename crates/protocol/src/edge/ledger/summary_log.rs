@@ -109,12 +109,12 @@ impl Sending {
 impl Book {
     fn next_summary_page(&mut self, page_bytes: usize, cells: &mut Cells) -> SummaryPage {
         let Position { log, number: follows, buckets: listed } = self.sending.acknowledged;
-        let spans = self.folded_marks.len() + self.applied_marks.len();
+        let spans = self.folded_marks().len() + self.applied_marks().len();
         let step = Marks::BUCKETS.saturating_mul(page_bytes) / (spans * SPAN_BYTES).max(1);
         let buckets = Marks::BUCKETS.min(listed.saturating_add(step.max(1)));
         // Applied spans come last, since they extend folded ones.
         let mut marks = Vec::new();
-        for all in [&self.folded_marks, &self.applied_marks] {
+        for all in [self.folded_marks(), self.applied_marks()] {
             if listed < buckets {
                 marks.extend(
                     all.iter().filter(|it| (listed..buckets).contains(&Marks::bucket(it.0))),
@@ -143,7 +143,7 @@ impl Ledgers {
     pub fn send_summaries(&mut self, neighbours: &Neighbours, tree: &mut Tree, io: &mut Io) {
         let round_bytes = self.tuning.log_bytes.div_ceil(256);
         for book in self.books.values_mut().filter(|book| book.past == Past::Known) {
-            let sending = &mut book.sending;
+            let (folded_spans, sending) = (book.folded_marks().len(), &mut book.sending);
             sending.owed_bytes = sending.owed_bytes.saturating_sub(round_bytes);
             let contacts = neighbours.siblings.iter().filter_map(|sibling| sibling.contact);
             let outsiders = Vec::from_iter(contacts.filter(|edge| !book.mates.contains(edge)));
@@ -162,7 +162,7 @@ impl Ledgers {
             {
                 continue;
             }
-            let is_long = is_listed && sending.spans_sent > 2 * book.folded_marks.len() + 256;
+            let is_long = is_listed && sending.spans_sent > 2 * folded_spans + 256;
             if is_long || sending.holder != Some(holder) {
                 sending.restart();
                 (sending.holder, sending.acknowledged.log) = (Some(holder), io.links.nonce());

@@ -240,9 +240,9 @@ impl Ledgers {
             self.has_released = true;
         }
         let Some(book) = self.books.get_mut(&id.ledger) else { return };
-        if let Some(slice) = book.withheld.release_shown(id, |runs| {
-            book.recent.get(id, runs).or_else(|| load(runs, book.seal.as_deref(), disk))
-        }) {
+        let recent = book.withheld.shown.get(&id).and_then(|runs| book.recent_slice(id, runs));
+        let slice = |runs: &Runs| recent.or_else(|| load(runs, book.seal.as_deref(), disk));
+        if let Some(slice) = book.withheld.release_shown(id, slice) {
             // The tree has it already, so the totals that later batches build on must have it too.
             book.applied_totals.add(slice);
             book.applied_totals.settle();
