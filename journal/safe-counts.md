@@ -1,5 +1,7 @@
 # Which counts a phone is sent, and what a carrier may count
 
+**Overturned in part** by [only-keepers-count](only-keepers-count.md): carriers no longer count.
+
 Follows [counting-less.md](counting-less.md) and [tree-of-totals.md](tree-of-totals.md). All figures are ours. They come from debug builds on a machine
 with more work than cores, where like runs differed by a fifth.
 

@@ -116,6 +116,8 @@ ordinary kill to matter more than a kill, two backups around it and two restores
 
 ## A mark for each prepared write
 
+**Overturned** by [only-keepers-count](only-keepers-count.md#a-cut-off-edges-backlog): prepared writes now share a writer.
+
 A prepared increment takes a writer of its own, because a stamp that is never committed would block all after it. Its mark cannot expire, since a stamp may be
 committed at any time. Ranges of used numbers would be smaller, but each abandoned stamp splits one, so they are no bound. We left it, and
 [docs/scale.md](figures/scale.md#bytes-for-each-phone) gives the cost.

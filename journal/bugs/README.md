@@ -10,7 +10,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`backup` refused its own unfinished folder, and any cluster whose seats were moving](backup-refused.md)
 - [A cap once seemed to take 32 s to spread among 1,000 edges](cap-lag-of-32-s.md)
 - [A carrier showed a batch that its keepers would never count](carried-batch-behind-a-gap.md)
-- [Open: keepers overlook a carrier's lost sum while other ledgers count](carriers-lost-sum.md)
+- [Keepers overlook a carrier's lost sum while other ledgers count](carriers-lost-sum.md)
 - [`check` and `apply` passed mistakes in silence](check-was-silent.md)
 - [A wiped edge waited for data that only makes downloads smaller](checkpoints-delay-catching-up.md)
 - [Two SQL files with one id for two variables would have mixed their data](clashing-ids.md)

@@ -1,4 +1,6 @@
-# Open: keepers overlook a carrier's lost sum while other ledgers count
+# Keepers overlook a carrier's lost sum while other ledgers count
+
+**Overturned** by [only-keepers-count](../only-keepers-count.md): carriers no longer count, and what this entry leaves open about them is closed.
 
 **How it showed.** In seed 97510921 of `driftwood-lab sim --double-losses --slow-links`, four safe adds of 1 took a count from 19 to 20. We logged each edge's totals and excesses for the key.
 

@@ -1,5 +1,7 @@
 # Two bodies under one stamp left a total that hid later counts
 
+**Overturned** by [only-keepers-count](../only-keepers-count.md): carriers no longer count, and what this entry leaves open about them is closed.
+
 **How it showed.** In a partition a phone sent one stamp twice: 1,000 for a key to an edge that only carried it, and something else to a keeper. After the heal every edge showed 1,000.
 An honest phone added 7, and was told that it was safe. The count stayed 1,000. A phone that is cloned with its witness could do the same with no ill will.
 

@@ -1,5 +1,7 @@
 # A keeper with an empty book hid the writes around it
 
+**Overturned** by [only-keepers-count](../only-keepers-count.md): carriers no longer count, and what this entry leaves open about them is closed.
+
 **How it showed.** An independent check retired an edge during a partition. On one side, the only keeper of a ledger was the edge that was taking over the seat. A phone's batch was called safe there and not counted,
 and other phones were called current with an ad that it had capped. A script showed the same beside a wiped keeper. And a new edge that was cut off during `cluster grow` did not show its own adds. Nothing was lost, and all ended on healing.
 

@@ -1,5 +1,7 @@
 # A clone's add counted twice at a keeper that had just lost its disk
 
+**Overturned** by [only-keepers-count](../only-keepers-count.md): carriers no longer count, and what this entry leaves open about them is closed.
+
 **How it showed.** Seed 60500193 of `driftwood-lab sim --changes --upgrades` showed a count of 10 where 6 had been written.
 
 **Cause.** A phone and its clone used one stamp. The keepers counted one body, and a carrier had shown the other, with an add of 5. The carrier [made up the difference](forked-stamp.md), as a batch of its own.

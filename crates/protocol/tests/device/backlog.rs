@@ -100,9 +100,9 @@ fn a_clones_longer_batch_does_not_replace_what_is_counted_under_its_stamps() {
     let (mut cluster, mut phone) = (cut_off(3, 0), Phone::new("honest"));
     phone.show(9, 1);
     let mut clone = phone.copy(true);
-    phone.show(7, 5);
+    (0..5).for_each(|_| _ = phone.show(7, 1));
     phone.sync(&mut cluster, 0);
-    clone.show(8, 6);
+    (0..6).for_each(|_| _ = clone.show(8, 1));
     clone.sync(&mut cluster, 0);
     assert_eq!(held(&mut cluster, 0), 2);
     assert_eq!(cluster.settled_count(7), 5);

@@ -62,6 +62,30 @@ fn stamps_with_different_priors_add_up_and_show_once_across_restarts() -> Result
 }
 
 #[test]
+fn a_keeper_that_has_heard_a_total_without_its_batches_shows_its_own_adds_on_top() -> Result<()> {
+    let mut world = settled(6)?;
+    let routes = world.isolate(C);
+    world.write_over_http(A, "impressions", TallyOp::Add(100))?;
+    world.run_for(3000)?;
+    world.network.drops_batches = true;
+    world.network.mend(&routes);
+    world.run_for(10_000)?;
+    let routes = world.isolate(C);
+    let counted = world.status(C).ledgers[0].writers;
+    assert_eq!((world.shown(C)?, counted), (100, 0), "the script has gone astray");
+    world.write_over_http(C, "impressions", TallyOp::Add(5))?;
+    assert_eq!(world.shown(C)?, 105);
+    for count in [106, 107] {
+        let stamp = world.prepare_add(C, 1)?;
+        world.commit(C, &stamp)?;
+        assert_eq!(world.shown(C)?, count);
+    }
+    world.network.drops_batches = false;
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
 fn an_edge_with_no_ledger_shows_each_of_its_adds() -> Result<()> {
     let mut world = unhealed(3)?;
     // No newcomer is given a ledger until both run.
@@ -133,6 +157,7 @@ fn edges_agree_on_a_stamp_whose_prior_has_lost_every_copy() -> Result<()> {
     for edge in [A, B, C, D, E, F] {
         assert_eq!(world.shown(edge)?, 111);
     }
+    assert_eq!(world.sent_level(F, "impressions")?, 111);
     Ok(())
 }
 

@@ -10,8 +10,6 @@
 
 use std::{collections::BTreeMap, ops::RangeBounds, sync::Arc};
 
-use driftwood_flow::Combine;
-
 use super::{
     Ledgers,
     past::Past,
@@ -178,8 +176,9 @@ impl Ledgers {
     #[inline]
     pub fn safe_total(&self, slot: Slot, tree: &Tree) -> u64 {
         if self.former.shown_total(slot) > 0 {
-            // It is among the totals that pass for heard.
-            return self.less_withheld(tree.total_at(slot), slot, tree);
+            // It may be among the totals that pass for heard, or not, so it cannot be taken out of them.
+            // Devices keep what they were sent before.
+            return 0;
         }
         if self.books.values().all(|book| book.withheld.shown_total(slot) == 0) {
             return tree.total_at(slot);
@@ -196,16 +195,6 @@ impl Ledgers {
             if withheld == 0 || is_heard { leaf } else { safe }
         });
         own.fold(tree.heard_total(slot), |sum, own| combine.apply(sum, own))
-    }
-
-    /// The part of a `total` in the tree that is sure to be safe. A maximum cannot be taken apart.
-    fn less_withheld(&self, total: u64, slot: Slot, tree: &Tree) -> u64 {
-        let all = self.books.values().map(|book| &book.withheld).chain([&self.former]);
-        let withheld = all.map(|it| it.shown_total(slot)).fold(0, u64::saturating_add);
-        match tree.cells.combine(slot) {
-            Combine::Max if withheld > 0 => 0,
-            _ => total.saturating_sub(withheld),
-        }
     }
 
     /// Whether devices are not yet sent all that has been counted of this batch's updates. A lone
