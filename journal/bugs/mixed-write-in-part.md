@@ -19,4 +19,7 @@ An answer to an edge that catches up always did.
 
 **What stays.** Other edges may show the adds at another moment than the edits. To change that, every report of totals would wait for edits.
 
+Two lost disks can still part a write: 24 of 700 histories of `--double-losses` did so, before the simulator excused it. In the one that we traced, a phone had been given the edit and brought it back. From the code, an edge that was only
+sent the batch to carry also passes the edit on at once. We did not make such an edge wait, since each stand-in would then look for another.
+
 **Tests.** `sim/src/scripts/whole.rs`. Random histories now have such writes, and must end with each whole or absent.

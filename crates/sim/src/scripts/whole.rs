@@ -85,3 +85,26 @@ fn the_merged_backlog_of_a_cut_off_edge_keeps_each_write_whole() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the edits have outlived the add")]
+fn known_issue_a_phone_brings_back_only_the_edits_of_a_write_whose_two_disks_are_lost() {
+    let story = || {
+        let mut world = settled(3)?;
+        let routes = world.isolate(C);
+        let add = world.tally_write((relation("impressions"), 0, TallyOp::Add(1)));
+        let writes = vec![world.insert_tracer(), add];
+        world.write_together_at(A, writes, false);
+        world.run_for(2000)?;
+        world.sync(0, A)?;
+        world.run_for(1000)?;
+        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+        world.network.mend(&routes);
+        for _ in 0..3 {
+            world.run_for(10_000)?;
+            world.sync(0, C)?;
+        }
+        world.parts_at(C)
+    };
+    assert_ne!(story().unwrap(), (1, 0), "the edits have outlived the add");
+}
