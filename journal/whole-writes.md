@@ -48,6 +48,18 @@ Only devices' batches have a digest, so stamps and read tokens keep their form. 
 
 A keeper whose book is new keeps none of its own totals when it adopts a mate's: it has shown nothing, and what it has counted may be a late twin.
 
+## What it costs
+
+Three edges in one process, on storage in memory, took 9,000 batches of 5,000 adds with skewed keys, and folded them. The figures are microseconds of CPU for a batch, at all three together,
+in three alternate runs of the tests' optimised build on a heavily loaded machine.
+
+| Change | Before | After |
+|---|---|---|
+| Marks as spans | 399, 380, 354 | 419, 308, 371 |
+| Twins | 350, 339, 385 | 401, 368, 359 |
+
+The first is lost in the noise. The second may be 5%. A device's batch id is also 16 bytes longer between edges. And a mate must now be sent each of a device's overlapping batches, though it has counted their stamps.
+
 ## What stays
 
 A keeper that was left out of a pact, or runs on an old disk, may show a twin whose stamps its mates have folded. It cannot be added to their totals, because in another history it is the very write that they folded, and their books are the same
