@@ -1,5 +1,7 @@
 # Excusing a lost write by what the disks held
 
+*Which lost writes may leave a total behind is now [judged by three disks](judging-the-guarantee.md).*
+
 **Overturns** the simulator's first rule, that a write is excused by the number of disks lost after it. All figures are ours.
 
 ## The problem
