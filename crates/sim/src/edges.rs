@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use driftwood_protocol::{
-    Charter, Edge, EdgeId, Millis, Outage, Output, Refusal, RelayKeys, Request, RequestId,
-    Response, Start, Storage, VersionId,
+    Charter, Edge, EdgeId, LedgerStatus, Millis, Outage, Output, Refusal, RelayKeys, Request,
+    RequestId, Response, Start, Storage, VersionId,
 };
 use rand::RngExt;
 
@@ -61,8 +61,8 @@ pub(super) struct EdgeNode {
     pub has_first_files: bool,
     /// It was a cluster of one at its last commit, on this disk. A real edge notes that in a file.
     pub is_noted_alone: bool,
-    /// At its last commit it had a pact, or a ledger with fewer than three keepers.
-    pub may_fold_short: bool,
+    /// Its books that had a pact or fewer than three keepers, at its last commit.
+    pub short_books: Vec<LedgerStatus>,
     /// How often its disk has been replaced.
     pub losses: u32,
     /// What it has called safe, on any of its disks.
@@ -253,7 +253,7 @@ impl World {
                 self.note_commit(id, &before)?;
                 if has_written || is_starting {
                     self.check_edge(id)?;
-                } else if self.node(id).may_fold_short {
+                } else if !self.node(id).short_books.is_empty() {
                     // A fold needs no write.
                     self.note_left_out(id);
                 }

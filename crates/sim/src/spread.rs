@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use driftwood_lattice::{Lane, Level};
-use driftwood_protocol::{Cell, Edge, EdgeId, LedgerStatus, Stage};
+use driftwood_protocol::{Cell, Edge, EdgeId, Stage};
 
 use super::{
     edges::{EdgeNode, Process},
@@ -74,16 +74,16 @@ impl World {
     /// Notes the adds that `seat` has folded with fewer than three keepers. A pact alone excuses
     /// nothing: it is in force long before its keepers fold by themselves.
     pub fn note_left_out(&mut self, seat: EdgeId) {
-        let EdgeNode { process: Some(Process { edge, .. }), may_fold_short, .. } =
+        let EdgeNode { process: Some(Process { edge, .. }), short_books, .. } =
             &mut self.edges[usize::from(seat.0)]
         else {
             return;
         };
-        let books = edge.status(0).ledgers;
-        let is_short =
-            |book: &&LedgerStatus| book.partner.is_some() || 1 + book.mates.len() < DISKS;
-        *may_fold_short = books.iter().any(|book| is_short(&book));
-        for book in books.iter().filter(is_short) {
+        let mut books = edge.status(0).ledgers;
+        books.retain(|book| book.partner.is_some() || 1 + book.mates.len() < DISKS);
+        // It may have folded, and then heard of a new layout or ended its pact, in one transaction.
+        let before = std::mem::replace(short_books, books);
+        for book in before.iter().chain(&*short_books) {
             let left_out = DISKS - (1 + book.mates.len()).min(2);
             for claim in &mut self.record.claims {
                 let Some(stamp) = claim.stamp().filter(|it| it.ledger == book.id) else { continue };
