@@ -143,7 +143,8 @@ impl Ledgers {
     pub fn send_summaries(&mut self, neighbours: &Neighbours, tree: &mut Tree, io: &mut Io) {
         let round_bytes = self.tuning.log_bytes.div_ceil(256);
         for book in self.books.values_mut().filter(|book| book.past == Past::Known) {
-            let (folded_spans, sending) = (book.folded_marks().len(), &mut book.sending);
+            let spans = book.folded_marks().len() + book.applied_marks().len();
+            let sending = &mut book.sending;
             sending.owed_bytes = sending.owed_bytes.saturating_sub(round_bytes);
             let contacts = neighbours.siblings.iter().filter_map(|sibling| sibling.contact);
             let outsiders = Vec::from_iter(contacts.filter(|edge| !book.mates.contains(edge)));
@@ -162,7 +163,7 @@ impl Ledgers {
             {
                 continue;
             }
-            let is_long = is_listed && sending.spans_sent > 2 * folded_spans + 256;
+            let is_long = is_listed && sending.spans_sent > 2 * spans + 256;
             if is_long || sending.holder != Some(holder) {
                 sending.restart();
                 (sending.holder, sending.acknowledged.log) = (Some(holder), io.links.nonce());
