@@ -270,7 +270,7 @@ mod tests {
     use driftwood_lattice::Lane;
 
     use super::*;
-    use crate::{Cell, MemoryStorage, Update};
+    use crate::{Cell, Mark, MemoryStorage, Standing, Update};
 
     #[test]
     fn a_device_that_returns_to_its_first_home_takes_a_new_writer_there() {
@@ -288,5 +288,20 @@ mod tests {
             [1, 2, 3].map(|it| outbox.stage(WriteId(it))),
             [Stage::Saved, Stage::Folded, Stage::Saved]
         );
+    }
+
+    /// An old summary's marks are not the book's, so only its own hash can show this.
+    #[test]
+    fn a_summary_with_other_updates_under_its_stamps_shows_a_device_that_it_is_a_clone() {
+        let (mut outbox, disk) = (Outbox::default(), &mut MemoryStorage::default());
+        let cell = Cell { tally: RelationId(1), lane: Lane::Up, key: 1.into() };
+        let [own, twins] = [1, 2].map(|amount| Update { cell: cell.clone(), amount });
+        let writes = Writes { updates: vec![own], continued: vec![false] };
+        outbox.append(disk, LedgerId(0), 7, &writes).unwrap();
+        let summarized = Some(Mark::default().after(&twins));
+        let standing = Some(Standing { summarized, ..Standing::default() });
+        let receipt = Receipt { safe: true, standing, ..Receipt::default() };
+        outbox.note(disk, outbox.streams[0].nonce, (0, 1), receipt, std::iter::empty()).unwrap();
+        assert_eq!((outbox.forks, outbox.stage(WriteId(1))), (1, Stage::InDoubt));
     }
 }
