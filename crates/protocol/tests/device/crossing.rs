@@ -104,6 +104,16 @@ fn beyond_the_bound_a_phone_keeps_its_list_and_is_not_current_until_the_sides_me
     assert_eq!((closed.1, open.1), (vec![0], vec![0, 2]));
 }
 
+/// The two histories above both end without item 1, so they do not excuse keeping that.
+#[test]
+#[should_panic(expected = "the removal has not arrived")]
+fn known_issue_beyond_the_bound_a_phone_keeps_a_row_that_its_edge_has_removed() {
+    let (mut scene, mut visitor) = apart(Tuning { relay_bytes: 0, ..Tuning::default() });
+    scene.write(2, Write::Table(delete("items", 1)));
+    visitor.phone.sync(&mut scene.cluster, 2);
+    assert_eq!(visitor.rows()[0].len(), 1, "the removal has not arrived");
+}
+
 #[test]
 #[should_panic(expected = "the removal has not arrived")]
 fn known_issue_a_phone_that_has_met_an_edit_under_a_new_file_keeps_its_list_across_a_partition() {

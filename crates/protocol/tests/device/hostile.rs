@@ -331,8 +331,61 @@ fn a_second_body_at_a_carrier_hides_nothing_whichever_keeper_is_wiped_as_the_spl
         cluster.apart.clear();
         cluster.run(later_ms);
         cluster.wipe(keeper);
-        assert_eq!(cluster.settled_count(8), 1000);
+        // The carrier's body is sent again, to the keeper that has forgotten the other.
+        cluster.try_ask(keeper, sync([upload(1, 0, "impressions", [(7, 1000)])])).unwrap();
+        let [second, first] = [7, 8].map(|key| cluster.settled_count(key));
+        assert_eq!([second, first], [0, 1000]);
         assert_an_honest_add_shows(&mut cluster, 0);
+    }
+}
+
+#[test]
+fn a_carried_batch_that_a_pact_has_folded_counts_once_though_the_third_keeper_is_sent_it() {
+    let story = || sync([upload(1, 0, "impressions", [(7, 1000)])]);
+    for split_ms in [5000, 5700, 6400] {
+        let mut cluster =
+            Cluster::running(APP.clone(), 9, Tuning { unfolded_bytes: 0, ..Tuning::default() });
+        cluster.apart.extend([0, 1, 2]);
+        cluster.cut_off.insert(2);
+        cluster.run(4000);
+        cluster.try_ask(3, story()).unwrap();
+        cluster.run(split_ms);
+        // Two keepers fold the batch in a pact. Then the carrier reaches only the third.
+        cluster.apart.clear();
+        while cluster.edge(3).carried_ledgers().count() > 0 {
+            assert!(cluster.now_ms < 100_000, "the script has gone astray");
+            cluster.run(1);
+        }
+        cluster.apart.extend([0, 1]);
+        cluster.cut_off = (4..9).collect();
+        cluster.run(20_000);
+        cluster.try_ask(2, story()).unwrap();
+        assert_eq!(cluster.settled_count(7), 1000, "it counts twice");
+    }
+}
+
+#[test]
+fn adds_at_the_one_keeper_that_has_met_a_second_body_hide_no_later_count_even_if_it_is_lost() {
+    for is_lost in [false, true] {
+        let mut cluster =
+            Cluster::running(APP.clone(), 9, Tuning { unfolded_bytes: 0, ..Tuning::default() });
+        cluster.apart.extend([0, 1, 2]);
+        cluster.run(4000);
+        for (seat, key) in [(0, 8), (3, 7)] {
+            cluster.try_ask(seat, sync([upload(1, 0, "impressions", [(key, 1000)])])).unwrap();
+        }
+        cluster.run(5000);
+        // Keeper 0 meets the carrier, while its mates are apart from both.
+        cluster.apart.remove(&0);
+        cluster.run(30_000);
+        for seat in [0, 1] {
+            cluster.try_ask(seat, sync([upload(2, 0, "impressions", [(7, 30)])])).unwrap();
+        }
+        cluster.run(10_000);
+        if is_lost {
+            cluster.wipe(0);
+        }
+        assert_an_honest_add_shows(&mut cluster, 30);
     }
 }
 
@@ -545,6 +598,7 @@ fn a_clones_write_is_whole_or_absent_if_two_keepers_have_different_bodies() {
     let mut cluster = Cluster::new(6);
     cluster.ask_at_once([(0, twins_write(100, 5)), (1, twins_write(101, 6))]);
     assert_whole_or_absent(&mut cluster, 0, &[(100, 5), (101, 6)]);
+    assert_eq!(cluster.settled_count(7), 11, "each was the first at a keeper");
 }
 
 #[test]
@@ -557,6 +611,7 @@ fn a_clones_write_is_whole_or_absent_if_only_a_carrier_has_its_body() {
     cluster.try_ask(3, twins_write(100, 5)).unwrap();
     cluster.run(5000);
     assert_whole_or_absent(&mut cluster, 20, &[(100, 5)]);
+    assert_eq!([8, 9, 100].map(|key| cluster.settled_count(key)), [1, 1, 0]);
 }
 
 #[test]
@@ -565,6 +620,7 @@ fn a_clones_write_is_whole_or_absent_if_its_twins_mark_is_in_the_middle_of_it() 
     cluster.try_ask(0, sync([upload(1, 0, "impressions", [(8, 1)])])).unwrap();
     cluster.try_ask(0, twins_write(100, 5)).unwrap();
     assert_whole_or_absent(&mut cluster, 0, &[(100, 5)]);
+    assert_eq!([8, 100].map(|key| cluster.settled_count(key)), [1, 0]);
 }
 
 #[test]

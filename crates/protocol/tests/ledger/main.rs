@@ -100,8 +100,8 @@ fn folding_needs_all_three_keepers() {
 /// answered for. Stale answers then only cost a folded batch its third copy for a while.
 #[test]
 fn an_answer_from_a_run_that_has_ended_loses_nothing() {
-    for rule in [Rule::ForgetOldSession, Rule::EchoSession] {
-        holds(Ledger { delays: true, without: Some(rule), ..Ledger::new(ONE_BATCH, 1) });
+    for (rule, delays) in [(Rule::ForgetOldSession, false), (Rule::EchoSession, true)] {
+        holds(Ledger { delays, without: Some(rule), ..Ledger::new(IN_SEQUENCE, 1) });
     }
 }
 

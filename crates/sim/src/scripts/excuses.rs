@@ -137,6 +137,7 @@ fn the_copies_of_a_stamp_do_not_make_a_forks_write_under_it_safe() -> Result<()>
     world.network.mend(&routes);
     let shared = Some(Excuse::SharesStamp);
     assert_eq!(world.excuses()?, [None, shared, shared]);
+    assert_eq!(world.phones[2].device.status().in_doubt, 1);
     Ok(())
 }
 

@@ -247,7 +247,7 @@ fn a_clones_add_that_a_carrier_held_counts_at_most_once_whenever_a_keeper_is_wip
         world.run_for(250 * phase)?;
         world.wipe(A);
         world.heal_and_judge()?;
-        assert!([11, 101].contains(&world.last_impressions(A)));
+        assert_eq!(world.last_impressions(A), 11);
         Ok(())
     })
 }
@@ -406,10 +406,7 @@ fn what_a_seal_leaves_out_hides_no_safe_add_to_another_ledger() {
         world.sync_often(1, D)?;
         let (stage, count) =
             (world.phones[1].device.stage(write), world.read_level(D, "impressions")?);
-        assert!(
-            stage == Stage::InDoubt || [10, 110].contains(&count),
-            "a safe add is hidden: {count}"
-        );
+        assert_eq!((stage, count), (Stage::Folded, 110), "a safe add is hidden");
         anyhow::Ok(())
     };
     (0..12).into_par_iter().try_for_each(story).unwrap();
