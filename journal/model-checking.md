@@ -46,7 +46,7 @@ Since then a keeper in doubt gives no evidence, so these counts are now a fifth 
 
 The second rule is new: see [simulation.md](simulation.md). Both session rules look idle at first,
 because a wiped keeper also waits for all that its mates have counted. They are needed for a batch that
-a mate holds but has not counted, since it came early.
+a mate holds but has not counted, since it came early. **Overturned:** batches now [count in any order](whole-writes.md), and the model holds without either session rule.
 
 ## What is abstracted
 
