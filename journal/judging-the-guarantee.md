@@ -47,7 +47,13 @@ The rest is spread thinly over the edges' own code, so it would take shorter his
 | `58ff873`, lenient to pacts | 40000; 500 of four kinds. 0; 400 of `--forks` | None |
 | `6127116` | 2000; 150 of four kinds. The tests' seeds | Six of the tests' seeds: a write's edits outlived the two disks of its adds, which the promises allow |
 | `fafb10a` | 50000; 100 of each kind. The tests' seeds | 4 of `--changes`: a cluster that shrank to two edges, which the judge had not allowed its two disks |
-SWEEPS
+| `d7772cdd` | 60000; 250 of six kinds | 60026 of `--changes`: a phone was sent a total less what was withheld, which is no sum of writes. That subtraction is gone, and the seed passes |
+| `2b29023d` | 70000; 400 of `--changes`. 80000; 70 of each pair | **80035 of `--absences --slow-links`, which is open:** see below |
+| The same | 77310013 of `--changes --upgrades`, from another sweep | A lone keeper folded and heard of its new mates in one transaction, so the judge never saw it alone. It now remembers the books of the commit before |
+| The same, with that | 90000; 300 of each kind | None |
+
+**Open.** In 80035 a carrier still held 11 batches 30 s after healing, on links of 10 KB/s. Two keepers had not folded them when it last asked, at 21 s, and it had not asked again. Given 90 s, the history passes. The limit is unchanged.
+The sweep of 20,000 of each kind and 5,000 of each pair is not among these.
 
 ## The independent check
 
@@ -59,4 +65,5 @@ Before the barrier (`5451543`), seeds 1 and 2 of `--disks 2` failed `all_or_none
 Seed 3 was a false alarm. A phone that was reset lost rows whose two disks were gone, and `nothing_vanishes` now allows just those.
 
 That carriers no longer count phones' batches needed no new excuse: the judge never asked a side without a keeper to count them, and a sync that is not current is no refusal.
-INDEP
+
+At `d7772cdd`, seeds 11 to 14 of `--disks 2` passed, with 6 to 23 safe writes excused in each. So did 15 of `--mix phones`, and 16. `--doctor` caught all 29 lies in 16. In a history of `--disks 2` it caught 28: `current_is_right` is still left out from a second lost disk until the next agreement.
