@@ -44,9 +44,16 @@ Old summaries cannot be merged, since they name writers by parts of their ids. T
 `ledger doubts` went by the seal alone, so it missed what an old disk's totals hid later. A sealed book now keeps the greatest lost total of each key, and mates copy that. The report lists all that was added to such a key since the summary,
 and the writers that have notes. That includes updates which were called safe before the disk turned up: they are hidden too, and `missing_max` would be false without them.
 
+## At 280,000 writers
+
+The test of 20,000 writers was run with 280,000, in one thread, in memory, on a busy machine and in the development build. Every count was exact, nothing was in doubt, and the seal stayed under 100 bytes.
+The three keepers together took 4.0 and 5.5 s to take up the seal. So each stops for over a second, once, while it writes two marks for each writer. A page of `ledger doubts` took 0.5 s, since it looks up each writer's note.
+An edge that catches up gets a summary in one answer, as it gets a mate's book. Neither is in pages yet. The bytes that pages take under real load have only been calculated.
+
 ## What went wrong
 
 - **A write of two adds was called folded, though a total hid the first** (seed 31000131 of `--seals`). A game knows a write by its last update, and doubt was by update. It is now by write.
 - **A live keeper's seal published a write that only its own disk had.** That was harmless while the charter had its mark too. A keeper's own summary is now only its folded state.
 - **A keeper without the summary listed a live book's whole count as in doubt,** since it took the seal's totals to stand above nothing. Keys are now listed only for the reasons that phones are given.
+- **A seed with a stamp on top of the lost total failed** (31000169 of `--seals --slow-links`, before totals waited for three disks). The total was found only after adds under it had been called safe. It was not traced further, and 8,300 later histories had no failure.
 - **A guard was needless.** It kept a keeper that was still being sent the summary from calling anything safe. But to such a keeper the seal's totals are an excess, and the search already holds back what lies under them.
