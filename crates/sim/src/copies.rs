@@ -125,10 +125,6 @@ impl UpdateStamp {
 }
 
 impl Copies {
-    pub fn died_with_two_disks(&self) -> bool {
-        self.is_destroyed && self.lost_at.len() >= 2
-    }
-
     fn due_for_safe(&self) -> usize {
         if self.was_alone { 1 } else { 2 }
     }

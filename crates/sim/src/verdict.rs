@@ -288,12 +288,7 @@ impl World {
             _ => None,
         };
         for write in self.record.claims.chunk_by(|one, next| one.write == next.write) {
-            // Edits spread by themselves once two disks have the write, so they may outlive both.
-            let has_edits = write.iter().any(|it| matches!(it.name, Some(Name::Edit(_))));
-            let may_be_missed =
-                |it: &&Claim| has_edits && it.stamp().is_some() && it.copies.died_with_two_disks();
-            let judged = write.iter().filter(|it| !may_be_missed(it));
-            let fates = BTreeSet::from_iter(judged.filter_map(is_counted));
+            let fates = BTreeSet::from_iter(write.iter().filter_map(is_counted));
             let parts =
                 || Vec::from_iter(write.iter().map(|it| (it.effect, &it.name, is_counted(it))));
             ensure!(

@@ -409,7 +409,11 @@ impl Edge {
             Message::Stamps(stamps) => {
                 let names = stamps.iter().map(|stamp| stamp.name).collect();
                 for stamp in stamps {
+                    let batch = edits.batch_of(&stamp.edit)?;
                     edits.commit_passed_on(stamp.edit, &stamp.lacking, io)?;
+                    if let Some((batch, updates)) = batch {
+                        ledgers.take(&batch, &updates, None, tree, io);
+                    }
                 }
                 io.send(from, Message::StampsKept(names));
             }

@@ -87,15 +87,19 @@ fn the_merged_backlog_of_a_cut_off_edge_keeps_each_write_whole() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the edits have outlived the add")]
-fn known_issue_a_phone_brings_back_only_the_edits_of_a_write_whose_two_disks_are_lost() {
-    let story = || {
+fn a_phone_brings_back_all_of_a_write_whose_two_disks_are_lost() -> Result<()> {
+    // The edge that gives it to the phone may have started again, and the two may have made a pact.
+    for (restarts, waits_ms) in [(false, 2000), (true, 2000), (true, 60_000)] {
         let mut world = settled(3)?;
         let routes = world.isolate(C);
         let add = world.tally_write((relation("impressions"), 0, TallyOp::Add(1)));
         let writes = vec![world.insert_tracer(), add];
         world.write_together_at(A, writes, false);
-        world.run_for(2000)?;
+        world.run_for(waits_ms)?;
+        if restarts {
+            world.kill(A);
+            world.run_for(10_000)?;
+        }
         world.sync(0, A)?;
         world.run_for(1000)?;
         [A, B].into_iter().for_each(|edge| world.wipe(edge));
@@ -104,7 +108,34 @@ fn known_issue_a_phone_brings_back_only_the_edits_of_a_write_whose_two_disks_are
             world.run_for(10_000)?;
             world.sync(0, C)?;
         }
-        world.parts_at(C)
-    };
-    assert_ne!(story().unwrap(), (1, 0), "the edits have outlived the add");
+        assert_eq!(world.parts_at(C)?, (1, 1), "{restarts} and {waits_ms}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_edge_that_only_carries_the_adds_of_a_write_holds_back_its_edits() -> Result<()> {
+    // Some of these keep the write's ledger, and the others stand in.
+    for second in (1..6).map(EdgeId) {
+        let mut world = settled(6)?;
+        let others = Vec::from_iter(world.seats().filter(|it| ![A, second].contains(it)));
+        let from = |edge| Vec::from_iter(others.iter().flat_map(|&it| [(edge, it), (it, edge)]));
+        // It cannot ask for the edits, so they come only in the batch.
+        world.network.cut(&[from(A), from(second), vec![(second, A)]].concat());
+        world.save_edits_and_an_add(A)?;
+        world.run_until(|it| it.parts_at(second).is_ok_and(|(tracers, _)| tracers == 2))?;
+
+        world.network.cut(&[(A, second)]);
+        world.network.drops_batches = true;
+        world.network.mend(&from(second));
+        world.run_for(10_000)?;
+        [A, second].into_iter().for_each(|edge| world.wipe(edge));
+        world.network.mend(&[from(A), vec![(A, second), (second, A)]].concat());
+        world.run_for(1000)?;
+        world.network.drops_batches = false;
+        world.run_for(60_000)?;
+        let parts = world.parts_at(others[0])?;
+        assert!([(0, 0), (2, 1)].contains(&parts), "{parts:?} has outlived edge {second}");
+    }
+    Ok(())
 }

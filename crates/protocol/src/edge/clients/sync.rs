@@ -97,7 +97,10 @@ impl OpenSync {
         if excess_ms(pace.debts, relayer, io.now) == 0 {
             let price_ms = edits.len().div_ceil(RELAYED_BYTES_PER_MS) as Millis;
             pace.debts.charge(relayer, price_ms, io);
-            parts.edits.on_relayed(&edits, parts.amendments.charter.restoration, io);
+            let restoration = parts.amendments.charter.restoration;
+            for (batch, updates) in parts.edits.on_relayed(&edits, restoration, io) {
+                parts.ledgers.take(&batch, &updates, None, &mut parts.tree, io);
+            }
         }
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, parts, io);
         let deliveries = Vec::from_iter(batches.into_iter().map(start));

@@ -22,7 +22,7 @@ use crate::{
     download::abridge,
     edge::{
         Io, Parts,
-        edits::enclose,
+        edits::entwine,
         identity::Identity,
         links::{Links, Written},
         message::Message,
@@ -214,7 +214,10 @@ impl OpenWrite {
         let dots = edit.as_ref().map(with_earlier).unwrap_or_default();
         let own_dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();
         if let Some((edit, bytes)) = edit.zip(stamp.edit) {
-            stamp.batch.iter_mut().for_each(|batch| batch.edits = enclose(&bytes, &stamp.rests_on));
+            let bytes = match &mut stamp.batch {
+                Some(batch) => entwine(batch, &bytes, &stamp.rests_on),
+                None => bytes,
+            };
             parts.edits.commit(edit, bytes, &stamp.rests_on, io);
         }
         // A stamp of storage version 6 or earlier names the cluster's disks in place of its restoration.

@@ -4,21 +4,51 @@
 //! batch *encloses* the edit, and an edge that stores the batch commits the edit in the same
 //! transaction. And the edit alone leaves an edge only as totals do: once the batch has its copies.
 //!
-//! Invariant: no disk but its first has the edit of a write whose batch is only on that first disk,
-//! and no disk has the batch without the edit.
+//! A device cannot wait for those, since a side of two never has them. So the edit has the adds in it
+//! too. An edge that gets it from a device, or from a retired edge, makes the batch again and stores it.
+//!
+//! Invariant: an edge has the edit without the batch only if the batch is folded or on three disks.
+//! No disk has the batch without the edit.
+//! Cost: the adds travel to every edge with the edit, and stay in its log as long.
 
 use bytes::Bytes;
 use driftwood_lattice::DotSet;
 
-use super::Edits;
-use crate::{WireError, edge::Io, stored};
+use super::{
+    Edits,
+    encoding::{Adds, split_adds, with_adds},
+};
+use crate::{Updates, WireError, batch::Batch, edge::Io, stored};
 
-/// A batch's [`edits`](crate::batch::Batch::edits), for one `edit`. Several are simply concatenated.
-pub(in crate::edge) fn enclose(edit: &Bytes, rests_on: &DotSet) -> Bytes {
+/// Puts each half of a write into the other. Returns the edit's new encoding.
+pub(in crate::edge) fn entwine(batch: &mut Batch, edit: &[u8], rests_on: &DotSet) -> Bytes {
+    let (stamps, chain) = (batch.id.stamps(), batch.chain);
+    let adds = Adds { stamps, chain, body: batch.body.clone(), rests_on: rests_on.clone() };
+    let edit = with_adds(&adds, edit);
+    batch.edits = enclose(&edit, rests_on);
+    edit
+}
+
+/// A batch's [`edits`](Batch::edits), for one `edit`. Several are simply concatenated.
+fn enclose(edit: &[u8], rests_on: &DotSet) -> Bytes {
     stored::encode(&(edit, rests_on))
 }
 
 impl Edits {
+    /// The batch of the write that made `edit`, if that had adds. It must be stored in the same
+    /// transaction as the edit. Fails if it adds to a tally of a SQL file that this edge lacks.
+    pub fn batch_of(&self, edit: &[u8]) -> Result<Option<(Batch, Updates)>, WireError> {
+        let Some(Adds { stamps, chain, body, rests_on }) = split_adds(edit)?.0 else {
+            return Ok(None);
+        };
+        let batch = Batch { id: stamps.into(), chain, body, edits: enclose(edit, &rests_on) };
+        let updates = batch.updates()?;
+        match updates.cells().groups().iter().all(|it| self.vocabulary.get(it.tally).is_some()) {
+            true => Ok(Some((batch, updates))),
+            false => Err(WireError::Malformed),
+        }
+    }
+
     /// Commits the edits that another edge's batch has `enclosed`.
     pub fn commit_enclosed(&mut self, mut enclosed: &[u8], io: &mut Io) -> Result<(), WireError> {
         while !enclosed.is_empty() {

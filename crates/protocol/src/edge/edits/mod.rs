@@ -34,7 +34,7 @@ use encoding::{Removed, decode_catalog, with_removals};
 use fetching::Source;
 use log::{EditLog, Origin};
 use lone::LoneEdits;
-pub(super) use mixed::enclose;
+pub(super) use mixed::entwine;
 use news::News;
 use pages::{PAGE_BYTES, Section};
 use removals::Removals;
@@ -52,8 +52,8 @@ use super::{
     roll_call::RollCall,
 };
 use crate::{
-    EdgeId, OpenError, Refusal, Stamp, Storage, WireError, download::Publisher, relay::SealedEdit,
-    storage::require, stored,
+    EdgeId, OpenError, Refusal, Stamp, Storage, Updates, WireError, batch::Batch,
+    download::Publisher, relay::SealedEdit, storage::require, stored,
 };
 
 /// How often relayed edits are gone through. A device has each edge's in order, but not all of them.
@@ -350,25 +350,35 @@ impl Edits {
     }
 
     /// Merges the `edits` that a device has relayed, but for any whose predecessors are missing.
-    pub fn on_relayed(&mut self, edits: &[u8], restoration: u64, io: &mut Io) {
+    /// Returns the batches of their writes, which must be stored in this transaction.
+    #[must_use]
+    pub fn on_relayed(
+        &mut self,
+        edits: &[u8],
+        restoration: u64,
+        io: &mut Io,
+    ) -> Vec<(Batch, Updates)> {
         let new = SealedEdit::split(edits).filter(|(it, _)| !self.is_published(&it.dots));
         let open = |(sealed, _)| {
             let (rests_on, bytes) = self.unsettled.unseal(&sealed, restoration)?;
             // It does not decode if it was made under a SQL file that this edge has not heard of.
-            Some((rests_on, self.decode(&bytes).ok()?, bytes))
+            Some((rests_on, self.decode(&bytes).ok()?, self.batch_of(&bytes).ok()?, bytes))
         };
         // Any later edit may count on a removal in one that cannot be read.
         let mut waiting = Vec::from_iter(new.map_while(open));
+        let mut batches = Vec::new();
         for _ in 0..RELAY_PASSES {
-            waiting.retain(|(rests_on, edit, bytes)| {
+            waiting.retain_mut(|(rests_on, edit, batch, bytes)| {
                 let is_due = self.is_published(rests_on);
                 if is_due {
                     self.take_relayed(edit, bytes, io);
+                    batches.extend(batch.take());
                 }
                 !is_due
             });
         }
         waiting.iter().for_each(|_| io.note("relayed_edits_without_predecessors"));
+        batches
     }
 
     /// The edit was safe where it was sealed, so devices may be sent it here. But no peer is taken to

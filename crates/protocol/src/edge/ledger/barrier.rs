@@ -116,7 +116,8 @@ impl Ledgers {
                 self.expose(id, io.now + DETOUR_MS, io)
             }
             Some(_) => self.expose(id, io.now, io),
-            None if from.is_none() && self.has_edits(id) => self.expose(id, io.now + DETOUR_MS, io),
+            // Its edits wait here too. A keeper will probably have it before a stand-in is tried.
+            None if self.has_edits(id) => self.expose(id, io.now + DETOUR_MS, io),
             None => self.barrier.carried_since.iter_mut().for_each(|it| it.push(id)),
         }
     }
@@ -183,7 +184,7 @@ impl Ledgers {
         self.barrier.receivers.remove(&peer);
         self.barrier.sums = Sums::default();
         for id in held {
-            if self.shows(id) {
+            if self.shows(id) || self.has_edits(id) {
                 self.expose(id, io.now + DETOUR_MS, io);
             }
         }
