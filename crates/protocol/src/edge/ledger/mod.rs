@@ -1,73 +1,47 @@
 //! Counting each update exactly once, whatever is lost, repeated or wiped.
 //!
-//! Any edge takes any batch, and puts it in its [`pile`]. A keeper counts it in its [`book`] at
+//! Any edge takes any batch, and puts it in its [`pile`](book::pile). A keeper counts it in its [`book`] at
 //! once; any other edge carries it to a keeper. Whoever holds a batch keeps asking about it
-//! ([`exchange`]) until it is *folded*: counted by all three keepers. Only then is it dropped.
-//! While one keeper is silent, the other two may make a [`pact`], and fold without it.
+//! ([`exchange`](replication::exchange)) until it is *folded*: counted by all three keepers. Only then is it dropped.
+//! While one keeper is silent, the other two may make a [`pact`](recovery::pact), and fold without it.
 //!
 //! Invariant: a keeper folds only on its own evidence, which is each mate's answer, in the
 //! current session, to a question about that very batch.
 
-mod adoption;
-mod barrier;
 mod book;
-mod carried;
-mod comparison;
-mod copying;
-mod courier;
-mod doubts;
-mod draining;
-mod excesses;
-mod exchange;
-mod given_up;
-mod held_back;
-mod inventory;
-mod marks;
-mod merging;
-mod moving;
-mod notes;
-mod old_summary;
-mod pact;
-mod past;
-mod pile;
-mod reserve;
-mod sealing;
-mod showing;
-mod slice;
-mod summary;
-mod summary_log;
-mod totals;
-mod twins;
-mod withheld;
+mod loss;
+mod recovery;
+mod replication;
+mod visibility;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
-pub(super) use adoption::{FoldedAnswer, FoldedAsk};
-use barrier::Barrier;
 use book::Book;
+pub use book::inventory::{StoredForm, StoredRun, stored_runs};
 pub(crate) use book::migrate_sealed_books;
-use copying::Recopy;
-use courier::{Courier, Errand};
-pub use doubts::{CellInDoubt, Doubts};
-pub(super) use excesses::Account;
-pub(super) use exchange::{Holding, Offered};
-use given_up::GivenUp;
-pub(super) use given_up::MarksWord;
-pub use inventory::{StoredForm, StoredRun, stored_runs};
-use merging::Merging;
-use pact::Pact;
-pub(super) use pact::Word;
-use past::Past;
-use pile::Pile;
-pub(crate) use pile::migrate_pile;
-pub(super) use pile::{store_if_new, stored_batches};
-use sealing::Seal;
-pub(super) use summary::{Summary, SummaryAsk};
-pub(super) use summary_log::{Position, SummaryPage};
-use withheld::Withheld;
+use book::pile::Pile;
+pub(crate) use book::pile::migrate_pile;
+pub(super) use book::pile::{store_if_new, stored_batches};
+pub use loss::doubts::{CellInDoubt, Doubts};
+pub(super) use loss::excesses::Account;
+use loss::past::Past;
+use loss::sealing::Seal;
+pub(super) use loss::summary::{Summary, SummaryAsk};
+pub(super) use loss::summary_log::{Position, SummaryPage};
+pub(super) use recovery::adoption::{FoldedAnswer, FoldedAsk};
+use recovery::given_up::GivenUp;
+pub(super) use recovery::given_up::MarksWord;
+use recovery::pact::Pact;
+pub(super) use recovery::pact::Word;
+use replication::copying::Recopy;
+use replication::courier::{Courier, Errand};
+pub(super) use replication::exchange::{Holding, Offered};
+use replication::merging::Merging;
+use visibility::barrier::Barrier;
+use visibility::withheld::Withheld;
 
 use super::{
     Io, Tuning,
@@ -130,7 +104,7 @@ pub(super) struct Answers {
     pub standings: Vec<(BatchId, Standing)>,
     /// The totals in those answers, at the node through which this edge sees the batch's ledger.
     pub totals: Vec<(BatchId, Node, Entries)>,
-    /// Those of their batches that a total [may hide](excesses).
+    /// Those of their batches that a total [may hide](loss::excesses).
     pub held_back: Vec<BatchId>,
     /// The updates in those batches that a sealed ledger has in doubt.
     pub in_doubt: Vec<(BatchId, Runs)>,

@@ -1,0 +1,664 @@
+//! One keeper's copy of one ledger: the [marks](marks) of each writer, and a total for each cell.
+//!
+//! It is a grow-only set of writes, compressed. Any batch counts as soon as it comes, but for the
+//! stamps that the book has already. Invariant: the *folded* totals are exactly the writes within the
+//! folded marks, and every other update within the *applied* marks is counted from a batch of the
+//! pile. Only the folded part is checkpointed; the rest is counted again on a start.
+//! Where a stamp has had several bodies, see [`twins`](crate::edge::ledger::loss::twins).
+
+pub(super) mod inventory;
+pub(super) mod marks;
+pub(super) mod pile;
+pub(super) mod slice;
+pub(super) mod totals;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{
+    loss::comparison::Comparison,
+    loss::excesses::Excesses,
+    loss::held_back::HeldBack,
+    loss::past::Past,
+    loss::sealing::Seal,
+    loss::summary::Summary,
+    loss::summary_log::Sending,
+    recovery::adoption::Closing,
+    recovery::pact::{Pact, Talks},
+    visibility::showing::Unshown,
+    visibility::withheld::Withheld,
+};
+use crate::{
+    EdgeId, LedgerId, Mark, Millis, OpenError, Run, Span, Standing, Storage, Updates, WriterId,
+    batch::{Batch, BatchId},
+    edge::{
+        Io,
+        tree::{Cells, Entries, Slot, Tree, Vector},
+    },
+    ranges::Runs,
+    storage::Space,
+    stored,
+};
+use marks::Marks;
+use pile::Pile;
+use slice::{RecentSlices, Slice};
+use totals::Totals;
+
+/// The longest that folded batches stay on disk.
+const CHECKPOINT_MS: u64 = 5000;
+
+/// Only this file changes the marks and the folded totals. Each public field is the state of one module
+/// beside it, or is read by all.
+pub(super) struct Book {
+    pub id: LedgerId,
+    pub mates: Vec<EdgeId>,
+    /// The mates whose folded state this keeper must cover before it folds anything.
+    pub awaited: BTreeSet<EdgeId>,
+    /// The mates that have answered, in this run, while in doubt themselves.
+    pub doubted: BTreeSet<EdgeId>,
+    pub past: Past,
+    /// Its past is missing, and it [publishes nothing of its own](crate::edge::ledger::loss::past).
+    pub is_muted: bool,
+    pub pact: Pact,
+    /// The mates that may lack some of the folded part, because it was folded without them.
+    pub behind: BTreeSet<EdgeId>,
+    pub talks: Talks,
+    folded_marks: Marks,
+    folded_totals: Totals,
+    /// If the ledger is sealed. The applied totals then include an old summary's, and the folded do not.
+    pub seal: Option<Arc<Seal>>,
+    /// What a sealed book has folded without counting it.
+    folded_doubts: Vector<u64>,
+    /// How many of each writer's folded updates a sealed book has in doubt, unless that is none.
+    doubts_by_writer: BTreeMap<WriterId, u64>,
+    /// The folded part is from before the seal, and may yet be given up for a mate's.
+    pub is_provisional: bool,
+    /// For a sealed book: the greatest total of each cell that it has found to have outlived its writes.
+    pub lost_totals: Vector<u64>,
+    pub sending: Sending,
+    /// Some updates of its ledger's summary that it has not counted, when it last looked.
+    pub lacked: Option<(WriterId, Run)>,
+    /// Moves on whenever the folded part changes.
+    generation: u64,
+    /// The folded spans that some awaited mate is known not to have folded.
+    pub ahead: Marks,
+    pub closing: BTreeMap<EdgeId, Closing>,
+    /// Only the spans with some update that is not folded. They include the folded spans that they touch.
+    applied_marks: Marks,
+    /// Of the updates within the applied marks, but for those that are `withheld`.
+    pub applied_totals: Totals,
+    pub withheld: Withheld,
+    pub unshown: Unshown,
+    pub excesses: Excesses,
+    pub held_back: HeldBack,
+    pub comparison: Comparison,
+    recent: RecentSlices,
+    /// Batches with nothing more to fold, which stay until others that they overlap are folded.
+    lingering: BTreeSet<BatchId>,
+    unsaved: Unsaved,
+}
+
+/// A book on disk, but for its marks.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Record {
+    awaited: BTreeSet<EdgeId>,
+    past: Past,
+    pact: Pact,
+    behind: BTreeSet<EdgeId>,
+    /// Those of a sealed book are its doubts. What it has counted is under [`added_key`].
+    totals: Entries,
+}
+
+fn added_key(ledger: LedgerId) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"+"])
+}
+
+fn lost_totals_key(ledger: LedgerId) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"!"])
+}
+
+fn provisional_key(ledger: LedgerId) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"?"])
+}
+
+/// `writer` is empty for the prefix of them all.
+fn doubts_key(ledger: LedgerId, writer: &[u8]) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"d", writer])
+}
+
+/// Before storage version 4, a sealed book's marks counted their writers' doubts in place of a hash.
+pub(crate) fn migrate_sealed_books(disk: &mut dyn Storage) -> Result<(), OpenError> {
+    let mut sealed = Vec::new();
+    disk.scan(&Space::Ledgers.key(&[]), &mut |key, record| {
+        if let &[_, high, low] = key
+            && stored::decode(record).is_ok_and(|it: Record| it.past == Past::Sealed)
+        {
+            sealed.push(LedgerId(u16::from_be_bytes([high, low])));
+        }
+    });
+    for ledger in sealed {
+        let prefix = Space::Marks.key(&[&ledger.0.to_be_bytes()]);
+        for (writer, Mark { seq, chain: count }) in scan_writers::<Mark, Vec<_>>(&prefix, disk)? {
+            let mark = Mark { seq, chain: 0 };
+            disk.put(&[&prefix[..], &writer.0].concat(), &stored::encode(&mark));
+            if count > 0 {
+                disk.put(&doubts_key(ledger, &writer.0), &stored::encode(&u64::from(count)));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The records whose keys are `prefix` and a writer.
+fn scan_writers<T: DeserializeOwned, All: Default + Extend<(WriterId, T)>>(
+    prefix: &[u8],
+    disk: &mut dyn Storage,
+) -> Result<All, OpenError> {
+    let mut all = Some(All::default());
+    disk.scan(
+        prefix,
+        &mut |key, record| match (&mut all, key.last_chunk(), stored::decode(record)) {
+            (Some(all), Some(&writer), Ok(value)) => all.extend([(WriterId(writer), value)]),
+            _ => all = None,
+        },
+    );
+    all.ok_or(OpenError::Damaged("ledger"))
+}
+
+/// What has been folded since the last checkpoint.
+#[derive(Default)]
+struct Unsaved {
+    /// The spans that have changed or gone, each by its writer and its start.
+    spans: BTreeSet<(WriterId, u64)>,
+    batches: Vec<BatchId>,
+    due: Option<Millis>,
+}
+
+impl Book {
+    pub fn is_stored(id: LedgerId, disk: &mut dyn Storage) -> bool {
+        disk.get(&Space::Ledgers.key(&[&id.0.to_be_bytes()])).is_some()
+    }
+
+    /// Reads the folded part. [`Self::recount`] must follow.
+    pub fn open(
+        id: LedgerId,
+        mates: Vec<EdgeId>,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) -> Result<Self, OpenError> {
+        let damaged = || OpenError::Damaged("ledger");
+        let record = io.disk.get(&Space::Ledgers.key(&[&id.0.to_be_bytes()]));
+        let record =
+            record.map(|record| stored::decode(&record)).transpose().map_err(|_| damaged())?;
+        let Record { mut awaited, past, pact, mut behind, totals } = record.unwrap_or_default();
+        // The disk may be a copy of a mate's.
+        [&mut awaited, &mut behind]
+            .into_iter()
+            .for_each(|it| it.retain(|edge| mates.contains(edge)));
+        let folded_marks = Marks::load(id, io.disk)?;
+        let (totals, doubts) = if past == Past::Sealed {
+            let added = io.disk.get(&added_key(id)).map(|record| stored::decode(&record));
+            (added.transpose().map_err(|_| damaged())?.unwrap_or_default(), totals)
+        } else {
+            (totals, Entries::default())
+        };
+        let (mut folded_totals, mut folded_doubts) = (Totals::default(), Vector::default());
+        cells.resolve(&doubts).for_each(|(slot, n)| *folded_doubts.entry(slot) = n);
+        cells.resolve(&totals).for_each(|(slot, n)| *folded_totals.settle().entry(slot) = n);
+        let (record, mut lost_totals) = (io.disk.get(&lost_totals_key(id)), Vector::default());
+        if let Some(record) = record {
+            let entries = stored::decode(&record).map_err(|_| damaged())?;
+            cells.resolve(&entries).for_each(|(slot, n)| *lost_totals.entry(slot) = n);
+        }
+        Ok(Self {
+            lost_totals,
+            awaited,
+            past,
+            is_muted: past == Past::Missing && Summary::is_coarse(id, io.disk),
+            pact,
+            behind,
+            folded_marks,
+            folded_totals,
+            folded_doubts,
+            doubts_by_writer: scan_writers(&doubts_key(id, &[]), io.disk)?,
+            is_provisional: io.disk.get(&provisional_key(id)).is_some(),
+            ..Self::new(id, mates, io)
+        })
+    }
+
+    /// A book that has counted nothing.
+    pub fn new(id: LedgerId, mates: Vec<EdgeId>, io: &mut Io) -> Self {
+        Self {
+            id,
+            mates,
+            awaited: BTreeSet::new(),
+            doubted: BTreeSet::new(),
+            past: Past::Unknown,
+            is_muted: false,
+            pact: Pact::None,
+            behind: BTreeSet::new(),
+            talks: Talks::new(io),
+            folded_marks: Marks::dense(),
+            folded_totals: Totals::default(),
+            seal: None,
+            folded_doubts: Vector::default(),
+            doubts_by_writer: BTreeMap::new(),
+            is_provisional: false,
+            lost_totals: Vector::default(),
+            sending: Sending::default(),
+            lacked: None,
+            generation: 0,
+            ahead: Marks::default(),
+            closing: BTreeMap::new(),
+            applied_marks: Marks::default(),
+            applied_totals: Totals::default(),
+            withheld: Withheld::default(),
+            unshown: Unshown::default(),
+            excesses: Excesses::default(),
+            held_back: HeldBack::default(),
+            comparison: Comparison::default(),
+            recent: RecentSlices::default(),
+            lingering: BTreeSet::new(),
+            unsaved: Unsaved::default(),
+        }
+    }
+
+    /// Takes the book off the disk, with the batches that have gone into it.
+    pub fn erase(self, disk: &mut dyn Storage) {
+        disk.delete_prefix(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));
+        disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
+        self.unsaved.batches.into_iter().for_each(|id| Pile::erase(id, disk));
+    }
+
+    /// Gives up a provisional folded part, and counts the pile from the summary on.
+    pub fn start_afresh(&mut self, pile: &mut Pile, tree: &mut Tree, io: &mut Io) {
+        io.note("old_books_given_up");
+        io.disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
+        io.disk.delete_prefix(&doubts_key(self.id, &[]));
+        self.folded_marks = Marks::dense();
+        (self.folded_totals, self.doubts_by_writer) = Default::default();
+        (self.folded_doubts, self.ahead, self.is_provisional) = Default::default();
+        self.await_mates();
+        self.checkpoint(&mut tree.cells, io.disk);
+        tree.save(io.disk);
+        self.recount(pile, tree, io.disk);
+    }
+
+    /// Works out the applied part afresh, from the folded part and the pile.
+    pub fn recount(&mut self, pile: &mut Pile, tree: &mut Tree, disk: &mut dyn Storage) {
+        (self.applied_marks, self.lingering) = Default::default();
+        let mut totals = self.folded_totals.to_vector();
+        for (slot, base) in self.seal.iter().flat_map(|seal| seal.beside_book()) {
+            *totals.entry(slot) = tree.cells.combine(slot).apply(totals.get(slot), base);
+        }
+        self.applied_totals = Totals::followed(totals);
+        self.sending.restart();
+        self.withheld = Withheld::default();
+        self.publish_all(tree);
+        self.admit_rest(pile, disk);
+        for id in Vec::from_iter(pile.of_ledger(self.id)) {
+            if let Some((batch, updates)) = Pile::load_updates(id, disk) {
+                self.count(&batch, &updates, pile, tree, disk);
+            }
+        }
+        self.excesses.note_recounted();
+        self.show_all(tree);
+    }
+
+    /// Admits each update in the pile whose stamp is neither folded nor admitted from any batch, as
+    /// when the batch was only carried before.
+    fn admit_rest(&self, pile: &mut Pile, disk: &mut dyn Storage) {
+        // These marks have no use for hashes.
+        let bare = |run: Run| {
+            let [start, end] = [run.after, run.last].map(|seq| Mark { seq, chain: 0 });
+            Span { start, end }
+        };
+        let held =
+            pile.of_ledger(self.id).filter_map(|id| Some((id, pile.get(id)?.admitted.clone())));
+        let held = Vec::from_iter(held);
+        let admitted =
+            held.iter().flat_map(|(id, runs)| runs.iter().map(|it| (id.writer, bare(it))));
+        let mut taken = Marks::from_iter(admitted);
+        for (id, admitted) in held {
+            let unfolded = self.folded_marks.lacking(id.writer, &id.run().into());
+            let rest = taken.lacking(id.writer, &unfolded);
+            taken.extend(rest.iter().map(|run| (id.writer, bare(run))));
+            pile.set_admitted(id, admitted.with(&rest), disk);
+            pile.get_mut(id).into_iter().for_each(|held| held.counted = Runs::default());
+        }
+    }
+
+    /// The totals of all the updates within the applied marks, safe or not.
+    pub fn counted_totals(&self, cells: &Cells) -> Vector<u64> {
+        let mut totals = self.applied_totals.to_vector();
+        self.withheld.add_to(&mut totals, cells);
+        totals
+    }
+
+    /// What it has counted of the batches that have a second copy, without the slices that wait.
+    #[inline]
+    pub fn safe_at_least(&self, slot: Slot) -> u64 {
+        self.applied_totals.at_least(slot)
+    }
+
+    pub fn folded_marks(&self) -> &Marks {
+        &self.folded_marks
+    }
+
+    pub fn applied_marks(&self) -> &Marks {
+        &self.applied_marks
+    }
+
+    pub fn folded_totals(&self) -> Vector<u64> {
+        self.folded_totals.to_vector()
+    }
+
+    /// For when spans are folded without their batches. [`Self::recount`] must follow.
+    pub fn set_folded_totals(&mut self, totals: Vector<u64>) {
+        *self.folded_totals.settle() = totals;
+    }
+
+    pub fn folded_doubts(&self) -> &Vector<u64> {
+        &self.folded_doubts
+    }
+
+    pub fn set_folded_doubts(&mut self, doubts: Vector<u64>) {
+        self.folded_doubts = doubts;
+    }
+
+    /// Starts from the folded part of a book that this edge had given up, and still has on disk.
+    pub fn inherit(&mut self, old: Self) {
+        (self.folded_marks, self.folded_totals) = (old.folded_marks, old.folded_totals);
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Mates' answers that are on their way no longer count.
+    pub fn void_answers(&mut self) {
+        self.generation += 1;
+    }
+
+    pub fn recent_slice(&self, id: BatchId, runs: &Runs) -> Option<Arc<Slice>> {
+        self.recent.get(id, runs)
+    }
+
+    pub fn forget_old_slices(&mut self, now: Millis) {
+        self.recent.forget_old(now);
+    }
+
+    pub fn doubts_by_writer(&self) -> &BTreeMap<WriterId, u64> {
+        &self.doubts_by_writer
+    }
+
+    pub fn doubts_of(&self, writer: WriterId) -> u64 {
+        self.doubts_by_writer.get(&writer).copied().unwrap_or(0)
+    }
+
+    /// The writer's last run that starts below `place`, of those that nobody need hold any longer.
+    pub fn folded_below(&self, writer: WriterId, place: u64) -> Run {
+        if self.is_provisional {
+            Run::default()
+        } else {
+            self.folded_marks.below(writer, place).run()
+        }
+    }
+
+    /// Whether nobody need hold these updates any longer.
+    pub fn has_folded(&self, writer: WriterId, run: Run) -> bool {
+        self.folded_below(writer, run.last).covers(run)
+    }
+
+    /// The writer's last span that starts below `place`, of all that are counted.
+    pub fn applied_below(&self, writer: WriterId, place: u64) -> Span {
+        let [folded, applied] =
+            [&self.folded_marks, &self.applied_marks].map(|marks| marks.below(writer, place));
+        if folded.end.seq <= applied.end.seq { applied } else { folded }
+    }
+
+    pub fn has_counted(&self, writer: WriterId, run: Run) -> bool {
+        self.applied_marks.covers(writer, run) || self.folded_marks.covers(writer, run)
+    }
+
+    /// The part of `runs` whose stamps it has not folded.
+    pub fn unfolded(&self, writer: WriterId, runs: &Runs) -> Runs {
+        self.folded_marks.lacking(writer, runs)
+    }
+
+    /// The part of `runs` whose stamps it has not counted.
+    pub fn lacking(&self, writer: WriterId, runs: &Runs) -> Runs {
+        self.applied_marks.lacking(writer, &self.unfolded(writer, runs))
+    }
+
+    /// How many spans are counted that do not start their writer's sequence.
+    pub fn gaps(&self) -> usize {
+        let is_folded =
+            |&(writer, span): &(_, Span)| !self.applied_marks.covers(writer, span.run());
+        self.folded_marks.later().filter(is_folded).chain(self.applied_marks.later()).count()
+    }
+
+    /// How far the writer's updates are [noted](crate::edge::ledger::loss::notes) to be in doubt.
+    pub fn skipped(&self, writer: WriterId) -> u64 {
+        self.applied_below(writer.of_notes(), u64::MAX).end.seq
+    }
+
+    /// How the writer of a batch stands there. While a mate is behind, a writer is the third copy of
+    /// its last `reserve` updates.
+    pub fn standing(&self, id: BatchId, forked: bool, reserve: u64) -> Standing {
+        let (writer, mut folded) = (id.writer, self.folded_below(id.writer, id.last));
+        let kept = if self.behind.is_empty() { 0 } else { reserve };
+        let held_back = self.held_back.above(writer).unwrap_or(u64::MAX);
+        folded.last = folded.last.saturating_sub(kept).min(held_back);
+        let summarized = self.summarized_mark(writer);
+        let (applied, skipped) = (self.applied_below(writer, id.last), self.skipped(writer));
+        Standing { applied, folded, forked, skipped, summarized }
+    }
+
+    /// Whether a batch disagrees with what is counted, at the ends of the spans that it meets.
+    pub fn contradicts(&self, batch: &Batch, updates: &Updates) -> bool {
+        let (id, mark) = (batch.id, updates.marks(batch.base()));
+        let spans =
+            [&self.applied_marks, &self.folded_marks].map(|it| it.touching(id.writer, id.run()));
+        let mut ends = spans.into_iter().flatten().flat_map(|span| [span.start, span.end]);
+        !batch.is_note()
+            && ends.any(|end| {
+                (id.after..=id.last).contains(&end.seq)
+                    && end.contradicts(mark((end.seq - id.after) as usize))
+            })
+    }
+
+    /// Counts what is admitted of a batch in the pile, and not counted yet. Gives that, if there was any.
+    pub fn count(
+        &mut self,
+        batch: &Batch,
+        updates: &Updates,
+        pile: &mut Pile,
+        tree: &mut Tree,
+        disk: &mut dyn Storage,
+    ) -> Option<Arc<Slice>> {
+        let id = batch.id;
+        let fresh =
+            pile.get(id).map(|held| self.lacking(id.writer, &held.admitted)).unwrap_or_default();
+        let runs = fresh.with(&self.uncounted_twins((id, updates), &fresh, pile, disk));
+        let held = pile.get_mut(id).filter(|_| !runs.is_empty())?;
+        held.counted = held.counted.with(&runs);
+        let (seal, cells) = (self.seal.as_deref(), &mut tree.cells);
+        let slice = Arc::new(Slice::cut(batch, updates, &runs, seal, cells));
+        let is_all = slice.whole == id.run().into();
+        if self.withheld.is_full() {
+            self.show_all(tree);
+        }
+        match pile.is_lone(id) {
+            true => self.withheld.add(id, slice.clone()),
+            false => self.applied_totals.add(slice.clone()),
+        }
+        self.unshown.note(id, is_all);
+        for &span in &slice.spans {
+            for folded in self.folded_marks.touching(id.writer, span.run()) {
+                if !self.applied_marks.covers(id.writer, folded.run()) {
+                    self.applied_marks.insert(id.writer, folded);
+                }
+            }
+            self.applied_marks.insert(id.writer, span);
+        }
+        self.recent.keep(id, slice.clone());
+        self.sending.note_counted(id.writer);
+        Some(slice)
+    }
+
+    /// Folds a batch if every mate has counted it, or the partner in a [pact](crate::edge::ledger::recovery::pact). Returns
+    /// the batches that the pile no longer needs.
+    pub fn fold(
+        &mut self,
+        id: BatchId,
+        pile: &mut Pile,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) -> Vec<BatchId> {
+        let may_fold = self.awaited.is_empty() && self.may_fold() && self.talks.pursued.is_empty();
+        if !may_fold || pile.get(id).is_none() {
+            return Vec::new();
+        }
+        let (group, partner) = (pile.with_twins(id), self.sole_witness());
+        let is_agreed = group.iter().filter_map(|&id| pile.get(id)).all(|held| {
+            held.counted_by.len() == self.mates.len()
+                || partner.is_some_and(|partner| held.counted_by.contains(&partner))
+        });
+        for id in group {
+            if let Some(held) = pile.get_mut(id).filter(|held| is_agreed || held.counted.is_empty())
+            {
+                self.fold_counted(id, &std::mem::take(&mut held.counted), cells, io);
+                self.lingering.insert(id);
+            }
+        }
+        let is_spent = |it: &BatchId| self.folded_marks.covers(it.writer, it.run());
+        let spent = self.lingering.extract_if(BatchId::all_of(self.id, id.writer), is_spent);
+        let spent = Vec::from_iter(spent.filter(|&id| pile.remove(id).is_some()));
+        if !spent.is_empty() {
+            self.unsaved.due.get_or_insert(io.now + CHECKPOINT_MS);
+        }
+        self.unsaved.batches.extend(&spent);
+        spent
+    }
+
+    fn fold_counted(&mut self, id: BatchId, runs: &Runs, cells: &mut Cells, io: &mut Io) {
+        if runs.is_empty() {
+            return;
+        }
+        let load = || Slice::load(id, runs, self.seal.as_deref(), cells, io.disk).map(Arc::new);
+        let Some(slice) = self.recent.take(id, runs).or_else(load) else { return };
+        slice.spans.iter().for_each(|&span| self.add_folded(id.writer, span));
+        self.set_doubts(id.writer, self.doubts_of(id.writer) + u64::from(slice.updates_in_doubt));
+        slice.add_doubts_to(&mut self.folded_doubts);
+        if slice.is_note() {
+            self.plan_comparison();
+        }
+        self.folded_totals.add(slice);
+        if let Some(partner) = self.sole_witness() {
+            io.note("batches_folded_at_two");
+            self.leave_behind(self.mates.iter().copied().find(|&mate| mate != partner));
+        }
+    }
+
+    pub fn add_folded(&mut self, writer: WriterId, span: Span) {
+        let absorbed = self.folded_marks.touching(writer, span.run());
+        self.unsaved.spans.extend(absorbed.map(|it| (writer, it.start.seq)));
+        let joined = self.folded_marks.insert(writer, span);
+        self.unsaved.spans.insert((writer, joined.start.seq));
+        self.applied_marks.remove_within(writer, joined.run());
+        self.generation += 1;
+    }
+
+    /// Says how many of the writer's folded updates are in doubt. It must have just gained a span.
+    pub fn set_doubts(&mut self, writer: WriterId, doubts: u64) {
+        match doubts {
+            0 => self.doubts_by_writer.remove(&writer),
+            _ => self.doubts_by_writer.insert(writer, doubts),
+        };
+    }
+
+    /// Some lone batches have been [merged](crate::edge::ledger::replication::merging) into one.
+    pub fn note_merged(&mut self, parts: &[BatchId], merged: BatchId) {
+        self.withheld.note_merged(parts, merged);
+        parts.iter().for_each(|part| _ = self.lingering.remove(part));
+    }
+
+    /// Whether a batch has been folded, and is still on disk.
+    pub fn awaits_erasure(&self, id: BatchId) -> bool {
+        self.unsaved.batches.contains(&id)
+    }
+
+    pub fn plan_checkpoint(&mut self, at: Millis) {
+        self.unsaved.due = Some(at);
+    }
+
+    pub fn is_checkpoint_due(&self, now: Millis) -> bool {
+        self.unsaved.due.is_some_and(|due| due <= now) || self.unsaved.batches.len() >= 500
+    }
+
+    /// Writes the folded part, and erases the batches that have gone into it.
+    pub fn checkpoint(&mut self, cells: &mut Cells, disk: &mut dyn Storage) {
+        let ledger = self.id.0.to_be_bytes();
+        let totals = self.folded_totals.settle();
+        let mut totals = cells.entries(|slot| totals.get(slot));
+        if self.past == Past::Sealed {
+            disk.put(&added_key(self.id), &stored::encode(&totals));
+            totals = cells.entries(|slot| self.folded_doubts.get(slot));
+            let lost_totals = cells.entries(|slot| self.lost_totals.get(slot));
+            disk.put(&lost_totals_key(self.id), &stored::encode(&lost_totals));
+            match self.is_provisional {
+                true => disk.put(&provisional_key(self.id), &[]),
+                false => disk.delete(&provisional_key(self.id)),
+            }
+        }
+        let (awaited, behind) = (self.awaited.clone(), self.behind.clone());
+        let record = Record { awaited, past: self.past, pact: self.pact, behind, totals };
+        disk.put(&Space::Ledgers.key(&[&ledger]), &stored::encode(&record));
+        let Unsaved { spans, batches, .. } = std::mem::take(&mut self.unsaved);
+        for (writer, after) in spans {
+            self.folded_marks.save(self.id, writer, after, disk);
+            if self.past == Past::Sealed {
+                let key = doubts_key(self.id, &writer.0);
+                match self.doubts_by_writer.get(&writer) {
+                    Some(count) => disk.put(&key, &stored::encode(count)),
+                    None => disk.delete(&key),
+                }
+            }
+        }
+        self.update_reserve(&batches, disk);
+        batches.into_iter().for_each(|id| Pile::erase(id, disk));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStorage;
+
+    #[test]
+    fn only_a_sealed_book_of_version_2_has_its_hashes_taken_for_doubts() {
+        let (mut disk, writer) = (MemoryStorage::default(), WriterId([7; 16]));
+        let mark_key = |ledger: u16| Space::Marks.key(&[&ledger.to_be_bytes(), &writer.0]);
+        let old = Mark { seq: 9, chain: 4 };
+        for (ledger, past) in [(0_u16, Past::Known), (1, Past::Sealed)] {
+            let record = stored::encode(&Record { past, ..Record::default() });
+            disk.put(&Space::Ledgers.key(&[&ledger.to_be_bytes()]), &record);
+            disk.put(&mark_key(ledger), &stored::encode(&old));
+        }
+        crate::migrate(2, &mut disk).unwrap();
+        let mut read = |ledger| {
+            let marks: Vec<(_, Mark)> = scan_writers(&mark_key(ledger), &mut disk).unwrap();
+            let doubts = scan_writers(&doubts_key(LedgerId(ledger), &[]), &mut disk);
+            (marks[0].1, doubts.unwrap())
+        };
+        assert_eq!(read(0), (old, Vec::<(_, u64)>::new()));
+        let (mark, doubts) = read(1);
+        assert_eq!((mark.seq, doubts), (9, vec![(writer, 4)]));
+        assert!(!mark.contradicts(old), "its phone would take itself for a clone");
+    }
+}

@@ -1,0 +1,409 @@
+//! The batches that an edge holds whole, for its own ledgers and for others'.
+//!
+//! Their updates stay on disk. Memory holds about a hundred bytes for each.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Range, RangeInclusive},
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    EdgeId, LedgerId, Millis, OpenError, Run, Storage, Updates, WriterId,
+    batch::{Batch, BatchId},
+    ranges::Runs,
+    storage::{Space, require},
+    stored,
+};
+
+/// What a batch weighs beside its size, so that a budget of bytes also bounds their number.
+const OVERHEAD_BYTES: usize = 2048;
+
+#[derive(Default)]
+pub(in crate::edge::ledger) struct Pile {
+    held: BTreeMap<BatchId, Held>,
+    /// The batches that are on no other edge's disk, in the order they came.
+    lone: BTreeMap<u64, Lone>,
+    /// How many batches have been lone in this run.
+    taken: u64,
+    /// The batches that are no longer lone, though the disk says so.
+    unsaved_copies: Vec<BatchId>,
+    /// For each ledger, the sum of its batches' weights.
+    weights_bytes: BTreeMap<LedgerId, usize>,
+}
+
+struct Lone {
+    id: BatchId,
+    /// When to try a stand-in, and how many have been tried.
+    try_at: Millis,
+    tries: usize,
+}
+
+#[derive(Default)]
+pub(in crate::edge::ledger) struct Held {
+    /// Its key in `lone`.
+    place: Option<u64>,
+    /// For a keeper, the updates whose stamps were new when it came here, or to a mate. Clones write
+    /// different updates under the same stamps, so [which came first matters](crate::edge::ledger::loss::twins).
+    pub admitted: Runs,
+    /// Those of them that are counted from this batch, and not yet folded.
+    pub counted: Runs,
+    /// The mates that have counted it, in their current sessions. At a retired edge, the keepers
+    /// that have it.
+    pub counted_by: Vec<EdgeId>,
+    /// For a carried batch, the keeper that is being asked about it.
+    pub asking: Option<EdgeId>,
+    /// How often the answer has been "not yet".
+    pub waits: u8,
+    /// It is asked about more often than the other waiting batches of its ledger.
+    pub is_probe: bool,
+    /// Whether it encloses edits of tables.
+    pub has_edits: bool,
+    weight_bytes: usize,
+}
+
+impl Held {
+    pub fn body_bytes(&self) -> usize {
+        self.weight_bytes - OVERHEAD_BYTES
+    }
+}
+
+/// What is stored in front of a batch's updates.
+#[derive(Serialize, Deserialize)]
+pub(in crate::edge::ledger) struct Header {
+    chain: u32,
+    /// [`IS_COPY`].
+    flags: u8,
+    admitted: Runs,
+}
+
+/// The batch came from another edge's disk.
+const IS_COPY: u8 = 1;
+
+impl Pile {
+    pub fn open(disk: &mut dyn Storage, now: Millis) -> Result<Self, OpenError> {
+        let mut pile = Self::default();
+        let mut result = Ok(());
+        let mut copied = BTreeSet::new();
+        disk.scan(&Space::Copied.key(&[]), &mut |key, _| copied.extend(parse_key(key)));
+        disk.scan(&Space::Batches.key(&[]), &mut |key, record| {
+            // Nothing else decodes the updates of a batch that is only carried.
+            let entry = parse_key(key).and_then(|id| decode(id, record));
+            match entry.filter(|(_, batch)| batch.updates().is_ok()) {
+                Some((Header { flags, admitted, .. }, batch)) => {
+                    let is_copy = flags & IS_COPY != 0;
+                    let is_copy = is_copy || copied.contains(&batch.id);
+                    pile.index(&batch, record.len(), admitted, (!is_copy).then_some(now));
+                }
+                None => result = Err(OpenError::Damaged("batch")),
+            }
+        });
+        result.map(|()| pile)
+    }
+
+    /// Stores a new batch. If it is lone, `stand_in_at` says when to look for a stand-in.
+    pub fn insert(
+        &mut self,
+        batch: &Batch,
+        admitted: Runs,
+        stand_in_at: Option<Millis>,
+        disk: &mut dyn Storage,
+    ) {
+        self.index(batch, batch.bytes(), admitted, stand_in_at);
+        self.store(batch, disk);
+    }
+
+    /// Stores which of a batch's updates a book has admitted.
+    pub fn set_admitted(&mut self, id: BatchId, admitted: Runs, disk: &mut dyn Storage) {
+        if let Some(held) = self.held.get_mut(&id).filter(|held| held.admitted != admitted)
+            && let Some(batch) = Self::load(id, disk)
+        {
+            held.admitted = admitted;
+            self.store(&batch, disk);
+        }
+    }
+
+    fn store(&self, batch: &Batch, disk: &mut dyn Storage) {
+        let admitted = self.get(batch.id).map(|held| held.admitted.clone()).unwrap_or_default();
+        let flags = if self.is_lone(batch.id) { 0 } else { IS_COPY };
+        let header = Header { chain: batch.chain, flags, admitted };
+        disk.put(
+            &key(batch.id),
+            &[stored::encode(&(header, &batch.body)), batch.edits.clone()].concat(),
+        );
+    }
+
+    fn index(&mut self, batch: &Batch, bytes: usize, admitted: Runs, stand_in_at: Option<Millis>) {
+        let (id, has_edits) = (batch.id, !batch.edits.is_empty());
+        let place = stand_in_at.map(|at| {
+            self.lone.insert(self.taken, Lone { id, try_at: at, tries: 0 });
+            self.taken += 1;
+            self.taken - 1
+        });
+        let weight_bytes = bytes + OVERHEAD_BYTES;
+        *self.weights_bytes.entry(id.ledger).or_default() += weight_bytes;
+        self.held.insert(id, Held { place, admitted, has_edits, weight_bytes, ..Held::default() });
+    }
+
+    /// Reads a batch that the pile holds. `None` means damage, and that the commit will fail.
+    pub fn load(id: BatchId, disk: &mut dyn Storage) -> Option<Batch> {
+        let entry = disk.get(&key(id)).and_then(|record| decode(id, &record));
+        require(entry, "batch", disk).map(|(_, batch)| batch)
+    }
+
+    /// As [`Self::load`], with its updates decoded.
+    pub fn load_updates(id: BatchId, disk: &mut dyn Storage) -> Option<(Batch, Updates)> {
+        let batch = Self::load(id, disk)?;
+        let updates = require(batch.updates().ok(), "batch", disk)?;
+        Some((batch, updates))
+    }
+
+    /// Lets go of a folded batch. It stays on disk until [`Self::erase`].
+    pub fn remove(&mut self, id: BatchId) -> Option<Held> {
+        self.confirm_copy(id);
+        let held = self.held.remove(&id)?;
+        *self.weights_bytes.entry(id.ledger).or_default() -= held.weight_bytes;
+        Some(held)
+    }
+
+    pub fn erase(id: BatchId, disk: &mut dyn Storage) {
+        disk.delete(&key(id));
+        disk.delete(&key_in(Space::Copied, id));
+    }
+
+    pub fn get(&self, id: BatchId) -> Option<&Held> {
+        self.held.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: BatchId) -> Option<&mut Held> {
+        self.held.get_mut(&id)
+    }
+
+    pub fn len(&self) -> usize {
+        self.held.len()
+    }
+
+    /// About how much room a ledger's batches take.
+    pub fn weight_bytes(&self, ledger: LedgerId) -> usize {
+        self.weights_bytes.get(&ledger).copied().unwrap_or(0)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = BatchId> {
+        self.held.keys().copied()
+    }
+
+    pub fn of_ledger(&self, ledger: LedgerId) -> impl Iterator<Item = BatchId> {
+        self.starting_at(BatchId::first_of(ledger)).take_while(move |id| id.ledger == ledger)
+    }
+
+    /// The ledger's batches from which something is counted and not yet folded, and what that is.
+    pub fn counted(&self, ledger: LedgerId) -> impl Iterator<Item = (BatchId, &Runs)> {
+        let counted = self.of_ledger(ledger).map(|id| (id, &self.held[&id].counted));
+        counted.filter(|(_, runs)| !runs.is_empty())
+    }
+
+    /// The batches from `first` on, in order of ledger and writer.
+    pub fn starting_at(&self, first: BatchId) -> impl Iterator<Item = BatchId> {
+        self.held.range(first..).map(|(&id, _)| id)
+    }
+
+    /// One writer's batches, by where they start.
+    pub fn of_writer(
+        &self,
+        ledger: LedgerId,
+        writer: WriterId,
+    ) -> impl DoubleEndedIterator<Item = (BatchId, &Held)> {
+        self.held.range(BatchId::all_of(ledger, writer)).map(|(&id, held)| (id, held))
+    }
+
+    /// The other batches with updates that have some of the stamps of `id`.
+    pub fn overlapping(&self, id: BatchId) -> impl Iterator<Item = (BatchId, &Held)> {
+        let at = |after| BatchId { after, ..BatchId::start(id.ledger, id.writer) };
+        let near = self.held.range(
+            at(id.after.saturating_sub(Updates::COUNT_MAX as u64))..at(id.last.max(id.after)),
+        );
+        near.map(|(&it, held)| (it, held)).filter(move |&(it, _)| it != id && id.after < it.last)
+    }
+
+    /// Notes that another edge has had the batch on disk. That lets its totals go.
+    pub fn note_copy(&mut self, id: BatchId) {
+        self.unsaved_copies.extend(self.is_lone(id).then_some(id));
+        self.confirm_copy(id);
+    }
+
+    /// Stores which batches have been copied, so that they are not lone again after a start. Some
+    /// have been let go of since, but are still on disk if `awaits_erasure` says so.
+    pub fn save_copies(
+        &mut self,
+        awaits_erasure: impl Fn(BatchId) -> bool,
+        disk: &mut dyn Storage,
+    ) {
+        for id in self.unsaved_copies.drain(..) {
+            if self.held.contains_key(&id) || awaits_erasure(id) {
+                disk.put(&key_in(Space::Copied, id), &[]);
+            }
+        }
+    }
+
+    fn confirm_copy(&mut self, id: BatchId) {
+        if let Some(place) = self.held.get_mut(&id).and_then(|held| held.place.take()) {
+            self.lone.remove(&place);
+        }
+    }
+
+    pub fn is_lone(&self, id: BatchId) -> bool {
+        self.held.get(&id).is_some_and(|held| held.place.is_some())
+    }
+
+    /// Whether it is lone, and came before so many had been.
+    pub fn is_lone_before(&self, id: BatchId, taken: u64) -> bool {
+        self.held.get(&id).and_then(|held| held.place).is_some_and(|place| place < taken)
+    }
+
+    /// How many batches have been lone in this run.
+    pub fn taken(&self) -> u64 {
+        self.taken
+    }
+
+    /// The batches that are still lone, of those that came while that number was in `taken`.
+    pub fn lone_between(&self, taken: Range<u64>) -> impl Iterator<Item = BatchId> {
+        self.lone.range(taken).map(|(_, lone)| lone.id)
+    }
+
+    /// Puts a lone batch in the place of the first of the lone `parts` that it was merged from.
+    pub fn replace(&mut self, parts: &[BatchId], merged: &Batch, disk: &mut dyn Storage) {
+        let first = parts.iter().filter_map(|&id| self.get(id)?.place).min();
+        let Some((place, lone)) = first.and_then(|it| self.lone.remove_entry(&it)) else { return };
+        let held = Vec::from_iter(parts.iter().filter_map(|&id| self.remove(id)));
+        parts.iter().for_each(|&id| Self::erase(id, disk));
+        let admitted = held.iter().flat_map(|it| it.admitted.iter()).collect();
+        self.index(merged, merged.bytes(), admitted, None);
+        self.held.entry(merged.id).and_modify(|it| {
+            (it.place, it.counted) =
+                (Some(place), held.iter().flat_map(|it| it.counted.iter()).collect())
+        });
+        self.lone.insert(place, Lone { id: merged.id, ..lone });
+        self.store(merged, disk);
+    }
+
+    pub fn lone_count(&self) -> usize {
+        self.lone.len()
+    }
+
+    /// Those of the oldest and the newest lone batches that are due to try a stand-in, and how many
+    /// each has tried. Totals wait for the oldest, and clients for the newest.
+    pub fn pressing(&self, each: usize, now: Millis) -> Vec<(BatchId, usize)> {
+        let mut lone = self.lone.values();
+        let mut pressing: Vec<_> = lone.by_ref().take(each).collect();
+        pressing.extend(lone.rev().take(each));
+        let due = pressing.into_iter().filter(|it| it.try_at <= now);
+        due.map(|it| (it.id, it.tries)).collect()
+    }
+
+    pub fn note_stand_in_tried(&mut self, id: BatchId, next_at: Millis) {
+        let place = self.get(id).and_then(|held| held.place);
+        if let Some(lone) = place.and_then(|place| self.lone.get_mut(&place)) {
+            (lone.try_at, lone.tries) = (next_at, lone.tries + 1);
+        }
+    }
+
+    /// How many batches have been lone, and how many came before the first that still is, and
+    /// `is_counted`.
+    pub fn progress(&self, is_counted: impl Fn(BatchId) -> bool) -> (u64, u64) {
+        let first = self.lone.iter().find(|(_, lone)| is_counted(lone.id));
+        (self.taken, first.map_or(self.taken, |(&place, _)| place))
+    }
+}
+
+impl BatchId {
+    /// At or below every id of the ledger's.
+    pub(in crate::edge) fn first_of(ledger: LedgerId) -> Self {
+        Self::start(ledger, WriterId([0; 16]))
+    }
+
+    /// At or below every id of the writer's.
+    pub(in crate::edge::ledger) fn start(ledger: LedgerId, writer: WriterId) -> Self {
+        Self { ledger, writer, after: 0, last: 0, digest: None }
+    }
+
+    /// Every id that the writer may have.
+    pub(in crate::edge::ledger) fn all_of(
+        ledger: LedgerId,
+        writer: WriterId,
+    ) -> RangeInclusive<Self> {
+        let digest = Some([u8::MAX; 16]);
+        Self::start(ledger, writer)..=Self {
+            ledger,
+            writer,
+            after: u64::MAX,
+            last: u64::MAX,
+            digest,
+        }
+    }
+}
+
+/// The batches of writers on an edge's disk, read without starting an edge on it.
+pub(in crate::edge) fn stored_batches(disk: &mut dyn Storage) -> Result<Vec<Batch>, OpenError> {
+    let ids = Vec::from_iter(Pile::open(disk, 0)?.ids());
+    let batches = ids.into_iter().filter_map(|id| Pile::load(id, disk));
+    Ok(batches.filter(|batch| !batch.is_note()).collect())
+}
+
+/// Puts a batch on the disk of an edge that is not running, as a client's that no book has counted.
+pub(in crate::edge) fn store_if_new(batch: &Batch, disk: &mut dyn Storage) {
+    if disk.get(&key(batch.id)).is_none() {
+        Pile::default().insert(batch, Runs::default(), Some(0), disk);
+    }
+}
+
+/// Before storage version 7, a writer's batches counted in order. A header had the place from which its
+/// batch was counted, or none while it waited behind a gap. Such a batch counts when its book opens.
+pub(crate) fn migrate_pile(disk: &mut dyn Storage) -> Result<(), OpenError> {
+    let mut keys = Vec::new();
+    disk.scan(&Space::Batches.key(&[]), &mut |key, _| keys.push(key.to_vec()));
+    for key in keys {
+        let record = disk.get(&key).and_then(|record| stored::decode(&record).ok());
+        let (id, (chain, flags, counted_from, body)): (_, (u32, u8, Option<u64>, Bytes)) =
+            parse_key(&key).zip(record).ok_or(OpenError::Damaged("batch"))?;
+        let admitted = counted_from.map(|after| id.run().within(Run { after, last: id.last }));
+        let admitted = admitted.into_iter().collect();
+        disk.put(
+            &key,
+            &stored::encode(&(Header { chain, flags: flags & IS_COPY, admitted }, body)),
+        );
+    }
+    Ok(())
+}
+
+fn decode(id: BatchId, record: &[u8]) -> Option<(Header, Batch)> {
+    let ((header, body), edits): ((Header, Bytes), _) = stored::decode_front(record).ok()?;
+    let batch =
+        Batch { edits: Bytes::copy_from_slice(edits), ..Batch::new(id, header.chain, body) };
+    Some((header, batch))
+}
+
+fn key(id: BatchId) -> Vec<u8> {
+    key_in(Space::Batches, id)
+}
+
+pub(in crate::edge::ledger) fn key_in(space: Space, id: BatchId) -> Vec<u8> {
+    let (after, last) = (id.after.to_be_bytes(), id.last.to_be_bytes());
+    let digest = id.digest.as_slice().as_flattened();
+    space.key(&[&id.ledger.0.to_be_bytes(), &id.writer.0, &after, &last, digest])
+}
+
+pub(in crate::edge::ledger) fn parse_key(key: &[u8]) -> Option<BatchId> {
+    let (ledger, rest) = key.get(1..)?.split_first_chunk()?;
+    let (writer, rest) = rest.split_first_chunk()?;
+    let (after, rest) = rest.split_first_chunk()?;
+    let (last, digest) = rest.split_first_chunk()?;
+    Some(BatchId {
+        ledger: LedgerId(u16::from_be_bytes(*ledger)),
+        writer: WriterId(*writer),
+        after: u64::from_be_bytes(*after),
+        last: u64::from_be_bytes(*last),
+        digest: if digest.is_empty() { None } else { Some(digest.try_into().ok()?) },
+    })
+}

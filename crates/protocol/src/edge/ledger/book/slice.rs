@@ -1,0 +1,198 @@
+//! What some of a batch's updates come to.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use driftwood_flow::Combine;
+use smallvec::SmallVec;
+
+use super::pile::Pile;
+use crate::{
+    Mark, Millis, Run, Span, Storage, Updates,
+    batch::{Batch, BatchId},
+    edge::{
+        ledger::loss::sealing::{Fate, Seal},
+        tree::{Cells, Slot, Vector},
+    },
+    ranges::Runs,
+};
+
+/// Some of a batch's updates, summed by cell.
+///
+/// A write that lies only in part within its spans is not in the sums: a clone has used the rest of
+/// its stamps.
+#[derive(Default)]
+pub(in crate::edge::ledger) struct Slice {
+    pub spans: SmallVec<[Span; 1]>,
+    /// The updates that are in the sums.
+    pub whole: Runs,
+    pub slots: Vec<Slot>,
+    amounts: Vec<u64>,
+    /// How the cells combine: so many in this way, then so many in that.
+    combines: Vec<(usize, Combine)>,
+    /// In a sealed ledger, what is recorded for each cell instead of being counted. Else empty.
+    doubts: Vec<u64>,
+    pub updates_in_doubt: u32,
+}
+
+/// The slices that were counted lately. Most are folded within a second, and need not be read and
+/// summed again for that.
+#[derive(Default)]
+pub(in crate::edge::ledger) struct RecentSlices {
+    newer: BTreeMap<BatchId, Arc<Slice>>,
+    older: BTreeMap<BatchId, Arc<Slice>>,
+    newer_cells: usize,
+    turn_at: Millis,
+}
+
+impl Slice {
+    /// The updates in `runs`, which must lie within the batch.
+    pub fn cut(
+        batch: &Batch,
+        updates: &Updates,
+        runs: &Runs,
+        seal: Option<&Seal>,
+        cells: &mut Cells,
+    ) -> Self {
+        let after = batch.id.after;
+        if batch.is_note() {
+            let (start, end) =
+                (|seq| Mark { seq, chain: 0 }, |seq| Mark { seq, chain: batch.chain });
+            let spans = runs.iter().map(|it| Span { start: start(it.after), end: end(it.last) });
+            return Self { spans: spans.collect(), whole: runs.clone(), ..Self::default() };
+        }
+        let ranges = runs.iter().map(|it| (it.after - after) as usize..(it.last - after) as usize);
+        let ranges = SmallVec::<[_; 1]>::from_iter(ranges);
+        let mark = updates.marks(if after == 0 { Mark::default() } else { batch.base() });
+        let span = |range: &Range<usize>| {
+            let (start, mut end) = (mark(range.start), mark(range.end));
+            // The clone must learn that its write is left out, even if its twin's began alike.
+            end.chain ^= u32::from(updates.whole_writes(range.clone()) != *range);
+            Span { start, end }
+        };
+        let spans = ranges.iter().map(span).collect();
+        let ranges =
+            SmallVec::<[_; 1]>::from_iter(ranges.into_iter().map(|it| updates.whole_writes(it)));
+        let place = |count: usize| after + count as u64;
+        let whole =
+            ranges.iter().map(|it| Run { after: place(it.start), last: place(it.end) }).collect();
+        // Only a faulty edge passes on cells that the application lacks. Every keeper skips them.
+        let Some(slots) = cells.slots(updates.cells()) else {
+            return Self { spans, whole, ..Self::default() };
+        };
+        let mut first = 0;
+        let combines = Vec::from_iter(updates.cells().groups().iter().map(|group| {
+            first += group.len();
+            (group.len(), cells.combine(slots[first - group.len()]))
+        }));
+        let Some(seal) = seal else {
+            let amounts = updates.totals(&ranges, &combines);
+            return Self { spans, whole, amounts, slots, combines, ..Self::default() };
+        };
+        let (mut amounts, mut doubts) = (vec![0; slots.len()], vec![0; slots.len()]);
+        let mut updates_in_doubt = 0;
+        for range in ranges {
+            seal.judge(batch.id, updates, range, &slots, cells, |position, amount, fate| {
+                updates_in_doubt += u32::from(fate.is_in_doubt());
+                let total = match fate {
+                    Fate::Summarized => return,
+                    Fate::Added | Fate::PerhapsHidden | Fate::BesideDoubt => &mut amounts[position],
+                    Fate::Recorded => &mut doubts[position],
+                };
+                *total = cells.combine(slots[position]).apply(*total, amount);
+            });
+        }
+        Self { spans, whole, slots, amounts, combines, doubts, updates_in_doubt }
+    }
+
+    pub fn load(
+        id: BatchId,
+        runs: &Runs,
+        seal: Option<&Seal>,
+        cells: &mut Cells,
+        disk: &mut dyn Storage,
+    ) -> Option<Self> {
+        let (batch, updates) = Pile::load_updates(id, disk)?;
+        Some(Self::cut(&batch, &updates, runs, seal, cells))
+    }
+
+    pub fn is_note(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    /// The stamps that it takes.
+    pub fn runs(&self) -> Runs {
+        self.spans.iter().map(|span| span.run()).collect()
+    }
+
+    pub fn add_to(&self, totals: &mut Vector<u64>) {
+        self.add(&self.amounts, totals);
+    }
+
+    pub fn add_doubts_to(&self, totals: &mut Vector<u64>) {
+        if !self.doubts.is_empty() {
+            self.add(&self.doubts, totals);
+        }
+    }
+
+    fn add(&self, amounts: &[u64], totals: &mut Vector<u64>) {
+        let mut first = 0;
+        for &(count, combine) in &self.combines {
+            for (&slot, &amount) in self.slots[first..][..count].iter().zip(&amounts[first..]) {
+                let total = totals.entry(slot);
+                *total = combine.apply(*total, amount);
+            }
+            first += count;
+        }
+    }
+
+    /// Undoes [`Self::add_to`] for the sums. Maxima stay as they are.
+    pub fn take_from(&self, totals: &mut Vector<u64>) {
+        let combines = self.combines.iter().flat_map(|&(count, it)| std::iter::repeat_n(it, count));
+        for ((&slot, &amount), combine) in self.slots.iter().zip(&self.amounts).zip(combines) {
+            if combine == Combine::Sum {
+                *totals.entry(slot) = totals.get(slot).saturating_sub(amount);
+            }
+        }
+    }
+
+    /// What it comes to for each of its batch's cells, in their order.
+    pub fn amounts(&self) -> &[u64] {
+        &self.amounts
+    }
+
+    /// Its size in memory. Its own fields count as a few cells.
+    pub fn weight_cells(&self) -> usize {
+        self.slots.len() + 16
+    }
+}
+
+impl RecentSlices {
+    const TURN_MS: u64 = 1000;
+    /// About 6 MB.
+    const CELLS_MAX: usize = 1 << 19;
+
+    pub fn keep(&mut self, id: BatchId, slice: Arc<Slice>) {
+        if self.newer_cells < Self::CELLS_MAX {
+            self.newer_cells += slice.weight_cells();
+            self.newer.insert(id, slice);
+        }
+    }
+
+    /// The slice of these `runs` of the batch, if it is still here.
+    pub fn get(&self, id: BatchId, runs: &Runs) -> Option<Arc<Slice>> {
+        self.newer.get(&id).or(self.older.get(&id)).filter(|it| it.runs() == *runs).cloned()
+    }
+
+    /// As [`Self::get`], for the last time.
+    pub fn take(&mut self, id: BatchId, runs: &Runs) -> Option<Arc<Slice>> {
+        let newer = self.newer.remove(&id).inspect(|it| self.newer_cells -= it.weight_cells());
+        newer.or_else(|| self.older.remove(&id)).filter(|slice| slice.runs() == *runs)
+    }
+
+    pub fn forget_old(&mut self, now: Millis) {
+        if self.turn_at <= now {
+            self.older = std::mem::take(&mut self.newer);
+            (self.newer_cells, self.turn_at) = (0, now + Self::TURN_MS);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! A book's total for each cell, to which slices are added in groups.
+//!
+//! Each reply streams megabytes through the processor's cache, so a slice added alone waits on memory
+//! for nearly every cell. Those added together find the cells that the first of them fetched.
+//!
+//! Invariant: only [`Totals::at_least`] can see that a slice is waiting. Cost: about 1.5 MB of slices.
+
+use std::sync::Arc;
+
+use super::slice::Slice;
+use crate::edge::tree::{Slot, SlotSet, Vector};
+
+const WAITING_CELLS_MAX: usize = 1 << 17;
+
+#[derive(Default)]
+pub(in crate::edge::ledger) struct Totals {
+    sums: Vector<u64>,
+    waiting: Vec<Arc<Slice>>,
+    waiting_cells: usize,
+    /// The slots that slices have been added to, if anybody follows that.
+    changed: Option<SlotSet>,
+}
+
+impl Totals {
+    /// Totals that remember which of them change.
+    pub fn followed(sums: Vector<u64>) -> Self {
+        Self { sums, changed: Some(SlotSet::default()), ..Self::default() }
+    }
+
+    pub fn add(&mut self, slice: Arc<Slice>) {
+        if self.waiting_cells >= WAITING_CELLS_MAX {
+            self.settle();
+        }
+        self.waiting_cells += slice.weight_cells();
+        self.waiting.push(slice);
+    }
+
+    /// Every total, with all that has been added.
+    pub fn settle(&mut self) -> &mut Vector<u64> {
+        for slice in self.waiting.drain(..) {
+            slice.add_to(&mut self.sums);
+            if let Some(changed) = &mut self.changed {
+                slice.slots.iter().for_each(|&slot| changed.insert(slot));
+            }
+        }
+        self.waiting_cells = 0;
+        &mut self.sums
+    }
+
+    /// A copy of every total.
+    pub fn to_vector(&self) -> Vector<u64> {
+        let mut sums = self.sums.clone();
+        self.waiting.iter().for_each(|slice| slice.add_to(&mut sums));
+        sums
+    }
+
+    /// A total without the slices that wait.
+    pub fn at_least(&self, slot: Slot) -> u64 {
+        self.sums.get(slot)
+    }
+
+    /// The last slice that was added, if it still waits.
+    pub fn last_waiting(&self) -> Option<&Slice> {
+        self.waiting.last().map(|slice| &**slice)
+    }
+
+    /// Has [`Self::take_changed`] give these slots too.
+    pub fn note_changed(&mut self, slots: &[Slot]) {
+        if let Some(changed) = &mut self.changed {
+            slots.iter().for_each(|&slot| changed.insert(slot));
+        }
+    }
+
+    /// At least as many as [`Self::take_changed`] would give.
+    pub fn changed_count(&self) -> usize {
+        self.changed.as_ref().map_or(0, SlotSet::len) + self.waiting_cells
+    }
+
+    /// The slots that have changed since the last call.
+    pub fn take_changed(&mut self) -> Vec<Slot> {
+        self.settle();
+        self.changed.as_mut().map(SlotSet::take).unwrap_or_default()
+    }
+}

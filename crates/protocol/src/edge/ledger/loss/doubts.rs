@@ -1,0 +1,148 @@
+//! Which updates a [sealed](super::sealing) ledger leaves in doubt: for their devices, and for operators.
+//!
+//! An update is *in doubt* if a total that is not known to count it stands above its cell's, so that
+//! adding it need not show. So is one that a [note](super::notes) covers, or that a coarse summary may
+//! have. Only a keeper can tell. A mark does not say which of its updates are in doubt, so the book
+//! also counts those for each writer.
+//!
+//! Invariant: the report has each update that a device is told is in doubt, and none twice.
+
+use std::collections::BTreeMap;
+
+use driftwood_flow::Combine;
+
+use crate::{
+    Cell, LedgerId, Refusal, Run, Updates, WriterId,
+    batch::BatchId,
+    edge::{
+        Io,
+        ledger::{Ledgers, book::Book, book::slice::Slice},
+        tree::{Cells, Slot, Tree},
+    },
+    ranges::Runs,
+};
+
+/// How many writers a page of [`Doubts`] names at most.
+const PAGE_WRITERS: usize = 20_000;
+
+/// The updates that a sealed ledger has been handed, and that may or may not be in its totals.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Doubts {
+    /// What they come to for each cell. Only the first page has this.
+    pub cells: Vec<CellInDoubt>,
+    /// How many of them each writer handed over, in the order of the writers.
+    pub writers: Vec<(WriterId, u64)>,
+    /// Whether more writers follow.
+    pub has_more: bool,
+}
+
+/// The updates in doubt for one cell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CellInDoubt {
+    /// The cell.
+    pub cell: Cell,
+    /// What they come to.
+    pub amount: u64,
+    /// The most that the cell's total can lack of that.
+    pub missing_max: u64,
+}
+
+impl Ledgers {
+    /// The updates of a batch that its ledger's seal alone would put in doubt.
+    pub fn runs_under_seal(&self, id: BatchId, updates: &Updates, cells: &mut Cells) -> Runs {
+        let (mut runs, mut last) = (Vec::new(), id.after);
+        if let Some(seal) = self.seals.get(&id.ledger)
+            && let Some(slots) = cells.slots(updates.cells())
+        {
+            seal.judge(id, updates, 0..updates.len(), &slots, cells, |_, _, fate| {
+                last += 1;
+                runs.extend(fate.is_in_doubt().then_some(Run { after: last - 1, last }));
+            });
+        }
+        runs.into()
+    }
+
+    /// The updates of a batch that are in doubt, given those that are [under the seal](Self::runs_under_seal).
+    /// There are none unless this edge keeps its ledger, and that is sealed.
+    pub fn runs_in_doubt(&self, id: BatchId, under_seal: &Runs) -> Runs {
+        let Some(book) = self.books.get(&id.ledger).filter(|book| book.seal.is_some()) else {
+            return Runs::default();
+        };
+        let summarized = book.summarized(id.writer);
+        // The summary's marks may themselves cover updates in doubt, and then it has the note.
+        let noted_before = book.summarized(id.writer.of_notes()).iter().last().unwrap_or_default();
+        let noted = Run { after: 0, last: book.skipped(id.writer) }.within(id.run());
+        let in_doubt = under_seal.with(&noted.into()).without(summarized.iter());
+        in_doubt.with(&noted_before.within(id.run()).into())
+    }
+
+    /// The page of a sealed ledger's record that follows the writer `after`.
+    pub fn doubts(
+        &mut self,
+        ledger: LedgerId,
+        after: Option<WriterId>,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) -> Result<Doubts, Refusal> {
+        let book = self.books.get(&ledger).ok_or(Refusal::NotAKeeper(ledger))?;
+        let seal = book.seal.as_deref().ok_or(Refusal::NotSealed(ledger))?;
+        if !book.awaited.is_empty() {
+            return Err(Refusal::CatchingUp);
+        }
+        let (mut recorded, mut by_writer) =
+            (book.folded_doubts().clone(), book.doubts_by_writer().clone());
+        for (id, runs) in self.pile.counted(ledger) {
+            if let Some(slice) = Slice::load(id, runs, Some(seal), &mut tree.cells, io.disk) {
+                slice.add_doubts_to(&mut recorded);
+                *by_writer.entry(id.writer).or_default() += u64::from(slice.updates_in_doubt);
+            }
+        }
+        let counted = book.counted_totals(&tree.cells);
+        let slots = (0..tree.cells.len() as Slot).filter(|_| after.is_none());
+        let in_doubt =
+            slots.filter(|&it| tree.cells.combine(it) == Combine::Sum).filter_map(|slot| {
+                let (base, lost_total) = (seal.base.get(slot), book.lost_totals.get(slot));
+                // Without the summary's marks, the book has counted from nothing.
+                let base = if book.lacks_summary() { 0 } else { base };
+                let excess = seal.published.get(slot).max(lost_total).saturating_sub(base);
+                let is_hiding = seal.excess(slot) > 0 || lost_total > 0;
+                let hidden = if is_hiding { counted.get(slot).saturating_sub(base) } else { 0 };
+                // The greater of the two sums shows, so the total can lack only the lesser.
+                let [amount, missing_max] =
+                    [hidden, hidden.min(excess)].map(|it| it.saturating_add(recorded.get(slot)));
+                let cell = || tree.cells.cell(slot).clone();
+                (amount > 0).then(|| CellInDoubt { cell: cell(), amount, missing_max })
+            });
+        let mut cells = Vec::from_iter(in_doubt);
+        cells.sort_by(|a, b| a.cell.cmp(&b.cell));
+
+        book.add_noted(&mut by_writer, after);
+        let mut writers =
+            by_writer.into_iter().filter(|&(it, count)| after < Some(it) && count > 0);
+        let page = writers.by_ref().take(PAGE_WRITERS).collect();
+        Ok(Doubts { cells, writers: page, has_more: writers.next().is_some() })
+    }
+}
+
+impl Book {
+    /// Notes for the report that what this book counts at `slot` is hidden, up to `total`.
+    pub(super) fn note_lost_total(&mut self, slot: Slot, total: u64, io: &Io) {
+        if self.seal.is_some() {
+            *self.lost_totals.entry(slot) = total.max(self.lost_totals.get(slot));
+            self.plan_checkpoint(io.now);
+        }
+    }
+
+    /// Raises the counts of the writers above `after` to what notes have put in doubt since the summary.
+    fn add_noted(&self, by_writer: &mut BTreeMap<WriterId, u64>, after: Option<WriterId>) {
+        for (writer, _) in self.counted_marks().filter(|&(writer, _)| after < Some(writer)) {
+            let noted = Runs::from(Run { after: 0, last: self.skipped(writer) });
+            if !noted.is_empty() {
+                let noted = noted.without(self.summarized(writer).iter());
+                let counted = noted.without(self.lacking(writer, &noted).iter());
+                let count = by_writer.entry(writer).or_default();
+                *count = counted.iter().map(Run::len).sum::<u64>().max(*count);
+            }
+        }
+    }
+}

@@ -1,0 +1,528 @@
+//! Totals that have outlived their batches, and the updates that they hide.
+//!
+//! If all three disks of a batch are lost after its total was [published](crate::edge::ledger::visibility::barrier), or both of a
+//! pact, that total stands above what is counted: in the ledger's leaf of the tree, or only in a node
+//! above it. Totals merge by max, so the next updates of that cell do not raise it. They cannot be added
+//! on top, since any of them may be one of the lost ones, sent again.
+//!
+//! But nearly always such an *excess* has only overtaken its batches. So a keeper first [holds
+//! back](super::held_back) "safe" from the updates under it. If the excess outlasts a
+//! [roll call](crate::edge::roll_call), which brings in all that any edge has, its batches are lost.
+//! The updates under it are then counted as ever, and [noted](super::notes) as in doubt.
+//!
+//! New updates may take the count past the total meanwhile, just as the missing ones would. The keepers
+//! then compare their [`Evidence`]: whichever of them published the total has had that much ever
+//! since, unless it has lost its disk.
+//!
+//! Invariant: no update is put in doubt unless a disk that had counted the total is gone.
+//! Cost: a pass over the totals whenever another edge has raised one of this edge's own nodes.
+
+use std::collections::BTreeMap;
+
+use driftwood_flow::Combine;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    EdgeId, LedgerId, OpenError, Storage, Ticket, Updates,
+    edge::{
+        Io,
+        ledger::{Ledgers, book::Book},
+        message::{Message, Topic},
+        roll_call::RollCall,
+        tree::{Cells, Entries, Node, Slot, Tree},
+    },
+    storage::Space,
+    stored,
+};
+
+/// By then the reports that a total has overtaken have come.
+const OVERTAKING_ROUNDS: u8 = 4;
+
+/// Where an excess is.
+pub(in crate::edge::ledger) type Place = (Slot, Node);
+
+#[derive(Default)]
+pub(in crate::edge::ledger) struct Excesses {
+    all: BTreeMap<Place, Excess>,
+    /// The lost totals at the leaf that the count has passed, for a mate that still asks about them.
+    passed: BTreeMap<Slot, (u64, Evidence)>,
+    /// How often the tree's own nodes had been raised by others, when it last looked for excesses.
+    measured_at: Option<u64>,
+    /// No disk was known to be lost at the last turn, and no totals have been compared since.
+    is_trusting: bool,
+    search: Option<Search>,
+    /// The mates have yet to be told of an excess, or asked about one that the count has passed.
+    has_news: bool,
+    is_unsaved: bool,
+}
+
+pub(in crate::edge::ledger) struct Excess {
+    total: u64,
+    /// How much more it would hide.
+    pub left: u64,
+    pub suspicion: Suspicion,
+    own: Evidence,
+    of_mates: Vec<(EdgeId, Evidence)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::edge::ledger) enum Suspicion {
+    /// For so many more rounds it is taken to have overtaken the reports of the nodes below it.
+    Overtaking(u8),
+    Suspected,
+    /// The present search began after it was heard.
+    Sought,
+    Lost,
+}
+
+/// What one keeper has counted towards a total, without any update that may be newer.
+#[derive(Clone, Copy, Default)]
+struct Evidence {
+    /// Its count when it heard the total.
+    before: u64,
+    /// What carriers have brought it since, from their backlogs.
+    recovered: u64,
+}
+
+/// How far the search for the batches under the excesses has come.
+#[derive(Clone, Copy)]
+enum Search {
+    Calling(Ticket),
+    /// The roll call is over. Mates may have folded the batches without this keeper, in a pact, or
+    /// have counted other bodies under the same stamps.
+    CoveringMates,
+}
+
+/// Some totals at one node, and a keeper's [`Evidence`] for each.
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::edge) struct Account {
+    totals: Entries,
+    before: Entries,
+    recovered: Entries,
+}
+
+/// A book's excesses on disk: those at each node that are lost, or else still open.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    node: Node,
+    is_lost: bool,
+    account: Account,
+}
+
+fn key(ledger: LedgerId) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"x"])
+}
+
+impl Account {
+    fn new(all: &[(Slot, u64, Evidence)], cells: &mut Cells) -> Self {
+        let mut column = |number: fn(&(Slot, u64, Evidence)) -> u64| {
+            cells.entries_of(all.iter().map(|it| (it.0, number(it))).collect())
+        };
+        let (before, recovered) = (column(|it| it.2.before), column(|it| it.2.recovered));
+        Self { totals: column(|it| it.1), before, recovered }
+    }
+
+    /// Each slot, its total and the evidence for that.
+    fn resolve(&self, cells: &mut Cells) -> Vec<(Slot, u64, Evidence)> {
+        let [before, recovered] =
+            [&self.before, &self.recovered].map(|it| BTreeMap::from_iter(cells.resolve(it)));
+        let evidence = |slot| {
+            let [before, recovered] = [&before, &recovered].map(|it| *it.get(&slot).unwrap_or(&0));
+            Evidence { before, recovered }
+        };
+        cells.resolve(&self.totals).map(|(slot, total)| (slot, total, evidence(slot))).collect()
+    }
+}
+
+impl Excess {
+    pub fn is_open(&self) -> bool {
+        matches!(self.suspicion, Suspicion::Suspected | Suspicion::Sought)
+    }
+
+    /// Whether the keepers have reached its total without the updates that came from clients since.
+    fn is_explained(&self) -> bool {
+        let all = || self.of_mates.iter().map(|it| it.1).chain([self.own]);
+        let before = all().map(|it| it.before).max().unwrap_or(0);
+        all().map(|it| it.recovered).fold(before, u64::saturating_add) >= self.total
+    }
+}
+
+impl Excesses {
+    /// The book has counted its pile again, and may have come to less.
+    pub fn note_recounted(&mut self) {
+        self.measured_at = None;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn get(&self, place: Place) -> Option<&Excess> {
+        self.all.get(&place)
+    }
+
+    /// Takes an `amount` that has just been counted off the excesses at `slot`, the lowest first. Gives
+    /// each that hides some of it, with how much of the amount lies above that.
+    pub fn cover(&mut self, slot: Slot, mut amount: u64) -> Vec<(Place, u64)> {
+        let mut covers = Vec::new();
+        let excesses = self.all.range_mut((slot, LedgerId(0).into())..);
+        for (&place, excess) in excesses.take_while(|(place, _)| place.0 == slot) {
+            let under = amount.min(excess.left);
+            (amount, excess.left) = (amount - under, excess.left - under);
+            if under > 0 && !matches!(excess.suspicion, Suspicion::Overtaking(_)) {
+                covers.push((place, amount));
+                if excess.left == 0 {
+                    (self.has_news, self.measured_at) = (true, None);
+                }
+            }
+        }
+        covers
+    }
+
+    /// Notes that an amount which was counted under an excess was on another edge's disk before.
+    pub fn note_recovered(&mut self, place: Place, amount: u64) {
+        if let Some(excess) = self.all.get_mut(&place).filter(|it| it.is_open()) {
+            excess.own.recovered = excess.own.recovered.saturating_add(amount);
+            self.is_unsaved = true;
+        }
+    }
+
+    /// By how much the lost totals still stand above the counts, summed over the cells.
+    pub fn lost(&self) -> u64 {
+        let lost = self.all.values().filter(|it| it.suspicion == Suspicion::Lost);
+        lost.map(|it| it.left).fold(0, u64::saturating_add)
+    }
+
+    fn has(&self, suspicion: Suspicion) -> bool {
+        self.all.values().any(|it| it.suspicion == suspicion)
+    }
+
+    /// Those at `node` that `are_wanted`, with this keeper's evidence.
+    fn at(&self, node: Node, are_wanted: impl Fn(&Excess) -> bool) -> Vec<(Slot, u64, Evidence)> {
+        let wanted = self.all.iter().filter(|(place, it)| place.1 == node && are_wanted(it));
+        wanted.map(|(place, it)| (place.0, it.total, it.own)).collect()
+    }
+}
+
+impl Book {
+    /// Reads what an earlier run has found.
+    pub(in crate::edge::ledger) fn load_excesses(
+        &mut self,
+        tree: &mut Tree,
+        disk: &mut dyn Storage,
+    ) -> Result<(), OpenError> {
+        let records = disk.get(&key(self.id)).map(|it| stored::decode::<Vec<_>>(&it)).transpose();
+        let records = records.map_err(|_| OpenError::Damaged("lost totals"))?.unwrap_or_default();
+        for Record { node, is_lost, account } in records {
+            let suspicion = if is_lost { Suspicion::Lost } else { Suspicion::Suspected };
+            for (slot, total, own) in account.resolve(&mut tree.cells) {
+                // A restored disk has the book, and none of the totals that were only heard.
+                if tree.shape.above(self.id).any(|it| it == node)
+                    && total <= tree.total_of(node, slot)
+                {
+                    let left = total.saturating_sub(self.under(node, slot, tree));
+                    let excess = Excess { total, left, suspicion, own, of_mates: Vec::new() };
+                    self.excesses.all.insert((slot, node), excess);
+                }
+            }
+        }
+        self.load_held_back(&mut tree.cells, disk)
+    }
+
+    fn save_excesses(&mut self, tree: &mut Tree, disk: &mut dyn Storage) {
+        let mut records = Vec::new();
+        for node in Vec::from_iter(tree.shape.above(self.id)) {
+            let lost = self.excesses.at(node, |it| it.suspicion == Suspicion::Lost);
+            for (is_lost, all) in [(true, lost), (false, self.excesses.at(node, Excess::is_open))] {
+                if !all.is_empty() {
+                    let account = Account::new(&all, &mut tree.cells);
+                    records.push(Record { node, is_lost, account });
+                }
+            }
+        }
+        match records.is_empty() {
+            true => disk.delete(&key(self.id)),
+            false => disk.put(&key(self.id), &stored::encode(&records)),
+        }
+    }
+
+    /// What is known to be under one of the ledger's nodes. All that is counted must have been shown.
+    fn under(&self, node: Node, slot: Slot, tree: &Tree) -> u64 {
+        if node != self.id.into() {
+            return tree.sum_under(node, slot);
+        }
+        // A seal has its own rule for what its totals have above its summary's.
+        let seal = self.seal.as_ref().filter(|_| !self.lacks_summary());
+        self.shown_sum(slot).max(seal.map_or(0, |seal| seal.published.get(slot)))
+    }
+
+    /// Must come before it counts a batch, which a total that it has just heard may hide.
+    pub(in crate::edge::ledger) fn notice_excesses(&mut self, tree: &mut Tree) {
+        if self.may_fold() && self.excesses.measured_at != Some(tree.own_hearings) {
+            self.measure(tree);
+        }
+    }
+
+    /// Drops the excesses that are explained, and finds new ones.
+    fn measure(&mut self, tree: &mut Tree) {
+        self.show_all(tree);
+        let (mut excesses, leaf) = (std::mem::take(&mut self.excesses), self.id.into());
+        let Excesses { all, passed, is_unsaved, has_news, is_trusting, measured_at, .. } =
+            &mut excesses;
+        let mut has_room = false;
+        all.retain(|&(slot, node), excess| {
+            let left = excess.total.saturating_sub(self.under(node, slot, tree));
+            let is_passed = std::mem::replace(&mut excess.left, left) > 0 && left == 0;
+            *has_news |= is_passed;
+            // Above the leaf, a late report looks just like a new one.
+            let is_over = left == 0 && (node != leaf || !excess.is_open() || excess.is_explained());
+            if is_over && node == leaf && !excess.is_open() {
+                passed.insert(slot, (excess.total, excess.own));
+            }
+            has_room |= is_over;
+            *is_unsaved |= is_over && !matches!(excess.suspicion, Suspicion::Overtaking(_));
+            !is_over
+        });
+        if measured_at.replace(tree.own_hearings) != Some(tree.own_hearings) || has_room {
+            let sums = 0..tree.cells.len() as Slot;
+            let sums = Vec::from_iter(sums.filter(|&it| tree.cells.combine(it) == Combine::Sum));
+            for node in tree.shape.above(self.id) {
+                // A leaf's total has left its keeper only after its batches, as a rule to this one too.
+                let is_overtaking = *is_trusting && node != leaf;
+                let suspicion = match is_overtaking {
+                    true => Suspicion::Overtaking(OVERTAKING_ROUNDS),
+                    false => Suspicion::Suspected,
+                };
+                for (&slot, total) in sums.iter().zip(tree.totals_of(node, &sums)) {
+                    let before = self.under(node, slot, tree);
+                    let is_lower = |it: &Excess| node == leaf && it.left > 0 && it.total < total;
+                    if before < total && all.get(&(slot, node)).is_none_or(is_lower) {
+                        let (left, own) = (total - before, Evidence { before, recovered: 0 });
+                        let excess = Excess { total, left, suspicion, own, of_mates: Vec::new() };
+                        all.insert((slot, node), excess);
+                        *is_unsaved |= !is_overtaking;
+                        *has_news |= node == leaf;
+                    }
+                }
+            }
+        }
+        self.excesses = excesses;
+    }
+
+    /// Counts down the rounds for which excesses are taken to have overtaken reports.
+    fn age_excesses(&mut self, is_new_round: bool) {
+        let Excesses { all, is_trusting, is_unsaved, .. } = &mut self.excesses;
+        for Excess { suspicion, .. } in all.values_mut() {
+            if let Suspicion::Overtaking(rounds) = suspicion {
+                *rounds -= u8::from(is_new_round);
+                if *rounds == 0 || !*is_trusting {
+                    (*suspicion, *is_unsaved) = (Suspicion::Suspected, true);
+                }
+            }
+        }
+    }
+
+    /// Tells the mates the totals that it is short of, or has passed. Each answers with its evidence.
+    fn ask_mates(&mut self, tree: &mut Tree, io: &mut Io) {
+        let open = self.excesses.at(self.id.into(), Excess::is_open);
+        // A keeper in doubt is about to get most of them from those mates.
+        if !open.is_empty() && self.awaited.is_empty() {
+            let totals = tree.cells.entries_of(open.iter().map(|it| (it.0, it.1)).collect());
+            for &mate in &self.mates {
+                let is_sending = io.links.is_sending(mate, Topic::Excesses(self.id));
+                if io.links.is_alive(mate, io.now) && !is_sending {
+                    io.links.send_totals(mate, Message::Excesses(self.id, totals.clone()));
+                }
+            }
+        }
+    }
+
+    /// Moves the search on, and says whether it has just ended.
+    fn search(&mut self, is_new_round: bool, roll_call: &mut RollCall, io: &Io) -> bool {
+        let (Excesses { all, search, has_news, .. }, leaf) = (&mut self.excesses, self.id.into());
+        let has_mates = self.mates.iter().all(|&mate| io.links.is_alive(mate, io.now));
+        match *search {
+            None if is_new_round => {
+                let suspected = all.iter_mut().filter(|it| it.1.suspicion == Suspicion::Suspected);
+                let mut is_short = false;
+                for (place, excess) in suspected {
+                    excess.suspicion = Suspicion::Sought;
+                    is_short |= place.1 == leaf;
+                    *search = Some(Search::Calling(roll_call.renew(None)));
+                }
+                if is_short {
+                    // A mate may have counted another body under some stamp. To ask takes no roll call.
+                    self.plan_comparison();
+                }
+            }
+            None => {}
+            Some(Search::Calling(ticket)) => {
+                let ticket = roll_call.renew(Some(ticket));
+                roll_call.want(ticket);
+                *search = Some(Search::Calling(ticket));
+                if roll_call.has_reached(ticket) && has_mates {
+                    (*search, *has_news) = (Some(Search::CoveringMates), true);
+                    // Answers from before the roll call's end do not count.
+                    all.values_mut().for_each(|it| it.of_mates.clear());
+                    self.closing.clear();
+                    self.void_answers();
+                    self.talks.pursued.extend(&self.mates);
+                    self.plan_comparison();
+                }
+            }
+            // A silent mate is no longer pursued.
+            Some(Search::CoveringMates) if !has_mates => {
+                *search = Some(Search::Calling(roll_call.renew(None)))
+            }
+            Some(Search::CoveringMates) => {
+                let is_sought = |it: &Excess| it.suspicion == Suspicion::Sought;
+                let mut asked = all.iter().filter(|(place, it)| place.1 == leaf && is_sought(it));
+                return self.awaited.is_empty()
+                    && self.talks.pursued.is_empty()
+                    && asked.all(|(_, it)| it.of_mates.len() >= self.mates.len());
+            }
+        }
+        false
+    }
+
+    /// Takes what the search has not explained for lost.
+    fn end_search(&mut self, tree: &mut Tree, io: &mut Io) {
+        self.measure(tree);
+        let Excesses { all, search, is_unsaved, .. } = &mut self.excesses;
+        let mut lost = Vec::new();
+        for (&place, excess) in all.iter_mut().filter(|it| it.1.suspicion == Suspicion::Sought) {
+            io.note("totals_found_without_batches");
+            lost.push((place, excess.total, excess.left));
+            (excess.suspicion, *is_unsaved) = (Suspicion::Lost, true);
+        }
+        *search = None;
+        let leaf = self.id.into();
+        for ((slot, node), total, left) in lost {
+            let reach = self.under(leaf, slot, tree).saturating_add(left);
+            self.note_lost_total(slot, if node == leaf { total } else { reach }, io);
+        }
+    }
+}
+
+impl Ledgers {
+    /// Has any excess suspected at once: totals are compared only when they are at rest.
+    pub fn note_totals_compared(&mut self) {
+        self.books.values_mut().for_each(|book| book.excesses.is_trusting = false);
+    }
+
+    /// Looks after each book's excesses.
+    pub fn watch_excesses(
+        &mut self,
+        is_new_round: bool,
+        roll_call: &mut RollCall,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let has_retired = self.layout.edges().count() < self.layout.edge_count().into();
+        // A roll call would have brought this edge every total that was lost before it.
+        let has_lost_disks = has_retired || roll_call.lineages().has_changed();
+        let is_trusting = !has_lost_disks || roll_call.stage().has_completed_any();
+        let mut hidden = Vec::new();
+        for book in self.books.values_mut().filter(|book| book.may_fold()) {
+            let was_searching = book.excesses.search.is_some();
+            let is_stale = book.excesses.measured_at != Some(tree.own_hearings);
+            let has_changed = book.excesses.has_news || book.excesses.is_unsaved;
+            book.excesses.is_trusting &= is_trusting;
+            let is_due = is_stale || has_changed || is_new_round && !book.excesses.is_empty();
+            if is_due {
+                book.measure(tree);
+                book.age_excesses(is_new_round);
+                if !book.excesses.has(Suspicion::Sought) {
+                    book.excesses.search = None;
+                }
+            }
+            book.excesses.is_trusting = is_trusting;
+            if is_new_round {
+                book.begin_comparison(io);
+            }
+            let has_ended = book.search(is_new_round, roll_call, io);
+            if has_ended {
+                book.end_search(tree, io);
+            }
+            if is_due || has_ended {
+                let (has_let_go, lost) = book.settle_held_back(&mut tree.cells, io.disk);
+                // Their devices may have added them to a total that hid them.
+                self.has_hidden |= has_let_go && was_searching && has_lost_disks;
+                hidden.extend(lost);
+            }
+            if std::mem::take(&mut book.excesses.has_news) || is_new_round {
+                book.ask_mates(tree, io);
+            }
+            if std::mem::take(&mut book.excesses.is_unsaved) {
+                book.save_excesses(tree, io.disk);
+            }
+        }
+        self.put_in_doubt(hidden, tree, io);
+    }
+
+    /// A mate is short of these `totals` of a ledger, or was.
+    pub fn on_excesses(
+        &mut self,
+        mate: EdgeId,
+        ledger: LedgerId,
+        totals: &Entries,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let Some(book) = self.books.get_mut(&ledger).filter(|it| it.may_fold()) else { return };
+        let leaf = ledger.into();
+        tree.hear(&[(leaf, totals.clone())], io.disk);
+        book.measure(tree);
+        let all = Vec::from_iter(tree.cells.resolve(totals).map(|(slot, total)| {
+            let present = book.excesses.get((slot, leaf)).map(|it| (it.total, it.own));
+            let mut known = book.excesses.passed.get(&slot).copied().into_iter().chain(present);
+            let now = Evidence { before: book.under(leaf, slot, tree), recovered: 0 };
+            (slot, total, known.find(|it| total <= it.0).map_or(now, |it| it.1))
+        }));
+        io.send(mate, Message::Evidence(ledger, Account::new(&all, &mut tree.cells)));
+    }
+
+    /// The answer to that.
+    pub fn on_evidence(
+        &mut self,
+        mate: EdgeId,
+        ledger: LedgerId,
+        theirs: &Account,
+        tree: &mut Tree,
+    ) {
+        let Some(book) = self.books.get_mut(&ledger).filter(|it| it.mates.contains(&mate)) else {
+            return;
+        };
+        for (slot, total, evidence) in theirs.resolve(&mut tree.cells) {
+            let excess = book.excesses.all.get_mut(&(slot, ledger.into()));
+            if let Some(excess) = excess.filter(|it| it.total == total) {
+                excess.of_mates.retain(|it| it.0 != mate && book.mates.contains(&it.0));
+                excess.of_mates.push((mate, evidence));
+                book.excesses.is_unsaved |= excess.left == 0 && excess.is_explained();
+            }
+        }
+    }
+
+    /// The ledger for updates that this edge stamps now: `home`, unless a lost total would hide them
+    /// there. No total can have them yet, so under another node they count on top of it.
+    pub fn clear_of_lost_totals(
+        &self,
+        home: LedgerId,
+        updates: &Updates,
+        tree: &mut Tree,
+    ) -> LedgerId {
+        let excesses = self.books.get(&home).map(|book| &book.excesses);
+        let Some(excesses) = excesses.filter(|it| !it.is_empty()) else { return home };
+        let slots = tree.cells.slots(updates.cells()).unwrap_or_default();
+        let is_lost = |place| excesses.get(place).is_some_and(|it| it.suspicion == Suspicion::Lost);
+        let lost =
+            tree.shape.above(home).filter(|&it| slots.iter().any(|&slot| is_lost((slot, it))));
+        let Some(highest) = lost.last() else { return home };
+        let is_clear = |&ledger: &LedgerId| {
+            self.can_count(ledger)
+                && !self.is_sealed(ledger)
+                && tree.shape.above(ledger).all(|node| node != highest)
+        };
+        self.books.keys().copied().chain(self.layout.ledgers()).find(is_clear).unwrap_or(home)
+    }
+}

@@ -1,0 +1,357 @@
+//! How a keeper whose disk is in doubt gets back what it may have lost.
+//!
+//! Unfolded batches come back as all batches do. Folded ones exist only as totals, and totals of
+//! two different sets of updates cannot be merged. So a keeper takes a mate's folded state only
+//! if that covers its own for *every* writer, and never overwrites anything else. Where it
+//! is ahead, it asks the mate to advance its copy that far, from the mate's unfolded batches.
+//!
+//! It has *covered* the mate once it has also counted what the mate had counted but not folded:
+//! some other keeper may have folded that, and told its writer to let go.
+//!
+//! A mate that is in doubt itself may have folded something on the word of this keeper's lost
+//! disk, *after* the other mate answered, and then lost it. So the other is asked once more.
+//!
+//! A keeper covers a mate in the same way to make a [pact](super::pact), to catch up after one,
+//! and to [compare](crate::edge::ledger::loss::comparison) their totals.
+//!
+//! Cost: the marks in the buckets that differ, and the totals once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::pact::{Pact, Pledge};
+use crate::{
+    EdgeId, LedgerId, Millis, Run, Span, WriterId,
+    edge::{
+        Io,
+        ledger::{
+            book::Book, book::marks::Marks, book::pile::Pile, book::slice::Slice, loss::past::Past,
+        },
+        tree::{Cells, Entries, Tree, Vector},
+    },
+};
+
+/// Once none of the batches that a mate spoke of has come for so long, it is asked again: it may
+/// have lost them.
+const CLOSING_MS: u64 = 5000;
+
+/// What a mate had counted but not folded when it answered. Its batches are on their way.
+pub(in crate::edge::ledger) struct Closing {
+    marks: Vec<(WriterId, Run)>,
+    pub pledge: Option<Pledge>,
+    expires: Millis,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::edge) struct FoldedAsk {
+    pub(in crate::edge::ledger) ledger: LedgerId,
+    generation: u64,
+    ticket: u64,
+    digests: Vec<u64>,
+    at_least: Marks,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::edge) struct FoldedAnswer {
+    pub(in crate::edge::ledger) ledger: LedgerId,
+    /// Of the asker's state, to which the buckets are relative.
+    generation: u64,
+    ticket: u64,
+    pledge: Option<Pledge>,
+    /// The keepers that may lack some of it.
+    behind: BTreeSet<EdgeId>,
+    differs: Vec<bool>,
+    /// All the marks in the buckets that differ.
+    pub(in crate::edge::ledger) marks: Marks,
+    pub(in crate::edge::ledger) totals: Entries,
+    doubts: Entries,
+    lost_totals: Entries,
+    /// For the writers of `marks`.
+    doubts_by_writer: BTreeMap<WriterId, u64>,
+    /// The spans with some update that is not folded.
+    applied: Marks,
+    /// The mate awaits others itself.
+    is_in_doubt: bool,
+    past: Past,
+}
+
+impl Book {
+    pub(in crate::edge::ledger) fn ask(&self) -> FoldedAsk {
+        let (ledger, generation) = (self.id, self.generation());
+        let (digests, mut at_least) =
+            (self.folded_marks().digests(), self.comparison.at_least.clone());
+        at_least.extend(self.ahead.iter());
+        FoldedAsk { ledger, generation, ticket: self.talks.ticket, digests, at_least }
+    }
+
+    /// A mate may bring more from before a seal than this book has. Then this one must cover it.
+    pub(in crate::edge::ledger) fn await_if_short(
+        &mut self,
+        asker: EdgeId,
+        ask: &FoldedAsk,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) {
+        let is_short = ask.at_least.iter().any(|(it, span)| !self.has_counted(it, span.run()));
+        let is_sealed_mate = self.past == Past::Sealed && self.mates.contains(&asker);
+        if is_short && is_sealed_mate && self.awaited.insert(asker) {
+            self.loosen_pact();
+            self.checkpoint(cells, io.disk);
+        }
+    }
+
+    pub(in crate::edge::ledger) fn answer(
+        &self,
+        asker: EdgeId,
+        ask: &FoldedAsk,
+        pile: &Pile,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) -> FoldedAnswer {
+        let digests = self.folded_marks().digests().into_iter().enumerate();
+        let differs: Vec<_> =
+            digests.map(|(at, mine)| ask.digests.get(at) != Some(&mine)).collect();
+        let is_sent = |writer| differs[Marks::bucket(writer)];
+        let mut marks = Marks::from_iter(self.folded_marks().iter().filter(|it| is_sent(it.0)));
+        let (mut totals, mut doubts) = (self.folded_totals(), self.folded_doubts().clone());
+        let mut doubts_by_writer = self.doubts_by_writer().clone();
+        doubts_by_writer.retain(|&writer, _| is_sent(writer));
+        let wanted = Marks::from_iter(ask.at_least.iter().filter(|it| is_sent(it.0)));
+        self.each_unfolded(&wanted, pile, cells, io, |writer, slice| {
+            slice.add_to(&mut totals);
+            slice.add_doubts_to(&mut doubts);
+            if slice.updates_in_doubt > 0 {
+                *doubts_by_writer.entry(writer).or_default() += u64::from(slice.updates_in_doubt);
+            }
+            marks.extend(slice.spans.iter().map(|&span| (writer, span)));
+        });
+        let [totals, doubts] = [totals, doubts].map(|sums| cells.entries(|slot| sums.get(slot)));
+        FoldedAnswer {
+            ledger: self.id,
+            generation: ask.generation,
+            ticket: ask.ticket,
+            pledge: self.pledge_to(asker),
+            behind: self.behind.clone(),
+            differs,
+            marks,
+            totals,
+            doubts,
+            lost_totals: cells.entries(|slot| self.lost_totals.get(slot)),
+            doubts_by_writer,
+            applied: self.applied_marks().clone(),
+            is_in_doubt: !self.awaited.is_empty(),
+            past: self.past,
+        }
+    }
+
+    /// Visits what this keeper has counted within `marks`, and not folded.
+    fn each_unfolded(
+        &self,
+        marks: &Marks,
+        pile: &Pile,
+        cells: &mut Cells,
+        io: &mut Io,
+        mut visit: impl FnMut(WriterId, Slice),
+    ) {
+        for (id, counted) in pile.counted(self.id) {
+            let runs = counted.without(marks.lacking(id.writer, counted).iter());
+            if !runs.is_empty()
+                && let Some(slice) = Slice::load(id, &runs, self.seal.as_deref(), cells, io.disk)
+            {
+                visit(id.writer, slice);
+            }
+        }
+    }
+
+    /// The folded totals, with what the pile has within `marks`.
+    pub(in crate::edge::ledger) fn totals_at(
+        &self,
+        marks: &Marks,
+        pile: &Pile,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) -> Vector<u64> {
+        let mut totals = self.folded_totals();
+        self.each_unfolded(marks, pile, cells, io, |_, slice| slice.add_to(&mut totals));
+        totals
+    }
+
+    /// Takes in a mate's answer.
+    pub(in crate::edge::ledger) fn adopt(
+        &mut self,
+        mate: EdgeId,
+        answer: &FoldedAnswer,
+        pile: &mut Pile,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let is_void = answer.pledge.is_some() && answer.ticket != self.talks.ticket;
+        if answer.generation != self.generation() || is_void || !self.must_cover(mate) {
+            return;
+        }
+        for (slot, total) in tree.cells.resolve(&answer.lost_totals) {
+            *self.lost_totals.entry(slot) = total.max(self.lost_totals.get(slot));
+        }
+        if self.lacks_some_of(answer) {
+            let ahead = self.marks_ahead_of(answer);
+            if std::mem::take(&mut self.is_provisional) && !ahead.is_empty() {
+                // The mate has gone on without this book, perhaps from the summary alone.
+                return self.start_afresh(pile, tree, io);
+            }
+            if !ahead.is_empty() {
+                io.note("ledgers_ahead_of_mate");
+                self.ahead.extend(ahead);
+                return;
+            }
+            io.note("ledgers_adopted");
+            self.replace_folded(answer, pile, tree, io);
+        } else if self.may_fold() && answer.past == self.past && !self.is_provisional {
+            let ahead = self.marks_ahead_of(answer);
+            if self.must_ask_further(mate, &ahead) {
+                return;
+            }
+            if ahead.is_empty() && self.is_short_of(answer, pile, &mut tree.cells, io) {
+                io.note("totals_raised_to_a_mates");
+                self.replace_folded(answer, pile, tree, io);
+            }
+        }
+        self.end_comparison(mate, io.now);
+        if self.is_provisional {
+            // The mate is not covered until it has all that this book kept. The next ask tells it so.
+            let mut lacked = self.marks_ahead_of(answer);
+            lacked.retain(|&(it, mine)| !answer.applied.covers(it, mine.run()));
+            if !lacked.is_empty() {
+                return self.ahead.extend(lacked);
+            }
+        }
+        self.ahead = Marks::default();
+        if answer.past == Past::Known {
+            self.set_past(Past::Known, tree, io);
+        }
+        if answer.is_in_doubt && !self.awaited.is_empty() && self.doubted.insert(mate) {
+            self.await_mates();
+        }
+        let marks = answer.applied.iter().map(|(writer, span)| (writer, span.run())).collect();
+        let (pledge, expires) = (answer.pledge, io.now + CLOSING_MS);
+        self.closing.insert(mate, Closing { marks, pledge, expires });
+    }
+
+    /// Whether it may take the folded state of an edge that has [given up](super::given_up) the ledger.
+    ///
+    /// Not while its mates could fold without it, in a pact: their state and its own would never merge.
+    pub(super) fn may_adopt_given_up(&self) -> bool {
+        let is_settled = self.awaited.is_empty() && self.talks.pursued.is_empty();
+        is_settled && (self.past == Past::Known && self.mates.len() < 2 || self.is_destroyed())
+    }
+
+    /// Takes in the answer of such an edge, if that has all that this keeper has folded, and more.
+    pub(super) fn adopt_given_up(
+        &mut self,
+        answer: &FoldedAnswer,
+        pile: &mut Pile,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        // The ticket tells this run's generations from an earlier run's.
+        if (answer.ticket, answer.generation) == (self.talks.ticket, self.generation())
+            && self.may_adopt_given_up()
+            && self.lacks_some_of(answer)
+            && self.marks_ahead_of(answer).is_empty()
+        {
+            io.note("given_up_ledgers_adopted");
+            self.leave_behind(self.mates.clone());
+            self.replace_folded(answer, pile, tree, io);
+        }
+    }
+
+    fn lacks_some_of(&self, answer: &FoldedAnswer) -> bool {
+        // What a new book has counted under the mate's folded stamps may be a clone's.
+        let is_new = !self.is_publishing() && self.folded_marks().is_empty();
+        answer.marks.iter().any(|(writer, span)| is_new || !self.has_counted(writer, span.run()))
+    }
+
+    /// Only for an answer whose marks cover this keeper's folded ones.
+    fn replace_folded(
+        &mut self,
+        answer: &FoldedAnswer,
+        pile: &mut Pile,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        self.leave_behind(self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)));
+        let mut totals = match self.is_publishing() {
+            // It may have published a body that the mate has not counted.
+            true => self.totals_at(&answer.marks, pile, &mut tree.cells, io),
+            false => self.folded_totals(),
+        };
+        for (writer, span) in answer.marks.iter() {
+            self.add_folded(writer, span);
+            self.set_doubts(writer, answer.doubts_by_writer.get(&writer).copied().unwrap_or(0));
+        }
+        let mut doubts = self.folded_doubts().clone();
+        for (ours, theirs) in [(&mut totals, &answer.totals), (&mut doubts, &answer.doubts)] {
+            for (slot, theirs) in tree.cells.resolve(theirs) {
+                *ours.entry(slot) = theirs.max(ours.get(slot));
+            }
+        }
+        self.set_folded_totals(totals);
+        self.set_folded_doubts(doubts);
+        self.checkpoint(&mut tree.cells, io.disk);
+        // If a writer was cloned, the mate may have counted less than this keeper has shown.
+        tree.save(io.disk);
+        self.recount(pile, tree, io.disk);
+    }
+
+    /// The folded spans that a mate's answer does not cover.
+    fn marks_ahead_of(&self, answer: &FoldedAnswer) -> Vec<(WriterId, Span)> {
+        Vec::from_iter(self.folded_marks().iter().filter(|&(writer, mine)| {
+            answer.differs.get(Marks::bucket(writer)) != Some(&false)
+                && !answer.marks.covers(writer, mine.run())
+        }))
+    }
+
+    /// Has every mate asked afresh. Answers that are on their way no longer count.
+    pub(in crate::edge::ledger) fn await_mates(&mut self) {
+        self.awaited.extend(&self.mates);
+        self.closing.clear();
+        self.loosen_pact();
+        self.void_answers();
+    }
+
+    /// Finishes with the mates that are now covered, and says whether there were any.
+    pub(in crate::edge::ledger) fn close(&mut self, cells: &mut Cells, io: &mut Io) -> bool {
+        let mut has_covered = false;
+        // One at a time, since each may void the other's pledge.
+        for mate in Vec::from_iter(self.closing.keys().copied()) {
+            let Some(mut closing) = self.closing.remove(&mate) else { continue };
+            let is_counted = |&mut (writer, run): &mut _| self.has_counted(writer, run);
+            while closing.marks.pop_if(is_counted).is_some() {
+                closing.expires = io.now + CLOSING_MS;
+            }
+            if closing.marks.is_empty() {
+                self.on_covered(mate, closing.pledge, io);
+                has_covered = true;
+            } else if io.now < closing.expires {
+                self.closing.insert(mate, closing);
+            }
+        }
+        let is_confirmed = self.awaited.is_empty() && std::mem::take(&mut self.is_provisional);
+        if has_covered || is_confirmed {
+            self.checkpoint(cells, io.disk);
+        }
+        has_covered
+    }
+
+    fn must_cover(&self, mate: EdgeId) -> bool {
+        self.awaited.contains(&mate)
+            || self.talks.pursued.contains(&mate)
+            || self.pact == Pact::Pledged(mate)
+    }
+
+    /// The mates to cover that have not given a usable answer lately.
+    pub(in crate::edge::ledger) fn to_ask(&self) -> impl Iterator<Item = EdgeId> {
+        let is_due = |&mate: &EdgeId| self.must_cover(mate) && !self.closing.contains_key(&mate);
+        self.mates.iter().copied().filter(is_due)
+    }
+}

@@ -1,0 +1,156 @@
+//! The books of ledgers that this edge no longer keeps.
+//!
+//! A layout does not show that a ledger's keepers have all of it. A pact may have left one of them
+//! behind during the vote, or this edge may have been given up for dead. So it sends them its
+//! marks, a page at a time, and asks whether they have counted that far. One that has not gets
+//! the rest from its mates, from this edge's [reserve](super::reserve), or by adopting the book.
+//!
+//! Invariant: a book leaves the disk only after two keepers have said so, or the only one.
+//! Cost: the marks once to each keeper, and for as long as a keeper lacks some, that page and the book again.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    EdgeId, LedgerId, Millis, Run, WriterId,
+    edge::{
+        Io,
+        ledger::{FoldedAnswer, FoldedAsk, Ledgers, book::Book, loss::past::Past},
+        message::Message,
+        tree::Tree,
+        tuning::RETRY_MS,
+    },
+    ranges::Runs,
+};
+
+/// A page is then about 80 KB.
+const PAGE_MARKS: usize = 4096;
+/// Between copies of the whole book to one keeper, which may be unable to use it.
+const RESEND_MS: u64 = 10_000;
+
+pub(in crate::edge::ledger) struct GivenUp {
+    /// Only its folded part still matters. That is all on disk, and does not change.
+    pub book: Book,
+    /// How far each keeper has come, in this era and in its current session.
+    pub checks: BTreeMap<EdgeId, Check>,
+}
+
+pub(in crate::edge::ledger) struct Check {
+    /// How many of the book's marks the keeper has reached.
+    reached: usize,
+    /// Of the question about the next page.
+    nonce: u64,
+    ask_at: Millis,
+    /// From when it may be sent the whole book again.
+    send_at: Millis,
+}
+
+/// What a former keeper and a keeper say to each other.
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::edge) enum MarksWord {
+    /// "Have you counted each of these runs?"
+    Ask { nonce: u64, marks: Vec<(WriterId, Run)> },
+    /// "I have."
+    Reached { nonce: u64 },
+    /// "I have not. Send your folded state, which I may be able to adopt."
+    Want(FoldedAsk),
+    /// The answer to that.
+    Folded(Box<FoldedAnswer>),
+}
+
+impl From<Book> for GivenUp {
+    fn from(book: Book) -> Self {
+        Self { book, checks: BTreeMap::new() }
+    }
+}
+
+impl Check {
+    fn new(reached: usize, io: &mut Io) -> Self {
+        Self { reached, nonce: io.links.nonce(), ask_at: io.now, send_at: io.now }
+    }
+}
+
+impl Ledgers {
+    /// Stops counting in `book`. This edge carries its reserve from now on, like its other batches.
+    pub(super) fn give_up(&mut self, mut book: Book, tree: &mut Tree, io: &mut Io) {
+        io.note("ledgers_given_up");
+        let ledger = book.id;
+        book.checkpoint(&mut tree.cells, io.disk);
+        for batch in book.take_reserve(io.disk) {
+            if !self.holds(batch.id) {
+                self.pile.insert(&batch, Runs::default(), None, io.disk);
+            }
+        }
+        self.withhold_former(ledger, tree, io.disk);
+        match book.past {
+            Past::Sealed => book.erase(io.disk),
+            _ => _ = self.given_up.insert(ledger, book.into()),
+        }
+    }
+
+    /// Erases the books that enough keepers have, and asks about the others.
+    pub(in crate::edge::ledger) fn check_given_up(&mut self, io: &mut Io) {
+        for (ledger, mut given_up) in std::mem::take(&mut self.given_up) {
+            let (marks, keepers) = (given_up.book.folded_marks(), self.layout.keepers(ledger));
+            let mut copies = 0;
+            for &keeper in keepers {
+                let check = given_up.checks.entry(keeper).or_insert_with(|| Check::new(0, io));
+                if check.reached >= marks.len() {
+                    copies += 1;
+                } else if check.ask_at <= io.now
+                    && (io.links.room_bytes(keeper, io.now) > 0
+                        || !io.links.is_heard(keeper, io.now))
+                {
+                    check.ask_at = io.now + RETRY_MS;
+                    let page = marks.iter().skip(check.reached).take(PAGE_MARKS);
+                    let marks = page.map(|(writer, span)| (writer, span.run())).collect();
+                    let ask = MarksWord::Ask { nonce: check.nonce, marks };
+                    io.send(keeper, Message::Marks(ledger, ask));
+                }
+            }
+            // The keepers of a sealed ledger count on from its summary, and may never reach these.
+            if copies >= keepers.len().min(2) || self.is_sealed(ledger) {
+                given_up.book.erase(io.disk);
+            } else {
+                self.given_up.insert(ledger, given_up);
+            }
+        }
+    }
+
+    pub fn on_marks_word(
+        &mut self,
+        from: EdgeId,
+        ledger: LedgerId,
+        word: MarksWord,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let is_unfounded = self.is_unfounded();
+        let kept = self.books.get_mut(&ledger).filter(|_| !is_unfounded);
+        let given_up = self.given_up.get_mut(&ledger);
+        let checked = given_up.and_then(|it| Some((&it.book, it.checks.get_mut(&from)?)));
+        match (word, kept, checked) {
+            (MarksWord::Ask { nonce, marks }, Some(book), _) => {
+                if marks.iter().all(|&(writer, run)| book.has_counted(writer, run)) {
+                    io.send(from, Message::Marks(ledger, MarksWord::Reached { nonce }));
+                } else if book.may_adopt_given_up() {
+                    io.send(from, Message::Marks(ledger, MarksWord::Want(book.ask())));
+                }
+            }
+            (MarksWord::Reached { nonce }, _, Some((_, check))) if check.nonce == nonce => {
+                *check = Check::new(check.reached + PAGE_MARKS, io);
+            }
+            (MarksWord::Want(ask), _, Some((book, check))) if check.send_at <= io.now => {
+                check.send_at = io.now + RESEND_MS;
+                let answer = book.answer(from, &ask, &self.pile, &mut tree.cells, io);
+                io.send(from, Message::Marks(ledger, MarksWord::Folded(answer.into())));
+            }
+            (MarksWord::Folded(answer), Some(book), _) => {
+                book.adopt_given_up(&answer, &mut self.pile, tree, io);
+                self.fold_all(ledger, tree, io);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! Keeping three whole copies of a book while keepers are wiped, fall silent or move.
+
+pub(super) mod adoption;
+pub(super) mod given_up;
+pub(super) mod moving;
+pub(super) mod pact;
+pub(super) mod reserve;

@@ -1,0 +1,177 @@
+//! What a new layout means for the books and the pile.
+//!
+//! A new keeper is like one whose disk was wiped: it awaits every mate, and adopts what they have
+//! folded. A mate answers it only under the new layout, and from then on folds nothing without its
+//! word. Whatever was folded under the old one, some mate had counted by the time it answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    given_up::GivenUp,
+    pact::{Pact, Talks},
+};
+use crate::{
+    EdgeId, Layout, LedgerCopy, LedgerId,
+    batch::BatchId,
+    edge::{
+        Io,
+        ledger::{Ledgers, book::Book, loss::past::Past, replication::courier::Errand},
+        tree::Tree,
+    },
+};
+
+impl Ledgers {
+    /// Gives up and takes on ledgers, and asks about every batch afresh. The tree has its new shape,
+    /// and has saved what was on disk only in the books that go.
+    pub fn rearrange(
+        &mut self,
+        layout: &Layout,
+        is_in_doubt: bool,
+        is_alone: bool,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        self.layout = layout.clone();
+        let kept = BTreeSet::from_iter(layout.ledgers_of(self.me));
+        let given_up = self.books.extract_if(.., |ledger, _| !kept.contains(ledger));
+        for (_, book) in Vec::from_iter(given_up) {
+            self.give_up(book, tree, io);
+        }
+        self.given_up.values_mut().for_each(|it| it.checks.clear());
+        for ledger in kept {
+            let mates = self.mates_in(ledger);
+            if let Some(book) = self.books.get_mut(&ledger) {
+                book.change_mates(mates, is_in_doubt, tree, io);
+                continue;
+            }
+            let mut book = Book::new(ledger, mates, io);
+            // A seat that comes back starts from what is still on the disk, as an old disk would.
+            if let Some(GivenUp { book: old, .. }) = self.given_up.remove(&ledger) {
+                book.inherit(old);
+            }
+            self.take_on(book, Past::Inherited, tree, io);
+        }
+        self.couriers.clear();
+        self.offers.clear();
+        self.expose_kept(io);
+        // The tree still has what the books that are gone had counted.
+        self.mark_carried(true, io.disk);
+        self.set_alone(is_alone, tree, io);
+    }
+
+    /// Says whether saved is safe from now on, and asks about every batch afresh.
+    pub fn set_alone(&mut self, is_alone: bool, tree: &mut Tree, io: &mut Io) {
+        self.is_alone = is_alone;
+        for id in Vec::from_iter(self.pile.ids()) {
+            if is_alone {
+                self.note_copy(id, tree, io.disk);
+            }
+            self.ask_afresh(id, tree, io);
+        }
+    }
+
+    pub(in crate::edge::ledger) fn mates_in(&self, ledger: LedgerId) -> Vec<EdgeId> {
+        self.layout.keepers(ledger).iter().copied().filter(|&edge| edge != self.me).collect()
+    }
+
+    /// Opens a new book, which counts the pile afresh and awaits its mates.
+    pub(in crate::edge::ledger) fn take_on(
+        &mut self,
+        mut book: Book,
+        past: Past,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        io.note("ledgers_taken_on");
+        let ledger = book.id;
+        book.past = past;
+        book.await_mates();
+        book.recount(&mut self.pile, tree, io.disk);
+        book.checkpoint(&mut tree.cells, io.disk);
+        self.books.insert(ledger, book);
+    }
+
+    pub(in crate::edge::ledger) fn ask_afresh(
+        &mut self,
+        id: BatchId,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let Some(held) = self.pile.get_mut(id) else { return };
+        held.counted_by.clear();
+        (held.asking, held.waits) = (None, 0);
+        let Some(book) = self.books.get(&id.ledger) else { return self.carry(id, io.now, io) };
+        for &mate in &book.mates {
+            self.couriers.entry(mate).or_default().plan(id, Errand::Ask, io.now);
+        }
+        self.fold(id, tree, io);
+    }
+
+    /// Whether this edge's own book can tell how a ledger stands. A new keeper must ask a mate.
+    pub fn speaks_for(&self, ledger: LedgerId) -> bool {
+        self.books.get(&ledger).is_some_and(|book| book.past != Past::Inherited)
+    }
+
+    pub fn copies(&self) -> BTreeMap<LedgerId, LedgerCopy> {
+        let copy = |book: &Book| match (
+            book.past,
+            book.awaited.is_empty() && book.behind.is_empty() && book.talks.pursued.is_empty(),
+        ) {
+            (Past::Known | Past::Missing | Past::Sealed, true) => LedgerCopy::Whole,
+            (Past::Known | Past::Sealed, false) => LedgerCopy::Unconfirmed,
+            _ => LedgerCopy::Empty,
+        };
+        self.books.values().map(|book| (book.id, copy(book))).collect()
+    }
+
+    /// For a retired edge: notes that `keeper` has a batch, and names the next keeper to give it to.
+    pub(in crate::edge::ledger) fn hand_over(
+        &mut self,
+        id: BatchId,
+        keeper: EdgeId,
+    ) -> Option<EdgeId> {
+        let held = self.pile.get_mut(id).filter(|_| self.layout.is_retired(self.me))?;
+        if !held.counted_by.contains(&keeper) {
+            held.counted_by.push(keeper);
+        }
+        self.layout.keepers(id.ledger).iter().copied().find(|it| !held.counted_by.contains(it))
+    }
+
+    /// Whether each book and batch that it has held is with two of its keepers, or with its only one.
+    pub fn has_handed_over(&self) -> bool {
+        // Writes go to the next ledger once all are sealed, though it has no keepers yet. A batch for
+        // any other unknown ledger is a device's, which keeps it, and may have made that ledger up.
+        let successor = LedgerId(self.layout.ledgers().len() as u16);
+        let has_only_sealed = self.layout.ledgers().all(|ledger| self.is_sealed(ledger));
+        let is_handed_over = |id: BatchId| {
+            let holders = self.pile.get(id).map_or(0, |held| held.counted_by.len());
+            let is_for_successor = id.ledger == successor && has_only_sealed;
+            holders >= self.layout.keepers(id.ledger).len().min(2) && !is_for_successor
+        };
+        self.given_up.is_empty() && self.pile.ids().all(is_handed_over)
+    }
+}
+
+impl Book {
+    fn change_mates(
+        &mut self,
+        mates: Vec<EdgeId>,
+        is_in_doubt: bool,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let has_changed = std::mem::replace(&mut self.mates, mates) != self.mates;
+        if !has_changed && !is_in_doubt {
+            return;
+        }
+        // A pact is between two of three. Its partner can get no more evidence in the old era.
+        (self.pact, self.talks) = (Pact::None, Talks::new(io));
+        self.behind.retain(|mate| self.mates.contains(mate));
+        self.closing.clear();
+        if is_in_doubt || !self.awaited.is_empty() {
+            self.awaited.clear();
+            self.await_mates();
+        }
+        self.checkpoint(&mut tree.cells, io.disk);
+    }
+}

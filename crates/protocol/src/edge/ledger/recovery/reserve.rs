@@ -1,0 +1,71 @@
+//! The batches that a keeper holds on to after folding them, while some mate may lack them.
+//!
+//! Totals of two different sets of updates cannot be merged, but a batch can be counted at any time.
+//! So if this keeper is given up for dead, its partner loses its disk, and the others fold on
+//! without what those two had, it can still hand them these.
+//!
+//! Cost: nothing while no mate is behind. Then up to [`RESERVE_BYTES`] of disk, and no memory.
+
+use crate::{
+    LedgerId, Storage,
+    batch::{Batch, BatchId, Stamps},
+    edge::ledger::{book::Book, book::pile::Pile},
+    storage::{Space, require},
+    stored,
+};
+
+/// A keeper that is gone must fill no disk, so later batches are not kept.
+const RESERVE_BYTES: usize = 16 << 20;
+/// What a batch weighs beside its size, so that there are at most 65,536.
+const OVERHEAD_BYTES: usize = 256;
+
+const WEIGHT: &[u8] = b"w";
+const BATCHES: &[u8] = b"b";
+
+fn key(ledger: LedgerId, part: &[u8]) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"r", part])
+}
+
+impl Book {
+    /// Adds batches that a checkpoint is about to erase, or empties the reserve if no mate is behind.
+    pub(in crate::edge::ledger) fn update_reserve(
+        &self,
+        folded: &[BatchId],
+        disk: &mut dyn Storage,
+    ) {
+        if self.behind.is_empty() {
+            return disk.delete_prefix(&key(self.id, &[]));
+        }
+        let record = disk.get(&key(self.id, WEIGHT));
+        let weight = record.and_then(|it| require(stored::decode(&it).ok(), "reserve", disk));
+        let mut weight_bytes: usize = weight.unwrap_or(0);
+        for &id in folded {
+            if weight_bytes < RESERVE_BYTES
+                && let Some(batch) = Pile::load(id, disk)
+            {
+                let place = [BATCHES, &(weight_bytes as u64).to_be_bytes()].concat();
+                let record = stored::encode(&(id.stamps(), batch.chain, &batch.body));
+                disk.put(&key(self.id, &place), &[record, stored::encode(&id.digest)].concat());
+                weight_bytes += batch.body.len() + OVERHEAD_BYTES;
+            }
+        }
+        disk.put(&key(self.id, WEIGHT), &stored::encode(&weight_bytes));
+    }
+
+    /// Takes the reserve off the disk.
+    pub(in crate::edge::ledger) fn take_reserve(&self, disk: &mut dyn Storage) -> Vec<Batch> {
+        let mut batches = Vec::new();
+        disk.scan(&key(self.id, BATCHES), &mut |_, record| {
+            let batch = stored::decode_front(record).map(
+                |((stamps, chain, body), rest): ((Stamps, _, _), _)| {
+                    // Before storage version 7, a flag stood in the place of the digest.
+                    let digest = stored::decode(rest).unwrap_or_default();
+                    Batch::new(BatchId { digest, ..BatchId::from(stamps) }, chain, body)
+                },
+            );
+            batches.push(batch.ok().filter(|it| it.updates().is_ok()))
+        });
+        disk.delete_prefix(&key(self.id, &[]));
+        require(Option::from_iter(batches), "reserve", disk).unwrap_or_default()
+    }
+}

@@ -1,0 +1,129 @@
+//! Batches that an edge holds for ledgers which it does not count.
+//!
+//! A carrier counts none of them. Only a keeper can tell whether a total has a batch already, or whether
+//! a clone has had other updates counted under its stamps. An add that this edge has saved over HTTP
+//! shows [all the same](crate::edge::own_adds), and its batch is then *overlaid*.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    Cell, LedgerId, OpenError, Storage, WriterId,
+    batch::BatchId,
+    edge::{
+        Io,
+        ledger::{Ledgers, book::Book, book::pile::Pile, loss::past::Past},
+    },
+    storage::{Space, require},
+    stored,
+};
+
+/// With more batches of one writer than this, the edge does not read them to see what they may change.
+const WEIGHED_MAX: usize = 64;
+
+/// A writer, and the end of its last overlaid batch.
+type Overlaid = ((LedgerId, WriterId), u64);
+
+/// A prepared stamp may come again, so it has a record of its own. A writer's other batches share one.
+fn overlaid_key(BatchId { ledger, writer, after, .. }: BatchId, is_prepared: bool) -> Vec<u8> {
+    let place = if is_prepared { &after.to_be_bytes()[..] } else { &[] };
+    Space::Overlaid.key(&[&ledger.0.to_be_bytes(), &writer.0, place])
+}
+
+impl Ledgers {
+    pub(in crate::edge::ledger) fn load_overlaid(
+        disk: &mut dyn Storage,
+    ) -> Result<BTreeMap<(LedgerId, WriterId), u64>, OpenError> {
+        let mut ends = Some(BTreeMap::new());
+        disk.scan(&Space::Overlaid.key(&[]), &mut |_, record| match (
+            &mut ends,
+            stored::decode::<Overlaid>(record),
+        ) {
+            (Some(ends), Ok((writer, last))) => {
+                ends.entry(writer).and_modify(|it| *it = last.max(*it)).or_insert(last);
+            }
+            _ => ends = None,
+        });
+        ends.ok_or(OpenError::Damaged("overlay"))
+    }
+
+    /// Notes that the overlay has a batch. No total leaves before that batch may.
+    pub fn note_overlaid(&mut self, id: BatchId, is_prepared: bool, io: &mut Io) {
+        let last = self.overlaid.entry((id.ledger, id.writer)).or_default();
+        *last = id.last.max(*last);
+        let record = stored::encode(&((id.ledger, id.writer), *last));
+        io.disk.put(&overlaid_key(id, is_prepared), &record);
+        self.expose(id, io.now, io);
+    }
+
+    pub(in crate::edge::ledger) fn is_overlaid(&self, id: BatchId) -> bool {
+        self.overlaid.contains_key(&(id.ledger, id.writer))
+    }
+
+    /// Whether the overlay has a prepared stamp, folded or not.
+    pub fn was_overlaid(id: BatchId, disk: &mut dyn Storage) -> bool {
+        let Some(record) = disk.get(&overlaid_key(id, true)) else { return false };
+        require(stored::decode::<Overlaid>(&record).ok(), "overlay", disk).is_some()
+    }
+
+    /// Whether this edge still holds an overlaid batch, or the layout lacks the ledger of one.
+    pub fn awaits_overlaid(&mut self) -> bool {
+        while let Some((&(ledger, writer), &last)) = self.overlaid.first_key_value() {
+            let first = self.pile.of_writer(ledger, writer).next();
+            if !self.exists(ledger) || first.is_some_and(|(id, _)| id.after < last) {
+                return true;
+            }
+            self.overlaid.pop_first();
+        }
+        false
+    }
+
+    /// The highest ledger of an overlaid batch, if the layout does not have it yet.
+    pub fn future_overlaid(&self) -> Option<LedgerId> {
+        self.overlaid.keys().next_back().map(|it| it.0).filter(|&ledger| !self.exists(ledger))
+    }
+
+    /// The overlay has been emptied.
+    pub fn forget_overlaid(disk: &mut dyn Storage) {
+        disk.delete_prefix(&Space::Overlaid.key(&[]));
+    }
+
+    /// Whether `ledger` is known to have lost its past, or this edge's copy of it may have. Its totals
+    /// may then count writes that no longer exist.
+    pub fn may_have_lost_past(&self, ledger: LedgerId) -> bool {
+        let past = self.books.get(&ledger).map(|book| book.past);
+        matches!(past, Some(Past::Unknown | Past::Missing)) || self.is_destroyed(ledger)
+    }
+
+    pub fn are_all_publishing(&self) -> bool {
+        self.books.values().all(Book::is_publishing)
+    }
+
+    /// Whether the updates that this edge holds of a writer may change a list. `is_changed_by` says
+    /// that of their sum for one cell.
+    pub fn may_change(
+        &self,
+        BatchId { ledger, writer, .. }: BatchId,
+        is_changed_by: impl Fn(&Cell, u64) -> bool,
+        disk: &mut dyn Storage,
+    ) -> bool {
+        if self.pile.of_writer(ledger, writer).nth(WEIGHED_MAX).is_some() {
+            return true;
+        }
+        let (mut sums, mut summed_up_to) = (BTreeMap::<Cell, u64>::new(), 0_u64);
+        for (id, _) in self.pile.of_writer(ledger, writer) {
+            // A device that has lost a reply sends a longer batch over the same updates.
+            let first = summed_up_to.saturating_sub(id.after) as usize;
+            summed_up_to = summed_up_to.max(id.last);
+            let Some((_, updates)) = Pile::load_updates(id, disk) else { continue };
+            let mut amounts = vec![0_u64; updates.cells().len()];
+            updates.each(first.min(updates.len())..updates.len(), |at, amount| {
+                amounts[at] = amounts[at].saturating_add(amount);
+            });
+            for (cell, amount) in updates.cells().iter().zip(amounts) {
+                let sum = sums.entry(cell).or_default();
+                *sum = sum.saturating_add(amount);
+            }
+        }
+        sums.iter().any(|(cell, &sum)| is_changed_by(cell, sum))
+    }
+}

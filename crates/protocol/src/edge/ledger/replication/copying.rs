@@ -1,0 +1,128 @@
+//! Getting a second copy of a batch onto another disk, when its keepers do not give it one.
+//!
+//! A *lone* batch has never had a second copy. One that has had one may have lost it, if the edge
+//! that confirmed it has started again since. And a client is told "safe" only of a copy that this
+//! edge [would recover](crate::edge::Parts::would_recover).
+
+use std::collections::BTreeSet;
+
+use crate::{
+    EdgeId, Millis,
+    batch::BatchId,
+    cell::mix,
+    edge::{
+        Io,
+        ledger::{Ledgers, Offered, book::pile::Pile},
+        links::Written,
+        tuning::{DETOUR_MS, RETRY_MS},
+    },
+};
+
+/// How many of the oldest lone batches go to stand-ins in one round, and as many of the newest, and
+/// of those that are copied again.
+const STAND_IN_BATCHES: usize = 64;
+
+/// A batch whose second copy may be gone.
+pub(in crate::edge::ledger) struct Recopy {
+    id: BatchId,
+    try_at: Millis,
+    tries: usize,
+}
+
+impl Ledgers {
+    /// Has these batches copied again, unless some edge soon confirms them.
+    pub fn recopy(&mut self, ids: Vec<BatchId>, now: Millis) {
+        let copied = ids.into_iter().filter(|&id| !self.pile.is_lone(id));
+        self.recopies.extend(copied.map(|id| Recopy { id, try_at: now + RETRY_MS, tries: 0 }));
+    }
+
+    /// For a client that waits: asks the mates about a batch that has had a second copy. If it has
+    /// asked `tries` times before, it also sends the batch to an edge whose copy `counts`.
+    pub fn seek_confirmation(
+        &mut self,
+        id: BatchId,
+        tries: usize,
+        counts: impl Fn(EdgeId) -> bool,
+        io: &mut Io,
+    ) {
+        let mates = self.books.get(&id.ledger).map(|book| book.mates.clone()).unwrap_or_default();
+        for &mate in &mates {
+            self.offers.entry(mate).or_default().push(Offered::Id(id));
+        }
+        if tries > 0 && self.holds(id) {
+            let edges = io.links.alive(io.now).filter(|it| counts(*it) && !mates.contains(it));
+            self.offer_stand_in(id, tries - 1, edges.collect(), io);
+        }
+    }
+
+    /// Whether each batch of its own ledgers that a client may have been told is safe has a copy that `counts`.
+    pub fn are_copied_to(&self, counts: impl Fn(EdgeId) -> bool, io: &Io) -> bool {
+        let has_copy = |id, counts: &dyn Fn(EdgeId) -> bool| {
+            io.links.confirmations.any(Written::Batch(id), counts)
+        };
+        let kept = self.books.keys().flat_map(|&ledger| self.pile.of_ledger(ledger));
+        let confirmed = kept.filter(|&id| has_copy(id, &|_| true));
+        // Others have had their confirmations forgotten, when this edge or a peer started again.
+        let forgotten = self.recopies.iter().map(|it| it.id);
+        let forgotten = forgotten.filter(|&id| self.keeps(id.ledger) && self.holds(id));
+        confirmed.chain(forgotten).all(|id| has_copy(id, &counts))
+    }
+
+    pub fn is_lone(&self, id: BatchId) -> bool {
+        self.pile.is_lone(id)
+    }
+
+    /// Gets a second copy onto any edge at all, when no keeper is taking a ledger's batches.
+    pub(super) fn find_stand_ins(&mut self, io: &mut Io) {
+        for (id, tries) in self.pile.pressing(STAND_IN_BATCHES, io.now) {
+            if self.offer_outsider(id, tries, io) {
+                self.pile.note_stand_in_tried(id, io.now + DETOUR_MS);
+            }
+        }
+        let mut turns = 0;
+        while let Some(Recopy { id, tries, .. }) =
+            self.recopies.pop_front_if(|it| it.try_at <= io.now && turns < STAND_IN_BATCHES)
+        {
+            if self.holds(id) && !io.links.confirmations.any(Written::Batch(id), |_| true) {
+                turns += 1;
+                let tries = tries + usize::from(self.offer_outsider(id, tries, io));
+                self.recopies.push_back(Recopy { id, try_at: io.now + RETRY_MS, tries });
+            }
+        }
+    }
+
+    fn offer_outsider(&mut self, id: BatchId, tries: usize, io: &mut Io) -> bool {
+        if self.is_served(id.ledger, io.now) {
+            return false;
+        }
+        let edges = io.links.alive(io.now).filter(|&it| !self.is_keeper(it, id.ledger));
+        self.offer_stand_in(id, tries, edges.collect(), io)
+    }
+
+    /// Sends a batch to the next of `edges`, and says whether there was one. An edge in
+    /// another failure domain is preferred.
+    pub(in crate::edge::ledger) fn offer_stand_in(
+        &mut self,
+        id: BatchId,
+        tries: usize,
+        edges: BTreeSet<EdgeId>,
+        io: &mut Io,
+    ) -> bool {
+        let mut edges = Vec::from_iter(edges);
+        edges.retain(|&edge| !self.layout.is_retired(edge));
+        edges.retain(|&edge| !io.links.is_clogged(edge, io.now));
+        if edges.iter().any(|&edge| !self.layout.share_domain(self.me, edge)) {
+            edges.retain(|&edge| !self.layout.share_domain(self.me, edge));
+        }
+        if edges.is_empty() {
+            return false;
+        }
+        let Some(batch) = Pile::load(id, io.disk) else { return false };
+        io.note("batches_sent_to_stand_in");
+        // All edges rank them alike, so a ledger's batches meet at one.
+        edges.sort_by_key(|edge| mix(id.ledger.0.into(), edge.0.into()));
+        let offer = Offered::Batch(batch);
+        self.offers.entry(edges[tries % edges.len()]).or_default().push(offer);
+        true
+    }
+}

@@ -1,0 +1,388 @@
+//! The one conversation about batches: "I hold this. Do you?", and its answer.
+//!
+//! Mates, carriers and stand-ins all have it. Every answer is sent after a commit, so it speaks
+//! for the disk.
+
+use serde::{Deserialize, Serialize};
+
+use super::courier::Errand;
+use crate::{
+    EdgeId, LedgerId, Millis, Run, Standing, Storage,
+    batch::{Batch, BatchId},
+    edge::{
+        Io,
+        ledger::{Ledgers, SETTLE_MS, book::Book, book::pile::Pile, loss::twins::Admissions},
+        links::Session,
+        message::Message,
+        tree::{Entries, Tree},
+        tuning::DETOUR_MS,
+    },
+    ranges::Runs,
+};
+
+/// A message of offers is closed once it is this long.
+const MESSAGE_BYTES: usize = 64 << 10;
+/// How often the pause between questions about a batch doubles: to 4.8 s, and to 0.6 s for a probe.
+/// A carrier pauses twice as long.
+const WAITS_MAX: u8 = 5;
+const PROBE_WAITS_MAX: u8 = 2;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::edge) enum Offered {
+    /// Only its name.
+    Id(BatchId),
+    Batch(Batch),
+    /// From a mate, with the updates that it has [admitted](crate::edge::ledger::loss::twins).
+    Admitted(Batch, Runs),
+    /// From a carrier whose client waits for totals that reflect the batch.
+    Inquiry(Batch),
+    /// From a mate that has just been sent the batch by another. It has no answer.
+    Held(BatchId),
+    /// From a mate: the batch has its third copy on a stand-in, or is folded without one. It has no answer.
+    Durable(BatchId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::edge) struct Holding {
+    id: BatchId,
+    on_disk: bool,
+    /// From a keeper.
+    standing: Option<Standing>,
+    /// What the asker may take to be folded, at the batch. A device may be told less.
+    folded: Run,
+    /// The asker may fold on the strength of this answer.
+    is_evidence: bool,
+    admissions: Admissions,
+    is_destroyed: bool,
+    /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
+    is_unpublished: bool,
+    may_be_hidden: bool,
+    /// For an inquiry: the updates that a sealed ledger has in doubt.
+    in_doubt: Runs,
+    /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
+    totals: Option<Entries>,
+}
+
+impl Offered {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Id(_) | Self::Held(_) | Self::Durable(_) => size_of::<BatchId>(),
+            Self::Batch(batch) | Self::Admitted(batch, _) | Self::Inquiry(batch) => {
+                size_of::<Batch>() + batch.bytes()
+            }
+        }
+    }
+}
+
+impl Ledgers {
+    /// Sends a carried batch to a keeper. The answer turns up in [`Self::take_answers`].
+    pub fn inquire(&mut self, keeper: EdgeId, batch: Batch) {
+        self.offers.entry(keeper).or_default().push(Offered::Inquiry(batch));
+    }
+
+    /// Whether any offer only names a batch of this edge's ledgers that has not reached it.
+    pub fn lacks_any(&self, offers: &[Offered]) -> bool {
+        offers.iter().any(|offer| {
+            let &Offered::Id(id) = offer else { return false };
+            let is_uncounted = |book: &Book| !book.has_counted(id.writer, id.run());
+            self.books.get(&id.ledger).is_some_and(is_uncounted) && !self.holds(id)
+        })
+    }
+
+    pub fn on_offer(
+        &mut self,
+        from: EdgeId,
+        session: Session,
+        offers: Vec<Offered>,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let mut holdings = Vec::new();
+        for holding in
+            offers.iter().filter_map(|o| self.consider(from, o, tree, io)).collect::<Vec<_>>()
+        {
+            match holding.totals {
+                Some(_) => io.links.send_totals(from, Message::Have(session, vec![holding])),
+                None => holdings.push(holding),
+            }
+        }
+        if !holdings.is_empty() {
+            io.send(from, Message::Have(session, holdings));
+        }
+    }
+
+    fn consider(
+        &mut self,
+        from: EdgeId,
+        offer: &Offered,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) -> Option<Holding> {
+        let mut in_doubt = Runs::default();
+        let (id, forked, totals) = match offer {
+            Offered::Id(id) => (*id, false, None),
+            &Offered::Held(id) => {
+                self.note_holder(from, id, io);
+                return None;
+            }
+            &Offered::Durable(id) => {
+                self.note_durable(id);
+                return None;
+            }
+            Offered::Batch(batch) | Offered::Admitted(batch, _) | Offered::Inquiry(batch) => {
+                let updates = batch.updates().ok()?;
+                let forked = self.take(batch, &updates, Some(from), tree, io);
+                if let Offered::Admitted(_, runs) = offer {
+                    self.admit(from, batch.id, runs, tree, io);
+                }
+                let is_answered = matches!(offer, Offered::Inquiry(_))
+                    && self.books.get(&batch.id.ledger).is_some_and(Book::is_publishing);
+                let totals = is_answered.then(|| {
+                    let under_seal = self.runs_under_seal(batch.id, &updates, &mut tree.cells);
+                    in_doubt = self.runs_in_doubt(batch.id, &under_seal);
+                    let slots = self.reflect(batch.id, &updates, tree);
+                    let values = tree.totals_for(from, batch.id.ledger, &slots);
+                    Entries::listed(updates.cells(), &values)
+                });
+                (batch.id, forked, totals)
+            }
+        };
+        self.note_carried_by(from, id, matches!(offer, Offered::Inquiry(_)));
+        let standing = self.standing(id, forked);
+        let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
+        // A clone may have sent another body under the stamps of a device's batch.
+        let is_folded =
+            self.books.get(&id.ledger).is_some_and(|it| it.has_folded(id.writer, id.run()));
+        let on_disk = self.holds(id) || if id.digest.is_some() { is_folded } else { is_counted };
+        self.note_holder(from, id, io);
+        self.note_copy(id, tree, io.disk);
+        let book = self.books.get(&id.ledger);
+        // A mate that was left behind would take the truth as a sign that its disk has gone back.
+        let folded = book
+            .filter(|it| !it.behind.contains(&from))
+            .map_or(Run::default(), |it| it.folded_below(id.writer, id.last));
+        let is_evidence =
+            is_counted && on_disk && book.is_some_and(|book| book.gives_evidence_to(from));
+        let is_unpublished = book.is_some_and(|book| !book.is_publishing());
+        let is_destroyed = self.is_destroyed(id.ledger);
+        let may_be_hidden = self.may_be_hidden(id);
+        Some(Holding {
+            id,
+            on_disk,
+            standing,
+            folded,
+            is_evidence,
+            admissions: self.admissions(from, id),
+            is_destroyed,
+            is_unpublished,
+            may_be_hidden,
+            in_doubt,
+            totals,
+        })
+    }
+
+    pub fn on_have(
+        &mut self,
+        from: EdgeId,
+        session: Session,
+        holdings: Vec<Holding>,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        self.merging.note_answer();
+        for holding in holdings {
+            let Holding { id, on_disk, standing, is_destroyed, ref totals, .. } = holding;
+            if on_disk {
+                self.note_holder(from, id, io);
+                self.note_copy(id, tree, io.disk);
+            }
+            let is_served = standing.is_some() && !holding.is_unpublished;
+            if is_served {
+                self.served_until.insert(id.ledger, io.now + DETOUR_MS);
+            }
+            let Some(standing) = standing else { continue };
+            if totals.is_some() {
+                self.answers.standings.push((id, standing));
+                self.answers.in_doubt.push((id, holding.in_doubt.clone()));
+                self.answers.held_back.extend(holding.may_be_hidden.then_some(id));
+            }
+            if let Some(totals) = totals {
+                let node = tree.shape.nearest(self.me, id.ledger);
+                tree.hear(&[(node, totals.clone())], io.disk);
+                self.answers.totals.push((id, node, totals.clone()));
+            }
+            if !self.keeps(id.ledger) {
+                match is_destroyed {
+                    true => self.destroyed.insert(id.ledger),
+                    false => self.destroyed.remove(&id.ledger),
+                };
+                self.on_keepers_word(from, &holding, io);
+            } else if session == io.links.session(from) {
+                self.compare_marks(id, standing.applied, tree, io);
+                self.on_mates_word(from, &holding, tree, io);
+            } else {
+                io.note("answers_outdated");
+            }
+        }
+    }
+
+    pub(in crate::edge::ledger) fn note_copy(
+        &mut self,
+        id: BatchId,
+        tree: &mut Tree,
+        disk: &mut dyn Storage,
+    ) {
+        self.pile.note_copy(id);
+        self.release(id, tree, disk);
+    }
+
+    fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, io: &mut Io) {
+        let &Holding { id, on_disk, folded, .. } = holding;
+        if on_disk {
+            self.undrained.remove(&id);
+        }
+        // A retired edge asks every keeper, even about a folded batch: it may have been this keeper's
+        // partner in a pact, and so have the only other copy.
+        if on_disk && let Some(next) = self.hand_over(id, keeper) {
+            self.ask_keeper(id, next, Errand::Ask, io.now);
+        } else if !folded.covers(id.run()) {
+            if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
+                self.ask_keeper(id, keeper, errand, io.now + 2 * pause_ms);
+            }
+        } else {
+            self.end_wait(id, &self.mates_in(id.ledger), io.now);
+            if let Some(held) = self.pile.remove(id) {
+                self.cancel(id, held.asking);
+                self.note_durable(id);
+                Pile::erase(id, io.disk);
+            }
+        }
+    }
+
+    fn on_mates_word(&mut self, mate: EdgeId, holding: &Holding, tree: &mut Tree, io: &mut Io) {
+        let &Holding { id, on_disk, folded, is_evidence, .. } = holding;
+        let Some(book) = self.books.get_mut(&id.ledger).filter(|b| b.mates.contains(&mate)) else {
+            return;
+        };
+        // A mate folds only what this keeper has counted, so this disk has gone back unnoticed.
+        if !book.has_counted(id.writer, folded) && book.awaited.insert(mate) {
+            io.note("ledgers_found_behind");
+            book.loosen_pact();
+            book.checkpoint(&mut tree.cells, io.disk);
+        }
+        let is_agreed = self.merge_admissions((mate, id), (&holding.admissions, folded), tree, io);
+        if !(is_evidence && is_agreed) {
+            if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
+                self.couriers.entry(mate).or_default().plan(id, errand, io.now + pause_ms);
+            }
+        } else if let Some(held) = self.pile.get_mut(id) {
+            if !held.counted_by.contains(&mate) {
+                held.counted_by.push(mate);
+                self.end_wait(id, &[mate], io.now);
+            }
+            self.cancel(id, [mate]);
+            self.fold(id, tree, io);
+        }
+    }
+
+    /// What follows an answer that does not settle a batch, and after how long.
+    fn next_errand(&mut self, id: BatchId, is_on_their_disk: bool) -> Option<(Errand, u64)> {
+        let is_first = self.pile.of_ledger(id.ledger).next() == Some(id);
+        let held = self.pile.get_mut(id)?;
+        if !is_on_their_disk {
+            return Some((Errand::Deliver, 0));
+        }
+        held.waits = (held.waits + 1).min(WAITS_MAX);
+        // One batch of each ledger does not back off as far, and finds out when the wait is over.
+        held.is_probe = is_first && held.waits > PROBE_WAITS_MAX;
+        Some((Errand::Ask, SETTLE_MS << if held.is_probe { PROBE_WAITS_MAX } else { held.waits }))
+    }
+
+    /// If the batch that an answer has settled was the probe, asks `peers` about all the rest now.
+    fn end_wait(&mut self, id: BatchId, peers: &[EdgeId], now: Millis) {
+        if self.pile.get(id).is_some_and(|held| held.is_probe) {
+            for &peer in peers {
+                self.couriers.entry(peer).and_modify(|courier| courier.hasten(id.ledger, now));
+            }
+        }
+    }
+
+    /// Sends whatever is due, and checkpoints.
+    pub fn poll(&mut self, catching_up: bool, tree: &mut Tree, io: &mut Io) {
+        self.close_books(catching_up, tree, io);
+        self.check_given_up(io);
+        self.retry_overdue(io);
+        self.run_errands(io);
+        self.find_stand_ins(io);
+        self.find_third_disks(io);
+        for (to, offers) in std::mem::take(&mut self.offers) {
+            let mut offers = offers.into_iter().peekable();
+            while offers.peek().is_some() {
+                let (mut message, mut bytes) = (Vec::new(), 0);
+                while let Some(offer) = offers.next_if(|_| bytes < MESSAGE_BYTES) {
+                    bytes += offer.bytes();
+                    message.push(offer);
+                }
+                io.send(to, Message::Offer(io.links.session(to), message));
+            }
+        }
+        for book in self.books.values_mut() {
+            book.forget_old_slices(io.now);
+            if book.is_checkpoint_due(io.now) {
+                book.checkpoint(&mut tree.cells, io.disk);
+            }
+        }
+    }
+
+    pub(super) fn is_served(&self, ledger: LedgerId, now: Millis) -> bool {
+        self.served_until.get(&ledger).is_some_and(|&until| now < until)
+    }
+
+    fn retry_overdue(&mut self, io: &mut Io) {
+        self.couriers.retain(|_, courier| !courier.is_idle());
+        let overdue = self
+            .couriers
+            .iter()
+            .flat_map(|(&to, c)| c.overdue(to, io.links, io.now).map(move |id| (to, id)));
+        for (peer, id) in Vec::from_iter(overdue) {
+            io.note("batches_retried");
+            io.links.suspect(peer, io.now);
+            if self.keeps(id.ledger) {
+                self.couriers.entry(peer).or_default().plan(id, Errand::Ask, io.now);
+            } else {
+                let keepers = self.layout.keepers(id.ledger);
+                let next = keepers.iter().skip_while(|&&keeper| keeper != peer).nth(1);
+                self.ask_keeper(id, *next.unwrap_or(&keepers[0]), Errand::Ask, io.now);
+            }
+        }
+    }
+
+    fn run_errands(&mut self, io: &mut Io) {
+        let mut couriers = std::mem::take(&mut self.couriers);
+        for (&peer, courier) in &mut couriers {
+            // A silent mate is still asked, a window at a time: the same edge may keep another
+            // ledger, for which this one carries batches that must move on to the next keeper.
+            let mut room_bytes = io.links.room_bytes(peer, io.now);
+            if room_bytes == 0 && io.links.is_stalled(peer, io.now) {
+                // What is on its way may be lost. One question finds out, and the rest count as lost.
+                let first = courier.next(io.now).map(|(id, _)| Offered::Id(id));
+                self.offers.entry(peer).or_default().extend(first);
+                while let Some((id, _)) = courier.next(io.now) {
+                    courier.note_sent(id, 0, io.now);
+                }
+            }
+            while room_bytes > 0
+                && let Some((id, errand)) = courier.next(io.now)
+            {
+                // It may have been folded since the errand was planned.
+                let is_delivered = errand == Errand::Deliver && self.pile.get(id).is_some();
+                let batch = is_delivered.then(|| Pile::load(id, io.disk)).flatten();
+                let offer = batch.map_or(Offered::Id(id), |batch| self.offer_to(peer, batch));
+                courier.note_sent(id, offer.bytes(), io.now);
+                room_bytes = room_bytes.saturating_sub(offer.bytes());
+                self.offers.entry(peer).or_default().push(offer);
+            }
+        }
+        self.couriers = couriers;
+    }
+}

@@ -1,0 +1,8 @@
+//! Getting each batch to its keepers and onto other disks: the exchange, its retries, and hinted handoff.
+
+pub(super) mod carried;
+pub(super) mod copying;
+pub(super) mod courier;
+pub(super) mod draining;
+pub(super) mod exchange;
+pub(super) mod merging;

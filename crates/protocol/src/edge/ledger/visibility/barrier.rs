@@ -1,0 +1,426 @@
+//! The barrier that totals pass before they leave an edge.
+//!
+//! Totals merge by max. One that outlived the writes under it would stand above their ledger for good,
+//! and hide as many later ones. So a batch that the tree may count is *exposed* until it is on three
+//! disks, and a message with totals waits for every batch that was exposed when it was made. The third
+//! disk is nearly always a keeper's. While one is away, any edge stands in (hinted handoff).
+//!
+//! Where there is no third, as on a side of two, it is enough that the receiver has the batch. The
+//! message says so, and the receiver then takes all that it carries as exposed too.
+//!
+//! Invariant: a write under a total is on three disks, or on the disk of every edge that has the total.
+//! A folded batch is never exposed, so a [pact](crate::edge::ledger::recovery::pact) or a cluster of two gives its writes only two.
+//!
+//! Cost: a keeper that is sent a batch tells the other mate so. Totals wait for the slower mate.
+
+use std::collections::BTreeMap;
+
+use driftwood_flow::Combine;
+
+use crate::{
+    EdgeId, LedgerId, Millis, Storage, WireError,
+    batch::{Batch, BatchId},
+    edge::{
+        Io,
+        ledger::{
+            Ledgers, Offered,
+            book::pile::{Held, Pile},
+            book::slice::Slice,
+        },
+        links::{Clearance, Links, Written},
+        message::Message,
+        tree::{Node, Slot, Tree, Vector},
+        tuning::DETOUR_MS,
+    },
+    storage::Space,
+};
+
+/// How many other edges must have a batch.
+const COPIES: usize = 2;
+/// How many exposed batches in a row are looked at in one turn.
+const WINDOW_BATCHES: usize = 64;
+
+#[derive(Default)]
+pub(in crate::edge::ledger) struct Barrier {
+    /// By their places, which count up in the order in which they were exposed.
+    exposed: BTreeMap<u64, Exposed>,
+    places: BTreeMap<BatchId, u64>,
+    next_place: u64,
+    /// For each receiver: its present run has every exposed batch before this place.
+    receivers: BTreeMap<EdgeId, u64>,
+    /// The carried batches that came since all were last exposed. `None` if that must be looked up.
+    carried_since: Option<Vec<BatchId>>,
+    /// Whether the tree may count exposed batches that are only carried. Otherwise those are only overlaid.
+    is_marked: bool,
+    /// No exposed batch from this place on encloses edits.
+    edits_end: u64,
+    sums: Sums,
+}
+
+struct Exposed {
+    id: BatchId,
+    /// Until when the mates are left to make the copies, if they answer.
+    patient_until: Millis,
+    /// When to look for a stand-in next, and how many have been tried.
+    try_at: Millis,
+    tries: usize,
+}
+
+/// At least what the exposed batches add to each ledger. It is only worked out when it is asked for.
+#[derive(Default)]
+struct Sums {
+    by_ledger: BTreeMap<LedgerId, Vector<u64>>,
+    /// It has the batches before this place.
+    up_to: u64,
+    /// How many of those are no longer exposed.
+    stale: usize,
+}
+
+fn mark_key() -> Vec<u8> {
+    Space::Edge.key(&[b"carries exposed"])
+}
+
+fn is_answering(mate: EdgeId, io: &Io) -> bool {
+    io.links.is_alive(mate, io.now)
+        && !io.links.is_suspect(mate, io.now)
+        && !io.links.is_clogged(mate, io.now)
+}
+
+impl Barrier {
+    /// The ledgers that have exposed batches.
+    fn ledgers(&self) -> impl Iterator<Item = LedgerId> {
+        let from = |ledger| Some(self.places.range(BatchId::first_of(ledger)..).next()?.0.ledger);
+        std::iter::successors(from(LedgerId(0)), move |it| from(LedgerId(it.0.checked_add(1)?)))
+    }
+}
+
+impl Ledgers {
+    /// After a start, nothing is known of other disks.
+    pub(in crate::edge::ledger) fn open_barrier(&mut self, io: &mut Io) {
+        self.barrier.is_marked = io.disk.get(&mark_key()).is_some();
+        for id in Vec::from_iter(self.pile.ids()) {
+            if self.barrier.is_marked || self.shows(id) || self.has_edits(id) {
+                self.expose(id, io.now + DETOUR_MS, io);
+            }
+        }
+    }
+
+    /// Takes note of a batch that is new here. It came `from` another edge's disk, or from a client.
+    pub(in crate::edge::ledger) fn admit_to_barrier(
+        &mut self,
+        id: BatchId,
+        from: Option<EdgeId>,
+        io: &mut Io,
+    ) {
+        if let Some(from) = from {
+            io.links.confirmations.note(from, Written::Batch(id));
+        }
+        match self.books.get(&id.ledger) {
+            // A mate that sent it looks for a stand-in itself, and says when it has found one.
+            Some(book) if from.is_some_and(|it| book.mates.contains(&it)) => {
+                self.expose(id, io.now + DETOUR_MS, io)
+            }
+            Some(_) => self.expose(id, io.now, io),
+            // Its edits wait here too. A keeper will probably have it before a stand-in is tried.
+            None if self.has_edits(id) => self.expose(id, io.now + DETOUR_MS, io),
+            None => self.barrier.carried_since.iter_mut().for_each(|it| it.push(id)),
+        }
+    }
+
+    /// Has totals wait for a batch, unless it has its copies. No stand-in is tried before `try_at`.
+    pub(in crate::edge::ledger) fn expose(&mut self, id: BatchId, try_at: Millis, io: &Io) {
+        if !self.is_durable(id, io.links) && !self.barrier.places.contains_key(&id) {
+            let Barrier { exposed, places, next_place, .. } = &mut self.barrier;
+            let patient_until = io.now + DETOUR_MS + io.links.patience_ms();
+            exposed.insert(*next_place, Exposed { id, patient_until, try_at, tries: 0 });
+            places.insert(id, *next_place);
+            *next_place += 1;
+            if self.has_edits(id) {
+                self.barrier.edits_end = self.barrier.next_place;
+            }
+        }
+    }
+
+    fn has_edits(&self, id: BatchId) -> bool {
+        self.pile.get(id).is_some_and(|held| held.has_edits)
+    }
+
+    /// Sends a message with edits. It waits as totals do, if one of them may belong to an exposed batch.
+    pub fn send_edits(&self, to: EdgeId, message: Message, io: &mut Io) {
+        match self.barrier.exposed.range(..self.barrier.edits_end).next() {
+            Some(_) => io.links.send_totals(to, message),
+            None => io.send(to, message),
+        }
+    }
+
+    /// Totals have come that rest on this disk, once it has the `enclosed` batches. They do not say
+    /// which others they count, so all that are carried are exposed.
+    pub fn bear_totals(
+        &mut self,
+        from: EdgeId,
+        enclosed: &[Batch],
+        tree: &mut Tree,
+        io: &mut Io,
+    ) -> Result<(), WireError> {
+        io.note("totals_resting_here");
+        for batch in enclosed {
+            self.take(batch, &batch.updates()?, Some(from), tree, io);
+            self.note_carried_by(from, batch.id, false);
+        }
+        self.mark_carried(true, io.disk);
+        let carried = self.barrier.carried_since.replace(Vec::new());
+        let all = || self.pile.ids().filter(|id| !self.keeps(id.ledger)).collect();
+        for id in carried.unwrap_or_else(all) {
+            self.expose(id, io.now, io);
+        }
+        Ok(())
+    }
+
+    /// Has each batch of this edge's ledgers copied again, unless it still has its copies.
+    pub(in crate::edge::ledger) fn expose_kept(&mut self, io: &Io) {
+        self.barrier.sums = Sums::default();
+        for id in Vec::from_iter(self.books.keys().flat_map(|&it| self.pile.of_ledger(it))) {
+            self.expose(id, io.now + DETOUR_MS, io);
+        }
+    }
+
+    /// A peer has started again, perhaps without the batches that it `held`.
+    pub fn forget_holder(&mut self, peer: EdgeId, held: Vec<BatchId>, io: &Io) {
+        self.barrier.receivers.remove(&peer);
+        self.barrier.sums = Sums::default();
+        for id in held {
+            if self.shows(id) || self.has_edits(id) {
+                self.expose(id, io.now + DETOUR_MS, io);
+            }
+        }
+    }
+
+    /// `peer` has said that a batch is on its disk.
+    pub(in crate::edge::ledger) fn note_holder(&mut self, peer: EdgeId, id: BatchId, io: &mut Io) {
+        io.links.confirmations.note(peer, Written::Batch(id));
+        let Some(place) = self.barrier.places.get(&id).filter(|_| self.is_durable(id, io.links))
+        else {
+            return;
+        };
+        let has_tried_stand_in = self.barrier.exposed[place].tries > 0;
+        // The mates hear each other, but not a stand-in.
+        match has_tried_stand_in || self.mates_for(id).iter().any(|&it| !is_answering(it, io)) {
+            true => self.announce_durable(id, io),
+            false => self.note_durable(id),
+        }
+    }
+
+    /// The batch is folded, or on three disks.
+    pub fn note_durable(&mut self, id: BatchId) {
+        if let Some(place) = self.barrier.places.remove(&id) {
+            self.barrier.exposed.remove(&place);
+            self.barrier.sums.stale += usize::from(place < self.barrier.sums.up_to);
+        }
+    }
+
+    /// Has what waits for any of `parts` wait for the batch that is about to [replace](crate::edge::ledger::replication::merging) them.
+    pub(in crate::edge::ledger) fn expose_merged(
+        &mut self,
+        parts: &[BatchId],
+        id: BatchId,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        if self.barrier.sums.up_to > 0 {
+            // The merged batch takes a place that may be summed already, so all its parts must be.
+            self.sum_exposed(tree, io.disk);
+        }
+        let Barrier { exposed, places, carried_since, .. } = &mut self.barrier;
+        let parts = parts.iter().filter_map(|part| exposed.remove_entry(&places.remove(part)?));
+        if let Some((place, first)) = parts.min_by_key(|(place, _)| *place) {
+            exposed.insert(place, Exposed { id, ..first });
+            places.insert(id, place);
+        }
+        carried_since.take_if(|_| !self.books.contains_key(&id.ledger));
+    }
+
+    /// As [`Self::note_durable`], for a reason that the mates would be slow to learn.
+    pub(in crate::edge::ledger) fn announce_durable(&mut self, id: BatchId, io: &Io) {
+        if self.barrier.places.contains_key(&id) {
+            self.note_durable(id);
+            let mates = self.mates_for(id).to_vec();
+            for mate in io.links.confirmations.holders(id).filter(|it| mates.contains(it)) {
+                self.offers.entry(mate).or_default().push(Offered::Durable(id));
+            }
+        }
+    }
+
+    /// The other keepers of a batch's ledger, if this edge is one.
+    fn mates_for(&self, id: BatchId) -> &[EdgeId] {
+        self.books.get(&id.ledger).map_or(&[], |book| &book.mates)
+    }
+
+    fn is_durable(&self, id: BatchId, links: &Links) -> bool {
+        !self.holds(id) || self.copies_of(id, links).count() >= COPIES
+    }
+
+    /// Whether a batch would be on three disks if `edge` had it too.
+    pub fn has_copy_beside(&self, edge: EdgeId, id: BatchId, links: &Links) -> bool {
+        !self.layout.is_retired(self.me) && self.copies_of(id, links).any(|it| it != edge)
+    }
+
+    /// The other edges that have a batch, but for those that are about to take their disks away.
+    fn copies_of(&self, id: BatchId, links: &Links) -> impl Iterator<Item = EdgeId> {
+        let counts = |&it: &EdgeId| !links.may_be_dead(it) && !self.layout.is_retired(it);
+        links.confirmations.holders(id).filter(counts)
+    }
+
+    /// Whether what was heard of another ledger may count an exposed batch.
+    pub fn has_heard_exposed(&self, ledger: LedgerId) -> bool {
+        self.keeps(ledger) || self.barrier.is_marked
+    }
+
+    /// Stores whether the tree may count an exposed batch that is only carried.
+    pub(in crate::edge::ledger) fn mark_carried(
+        &mut self,
+        is_marked: bool,
+        disk: &mut dyn Storage,
+    ) {
+        if std::mem::replace(&mut self.barrier.is_marked, is_marked) != is_marked {
+            (self.barrier.carried_since, self.barrier.sums) = Default::default();
+            match is_marked {
+                true => disk.put(&mark_key(), &[]),
+                false => disk.delete(&mark_key()),
+            }
+        }
+    }
+
+    /// Sends the totals that may go. It must end each turn, so that they wait for all that it has counted.
+    pub fn release_totals(&mut self, io: &mut Io) {
+        if self.barrier.is_marked && self.barrier.ledgers().all(|it| self.keeps(it)) {
+            self.mark_carried(false, io.disk);
+        }
+        let Barrier { exposed, receivers, next_place, .. } = &mut self.barrier;
+        let (now, piece_bytes) = (io.now, self.tuning.piece_bytes);
+        io.links.release(*next_place, now, |links, to, place, waited_ms| {
+            if exposed.range(..place).next().is_none() {
+                return Clearance::Free;
+            }
+            let is_lacked = |id| !links.confirmations.holders(id).any(|it| it == to);
+            let first_lacked = receivers.entry(to).or_default();
+            let lacked = exposed.range(*first_lacked..).find(|(_, it)| is_lacked(it.id));
+            *first_lacked = lacked.map_or(*next_place, |(&place, _)| place);
+            // Totals that rest on the receiver hold up its own, so a third disk is given its chance.
+            let is_overdue = waited_ms >= DETOUR_MS;
+            let has_no_third = is_overdue || links.alive(now).all(|it| it == to);
+            if !has_no_third || links.may_be_dead(to) {
+                return Clearance::Held;
+            }
+            // A slow receiver takes long to confirm what it is sent. A few batches go with the totals.
+            let (mut enclosed, mut room_bytes) =
+                (Vec::new(), if is_overdue { piece_bytes } else { 0 });
+            let before = exposed.range((*first_lacked).min(place)..place).map(|(_, it)| it.id);
+            for id in before.filter(|&id| is_lacked(id)) {
+                match self.pile.get(id).map(Held::body_bytes) {
+                    Some(bytes) if bytes + size_of::<Batch>() <= room_bytes => {
+                        room_bytes -= bytes + size_of::<Batch>();
+                        enclosed.push(id);
+                    }
+                    Some(_) => return Clearance::Held,
+                    None => {}
+                }
+            }
+            let enclosed = enclosed.into_iter().filter_map(|id| Pile::load(id, io.disk));
+            Clearance::RestingOnReceiver(enclosed.collect())
+        });
+    }
+
+    /// Sends exposed batches to stand-ins, where the mates do not take them: the oldest, the newest,
+    /// and the first that each waiting receiver lacks.
+    pub(in crate::edge::ledger) fn find_third_disks(&mut self, io: &mut Io) {
+        let Barrier { exposed, receivers, .. } = &self.barrier;
+        if exposed.is_empty() {
+            return;
+        }
+        let waiting = io.links.awaiting_totals();
+        let starts = waiting.iter().filter_map(|it| receivers.get(it).copied()).chain([0]);
+        let windows = starts.flat_map(|start| exposed.range(start..).take(WINDOW_BATCHES));
+        let pressing = windows.chain(exposed.iter().rev().take(WINDOW_BATCHES));
+        let due = pressing.filter(|(_, it)| it.try_at <= io.now).map(|(&place, _)| place);
+        for place in Vec::from_iter(due) {
+            let Some(&Exposed { id, patient_until, try_at, tries }) =
+                self.barrier.exposed.get(&place)
+            else {
+                continue;
+            };
+            if self.is_durable(id, io.links) {
+                self.note_durable(id);
+                continue;
+            }
+            let holders = Vec::from_iter(io.links.confirmations.holders(id));
+            let mates = self.mates_for(id);
+            let expected =
+                mates.iter().filter(|&&it| !holders.contains(&it) && is_answering(it, io));
+            let is_left_to_mates =
+                io.now < patient_until && holders.len() + expected.count() >= COPIES;
+            // A lone batch is on its way to a second disk already.
+            if try_at <= io.now && !is_left_to_mates && !self.pile.is_lone(id) {
+                let mut edges = waiting.clone();
+                edges.extend(io.links.alive(io.now));
+                edges.retain(|it| !holders.contains(it) && !mates.contains(it));
+                let is_tried = self.offer_stand_in(id, tries, edges, io);
+                if let Some(it) = self.barrier.exposed.get_mut(&place) {
+                    (it.try_at, it.tries) = (io.now + DETOUR_MS, tries + usize::from(is_tried));
+                }
+            }
+        }
+    }
+
+    /// The totals of `slots` at a node that this edge holds, as far as their writes are on three disks.
+    pub fn durable_totals(
+        &mut self,
+        node: Node,
+        slots: &[Slot],
+        tree: &mut Tree,
+        disk: &mut dyn Storage,
+    ) -> Vec<u64> {
+        self.sum_exposed(tree, disk);
+        let is_exposed = |slot| self.barrier.sums.by_ledger.values().any(|it| it.get(slot) > 0);
+        if slots.iter().any(|&slot| is_exposed(slot)) {
+            self.show_all(tree);
+        }
+        slots.iter().map(|&slot| self.durable_total(node, slot, tree)).collect()
+    }
+
+    fn durable_total(&self, node: Node, slot: Slot, tree: &Tree) -> u64 {
+        let is_under = |ledger| tree.shape.above(ledger).any(|it| it == node);
+        let sums = self.barrier.sums.by_ledger.iter();
+        let mut exposed = sums.filter(|(ledger, it)| it.get(slot) > 0 && is_under(**ledger));
+        let Some((&ledger, added)) = exposed.next() else { return tree.total_of(node, slot) };
+        let combine = tree.cells.combine(slot);
+        match self.books.get(&ledger).filter(|_| node == ledger.into()) {
+            Some(book) if combine == Combine::Sum && book.is_publishing() && !book.is_muted => {
+                book.shown_sum(slot).saturating_sub(added.get(slot))
+            }
+            // Nothing says what a maximum was before, or which batches another edge's total counts.
+            _ => (tree.shape.children(node).filter(|&it| tree.shape.holds(self.me, it)))
+                .fold(0, |sum, child| combine.apply(sum, self.durable_total(child, slot, tree))),
+        }
+    }
+
+    fn sum_exposed(&mut self, tree: &mut Tree, disk: &mut dyn Storage) {
+        let Barrier { exposed, next_place, sums, is_marked, .. } = &mut self.barrier;
+        // Beginning again reads every exposed batch, so a long backlog does it only now and then.
+        if sums.stale > 0 && exposed.len() <= WINDOW_BATCHES.max(2 * sums.stale) {
+            *sums = Sums::default();
+        }
+        for (_, &Exposed { id, .. }) in exposed.range(sums.up_to..) {
+            let book = self.books.get(&id.ledger);
+            let counted = self.pile.get(id).filter(|_| book.is_some()).map(|it| it.counted.clone());
+            let runs = counted.unwrap_or_else(|| id.run().into());
+            let seal = book.and_then(|it| it.seal.as_deref());
+            if (book.is_some() || *is_marked)
+                && !runs.is_empty()
+                && let Some(slice) = Slice::load(id, &runs, seal, &mut tree.cells, disk)
+            {
+                slice.add_to(sums.by_ledger.entry(id.ledger).or_default());
+            }
+        }
+        sums.up_to = *next_place;
+    }
+}
