@@ -1,6 +1,6 @@
 # Hostile input
 
-[docs/security.md](../docs/security.md) says where things stand. This says how they came to. All figures are ours, from a busy machine.
+[docs/security.md](../docs/operating/security.md) says where things stand. This says how they came to. All figures are ours, from a busy machine.
 Most of these bugs were found by reading, and not by the fuzzer. Each has a test that is named for it.
 
 ## A phone could repeat its maximum without end

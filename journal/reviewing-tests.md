@@ -29,7 +29,7 @@ longer did: seeds drift as the protocol changes. So a written history now reache
 - **Wipes apart from full disks: too wide.** The stop is about one edge. They are now kept apart only if they hit the same edge.
 - **The follower drops its cursor: too wide.** Any refusal counted, even `catching_up`. Now only `behind` and `conflict` do.
   Still open: the audit cannot tell a cursor that is refused for a while from one that is refused for good with no lost disk or power.
-- **`disk_full` is in doubt: stands,** since [http.md](../docs/http.md) says so. But the check also let it answer a read. It no longer does.
+- **`disk_full` is in doubt: stands,** since [http.md](../docs/building/http.md) says so. But the check also let it answer a read. It no longer does.
 - **The token of an add: stands,** but a stamp committed at another edge was excused altogether. Its token must now cover its own amount.
 - **False alarms.** `invalid` for a missing row stands. A cut-off edge could call a sync safe after any copy of the phone; now only after
   a clone, since a backup delivers nothing. The carried add is the case above.

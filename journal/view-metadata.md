@@ -60,7 +60,7 @@ them, with the same operators. That is the starting design's rule for `count < c
 gives a device its own offline writes in its views for free.
 
 The cost is that the holder of a `GROUP BY` view receives the columns that go into the groups.
-[docs/sql.md](../docs/sql.md) says so, and `driftwood check` prints what each view reveals.
+[docs/sql.md](../docs/building/sql.md) says so, and `driftwood check` prints what each view reveals.
 
 ## A wrong guess
 

@@ -1,4 +1,4 @@
-# Each alert has a section of its own name in docs/runbooks.md.
+# Each alert has a section of its own name in docs/operating/runbooks.md.
 groups:
   - name: driftwood
     rules:
@@ -9,7 +9,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          runbook: docs/runbooks.md#driftwoodedgedown
+          runbook: docs/operating/runbooks.md#driftwoodedgedown
 
       - alert: DriftwoodDiskFailing
         expr: >-
@@ -18,7 +18,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk."
-          runbook: docs/runbooks.md#driftwooddiskfailing
+          runbook: docs/operating/runbooks.md#driftwooddiskfailing
 
       - alert: DriftwoodEdgeNotCaughtUp
         expr: >-
@@ -27,7 +27,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is still catching up, and answers no reads."
-          runbook: docs/runbooks.md#driftwoodedgenotcaughtup
+          runbook: docs/operating/runbooks.md#driftwoodedgenotcaughtup
 
       - alert: DriftwoodEdgeBehind
         expr: >-
@@ -37,7 +37,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks writes that another edge had a minute ago."
-          runbook: docs/runbooks.md#driftwoodedgebehind
+          runbook: docs/operating/runbooks.md#driftwoodedgebehind
 
       - alert: DriftwoodReplicasDisagree
         expr: >-
@@ -47,7 +47,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Writes have stopped, and edges still differ in {{ $labels.relation }}."
-          runbook: docs/runbooks.md#driftwoodreplicasdisagree
+          runbook: docs/operating/runbooks.md#driftwoodreplicasdisagree
 
       - alert: DriftwoodWritesNotSafe
         expr: >-
@@ -56,7 +56,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} reaches no other edge, and has the only copy of some writes."
-          runbook: docs/runbooks.md#driftwoodwritesnotsafe
+          runbook: docs/operating/runbooks.md#driftwoodwritesnotsafe
 
       - alert: DriftwoodLedgerShortOfCopies
         expr: >-
@@ -65,7 +65,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Ledger {{ $labels.ledger }} has fewer copies than it should."
-          runbook: docs/runbooks.md#driftwoodledgershortofcopies
+          runbook: docs/operating/runbooks.md#driftwoodledgershortofcopies
 
       - alert: DriftwoodLedgerNotFolding
         expr: >-
@@ -74,7 +74,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Ledger {{ $labels.ledger }} does not fold, so batches pile up on its keepers and its devices."
-          runbook: docs/runbooks.md#driftwoodledgernotfolding
+          runbook: docs/operating/runbooks.md#driftwoodledgernotfolding
 
       - alert: DriftwoodLedgerDestroyed
         expr: >-
@@ -83,7 +83,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Ledger {{ $labels.ledger }} has lost all its disks."
-          runbook: docs/runbooks.md#driftwoodledgerdestroyed
+          runbook: docs/operating/runbooks.md#driftwoodledgerdestroyed
 
       - alert: DriftwoodLedgerHidesUpdates
         expr: >-
@@ -93,7 +93,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Ledger {{ $labels.ledger }} has published more than its keepers have, which hides later updates."
-          runbook: docs/runbooks.md#driftwoodledgerhidesupdates
+          runbook: docs/operating/runbooks.md#driftwoodledgerhidesupdates
 
       - alert: DriftwoodSyncsSlow
         expr: >-
@@ -102,7 +102,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The slowest 1% of syncs at {{ $labels.instance }} take over a second."
-          runbook: docs/runbooks.md#driftwoodsyncsslow
+          runbook: docs/operating/runbooks.md#driftwoodsyncsslow
 
       - alert: DriftwoodEdgeOverloaded
         expr: >-
@@ -112,7 +112,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} keeps turning devices away."
-          runbook: docs/runbooks.md#driftwoodedgeoverloaded
+          runbook: docs/operating/runbooks.md#driftwoodedgeoverloaded
 
       - alert: DriftwoodViewSuspended
         expr: >-
@@ -121,7 +121,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has suspended a view, so its devices keep their old rows."
-          runbook: docs/runbooks.md#driftwoodviewsuspended
+          runbook: docs/operating/runbooks.md#driftwoodviewsuspended
 
       - alert: DriftwoodMemoryHigh
         expr: >-
@@ -130,7 +130,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} uses over 80% of the memory that it can have."
-          runbook: docs/runbooks.md#driftwoodmemoryhigh
+          runbook: docs/operating/runbooks.md#driftwoodmemoryhigh
 
       - alert: DriftwoodDeviceCloned
         expr: >-
@@ -139,4 +139,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Two devices write under one stamp, so some of their updates are not counted."
-          runbook: docs/runbooks.md#driftwooddevicecloned
+          runbook: docs/operating/runbooks.md#driftwooddevicecloned

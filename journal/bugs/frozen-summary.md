@@ -9,4 +9,4 @@
 **Test.** The case `frozen_summary`. **Cost.** None.
 
 **Wrong guess.** To refuse marks that no device could reach. A high mark also widens the doubt in its bucket of a large ledger's summary, but a phone gets a mark above most honest ones with one ordinary batch.
-So that stays a [documented limit](../../docs/security.md#what-a-hostile-phone-can-still-do).
+So that stays a [documented limit](../../docs/operating/security.md#what-a-hostile-phone-can-still-do).

@@ -8,7 +8,7 @@ Each edge kept its own debts, though keys go to all, so the bound grew with the 
 **Fix.** A request gets about one allowance in. The reply has receipts only for those batches, and the device sends the rest again (`clients/pace.rs`).
 What takes room is also charged to one account for the whole cluster (`clients/growth.rs`). Each of `n` edges may spend an `n`th of it alone, and asks the
 account's three keepers for more. If none answers in a second, it decides alone. Debts above a minute are stored (`clients/debts.rs`). Long keys now pay for their bytes.
-[security.md](../../docs/security.md#how-much-one-subject-can-add) has the bound. Pinecrest's `max_keys` went from 100,000 to 20,000.
+[security.md](../../docs/operating/security.md#how-much-one-subject-can-add) has the bound. Pinecrest's `max_keys` went from 100,000 to 20,000.
 Its `max_amount` stays: it takes no room, and `driftwood-lab crowd` has one phone hand over millions.
 
 **Tests.** The case `burst_of_keys`. In `hostile.rs`: `thirty_edges_together_take_keys_no_faster_than_a_few_would_even_if_all_restart`, `an_edge_that_reaches_no_keeper_takes_keys_at_its_own_pace`,

@@ -1,10 +1,10 @@
 # Figures of performance, up to `9cbd458`
 
-**Superseded** by [the current figures](../../docs/performance.md). These are the series behind them, with the targets of their day.
+**Superseded** by [the current figures](../../docs/reference/performance.md). These are the series behind them, with the targets of their day.
 
 The main job is the return: a phone hands over 5,000 impressions, and leaves with them safe and with the current list. The number is
 returns per CPU-second of all edges, at the highest rate at which the slowest 1% wait under 250 ms. Five edges have one core each. Each
-sync makes a new TLS connection, tokens are checked, every commit is synced, and every answer is checked. [lab.md](../../docs/lab.md) describes the tool.
+sync makes a new TLS connection, tokens are checked, every commit is synced, and every answer is checked. [lab.md](../../docs/reference/lab.md) describes the tool.
 
 **A return costs about twice the floor: 281 per CPU-second, at 900 a second.** That just meets the target of half the floor, in one run.
 The aim of 0.8, the targets against Redis and PostgreSQL, and some of the tails are missed.
@@ -159,7 +159,7 @@ It was 89% of the top rate in this series. Every sync finished, no answer was wr
 | `bulk-edits`: 10,000 caps in one write | | 449 | 250 | **missed**; 465 in an earlier run |
 | `catch-up` | 220 | 269 | 250 | **missed**; 214 in an earlier run |
 
-A restarted edge then listened before it had read its disk, so phones waited for that. It [now refuses them](../../docs/operations.md#first-starts). A bulk edit is merged in one turn, which held each edge for 170 to 350 ms:
+A restarted edge then listened before it had read its disk, so phones waited for that. It [now refuses them](../../docs/operating/operations.md#first-starts). A bulk edit is merged in one turn, which held each edge for 170 to 350 ms:
 about half in merging it, and half in publishing it. Checkpoints happen in all runs, those under 250 ms too.
 
 ## Overload

@@ -1,6 +1,6 @@
 # Figures of scale, up to `9cbd458`
 
-**Superseded** by [the current figures](../../docs/scale.md). These are the series behind them, with the targets of their day.
+**Superseded** by [the current figures](../../docs/operating/scale.md). These are the series behind them, with the targets of their day.
 
 The target is 4,000,000 phones on 300 edges, and on 1,000. An independent review has run [the full size](#the-full-size). One machine of 32 cores cannot offer that, so each of our own figures is one of two kinds.
 **Simulated** is the shipped core of every edge at the full rate, with no sockets and no database. **Processes** are real edges, with every answer checked, at a lower rate.
@@ -85,7 +85,7 @@ and any run of 300 or 1,000 processes at more than a tenth of the storm.
 - **Cores.** Size for the busiest edge, since one thread does an edge's counting. [performance.md](performance.md) has the returns that a core takes. An edge that serves
   nobody needs about 7 ms a second when the cluster is idle, and about 40 in a storm.
 - **Memory.** Allow 150 MB with this catalog, and a mark for each phone of its ledger, which is measured below. [The last storms with faults](../bugs/last-runs.md) took up to 214 MB, and 857 MB on cores that were shared with builds.
-- **Disk.** 30 MB, the marks, and up to 384 MB of [packs](../../docs/operations.md#packs). Each edge commits at least once a round and once for each edit, so give it a disk whose syncs are its own.
+- **Disk.** 30 MB, the marks, and up to 384 MB of [packs](../../docs/operating/operations.md#packs). Each edge commits at least once a round and once for each edit, so give it a disk whose syncs are its own.
 - **Network.** 1.5 MB/s each way in a storm, besides phones and batches.
 - **Lag** is 0.8 s for each level of the tree, and 0.8 more. There is one level up to 21 edges, two up to 147, and three up to 1,029.
   Avoid a size just above one of those: the few edges of the last subtree then report to all the others.
@@ -124,7 +124,7 @@ impressions. This is one run, with the folders on a tmpfs. To be quick, each req
 So a phone costs each of its three keepers about 40 bytes of disk and 30 of memory. Four million phones on 300 edges are 40,000 a ledger. A ledger with seven
 times that is the middle column: 11 MB of disk, and about 9 MB of memory more than the first. With 5,000 impressions a phone, `load` measures 40.6 bytes.
 
-Any other edge keeps a phone's batch only until it is folded. It keeps [what the phone owes](../../docs/security.md#the-pace) in memory until that is paid, for at most
+Any other edge keeps a phone's batch only until it is folded. It keeps [what the phone owes](../../docs/operating/security.md#the-pace) in memory until that is paid, for at most
 16,384 phones.
 
 Marks never expire. A phone takes another when it is restored, or moves to another ledger. **Each prepared write to a tally over HTTP also leaves one:** a million
@@ -186,7 +186,7 @@ One try of 300 edges on 17 such machines **failed**: a third of its syncs never 
 
 ### Run it yourself
 
-`hosts` lists one machine on each line, as `NAME@ZONE`, with those of a region together. [lab.md](../../docs/lab.md#driftwood-lab-attach) explains the steps, the file of
+`hosts` lists one machine on each line, as `NAME@ZONE`, with those of a region together. [lab.md](../../docs/reference/lab.md#driftwood-lab-attach) explains the steps, the file of
 faults, and what is checked less strictly than on one machine.
 
 ```sh

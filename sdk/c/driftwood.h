@@ -1,4 +1,4 @@
-/* Driftwood for C and C++: see docs/sdk.md. Generated from sdk/library by `cargo xtask sdk`. */
+/* Driftwood for C and C++: see docs/building/sdk.md. Generated from sdk/library by `cargo xtask sdk`. */
 
 #ifndef DRIFTWOOD_H
 #define DRIFTWOOD_H
@@ -80,7 +80,7 @@ typedef struct DriftwoodSyncWatch DriftwoodSyncWatch;
 typedef struct DriftwoodOptions {
   // Where the device keeps its data. Backups may reach it.
   const char *folder;
-  // Where it keeps its witness. No backup may reach this: see docs/sdk.md.
+  // Where it keeps its witness. No backup may reach this: see docs/building/sdk.md.
   const char *witness_folder;
   // The text of the application's SQL file.
   const char *sql;

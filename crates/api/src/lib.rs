@@ -1,4 +1,4 @@
-//! The JSON that the HTTP API takes and gives. `docs/http.md` shows it in use.
+//! The JSON that the HTTP API takes and gives. `docs/building/http.md` shows it in use.
 //!
 //! A row is an object with a member for each column. A key is an array of the key's columns, in
 //! order. `BYTEA` is standard base64.

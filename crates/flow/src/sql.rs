@@ -1,4 +1,4 @@
-//! An application as one SQL file. `docs/sql.md` describes the language.
+//! An application as one SQL file. `docs/building/sql.md` describes the language.
 //!
 //! `sqlparser` reads queries and expressions; the three kinds of statement are read here, word by
 //! word. Invariant: whatever is not understood is an error, never ignored. No file can overflow the
@@ -179,9 +179,8 @@ impl Declaration {
         if statement.eat("CREATE") {
             let fault = statement.expected("TABLE, SET, GROW ONLY SET or VIEW");
             let help = statement.choose(dump::ADVICE);
-            return Err(
-                fault.with_help(help.unwrap_or("docs/sql.md lists what a file may declare"))
-            );
+            return Err(fault
+                .with_help(help.unwrap_or("docs/building/sql.md lists what a file may declare")));
         }
         let fault = statement.expected("CREATE or GRANT");
         let data = "this file only declares: data is written by devices, or through an edge's API";
@@ -194,7 +193,8 @@ impl Declaration {
             ("REVOKE", "remove it: a role has no right that is not granted"),
             ("ALTER SEQUENCE", dump::SEQUENCE_HELP),
         ]);
-        let other = "this file only declares the application, from nothing; docs/sql.md says how";
+        let other =
+            "this file only declares the application, from nothing; docs/building/sql.md says how";
         Err(fault.with_help(help.unwrap_or(other)))
     }
 

@@ -287,7 +287,7 @@ impl<'a> Story<'a> {
             "\nEvery count is exact: {total} impressions over {shown} campaigns, none lost and none doubled.\n\
              All {replicas} replicas have the same list. {capped} campaigns reached their caps, and have left it.\n\
              That took {seconds:.0} s. Every process has stopped, and every file is gone.\n\n\
-             Next, run a cluster of your own (docs/cli.md):\n  \
+             Next, run a cluster of your own (docs/reference/cli.md):\n  \
              {driftwood} cluster up examples/pinecrest/app.sql",
             total = HumanCount(books.counts.values().sum()),
             shown = number(books.counts.len()),

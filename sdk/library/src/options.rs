@@ -11,7 +11,7 @@ use crate::{DriftwoodError, error::Result};
 pub struct Options {
     /// Where the device keeps its data. Backups may reach it.
     pub folder: String,
-    /// Where it keeps its witness. No backup may reach this: see docs/sdk.md.
+    /// Where it keeps its witness. No backup may reach this: see docs/building/sdk.md.
     pub witness_folder: String,
     /// The text of the application's SQL file.
     pub sql: String,

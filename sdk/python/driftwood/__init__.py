@@ -1,4 +1,4 @@
-"""A Driftwood device: a replica in a folder, which works offline. See docs/sdk.md."""
+"""A Driftwood device: a replica in a folder, which works offline. See docs/building/sdk.md."""
 
 from .device import Device, Write
 from .driftwood_sdk import DriftwoodError, Status, SyncReport

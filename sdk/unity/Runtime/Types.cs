@@ -9,7 +9,7 @@ namespace Driftwood
     {
         /// <summary>Where the device keeps its data. Backups may reach it.</summary>
         public string Folder;
-        /// <summary>Where it keeps its witness. No backup may reach this: see docs/sdk.md.</summary>
+        /// <summary>Where it keeps its witness. No backup may reach this: see docs/building/sdk.md.</summary>
         public string WitnessFolder;
         /// <summary>The text of the application's SQL file.</summary>
         public string Sql;
@@ -117,7 +117,7 @@ namespace Driftwood
         public ulong Saved, Safe, LastSyncMs, Writers, Forks, InDoubt;
     }
 
-    /// <summary>What to do about a failure. docs/sdk.md explains each.</summary>
+    /// <summary>What to do about a failure. docs/building/sdk.md explains each.</summary>
     public enum ErrorKind
     {
         Invalid = 2, Forbidden, OverLimit, DiskFull, Locked, Storage, Unauthorized, Refused, Unavailable, Closed, Internal, NewerFolder,

@@ -1,5 +1,5 @@
 // Shows one ad, in a game's loop without Unity. Run it beside app.sql and ca.pem, with an edge's URL
-// and a token. docs/sdk.md has the same as a MonoBehaviour.
+// and a token. docs/building/sdk.md has the same as a MonoBehaviour.
 
 using System;
 using System.IO;

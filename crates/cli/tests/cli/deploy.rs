@@ -20,7 +20,8 @@ fn read(name: &str) -> String {
 #[test]
 fn the_alerts_fire_when_they_should_and_each_has_a_runbook() {
     Desk::new("").shell(&format!("promtool test rules '{DEPLOY}/prometheus/alerts.test.yml'"));
-    let (runbooks, tests) = (read("../docs/runbooks.md"), read("prometheus/alerts.test.yml"));
+    let (runbooks, tests) =
+        (read("../docs/operating/runbooks.md"), read("prometheus/alerts.test.yml"));
     for alert in read("prometheus/alerts.yml").lines().filter_map(|it| it.split("alert: ").nth(1)) {
         assert_says(&runbooks, &format!("\n## {alert}\n"));
         assert_says(&tests, alert);

@@ -1,10 +1,10 @@
-//! Runs `docs/tutorial.md`, and checks that it prints what it says.
+//! Runs `docs/building/tutorial.md`, and checks that it prints what it says.
 
 use std::{fs, path::Path};
 
 use crate::harness::Desk;
 
-const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
+const TUTORIAL: &str = include_str!("../../../../docs/building/tutorial.md");
 const ANYTHING: char = '…';
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! Invariant: every system gets the same cores, the same draws at a given rate, a full TLS
 //! handshake for each sync, and the same `gauge`. Each rate starts from the same history, so no
-//! point depends on those before it. `docs/lab.md` says how to read the report.
+//! point depends on those before it. `docs/reference/lab.md` says how to read the report.
 
 mod dial;
 mod driftwood;

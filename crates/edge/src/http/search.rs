@@ -1,4 +1,4 @@
-//! The `search` of a read: terms that a row must all match. `docs/http.md` lists their forms.
+//! The `search` of a read: terms that a row must all match. `docs/building/http.md` lists their forms.
 //!
 //! What looks like SQL but is not understood is refused: as plain words it would find nothing.
 

@@ -15,7 +15,7 @@ use super::{Fault, Outcome, query::Binder, statement::is_word};
 
 const UNORDERED: &str = "a view is a set: sort, page or cut its rows when you read them";
 const UNWINDOWED: &str = "use GROUP BY in another view, and join that";
-const REMOVE: &str = "remove it; docs/sql.md lists what a view may use";
+const REMOVE: &str = "remove it; docs/building/sql.md lists what a view may use";
 
 impl Binder<'_> {
     pub(super) fn check_query(&self, query: &Query) -> Outcome<()> {

@@ -154,7 +154,7 @@ impl From<TypeError> for Fault {
             TypeError::SumOfReals => {
                 "sum whole units instead, as in SUM(CAST(price * 100 AS BIGINT))".into()
             }
-            _ => "see docs/sql.md for what it takes".into(),
+            _ => "see docs/building/sql.md for what it takes".into(),
         };
         Self::new(error.to_string(), help)
     }

@@ -298,6 +298,9 @@ fn unsupported(expr: &ast::Expr) -> Fault {
         Sql::Interval(_) | Sql::TypedString(_) => {
             Fault::unsupported("this kind of value", "keep times as BIGINT, such as milliseconds")
         }
-        _ => Fault::unsupported("this kind of expression", "docs/sql.md lists those that are"),
+        _ => Fault::unsupported(
+            "this kind of expression",
+            "docs/building/sql.md lists those that are",
+        ),
     }
 }

@@ -74,7 +74,8 @@ impl Statement {
     }
 
     pub fn expect_end(&mut self) -> Outcome<()> {
-        let help = "end each statement with a semicolon; docs/sql.md lists what one may hold";
+        let help =
+            "end each statement with a semicolon; docs/building/sql.md lists what one may hold";
         if self.next() == &Token::EOF { Ok(()) } else { Err(self.expected("`;`").with_help(help)) }
     }
 

@@ -126,7 +126,7 @@ fn a_view_knows_its_key_its_names_and_its_nulls() {
 
 #[test]
 fn the_reference_is_one_application_that_compiles() {
-    let blocks = include_str!("../../../../docs/sql.md").split("```sql").skip(1);
+    let blocks = include_str!("../../../../docs/building/sql.md").split("```sql").skip(1);
     let app = compile(&blocks.filter_map(|block| block.split("```").next()).collect::<String>());
     assert_eq!(relation(&app, "newcomers").key_len, 1);
 }

@@ -126,7 +126,7 @@ fn a_wrong_type_is_named() {
         ("SELECT «NULL AS x» FROM ads", "no type", "CAST(NULL AS"),
         ("SELECT «9223372036854775808» AS x FROM ads", "out of range", "64 bits"),
         ("SELECT «X'abc'» AS x FROM ads", "not bytes", "two hexadecimal digits"),
-        ("SELECT «NULLIF(id)» FROM ads", "cannot take 1 argument", "docs/sql.md"),
+        ("SELECT «NULLIF(id)» FROM ads", "cannot take 1 argument", "docs/building/sql.md"),
         ("SELECT id FROM ads UNION SELECT «active» FROM contracts", "UNION mixes", "CAST"),
         (
             "SELECT id FROM ads INTERSECT SELECT «id, cap» FROM campaigns",

@@ -2,7 +2,7 @@
 //!
 //! The clock is virtual, so one machine can offer the full target's rates. There are no sockets and
 //! no database, and phones only upload. It measures what edges tell each other, how late a total or
-//! an edit is at the last edge, and how soon a split cluster agrees. `docs/scale.md` has results.
+//! an edit is at the last edge, and how soon a split cluster agrees. `docs/operating/scale.md` has results.
 
 mod clients;
 mod cluster;

@@ -1,7 +1,7 @@
 //! `driftwood-lab load`: plays a workload against real edges, and checks every answer.
 //!
 //! A run has three phases, a file each: `history`, `play` and `settle`. They share a `Run`.
-//! `docs/lab.md` says what is checked and how each figure is measured.
+//! `docs/reference/lab.md` says what is checked and how each figure is measured.
 
 pub mod attached;
 mod cache;

@@ -505,7 +505,7 @@ fn no_replica_may_keep_a_count_from_a_lost_disk() {
 #[test]
 fn every_promise_has_a_doctored_history_and_is_in_the_documents() {
     let (tests, promises) =
-        (include_str!("doctored.rs"), include_str!("../../../../docs/promises.md"));
+        (include_str!("doctored.rs"), include_str!("../../../../docs/reference/checks.md"));
     for promise in Promise::VARIANTS {
         assert!(tests.contains(&format!("assert_caught(Promise::{promise:?},")), "{promise}");
         assert!(promises.contains(&format!("`{promise}`")), "{promise}");

@@ -14,7 +14,7 @@ use crate::{Device, Operation, Options, Status, Write};
 pub struct DriftwoodOptions {
     /// Where the device keeps its data. Backups may reach it.
     pub folder: *const c_char,
-    /// Where it keeps its witness. No backup may reach this: see docs/sdk.md.
+    /// Where it keeps its witness. No backup may reach this: see docs/building/sdk.md.
     pub witness_folder: *const c_char,
     /// The text of the application's SQL file.
     pub sql: *const c_char,

@@ -2,7 +2,7 @@
 //!
 //! The machines never talk to each other. Each draws the whole plan from the seed, plays its
 //! `share`, and records what happened. Afterwards `check` replays all their `history` files through
-//! the model that `load` uses. `docs/lab.md` says what is checked.
+//! the model that `load` uses. `docs/reference/lab.md` says what is checked.
 
 mod check;
 mod end;

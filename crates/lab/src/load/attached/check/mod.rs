@@ -37,7 +37,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     tables: PathBuf,
 
-    /// The faults that you injected: see docs/lab.md.
+    /// The faults that you injected: see docs/reference/lab.md.
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
 

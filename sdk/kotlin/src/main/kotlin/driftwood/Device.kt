@@ -10,7 +10,7 @@ import kotlinx.coroutines.flow.flowOn
 import kotlinx.coroutines.withContext
 
 /**
- * A replica in a folder, which works offline. See docs/sdk.md.
+ * A replica in a folder, which works offline. See docs/building/sdk.md.
  *
  * Whatever may wait for the disk suspends, so it is safe to call from the main thread. Failures are
  * [DriftwoodException]s. A key is a `Long`, `Int`, `Boolean`, `Double`, `String` or `ByteArray`, or
