@@ -76,6 +76,22 @@ While an edge is dead, a return's reply can exceed 128 KB, and so shares the edg
 The simulator played 2,000 new seeds of each kind but `--changes`, and compared some 570,000 current phones with their edges' tables. None had a wrong row. The check itself was wrong once, about a game that was ahead of its edge.
 Each of the six bugs that are planted in the relay fails a test in `crossing.rs`.
 
+## Carrying SQL files
+
+An edge cannot decode an edit of a table that it does not know. So a phone that had shown one kept its old list on the other side, with any ad that was removed there.
+
+| Option, weighed on paper | Why not |
+|---|---|
+| Keep the edit undecoded until the file comes | It may also remove rows of known tables, and the edge could not tell |
+| The phone sends the version that it follows | It is not sealed, so any phone could apply a file |
+| Seal the files into each edit, or each reply | While an edge is dead, copies would push the edits out of the phone's 1 MB |
+| **Seal the files as one more edit, whose dot is their hash** | Chosen. A phone carries them once, and neither its code nor any message changes |
+
+Files settle by the same calm rounds as edits, and a few more, since no link confirms a file and a cut takes 3.2 s to show. A file that was safe where it was sealed is served at once, even by an edge that is cut off alone.
+
+Files are given and asked for only with edits. So a phone whose *view* a file has changed is still not current at an edge that lacks only the file. To fix that, give files with no edits too, and ask for them when the request's version is the greater.
+That is a few lines, but it overturns the documented answer of an edge that is behind, and its tests. We have not tried it.
+
 ## What is left
 
 - **Counts do not cross,** but for the bounds that the phone was sent. That is [stop 7](../docs/promises.md#where-the-promises-stop).

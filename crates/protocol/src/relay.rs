@@ -4,7 +4,8 @@
 //! changed a campaign and the other its contract, each knows that the other's row is dead, and nobody
 //! has derived the row with both changes. So with each download an edge gives the device, sealed, the
 //! safe edits that it does not yet know to be on every edge. An edge that lacks some of what the
-//! device has shown asks for those, merges them, and only then answers.
+//! device has shown asks for those, merges them, and only then answers. New SQL files go along in
+//! the same form, until every edge has them.
 //!
 //! Invariant: a sync is current only at an edge that has every edit which the device has shown.
 //! Cost: in a healthy cluster, the edits of the last few seconds. Otherwise each edit once, up to a bound.

@@ -30,8 +30,8 @@ pub(super) struct Amendments {
     pub digest: u64,
     /// The charter's version in force.
     pub version: Version,
-    /// The latest that is known to be on a second disk. Devices are sent this one: they cannot hand a
-    /// file back, and would have to go back if its only disk were lost.
+    /// The latest that is known to be on a second disk. Devices are sent this one: they are no
+    /// copy of a file, and would have to go back if its only disk were lost.
     pub safe_version: Version,
     /// Earlier eras that differ from this one only in their versions. What was said in them holds.
     subsumed_eras: VecDeque<u64>,
@@ -162,6 +162,24 @@ impl Edge {
             match amendments.foreign == Some(vetted.digest()) {
                 true => amendments.foreign = Some(other.digest()),
                 false => amendments.note_covered(other.digest()),
+            }
+        }
+    }
+
+    /// Takes the SQL files among the `sealed` edits that a device has relayed.
+    pub(super) fn take_relayed_files(
+        &mut self,
+        sealed: &[u8],
+        now: Millis,
+        disk: &mut dyn Storage,
+    ) {
+        let restoration = self.charter().restoration;
+        for files in self.parts.edits.unsettled.unseal_files(sealed, restoration) {
+            *self.counts.events.entry("relayed_files_taken").or_default() += 1;
+            self.amend(&Charter { versions: files.versions, ..Charter::default() }, now, disk);
+            // It was safe where it was sealed, so devices may be sent it here.
+            if self.parts.amendments.version.id() == files.safe {
+                self.confirm_version(disk);
             }
         }
     }

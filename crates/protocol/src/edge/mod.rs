@@ -241,6 +241,12 @@ impl Edge {
         if let Some(response) = response {
             return self.clients.settle(id, response, now);
         }
+        if let Request::Sync(caller, sync) = &request
+            && !sync.relay.edits.is_empty()
+            && self.clients.may_relay(caller, now)
+        {
+            self.take_relayed_files(&sync.relay.edits, now, disk);
+        }
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
         self.clients.accept(id, request, &mut self.identity, &self.catch_up, &mut self.parts, io);
     }
@@ -563,7 +569,8 @@ impl Edge {
         if is_new_round {
             self.links.on_round(self.lag.note_round(), now);
             let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
-            self.parts.edits.on_round(&self.neighbours, &mut self.parts.roll_call, io);
+            let Parts { edits, amendments, roll_call, .. } = &mut self.parts;
+            edits.on_round(amendments, &self.neighbours, roll_call, io);
             self.say_hellos(now);
             self.hand_over_stamps(now, disk);
         }

@@ -105,33 +105,69 @@ fn beyond_the_bound_a_phone_keeps_its_list_and_is_not_current_until_the_sides_me
 }
 
 /// The two histories above both end without item 1, so they do not excuse keeping that.
-#[test]
-#[should_panic(expected = "the removal has not arrived")]
-fn known_issue_beyond_the_bound_a_phone_keeps_a_row_that_its_edge_has_removed() {
-    let (mut scene, mut visitor) = apart(Tuning { relay_bytes: 0, ..Tuning::default() });
-    scene.write(2, Write::Table(delete("items", 1)));
-    visitor.phone.sync(&mut scene.cluster, 2);
-    assert_eq!(visitor.rows()[0].len(), 1, "the removal has not arrived");
-}
-
-#[test]
-#[should_panic(expected = "the removal has not arrived")]
-fn known_issue_a_phone_that_has_met_an_edit_under_a_new_file_keeps_its_list_across_a_partition() {
-    let (mut scene, mut visitor) = apart(Tuning::default());
-    let more = "CREATE TABLE more (id BIGINT PRIMARY KEY); GRANT ALL ON more TO operator;";
+/// Applies a file with one more table and one more counter at edge 0.
+fn apply_more(scene: &mut Scene) -> Arc<App> {
+    let more = "CREATE TABLE more (id BIGINT PRIMARY KEY);
+    CREATE TABLE taps (id BIGINT PRIMARY KEY, count COUNTER); GRANT ALL ON more, taps TO operator;";
     let app = Arc::new(App::from_sql(&format!("{}{more}", SHOP.source())).unwrap());
     let versions = &scene.cluster.edge(0).charter().versions;
     let versions = versions.propose(app.clone(), &versions.current().unwrap()).unwrap().versions;
     let charter = Charter { versions, ..Charter::default() };
     scene.cluster.try_ask(0, Request::Amend(charter.into())).unwrap();
     scene.cluster.run(3_000);
-    let row = Row::new([1.into()]);
-    scene.write(0, Write::Table(Edit::Insert { table: app.find("more").unwrap(), row }));
-    assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+    app
+}
 
-    scene.write(2, Write::Table(delete("items", 1)));
-    visitor.phone.sync(&mut scene.cluster, 2);
-    assert_eq!(visitor.rows()[0].len(), 1, "the removal has not arrived");
+#[test]
+fn a_phone_carries_the_file_of_an_edit_across_a_partition() {
+    for (needs_counter, is_alone) in [(false, false), (true, false), (false, true)] {
+        let (mut scene, mut visitor) = apart(Tuning::default());
+        let app = apply_more(&mut scene);
+        // Neither time nor a start makes the file look as if it were everywhere.
+        scene.cluster.restart(0);
+        scene.cluster.run(60_000);
+        let (table, taps) = (app.find("more").unwrap(), app.find("taps").unwrap());
+        let writes = match needs_counter {
+            true => vec![
+                Write::Table(update("items", 0, 2, 30.into())),
+                Write::Tally(taps, 1.into(), TallyOp::Add(1)),
+            ],
+            false => vec![Write::Table(Edit::Insert { table, row: Row::new([1.into()]) })],
+        };
+        scene.cluster.try_ask(0, Request::Write(operator(), writes, Durability::Safe)).unwrap();
+        assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+
+        scene.write(2, Write::Table(delete("items", 1)));
+        scene.cluster.cut_off.extend(is_alone.then_some(2));
+        scene.cluster.run(5_000);
+        assert!(visitor.phone.sync(&mut scene.cluster, 2).current);
+        assert_eq!(visitor.rows()[0].len(), 1, "the removal has not arrived");
+        assert_eq!(scene.cluster.edge(2).app_for_devices().digest(), app.digest());
+    }
+}
+
+#[test]
+fn a_phone_is_given_a_file_once_and_only_until_every_edge_has_it() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    let file_bytes = apply_more(&mut scene).source().len();
+    let mut given_bytes = |scene: &mut Scene| {
+        scene.write(0, Write::Table(update("items", 0, 2, 30.into())));
+        let given = visitor.given(scene, 0).len();
+        assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+        given
+    };
+    assert!(given_bytes(&mut scene) > file_bytes);
+    assert!(given_bytes(&mut scene) < file_bytes);
+
+    scene.heal();
+    scene.cluster.run(30_000);
+    assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+    assert!(visitor.carried().is_empty());
+    scene.split();
+    scene.cluster.restart(0);
+    scene.cluster.run(10_000);
+    scene.write(0, Write::Table(update("items", 0, 2, 40.into())));
+    assert!((1..file_bytes).contains(&visitor.given(&mut scene, 0).len()));
 }
 
 #[test]

@@ -99,6 +99,11 @@ impl Clients {
         self.unapproved.push(asked);
     }
 
+    /// Whether what a device relays is to be read now.
+    pub fn may_relay(&self, caller: &Caller, now: Millis) -> bool {
+        sync::may_relay(caller, &self.debts, now)
+    }
+
     pub fn on_growth_word(&mut self, from: EdgeId, word: GrowthWord, io: &mut Io) {
         word.handle(from, &mut self.unapproved, &mut self.debts, io);
     }

@@ -93,10 +93,9 @@ impl OpenSync {
             Lookup::start_all(unreflected, uploads, publisher, caller, pace.debts, parts, io);
         let mut relay = request.relay;
         let edits = std::mem::take(&mut relay.edits);
-        let relayer = Debtor::of(caller, Account::Relays);
-        if excess_ms(pace.debts, relayer, io.now) == 0 {
+        if may_relay(caller, pace.debts, io.now) {
             let price_ms = edits.len().div_ceil(RELAYED_BYTES_PER_MS) as Millis;
-            pace.debts.charge(relayer, price_ms, io);
+            pace.debts.charge(Debtor::of(caller, Account::Relays), price_ms, io);
             let restoration = parts.amendments.charter.restoration;
             for (batch, updates) in parts.edits.on_relayed(&edits, restoration, io) {
                 parts.ledgers.take(&batch, &updates, None, &mut parts.tree, io);
@@ -139,7 +138,9 @@ impl OpenSync {
         self.downloads.iter().for_each(|download| _ = lacking.merge(&safe.lacking(download)));
         match () {
             () if lacking.is_empty() => Coverage::Whole,
-            () if *offers && carried.covers(&lacking) => Coverage::Wants(lacking),
+            () if *offers && carried.covers(&lacking) => {
+                Coverage::Wants(lacking.joined(&parts.edits.unsettled.wanted_files(carried)))
+            }
             () => Coverage::Lacking,
         }
     }
@@ -154,20 +155,18 @@ impl OpenSync {
         let reads = self.downloads.iter().any(|it| app.may_read(&self.role, it.relation));
         let is_served = reads && !matches!(coverage, Coverage::Wants(_));
         let (given, has_more) = match is_served && *room_bytes > 0 {
-            true => {
-                edits.unsettled.seal(carried, *room_bytes as usize, amendments.charter.restoration)
-            }
+            true => edits.unsettled.seal(carried, *room_bytes as usize, amendments),
             false => Default::default(),
         };
         if coverage == Coverage::Lacking {
             io.note("devices_ahead");
         }
-        RelayReply {
-            coverage,
-            settled: carried.intersection(edits.unsettled.settled()),
-            edits: given,
-            has_more,
+        let mut settled = edits.unsettled.settled(carried);
+        // An edge that lacks edits may not have noticed yet that it is cut off.
+        if coverage == Coverage::Whole {
+            settled.merge(&edits.unsettled.settled_files(carried));
         }
+        RelayReply { coverage, settled, edits: given, has_more }
     }
 
     /// Only a keeper knows of a gap, so a carrier can charge for it only now.
@@ -249,6 +248,10 @@ impl OpenSync {
         !self.downloads.is_empty()
             && uncounted.any(|it| ledgers.may_change(it.id, is_changed_by, io.disk))
     }
+}
+
+pub(super) fn may_relay(caller: &Caller, debts: &Debts, now: Millis) -> bool {
+    excess_ms(debts, Debtor::of(caller, Account::Relays), now) == 0
 }
 
 fn stamp(upload: Upload, caller: &Caller, parts: &Parts) -> Result<(Batch, Updates), Refusal> {

@@ -13,6 +13,7 @@
 mod deferred;
 mod encoding;
 mod fetching;
+mod files;
 mod log;
 mod lone;
 mod mixed;
@@ -358,10 +359,11 @@ impl Edits {
         restoration: u64,
         io: &mut Io,
     ) -> Vec<(Batch, Updates)> {
-        let new = SealedEdit::split(edits).filter(|(it, _)| !self.is_published(&it.dots));
+        let is_new = |dots: &DotSet| files::among(dots).is_empty() && !self.is_published(dots);
+        let new = SealedEdit::split(edits).filter(|(it, _)| is_new(&it.dots));
         let open = |(sealed, _)| {
             let (rests_on, bytes) = self.unsettled.unseal(&sealed, restoration)?;
-            // It does not decode if it was made under a SQL file that this edge has not heard of.
+            // It does not decode if it was made under a SQL file that the device could not carry.
             Some((rests_on, self.decode(&bytes).ok()?, self.batch_of(&bytes).ok()?, bytes))
         };
         // Any later edit may count on a removal in one that cannot be read.
@@ -398,8 +400,14 @@ impl Edits {
     }
 
     /// Finds the edits that every edge has by now, and those that have waited too long for a peer.
-    pub fn on_round(&mut self, neighbours: &Neighbours, roll_call: &mut RollCall, io: &mut Io) {
-        self.unsettled.on_round(self.safe.catalog().seen(), neighbours, io);
+    pub fn on_round(
+        &mut self,
+        amendments: &Amendments,
+        neighbours: &Neighbours,
+        roll_call: &mut RollCall,
+        io: &mut Io,
+    ) {
+        self.unsettled.on_round(self.safe.catalog().seen(), amendments, neighbours, io);
         if self.lone.on_round(self.tuning.lone_bytes, &mut self.log, io.disk) {
             io.note("lone_edits_merged");
         }

@@ -17,9 +17,10 @@ use bytes::Bytes;
 use driftwood_flow::Catalog;
 use driftwood_lattice::{DotSet, Lattice};
 
+use super::files::{Files, RelayedFiles};
 use crate::{
     EdgeId, OpenError, RelayKeys, Storage,
-    edge::{Io, links::Neighbours},
+    edge::{Io, amendments::Amendments, links::Neighbours},
     relay::SealedEdit,
     storage::Space,
     stored,
@@ -44,6 +45,7 @@ pub(in crate::edge) struct Unsettled {
     rounds: VecDeque<Arc<DotSet>>,
     calm: u8,
     calm_of_links: BTreeMap<EdgeId, u8>,
+    files: Files,
 }
 
 struct Recent {
@@ -70,7 +72,7 @@ impl Unsettled {
     pub fn open(bytes_max: usize, disk: &mut dyn Storage) -> Result<Self, OpenError> {
         let settled = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
         let settled = settled.map_err(|_| OpenError::Damaged("settled edits"))?.unwrap_or_default();
-        Ok(Self { bytes_max, settled, ..Self::default() })
+        Ok(Self { bytes_max, settled, files: Files::open(disk)?, ..Self::default() })
     }
 
     pub fn set_keys(&mut self, keys: &RelayKeys) {
@@ -96,14 +98,43 @@ impl Unsettled {
         }
     }
 
-    pub fn settled(&self) -> &DotSet {
-        &self.settled
+    /// Those of the `carried` edits that every edge has.
+    pub fn settled(&self, carried: &DotSet) -> DotSet {
+        carried.intersection(&self.settled)
+    }
+
+    /// Those of the `carried` SQL files that every edge has.
+    pub fn settled_files(&self, carried: &DotSet) -> DotSet {
+        self.files.settled(carried)
+    }
+
+    /// Those of the `carried` SQL files that this edge may need to read the edits.
+    pub fn wanted_files(&self, carried: &DotSet) -> DotSet {
+        self.files.wanted(carried)
+    }
+
+    /// The SQL files among the `sealed` edits of a device, if they are news.
+    pub fn unseal_files(&mut self, sealed: &[u8], restoration: u64) -> Vec<RelayedFiles> {
+        self.files.unseal(sealed, &self.keys, restoration)
     }
 
     /// The oldest that are not among `carried`, sealed, until they come to `room_bytes`. Also says
-    /// whether there are more.
-    pub fn seal(&mut self, carried: &DotSet, room_bytes: usize, restoration: u64) -> (Bytes, bool) {
-        let mut all = Vec::new();
+    /// whether there are more. The SQL files come first, if some edge may lack them.
+    pub fn seal(
+        &mut self,
+        carried: &DotSet,
+        room_bytes: usize,
+        amendments: &Amendments,
+    ) -> (Bytes, bool) {
+        let (mut all, restoration) = (Vec::new(), amendments.charter.restoration);
+        if !self.edits.is_empty() {
+            self.files.follow(amendments);
+            all.extend(
+                self.files
+                    .seal(carried, self.bytes_max, &self.keys, restoration)
+                    .unwrap_or_default(),
+            );
+        }
         for edit in self.edits.iter_mut().filter(|edit| !carried.covers(&edit.dots)) {
             if all.len() >= room_bytes {
                 return (all.into(), true);
@@ -138,7 +169,13 @@ impl Unsettled {
         self.calm_of_links.insert(from, calm);
     }
 
-    pub fn on_round(&mut self, safe: &DotSet, neighbours: &Neighbours, io: &mut Io) {
+    pub fn on_round(
+        &mut self,
+        safe: &DotSet,
+        amendments: &Amendments,
+        neighbours: &Neighbours,
+        io: &mut Io,
+    ) {
         let unchanged = self.rounds.front().filter(|last| ***last == *safe).cloned();
         self.rounds.push_front(unchanged.unwrap_or_else(|| Arc::new(safe.clone())));
         let overdue = self.rounds.get(PATIENCE_ROUNDS);
@@ -152,6 +189,8 @@ impl Unsettled {
 
         // At each hop an edit may take all the patience, and word of trouble a round to come back.
         let span = usize::from(neighbours.hops + 1) * (PATIENCE_ROUNDS + 1);
+        self.files.follow(amendments);
+        self.files.on_round(self.calm, span, io.disk);
         self.rounds.truncate(span + 1);
         if usize::from(self.calm) >= span
             && self.rounds.get(span).is_some_and(|edits| self.settled.merge(edits))
