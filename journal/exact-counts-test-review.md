@@ -32,19 +32,21 @@ The other former known issues assert the right outcome. Those of lost totals dem
 
 | Where | Why it stays |
 |---|---|
-| The simulator excuses a mixed write whose edits outlive its adds, after two of its own disks are lost | It is a known issue with a script. Random histories had no mixed writes before |
 | A full disk need not notice a mate's greater totals while that mate shows adds of its own | Those adds are sent to nobody. To judge the rest, the simulator needs the totals that an edge shares. Edits are still judged |
 | `check_doubts` no longer compares the listed writers with the listed amounts, once any total was found lost | The report now also has adds from before that, whose writers nobody knows. It must still have every write that a phone doubts. Large summaries are no longer exempt |
 | The story `a_phone_goes_on_after_its_ledger_lost_folds_…` demands at most 7 of the phone, where it demanded 7 | The add now folds before the reset, and a holder of a view knows a count exactly only at its cap. The edges' count is still exact, and the phone's is checked at the cap |
 | Three pinned seeds have no script | [Nobody knows what they showed](seeds-to-scripts.md) |
 
+No test noticed that a carrier now also keeps a stamped write to a `SET` from phones that it calls current. [A check on real processes](exact-counts-check.md) did.
+
 Two new checks are weak. Any ledger's status may report a total that has outlived its writes, not only that total's own. And the simulator excuses every twin of a fork, as it did before, though the first at a keeper must count.
 
 ## As strict, or stricter
 
-- **The simulator** has lost three excuses: behind a destroyed write, skipped by a filler, and mistaken by a coarse summary. It also judges adds that pass a lost total. A total may outlive a write only after three of that write's disks, where any safe write sufficed. Its time limits are the same, and no fixed set of seeds is smaller.
+- **The simulator** has lost three excuses: behind a destroyed write, skipped by a filler, and mistaken by a coarse summary. It also judges adds that pass a lost total, and that each write is whole, mixed ones too. A total may outlive a write only after three of that write's disks, where any safe write sufficed. Its time limits are the same, and no fixed set of seeds is smaller.
 - **Scripts that lost two disks** now lose the stand-in's too, or have a pact, to reach the same lost total. Their outcomes are the same.
 - **Tests of carriers' counts** demand no count before healing, the exact one after it, and "not current" for just the phone whose list may change. Tests of gaps demand that the write counts, where they demanded that it waits.
-- **`faults/independent`** judges one lost disk as before. With two it keeps the checks that it had switched off. The other fault cases changed only in their wire format, but for five pinned seeds, which have scripts.
+- **`faults/independent`** judges one lost disk as before. With two it keeps the checks that it had switched off. The other fault cases changed only in their wire format, but for five pinned seeds, which have scripts,
+  and `free_writers`. That now sends one update behind each gap, since a gap alone leaves no mark, and allows half as many marks.
 - **The load tool, the audit, the workloads and the shared harnesses** keep their limits and their patience.
 - **Planted bugs.** 29 of 256 were dropped, each with its code. `batch-behind-a-lone-one-is-called-safe` lives on as `batch-over-a-lone-one-is-called-safe`. Every filter in `checks` still names a test.

@@ -105,6 +105,15 @@ fn beyond_the_bound_a_phone_keeps_its_list_and_is_not_current_until_the_sides_me
 }
 
 /// The two histories above both end without item 1, so they do not excuse keeping that.
+#[test]
+#[should_panic(expected = "the removal has not arrived")]
+fn known_issue_beyond_the_bound_a_phone_keeps_a_row_that_its_edge_has_removed() {
+    let (mut scene, mut visitor) = apart(Tuning { relay_bytes: 0, ..Tuning::default() });
+    scene.write(2, Write::Table(delete("items", 1)));
+    visitor.phone.sync(&mut scene.cluster, 2);
+    assert_eq!(visitor.rows()[0].len(), 1, "the removal has not arrived");
+}
+
 /// Applies a file with one more table and one more counter at edge 0.
 fn apply_more(scene: &mut Scene) -> Arc<App> {
     let more = "CREATE TABLE more (id BIGINT PRIMARY KEY);
