@@ -9,7 +9,7 @@ use rand::{RngExt, seq::IteratorRandom};
 
 use super::{
     faults::Fault,
-    record::Claim,
+    record::{Claim, Effect},
     world::{Event, World},
 };
 
@@ -18,7 +18,9 @@ impl World {
     pub fn aim_a_loss(&mut self, disks: usize) -> Result<()> {
         let is_target = |claim: &&Claim| {
             let holders = &claim.spread.holders;
-            holders.len() == disks && self.may_lose_disks(&Vec::from_iter(holders.iter().copied()))
+            matches!(claim.effect, Effect::Adds(..))
+                && holders.len() == disks
+                && self.may_lose_disks(&Vec::from_iter(holders.iter().copied()))
         };
         let targets = Vec::from_iter(self.record.claims.iter().filter(is_target));
         // The worst is one that another edge shows already, and that no phone can send again.

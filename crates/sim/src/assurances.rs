@@ -145,9 +145,10 @@ impl World {
             for (number, other) in self.record.claims.iter().enumerate() {
                 if let Some(theirs) = other.stamp().filter(|it| it.writer == stamp.writer) {
                     is_cloned |= !phone.folder.wrote.contains(&number);
-                    // Doubt is kept for a writer's updates up to a place, and not for each.
+                    // Doubt is kept for a writer's updates up to the end of a write, and not for each.
                     let may_be_hidden = self.record.may_be_under_a_lost_total(other);
-                    is_hidden |= may_be_hidden && stamp.seq <= theirs.seq;
+                    is_hidden |=
+                        may_be_hidden && (stamp.seq <= theirs.seq || other.write == claim.write);
                 }
             }
             is_cloned &= self.record.forked.contains(&claim.writer);

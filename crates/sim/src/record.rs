@@ -275,7 +275,8 @@ impl Record {
         // pact has left it out.
         let may_drop_a_fork =
             self.disks_lost > 0 || self.has_folded_at_two || !self.given_up.is_empty();
-        claim.spread.may_be_outlived
+        // A maximum that has outlived its write hides nothing.
+        matches!(claim.effect, Effect::Adds(..)) && claim.spread.may_be_outlived
             || may_drop_a_fork && claim.copies.has_been_safe() && self.shares_stamp(claim)
     }
 

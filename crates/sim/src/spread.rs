@@ -19,7 +19,7 @@ use super::{
 
 const DISKS: usize = 3;
 
-/// Where one add is, and has been.
+/// Where one update of a tally is, and has been.
 #[derive(Debug, Default)]
 pub(super) struct Spread {
     pub holders: BTreeSet<EdgeId>,
@@ -41,14 +41,14 @@ impl Spread {
 }
 
 impl World {
-    /// Notes which adds the disks in `seat` hold now. Those that a fault has just destroyed `are_lost`.
+    /// Notes which updates the disks in `seat` hold now. Those that a fault has just destroyed `are_lost`.
     /// So are those that an edge drops after an administrator has given it up for dead.
     pub fn note_spread(&mut self, seat: EdgeId, are_lost: bool) {
         let are_lost = are_lost || self.record.given_up.contains(&seat);
         let ghost = self.ghost.as_ref().filter(|ghost| ghost.seat == seat).map(|it| &it.disk);
         let disks = [Some(&self.edges[usize::from(seat.0)].disk), ghost];
         for claim in &mut self.record.claims {
-            let (Some(stamp), Effect::Adds(..)) = (claim.stamp(), claim.effect) else { continue };
+            let Some(stamp) = claim.stamp() else { continue };
             let is_held = disks.iter().flatten().any(|disk| disk.contents().holds(claim));
             let spread = &mut claim.spread;
             if !is_held && spread.holders.remove(&seat) {
@@ -71,7 +71,7 @@ impl World {
         }
     }
 
-    /// Notes the adds that `seat` has folded with fewer than three keepers. A pact alone excuses
+    /// Notes the updates that `seat` has folded with fewer than three keepers. A pact alone excuses
     /// nothing: it is in force long before its keepers fold by themselves.
     pub fn note_left_out(&mut self, seat: EdgeId) {
         let EdgeNode { process: Some(Process { edge, .. }), short_books, .. } =
@@ -101,7 +101,7 @@ impl World {
         }
     }
 
-    /// Notes the adds that are left on no disk, or only on those that nobody waits for.
+    /// Notes the updates that are left on no disk, or only on those that nobody waits for.
     pub fn note_outlived(&mut self) {
         let is_given_up = |&edge: &EdgeId| self.layout.stage(edge) == Some(Stage::Retired);
         for Claim { spread, .. } in &mut self.record.claims {

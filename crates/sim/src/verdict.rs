@@ -87,8 +87,9 @@ impl World {
     fn lost_unfounded_ledgers(&self) -> Ledgers {
         let processes = self.edges.iter().filter_map(|node| node.process.as_ref());
         let ledgers = processes.flat_map(|process| process.edge.status(self.now).ledgers);
-        let has_lost_a_total =
-            |ledger| self.record.claims_for(ledger).any(|it| self.record.may_be_outlived(it));
+        // A maximum or a set shows that the ledger had a past, as a sum does.
+        let is_outlived = |it: &Claim| it.spread.may_be_outlived || self.record.may_be_outlived(it);
+        let has_lost_a_total = |ledger| self.record.claims_for(ledger).any(is_outlived);
         let destroyed =
             ledgers.filter(|it| it.destroyed && has_lost_a_total(it.id)).map(|it| it.id);
         &destroyed.collect() & &self.record.unfounded

@@ -125,6 +125,18 @@ fn with_a_lost_total_of_five() -> Result<World> {
 }
 
 #[test]
+fn a_write_is_in_doubt_as_a_whole_if_a_lost_total_hides_its_first_add() -> Result<()> {
+    let mut world = with_a_lost_total_of_five()?;
+    let add = |key| (relation("impressions"), key, TallyOp::Add(1));
+    world.write_together_on_phone(0, &[add(0), add(1)])?;
+    assert_eq!(world.visit(&[C; 3])?, Stage::InDoubt);
+    // The doubt ends with that write.
+    world.write_on_phone(0, add(1))?;
+    assert_eq!(world.visit(&[C; 3])?, Stage::Folded);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
 fn an_edge_stamps_its_adds_for_another_ledger_than_the_one_with_a_lost_total() -> Result<()> {
     let mut world = with_a_lost_total_of_five()?;
     for (edge, amount) in [(A, 3), (B, 7), (C, 1), (D, 100)] {

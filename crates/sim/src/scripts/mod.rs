@@ -509,19 +509,56 @@ fn a_ledger_that_lost_all_its_disks_says_so_and_calls_nothing_safe() -> Result<(
 
 /// Ledger 0 publishes a count and loses its three copies, while its third keeper has never heard a mate.
 fn with_an_unfounded_ledger_lost() -> Result<World> {
+    with_an_unfounded_ledger_wiped("impressions", TallyOp::Add(1), with_carriers)
+}
+
+fn with_carriers(world: &mut World) -> Vec<EdgeId> {
+    [vec![A, B], world.carriers()].concat()
+}
+
+/// The same for any write, and the disks that are `lost`.
+fn with_an_unfounded_ledger_wiped(
+    tally: &str,
+    op: TallyOp,
+    lost: fn(&mut World) -> Vec<EdgeId>,
+) -> Result<World> {
     let mut world = World::new(1, Mix::quiet(6));
     let routes = world.isolate(C);
     world.install_phones()?;
     world.run_for(8000)?;
-    let write = world.tally_write((relation("impressions"), 1, TallyOp::Add(1)));
+    let write = world.tally_write((relation(tally), 1, op));
     world.write_at(A, write, false);
     world.run_for(5000)?;
-    [vec![A, B], world.carriers()].concat().into_iter().for_each(|edge| world.wipe(edge));
+    lost(&mut world).into_iter().for_each(|edge| world.wipe(edge));
     world.network.mend(&routes);
     world.run_for(8000)?;
     world.hand_over_a_probe(0, A)?;
     world.hand_over_a_probe(1, EdgeId(4))?;
     Ok(world)
+}
+
+#[test]
+fn a_maximum_or_a_set_destroys_an_unfounded_ledger_only_with_three_disks() -> Result<()> {
+    for (tally, op) in [("best", TallyOp::Offer(7)), ("liked", TallyOp::Insert)] {
+        let mut world = with_an_unfounded_ledger_wiped(tally, op, |_| vec![A, B])?;
+        world.heal_and_judge()?;
+        assert!(!world.record.claims[0].spread.may_be_outlived, "{tally}");
+        assert!(!world.paths.contains_key("unfounded_ledgers_lost"), "{tally}");
+
+        let mut world = with_an_unfounded_ledger_wiped(tally, op, with_carriers)?;
+        world.heal_and_judge()?;
+        assert!(world.paths.contains_key("unfounded_ledgers_lost"), "{tally}");
+
+        // A seal ends that.
+        let ledger = LedgerId(0);
+        world.run_for(5000)?;
+        world.record.sealed = Some(ledger);
+        let charter = world.seal(ledger)?;
+        world.succeed(ledger, charter)?;
+        assert!(world.heal_and_judge()? > 0, "{tally}");
+        world.count_exactly_at(&[A, B, C])?;
+    }
+    Ok(())
 }
 
 #[test]
