@@ -55,6 +55,26 @@ The rest is spread thinly over the edges' own code, so it would take shorter his
 **Open.** In 80035 a carrier still held 11 batches 30 s after healing, on links of 10 KB/s. Two keepers had not folded them when it last asked, at 21 s, and it had not asked again. Given 90 s, the history passes. The limit is unchanged.
 The sweep of 20,000 of each kind and 5,000 of each pair is not among these.
 
+## Six seeds from later sweeps
+
+All six failed at `d6c9cda6`. We logged each update's disks, each book's verdict on its past, and each lost total. None had a wrong answer.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 91400308 of `--aimed 2` | Keepers 3 and 4 folded an insert into a set in a pact, while 5 had never caught up. Then 3 was wiped, and 4 before either of the others had copied its book. That is both disks of a pact. The set's total outlived the write, so the ledger says `destroyed`, and waits for a seal | The judge was wrong |
+| 77200277 of `--aimed 3` | The same with an offer to a maximum, whose three disks were lost at once | The judge was wrong |
+| 330000028 of `--aimed 3` | A total of `probes[1]` had outlived its three disks. A phone's write added to that key, and then to `probes[1000]`. The write is in doubt as a whole, but the judge let doubt reach only to the hidden add | It reaches to the end of that write. `a_write_is_in_doubt_as_a_whole_if_a_lost_total_hides_its_first_add` |
+| 320000003 of `--restores --slow-links`, 77300008 of `--aimed 2 --slow-links` | At 30 s a carrier still held 4 and 17 batches, as in 80035. We traced no further | Open. They agree in 35 and 31 s, with exact counts |
+| 320000003 of `--changes --slow-links` | A keeper was still catching up. From 30 to 90 s after the last change it was sent 666 KB of batches, and held the same 128 (348 KB) throughout. That fits [the first page that is sent again](bugs/first-page-sent-again.md), but it had also retried 7,237 batches, and we did not tell the two apart | Open. It agrees in **118 s, where 60 are promised,** with exact counts |
+
+The judge already let an unfounded ledger say `destroyed` if a total had outlived its write. But it followed only adds from disk to disk, so a maximum or a set never gave it that reason.
+It now follows every update of a tally, by the same rule of three disks. That excuses only the folding of that ledger's batches: a lost maximum blurs no count, and losses are still aimed only at adds, so no history changes.
+`a_maximum_or_a_set_destroys_an_unfounded_ledger_only_with_three_disks` shows that two lost disks leave such a ledger working, and that a seal mends it after three.
+
+**Tried and dropped: let only sums make a book short of its past.** A maximum that has outlived its write hides nothing, so the ledger could count on. With that change in `trace_past`, both seeds passed.
+But in the script the ledger still said `destroyed`, probably because it was also short of the marks in its summary. Whether it needed a seal would then depend on whether a summary had got out.
+To spare the seal in every such case, a summary would have to say which marks are under sums.
+
 ## The independent check
 
 It cannot see disks. But it knows who took a write and who showed it, and an edge shows only what is on its own disk or on three. So a safe write is excused only if the edge that took it lost its disk,
