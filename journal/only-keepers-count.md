@@ -57,3 +57,15 @@ One cut-off edge of three, ten clients, 100 keys, after 10,000 adds to warm up. 
 | 30,000 adds, each prepared and committed | 28 MB | 5 MB |
 
 Still open: batches that have a second copy are not merged, since the merged batch would be unsafe again. See [the known issues](../docs/known-issues.md#other-promises).
+
+## Sets that no keeper has counted
+
+An independent check found what the change had cost beside counts. A delete from a set, prepared on one side and committed on a side with no keeper, was safe and shown by its edge. A device that synced there was told that it was current, and kept the member until healing. The release had removed it. We had thought of the overlay as holding adds, but a set is a tally too.
+
+A cell that merges by max is written as an absolute level, so the reasons to keep a sum from devices do not apply. The options:
+
+- **Merge the safe level into the tree,** so that the whole side sees it. Not built: a book takes a total that it lacks for a sign of lost disks, and the barrier would have to cover carried batches. So other edges of the side still lag, and the promises say so.
+- **Send the overlay's levels whenever no overlaid batch is lone.** Not built: one later lone write would hide an earlier safe one after a restart, and a stream of writes would starve it.
+- **Store a safe level beside each shown one** (chosen). It fits in the step's prior, which such a cell did not use, so no format changes. A write that a client waits for releases its own levels. All others go in groups, once every batch before the group is safe.
+
+A device's check after a lost disk counts the safe level as held, or it would wait for healing over something that this very edge had sent. The cost was not measured: it is one test for an empty overlay for each risen cell.

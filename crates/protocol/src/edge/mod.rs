@@ -623,6 +623,7 @@ impl Edge {
         parts.edits.poll(neighbours, io);
         let Parts { ledgers, roll_call, tree, .. } = parts;
         ledgers.watch_excesses(is_new_round, roll_call, tree, io);
+        parts.own_adds.release_levels(&parts.ledgers, &mut parts.tree, io.disk);
         let changed = parts.step(now);
         parts.watch_surplus(identity.catching_up, io);
         self.reports.poll(&parts.tree, now);

@@ -7,11 +7,14 @@
 //! Another edge is sent the overlay's [`Bounds`] only if it must show all that this one has: it is
 //! catching up, it has a read token, or this edge would ask it after losing its disk.
 //!
+//! Devices are sent the levels of its sets, flags, maxima and minima, once those are safe.
+//!
 //! The overlay is emptied once all its adds are folded. By then the keepers' totals have overtaken it,
 //! unless a prior counted writes that have since lost every copy.
 
 use std::collections::VecDeque;
 
+use driftwood_flow::Combine;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -67,6 +70,22 @@ pub(super) struct OwnAdds {
     /// What reads saw when the latest stamps were prepared here. That is more than their priors may say.
     prepared: VecDeque<(BatchId, Baseline)>,
     prepared_priors: usize,
+    unsafe_levels: UnsafeLevels,
+}
+
+/// Levels in the overlay that are safe once the first `batches` that this edge took are.
+#[derive(Default)]
+struct UnsafeLevels {
+    batches: u64,
+    levels: Vec<(Slot, u64)>,
+}
+
+impl OwnAdd {
+    /// The level that it gives to each of its cells that merge by max.
+    pub fn levels(&self, tree: &Tree) -> Vec<(Slot, u64)> {
+        let amounts = self.slots.iter().copied().zip(self.amounts.iter().copied());
+        amounts.filter(|&(slot, _)| tree.cells.combine(slot) == Combine::Max).collect()
+    }
 }
 
 impl Priors {
@@ -236,6 +255,29 @@ impl OwnAdds {
                 .future_ledger
                 .inspect(|&it| ledgers.note_overlaid(BatchId::first_of(it), false, io));
             self.folded_rounds = 0;
+        }
+    }
+
+    /// Lets devices have the overlay's levels that have become safe. That covers those for which no
+    /// client waits. They go in groups, so that a stream of new writes cannot hold up the older ones.
+    pub fn release_levels(&mut self, ledgers: &Ledgers, tree: &mut Tree, disk: &mut dyn Storage) {
+        let waiting = &mut self.unsafe_levels;
+        // The group that has waited, and then all that came after it.
+        for _ in 0..2 {
+            if waiting.levels.is_empty() {
+                waiting.levels = tree.unreleased_levels();
+                if waiting.levels.is_empty() {
+                    return;
+                }
+                waiting.batches = ledgers.progress().0;
+            }
+            let (_, safe_batches) = ledgers.progress();
+            if safe_batches < waiting.batches {
+                return;
+            }
+            for (slot, level) in waiting.levels.drain(..) {
+                tree.release_level(slot, level, disk);
+            }
         }
     }
 

@@ -200,7 +200,7 @@ impl Parts {
             if total < tree.total_at(slot) {
                 withheld.insert(slot);
             }
-            level(slot, total)
+            level(slot, total.max(tree.safe_level(slot)))
         }));
         if shows_all {
             latest.raise_all(unread.take().into_iter().map(|it| level(it, tree.shown_at(it))));

@@ -126,6 +126,48 @@ fn an_edge_shows_a_safe_stamp_again_after_losing_its_disk_though_no_keeper_has_i
 }
 
 #[test]
+fn a_phone_is_sent_a_safe_delete_from_a_set_though_no_keeper_has_it() -> Result<()> {
+    let mut world = settled(6)?;
+    world.write_over_http(A, "liked", TallyOp::Insert)?;
+    let stamp = world.prepare_op(A, "liked", TallyOp::Remove)?;
+    let routes = world.cut_off(&[A, B, C]);
+    world.run_for(20_000)?;
+    assert_eq!(world.sent_level(D, "liked")?, 1);
+    assert_eq!(world.commit(D, &stamp)?, Told::Safe);
+    assert_eq!((world.read_level(D, "liked")?, world.sent_level(D, "liked")?), (2, 2));
+    world.wipe(D);
+    world.run_for(20_000)?;
+    assert_eq!(world.send_level(D, "liked")?.0, 2);
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_phone_is_sent_only_the_safe_level_of_a_set_that_no_keeper_has() -> Result<()> {
+    let mut world = settled(6)?;
+    let insert = world.prepare_op(A, "liked", TallyOp::Insert)?;
+    assert_eq!(world.read_level(D, "liked")?, 0);
+    let across = world.cut_off(&[A, B, C]);
+    world.run_for(20_000)?;
+    world.commit(A, &insert)?;
+    let delete = world.prepare_op(A, "liked", TallyOp::Remove)?;
+    assert_eq!(world.commit(D, &insert)?, Told::Safe);
+    let beside = [(D, E), (E, D), (D, F), (F, D)];
+    world.network.cut(&beside);
+    assert_eq!(world.commit(D, &delete)?, Told::Saved);
+    assert_eq!((world.read_level(D, "liked")?, world.send_level(D, "liked")?.0), (2, 1));
+    world.kill(D);
+    world.run_for(20_000)?;
+    assert_eq!((world.read_level(D, "liked")?, world.send_level(D, "liked")?.0), (2, 1));
+    // The delete becomes safe with no client waiting for it.
+    world.network.mend(&beside);
+    world.run_for(20_000)?;
+    assert_eq!(world.sent_level(D, "liked")?, 2);
+    world.network.mend(&across);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
 fn a_token_for_many_counts_brings_what_only_its_edge_shows() -> Result<()> {
     let mut world = settled(6)?;
     let stamp = world.prepare_add(A, 10)?;

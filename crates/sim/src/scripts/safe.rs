@@ -16,11 +16,20 @@ pub(super) struct Prepared {
 
 impl World {
     pub(super) fn prepare_add(&mut self, edge: EdgeId, amount: i64) -> Result<Prepared> {
-        let (write, effect) = self.tally_write((relation("impressions"), 0, TallyOp::Add(amount)));
+        self.prepare_op(edge, "impressions", TallyOp::Add(amount))
+    }
+
+    pub(super) fn prepare_op(
+        &mut self,
+        edge: EdgeId,
+        tally: &str,
+        op: TallyOp,
+    ) -> Result<Prepared> {
+        let (write, effect) = self.tally_write((relation(tally), 0, op));
         let caller = Caller { subject: "me".into(), role: "operator".into() };
         let response = self.ask(edge, Request::Prepare(caller, vec![write]))??;
         let Response::Prepared(stamp) = response else { bail!("{response:?}") };
-        Ok(Prepared { stamp, claim: self.record.claim(effect.context("no effect")?, "me") })
+        Ok(Prepared { stamp, claim: self.record.claim(effect.unwrap_or(Effect::Other), "me") })
     }
 
     /// Gives what the client is told this time.

@@ -74,7 +74,8 @@ impl OpenCheck {
         }
         // What is not safe here may be the last copy of something that once was, so it counts too.
         let tree = &parts.tree;
-        let total = |cell: &_| tree.cells.find(cell).map_or(0, |slot| tree.total_at(slot));
+        let total_at = |slot| tree.total_at(slot).max(tree.safe_level(slot));
+        let total = |cell: &_| tree.cells.find(cell).map_or(0, total_at);
         while self.totals.pop_if(|it| it.amount <= total(&it.cell)).is_some() {}
         let is_held = self.totals.is_empty()
             && self.claims.version <= parts.amendments.version.id()

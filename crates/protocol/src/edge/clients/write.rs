@@ -54,6 +54,8 @@ pub(super) struct OpenWrite {
     add: Option<OwnAdd>,
     /// The slots of their cells, from then on.
     slots: Vec<Slot>,
+    /// What it gives to cells that merge by max, from then until it is safe.
+    unsafe_levels: Vec<(Slot, u64)>,
     /// When to act next if no keeper has answered, and how many edges have been sent its bounds.
     retry_at: Millis,
     tries: usize,
@@ -241,6 +243,7 @@ impl OpenWrite {
             batches_before,
             add,
             slots: Vec::new(),
+            unsafe_levels: Vec::new(),
             retry_at: io.now + DETOUR_MS,
             tries: 0,
         })
@@ -253,7 +256,14 @@ impl OpenWrite {
         let is_due = gives_up || self.retry_at <= io.now;
         if let Some(add) = self.add.take_if(|_| is_due || delivery.is_reflected()) {
             let Parts { own_adds, ledgers, tree, .. } = parts;
+            self.unsafe_levels = add.levels(tree);
             self.slots = own_adds.show(add, !is_unanswered, ledgers, tree, io);
+        }
+        // Devices are sent these by the time that the client is told "safe", whatever later writes wait for.
+        if !self.unsafe_levels.is_empty() && self.durability(parts, io.links) == Durability::Safe {
+            for (slot, level) in std::mem::take(&mut self.unsafe_levels) {
+                parts.tree.release_level(slot, level, io.disk);
+            }
         }
         if is_due && self.wanted == Durability::Safe && !self.would_show_again(parts, io.links) {
             self.send_bounds(delivery.id, parts, io);

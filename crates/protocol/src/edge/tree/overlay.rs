@@ -4,12 +4,15 @@
 //! the total that the edge knows, which may count it already. But it can be put on top of a *prior*: a
 //! total from before the add existed. Readers see the greater of such a bound and the tree.
 //!
-//! Invariant: no bound is gossiped or sent to a device. Bounds [join the tree](Tree::absorb_overlay) only
-//! once this edge has let go of their adds, and only if the keepers' totals have not overtaken them.
+//! Invariant: no bound is gossiped. Bounds [join the tree](Tree::absorb_overlay) only once this edge has
+//! let go of their adds, and only if the keepers' totals have not overtaken them.
+//!
+//! No device is sent a bound on a sum. A cell that merges by max, as a set's does, is written as an
+//! absolute level, which can double or hide nothing. Devices are sent that [once it is safe](Tree::release_level).
 //!
 //! Cost: nothing while it is empty. Otherwise a small record for each cell, however many adds it has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::Combine;
 use serde::{Deserialize, Serialize};
@@ -33,6 +36,8 @@ pub(super) struct Overlay {
     bounds: BTreeMap<Slot, Vec<(Scope, Bound)>>,
     /// How often a bound has been given an add in this run.
     changes: u64,
+    /// The cells that merge by max, and whose bounds may be above their safe levels.
+    unreleased: BTreeSet<Slot>,
 }
 
 /// What some adds come to, on top of their priors.
@@ -40,6 +45,8 @@ pub(super) struct Overlay {
 /// Of any set of adds, the first to be stamped has a prior that counts none of them. So the least of
 /// their priors, plus all their amounts, is a lower bound. Each step is that sum for the adds with at
 /// least its prior. Both fields rise from step to step, so the last step has the best bound.
+///
+/// A cell that merges by max has one step: `total` is its highest level, and `prior` its highest safe one.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Bound(Vec<Step>);
 
@@ -68,6 +75,14 @@ impl Bound {
         }
     }
 
+    fn raise_level(&mut self, level: u64) {
+        self.0 = vec![Step { prior: self.safe_level(), total: self.total().max(level) }];
+    }
+
+    fn safe_level(&self) -> u64 {
+        self.0.last().map_or(0, |step| step.prior)
+    }
+
     fn is_sound(&self) -> bool {
         self.0.iter().all(|step| step.prior <= step.total)
     }
@@ -82,7 +97,11 @@ impl Overlay {
             let (cell, bounds): (Cell, Vec<(Scope, Bound)>) =
                 record.map_err(|_| OpenError::Damaged("overlay"))?;
             let slot = cells.slot_of(cell).filter(|_| bounds.iter().all(|it| it.1.is_sound()));
-            overlay.bounds.insert(slot.ok_or(OpenError::Damaged("overlay"))?, bounds);
+            let slot = slot.ok_or(OpenError::Damaged("overlay"))?;
+            overlay.bounds.insert(slot, bounds);
+            if cells.combine(slot) == Combine::Max {
+                overlay.unreleased.insert(slot);
+            }
         }
         Ok(overlay)
     }
@@ -93,6 +112,20 @@ impl Overlay {
 
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
         self.bounds.keys().copied()
+    }
+
+    fn bound_mut(&mut self, slot: Slot, scope: Scope) -> &mut Bound {
+        let bounds = self.bounds.entry(slot).or_default();
+        let at = bounds.iter().position(|it| it.0 == scope).unwrap_or_else(|| {
+            bounds.push((scope, Bound::default()));
+            bounds.len() - 1
+        });
+        &mut bounds[at].1
+    }
+
+    /// The one bound of a cell that merges by max.
+    fn level_bound(&self, slot: Slot) -> Option<&Bound> {
+        self.bounds.get(&slot)?.first().map(|(_, bound)| bound)
     }
 }
 
@@ -160,22 +193,58 @@ impl Tree {
         priors: impl Iterator<Item = (Scope, u64)>,
         disk: &mut dyn Storage,
     ) {
-        let bounds = self.overlay.bounds.entry(slot).or_default();
-        let mut add = |scope, prior, amount| {
-            let at = bounds.iter().position(|it| it.0 == scope).unwrap_or_else(|| {
-                bounds.push((scope, Bound::default()));
-                bounds.len() - 1
-            });
-            bounds[at].1.add(prior, amount);
-        };
         match self.cells.combine(slot) {
-            Combine::Sum => priors.for_each(|(scope, prior)| add(scope, prior, amount)),
-            Combine::Max => add(Scope::All, amount, 0),
+            Combine::Sum => {
+                for (scope, prior) in priors {
+                    self.overlay.bound_mut(slot, scope).add(prior, amount);
+                }
+            }
+            Combine::Max => {
+                self.overlay.bound_mut(slot, Scope::All).raise_level(amount);
+                self.overlay.unreleased.insert(slot);
+            }
         }
-        let cell = self.cells.cell(slot);
-        disk.put(&Space::Overlay.key(&[&stored::encode(cell)]), &stored::encode(&(cell, bounds)));
         self.overlay.changes += 1;
+        self.save_bounds(slot, disk);
+    }
+
+    /// Stores a cell's bounds, and has the replicas look at it again.
+    fn save_bounds(&mut self, slot: Slot, disk: &mut dyn Storage) {
+        let (cell, bounds) = (self.cells.cell(slot), self.overlay.bounds.entry(slot).or_default());
+        disk.put(&Space::Overlay.key(&[&stored::encode(cell)]), &stored::encode(&(cell, bounds)));
         self.risen.insert(slot);
+    }
+
+    /// What devices may be sent of the overlay.
+    #[inline]
+    pub fn safe_level(&self, slot: Slot) -> u64 {
+        if self.overlay.is_empty() || self.cells.combine(slot) == Combine::Sum {
+            return 0;
+        }
+        self.overlay.level_bound(slot).map_or(0, Bound::safe_level)
+    }
+
+    /// The levels that reads see, and that devices may not have been sent.
+    pub fn unreleased_levels(&self) -> Vec<(Slot, u64)> {
+        let level = |&slot| Some((slot, self.overlay.level_bound(slot)?.total()));
+        self.overlay.unreleased.iter().filter_map(level).collect()
+    }
+
+    /// Lets devices have the `level` of a safe write, if the overlay shows it.
+    pub fn release_level(&mut self, slot: Slot, level: u64, disk: &mut dyn Storage) {
+        if !self.overlay.unreleased.contains(&slot) {
+            return;
+        }
+        let steps = &mut self.overlay.bound_mut(slot, Scope::All).0;
+        let Some(step) = steps.last_mut().filter(|step| level <= step.total) else { return };
+        let has_risen = step.prior < level;
+        step.prior = step.prior.max(level);
+        if step.prior == step.total {
+            self.overlay.unreleased.remove(&slot);
+        }
+        if has_risen {
+            self.save_bounds(slot, disk);
+        }
     }
 
     /// The totals that reads see, wherever they are above the tree's.
@@ -256,6 +325,7 @@ impl Tree {
             self.merge_all(&[(place, entries)], disk);
         }
         self.overlay.bounds.clear();
+        self.overlay.unreleased.clear();
         disk.delete_prefix(&Space::Overlay.key(&[]));
     }
 }
