@@ -35,3 +35,6 @@ If those updates may change a list, and no keeper that has counted them answers,
 
 - The lookup first went out beside the request's own uploads. After a partition, the keeper then answered "not counted" a moment before it was handed the batch. It now follows the uploads.
 - "What this session's receipts made safe, this edge shows" is false where a receipt says that more is folded than was sent. That was the lost reply to a large batch.
+
+**The price of a lookup at a keeper.** A lookup of all cells first cost its subject 10 s wherever it was made. A test that salvages one phone 90 times in a row then ran out of credit, and took 273 s where it had taken under 15.
+At a keeper no totals travel, so there it now costs 1 s.

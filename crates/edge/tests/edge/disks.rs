@@ -5,7 +5,6 @@ use std::{
     io::{ErrorKind, Write},
     net::TcpStream,
     path::Path,
-    process::Command,
 };
 
 use driftwood_edge::{
@@ -217,7 +216,7 @@ fn an_edge_refuses_clients_until_it_has_read_its_disk() {
     let note = cluster.folder.path().join("edges/0/standing");
     let text = std::fs::read(&note).unwrap();
     std::fs::remove_file(&note).unwrap();
-    assert!(Command::new("mkfifo").arg(&note).status().unwrap().success());
+    rustix::fs::mkfifoat(rustix::fs::CWD, &note, rustix::fs::Mode::RWXU).unwrap();
 
     let (options, address) = (cluster.options(0), &cluster.folder.file().edges[0].client);
     let opening = std::thread::spawn(move || Server::start(&options).unwrap());
@@ -270,9 +269,7 @@ fn an_edge_with_no_cluster_folder_may_be_moved_but_serves_no_disk_that_its_witne
         ..cluster.options(0)
     };
     assert!(is_founded(&on("former")));
-    let copy =
-        Command::new("cp").arg("-a").args(["former", "moved"].map(|it| cluster.path(it))).status();
-    assert!(copy.unwrap().success());
+    copy_folder(&cluster.path("former"), &cluster.path("moved"));
     let server = Server::start(&on("moved")).unwrap();
     let profile = Profile::load(&server.folder().operator_profile_path()).unwrap();
     Client::new(&profile, 0).write([contract(1)]);
@@ -302,4 +299,16 @@ fn a_cluster_that_spans_machines_refuses_a_witness_in_memory() {
     assert!(error.contains("in memory") && error.contains("--witness"), "{error}");
     start("lone", &apart[..1], memory.path()).unwrap();
     start("local", &["localhost", "127.0.0.2"], memory.path()).unwrap();
+}
+
+/// Not by `cp`: until a child runs its program it holds every socket of this process, and so keeps
+/// another test's edge from starting again on its port.
+fn copy_folder(from: &std::path::Path, to: &std::path::Path) {
+    std::fs::create_dir(to).unwrap();
+    for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match entry.file_type().unwrap().is_dir() {
+            true => copy_folder(&entry.path(), &to.join(entry.file_name())),
+            false => _ = std::fs::copy(entry.path(), to.join(entry.file_name())).unwrap(),
+        }
+    }
 }

@@ -24,7 +24,8 @@ use crate::{
     unreflected::Sums,
 };
 
-/// What a lookup of all of a ledger's totals costs its subject. One of named cells costs a hundredth.
+/// What a lookup of all of a ledger's totals costs its subject. It costs a tenth at a keeper, where no
+/// totals travel, and a hundredth for named cells.
 const ALL_CELLS_MS: Millis = 10_000;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -95,17 +96,28 @@ impl Lookup {
                 digest: None,
             });
             let query = Query { ledger: it.ledger, prefixes: prefixes.collect(), cells };
-            Some(Self::start(query, caller, debts, io))
+            let price_ms = match query.cells {
+                Some(_) => ALL_CELLS_MS / 100,
+                None if parts.ledgers.speaks_for(it.ledger) => ALL_CELLS_MS / 10,
+                None => ALL_CELLS_MS,
+            };
+            Some(Self::start(query, price_ms, caller, debts, io))
         };
         unreflected.iter().filter_map(start).collect()
     }
 
     /// A subject that owes too much gets a lookup that has failed, and so a list that is not current.
-    fn start(query: Query, caller: &Caller, debts: &mut Debts, io: &mut Io) -> Self {
+    fn start(
+        query: Query,
+        price_ms: Millis,
+        caller: &Caller,
+        debts: &mut Debts,
+        io: &mut Io,
+    ) -> Self {
         let debtor = Debtor::of(caller, Account::Lookups);
         let is_allowed = excess_ms(debts, debtor, io.now) == 0;
         if is_allowed {
-            debts.charge(debtor, ALL_CELLS_MS / if query.cells.is_some() { 100 } else { 1 }, io);
+            debts.charge(debtor, price_ms, io);
         }
         let (nonce, tried) = (io.links.nonce(), Vec::new());
         Self { query, nonce, is_allowed, tried, retry_at: None, is_shown: false }
