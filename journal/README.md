@@ -49,6 +49,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 
 **Speed**
 - [performance](figures/performance.md), [scale](figures/scale.md): the series of measurements behind the current figures
+- [exact-counts-costs](exact-counts-costs.md): what exact counts cost a return, together and step by step
 - [baseline](baseline.md), [comparing](comparing.md): what we measure against
 - [counting](counting.md), [commits](commits.md), [counting-less](counting-less.md), [write-path](write-path.md): the upload, and the shell
 - [download-bytes](download-bytes.md), [packs](packs.md), [shared-segments](shared-segments.md), [view-or-inputs](view-or-inputs.md): the download
