@@ -104,3 +104,6 @@ That is a few lines, but it overturns the documented answer of an edge that is b
 - *A phone has the edits in order.* It has each edge's in order. An edge now goes through them a few times.
 - *Hand over all that the edge lacks,* and not only what the phone has shown or staged. The phone then showed part of the edits of an edge that had given it no list.
 - *An edge that caught up on a whole state has nothing to give.* Its peer now sends the unsettled edits beside the state.
+
+**A test's limit met this cost.** `a_cluster_under_writes_takes_new_files_…` bounds what a phone is sent just after a file that leaves its view alone. It failed with 4,413 bytes against 3,760, since the phone is now given the files to carry.
+The limit now allows for the new file's 991 bytes, as it already did for relayed edits. In 18 runs that left 334 to 343 bytes to spare. To send only a seal over the version that the phone stores anyway would save those bytes, and is not built.

@@ -145,7 +145,8 @@ fn a_cluster_under_writes_takes_new_files_and_phones_of_every_age_catch_up() {
     impressions += apply_under_writes(&desk, &busy, "additions", &widened(), &mut edits);
     let unchanged = sync(&idle);
     // It is also given each recent edit to relay, and a slow machine has time for more of those.
-    let bytes_max = quiet + 1500 + 160 * edits;
+    // So it is the new file, once more, until its edge has heard that every edge has that.
+    let bytes_max = quiet + 1500 + 160 * edits + widened().len() as u64;
     assert!(unchanged < bytes_max, "{unchanged} bytes after {edits} edits, and {quiet} before");
 
     // The game is updated offline, and is ahead of the cluster in its view.
