@@ -55,4 +55,6 @@ Forks, seals and the search for lost totals landed later, and are only in the fi
 With 1.7 s for each `fsync`, a wiped edge with 40,000 campaigns was ready after 48.6 to 48.8 s in twelve runs at `2b29023d` (and 52 s in one that also read the rows), against 37.6 to 48.7 s in seven at `9cbd458`.
 The cause is probably that its 9 MB of rows now come in two pages.
 
-Once, on a machine that was overloaded with builds, the fault case missed its 70 s, and its twin took 82 s. That was not reproduced under CPU pressure alone, and is not explained.
+The fault case misses its 70 s, and is an expected failure. **Wrong guess:** we first blamed a busy machine, since it passed by itself. But the suite plays it on a tmpfs, where the witness is synced with every commit, so each takes 3.4 s.
+There `9cbd458` was ready after 66.7 s and `f8a35fed` after 79.4 s, in one run each. The first answer comes as a page, and the tables are whole only 50 s in, against 19 s.
+To skip the `fsync` of a witness in memory would probably pass the case, and leave the extra round trips.

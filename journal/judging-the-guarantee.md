@@ -87,3 +87,12 @@ Seed 3 was a false alarm. A phone that was reset lost rows whose two disks were 
 That carriers no longer count phones' batches needed no new excuse: the judge never asked a side without a keeper to count them, and a sync that is not current is no refusal.
 
 At `d7772cdd`, seeds 11 to 14 of `--disks 2` passed, with 6 to 23 safe writes excused in each. So did 15 of `--mix phones`, and 16. `--doctor` caught all 29 lies in 16. In a history of `--disks 2` it caught 28: `current_is_right` is still left out from a second lost disk until the next agreement.
+
+## A sweep of `f8a35fed`
+
+`driftwood-lab sim --sweep --seeds 1500 --pairs 400 --first-seed 140000000`, with the seeds chosen beforehand: 24,800 histories, in eight minutes of 24 cores. None had a wrong count.
+Four missed their time on slow links: 140000081 and 140000205 of `--absences --slow-links`, and 140000036 and 140000205 of `--changes --slow-links`. They look like the known delays on very slow links, and were not traced or played for longer.
+On the same build, `faults/independent` passed `--mix phones` 732009 to 732011 and `--disks 2` 741001 to 741003, and the story of a set's removal passed.
+
+An independent check of the last changes to tests found three looser. An outlived set, flag or maximum now excuses a ledger that says `destroyed`, as an add did, even if it was never published. Under a seal, the rest of a hidden write
+may be missing from the report of doubts. And `apply.rs` allows for a carried SQL file even once every edge has it.
