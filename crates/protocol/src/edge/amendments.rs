@@ -10,7 +10,7 @@ use driftwood_flow::App;
 use driftwood_lattice::Lattice;
 
 use super::{
-    Edge, Io, Millis, Parts,
+    Edge, Io, Millis, State,
     handover::Heirs,
     links::Neighbours,
     message::{Envelope, Message, Topic},
@@ -127,22 +127,22 @@ impl Edge {
     pub(super) fn amend(&mut self, other: &Charter, now: Millis, disk: &mut dyn Storage) {
         if !self.charter().versions.admits(&other.versions) {
             *self.counts.events.entry("charters_of_other_applications").or_default() += 1;
-            self.parts.amendments.foreign = Some(other.digest());
+            self.state.amendments.foreign = Some(other.digest());
             return;
         }
-        let has_data = !self.parts.tree.is_empty() || !self.parts.edits.seen().is_empty();
+        let has_data = !self.state.tree.is_empty() || !self.state.edits.seen().is_empty();
         if other.restoration > self.charter().restoration && has_data {
             self.is_outlived = true;
             return;
         }
-        let Some(before) = self.parts.amendments.merge(other, disk) else { return };
+        let Some(before) = self.state.amendments.merge(other, disk) else { return };
         *self.counts.events.entry("charters_amended").or_default() += 1;
         self.hello_at = now;
         if before.versions != self.charter().versions {
             self.take_up_versions(before.era(), disk);
         }
         if before.seating() != self.charter().seating() {
-            self.parts.amendments.subsumed_eras.clear();
+            self.state.amendments.subsumed_eras.clear();
             self.begin_era(&before.layout, now, disk);
         }
     }
@@ -151,14 +151,14 @@ impl Edge {
     /// very SQL file or seal which the restore was meant to undo. Its keys count only if endorsed.
     pub(super) fn hear_charter(&mut self, other: &Charter, now: Millis, disk: &mut dyn Storage) {
         if other.restoration < self.charter().restoration {
-            self.parts.amendments.note_covered(other.digest());
+            self.state.amendments.note_covered(other.digest());
             return;
         }
-        let vetted = self.charter().vet(other, &self.parts.amendments.is_endorsed);
+        let vetted = self.charter().vet(other, &self.state.amendments.is_endorsed);
         self.amend(&vetted, now, disk);
         if vetted != *other {
             // Its sender's hellos name the charter as it was sent.
-            let amendments = &mut self.parts.amendments;
+            let amendments = &mut self.state.amendments;
             match amendments.foreign == Some(vetted.digest()) {
                 true => amendments.foreign = Some(other.digest()),
                 false => amendments.note_covered(other.digest()),
@@ -174,11 +174,11 @@ impl Edge {
         disk: &mut dyn Storage,
     ) {
         let restoration = self.charter().restoration;
-        for files in self.parts.edits.unsettled.unseal_files(sealed, restoration) {
+        for files in self.state.edits.unsettled.unseal_files(sealed, restoration) {
             *self.counts.events.entry("relayed_files_taken").or_default() += 1;
             self.amend(&Charter { versions: files.versions, ..Charter::default() }, now, disk);
             // It was safe where it was sealed, so devices may be sent it here.
-            if self.parts.amendments.version.id() == files.safe {
+            if self.state.amendments.version.id() == files.safe {
                 self.confirm_version(disk);
             }
         }
@@ -189,13 +189,13 @@ impl Edge {
         &mut self,
         check: impl Fn(&Endorsement) -> bool + Send + Sync + 'static,
     ) {
-        self.parts.amendments.is_endorsed = Box::new(check);
+        self.state.amendments.is_endorsed = Box::new(check);
     }
 
     /// No stored data changes with the application, and nothing that peers have said stops being true.
     fn take_up_versions(&mut self, era_before: u64, disk: &mut dyn Storage) {
         *self.counts.events.entry("versions_taken_up").or_default() += 1;
-        let Parts { amendments, edits, tree, .. } = &mut self.parts;
+        let State { amendments, edits, tree, .. } = &mut self.state;
         let Amendments { charter, version, safe_version, subsumed_eras, .. } = amendments;
         *version = charter.versions.current().expect("a merge leaves the greatest standing");
         let vocabulary = Arc::new(charter.versions.vocabulary());
@@ -207,18 +207,18 @@ impl Edge {
         subsumed_eras.push_front(era_before);
         subsumed_eras.truncate(COVERED_MAX);
         self.links.set_era(charter.era());
-        self.parts.refresh();
+        self.state.views.refresh();
     }
 
     /// The version in force is on a second disk, or there is none to wait for.
     pub(super) fn confirm_version(&mut self, disk: &mut dyn Storage) {
-        let Parts { amendments: Amendments { version, safe_version, .. }, edits, .. } =
-            &mut self.parts;
+        let State { amendments: Amendments { version, safe_version, .. }, edits, .. } =
+            &mut self.state;
         if safe_version.id() != version.id() {
             safe_version.clone_from(version);
             disk.delete(&safe_version_key());
             edits.upgrade_safe(&version.app);
-            self.parts.refresh();
+            self.state.views.refresh();
         }
     }
 
@@ -241,14 +241,14 @@ impl Edge {
         now: Millis,
         disk: &mut dyn Storage,
     ) -> Result<Response, Refusal> {
-        let seals = self.parts.ledgers.draft_seal(ledger, anyway, &mut self.parts.tree, disk)?;
+        let seals = self.state.ledgers.draft_seal(ledger, anyway, &mut self.state.tree, disk)?;
         self.take_amendment(&Charter { seals, ..Charter::default() }, now, disk)
     }
 
     /// Takes up the new layout, and forgets what peers said under the one `before`.
     fn begin_era(&mut self, before: &Layout, now: Millis, disk: &mut dyn Storage) {
-        let Self { identity, parts, .. } = self;
-        let (charter, me) = (parts.amendments.charter.clone(), identity.seat);
+        let Self { identity, state, .. } = self;
+        let (charter, me) = (state.amendments.charter.clone(), identity.seat);
         let layout = &charter.layout;
         self.links.begin_era(charter.era());
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
@@ -263,18 +263,18 @@ impl Edge {
         let is_alone = layout.is_alone(me) && !identity.catching_up;
         identity.may_vote &= !has_missed_some;
         identity.save(io.disk);
-        parts.edits.set_alone(is_alone, io.disk);
-        parts.ledgers.show_all(&mut parts.tree);
+        state.edits.set_alone(is_alone, io.disk);
+        state.ledgers.show_all(&mut state.tree);
         if layout != before {
-            parts.tree.reshape(Shape::new(layout, self.tuning.fan_out), me, io.disk);
-            parts.quorum.stop_vouching(io.disk);
+            state.tree.reshape(Shape::new(layout, self.tuning.fan_out), me, io.disk);
+            state.quorum.stop_vouching(io.disk);
         }
-        parts.ledgers.rearrange(layout, is_in_doubt, is_alone, &mut parts.tree, io);
-        parts.ledgers.honour(&charter.seals, &mut parts.tree, io);
+        state.ledgers.rearrange(layout, is_in_doubt, is_alone, &mut state.tree, io);
+        state.ledgers.honour(&charter.seals, &mut state.tree, io);
 
-        self.neighbours = Neighbours::new(layout, &parts.tree.shape, me);
-        parts.roll_call.set_seating(charter.seating(), io.disk);
-        parts.quorum.set_members(&self.neighbours);
+        self.neighbours = Neighbours::new(layout, &state.tree.shape, me);
+        state.roll_call.set_seating(charter.seating(), io.disk);
+        state.quorum.set_members(&self.neighbours);
         self.reports = Reports::default();
         // So a retired edge stops only once two keepers have the layout that lets it.
         self.heirs = Heirs::default();
@@ -283,8 +283,8 @@ impl Edge {
 
     /// An elector whose disk is in doubt may have forgotten a vote. Its fellows' answers bring it back.
     pub(super) fn regain_vote(&mut self, now: Millis, disk: &mut dyn Storage) {
-        let Self { identity, catch_up, parts, links, .. } = self;
-        let electors = Election::electors(&parts.amendments.charter.layout);
+        let Self { identity, catch_up, state, links, .. } = self;
+        let electors = Election::electors(&state.amendments.charter.layout);
         if identity.may_vote || identity.catching_up || !electors.contains(&identity.seat) {
             return;
         }
@@ -308,7 +308,7 @@ impl Edge {
     pub(super) fn understands(&self, Envelope { era, message, .. }: &Envelope) -> bool {
         *era == self.links.era()
             || message.is_timeless()
-            || self.parts.amendments.subsumed_eras.contains(era)
+            || self.state.amendments.subsumed_eras.contains(era)
                 && !matches!(message, Message::Hello(_))
     }
 
@@ -325,10 +325,10 @@ impl Edge {
         // Only a hello shows which of the two is behind, and only the other answers it.
         let should_hear_us = match message {
             Message::Hello(hello) => {
-                if hello.hears_you && self.parts.amendments.foreign != Some(hello.charter_digest) {
+                if hello.hears_you && self.state.amendments.foreign != Some(hello.charter_digest) {
                     self.catch_up.note_reachable();
                 }
-                self.parts.amendments.on_digest(from, hello.charter_digest, io)
+                self.state.amendments.on_digest(from, hello.charter_digest, io)
             }
             _ => io.links.may_tell_era(from, now),
         };

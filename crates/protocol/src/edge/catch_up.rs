@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Edge, Io, Parts,
+    Edge, Io, State,
     ancestry::Forebears,
     edits::{Page, Portion},
     gather::Gathered,
@@ -267,7 +267,7 @@ impl CatchUp {
         &mut self,
         identity: &Identity,
         neighbours: &Neighbours,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) {
         let catching_up = identity.catching_up;
@@ -288,14 +288,14 @@ impl CatchUp {
                 self.paging.take_if(|it| *it == edge);
             } else if question.repeat_at <= io.now {
                 question.repeat_at = io.now + RETRY_MS;
-                peer.ask(edge, catching_up, parts, io);
+                peer.ask(edge, catching_up, state, io);
             }
         }
-        if catching_up && !self.awaited_outsiders(neighbours, &parts.ledgers).is_empty() {
-            self.gathered.add([identity.seat], parts.edits.seen());
+        if catching_up && !self.awaited_outsiders(neighbours, &state.ledgers).is_empty() {
+            self.gathered.add([identity.seat], state.edits.seen());
         }
         let mut needed = if catching_up { self.unheard(neighbours, io) } else { Vec::new() };
-        let Credit { hops, is_founding } = self.credit(identity, neighbours, &parts.ledgers);
+        let Credit { hops, is_founding } = self.credit(identity, neighbours, &state.ledgers);
         if hops < neighbours.hops && (hops > 0 || is_founding) {
             // Those that have answered are all in doubt. Some may have heard from more edges since.
             let is_short = |&edge: &EdgeId| {
@@ -305,7 +305,7 @@ impl CatchUp {
             needed.extend(short.filter(|&edge| io.links.is_alive(edge, io.now)));
         }
         let mut awaited =
-            parts.ledgers.awaited().filter(|&it| io.links.is_alive(it, io.now)).peekable();
+            state.ledgers.awaited().filter(|&it| io.links.is_alive(it, io.now)).peekable();
         // The first good answer may be the whole state, and leaves little for the others to send.
         let is_heavy = hops == 0 || awaited.peek().is_some();
         needed.extend(awaited);
@@ -332,7 +332,7 @@ impl CatchUp {
                     silent_rounds: 0,
                     early_answer: None,
                 });
-                peer.ask(edge, catching_up, parts, io);
+                peer.ask(edge, catching_up, state, io);
             }
         }
     }
@@ -343,7 +343,7 @@ impl CatchUp {
         nonce: u64,
         page: Page,
         has_answer: bool,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) -> Result<(), WireError> {
         let Some(peer) = self.peers.get_mut(&from) else { return Ok(()) };
@@ -360,16 +360,16 @@ impl CatchUp {
             self.requested.insert(from);
         }
         if has_turn {
-            parts.edits.on_page(from, page, io).inspect_err(|_| self.paging = None)?;
+            state.edits.on_page(from, page, io).inspect_err(|_| self.paging = None)?;
         }
-        overtaker.map_or(Ok(()), |answer| self.on_answer(from, *answer, parts, io))
+        overtaker.map_or(Ok(()), |answer| self.on_answer(from, *answer, state, io))
     }
 
     pub fn on_answer(
         &mut self,
         from: EdgeId,
         answer: Answer,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) -> Result<(), WireError> {
         // The nonce shows that the answer was made after this run began. So however late it comes,
@@ -378,34 +378,34 @@ impl CatchUp {
         let Some(question) = peer.take_question(answer.nonce) else { return Ok(()) };
         // A long question's last acknowledgement may come after its answer, and would shut out the next.
         io.links.withdraw(from, Topic::Ask);
-        if parts.edits.is_early(&answer.edits) {
+        if state.edits.is_early(&answer.edits) {
             peer.open = Some(Question { early_answer: Some(Box::new(answer)), ..question });
             return Ok(());
         }
         self.paging.take_if(|it| *it == from);
-        if !parts.edits.on_missing(from, &answer.edits, io)? {
+        if !state.edits.on_missing(from, &answer.edits, io)? {
             self.requested.insert(from);
             return Ok(());
         }
-        parts.tree.hear(&answer.totals, io.disk);
-        parts.own_adds.hear(&answer.bounds, &mut parts.ledgers, &mut parts.tree, io);
+        state.tree.hear(&answer.totals, io.disk);
+        state.own_adds.hear(&answer.bounds, &mut state.ledgers, &mut state.tree, io);
         for (ledger, summary) in &answer.summaries {
-            parts.ledgers.keep_summary(*ledger, summary, &mut parts.tree, io);
+            state.ledgers.keep_summary(*ledger, summary, &mut state.tree, io);
         }
-        answer.ledgers.iter().for_each(|a| parts.ledgers.adopt(from, a, &mut parts.tree, io));
+        answer.ledgers.iter().for_each(|a| state.ledgers.adopt(from, a, &mut state.tree, io));
         if let Some(lineages) = &answer.lineages {
-            parts.roll_call.on_lineages(from, lineages, true, io);
-            if self.is_founding && parts.roll_call.has_a_predecessor() {
+            state.roll_call.on_lineages(from, lineages, true, io);
+            if self.is_founding && state.roll_call.has_a_predecessor() {
                 io.note("foundings_overruled");
                 self.is_founding = false;
             }
         }
-        parts.roll_call.on_answer(from, answer.roll_call, io.disk);
+        state.roll_call.on_answer(from, answer.roll_call, io.disk);
         for batch in &answer.carried {
-            parts.ledgers.take(batch, &batch.updates()?, Some(from), &mut parts.tree, io);
-            parts.ledgers.note_carried_by(from, batch.id, false);
+            state.ledgers.take(batch, &batch.updates()?, Some(from), &mut state.tree, io);
+            state.ledgers.note_carried_by(from, batch.id, false);
             if answer.has_third_copies {
-                parts.ledgers.note_durable(batch.id);
+                state.ledgers.note_durable(batch.id);
             }
         }
         peer.next_carried = answer.next_carried;
@@ -415,7 +415,7 @@ impl CatchUp {
             return Ok(());
         }
         if answer.is_caught_up {
-            parts.quorum.vouch_for(from, io.disk);
+            state.quorum.vouch_for(from, io.disk);
         }
         let Answer { lineage, has_more_forebears, credit, vouches, .. } = answer;
         peer.wants_all_forebears &= has_more_forebears;
@@ -431,7 +431,7 @@ impl CatchUp {
             vouches,
             absences,
         });
-        let must_ask_again = is_stuck || parts.ledgers.awaited().any(|mate| mate == from);
+        let must_ask_again = is_stuck || state.ledgers.awaited().any(|mate| mate == from);
         peer.rests_until = io.now + if must_ask_again { RETRY_MS } else { RETRY_MS / 20 };
         Ok(())
     }
@@ -444,17 +444,17 @@ impl Peer {
     }
 
     /// Sends the question that is open.
-    fn ask(&self, edge: EdgeId, is_catching_up: bool, parts: &mut Parts, io: &mut Io) {
+    fn ask(&self, edge: EdgeId, is_catching_up: bool, state: &mut State, io: &mut Io) {
         let Some(Question { nonce, .. }) = self.open else { return };
-        let (edits, totals) = (parts.edits.describe(), parts.tree.describe(edge));
-        let (charter_digest, ledgers) = (parts.amendments.digest, parts.ledgers.ask(edge));
-        let summaries = parts.ledgers.ask_summaries(is_catching_up, io.disk);
+        let (edits, totals) = (state.edits.describe(), state.tree.describe(edge));
+        let (charter_digest, ledgers) = (state.amendments.digest, state.ledgers.ask(edge));
+        let summaries = state.ledgers.ask_summaries(is_catching_up, io.disk);
         // Once is enough: what the peer takes on later was never on the disk that is lost.
         let carried_from = (is_catching_up && self.answered.is_none())
             .then(|| self.next_carried.unwrap_or(BatchId::first_of(LedgerId(0))));
         // Each page takes a round trip, and the backlog may be on this disk already, or have come
         // by the usual way meanwhile.
-        let held = self.next_carried.map(|first| parts.ledgers.held_from(first));
+        let held = self.next_carried.map(|first| state.ledgers.held_from(first));
         let ask = Ask {
             nonce,
             charter_digest,
@@ -476,48 +476,48 @@ pub(super) fn answer(
     ask: &Ask,
     identity: &Identity,
     credit: Credit,
-    parts: &mut Parts,
+    state: &mut State,
     io: &mut Io,
 ) {
     if !REPLIES.into_iter().any(|topic| io.links.is_sending(from, topic)) {
-        let Portion { page, last } = parts.edits.missing(&ask.edits, io);
+        let Portion { page, last } = state.edits.missing(&ask.edits, io);
         if let Some(page) = page {
             let page = Message::Page { nonce: ask.nonce, page, has_answer: last.is_some() };
-            parts.ledgers.send_edits(from, page, io);
+            state.ledgers.send_edits(from, page, io);
         }
         let Some(edits) = last else { return };
         io.note("questions_answered");
-        parts.ledgers.show_all(&mut parts.tree);
+        state.ledgers.show_all(&mut state.tree);
         let page =
-            ask.carried_from.map(|first| parts.ledgers.carried_for(from, first, &ask.held, io));
+            ask.carried_from.map(|first| state.ledgers.carried_for(from, first, &ask.held, io));
         let (carried, next_carried) = page.unwrap_or_default();
         // A retired edge takes nothing in, so its state says nothing of what the others have.
-        let is_retired = parts.amendments.charter.layout.is_retired(identity.seat);
+        let is_retired = state.amendments.charter.layout.is_retired(identity.seat);
         let credit = if is_retired { Credit { hops: 0, is_founding: false } } else { credit };
-        let forebears = parts.ancestry.forebears();
+        let forebears = state.ancestry.forebears();
         let recent = forebears.abridged().filter(|_| !ask.wants_all_forebears);
         let answer = Answer {
             nonce: ask.nonce,
             lineage: identity.lineage(),
             has_more_forebears: recent.is_some(),
             forebears: recent.unwrap_or_else(|| forebears.clone()),
-            charter: parts.amendments.unless(ask.charter_digest),
+            charter: state.amendments.unless(ask.charter_digest),
             edits,
-            totals: parts.tree.differences(&ask.totals),
-            bounds: Bounds::beyond_tree(&parts.ledgers, &mut parts.tree),
-            roll_call: parts.roll_call.stage(),
-            lineages: ask.is_catching_up.then(|| parts.roll_call.lineages().clone()),
-            ledgers: parts.ledgers.answer(from, &ask.ledgers, &mut parts.tree, io),
+            totals: state.tree.differences(&ask.totals),
+            bounds: Bounds::beyond_tree(&state.ledgers, &mut state.tree),
+            roll_call: state.roll_call.stage(),
+            lineages: ask.is_catching_up.then(|| state.roll_call.lineages().clone()),
+            ledgers: state.ledgers.answer(from, &ask.ledgers, &mut state.tree, io),
             credit,
             is_caught_up: !identity.catching_up,
-            vouches: parts.quorum.vouches_for(from),
-            absences: parts.quorum.absences_of(from),
+            vouches: state.quorum.vouches_for(from),
+            absences: state.quorum.absences_of(from),
             has_third_copies: carried
                 .iter()
-                .all(|it| parts.ledgers.has_copy_beside(from, it.id, io.links)),
+                .all(|it| state.ledgers.has_copy_beside(from, it.id, io.links)),
             carried,
             next_carried,
-            summaries: parts.ledgers.answer_summaries(&ask.summaries, io.disk),
+            summaries: state.ledgers.answer_summaries(&ask.summaries, io.disk),
         };
         io.links.send_totals(from, Message::Answer(answer));
     }
@@ -533,11 +533,11 @@ impl Edge {
     pub fn found(&mut self, now: Millis, disk: &mut dyn Storage) {
         self.catch_up.is_founding |= self.identity.catching_up
             && !self.is_unfounded()
-            && !self.parts.roll_call.has_a_predecessor();
+            && !self.state.roll_call.has_a_predecessor();
         if self.is_unfounded() {
             let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
-            self.parts.edits.set_alone(true, io.disk);
-            self.parts.ledgers.set_alone(true, &mut self.parts.tree, io);
+            self.state.edits.set_alone(true, io.disk);
+            self.state.ledgers.set_alone(true, &mut self.state.tree, io);
             self.give_up_catching_up(disk);
         }
     }
@@ -562,6 +562,6 @@ impl Edge {
     fn give_up_catching_up(&mut self, disk: &mut dyn Storage) {
         self.identity.catching_up = false;
         self.identity.save(disk);
-        self.parts.refresh();
+        self.state.views.refresh();
     }
 }

@@ -44,8 +44,8 @@ impl Edge {
     /// For a retired edge: learns what it can from a message, and says whether to handle it too.
     pub(super) fn screen(&mut self, from: EdgeId, message: &Message) -> bool {
         let has_all_edits = match message {
-            Message::Hello(hello) => hello.edits_digest == self.parts.edits.digest(),
-            Message::News(dots) => dots.covers(self.parts.edits.seen()),
+            Message::Hello(hello) => hello.edits_digest == self.state.edits.digest(),
+            Message::News(dots) => dots.covers(self.state.edits.seen()),
             Message::Offer(..) | Message::Edits { .. } | Message::Stamps(_) => return false,
             Message::Answer(_) | Message::Page { .. } => return false,
             _ => false,
@@ -67,7 +67,7 @@ impl Edge {
             return;
         }
         for &mate in &self.neighbours.mates {
-            let stamps = self.parts.edits.deferred.page_for(mate, self.tuning.page_bytes, disk);
+            let stamps = self.state.edits.deferred.page_for(mate, self.tuning.page_bytes, disk);
             if !stamps.is_empty() {
                 self.links.send(mate, Message::Stamps(stamps), now);
             }
@@ -82,11 +82,11 @@ impl Edge {
             charter: self.charter().as_ref().clone(),
             is_caught_up: !self.is_catching_up(),
             may_vote: self.identity.may_vote,
-            ledgers: self.parts.ledgers.copies(),
+            ledgers: self.state.ledgers.copies(),
             has_handed_over: self.is_retired()
                 && has_heirs
-                && self.parts.edits.deferred.is_empty()
-                && self.parts.ledgers.has_handed_over(),
+                && self.state.edits.deferred.is_empty()
+                && self.state.ledgers.has_handed_over(),
         }
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Edge, Io, Millis, Output, Parts,
+    Edge, Io, Millis, Output, State,
     clients::Footing,
     message::{Hello, Message},
     tuning::{POLL_MS, ROUND_MS},
@@ -30,8 +30,8 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    pub fn of(parts: &Parts) -> Self {
-        Self { edits: parts.edits.seen().len(), totals: parts.tree.sum() }
+    pub fn of(state: &State) -> Self {
+        Self { edits: state.edits.seen().len(), totals: state.tree.sum() }
     }
 
     pub fn has_reached(self, other: Self) -> bool {
@@ -89,9 +89,9 @@ impl Edge {
             is_starting: false,
             may_be_stale: true,
         };
-        let Self { identity, catch_up, parts, clients, links, counts, .. } = self;
+        let Self { identity, catch_up, state, clients, links, counts, .. } = self;
         let io = &mut Io { now, disk, links, counts };
-        let replies = clients.answer(footing, identity, catch_up, parts, io);
+        let replies = clients.answer(footing, identity, catch_up, state, io);
         // Anything else that it has to say may rest on writes that are only held.
         io.links.flush(now);
         if self.hello_at <= now {
@@ -103,7 +103,7 @@ impl Edge {
     }
 
     pub(super) fn progress(&self) -> Progress {
-        Progress::of(&self.parts)
+        Progress::of(&self.state)
     }
 
     pub(super) fn note_progress(&mut self, peer: EdgeId, hello: &Hello, now: Millis) {
@@ -121,9 +121,9 @@ impl Edge {
         // What this edge has and the peer lacks would hide as much of what the peer has. So its
         // lone edits are not counted, and a peer that moves on without reaching it is ahead too.
         let first = *self.outage.first.entry(peer).or_insert(theirs);
-        let edits = self.parts.edits.safe.catalog().seen().len().min(first.edits);
-        let totals = self.parts.tree.sum();
-        let has_same_edits = hello.edits_digest == self.parts.edits.digest();
+        let edits = self.state.edits.safe.catalog().seen().len().min(first.edits);
+        let totals = self.state.tree.sum();
+        let has_same_edits = hello.edits_digest == self.state.edits.digest();
         if has_same_edits && theirs.totals == totals {
             self.outage.ahead.remove(&peer);
         } else if !has_same_edits && theirs.edits > edits
@@ -145,7 +145,7 @@ impl Edge {
             is_short && is_heard
         });
         if !self.is_behind() {
-            self.parts.refresh();
+            self.state.views.refresh();
         }
     }
 }

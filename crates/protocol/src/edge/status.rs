@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use driftwood_flow::LargeJoin;
 
-use crate::{EdgeId, LedgerId};
+use super::{Edge, Millis};
+use crate::{Cell, EdgeId, LedgerId, WriterId};
 
 /// How an edge is doing.
 #[derive(Clone, Debug)]
@@ -89,5 +90,55 @@ impl LedgerStatus {
             None => self.silent.is_empty(),
         };
         has_witnesses && self.awaited.is_empty() && !self.is_behind && !self.destroyed
+    }
+}
+
+impl Edge {
+    /// The other ledgers for which it holds batches.
+    pub fn carried_ledgers(&self) -> impl Iterator<Item = LedgerId> {
+        self.state.ledgers.carried().into_iter()
+    }
+
+    /// Whether its readers see adds that are in none of the totals that it shares. For checks only.
+    pub fn shows_adds_of_its_own(&self) -> bool {
+        self.state.tree.is_overlay_ahead()
+    }
+
+    /// Whether it has folded a writer's update number `seq`. Its disk says so only later. For checks only.
+    pub fn has_folded(&self, ledger: LedgerId, writer: WriterId, seq: u64) -> bool {
+        self.state.ledgers.has_folded_update(ledger, writer, seq)
+    }
+
+    /// What its own copy of `ledger` has counted of `cell`, if it keeps that ledger. Reads show more
+    /// if a total has outlived its updates. For checks only: it takes a pass over all the cells.
+    pub fn counted(&self, ledger: LedgerId, cell: &Cell) -> Option<u64> {
+        self.state.ledgers.counted(ledger, cell, &self.state.tree)
+    }
+
+    /// How the edge is doing.
+    pub fn status(&self, now: Millis) -> Status {
+        let links = &self.neighbours.needed() | &self.links.needing_us(now).collect();
+        let ledgers = self.state.ledgers.status(&self.state.tree, &self.links, now);
+        let (batches, unsafe_batches) = self.state.ledgers.counts();
+        Status {
+            id: self.identity.seat,
+            catching_up: self.identity.catching_up,
+            waits_for: match self.identity.catching_up {
+                true => self.catch_up.waits_for(&self.neighbours, &self.state.ledgers),
+                false => Vec::new(),
+            },
+            is_behind: self.is_behind(),
+            links: links.into_iter().map(|edge| (edge, self.links.is_alive(edge, now))).collect(),
+            carried_batches: batches - ledgers.iter().map(|l| l.unfolded_batches).sum::<usize>(),
+            large_joins: self.state.edits.large_joins(),
+            stray_batches: self.state.ledgers.stray_count(),
+            ledgers,
+            resets_await: self.state.roll_call.awaited(&self.neighbours, &self.links, now),
+            unsafe_batches,
+            unsafe_edits: self.state.edits.lone_count(),
+            batch_bytes_in: self.counts.batch_bytes_in,
+            gossip_bytes_in: self.counts.gossip_bytes_in,
+            events: self.counts.events.clone(),
+        }
     }
 }

@@ -10,7 +10,7 @@ use driftwood_lattice::Lattice;
 use super::debts::{Account, Debtor, Debts};
 use crate::{
     Caller, Check, Claims, Millis, Ticket, Update, Updates, Verdict,
-    edge::{Io, Parts},
+    edge::{Io, State},
 };
 
 /// What a check costs its subject if this edge lacks one of its totals.
@@ -33,11 +33,11 @@ impl OpenCheck {
         claimed: &Updates,
         caller: &Caller,
         debts: &mut Debts,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) -> Self {
         io.note("devices_checked");
-        let app = &parts.amendments.safe_version.app;
+        let app = &state.amendments.safe_version.app;
         let readable = app.relations().filter(|&(id, _)| app.may_read(&caller.role, id));
         let visible = BTreeSet::from_iter(readable.flat_map(|(id, _)| app.variables_of(id)));
         let debtor = Debtor::of(caller, Account::Checks);
@@ -46,12 +46,12 @@ impl OpenCheck {
         totals
             .retain(|claim| visible.contains(&claim.cell.tally) && claim.cell.kind(app).is_some());
 
-        let verdict = Verdict::Pending(parts.roll_call.renew(ticket));
+        let verdict = Verdict::Pending(state.roll_call.renew(ticket));
         let mut check = Self { claims, totals, verdict, is_paced };
         if !is_paced {
-            parts.ledgers.show_all(&mut parts.tree);
+            state.ledgers.show_all(&mut state.tree);
         }
-        check.poll(parts);
+        check.poll(state);
         // A few kilobytes unpack to megabytes, which only a check that is charged may go on holding.
         check.totals.shrink_to_fit();
         if !check.totals.is_empty() {
@@ -60,31 +60,31 @@ impl OpenCheck {
         check
     }
 
-    pub fn poll(&mut self, parts: &mut Parts) {
+    pub fn poll(&mut self, state: &mut State) {
         let Verdict::Pending(ticket) = self.verdict else { return };
         if !self.is_paced {
-            self.verdict = self.judge(parts.roll_call.renew(Some(ticket)), parts);
+            self.verdict = self.judge(state.roll_call.renew(Some(ticket)), state);
         }
     }
 
-    fn judge(&mut self, ticket: Ticket, parts: &mut Parts) -> Verdict {
-        let is_reached = parts.roll_call.has_reached(ticket);
+    fn judge(&mut self, ticket: Ticket, state: &mut State) -> Verdict {
+        let is_reached = state.roll_call.has_reached(ticket);
         if is_reached {
-            parts.ledgers.show_all(&mut parts.tree);
+            state.ledgers.show_all(&mut state.tree);
         }
         // What is not safe here may be the last copy of something that once was, so it counts too.
-        let tree = &parts.tree;
+        let tree = &state.tree;
         let total_at = |slot| tree.total_at(slot).max(tree.safe_level(slot));
         let total = |cell: &_| tree.cells.find(cell).map_or(0, total_at);
         while self.totals.pop_if(|it| it.amount <= total(&it.cell)).is_some() {}
         let is_held = self.totals.is_empty()
-            && self.claims.version <= parts.amendments.version.id()
-            && parts.edits.seen().covers(&self.claims.edits);
+            && self.claims.version <= state.amendments.version.id()
+            && state.edits.seen().covers(&self.claims.edits);
         match is_held {
             true => Verdict::Held,
             false if is_reached => Verdict::Lost,
             false => {
-                parts.roll_call.want(ticket);
+                state.roll_call.want(ticket);
                 Verdict::Pending(ticket)
             }
         }

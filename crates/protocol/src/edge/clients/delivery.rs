@@ -4,7 +4,8 @@ use crate::{
     EdgeId, Mark, Millis, Receipt, Run, Standing, Updates,
     batch::{Batch, BatchId},
     edge::{
-        Io, Parts,
+        Io, State,
+        durability::{is_awaited, would_recover},
         ledger::{Answers, Ledgers},
         links::Written,
         message::Message,
@@ -32,7 +33,7 @@ pub(super) struct Delivery {
     is_held_back: bool,
     /// The last mark that a mate has given, of those above this keeper's.
     further: Option<Mark>,
-    /// As of the last poll: whether this edge [would recover](Parts::would_recover) it.
+    /// As of the last poll: whether this edge [would recover](would_recover) it.
     is_confirmed: bool,
     /// When to seek a confirmation next, and how often it has.
     seek_at: Millis,
@@ -71,25 +72,25 @@ impl Delivery {
         batch: Batch,
         updates: &Updates,
         reflection: Reflection,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) -> Self {
         let id = batch.id;
-        let forked = parts.ledgers.take(&batch, updates, None, &mut parts.tree, io);
-        let Parts { edits, ledgers, tree, .. } = parts;
+        let forked = state.ledgers.take(&batch, updates, None, &mut state.tree, io);
+        let State { edits, ledgers, tree, .. } = state;
         match reflection {
             Reflection::Counts => drop(ledgers.reflect(id, updates, tree)),
             Reflection::SafeCounts => ledgers.reflect_when_safe(id, updates, tree),
             Reflection::Published => ledgers.reflect_beyond(id, updates, &edits.safe, tree),
         }
-        let inquiry = (!parts.ledgers.speaks_for(id.ledger)).then(|| {
-            let untried = parts.ledgers.keepers_to_try(id.ledger, io).into_iter().rev().collect();
+        let inquiry = (!state.ledgers.speaks_for(id.ledger)).then(|| {
+            let untried = state.ledgers.keepers_to_try(id.ledger, io).into_iter().rev().collect();
             Inquiry { batch, untried, asked: None }
         });
-        let was_sealed = parts.ledgers.is_sealed(id.ledger);
-        let under_seal = parts.ledgers.runs_under_seal(id, updates, &mut parts.tree.cells);
+        let was_sealed = state.ledgers.is_sealed(id.ledger);
+        let under_seal = state.ledgers.runs_under_seal(id, updates, &mut state.tree.cells);
         // A new batch is on its way to the keepers, whose answers confirm it.
-        let is_new = parts.ledgers.is_lone(id);
+        let is_new = state.ledgers.is_lone(id);
         let (seek_at, seeks) = if is_new { (io.now + DETOUR_MS, 1) } else { (io.now, 0) };
         let (answer, is_held_back, further, is_confirmed) = Default::default();
         Self {
@@ -110,16 +111,16 @@ impl Delivery {
     }
 
     /// Takes its keeper's answer if that is among `answers`, or else tries the next keeper in time.
-    pub fn poll(&mut self, answers: &Answers, parts: &mut Parts, io: &mut Io) {
-        self.is_confirmed = parts.would_recover(Written::Batch(self.id), io.links);
+    pub fn poll(&mut self, answers: &Answers, state: &mut State, io: &mut Io) {
+        self.is_confirmed = would_recover(Written::Batch(self.id), state, io.links);
         if let Some((_, node, entries)) = answers.totals.iter().find(|it| it.0 == self.id) {
             let (node, entries) = (*node, entries.clone());
             self.totals.get_or_insert(KeepersTotals { node, entries, send_at: io.now, tries: 0 });
         }
         if let Some(totals) = self.totals.as_mut().filter(|_| !self.is_confirmed) {
-            totals.send_if_due(self.id, parts, io);
+            totals.send_if_due(self.id, state, io);
         }
-        let Parts { ledgers, quorum, .. } = parts;
+        let State { ledgers, quorum, .. } = state;
         if !self.is_confirmed && self.seek_at <= io.now && !ledgers.is_lone(self.id) {
             ledgers.seek_confirmation(self.id, self.seeks, |edge| quorum.counts_on(edge), io);
             (self.seek_at, self.seeks) = (io.now + DETOUR_MS, self.seeks + 1);
@@ -216,28 +217,28 @@ impl Delivery {
 }
 
 impl KeepersTotals {
-    fn send_if_due(&mut self, id: BatchId, parts: &Parts, io: &mut Io) {
+    fn send_if_due(&mut self, id: BatchId, state: &State, io: &mut Io) {
         if io.now < self.send_at {
             return;
         }
-        let shape = &parts.tree.shape;
+        let shape = &state.tree.shape;
         // A keeper that heard totals ahead of their batch would search for that batch.
         let is_fit = |&edge: &EdgeId| {
-            parts.is_awaited(edge, io.links)
+            is_awaited(edge, state, io.links)
                 && shape.holds(edge, self.node)
-                && !parts.ledgers.is_keeper(edge, id.ledger)
+                && !state.ledgers.is_keeper(edge, id.ledger)
                 && !io.links.is_clogged(edge, io.now)
         };
         let mut members = Vec::from_iter(io.links.alive(io.now).filter(is_fit));
         // Best is a mate that sees the ledger as this edge does.
         members.sort_by_key(|&edge| {
-            (shape.nearest(edge, id.ledger) != self.node, !parts.quorum.has_mate(edge))
+            (shape.nearest(edge, id.ledger) != self.node, !state.quorum.has_mate(edge))
         });
         if let Some(&member) = members.iter().cycle().nth(self.tries) {
             io.note("totals_sent_to_member");
             let message = Message::KeepTotals(id, self.node, self.entries.clone());
             // As a rule they passed the barrier at the keeper, and need not wait for this edge's own ledgers.
-            match parts.ledgers.has_heard_exposed(id.ledger) {
+            match state.ledgers.has_heard_exposed(id.ledger) {
                 true => io.links.send_totals(member, message),
                 false => io.send(member, message),
             }

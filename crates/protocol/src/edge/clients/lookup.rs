@@ -16,7 +16,7 @@ use crate::{
     cell::{CellList, Keys},
     download::Publisher,
     edge::{
-        Io, Parts,
+        Io, State,
         message::{Message, Topic},
         tree::{Entries, Node, Slot},
         tuning::DETOUR_MS,
@@ -71,7 +71,7 @@ impl Lookup {
         publisher: Option<&Publisher>,
         caller: &Caller,
         debts: &mut Debts,
-        parts: &Parts,
+        state: &State,
         io: &mut Io,
     ) -> Vec<Self> {
         if unreflected.is_empty() {
@@ -85,7 +85,7 @@ impl Lookup {
         let urgent = reaching_alarms(&sums, publisher);
         let start = |it: &Unreflected| {
             let cells = it.sums.as_ref().map(|_| urgent.clone());
-            if cells.as_ref().is_some_and(|it| it.len() == 0) || !parts.ledgers.exists(it.ledger) {
+            if cells.as_ref().is_some_and(|it| it.len() == 0) || !state.ledgers.exists(it.ledger) {
                 return None;
             }
             let prefixes = it.unfolded.iter().map(|prefix| BatchId {
@@ -98,7 +98,7 @@ impl Lookup {
             let query = Query { ledger: it.ledger, prefixes: prefixes.collect(), cells };
             let price_ms = match query.cells {
                 Some(_) => ALL_CELLS_MS / 100,
-                None if parts.ledgers.speaks_for(it.ledger) => ALL_CELLS_MS / 10,
+                None if state.ledgers.speaks_for(it.ledger) => ALL_CELLS_MS / 10,
                 None => ALL_CELLS_MS,
             };
             Some(Self::start(query, price_ms, caller, debts, io))
@@ -125,13 +125,13 @@ impl Lookup {
 
     /// Asks the next keeper, if that is due. Call it only once the request's uploads are with a keeper,
     /// since they may bring what that lacks.
-    pub fn poll(&mut self, parts: &mut Parts, io: &mut Io) {
+    pub fn poll(&mut self, state: &mut State, io: &mut Io) {
         if self.is_shown || !self.is_allowed || self.retry_at.is_some_and(|at| io.now < at) {
             return;
         }
         self.retry_at = None;
-        if parts.ledgers.speaks_for(self.query.ledger) {
-            self.is_shown = self.query.show(parts).is_some();
+        if state.ledgers.speaks_for(self.query.ledger) {
+            self.is_shown = self.query.show(state).is_some();
             return;
         }
         // Only one silent keeper is tried, or each request in a partition would wait for all three.
@@ -139,7 +139,7 @@ impl Lookup {
             !self.tried.contains(keeper)
                 && (self.tried.is_empty() || !io.links.is_suspect(*keeper, io.now))
         };
-        let mut keepers = parts.ledgers.keepers_to_try(self.query.ledger, io).into_iter();
+        let mut keepers = state.ledgers.keepers_to_try(self.query.ledger, io).into_iter();
         if let Some(keeper) = keepers.find(is_due) {
             let ask = LookupMessage::Ask { nonce: self.nonce, query: self.query.clone() };
             io.send(keeper, Message::Lookup(ask));
@@ -155,7 +155,7 @@ impl Lookup {
 
 impl Query {
     /// Raises this keeper's tree for the cells, and returns their slots.
-    fn show(&self, Parts { ledgers, tree, .. }: &mut Parts) -> Option<Vec<Slot>> {
+    fn show(&self, State { ledgers, tree, .. }: &mut State) -> Option<Vec<Slot>> {
         let slots = match &self.cells {
             Some(cells) => Vec::from_iter(cells.iter().filter_map(|cell| tree.cells.find(&cell))),
             None => Vec::from_iter(0..tree.cells.len() as Slot),
@@ -174,17 +174,17 @@ impl LookupMessage {
         self,
         from: EdgeId,
         lookups: impl Iterator<Item = &'a mut Lookup>,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) {
         match self {
             Self::Ask { nonce, query } => {
                 let is_busy = query.cells.is_none() && io.links.is_sending(from, Topic::Lookup);
-                let Some(slots) = (!is_busy).then(|| query.show(parts)).flatten() else {
+                let Some(slots) = (!is_busy).then(|| query.show(state)).flatten() else {
                     let answer = Self::Answer { nonce, totals: None, has_all_cells: false };
                     return io.send(from, Message::Lookup(answer));
                 };
-                let tree = &mut parts.tree;
+                let tree = &mut state.tree;
                 let node = tree.shape.nearest(from, query.ledger);
                 let totals = slots.iter().copied().zip(tree.totals_of(node, &slots)).collect();
                 let totals = Some((node, tree.cells.entries_of(totals)));
@@ -192,7 +192,7 @@ impl LookupMessage {
                 io.links.send_totals(from, Message::Lookup(answer));
             }
             Self::Answer { nonce, totals, .. } => {
-                parts.tree.hear(totals.as_slice(), io.disk);
+                state.tree.hear(totals.as_slice(), io.disk);
                 for lookup in lookups.filter(|it| it.nonce == nonce) {
                     io.note("lookups_answered");
                     lookup.is_shown |= totals.is_some();

@@ -26,7 +26,7 @@ use reach::{OpenReach, Reflected};
 use sync::OpenSync;
 use write::{Commit, OpenWrite};
 
-use super::{Io, Parts, catch_up::CatchUp, identity::Identity, tuning::REQUEST_MS};
+use super::{Io, State, catch_up::CatchUp, identity::Identity, tuning::REQUEST_MS};
 use crate::{
     Caller, EdgeId, Millis, OpenError, Output, Refusal, Request, RequestId, Response, Storage,
     batch::BatchId,
@@ -80,21 +80,21 @@ impl Clients {
         request: Request,
         identity: &mut Identity,
         catch_up: &CatchUp,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) {
         if self.waiting.len() + self.unapproved.len() >= WAITING_MAX {
             return self.settle(id, Err(Refusal::Busy), io.now);
         }
-        let is_paced = |caller: &Caller| !parts.edits.latest.app().may_write_tables(&caller.role);
+        let is_paced = |caller: &Caller| !state.edits.latest.app().may_write_tables(&caller.role);
         let again = request.caller().is_some_and(is_paced).then(|| request.clone());
         let mut pace = Pace { debts: &mut self.debts, approved_ms: 0, unapproved_ms: None };
-        let open = Open::start(request, &mut pace, identity, catch_up, parts, io);
+        let open = Open::start(request, &mut pace, identity, catch_up, state, io);
         let deadline = io.now + REQUEST_MS;
         let Some((request, price_ms)) = again.zip(pace.unapproved_ms) else {
             return self.waiting.push((id, deadline, open));
         };
-        let (held, layout) = ((id, deadline, request), &parts.amendments.charter.layout);
+        let (held, layout) = ((id, deadline, request), &state.amendments.charter.layout);
         let asked = Unapproved::ask(held, price_ms, identity.seat, layout, &mut self.debts, io);
         self.unapproved.push(asked);
     }
@@ -112,14 +112,14 @@ impl Clients {
         &mut self,
         from: EdgeId,
         message: LookupMessage,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) {
         let lookups = self.waiting.iter_mut().flat_map(|(_, _, open)| match open {
             Open::Sync(sync) => &mut sync.lookups[..],
             _ => &mut [],
         });
-        message.handle(from, lookups, parts, io);
+        message.handle(from, lookups, state, io);
     }
 
     /// Starts or refuses the requests whose growth a keeper has judged, or none has in time.
@@ -128,7 +128,7 @@ impl Clients {
         has_departed: bool,
         identity: &mut Identity,
         catch_up: &CatchUp,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) {
         let now = io.now;
@@ -143,7 +143,7 @@ impl Clients {
                     io.note(if answer.is_some() { "growth_approved" } else { "growth_unanswered" });
                     let (debts, approved_ms) = (&mut self.debts, held.price_ms);
                     let pace = &mut Pace { debts, approved_ms, unapproved_ms: None };
-                    Open::start(held.request, pace, identity, catch_up, parts, io)
+                    Open::start(held.request, pace, identity, catch_up, state, io)
                 }
             };
             self.waiting.push((held.id, held.deadline, open));
@@ -170,29 +170,29 @@ impl Clients {
     }
 
     /// Moves on the inquiries about carried batches. Those who will read next must find all shown.
-    pub fn poll(&mut self, is_cut_off: bool, parts: &mut Parts, io: &mut Io) {
+    pub fn poll(&mut self, is_cut_off: bool, state: &mut State, io: &mut Io) {
         if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Write(_))) {
-            parts.refresh();
+            state.views.refresh();
         }
         if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Reach(_))) {
-            parts.refresh_for_reader();
-            parts.tree.settle(io.disk);
+            state.views.refresh_for_reader();
+            state.tree.settle(io.disk);
         }
         self.debts.sweep(io.disk, io.now);
-        let answers = parts.ledgers.take_answers();
+        let answers = state.ledgers.take_answers();
         for delivery in self.waiting.iter_mut().flat_map(|(_, _, open)| open.deliveries()) {
-            delivery.poll(&answers, parts, io);
+            delivery.poll(&answers, state, io);
         }
         for (_, deadline, open) in &mut self.waiting {
             match open {
                 Open::Sync(sync) => {
                     let OpenSync { deliveries, check, lookups, .. } = &mut **sync;
                     if deliveries.iter().all(Delivery::is_reflected) {
-                        lookups.iter_mut().for_each(|lookup| lookup.poll(parts, io));
+                        lookups.iter_mut().for_each(|lookup| lookup.poll(state, io));
                     }
-                    check.iter_mut().for_each(|check| check.poll(parts));
+                    check.iter_mut().for_each(|check| check.poll(state));
                 }
-                Open::Write(write) => write.poll(is_cut_off || *deadline <= io.now, parts, io),
+                Open::Write(write) => write.poll(is_cut_off || *deadline <= io.now, state, io),
                 _ => {}
             }
         }
@@ -204,7 +204,7 @@ impl Clients {
         Footing { is_cut_off, is_behind, is_starting, may_be_stale }: Footing,
         identity: &Identity,
         catch_up: &mut CatchUp,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) -> Vec<Output> {
         let (mut replies, mut built_bytes) = (Vec::new(), 0);
@@ -216,7 +216,7 @@ impl Clients {
             let response = match open {
                 Open::Settled(response) => Some(response),
                 Open::Sync(sync)
-                    if gives_up || sync.is_ready(has_lists, is_starting, parts, io.now) =>
+                    if gives_up || sync.is_ready(has_lists, is_starting, state, io.now) =>
                 {
                     if built_bytes >= REPLIES_BYTES_MAX {
                         self.has_ready = true;
@@ -228,16 +228,16 @@ impl Clients {
                     } else if may_be_stale && !is_starting {
                         io.note("syncs_perhaps_stale");
                     }
-                    sync.charge_for_gaps(&mut self.debts, &parts.ledgers, io);
-                    let chunks = sync.finish(has_lists, may_be_stale, parts, io);
+                    sync.charge_for_gaps(&mut self.debts, &state.ledgers, io);
+                    let chunks = sync.finish(has_lists, may_be_stale, state, io);
                     built_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
                     Some(Ok(Response::Synced(chunks)))
                 }
-                Open::Write(write) if gives_up || write.is_ready(parts, io.links) => {
-                    Some(Ok(write.finish(identity, parts, io.links)))
+                Open::Write(write) if gives_up || write.is_ready(state, io.links) => {
+                    Some(Ok(write.finish(identity, state, io.links)))
                 }
                 Open::Reach(mut reach) => {
-                    match reach.poll(identity, &self.reflected, catch_up, parts, io) {
+                    match reach.poll(identity, &self.reflected, catch_up, state, io) {
                         Err(Refusal::IssuerSilent(_) | Refusal::BehindToken) if !is_late => {
                             self.wait(id, deadline, Open::Reach(reach))
                         }
@@ -263,27 +263,27 @@ impl Open {
         pace: &mut Pace,
         identity: &mut Identity,
         catch_up: &CatchUp,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) -> Self {
         let open = match request {
-            Request::Sync(caller, request) => OpenSync::start(&caller, request, pace, parts, io)
+            Request::Sync(caller, request) => OpenSync::start(&caller, request, pace, state, io)
                 .map(|sync| Open::Sync(sync.into())),
             Request::Write(caller, writes, wanted) => {
-                write::stamp(&caller, writes, Commit::Now, identity, pace, parts, io)
-                    .and_then(|stamp| OpenWrite::start(stamp, Commit::Now, wanted, parts, io))
+                write::stamp(&caller, writes, Commit::Now, identity, pace, state, io)
+                    .and_then(|stamp| OpenWrite::start(stamp, Commit::Now, wanted, state, io))
                     .map(|write| Open::Write(write.into()))
             }
             Request::Prepare(caller, writes) => {
-                write::stamp(&caller, writes, Commit::PerhapsLater, identity, pace, parts, io)
+                write::stamp(&caller, writes, Commit::PerhapsLater, identity, pace, state, io)
                     .map(|stamp| Open::Settled(Ok(Response::Prepared(stamp))))
             }
             Request::Commit(stamp, wanted) => {
-                OpenWrite::start(stamp, Commit::PerhapsLater, wanted, parts, io)
+                OpenWrite::start(stamp, Commit::PerhapsLater, wanted, state, io)
                     .map(|write| Open::Write(write.into()))
             }
             Request::Doubts(ledger, after) => {
-                let doubts = parts.ledgers.doubts(ledger, after, &mut parts.tree, io);
+                let doubts = state.ledgers.doubts(ledger, after, &mut state.tree, io);
                 Ok(Open::Settled(doubts.map(Response::Doubts)))
             }
             Request::Amend(_)
@@ -293,7 +293,7 @@ impl Open {
                 unreachable!("the edge takes these itself")
             }
             Request::Reach(_) if identity.catching_up => Err(Refusal::CatchingUp),
-            Request::Reach(token) => Ok(Open::Reach(OpenReach::start(token, catch_up, parts))),
+            Request::Reach(token) => Ok(Open::Reach(OpenReach::start(token, catch_up, state))),
         };
         open.unwrap_or_else(|refusal| Open::Settled(Err(refusal)))
     }

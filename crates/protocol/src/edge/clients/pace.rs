@@ -20,7 +20,7 @@ use crate::{
     Caller, Millis, Refusal, Updates,
     batch::Batch,
     cell::Keys,
-    edge::{Io, Parts, tree::Tree},
+    edge::{Io, State, tree::Tree},
     wire,
 };
 
@@ -59,7 +59,7 @@ impl Pace<'_> {
         &mut self,
         caller: &Caller,
         price: Price,
-        parts: &Parts,
+        state: &State,
         io: &mut Io,
     ) -> Result<(), Refusal> {
         let debtor = Debtor::of(caller, Account::Writes);
@@ -68,7 +68,7 @@ impl Pace<'_> {
             return Err(too_fast(wait_ms));
         }
         let (growth_ms, layout) =
-            (price.growth_ms.saturating_sub(self.approved_ms), &parts.amendments.charter.layout);
+            (price.growth_ms.saturating_sub(self.approved_ms), &state.amendments.charter.layout);
         if growth_ms > 0 && !growth::take_from_share(caller, growth_ms, layout, self.debts, io) {
             self.unapproved_ms = Some(price.growth_ms);
             return Err(too_fast(1));
@@ -107,17 +107,17 @@ impl Price {
         role: &str,
         batch: &Batch,
         updates: &Updates,
-        parts: &Parts,
+        state: &State,
     ) -> Result<Self, Refusal> {
         let id = batch.id;
-        if id.last == id.after || parts.ledgers.holds(id) {
+        if id.last == id.after || state.ledgers.holds(id) {
             return Ok(Self::default());
         }
-        let standing = parts.ledgers.standing(id, false).unwrap_or_default();
+        let standing = state.ledgers.standing(id, false).unwrap_or_default();
         let (applied, is_folded) = (standing.applied.run(), standing.folded.covers(id.run()));
         let follows = applied.after <= id.after && id.after <= applied.last;
         let counted = if follows { applied.within(id.run()).len() } else { 0 };
-        let price = Self::of_updates(role, updates, batch.body.len(), counted as usize, parts)?;
+        let price = Self::of_updates(role, updates, batch.body.len(), counted as usize, state)?;
         let Some(mut price) = price.filter(|it| !is_folded || it.growth_ms > 0) else {
             return Ok(Self::default());
         };
@@ -129,7 +129,7 @@ impl Price {
             price.growth_ms += BATCH_MS;
         }
         price.gap_ms = GAP_MS;
-        if !parts.ledgers.exists(id.ledger) {
+        if !state.ledgers.exists(id.ledger) {
             price.growth_ms += BATCH_MS + (batch.body.len() / BATCH_BYTES_PER_MS) as Millis;
             price.gap_ms += batch.body.len() as Millis;
         }
@@ -143,14 +143,14 @@ impl Price {
         updates: &Updates,
         bytes: usize,
         counted: usize,
-        parts: &Parts,
+        state: &State,
     ) -> Result<Option<Self>, Refusal> {
-        let (app, vocabulary) = (parts.edits.latest.app(), &parts.edits.vocabulary);
+        let (app, vocabulary) = (state.edits.latest.app(), &state.edits.vocabulary);
         let share_ms = |used: u64, limit: u64| {
             (u128::from(used) * u128::from(ALLOWANCE_MS)).div_ceil(limit.max(1).into()) as Millis
         };
         let (mut dearest, size_ms) = (None, (bytes / BATCH_BYTES_PER_MS) as Millis);
-        for (tally, used) in usage(vocabulary, updates, counted, &parts.tree)? {
+        for (tally, used) in usage(vocabulary, updates, counted, &state.tree)? {
             // A limit that has been lowered no longer refuses a batch, but it does set its price.
             let limits = app.may_write(role, tally).or(vocabulary.may_write(role, tally));
             let Some(limits) = limits.filter(|&limits| limits != Limits::NONE) else { continue };

@@ -15,7 +15,7 @@ use crate::{
     Cell, EdgeId, Millis, ReadToken, Refusal,
     batch::BatchId,
     edge::{
-        Io, Parts,
+        Io, State,
         ancestry::Revision,
         catch_up::CatchUp,
         identity::Identity,
@@ -41,24 +41,24 @@ pub(in crate::edge) fn extend(
     mut token: ReadToken,
     cells: Option<&[Cell]>,
     identity: &Identity,
-    parts: &mut Parts,
+    state: &mut State,
 ) -> ReadToken {
-    token.version = token.version.max(parts.amendments.version.id());
-    let revision = parts.revision();
-    token.more.edits = abridge(parts.edits.seen(), Some((identity.seat, revision)));
+    token.version = token.version.max(state.amendments.version.id());
+    let revision = state.revision();
+    token.more.edits = abridge(state.edits.seen(), Some((identity.seat, revision)));
     match token.more.edits {
         Some(_) => token.seen = DotSet::default(),
-        None => _ = token.seen.merge(parts.edits.seen()),
+        None => _ = token.seen.merge(state.edits.seen()),
     }
     match cells {
         Some(cells) if can_list(token.levels.keys().chain(cells)) => {
-            token.levels.extend(cells.iter().map(|cell| (cell.clone(), parts.tree.total(cell))));
+            token.levels.extend(cells.iter().map(|cell| (cell.clone(), state.tree.total(cell))));
         }
         _ => {
             token.levels.clear();
             let (edge, lineage) = (identity.seat, identity.lineage());
             // An edge with the same root lacks what only this one's overlay shows.
-            let digest = parts.tree.root_digest() ^ u64::from(parts.tree.is_overlay_ahead());
+            let digest = state.tree.root_digest() ^ u64::from(state.tree.is_overlay_ahead());
             token.totals = Some(TotalsAt { edge, lineage, digest });
             (token.more.totals_revision, token.more.batch) = (Some(revision), None);
         }
@@ -73,19 +73,19 @@ pub(super) fn of_write(
     levels: &BTreeMap<Cell, u64>,
     batch: Option<BatchId>,
     identity: &Identity,
-    parts: &mut Parts,
+    state: &mut State,
 ) -> ReadToken {
     let cells = Vec::from_iter(levels.keys().cloned());
-    let mut token = extend(ReadToken::default(), Some(&cells), identity, parts);
-    let lacking = seen.difference(parts.edits.seen());
+    let mut token = extend(ReadToken::default(), Some(&cells), identity, state);
+    let lacking = seen.difference(state.edits.seen());
     if abridge(&lacking, None).is_none() {
         token.seen.merge(&lacking);
     } else {
-        let all = DotSet::join_all([seen, parts.edits.seen()]);
+        let all = DotSet::join_all([seen, state.edits.seen()]);
         token.more.edits = abridge(&all, None);
         token.seen = if token.more.edits.is_some() { DotSet::default() } else { all };
     }
-    let unshown = levels.iter().filter(|&(cell, &level)| parts.tree.total(cell) < level);
+    let unshown = levels.iter().filter(|&(cell, &level)| state.tree.total(cell) < level);
     if can_list(unshown.clone().map(|(cell, _)| cell)) {
         token.levels.extend(unshown.map(|(cell, &level)| (cell.clone(), level)));
     } else {
@@ -135,17 +135,17 @@ pub(in crate::edge) fn on_want_counted(
     from: EdgeId,
     batch: BatchId,
     theirs: &[(Node, Buckets)],
-    parts: &mut Parts,
+    state: &mut State,
     io: &mut Io,
 ) {
-    if has_counted(batch, parts) && !io.links.is_sending(from, Topic::Counted) {
-        parts.ledgers.show_all(&mut parts.tree);
-        io.links.send_totals(from, Message::Counted(batch, parts.tree.differences(theirs)));
+    if has_counted(batch, state) && !io.links.is_sending(from, Topic::Counted) {
+        state.ledgers.show_all(&mut state.tree);
+        io.links.send_totals(from, Message::Counted(batch, state.tree.differences(theirs)));
     }
 }
 
 /// A sealed ledger's marks pass over updates that it has not counted.
-fn has_counted(batch: BatchId, Parts { ledgers, .. }: &Parts) -> bool {
+fn has_counted(batch: BatchId, State { ledgers, .. }: &State) -> bool {
     ledgers.speaks_for(batch.ledger)
         && !ledgers.is_sealed(batch.ledger)
         && ledgers.standing(batch, false).is_some_and(|it| it.applied.run().covers(batch.run()))
@@ -159,8 +159,8 @@ pub(super) struct OpenReach {
 }
 
 impl OpenReach {
-    pub fn start(mut token: ReadToken, catch_up: &CatchUp, parts: &mut Parts) -> Self {
-        token.totals.take_if(|at| at.digest == parts.tree.root_digest());
+    pub fn start(mut token: ReadToken, catch_up: &CatchUp, state: &mut State) -> Self {
+        token.totals.take_if(|at| at.digest == state.tree.root_digest());
         Self { token, since: catch_up.moment(), ask_at: 0 }
     }
 
@@ -170,7 +170,7 @@ impl OpenReach {
         identity: &Identity,
         reflected: &Reflected,
         catch_up: &mut CatchUp,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) -> Result<(), Refusal> {
         if let Some(TotalsAt { edge, lineage, .. }) = self.token.totals {
@@ -180,28 +180,28 @@ impl OpenReach {
                 self.token.more.totals_revision.unwrap_or(unknown),
                 identity,
                 catch_up,
-                parts,
+                state,
             )?;
         }
         if let Some(edits) = &self.token.more.edits {
-            self.reach_edits(edits, identity, catch_up, parts)?;
+            self.reach_edits(edits, identity, catch_up, state)?;
             self.token.more.edits = None;
         }
-        let is_unreflected = |it: &BatchId| !reflected.0.contains(it) && !has_counted(*it, parts);
+        let is_unreflected = |it: &BatchId| !reflected.0.contains(it) && !has_counted(*it, state);
         if let Some(batch) = self.token.more.batch.map(BatchId::from).filter(is_unreflected) {
             if self.ask_at <= io.now {
                 self.ask_at = io.now + DETOUR_MS;
-                let keepers = parts.ledgers.keepers_to_try(batch.ledger, io).into_iter();
+                let keepers = state.ledgers.keepers_to_try(batch.ledger, io).into_iter();
                 for keeper in keepers.filter(|&keeper| keeper != identity.seat) {
-                    io.send(keeper, Message::WantCounted(batch, parts.tree.describe(keeper)));
+                    io.send(keeper, Message::WantCounted(batch, state.tree.describe(keeper)));
                 }
             }
             return Err(Refusal::BehindToken);
         }
         let ReadToken { version, seen, levels, .. } = &self.token;
-        let has_levels = levels.iter().all(|(cell, &level)| parts.tree.total(cell) >= level);
-        let has_version = *version <= parts.amendments.version.id();
-        if has_version && has_levels && parts.edits.seen().covers(seen) {
+        let has_levels = levels.iter().all(|(cell, &level)| state.tree.total(cell) >= level);
+        let has_version = *version <= state.amendments.version.id();
+        if has_version && has_levels && state.edits.seen().covers(seen) {
             Ok(())
         } else {
             Err(Refusal::BehindToken)
@@ -213,9 +213,9 @@ impl OpenReach {
         edits: &EditsAt,
         identity: &Identity,
         catch_up: &mut CatchUp,
-        parts: &Parts,
+        state: &State,
     ) -> Result<(), Refusal> {
-        let seen = parts.edits.seen();
+        let seen = state.edits.seen();
         let own_digest = match &edits.ends {
             Some(ends) if !seen.covers(ends) => return Err(Refusal::BehindToken),
             Some(ends) => {
@@ -226,7 +226,7 @@ impl OpenReach {
         };
         match edits.holder {
             _ if own_digest == edits.digest => Ok(()),
-            Some((edge, revision)) => self.hear(edge, revision, identity, catch_up, parts),
+            Some((edge, revision)) => self.hear(edge, revision, identity, catch_up, state),
             None => Err(Refusal::BehindToken),
         }
     }
@@ -238,11 +238,11 @@ impl OpenReach {
         revision: Revision,
         identity: &Identity,
         catch_up: &mut CatchUp,
-        parts: &Parts,
+        state: &State,
     ) -> Result<(), Refusal> {
         let (lineage, forebears) = if issuer == identity.seat {
-            (identity.lineage(), parts.ancestry.forebears())
-        } else if parts.amendments.charter.layout.is_retired(issuer) {
+            (identity.lineage(), state.ancestry.forebears())
+        } else if state.amendments.charter.layout.is_retired(issuer) {
             return Err(Refusal::IssuerReplaced(issuer));
         } else if let Some(heard) = catch_up.heard_since(issuer, self.since) {
             heard

@@ -15,7 +15,7 @@ use crate::{
     Updates, Upload, VersionId, WriterId,
     batch::Batch,
     download,
-    edge::{Io, Parts, ledger::Ledgers, tuning::DETOUR_MS},
+    edge::{Io, State, ledger::Ledgers, tuning::DETOUR_MS},
 };
 
 /// Each this many bytes of relayed edits cost their subject a millisecond. So the most that a device
@@ -43,11 +43,11 @@ impl OpenSync {
         caller: &Caller,
         request: SyncRequest,
         pace: &mut Pace,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) -> Result<Self, Refusal> {
         let (app, version) =
-            (&parts.amendments.safe_version.app, parts.amendments.safe_version.id());
+            (&state.amendments.safe_version.app, state.amendments.safe_version.id());
         // A device that has another version cannot know what this one has, or allows.
         for download in request.downloads.iter().filter(|_| request.version == version) {
             let relation = app.get(download.relation).ok_or(Refusal::UnknownRelation)?;
@@ -57,7 +57,7 @@ impl OpenSync {
         }
         let claimed = request.check.as_ref().map(|it| Updates::decode(&it.claims.totals));
         let claimed = claimed.transpose()?;
-        let stamp = |upload| stamp(upload, caller, parts);
+        let stamp = |upload| stamp(upload, caller, state);
         let batches = request.uploads.into_iter().map(stamp).collect::<Result<Vec<_>, _>>();
         let mut batches = batches.map_err(|refusal| match refusal {
             Refusal::MayNotWrite(_) | Refusal::OverLimit(_) if request.version > version => {
@@ -65,43 +65,43 @@ impl OpenSync {
             }
             refusal => refusal,
         })?;
-        let price = |(batch, updates): &_| Price::of_upload(&caller.role, batch, updates, parts);
+        let price = |(batch, updates): &_| Price::of_upload(&caller.role, batch, updates, state);
         let mut prices = batches.iter().map(price).collect::<Result<Vec<_>, _>>()?;
         prices.truncate(Price::count_taken(&prices));
         batches.truncate(prices.len());
-        if let Err(refusal) = pace.admit(caller, prices.iter().copied().sum(), parts, io) {
+        if let Err(refusal) = pace.admit(caller, prices.iter().copied().sum(), state, io) {
             if pace.unapproved_ms.is_none() {
                 io.note("uploads_delayed");
             }
             return Err(refusal);
         }
         let check = request.check.zip(claimed).map(|(check, claimed)| {
-            OpenCheck::start(*check, &claimed, caller, pace.debts, parts, io)
+            OpenCheck::start(*check, &claimed, caller, pace.debts, state, io)
         });
         // Batches that each stay short of an alarm may reach it together. With no download, more follow.
         let is_sole = batches.len() == 1 && !request.downloads.is_empty();
         let is_sole = is_sole && request.unreflected.is_empty();
         let reflection = if is_sole { Reflection::Published } else { Reflection::SafeCounts };
         let is_published =
-            request.downloads.iter().all(|it| parts.edits.safe.publishes(it.relation));
+            request.downloads.iter().all(|it| state.edits.safe.publishes(it.relation));
         if !is_published {
-            parts.refresh();
+            state.views.refresh();
         }
         let (unreflected, uploads) = (&request.unreflected, batches.iter().map(|it| &it.1));
-        let publisher = is_published.then_some(&parts.edits.safe);
+        let publisher = is_published.then_some(&state.edits.safe);
         let lookups =
-            Lookup::start_all(unreflected, uploads, publisher, caller, pace.debts, parts, io);
+            Lookup::start_all(unreflected, uploads, publisher, caller, pace.debts, state, io);
         let mut relay = request.relay;
         let edits = std::mem::take(&mut relay.edits);
         if may_relay(caller, pace.debts, io.now) {
             let price_ms = edits.len().div_ceil(RELAYED_BYTES_PER_MS) as Millis;
             pace.debts.charge(Debtor::of(caller, Account::Relays), price_ms, io);
-            let restoration = parts.amendments.charter.restoration;
-            for (batch, updates) in parts.edits.on_relayed(&edits, restoration, io) {
-                parts.ledgers.take(&batch, &updates, None, &mut parts.tree, io);
+            let restoration = state.amendments.charter.restoration;
+            for (batch, updates) in state.edits.on_relayed(&edits, restoration, io) {
+                state.ledgers.take(&batch, &updates, None, &mut state.tree, io);
             }
         }
-        let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, parts, io);
+        let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, state, io);
         let deliveries = Vec::from_iter(batches.into_iter().map(start));
         Ok(Self {
             deliveries,
@@ -119,37 +119,37 @@ impl OpenSync {
     }
 
     /// A device that must go elsewhere for its lists is told at once. It will be made safe there.
-    pub fn is_ready(&self, has_lists: bool, is_starting: bool, parts: &Parts, now: Millis) -> bool {
+    pub fn is_ready(&self, has_lists: bool, is_starting: bool, state: &State, now: Millis) -> bool {
         if !has_lists && (!self.downloads.is_empty() || self.check.is_some()) {
             return true;
         }
         if is_starting && !self.downloads.is_empty() {
             return false;
         }
-        self.deliveries.iter().all(|delivery| delivery.is_published(&parts.ledgers))
+        self.deliveries.iter().all(|delivery| delivery.is_published(&state.ledgers))
             && !self.lookups.iter().any(Lookup::is_waiting)
             && self.check.as_ref().is_none_or(OpenCheck::is_ready)
-            && (self.patient_until <= now || self.coverage(parts) != Coverage::Lacking)
+            && (self.patient_until <= now || self.coverage(state) != Coverage::Lacking)
     }
 
-    fn coverage(&self, parts: &Parts) -> Coverage {
-        let (safe, RelayRequest { shown, carried, offers, .. }) = (&parts.edits.safe, &self.relay);
+    fn coverage(&self, state: &State) -> Coverage {
+        let (safe, RelayRequest { shown, carried, offers, .. }) = (&state.edits.safe, &self.relay);
         let mut lacking = shown.difference(safe.catalog().seen());
         self.downloads.iter().for_each(|download| _ = lacking.merge(&safe.lacking(download)));
         match () {
             () if lacking.is_empty() => Coverage::Whole,
             () if *offers && carried.covers(&lacking) => {
-                Coverage::Wants(lacking.joined(&parts.edits.unsettled.wanted_files(carried)))
+                Coverage::Wants(lacking.joined(&state.edits.unsettled.wanted_files(carried)))
             }
             () => Coverage::Lacking,
         }
     }
 
     /// What to say of relayed edits, beside the answers to the downloads.
-    fn relay(&self, parts: &mut Parts, io: &mut Io) -> RelayReply {
+    fn relay(&self, state: &mut State, io: &mut Io) -> RelayReply {
         let (coverage, RelayRequest { carried, room_bytes, .. }) =
-            (self.coverage(parts), &self.relay);
-        let Parts { edits, amendments, .. } = parts;
+            (self.coverage(state), &self.relay);
+        let State { edits, amendments, .. } = state;
         // Only a device that is about to be shown this edge's edits has a use for them.
         let app = &amendments.safe_version.app;
         let reads = self.downloads.iter().any(|it| app.may_read(&self.role, it.relation));
@@ -182,19 +182,19 @@ impl OpenSync {
         &self,
         has_lists: bool,
         may_be_stale: bool,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) -> Vec<Bytes> {
-        let relay = if has_lists { self.relay(parts, io) } else { RelayReply::default() };
+        let relay = if has_lists { self.relay(state, io) } else { RelayReply::default() };
         let wants_edits = matches!(relay.coverage, Coverage::Wants(_));
-        let version = &parts.amendments.safe_version;
+        let version = &state.amendments.safe_version;
         let is_news = self.version != version.id();
         let mut reply = SyncReply {
-            receipts: self.deliveries.iter().map(|d| d.device_receipt(&parts.ledgers)).collect(),
+            receipts: self.deliveries.iter().map(|d| d.device_receipt(&state.ledgers)).collect(),
             in_doubt: (0..)
                 .zip(&self.deliveries)
                 .flat_map(|(upload, delivery)| {
-                    let runs = delivery.in_doubt(&parts.ledgers);
+                    let runs = delivery.in_doubt(&state.ledgers);
                     Vec::from_iter(runs.iter().map(|run| InDoubt {
                         upload,
                         after: run.after,
@@ -202,10 +202,10 @@ impl OpenSync {
                     }))
                 })
                 .collect(),
-            homes: parts.ledgers.homes(io.links, io.now),
-            restoration: parts.amendments.charter.restoration,
-            sealed: parts.ledgers.sealed(),
-            epoch: parts.roll_call.epoch(),
+            homes: state.ledgers.homes(io.links, io.now),
+            restoration: state.amendments.charter.restoration,
+            sealed: state.ledgers.sealed(),
+            epoch: state.roll_call.epoch(),
             verdict: self.check.as_ref().filter(|_| has_lists).map(OpenCheck::verdict),
             catching_up: !has_lists,
             relay,
@@ -222,25 +222,25 @@ impl OpenSync {
             let is_served = app.has_edition(download.edition())
                 && app.may_read(&self.role, download.relation)
                 && !wants_edits
-                && !parts.edits.safe.has_diverged(download);
+                && !state.edits.safe.has_diverged(download);
             let piece = match is_served {
-                true if self.takes_packs => parts.edits.safe.answer_with_pack(download),
-                true => parts.edits.safe.answer(download),
+                true if self.takes_packs => state.edits.safe.answer_with_pack(download),
+                true => state.edits.safe.answer(download),
                 false => return Vec::new(),
             };
-            if piece.is_empty() && parts.edits.safe.large_join(download.relation).is_some() {
+            if piece.is_empty() && state.edits.safe.large_join(download.relation).is_some() {
                 reply.suspended = Some(download.relation);
             }
             piece
         };
         let pieces = downloads.map(answer).collect();
-        reply.lacks_own_updates |= has_lists && self.has_uncounted_news(parts, io);
+        reply.lacks_own_updates |= has_lists && self.has_uncounted_news(state, io);
         reply.encode(pieces)
     }
 
     /// Whether its lists may change once a keeper counts the device's own updates. No total here has a
     /// batch that no keeper has answered for. Other devices are not told so, or one could deny them all.
-    fn has_uncounted_news(&self, Parts { ledgers, edits, .. }: &Parts, io: &mut Io) -> bool {
+    fn has_uncounted_news(&self, State { ledgers, edits, .. }: &State, io: &mut Io) -> bool {
         let is_changed_by = |cell: &_, amount| {
             self.downloads.iter().any(|it| edits.safe.is_sensitive(it.relation, cell, amount))
         };
@@ -254,9 +254,9 @@ pub(super) fn may_relay(caller: &Caller, debts: &Debts, now: Millis) -> bool {
     excess_ms(debts, Debtor::of(caller, Account::Relays), now) == 0
 }
 
-fn stamp(upload: Upload, caller: &Caller, parts: &Parts) -> Result<(Batch, Updates), Refusal> {
+fn stamp(upload: Upload, caller: &Caller, state: &State) -> Result<(Batch, Updates), Refusal> {
     let Upload { ledger, nonce, base, updates: body } = upload;
-    let (app, ledgers) = (&parts.edits.vocabulary, &parts.ledgers);
+    let (app, ledgers) = (&state.edits.vocabulary, &state.ledgers);
     if !ledgers.has_room_for(ledger) {
         return Err(Refusal::UnknownLedger(ledger));
     }

@@ -21,7 +21,8 @@ use crate::{
     device::DeviceError,
     download::abridge,
     edge::{
-        Io, Parts,
+        Io, State,
+        durability::{is_awaited, would_recover},
         edits::entwine,
         identity::Identity,
         links::{Links, Written},
@@ -67,20 +68,20 @@ pub(super) fn stamp(
     commit: Commit,
     identity: &mut Identity,
     pace: &mut Pace,
-    parts: &mut Parts,
+    state: &mut State,
     io: &mut Io,
 ) -> Result<Stamp, Refusal> {
     let mut levels = BTreeMap::new();
-    let (edits, updates) = sort(caller, writes, identity.catching_up, &mut levels, parts)?;
+    let (edits, updates) = sort(caller, writes, identity.catching_up, &mut levels, state)?;
     // A refused write must use up no dots.
     let mut author = identity.author.clone();
-    let app = parts.edits.latest.app().digest();
-    let (seen, rests_on) = (parts.edits.seen().clone(), DotSet::default());
+    let app = state.edits.latest.app().digest();
+    let (seen, rests_on) = (state.edits.seen().clone(), DotSet::default());
     let mut stamp =
         Stamp { app, edit: None, batch: None, seen, rests_on, levels, priors: Priors::default() };
     if !edits.is_empty() {
         let may_travel = commit == Commit::PerhapsLater || !updates.is_empty();
-        let prepared = parts.edits.prepare(&mut author, &edits, may_travel)?;
+        let prepared = state.edits.prepare(&mut author, &edits, may_travel)?;
         (stamp.edit, stamp.rests_on) = (Some(prepared.encoding), prepared.rests_on);
     }
     if !updates.is_empty() {
@@ -88,24 +89,24 @@ pub(super) fn stamp(
         if packed.len() < updates.len() {
             return Err(Refusal::TooLarge);
         }
-        packed.check(parts.edits.latest.app(), &caller.role)?;
+        packed.check(state.edits.latest.app(), &caller.role)?;
         let body = packed.encode();
         // Without the padding, the price would tell a writer the lengths in a set.
         let bytes = body.len() + packed.padding();
-        if let Some(price) = Price::of_updates(&caller.role, &packed, bytes, 0, parts)? {
+        if let Some(price) = Price::of_updates(&caller.role, &packed, bytes, 0, state)? {
             let price = if commit == Commit::Now { price } else { price + Price::WRITER };
-            pace.admit(caller, price, parts, io)?;
+            pace.admit(caller, price, state, io)?;
         }
-        let home = parts.ledgers.own_home(identity.stream.home);
-        let home = parts.ledgers.clear_of_lost_totals(home, &packed, &mut parts.tree);
+        let home = state.ledgers.own_home(identity.stream.home);
+        let home = state.ledgers.clear_of_lost_totals(home, &packed, &mut state.tree);
         let (writer, base) = (identity.stream_to(home), identity.stream.mark);
         identity.stream.mark = packed.end(base);
         let batch = Batch::stamp(home, writer, base, &packed, body)?;
         if commit == Commit::PerhapsLater {
-            let epoch = restoration(parts);
+            let epoch = restoration(state);
             stamp.priors =
-                Priors::take(home, &packed, epoch, &mut parts.ledgers, &mut parts.tree, io.disk);
-            parts.own_adds.note_prepared(batch.id, &packed, &parts.tree);
+                Priors::take(home, &packed, epoch, &mut state.ledgers, &mut state.tree, io.disk);
+            state.own_adds.note_prepared(batch.id, &packed, &state.tree);
         }
         stamp.batch = Some(batch.into());
     }
@@ -118,19 +119,19 @@ pub(super) fn stamp(
 }
 
 /// The epoch in which a stamp's priors hold.
-fn restoration(parts: &Parts) -> Epoch {
-    Epoch(parts.amendments.charter.restoration)
+fn restoration(state: &State) -> Epoch {
+    Epoch(state.amendments.charter.restoration)
 }
 
-/// Checks the caller's rights, and parts the edits from the updates.
+/// Checks the caller's rights, and separates the edits from the updates.
 fn sort(
     caller: &Caller,
     writes: Vec<Write>,
     catching_up: bool,
     levels: &mut BTreeMap<Cell, u64>,
-    parts: &Parts,
+    state: &State,
 ) -> Result<(Vec<Edit>, Vec<Update>), Refusal> {
-    let app = parts.edits.latest.app();
+    let app = state.edits.latest.app();
     let (mut edits, mut updates) = (Vec::new(), Vec::new());
     for write in writes {
         let variable = match &write {
@@ -147,7 +148,7 @@ fn sort(
         match write {
             Write::Table(edit) => edits.push(edit),
             Write::Tally(tally, key, op) => {
-                updates.push(update(caller, tally, key, op, levels, parts)?)
+                updates.push(update(caller, tally, key, op, levels, state)?)
             }
         }
     }
@@ -173,21 +174,21 @@ fn update(
     key: Key,
     op: TallyOp,
     levels: &mut BTreeMap<Cell, u64>,
-    parts: &Parts,
+    state: &State,
 ) -> Result<Update, Refusal> {
-    let relation = &parts.edits.latest.app()[tally];
+    let relation = &state.edits.latest.app()[tally];
     let kind = relation.tally_kind().ok_or(Refusal::UnknownCell)?;
     let cell = |lane| Cell { tally, lane, key: key.clone() };
     let mut known = |lane| match kind.accepts(lane, 0) {
-        true => *levels.entry(cell(lane)).or_insert_with_key(|cell| parts.tree.total(cell)),
+        true => *levels.entry(cell(lane)).or_insert_with_key(|cell| state.tree.total(cell)),
         false => 0,
     };
     let level = Level { up: known(Lane::Up), down: known(Lane::Down) };
     let refusal = |error| Refusal::Invalid(format!("`{}`: {error}", relation.name));
     let (lane, amount) = kind.amount(op, level).map_err(refusal)?;
     // A refusal must not tell the total to a role that may not read it, so for those it is rounded up.
-    let may_read = parts.edits.latest.app().may_read(&caller.role, tally);
-    let rounding = if may_read { 0 } else { !parts.tree.total(&cell(lane)) & (u64::MAX >> 2) };
+    let may_read = state.edits.latest.app().may_read(&caller.role, tally);
+    let rounding = if may_read { 0 } else { !state.tree.total(&cell(lane)) & (u64::MAX >> 2) };
     if !kind.has_room(level.lane(lane).saturating_add(rounding), amount) {
         return Err(Refusal::Invalid(DeviceError::CounterFull(relation.name.clone()).to_string()));
     }
@@ -200,17 +201,17 @@ impl OpenWrite {
         mut stamp: Stamp,
         commit: Commit,
         wanted: Durability,
-        parts: &mut Parts,
+        state: &mut State,
         io: &mut Io,
     ) -> Result<Self, Refusal> {
-        if !parts.amendments.charter.versions.has(stamp.app) {
+        if !state.amendments.charter.versions.has(stamp.app) {
             return Err(Refusal::BehindStamp);
         }
-        if let Some(batch) = stamp.batch.as_ref().filter(|it| parts.ledgers.is_sealed(it.id.ledger))
+        if let Some(batch) = stamp.batch.as_ref().filter(|it| state.ledgers.is_sealed(it.id.ledger))
         {
             return Err(Refusal::Sealed(batch.id.ledger));
         }
-        let edit = stamp.edit.as_ref().map(|bytes| parts.edits.decode(bytes)).transpose()?;
+        let edit = stamp.edit.as_ref().map(|bytes| state.edits.decode(bytes)).transpose()?;
         let updates = stamp.batch.as_deref().map(Batch::updates).transpose()?.unwrap_or_default();
         let with_earlier = |edit: &Catalog| DotSet::join_all([edit.seen(), &stamp.rests_on]);
         let dots = edit.as_ref().map(with_earlier).unwrap_or_default();
@@ -220,17 +221,17 @@ impl OpenWrite {
                 Some(batch) => entwine(batch, &bytes, &stamp.rests_on),
                 None => bytes,
             };
-            parts.edits.commit(edit, bytes, &stamp.rests_on, io);
+            state.edits.commit(edit, bytes, &stamp.rests_on, io);
         }
         // A stamp of storage version 6 or earlier names the cluster's disks in place of its restoration.
-        let priors = stamp.priors.within([restoration(parts), parts.roll_call.disks()]);
+        let priors = stamp.priors.within([restoration(state), state.roll_call.disks()]);
         let priors = (commit == Commit::PerhapsLater).then_some(&priors);
         let add = (stamp.batch.as_ref())
-            .and_then(|batch| parts.own_adds.begin(batch.id, &updates, priors, &mut parts.tree));
+            .and_then(|batch| state.own_adds.begin(batch.id, &updates, priors, &mut state.tree));
         let delivery = stamp
             .batch
-            .map(|batch| Delivery::start(*batch, &updates, Reflection::Counts, parts, io));
-        let batches_before = if delivery.is_some() { parts.ledgers.progress().0 } else { 0 };
+            .map(|batch| Delivery::start(*batch, &updates, Reflection::Counts, state, io));
+        let batches_before = if delivery.is_some() { state.ledgers.progress().0 } else { 0 };
         let Stamp { seen, levels, .. } = stamp;
         let seen = seen.joined(&own_dots);
         Ok(Self {
@@ -250,72 +251,73 @@ impl OpenWrite {
     }
 
     /// Has reads here see its updates, once a keeper has answered or the first has had its time.
-    pub fn poll(&mut self, gives_up: bool, parts: &mut Parts, io: &mut Io) {
+    pub fn poll(&mut self, gives_up: bool, state: &mut State, io: &mut Io) {
         let Some(delivery) = &self.delivery else { return };
-        let is_unanswered = delivery.is_unanswered(&parts.ledgers);
+        let is_unanswered = delivery.is_unanswered(&state.ledgers);
         let is_due = gives_up || self.retry_at <= io.now;
         if let Some(add) = self.add.take_if(|_| is_due || delivery.is_reflected()) {
-            let Parts { own_adds, ledgers, tree, .. } = parts;
+            let State { own_adds, ledgers, tree, .. } = state;
             self.unsafe_levels = add.levels(tree);
             self.slots = own_adds.show(add, !is_unanswered, ledgers, tree, io);
         }
         // Devices are sent these by the time that the client is told "safe", whatever later writes wait for.
-        if !self.unsafe_levels.is_empty() && self.durability(parts, io.links) == Durability::Safe {
+        if !self.unsafe_levels.is_empty() && self.durability(state, io.links) == Durability::Safe {
             for (slot, level) in std::mem::take(&mut self.unsafe_levels) {
-                parts.tree.release_level(slot, level, io.disk);
+                state.tree.release_level(slot, level, io.disk);
             }
         }
-        if is_due && self.wanted == Durability::Safe && !self.would_show_again(parts, io.links) {
-            self.send_bounds(delivery.id, parts, io);
+        if is_due && self.wanted == Durability::Safe && !self.would_show_again(state, io.links) {
+            self.send_bounds(delivery.id, state, io);
         }
     }
 
     /// Whether this edge would show its updates again after losing its disk. Only a keeper counts a
     /// batch, so without one it takes an edge that has stored how this one shows it.
-    fn would_show_again(&self, parts: &Parts, links: &Links) -> bool {
-        let mut unanswered = self.delivery.iter().filter(|it| it.is_unanswered(&parts.ledgers));
+    fn would_show_again(&self, state: &State, links: &Links) -> bool {
+        let mut unanswered = self.delivery.iter().filter(|it| it.is_unanswered(&state.ledgers));
         unanswered
-            .all(|it| links.confirmations.any_totals(it.id, |edge| parts.is_awaited(edge, links)))
+            .all(|it| links.confirmations.any_totals(it.id, |edge| is_awaited(edge, state, links)))
     }
 
     /// Sends that to the next edge which this one would wait for, at best one that has the batch.
-    fn send_bounds(&mut self, id: BatchId, parts: &mut Parts, io: &mut Io) {
-        let is_fit =
-            |&edge: &EdgeId| parts.is_awaited(edge, io.links) && !io.links.is_clogged(edge, io.now);
+    fn send_bounds(&mut self, id: BatchId, state: &mut State, io: &mut Io) {
+        let is_fit = |&edge: &EdgeId| {
+            is_awaited(edge, state, io.links) && !io.links.is_clogged(edge, io.now)
+        };
         let mut members = Vec::from_iter(io.links.alive(io.now).filter(is_fit));
         members
             .sort_by_key(|&edge| !io.links.confirmations.any(Written::Batch(id), |it| it == edge));
         // A client is not told "safe" before the batch has a second copy anyway.
         if let Some(&member) = members.iter().cycle().nth(self.tries)
-            && !parts.ledgers.is_lone(id)
+            && !state.ledgers.is_lone(id)
         {
-            let bounds = Bounds::of_add(id.ledger, &self.slots, &parts.ledgers, &mut parts.tree);
+            let bounds = Bounds::of_add(id.ledger, &self.slots, &state.ledgers, &mut state.tree);
             io.links.send_totals(member, Message::KeepBounds(id, bounds));
             (self.retry_at, self.tries) = (io.now + DETOUR_MS, self.tries + 1);
         }
     }
 
-    fn durability(&self, parts: &Parts, links: &Links) -> Durability {
-        let are_batches_safe = self.batches_before <= parts.ledgers.progress().1
-            && self.delivery.iter().all(|delivery| delivery.is_safe_alone(&parts.ledgers))
-            && self.would_show_again(parts, links);
-        let are_edits_safe = parts.edits.is_safe(&self.dots)
-            && parts.would_recover(Written::Edits(&self.dots), links);
+    fn durability(&self, state: &State, links: &Links) -> Durability {
+        let are_batches_safe = self.batches_before <= state.ledgers.progress().1
+            && self.delivery.iter().all(|delivery| delivery.is_safe_alone(&state.ledgers))
+            && self.would_show_again(state, links);
+        let are_edits_safe = state.edits.is_safe(&self.dots)
+            && would_recover(Written::Edits(&self.dots), state, links);
         match are_edits_safe && are_batches_safe {
             true => Durability::Safe,
             false => Durability::Saved,
         }
     }
 
-    pub fn is_ready(&self, parts: &Parts, links: &Links) -> bool {
+    pub fn is_ready(&self, state: &State, links: &Links) -> bool {
         self.delivery.iter().all(Delivery::is_reflected)
-            && parts.edits.seen().covers(&self.own_dots)
-            && self.durability(parts, links) >= self.wanted
+            && state.edits.seen().covers(&self.own_dots)
+            && self.durability(state, links) >= self.wanted
     }
 
-    pub fn finish(&self, identity: &Identity, parts: &mut Parts, links: &Links) -> Response {
+    pub fn finish(&self, identity: &Identity, state: &mut State, links: &Links) -> Response {
         let batch = self.delivery.as_ref().map(|delivery| delivery.id);
-        let token = reach::of_write(&self.seen, &self.levels, batch, identity, parts);
-        Response::Written(self.durability(parts, links), token)
+        let token = reach::of_write(&self.seen, &self.levels, batch, identity, state);
+        Response::Written(self.durability(state, links), token)
     }
 }

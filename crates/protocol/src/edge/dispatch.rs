@@ -1,0 +1,275 @@
+//! A message from another edge: whether to believe it, and which part of the edge takes it.
+
+use bytes::Bytes;
+
+use super::{
+    Edge, Io, Millis, State, catch_up, clients,
+    message::{Answer, Envelope, Message, Topic},
+};
+use crate::{Charter, EdgeId, Storage, WireError, wire};
+
+impl Edge {
+    /// Takes a message from another edge, which the shell has authenticated.
+    pub fn handle_message(
+        &mut self,
+        now: Millis,
+        disk: &mut dyn Storage,
+        from: EdgeId,
+        message: Bytes,
+    ) {
+        if self.is_replaced() {
+            return;
+        }
+        let handled = wire::decode(&message).and_then(|envelope: Envelope| {
+            *match envelope.message.is_batches() {
+                true => &mut self.counts.batch_bytes_in,
+                false => &mut self.counts.gossip_bytes_in,
+            } += message.len() as u64;
+            if let Message::Hello(hello) = &envelope.message {
+                self.note_progress(from, hello, now);
+            }
+            if self.outage.is_on() {
+                return Ok(());
+            }
+            if !self.understands(&envelope) && !matches!(envelope.message, Message::Hello(_)) {
+                self.early.keep(self.links.era(), from, message.clone(), now);
+            }
+            if from != self.identity.seat {
+                self.links.hear_places(from, &envelope, message.len(), now);
+                self.dispatch(now, disk, from, envelope)
+            } else {
+                Err(WireError::Malformed)
+            }
+        });
+        if handled.and(self.commit_enclosed_edits(now, disk)).is_err() {
+            *self.counts.events.entry("messages_malformed").or_default() += 1;
+        }
+    }
+
+    /// Commits the edits of the batches that a message has brought, in the transaction that stores those.
+    fn commit_enclosed_edits(
+        &mut self,
+        now: Millis,
+        disk: &mut dyn Storage,
+    ) -> Result<(), WireError> {
+        let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
+        let enclosed = self.state.ledgers.take_enclosed_edits();
+        enclosed.iter().try_for_each(|edits| self.state.edits.commit_enclosed(edits, io))
+    }
+
+    /// Tells it that the message which comes next has waited this long in its shell.
+    pub fn note_delay(&mut self, now: Millis, waited_ms: Millis) {
+        self.lag.note_delay(waited_ms, now);
+    }
+
+    fn dispatch(
+        &mut self,
+        now: Millis,
+        disk: &mut dyn Storage,
+        from: EdgeId,
+        envelope: Envelope,
+    ) -> Result<(), WireError> {
+        if let Message::WantHello = envelope.message {
+            // Its sender takes nothing, so it must go on counting as silent.
+            self.say_hello(from, false, now);
+            return Ok(());
+        }
+        let is_new_session = self.links.hear(from, envelope.run, now);
+        self.lag.note_message(from, is_new_session, now);
+        if is_new_session {
+            self.state.ledgers.on_new_session(from, now);
+            let held = self.links.confirmations.held_by(from);
+            self.state.ledgers.recopy(self.links.confirmations.forget(from), now);
+            let io = &Io { now, disk, links: &mut self.links, counts: &mut self.counts };
+            self.state.ledgers.forget_holder(from, held, io);
+            self.state.quorum.on_new_session(from);
+            self.heirs.on_new_session(from);
+            self.state.edits.deferred.forget_heir(from);
+        }
+        // A run that has ended may have lost its disk, and its successor may have caught up since.
+        // To believe it would call an edit safe that has one copy.
+        let may_be_dead = self.links.may_be_dead(from);
+        let is_refused = may_be_dead && envelope.message.speaks_for_a_disk();
+        let is_hello = matches!(envelope.message, Message::Hello(_));
+        if is_refused || may_be_dead && (is_new_session || is_hello) {
+            self.links.send(from, Message::Challenge(self.links.session(from)), now);
+        }
+        if is_refused {
+            *self.counts.events.entry("messages_of_unproven_runs").or_default() += 1;
+            return Ok(());
+        }
+        if let Message::Charter(charter) | Message::Answer(Answer { charter: Some(charter), .. }) =
+            &envelope.message
+        {
+            self.hear_charter(charter, now, disk);
+        }
+        // An edge of this era has stored the same versions.
+        if envelope.era == self.links.era() && !may_be_dead {
+            self.confirm_version(disk);
+        }
+        let is_understood = self.understands(&envelope);
+        let Envelope { message, resting, .. } = envelope;
+        // What an earlier run had may have gone with its disk. And a retired edge takes no batch.
+        if resting.as_ref().is_some_and(|it| it.run != self.links.run() || self.is_retired()) {
+            *self.counts.events.entry("totals_without_their_batches_dropped").or_default() += 1;
+            return Ok(());
+        }
+        if !is_understood {
+            self.on_other_era(from, &message, now, disk);
+            return Ok(());
+        }
+        let (is_retired, heirs_needed) = (self.is_retired(), self.heirs_needed());
+        if is_retired && !self.screen(from, &message) {
+            return Ok(());
+        }
+        self.catch_up.gathered.set_disks(self.state.roll_call.disks());
+        let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
+        let State { amendments, edits, ledgers, tree, own_adds, roll_call, quorum, .. } =
+            &mut self.state;
+        if let Some(resting) = resting {
+            ledgers.bear_totals(from, &resting.enclosed, tree, io)?;
+        }
+        match message {
+            Message::Hello(hello) => {
+                let is_first = io.links.hear_hello(from, &hello, now);
+                self.lag.note_hello(hello.progress, now);
+                amendments.on_digest(from, hello.charter_digest, io);
+                if !may_be_dead {
+                    edits.on_hello(from, hello.edits_digest, is_first, io);
+                }
+                edits.unsettled.on_hello(from, hello.calm);
+                roll_call.on_stage(from, hello.roll_call, io.disk);
+                self.reports.on_hello(from, &hello, tree, io);
+                self.silences.on_hello(from, &hello.silent);
+                // Such an edge may count this edge's copies as safe.
+                let is_needed = hello.counts_on_you && hello.hears_you && !is_retired;
+                if is_needed && hello.is_caught_up && !quorum.vouches_for(from) {
+                    self.catch_up.request(from);
+                }
+                let gathered = &self.catch_up.gathered;
+                if gathered.digest().is_some_and(|it| Some(it) != hello.gathered_digest) {
+                    io.send(from, Message::Gathered(gathered.clone()));
+                }
+                if is_first || !hello.hears_you {
+                    self.neighbours.choose(&self.links, now);
+                    self.say_hello(from, self.neighbours.needed().contains(&from), now);
+                }
+            }
+            Message::WantCharter => {
+                io.send(from, Message::Charter(Charter::clone(&amendments.charter).into()))
+            }
+            Message::News(dots) => {
+                self.lag.note_news(from, &dots, now);
+                edits.on_news(from, &dots, io);
+            }
+            Message::Want(_) if io.links.is_sending(from, Topic::Edits) => {}
+            Message::Want(dots) => {
+                let answer = edits.answer_want(from, &dots, io);
+                ledgers.send_edits(from, answer, io);
+            }
+            Message::Edits { edits: deltas, earlier } => {
+                edits.on_edits(from, deltas, earlier, io)?
+            }
+            Message::Stamps(stamps) => {
+                let names = stamps.iter().map(|stamp| stamp.name).collect();
+                for stamp in stamps {
+                    let batch = edits.batch_of(&stamp.edit)?;
+                    edits.commit_passed_on(stamp.edit, &stamp.lacking, io)?;
+                    if let Some((batch, updates)) = batch {
+                        ledgers.take(&batch, &updates, None, tree, io);
+                    }
+                }
+                io.send(from, Message::StampsKept(names));
+            }
+            Message::StampsKept(names) => {
+                edits.deferred.note_taken_over(from, &names, heirs_needed, io.disk)
+            }
+            Message::Unlogged => self.catch_up.request(from),
+            Message::Offer(session, offers) => {
+                if ledgers.lacks_any(&offers) {
+                    self.lag.note_missed_batch(now);
+                }
+                ledgers.on_offer(from, session, offers, tree, io);
+            }
+            Message::Have(session, holdings) => ledgers.on_have(from, session, holdings, tree, io),
+            Message::Pact(ledger, word) => ledgers.on_word(from, ledger, word, tree, io),
+            Message::Marks(ledger, word) => ledgers.on_marks_word(from, ledger, word, tree, io),
+            Message::Excesses(ledger, totals) => {
+                ledgers.on_excesses(from, ledger, &totals, tree, io)
+            }
+            Message::Evidence(ledger, account) => ledgers.on_evidence(from, ledger, &account, tree),
+            Message::Report(report) => self.reports.on_report(from, &report, tree, io),
+            Message::Compare(_) if io.links.is_sending(from, Topic::Totals) => {}
+            Message::Compare(theirs) => {
+                io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))
+            }
+            Message::Totals(totals) => {
+                tree.hear(&totals, io.disk);
+                ledgers.note_totals_compared();
+            }
+            Message::WantCounted(batch, theirs) => {
+                clients::reach::on_want_counted(from, batch, &theirs, &mut self.state, io)
+            }
+            Message::Counted(batch, totals) => {
+                tree.hear(&totals, io.disk);
+                self.clients.reflected.note(batch);
+            }
+            Message::KeepTotals(batch, node, totals) => {
+                tree.hear(&[(node, totals)], io.disk);
+                io.send(from, Message::TotalsKept(batch));
+            }
+            Message::KeepBounds(batch, bounds) => {
+                own_adds.hear(&bounds, ledgers, tree, io);
+                if tree.has_overlay() && ledgers.holds(batch) {
+                    ledgers.note_overlaid(batch, false, io);
+                }
+                io.send(from, Message::TotalsKept(batch));
+            }
+            Message::TotalsKept(batch) => io.links.confirmations.note_totals(from, batch),
+            Message::Summary(ledger, page) => ledgers.on_summary(from, ledger, page, io),
+            Message::SummaryKept { ledger, position, is_kept } => {
+                ledgers.on_summary_kept(ledger, position, is_kept, io)
+            }
+            Message::Ask(ask) => {
+                self.catch_up.on_ask(from, &ask, io);
+                let credit = self.catch_up.credit(&self.identity, &self.neighbours, ledgers);
+                catch_up::answer(from, &ask, &self.identity, credit, &mut self.state, io)
+            }
+            Message::Absences(absences, before) => {
+                quorum.on_absences(from, absences, (&before, edits.seen()), io)
+            }
+            Message::Noted(absences) => quorum.on_noted(from, absences, io),
+            Message::Gathered(theirs) => {
+                self.catch_up.gathered.on_gathered(self.identity.seat, theirs, edits.seen())
+            }
+            Message::Growth(word) => self.clients.on_growth_word(from, word, io),
+            Message::Lookup(lookup) => self.clients.on_lookup(from, lookup, &mut self.state, io),
+            Message::WantHello | Message::Charter(_) => {}
+            Message::Challenge(session) => io.send(from, Message::Echo(session)),
+            Message::Echo(session) => io.links.hear_echo(from, session),
+            Message::Answer(answer) => {
+                self.catch_up.on_answer(from, answer, &mut self.state, io)?
+            }
+            Message::Page { nonce, page, has_answer } => {
+                self.catch_up.on_page(from, nonce, page, has_answer, &mut self.state, io)?
+            }
+            Message::Lineages { lineages, is_reply } => {
+                roll_call.on_lineages(from, &lineages, is_reply, io)
+            }
+            Message::RollCall(stage) => roll_call.on_stage(from, stage, io.disk),
+            Message::Arrived(arrived) => io.links.on_arrived(from, arrived),
+            Message::Piece(piece) => {
+                if let Some(whole) = io.links.on_piece(from, piece, now) {
+                    io.note("parcels_received");
+                    let envelope: Envelope = wire::decode(&whole)?;
+                    let is_offer = matches!(envelope.message, Message::Offer(..));
+                    if envelope.message.topic().is_none() && !is_offer {
+                        return Err(WireError::Malformed);
+                    }
+                    self.dispatch(now, disk, from, envelope)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

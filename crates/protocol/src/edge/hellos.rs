@@ -1,0 +1,51 @@
+//! What an edge tells each neighbour once a round: that it lives, and digests of what it holds.
+
+use super::{
+    Edge, Millis,
+    message::{Hello, Message},
+    tuning::{ROUND_MS, SILENCE_MS},
+};
+use crate::EdgeId;
+
+impl Edge {
+    pub(super) fn say_hello(&mut self, to: EdgeId, needs_you: bool, now: Millis) {
+        let progress = self.progress();
+        let tree = &mut self.state.tree;
+        let reporters = self.neighbours.reporters(&tree.shape, &self.links, now);
+        let nodes: Vec<_> =
+            reporters.filter(|&(_, edge)| edge == to).map(|(node, _)| node).collect();
+        let session = self.links.session(to);
+        let hello = Hello {
+            needs_you,
+            hears_you: self.links.is_heard(to, now),
+            counts_on_you: self.neighbours.members.contains(&to),
+            charter_digest: self.state.amendments.digest,
+            edits_digest: self.state.edits.digest(),
+            totals_digest: self.reports.digest(to, tree, now).map(u64::to_le_bytes),
+            roll_call: self.state.roll_call.stage(),
+            watches: nodes
+                .into_iter()
+                .map(|node| self.reports.watch(node, session, tree, now))
+                .collect(),
+            progress,
+            is_caught_up: !self.identity.catching_up,
+            gathered_digest: self.catch_up.gathered.digest(),
+            silent: self.silences.report(),
+            calm: self.state.edits.unsettled.calm(),
+        };
+        self.links.send(to, Message::Hello(hello), now);
+    }
+
+    pub(super) fn say_hellos(&mut self, now: Millis) {
+        self.hello_at = now + ROUND_MS;
+        let has_just_started = now < self.opened_at + SILENCE_MS;
+        self.silences.on_round(has_just_started, &self.neighbours, &self.links, now);
+        self.neighbours.choose(&self.links, now);
+        let mut needed = self.neighbours.needed();
+        needed.extend(self.neighbours.probes());
+        needed.extend(self.neighbours.handing_over.iter().filter(|_| self.identity.catching_up));
+        for peer in &needed | &self.links.needing_us(now).collect() {
+            self.say_hello(peer, needed.contains(&peer), now);
+        }
+    }
+}

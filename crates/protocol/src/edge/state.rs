@@ -1,0 +1,42 @@
+//! What an edge holds of the cluster's data. Clients, and peers that catch up, read and write it.
+
+use super::{
+    amendments::Amendments,
+    ancestry::{Ancestry, Extent, Revision},
+    edits::Edits,
+    ledger::Ledgers,
+    own_adds::OwnAdds,
+    quorum::Quorum,
+    roll_call::RollCall,
+    tree::Tree,
+    views::Views,
+};
+
+/// Each field owns its rules and its records on disk. [`turn`](super::turn) says in what order they run.
+pub(super) struct State {
+    // An impression is counted by a ledger, summed by the tree, and shown in the views.
+    pub ledgers: Ledgers,
+    pub tree: Tree,
+    pub own_adds: OwnAdds,
+    pub views: Views,
+    /// The tables, and the replicas whose views readers and devices see.
+    pub edits: Edits,
+    // Who is in the cluster, and whose disks count.
+    pub amendments: Amendments,
+    pub roll_call: RollCall,
+    pub quorum: Quorum,
+    pub ancestry: Ancestry,
+}
+
+impl State {
+    /// How much reads see now. It only grows.
+    pub fn extent(&self) -> Extent {
+        let totals = self.tree.sum() + u128::from(self.tree.overlay_changes());
+        Extent { edits: self.edits.logged_count(), totals }
+    }
+
+    /// Names all that reads see now.
+    pub fn revision(&self) -> Revision {
+        self.ancestry.revision(self.extent())
+    }
+}

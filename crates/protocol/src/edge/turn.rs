@@ -1,0 +1,239 @@
+//! One turn of an edge, as named phases. The shell commits after it, and then acts on its outputs.
+
+use super::{
+    Counts, Edge, Io, Links, Millis, Output, State,
+    clients::Footing,
+    outage::Progress,
+    tuning::{POLL_MS, SILENCE_MS},
+};
+use crate::Storage;
+
+/// What the phases of one turn share.
+struct Turn<'a> {
+    now: Millis,
+    disk: &'a mut dyn Storage,
+    /// Gossip and other chores are done once a round, in its first turn.
+    is_new_round: bool,
+}
+
+impl Edge {
+    /// Does what is due, and returns what the shell must do after it has committed.
+    pub fn flush(&mut self, now: Millis, disk: &mut dyn Storage) -> Vec<Output> {
+        if self.outage.is_on() {
+            return self.flush_in_outage(now, disk);
+        }
+        self.lag.note_delay(now.saturating_sub(self.next_timer), now);
+        for (from, message) in self.early.take(self.links.era(), now) {
+            self.handle_message(now, disk, from, message);
+        }
+        let turn = &mut Turn { now, disk, is_new_round: self.hello_at <= now };
+
+        self.keep_membership(turn);
+        // Asked before the round merges what peers have reported, which the views do not show yet.
+        let has_missed_writes = self.is_behind();
+        self.begin_round(turn);
+        self.recover(turn);
+        self.advance_requests(turn);
+        self.replicate(turn);
+        let changed = self.derive(turn);
+        self.gossip(turn);
+        let replies = self.reply(has_missed_writes, turn);
+        self.ask_peers(turn);
+        self.save_shown(turn);
+
+        let packs = self.state.edits.safe.take_packs().into_iter();
+        let packs = packs.map(|(id, bytes)| Output::Pack { id, bytes });
+        self.next_timer = self.next_turn(now);
+        let messages = self.links.flush(now).into_iter().filter(|_| !self.is_replaced());
+        messages.chain(changed).chain(packs).chain(replies).collect()
+    }
+
+    /// When to [`flush`](Self::flush) next, if nothing arrives before then.
+    pub fn next_timer(&self) -> Millis {
+        self.next_timer
+    }
+
+    /// Greets its neighbours, and acts on what it knows of its own place in the cluster.
+    fn keep_membership(&mut self, &mut Turn { now, ref mut disk, is_new_round }: &mut Turn) {
+        if is_new_round {
+            self.links.on_round(self.lag.note_round(), now);
+            let io = &mut Io { now, disk: *disk, links: &mut self.links, counts: &mut self.counts };
+            let State { edits, amendments, roll_call, .. } = &mut self.state;
+            edits.on_round(amendments, &self.neighbours, roll_call, io);
+            self.say_hellos(now);
+            self.hand_over_stamps(now, *disk);
+        }
+        self.regain_vote(now, *disk);
+        if self.charter().layout.is_alone(self.identity.seat) && !self.identity.catching_up {
+            self.confirm_version(*disk);
+        }
+        self.mind_outage(now);
+    }
+
+    /// Merges what other edges have reported, to be shown and reported in turn.
+    fn begin_round(&mut self, turn: &mut Turn) {
+        if !turn.is_new_round {
+            return;
+        }
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        let State { ledgers, tree, own_adds, views, edits, .. } = &mut self.state;
+        tree.settle(io.disk);
+        own_adds.on_round(ledgers, tree, io);
+        ledgers.save_copies(io.disk);
+        edits.news.on_round();
+        edits.safe.on_round();
+        views.on_round();
+        ledgers.merge_lone(|it| self.identity.writes_as(it), tree, io);
+    }
+
+    /// Ends catching up once every awaited edge has answered, and keeps the quorum that says who is awaited.
+    fn recover(&mut self, turn: &mut Turn) {
+        let keeps_quorum = turn.is_new_round && !self.is_retired();
+        let Self { identity, state, neighbours, catch_up, .. } = self;
+        let is_new_round = turn.is_new_round;
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        // A subtree whose preferred edge is left out may have others that answer.
+        if is_new_round && catch_up.on_round(io) && identity.catching_up {
+            neighbours.probe_afresh();
+        }
+        catch_up.gathered.set_disks(state.roll_call.disks());
+        if identity.catching_up && catch_up.is_complete(identity, neighbours, &state.ledgers, io) {
+            identity.catching_up = false;
+            // The first edge in a seat has forgotten no vote.
+            identity.may_vote |= std::mem::take(&mut catch_up.is_founding);
+            state.views.refresh();
+            identity.save(io.disk);
+        }
+        if !identity.catching_up {
+            state.quorum.resume(|mate| catch_up.absences_at(mate), io);
+        }
+        if keeps_quorum {
+            let held = (state.edits.seen(), &state.ledgers);
+            state.quorum.on_round(neighbours, &self.silences, held, io);
+        }
+    }
+
+    /// Starts requests that were held, and tells open ones what peers have confirmed.
+    fn advance_requests(&mut self, turn: &mut Turn) {
+        let has_departed = self.is_retired() || self.is_replaced();
+        let (is_cut_off, is_new_round) = (self.is_cut_off(turn.now), turn.is_new_round);
+        let Self { identity, state, catch_up, clients, .. } = self;
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        clients.resume(has_departed, identity, catch_up, state, io);
+        if is_new_round {
+            let awaited = clients.awaited_batches();
+            let is_needed = |id| state.ledgers.holds(id) || awaited.contains(&id);
+            io.links.confirmations.retain_batches(is_needed);
+        }
+        clients.poll(is_cut_off, state, io);
+    }
+
+    /// Exchanges batches with their keepers, and edits with its neighbours.
+    fn replicate(&mut self, turn: &mut Turn) {
+        let catching_up = self.identity.catching_up;
+        // The first answer brings the edits in bulk. After it, the wait for the rest may be long.
+        let fetches = (!catching_up || self.catch_up.has_an_answer()) && !self.is_retired();
+        let is_new_round = turn.is_new_round;
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        let State { ledgers, tree, edits, roll_call, .. } = &mut self.state;
+        ledgers.poll(catching_up, tree, io);
+        if fetches {
+            edits.fetch(io);
+        }
+        edits.poll(&self.neighbours, io);
+        ledgers.watch_excesses(is_new_round, roll_call, tree, io);
+    }
+
+    /// Runs new edits and totals through the views.
+    fn derive(&mut self, turn: &mut Turn) -> Option<Output> {
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        let State { ledgers, tree, own_adds, views, edits, roll_call, .. } = &mut self.state;
+        own_adds.release_levels(ledgers, tree, io.disk);
+        let changed = views.step(edits, ledgers, tree, io.now);
+        // A total may have hidden some of a device's updates. A new epoch has it check its numbers again.
+        let has_hidden = ledgers.take_has_hidden();
+        if self.surplus.poll(self.identity.catching_up, ledgers, tree) || has_hidden {
+            io.note("updates_perhaps_hidden");
+            roll_call.begin_epoch(io.disk);
+        }
+        changed
+    }
+
+    /// Reports its totals once a round, and notes how old those of others are.
+    fn gossip(&mut self, turn: &mut Turn) {
+        let Turn { now, is_new_round, .. } = *turn;
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        let State { ledgers, tree, edits, .. } = &mut self.state;
+        self.reports.poll(tree, now);
+        self.lag.poll(edits.seen(), io.links, now);
+        self.reports.ages.set_late_since(self.lag.late_since(now));
+        if is_new_round {
+            self.reports.ages.on_round(&self.neighbours, now);
+            ledgers.send_summaries(&self.neighbours, tree, io);
+            self.reports.on_round(tree, io);
+        }
+    }
+
+    /// Answers the requests that are ready, or out of time.
+    fn reply(&mut self, has_missed_writes: bool, turn: &mut Turn) -> Vec<Output> {
+        let (now, is_cut_off) = (turn.now, self.is_cut_off(turn.now));
+        let Self { identity, state, neighbours, catch_up, clients, .. } = self;
+        let is_behind = has_missed_writes || self.lag.is_behind(now);
+        let is_starting =
+            !neighbours.members.is_empty() && self.lag.is_starting(|| Progress::of(state), now);
+        let is_too_old = !is_cut_off && self.reports.ages.is_too_old(&state.tree.shape, now);
+        let footing =
+            Footing { is_cut_off, is_behind, is_starting, may_be_stale: is_starting || is_too_old };
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        clients.answer(footing, identity, catch_up, state, io)
+    }
+
+    /// Asks peers for what it lacks. This follows the replies, since a waiting read may need it too.
+    fn ask_peers(&mut self, turn: &mut Turn) {
+        if self.is_retired() {
+            return;
+        }
+        let Self { identity, state, neighbours, catch_up, .. } = self;
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        let State { roll_call, ledgers, .. } = state;
+        roll_call.poll(identity.catching_up, neighbours, ledgers, catch_up, io);
+        catch_up.poll(identity, neighbours, state, io);
+    }
+
+    /// Whatever this turn has shown to readers, devices or peers must outlive a restart.
+    fn save_shown(&mut self, turn: &mut Turn) {
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        let extent = self.state.extent();
+        let State { ledgers, views, edits, ancestry, .. } = &mut self.state;
+        edits.safe.save(io.disk);
+        ancestry.save(extent, io.disk);
+        views.save(edits, ledgers, io.disk);
+        ledgers.release_totals(io);
+    }
+
+    fn is_cut_off(&self, now: Millis) -> bool {
+        self.opened_at + SILENCE_MS <= now && self.links.alive(now).next().is_none()
+    }
+
+    fn next_turn(&self, now: Millis) -> Millis {
+        let State { ledgers, views, edits, roll_call, .. } = &self.state;
+        let must_poll = self.is_behind()
+            || self.clients.has_deadlines()
+            || self.catch_up.has_deadlines()
+            || edits.has_deadlines()
+            || ledgers.has_deadlines()
+            || !self.is_retired() && roll_call.has_deadlines();
+        let timers = [
+            self.clients.has_ready().then_some(now),
+            must_poll.then_some(now + POLL_MS),
+            views.next_timer(ledgers),
+        ];
+        timers.into_iter().flatten().fold(self.hello_at, Millis::min)
+    }
+}
+
+impl Turn<'_> {
+    fn io<'a>(&'a mut self, links: &'a mut Links, counts: &'a mut Counts) -> Io<'a> {
+        Io { now: self.now, disk: self.disk, links, counts }
+    }
+}

@@ -1,0 +1,127 @@
+//! When counts get from the ledgers into the views.
+//!
+//! In a storm each batch touches thousands of totals, and the next touches many of the same. So only
+//! what a client waits for is shown at once: its own batch, where that changes what devices are sent.
+//! The rest is shown once a round, with each edit, and whenever a reader asks.
+//!
+//! The edge's own readers see the tree's root and its overlay. Devices see only the safe part of the root.
+
+use driftwood_lattice::Level;
+
+use super::{
+    Millis, Output, Tuning,
+    edits::Edits,
+    ledger::Ledgers,
+    tree::{SlotSet, Tree},
+    tuning::SHOW_MS,
+};
+use crate::Storage;
+
+/// Where the views are behind the tree, and when they must catch up.
+#[derive(Default)]
+pub(super) struct Views {
+    /// Where the tree is ahead of the latest replica.
+    unread: SlotSet,
+    /// Where the tree is ahead of the safe replica, by batches that only this disk has.
+    withheld: SlotSet,
+    prompt_cells: usize,
+    show_at: Millis,
+    is_new_round: bool,
+    has_reader: bool,
+    /// The safe replica's ticks, when the disk last said which batches are safe.
+    saved_ticks: u64,
+}
+
+impl Views {
+    pub fn new(tuning: Tuning, now: Millis) -> Self {
+        Self { prompt_cells: tuning.prompt_cells, show_at: now, ..Self::default() }
+    }
+
+    /// Has the next step show everything, safe or not.
+    pub fn refresh_for_reader(&mut self) {
+        self.has_reader = true;
+        self.refresh();
+    }
+
+    /// Has the next step show everything but lone batches that have only just come.
+    pub fn refresh(&mut self) {
+        self.show_at = 0;
+    }
+
+    pub fn on_round(&mut self) {
+        self.refresh();
+        self.is_new_round = true;
+    }
+
+    /// Must end each transaction. Whatever it has shown to devices outlives a restart.
+    pub fn save(&mut self, edits: &Edits, ledgers: &mut Ledgers, disk: &mut dyn Storage) {
+        // Most batches change nothing that devices are sent, and need no commit of their own.
+        let ticks = edits.safe.ticks();
+        if std::mem::replace(&mut self.saved_ticks, ticks) != ticks {
+            ledgers.save_copies(disk);
+        }
+    }
+
+    /// When the next step is due, if anything waits to be shown.
+    pub fn next_timer(&self, ledgers: &Ledgers) -> Option<Millis> {
+        (self.waiting_cells(ledgers) > 0).then_some(self.show_at)
+    }
+
+    fn waiting_cells(&self, ledgers: &Ledgers) -> usize {
+        ledgers.unshown_count() + self.unread.len()
+    }
+
+    /// Runs new edits and totals through the replicas' views.
+    pub fn step(
+        &mut self,
+        edits: &mut Edits,
+        ledgers: &mut Ledgers,
+        tree: &mut Tree,
+        now: Millis,
+    ) -> Option<Output> {
+        let is_new_round = std::mem::take(&mut self.is_new_round);
+        let shows_lone = std::mem::take(&mut self.has_reader)
+            || self.waiting_cells(ledgers) <= self.prompt_cells;
+        // An edit can set an alarm that some device's unshown batch has passed already.
+        let shows_all = shows_lone || self.show_at <= now || edits.safe.is_edited();
+        if shows_all {
+            self.show_at = now + SHOW_MS;
+            match shows_lone {
+                true => ledgers.show_all(tree),
+                false => ledgers.show_most(tree),
+            }
+        }
+        if is_new_round {
+            ledgers.age_withheld();
+        }
+        let mut risen = tree.take_risen();
+        let (Edits { latest, safe, .. }, Self { unread, withheld, .. }) = (edits, self);
+        risen.iter().for_each(|&slot| unread.insert(slot));
+        // Behind a withheld maximum, a safe one rises unnoticed. So each round looks again.
+        if ledgers.take_has_released() || is_new_round {
+            risen.extend(withheld.take());
+        }
+        let level = |slot, total| {
+            let cell = tree.cells.cell(slot);
+            (cell.tally, &cell.key, Level::in_lane(cell.lane, total))
+        };
+        let is_all_safe = !ledgers.has_shown_withheld();
+        safe.raise_all(risen.into_iter().map(|slot| {
+            let total =
+                if is_all_safe { tree.total_at(slot) } else { ledgers.safe_total(slot, tree) };
+            if total < tree.total_at(slot) {
+                withheld.insert(slot);
+            }
+            level(slot, total.max(tree.safe_level(slot)))
+        }));
+        if shows_all {
+            latest.raise_all(unread.take().into_iter().map(|it| level(it, tree.shown_at(it))));
+        }
+        safe.step();
+        if shows_all {
+            ledgers.review_headroom(safe);
+        }
+        let changes = latest.step().changes;
+        (!changes.is_empty()).then_some(Output::Changed(changes))
+    }
+}
