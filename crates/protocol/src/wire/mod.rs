@@ -1,6 +1,12 @@
 //! Messages: postcard, behind the protocol's version. What is kept is [`stored`](crate::stored).
 
+mod common;
+#[allow(dead_code)]
+mod convert;
+
 use bytes::Bytes;
+#[allow(unused_imports)]
+pub(crate) use convert::{Wire, or_default, required, unless_default};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The version of everything that replicas say. postcard has no field tags, so any change to a
