@@ -12,7 +12,7 @@ use crate::{
     cluster::{
         ClusterError, ClusterFolder, Credentials, fingerprint, good_seal_keys, new_seal_key,
     },
-    http::Seal,
+    http::Cipher,
     tls::{self, Tls},
 };
 
@@ -28,7 +28,7 @@ pub(crate) struct Keyring {
 
 pub(crate) struct Keys {
     pub tls: Tls,
-    pub seal: Seal,
+    pub cipher: Cipher,
     pub relay: RelayKeys,
     /// The charter has a key seal that this edge has not got, so it cannot open the others' stamps.
     pub lacks_seal_key: bool,
@@ -151,7 +151,7 @@ impl Keys {
         };
         let tls = Tls::new(&from, seat, folder.file().tenure(seat));
         let tls = tls.map_err(|error| invalid(&error.to_string()))?;
-        Seal::new(&from.seal).ok_or_else(|| invalid("a secret in seal.key is too short"))?;
+        Cipher::new(&from.seal).ok_or_else(|| invalid("a secret in seal.key is too short"))?;
         Ok(Self::new(tls, from, Secrets::default()))
     }
 
@@ -160,9 +160,9 @@ impl Keys {
         let first = good.first().map(|key| fingerprint(key.as_bytes()));
         let lacks_seal_key = secrets.sealing_key().is_some_and(|it| Some(it) != first.as_deref());
         // A request that is under way must still not be answered under a dropped key.
-        let seal = Seal::new(&good.join("\n")).or_else(|| Seal::new(&new_seal_key()));
-        let seal = seal.expect("a new key is long enough");
+        let cipher = Cipher::new(&good.join("\n")).or_else(|| Cipher::new(&new_seal_key()));
+        let cipher = cipher.expect("a new key is long enough");
         let relay = RelayKeys::new(good.iter().copied());
-        Self { tls, seal, relay, lacks_seal_key, credentials, secrets }
+        Self { tls, cipher, relay, lacks_seal_key, credentials, secrets }
     }
 }

@@ -11,7 +11,7 @@
 
 mod budget;
 pub mod cluster;
-mod door;
+mod connection_limit;
 mod driver;
 mod failure;
 mod http;

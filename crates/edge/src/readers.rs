@@ -1,8 +1,8 @@
 //! The clients that the edge is waiting for, because they have not yet taken what it has sent.
 //!
-//! Each holds a place at the door and some buffers, and reading slowly needs no token. So their
-//! number is bounded, and the one that has taken nothing for longest gives way. A socket is ready
-//! again once it has sent a fixed amount, so that one is also the slowest.
+//! Each holds a place under the connection limit and some buffers, and reading slowly needs no
+//! token. So their number is bounded, and the one that has taken nothing for longest gives way. A
+//! socket is ready again once it has sent a fixed amount, so that one is also the slowest.
 //! Cost: a lock when a write begins to wait, and another when it goes on.
 
 use std::{
@@ -16,7 +16,7 @@ use std::{
 
 use tokio::sync::Notify;
 
-/// Half of the door, so that the other half is always there for new requests.
+/// Half of the connection limit, so that the other half is always there for new requests.
 const WAITING_MAX: usize = 2048;
 /// A reply up to this size is never refused for lack of memory. The bound above is its bound.
 pub(crate) const SMALL_REPLY_BYTES: usize = 128 << 10;

@@ -73,7 +73,7 @@ impl Span {
     }
 }
 
-/// Sets the bits from `first` to `last`, a word at a time: old deaths make long runs.
+/// Sets the bits from `first` to `last`, a word at a time: old removed dots make long runs.
 fn set_bits(bits: &mut [u64], first: u64, last: u64) {
     for word in first / 64..=last / 64 {
         let (low, high) = (first.max(word * 64) % 64, last.min(word * 64 + 63) % 64);

@@ -26,9 +26,9 @@ impl WriterId {
         Self(bytes)
     }
 
-    /// The `number`th writer of an edge's lineage.
-    pub(crate) fn of_edge(lineage: u128, number: u64) -> Self {
-        Self::derive("driftwood edge writer", &lineage.to_le_bytes(), number)
+    /// The `number`th writer of an edge's disk incarnation.
+    pub(crate) fn of_edge(disk_incarnation: u128, number: u64) -> Self {
+        Self::derive("driftwood edge writer", &disk_incarnation.to_le_bytes(), number)
     }
 
     /// The writer under whose mark a ledger notes how far this one's updates are in doubt.

@@ -28,9 +28,9 @@ mod wire;
 pub use batch::{Mark, Update, WriterId};
 pub use cell::Cell;
 pub use charter::{
-    Charter, Election, Endorsement, Endorsements, Goal, Issuer, Issuers, Keys, LedgerCopy,
-    Newcomer, Progress, Proposal, Residence, Revocations, Roster, Seals, Secrets, Steward,
-    StewardError, Testimony, Versions,
+    Charter, Coordinator, CoordinatorError, Election, Endorsement, Endorsements, Goal, Issuer,
+    Issuers, Keys, LedgerCopy, MemberRecord, Newcomer, Progress, Proposal, Revocations, Roster,
+    Seals, Secrets, Testimony, Versions,
 };
 pub use check::{Check, Claims, Epoch, Ticket, Verdict};
 pub use edge::{

@@ -32,11 +32,11 @@ pub fn migrate(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
         edge::migrate_sealed_books(disk)?;
     }
     if version < 6 {
-        edge::migrate_lineages(disk);
+        edge::migrate_disk_incarnations(disk);
     }
     if version < 7 {
         edge::migrate_carried_sums(disk)?;
-        edge::migrate_pile(disk)?;
+        edge::migrate_pending_log(disk)?;
     }
     Ok(())
 }
@@ -60,14 +60,14 @@ pub fn version_by_records(claimed: u32, get: &dyn Fn(&[u8]) -> Option<Vec<u8>>) 
     if matches!(claimed, 4 | 5) || get(&Space::Edge.key(&[])).is_none() {
         return claimed;
     }
-    // Every edge has stored a revision since version 4, and its lineages changed in version 6.
+    // Every edge has stored a revision since version 4, and its disk incarnations changed in version 6.
     if get(&Space::Edge.key(&[b"revision"])).is_none() {
         return if claimed == 2 { 2 } else { 3 };
     }
-    let has_old_lineages = alone(Space::Edge.key(&[b"epoch"])).is_some_and(|record| {
+    let has_old_disk_incarnations = alone(Space::Edge.key(&[b"epoch"])).is_some_and(|record| {
         let mut disk = record.clone();
-        edge::migrate_lineages(&mut disk);
+        edge::migrate_disk_incarnations(&mut disk);
         disk.0 != record.0
     });
-    if has_old_lineages { 5 } else { claimed }
+    if has_old_disk_incarnations { 5 } else { claimed }
 }

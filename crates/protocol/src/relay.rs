@@ -2,10 +2,10 @@
 //!
 //! A device cannot merge the views of two edges that each have edits which the other lacks. If one
 //! changed a campaign and the other its contract, each knows that the other's row is dead, and nobody
-//! has derived the row with both changes. So with each download an edge gives the device, sealed, the
-//! safe edits that it does not yet know to be on every edge. An edge that lacks some of what the
-//! device has shown asks for those, merges them, and only then answers. New SQL files go along in
-//! the same form, until every edge has them.
+//! has derived the row with both changes. So with each download an edge gives the device,
+//! encrypted, the safe edits that it does not yet know to be on every edge. An edge that lacks some
+//! of what the device has shown asks for those, merges them, and only then answers. New SQL files
+//! go along in the same form, until every edge has them.
 //!
 //! Invariant: a sync is current only at an edge that has every edit which the device has shown.
 //! Cost: in a healthy cluster, the edits of the last few seconds. Otherwise each edit once, up to a bound.
@@ -27,7 +27,7 @@ pub struct RelayRequest {
     pub offers: bool,
     /// About how many bytes of further edits it takes.
     pub room_bytes: u32,
-    /// The edits that the edge has asked for: sealed edits, one after another.
+    /// The edits that the edge has asked for: encrypted edits, one after another.
     #[serde(skip)]
     pub edits: Bytes,
 }
@@ -39,7 +39,7 @@ pub struct RelayReply {
     pub coverage: Coverage,
     /// Those of the carried edits that are on every edge, so that the device may drop them.
     pub settled: DotSet,
-    /// More to carry: sealed edits, one after another.
+    /// More to carry: encrypted edits, one after another.
     #[serde(skip)]
     pub edits: Bytes,
     /// There are more than the device had room for.
@@ -60,14 +60,14 @@ pub enum Coverage {
 
 /// One edit, which only an edge can read or make.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SealedEdit<'a> {
+pub(crate) struct EncryptedEdit<'a> {
     /// They say no more than a cursor does.
     pub dots: DotSet,
     tag: [u8; 16],
     ciphertext: &'a [u8],
 }
 
-/// The keys of the edits that devices relay. The first seals, and
+/// The keys of the edits that devices relay. The first encrypts, and
 /// any opens. With none, an edge gives devices neither, and takes neither.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct RelayKeys(Vec<[u8; 32]>);
@@ -82,7 +82,7 @@ impl RelayRequest {
     }
 }
 
-impl<'a> SealedEdit<'a> {
+impl<'a> EncryptedEdit<'a> {
     /// At most how much longer than its plaintext the one with these `dots` is.
     pub fn overhead_bytes(dots: &DotSet) -> usize {
         wire::size(&(dots, [0_u8; 16], RelayRequest::EDITS_BYTES_MAX))
@@ -106,20 +106,21 @@ impl RelayKeys {
         Self(secrets.into_iter().map(key).collect())
     }
 
-    /// Encodes a [`SealedEdit`]. It opens only under the same [`restoration`](crate::Charter::restoration).
+    /// Encodes an [`EncryptedEdit`]. It opens only under the same
+    /// [`restoration`](crate::Charter::restoration).
     ///
     /// The core has no randomness, so the tag is a keyed hash of the plaintext, and the cipher's key
     /// is a keyed hash of the tag. That is the construction known as a synthetic IV.
-    pub(crate) fn seal(&self, restoration: u64, dots: &DotSet, plain: &[u8]) -> Option<Bytes> {
+    pub(crate) fn encrypt(&self, restoration: u64, dots: &DotSet, plain: &[u8]) -> Option<Bytes> {
         let key = self.0.first()?;
         let (tag, mut ciphertext) = (tag(key, restoration, plain), plain.to_vec());
         apply_keystream(&cipher_key(key, &tag), 0, &mut ciphertext);
-        let edit = SealedEdit { dots: dots.clone(), tag, ciphertext: &ciphertext };
+        let edit = EncryptedEdit { dots: dots.clone(), tag, ciphertext: &ciphertext };
         Some(postcard::to_stdvec(&edit).expect("a sealed edit serializes").into())
     }
 
-    /// What was sealed. It does not vouch for the edit's `dots`.
-    pub(crate) fn open(&self, restoration: u64, edit: &SealedEdit) -> Option<Vec<u8>> {
+    /// What was encrypted. It does not vouch for the edit's `dots`.
+    pub(crate) fn open(&self, restoration: u64, edit: &EncryptedEdit) -> Option<Vec<u8>> {
         self.0.iter().find_map(|key| {
             let mut plain = edit.ciphertext.to_vec();
             apply_keystream(&cipher_key(key, &edit.tag), 0, &mut plain);
@@ -146,19 +147,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_sealed_edit_opens_only_unaltered_under_its_key_and_its_restoration() {
+    fn an_encrypted_edit_opens_only_unaltered_under_its_key_and_its_restoration() {
         let plain = b"the terms of a contract";
-        let sealed = RelayKeys::new(["old"]).seal(1, &DotSet::new(), plain).unwrap();
+        let encrypted = RelayKeys::new(["old"]).encrypt(1, &DotSet::new(), plain).unwrap();
         let open = |secrets: &[&str], restoration, bytes: &[u8]| {
-            let (edit, _) = SealedEdit::split(bytes).next()?;
+            let (edit, _) = EncryptedEdit::split(bytes).next()?;
             RelayKeys::new(secrets.iter().copied()).open(restoration, &edit)
         };
-        assert!(!sealed.windows(5).any(|window| window == b"terms"));
-        assert_eq!(open(&["new", "old"], 1, &sealed).unwrap(), plain);
-        assert_eq!(open(&["new"], 1, &sealed), None);
-        assert_eq!(open(&["old"], 2, &sealed), None);
-        for bit in 0..8 * sealed.len() {
-            let mut altered = sealed.to_vec();
+        assert!(!encrypted.windows(5).any(|window| window == b"terms"));
+        assert_eq!(open(&["new", "old"], 1, &encrypted).unwrap(), plain);
+        assert_eq!(open(&["new"], 1, &encrypted), None);
+        assert_eq!(open(&["old"], 2, &encrypted), None);
+        for bit in 0..8 * encrypted.len() {
+            let mut altered = encrypted.to_vec();
             altered[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(open(&["old"], 1, &altered), None, "bit {bit}");
         }

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use driftwood_lattice::Lattice;
 use driftwood_protocol::{
-    Charter, EdgeId, Goal, Layout, Newcomer, Progress, Request, Residence, Response, Stage,
-    Steward, Testimony,
+    Charter, Coordinator, EdgeId, Goal, Layout, MemberRecord, Newcomer, Progress, Request,
+    Response, Stage, Testimony,
 };
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -39,7 +39,7 @@ pub(super) struct Administration {
 
 struct Administrator {
     goal: Goal,
-    steward: Steward,
+    coordinator: Coordinator,
     /// It reaches the edges that this one does.
     beside: EdgeId,
     round: u64,
@@ -92,7 +92,7 @@ impl World {
         self.administration.serial += 1;
         let client = format!("machine {}", self.administration.serial);
         let domain = ["", "", "a", "b", "c"].choose(&mut self.rng).unwrap_or(&"").to_string();
-        Newcomer { residence: Residence { client, ..Residence::default() }, domain }
+        Newcomer { member: MemberRecord { client, ..MemberRecord::default() }, domain }
     }
 
     fn appoint(&mut self, goal: Goal) {
@@ -110,14 +110,15 @@ impl World {
         self.administration.serial += 1;
         let number = self.administration.serial;
         self.tell_story(format!("administrator {number}, beside edge {beside}, wants {goal:?}"));
-        let steward = Steward::new(goal.clone(), charter, self.rng.random());
-        let administrator = Administrator { goal, steward, beside, round: 0, heard: Vec::new() };
+        let coordinator = Coordinator::new(goal.clone(), charter, self.rng.random());
+        let administrator =
+            Administrator { goal, coordinator, beside, round: 0, heard: Vec::new() };
         self.administration.at_work.insert(number, administrator);
         self.after(0, Event::Round(number));
     }
 
-    fn steward_for(&mut self, goal: &Goal) -> Steward {
-        Steward::new(goal.clone(), self.any_charter(), self.rng.random())
+    fn coordinator_for(&mut self, goal: &Goal) -> Coordinator {
+        Coordinator::new(goal.clone(), self.any_charter(), self.rng.random())
     }
 
     /// In place of one so old that its edges may all be gone, it gives the latest.
@@ -130,8 +131,8 @@ impl World {
     /// Ends one round of an administrator's, and begins the next.
     pub fn turn_round(&mut self, number: u64) -> Result<()> {
         let Some(mut it) = self.administration.at_work.remove(&number) else { return Ok(()) };
-        let progress = it.steward.hear(&std::mem::take(&mut it.heard));
-        self.note_charter(it.steward.charter())?;
+        let progress = it.coordinator.hear(&std::mem::take(&mut it.heard));
+        self.note_charter(it.coordinator.charter())?;
         let is_healed = self.now >= self.mix.duration_ms;
         match progress {
             Ok(Progress::Done) => {
@@ -143,28 +144,28 @@ impl World {
             Ok(_) => {}
             Err(refusal) => {
                 self.tell_story(format!("administrator {number} is refused: {refusal}"));
-                // It may have been of use only because the steward's charter was old.
-                if self.layout.is_settled() && self.is_known_to(&it.steward) {
+                // It may have been of use only because the coordinator's charter was old.
+                if self.layout.is_settled() && self.is_known_to(&it.coordinator) {
                     return Ok(());
                 }
                 // The real command ends here, and is run again from a later folder.
-                if is_healed && self.knows_only_former_edges(&it.steward) {
+                if is_healed && self.knows_only_former_edges(&it.coordinator) {
                     self.note_path("administrators_misled");
-                    it.steward = self.steward_for(&it.goal);
+                    it.coordinator = self.coordinator_for(&it.goal);
                 }
             }
         }
         let is_rival = self.administration.at_work.range(..number).next().is_some();
         if !is_healed && self.befalls("administrator_interrupted", 0.02)
-            || !self.is_in_touch(&it.steward)
+            || !self.is_in_touch(&it.coordinator)
         {
-            it.steward = self.steward_for(&it.goal);
+            it.coordinator = self.coordinator_for(&it.goal);
         }
         it.round += 1;
         // Once all is healed they take turns, as two people would in the end.
-        for edge in it.steward.audience().into_iter().filter(|_| !(is_healed && is_rival)) {
+        for edge in it.coordinator.audience().into_iter().filter(|_| !(is_healed && is_rival)) {
             if !self.network.is_cut((it.beside, edge)) && !self.network.is_cut((edge, it.beside)) {
-                let request = Request::Amend(it.steward.charter().clone().into());
+                let request = Request::Amend(it.coordinator.charter().clone().into());
                 self.call(edge, request, Call::Administrator(number, it.round));
             }
         }
@@ -174,17 +175,25 @@ impl World {
         Ok(())
     }
 
-    fn is_known_to(&self, steward: &Steward) -> bool {
-        steward.charter().layout == self.layout
+    fn is_known_to(&self, coordinator: &Coordinator) -> bool {
+        coordinator.charter().layout == self.layout
     }
 
     /// Nobody need tell those of a later layout, though one that was given up may still answer.
-    fn knows_only_former_edges(&self, steward: &Steward) -> bool {
-        steward.charter().layout.edges().all(|edge| self.layout.stage(edge) == Some(Stage::Retired))
+    fn knows_only_former_edges(&self, coordinator: &Coordinator) -> bool {
+        coordinator
+            .charter()
+            .layout
+            .edges()
+            .all(|edge| self.layout.stage(edge) == Some(Stage::Retired))
     }
 
-    fn is_in_touch(&self, steward: &Steward) -> bool {
-        steward.charter().layout.edges().any(|edge| !self.edges[usize::from(edge.0)].is_released)
+    fn is_in_touch(&self, coordinator: &Coordinator) -> bool {
+        coordinator
+            .charter()
+            .layout
+            .edges()
+            .any(|edge| !self.edges[usize::from(edge.0)].is_released)
     }
 
     pub fn on_testimony(&mut self, number: u64, round: u64, response: Response) {

@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use driftwood_protocol::{Charter, Edge, EdgeId, Output, Residence};
+use driftwood_protocol::{Charter, Edge, EdgeId, MemberRecord, Output};
 use rand::RngExt;
 
 use super::{
@@ -34,9 +34,9 @@ impl World {
         let roster = &self.administration.charter.roster;
         let (tenure, present) =
             (roster.tenure(seat), roster.get(seat).cloned().unwrap_or_default());
-        let residence =
-            Residence { tenure: roster.next_tenure(seat, self.rng.random()), ..present };
-        let roster = [(seat, residence)].into_iter().collect();
+        let member =
+            MemberRecord { tenure: roster.next_tenure(seat, self.rng.random()), ..present };
+        let roster = [(seat, member)].into_iter().collect();
         self.note_charter(&Charter { roster, ..self.layout.clone().into() })?;
 
         let (is_haunted, keeps_disk) = (self.rng.random_bool(0.4), self.rng.random_bool(0.3));

@@ -106,13 +106,13 @@ impl Mix {
     /// they fold is on two disks, so only one may be bad at a time.
     pub fn with_absences(seed: u64) -> Self {
         let mix = Self::draw(seed);
-        let reserve_updates = if seed.is_multiple_of(4) { 3 } else { 0 };
+        let retained_updates = if seed.is_multiple_of(4) { 3 } else { 0 };
         Self {
             edges: mix.edges.clamp(3, 7),
             duration_ms: 2 * mix.duration_ms,
             fault_gap_ms: 2 * mix.fault_gap_ms,
             bad_disks: 1,
-            tuning: Tuning { unfolded_bytes: 0, reserve_updates, ..mix.tuning },
+            tuning: Tuning { unfolded_bytes: 0, retained_updates, ..mix.tuning },
             has_absences: true,
             ..mix
         }

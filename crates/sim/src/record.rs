@@ -115,7 +115,7 @@ pub(super) struct Probe(u32);
 /// What one replica shows.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reading {
-    /// An edge's edits, or the deaths that a phone knows of.
+    /// An edge's edits, or the removed dots that a phone knows of.
     pub dots: DotSet,
     pub levels: BTreeMap<Place, Level>,
     tracers: BTreeSet<i64>,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_flow::TallyOp;
 use driftwood_protocol::{
-    Charter, Doubts, EdgeId, Goal, LedgerId, Progress, Refusal, Request, Response, Steward,
+    Charter, Coordinator, Doubts, EdgeId, Goal, LedgerId, Progress, Refusal, Request, Response,
     Testimony, Update, device::Stage,
 };
 use rand::{RngExt, seq::IteratorRandom};
@@ -93,18 +93,18 @@ impl World {
     }
 
     pub fn succeed(&mut self, ledger: LedgerId, charter: Charter) -> Result<()> {
-        let mut steward = Steward::new(Goal::Succeed(ledger), charter, self.rng.random());
+        let mut coordinator = Coordinator::new(Goal::Succeed(ledger), charter, self.rng.random());
         for _ in 0..ATTEMPTS {
             let mut testimonies = Vec::<Testimony>::new();
-            for edge in steward.audience() {
-                let request = Request::Amend(steward.charter().clone().into());
+            for edge in coordinator.audience() {
+                let request = Request::Amend(coordinator.charter().clone().into());
                 if let Some(Ok(Response::Amended(it))) = self.call_and_wait(edge, request)? {
                     testimonies.push(*it);
                 }
             }
-            match steward.hear(&testimonies)? {
+            match coordinator.hear(&testimonies)? {
                 Progress::Done => {
-                    self.layout = steward.charter().layout.clone();
+                    self.layout = coordinator.charter().layout.clone();
                     return Ok(());
                 }
                 Progress::Moving => {}

@@ -212,7 +212,7 @@ impl Database {
             let neighbour = blob(row, 0)?;
             match row.get_ref(1)? {
                 ValueRef::Integer(id) if id % (1 << KEY_CHECK_BITS) == key_check(neighbour) => {}
-                _ => _ = unseal(neighbour, blob(row, 1)?)?,
+                _ => _ = verify_checksum(neighbour, blob(row, 1)?)?,
             }
         }
         Ok(())
@@ -221,13 +221,13 @@ impl Database {
     /// Like the other writes, returns the number of entries changed.
     pub(crate) fn put(&self, key: &[u8], value: &[u8]) -> Result<usize, StoreError> {
         let upsert = "INSERT INTO entries VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2";
-        let sealed = [value, &checksum(key, value)].concat();
+        let checksummed = [value, &checksum(key, value)].concat();
         if key.len() + value.len() <= SMALL_BYTES_MAX {
-            return self.execute(upsert, (key, sealed));
+            return self.execute(upsert, (key, checksummed));
         }
         let insert = "INSERT INTO large VALUES \
             (((((SELECT ifnull(max(id), 0) FROM large) >> ?1) + 1) << ?1) + ?2, ?3)";
-        self.execute(insert, (KEY_CHECK_BITS, key_check(key), sealed))?;
+        self.execute(insert, (KEY_CHECK_BITS, key_check(key), checksummed))?;
         self.execute(upsert, (key, self.0.last_insert_rowid()))
     }
 
@@ -339,9 +339,9 @@ impl Database {
             let mut statement = self.0.prepare_cached("SELECT value FROM large WHERE id = ?")?;
             let mut rows = statement.query([id])?;
             let row = rows.next()?.ok_or_else(|| damaged("a value is missing"))?;
-            visit(key, unseal(key, blob(row, 0)?)?);
+            visit(key, verify_checksum(key, blob(row, 0)?)?);
         } else {
-            visit(key, unseal(key, blob(entry, 1)?)?);
+            visit(key, verify_checksum(key, blob(entry, 1)?)?);
         }
         Ok(())
     }
@@ -380,10 +380,10 @@ pub(crate) fn entry_at(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
         let serial_type = if first < 0x80 { first } else { (first - 0x80) << 7 | types.next()? };
         serial_type.checked_sub(12).map(|twice| twice / 2)
     };
-    let (key_bytes, sealed_bytes) = (blob_bytes()?, blob_bytes()?);
-    let entry = body.get(..key_bytes + sealed_bytes).filter(|_| types.next().is_none())?;
-    let (key, sealed) = entry.split_at(key_bytes);
-    Some((key, unseal(key, sealed).ok()?))
+    let (key_bytes, checksummed_bytes) = (blob_bytes()?, blob_bytes()?);
+    let entry = body.get(..key_bytes + checksummed_bytes).filter(|_| types.next().is_none())?;
+    let (key, checksummed) = entry.split_at(key_bytes);
+    Some((key, verify_checksum(key, checksummed).ok()?))
 }
 
 pub(crate) fn unless_damaged<T>(read: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
@@ -401,8 +401,8 @@ fn key_check(key: &[u8]) -> i64 {
     (xxh3_64(key) % (1 << KEY_CHECK_BITS)).cast_signed()
 }
 
-fn unseal<'a>(key: &[u8], sealed: &'a [u8]) -> Result<&'a [u8], StoreError> {
-    match sealed.split_last_chunk() {
+fn verify_checksum<'a>(key: &[u8], checksummed: &'a [u8]) -> Result<&'a [u8], StoreError> {
+    match checksummed.split_last_chunk() {
         Some((value, stored)) if *stored == checksum(key, value) => Ok(value),
         _ => Err(damaged("a checksum does not match")),
     }

@@ -18,7 +18,7 @@ use driftwood_client::{
 };
 use driftwood_edge::cluster::{ClusterFolder, Credentials, Rotation, is_endorsed};
 use driftwood_lattice::Lattice;
-use driftwood_protocol::{Charter, EdgeId, Endorsement, Goal, Progress, Steward, Testimony};
+use driftwood_protocol::{Charter, Coordinator, EdgeId, Endorsement, Goal, Progress, Testimony};
 use indicatif::ProgressBar;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use serde::{Serialize, de::DeserializeOwned};
@@ -130,15 +130,16 @@ impl Change {
         goal: Goal,
         mut on_progress: impl FnMut(&Self, &Progress) -> Result<()>,
     ) -> Result<Vec<EdgeId>> {
-        let mut steward = Steward::new(goal, self.charter.clone(), rand::random());
+        let mut coordinator = Coordinator::new(goal, self.charter.clone(), rand::random());
         loop {
-            self.learn(steward.charter())?;
-            let progress = steward.hear(&self.exchange(steward.charter(), steward.audience())?)?;
-            self.learn(steward.charter())?;
+            self.learn(coordinator.charter())?;
+            let progress =
+                coordinator.hear(&self.exchange(coordinator.charter(), coordinator.audience())?)?;
+            self.learn(coordinator.charter())?;
             on_progress(self, &progress)?;
             match describe(&progress) {
                 Some(what) => self.wait_for(&what)?,
-                None if progress == Progress::Done => return Ok(steward.subjects()),
+                None if progress == Progress::Done => return Ok(coordinator.subjects()),
                 None => {}
             }
         }

@@ -37,8 +37,7 @@ pub fn run(Options { edges, to, change }: Options) -> Result<()> {
         None => edges,
     };
     check(&change, &places)?;
-    let newcomer =
-        |Place { addresses, domain }| Newcomer { residence: addresses.residence(0), domain };
+    let newcomer = |Place { addresses, domain }| Newcomer { member: addresses.member(0), domain };
     let was_alone = change.charter.layout.edges().count() == 1;
     let mut equipped = BTreeSet::new();
     let seats = change.pursue(

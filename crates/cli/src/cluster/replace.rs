@@ -5,7 +5,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_client::Client;
 use driftwood_edge::cluster::Addresses;
-use driftwood_protocol::{Charter, EdgeId, Election, LedgerCopy, Residence};
+use driftwood_protocol::{Charter, EdgeId, Election, LedgerCopy, MemberRecord};
 use serde_json::json;
 
 use super::{
@@ -38,10 +38,10 @@ pub fn run(options: &Options) -> Result<()> {
     {
         change.forget(&note);
     }
-    let residence = change.recall(&note, || successor(&change, options))?;
-    let roster = [(edge, residence.clone())].into_iter().collect();
+    let member = change.recall(&note, || successor(&change, options))?;
+    let roster = [(edge, member.clone())].into_iter().collect();
     change.learn(&Charter { roster, ..Charter::default() })?;
-    if residence.is_reserved() {
+    if member.is_reserved() {
         // The new machine may be the first to tell the others, and has only cluster.toml to show.
         let endorsements = change.folder.endorse_charter(&change.charter)?.into();
         change.learn(&Charter { endorsements, ..Charter::default() })?;
@@ -56,12 +56,11 @@ pub fn run(options: &Options) -> Result<()> {
     }
     change.forget(&note);
     ensure!(
-        change.charter.roster.get(edge) == Some(&residence),
+        change.charter.roster.get(edge) == Some(&member),
         "another administrator has replaced edge {edge} meanwhile; keep your machine stopped"
     );
-    let text = format!("Edge {edge} is at {}, and has caught up.", residence.client);
-    change
-        .conclude(text, json!({ "edge": edge, "client": residence.client, "peer": residence.peer }))
+    let text = format!("Edge {edge} is at {}, and has caught up.", member.client);
+    change.conclude(text, json!({ "edge": edge, "client": member.client, "peer": member.peer }))
 }
 
 /// Whether the keys that an interrupted run made, for `noted`, are still the ones to use. They are
@@ -69,12 +68,12 @@ pub fn run(options: &Options) -> Result<()> {
 fn may_carry_on(
     change: &mut Change,
     options: &Options,
-    noted: &Residence,
+    noted: &MemberRecord,
     note: &str,
 ) -> Result<bool> {
     let edge = EdgeId(options.edge);
     let answers = change.offer(&change.charter.clone(), change.charter.layout.clone().edges())?;
-    let is_elsewhere = |it: &Addresses| it.residence(noted.tenure) != *noted;
+    let is_elsewhere = |it: &Addresses| it.member(noted.tenure) != *noted;
     if options.addresses.as_ref().is_some_and(is_elsewhere)
         || change.charter.roster.tenure(edge) > noted.tenure
     {
@@ -100,7 +99,7 @@ fn may_carry_on(
     }
 }
 
-fn successor(change: &Change, options: &Options) -> Result<Residence> {
+fn successor(change: &Change, options: &Options) -> Result<MemberRecord> {
     let (edge, file) = (EdgeId(options.edge), change.folder.file());
     let present = file.edges.get(usize::from(edge.0)).filter(|_| !file.ledgers.is_retired(edge));
     let present = present.with_context(|| format!("the cluster has no edge {edge}"))?;
@@ -112,7 +111,7 @@ fn successor(change: &Change, options: &Options) -> Result<Residence> {
     let addresses = options.addresses.as_ref().unwrap_or(present);
     let others = file.ledgers.edges().filter(|&other| other != edge);
     address::check_distinct(others.map(|it| &file.edges[usize::from(it.0)]).chain([addresses]))?;
-    Ok(addresses.residence(change.charter.roster.next_tenure(edge, rand::random())))
+    Ok(addresses.member(change.charter.roster.next_tenure(edge, rand::random())))
 }
 
 /// What the new machine has yet to do.

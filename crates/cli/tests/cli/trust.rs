@@ -13,7 +13,7 @@ use driftwood_client::{
     api::{Durability, ErrorCode, Operation, ReadRequest},
 };
 use driftwood_edge::cluster::{ClusterFile, ClusterFolder};
-use driftwood_protocol::{EdgeId, Layout, Residence};
+use driftwood_protocol::{EdgeId, Layout, MemberRecord};
 use serde_json::json;
 
 use crate::{
@@ -223,7 +223,7 @@ fn a_stolen_edges_key_reaches_neither_the_other_edges_nor_the_folder_and_is_gone
 
 #[test]
 fn a_seat_is_replaced_whatever_tenure_a_stolen_edge_has_claimed_for_it() {
-    for (tenure, is_believed) in [(u64::MAX, false), (Residence::FIRST_RESERVED - 1, true)] {
+    for (tenure, is_believed) in [(u64::MAX, false), (MemberRecord::FIRST_RESERVED - 1, true)] {
         let desk = Desk::new(PINECREST);
         let mut machines = machines(&desk);
         desk.run("write add impressions 7 --amount 5");

@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, io};
 
 use driftwood_protocol::{
-    Charter, EdgeId, Endorsements, Issuers, Keys, Layout, LedgerId, Residence, Secrets,
+    Charter, EdgeId, Endorsements, Issuers, Keys, Layout, LedgerId, MemberRecord, Secrets,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,8 +47,8 @@ pub struct ClusterFile {
 impl ClusterFile {
     /// The parts of the charter that the file holds.
     pub fn charter(&self) -> Charter {
-        let residence = |(seat, at): (_, &Addresses)| (seat, at.residence(self.tenure(seat)));
-        let roster = (0..).map(EdgeId).zip(&self.edges).map(residence).collect();
+        let member = |(seat, at): (_, &Addresses)| (seat, at.member(self.tenure(seat)));
+        let roster = (0..).map(EdgeId).zip(&self.edges).map(member).collect();
         let restoration = self.restoration.unwrap_or(0);
         let (keys, secrets) = (self.keys.clone(), self.secrets.clone());
         let (issuers, endorsements) = (self.issuers.clone(), self.endorsements.clone());
@@ -90,10 +90,10 @@ impl ClusterFile {
             ..
         } = charter;
         let addresses =
-            |it: &Residence| Addresses { client: it.client.clone(), peer: it.peer.clone() };
-        let tenures = roster.iter().map(|(seat, residence)| (seat, residence.tenure));
+            |it: &MemberRecord| Addresses { client: it.client.clone(), peer: it.peer.clone() };
+        let tenures = roster.iter().map(|(seat, member)| (seat, member.tenure));
         Self {
-            edges: roster.iter().map(|(_, residence)| addresses(residence)).collect(),
+            edges: roster.iter().map(|(_, member)| addresses(member)).collect(),
             tenures: tenures.filter(|&(_, tenure)| tenure > 0).collect(),
             sealed: seals.ledgers().chain(self.sealed.iter().copied()).collect(),
             restoration: (restoration > 0).then_some(restoration),
@@ -136,8 +136,8 @@ impl Addresses {
     }
 
     /// These addresses, as those of the machine with this tenure of its seat.
-    pub fn residence(&self, tenure: u64) -> Residence {
-        Residence { tenure, client: self.client.clone(), peer: self.peer.clone() }
+    pub fn member(&self, tenure: u64) -> MemberRecord {
+        MemberRecord { tenure, client: self.client.clone(), peer: self.peer.clone() }
     }
 
     /// The hosts that the edge's certificate must name.

@@ -16,7 +16,7 @@ use driftwood_protocol::{EdgeId, Request, Response};
 use tokio::sync::oneshot;
 
 use super::{
-    Committed, Haste, Replies,
+    Committed, Priority, Replies,
     queue::{Lane, Receiver, Sender, Urgency, queue},
 };
 use crate::{
@@ -210,7 +210,7 @@ impl Inbox {
         match event {
             Event::Message(_, _, label, _) => {
                 let lane = if label.is_batches { Lane::Bulk } else { Lane::Other };
-                (lane, now_if(label.haste > Haste::NONE))
+                (lane, now_if(label.priority > Priority::NONE))
             }
             Event::Request(request, ..) if matches!(**request, Request::Sync(..)) => {
                 (Lane::Bulk, now_if(self.queued_requests() >= FULL_GROUP_REQUESTS))

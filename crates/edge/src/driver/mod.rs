@@ -32,7 +32,7 @@ pub(crate) use feed::{Cursor, Feed, Step};
 use founding::Founding;
 pub(crate) use inbox::Inbox;
 use inbox::{Event, Events, Read, Replier};
-pub(crate) use pace::Haste;
+pub(crate) use pace::Priority;
 use pace::{Hurry, Pace};
 pub(crate) use recovery::Identity;
 use recovery::Outage;
@@ -209,7 +209,7 @@ impl Driver {
         match event {
             Event::Message(from, message, label, arrived) => {
                 self.edge.note_delay(shell.now(), arrived.elapsed().as_millis() as Millis);
-                shell.hurry.note_message(from, label.haste);
+                shell.hurry.note_message(from, label.priority);
                 self.edge.handle_message(shell.now(), &mut shell.disk, from, message);
             }
             Event::Request(request, replier, arrived) => {
@@ -271,7 +271,7 @@ impl Shell {
             match output {
                 Output::Pack { id, bytes } => self.packs.keep(id, &bytes),
                 Output::Send { to, message, is_batches } => {
-                    let label = Label { is_batches, haste: self.hurry.haste_to(to) };
+                    let label = Label { is_batches, priority: self.hurry.priority_to(to) };
                     letters.extend(self.outbox.address(to, message, label));
                 }
                 Output::Reply { id, response } => {

@@ -54,32 +54,32 @@ impl Pace {
 /// For how many more messages between two edges, this one included, a server may be waiting.
 /// It runs out, so that the answers to answers do not keep two busy edges hurrying for ever.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Haste(pub u8);
+pub(crate) struct Priority(pub u8);
 
-impl Haste {
+impl Priority {
     pub const NONE: Self = Self(0);
     /// An edit is announced, asked for, sent and confirmed.
     pub const FULL: Self = Self(4);
 }
 
-/// The haste of what one turn sends.
+/// The priority of what one turn sends.
 #[derive(Default)]
 pub(super) struct Hurry {
-    to_all: Haste,
-    to_each: BTreeMap<EdgeId, Haste>,
+    to_all: Priority,
+    to_each: BTreeMap<EdgeId, Priority>,
 }
 
 impl Hurry {
     pub fn note_servers_request(&mut self) {
-        self.to_all = Haste::FULL;
+        self.to_all = Priority::FULL;
     }
 
-    pub fn note_message(&mut self, from: EdgeId, haste: Haste) {
+    pub fn note_message(&mut self, from: EdgeId, priority: Priority) {
         let answer = self.to_each.entry(from).or_default();
-        *answer = Haste(haste.0.saturating_sub(1)).max(*answer);
+        *answer = Priority(priority.0.saturating_sub(1)).max(*answer);
     }
 
-    pub fn haste_to(&self, edge: EdgeId) -> Haste {
+    pub fn priority_to(&self, edge: EdgeId) -> Priority {
         self.to_each.get(&edge).copied().unwrap_or_default().max(self.to_all)
     }
 }
@@ -110,14 +110,14 @@ mod tests {
     }
 
     #[test]
-    fn haste_passes_only_to_the_answer_and_runs_out() {
-        let mut haste = Haste::FULL;
-        for _ in 0..Haste::FULL.0 {
+    fn priority_passes_only_to_the_answer_and_runs_out() {
+        let mut priority = Priority::FULL;
+        for _ in 0..Priority::FULL.0 {
             let mut hurry = Hurry::default();
-            hurry.note_message(EdgeId(1), haste);
-            assert_eq!(hurry.haste_to(EdgeId(2)), Haste::NONE);
-            haste = hurry.haste_to(EdgeId(1));
+            hurry.note_message(EdgeId(1), priority);
+            assert_eq!(hurry.priority_to(EdgeId(2)), Priority::NONE);
+            priority = hurry.priority_to(EdgeId(1));
         }
-        assert_eq!(haste, Haste::NONE);
+        assert_eq!(priority, Priority::NONE);
     }
 }

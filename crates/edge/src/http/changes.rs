@@ -187,7 +187,7 @@ fn events(
             return Box::new(once(event("error", &ErrorBody { error: failure.detail })));
         }
     };
-    let token = service.keyring.keys().seal.read_token(&token);
+    let token = service.keyring.keys().cipher.read_token(&token);
     let id = move |cursor: &dyn Display| format!("{cursor}.{token}");
     let change = move |removed: &[Row], added: &[Row]| {
         let json = |rows: &[Row]| rows.iter().map(|row| row_to_json(&app[relation], row)).collect();

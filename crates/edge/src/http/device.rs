@@ -23,7 +23,7 @@ use driftwood_protocol::{
 use rand::seq::SliceRandom;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::{Service, Shared, turnstile::Turn};
+use super::{Service, Shared, admission_control::Turn};
 use crate::{
     api::{EdgeList, ErrorCode},
     failure::Failure,
@@ -58,7 +58,7 @@ pub(super) async fn sync(
         Turn::Missed => Err(Failure::overloaded()),
     };
     let chunks = answered.map_err(|failure| match failure.detail.code {
-        ErrorCode::Overloaded => service.appointments.refuse(Instant::now()),
+        ErrorCode::Overloaded => service.retry_slots.refuse(Instant::now()),
         _ => failure,
     })?;
     let length: usize = chunks.iter().map(Bytes::len).sum();
@@ -84,7 +84,7 @@ pub(super) async fn edges(State(service): Shared) -> Json<EdgeList> {
     let urls = |stages: &[Stage]| {
         let is_in = |edge| layout.stage(edge).is_some_and(|stage| stages.contains(&stage));
         let edges = roster.iter().filter(|&(edge, _)| is_in(edge));
-        Vec::from_iter(edges.map(|(_, residence)| format!("https://{}", residence.client)))
+        Vec::from_iter(edges.map(|(_, member)| format!("https://{}", member.client)))
     };
     let mut serving = urls(&[Stage::Serving]);
     let mut retired = urls(&[Stage::HandingOver, Stage::Retired]);

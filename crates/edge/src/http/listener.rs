@@ -18,12 +18,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::server::TlsStream;
 
 use super::{
-    BUFFERS_BYTES, Service, plain, router,
-    turnstile::Turn,
+    BUFFERS_BYTES, Service,
+    admission_control::Turn,
+    plain, router,
     visitor::{Subjects, Visitor},
 };
 use crate::{
-    door::Door,
+    connection_limit::ConnectionLimit,
     network,
     readers::{Reader, Readers},
     socket::{Socket, within},
@@ -47,15 +48,15 @@ const TLS_HANDSHAKE: u8 = 0x16;
 
 /// Serves clients until the service is stopping, then waits for their open requests.
 pub(crate) async fn accept_clients(listener: TcpListener, service: Arc<Service>) {
-    let (router, door) = (router(service.clone()), Door::new(CONNECTIONS));
+    let (router, limit) = (router(service.clone()), ConnectionLimit::new(CONNECTIONS));
     let (subjects, readers) = (Subjects::default(), Readers::default());
     tokio::spawn(watch_readers(readers.clone(), service.clone()));
     while let Some((stream, place)) =
-        service.stopping.run_until_cancelled(door.admit(&listener)).await
+        service.stopping.run_until_cancelled(limit.admit(&listener)).await
     {
         let (router, service) = (router.clone(), service.clone());
         let visitor = Visitor::new(subjects.clone());
-        let guest = Guest { door: door.clone(), visitor, reader: readers.new_reader() };
+        let guest = Guest { limit: limit.clone(), visitor, reader: readers.new_reader() };
         tokio::spawn(async move {
             service.metrics.client_connections.inc();
             tokio::select! {
@@ -76,7 +77,7 @@ pub(crate) async fn accept_clients(listener: TcpListener, service: Arc<Service>)
         });
     }
     drop(listener);
-    door.emptied().await;
+    limit.emptied().await;
 }
 
 /// Takes replies away from stalled readers before others are refused for lack of memory.
@@ -90,9 +91,9 @@ async fn watch_readers(readers: Readers, service: Arc<Service>) {
     }
 }
 
-/// One connection, as its door sees it.
+/// One connection, as its connection limit sees it.
 struct Guest {
-    door: Arc<Door>,
+    limit: Arc<ConnectionLimit>,
     visitor: Visitor,
     reader: Arc<Reader>,
 }
@@ -102,7 +103,7 @@ impl Guest {
     /// since [`Readers`] bounds those.
     async fn is_stranger_in_a_crowd(&self) {
         loop {
-            self.door.crowding().await;
+            self.limit.crowding().await;
             if self.visitor.requests() > 0 {
                 future::pending().await
             } else if !self.reader.is_waiting() {
@@ -121,7 +122,7 @@ impl Guest {
     async fn is_idle_in_a_crowd(&self) {
         loop {
             let before = self.visitor.requests();
-            self.door.crowding().await;
+            self.limit.crowding().await;
             if self.visitor.requests() == before {
                 return;
             }
@@ -145,9 +146,9 @@ async fn serve(
         return Box::pin(plain::answer_requests(guest.socket(stream, service)?, service)).await;
     }
     guest.reader.note_holds_replies();
-    let turn = service.turnstile.pass(&service.inbox).await;
+    let turn = service.admission_control.pass(&service.inbox).await;
     let turn = turn.inspect_err(|_| _ = service.metrics.turned_away_connections.inc())?;
-    // Boxed, so that the thousands who may wait at the turnstile are small.
+    // Boxed, so that the thousands who may wait for admission are small.
     Box::pin(converse(stream, router, turn, guest, service)).await
 }
 

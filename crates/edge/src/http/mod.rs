@@ -4,11 +4,12 @@
 //! [`auth::require_token`], and the OpenAPI document is made from the same table as the router.
 
 mod administer;
-mod appointments;
+mod admission_control;
 mod auth;
 mod backup;
 mod body;
 mod changes;
+mod cipher;
 mod console;
 mod device;
 mod explain;
@@ -19,12 +20,11 @@ mod pack;
 mod pinned;
 mod plain;
 mod read;
-mod seal;
+mod retry_slots;
 mod sealing;
 mod search;
 mod survey;
 mod threshold;
-mod turnstile;
 mod visitor;
 mod write;
 
@@ -33,7 +33,7 @@ use std::{
     time::Instant,
 };
 
-pub(crate) use appointments::Appointments;
+pub(crate) use admission_control::AdmissionControl;
 use axum::{
     Router,
     extract::{MatchedPath, Request, State},
@@ -42,17 +42,17 @@ use axum::{
     response::Response,
 };
 pub(crate) use backup::Snapshots;
+pub(crate) use cipher::Cipher;
 use driftwood_flow::RelationId;
 use driftwood_protocol::{Caller, Charter, EdgeId, Refusal, Version};
 pub(crate) use listener::accept_clients;
 pub(crate) use origins::allow_origins;
 use pinned::Pinned;
-pub(crate) use seal::Seal;
+pub(crate) use retry_slots::RetrySlots;
 pub(crate) use survey::Surveyor;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tower_http::cors::CorsLayer;
-pub(crate) use turnstile::Turnstile;
 use utoipa::openapi::{
     self, ContentBuilder, Ref, ResponseBuilder,
     security::{HttpAuthScheme, HttpBuilder, SecurityScheme},
@@ -85,8 +85,8 @@ pub(crate) struct Service {
     pub keyring: Arc<Keyring>,
     pub issuer_keys: Arc<IssuerKeys>,
     pub buffers: Budget,
-    pub turnstile: Turnstile,
-    pub appointments: Appointments,
+    pub admission_control: AdmissionControl,
+    pub retry_slots: RetrySlots,
     pub surveyor: Surveyor,
     pub snapshots: Arc<tokio::sync::Mutex<Snapshots>>,
     pub packs: Arc<Packs>,

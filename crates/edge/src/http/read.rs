@@ -148,14 +148,14 @@ pub(super) async fn read_token(
         }
         Ok(token)
     });
-    Ok(Json(ReadTokenReply { token: service.keyring.keys().seal.read_token(&token.await?) }))
+    Ok(Json(ReadTokenReply { token: service.keyring.keys().cipher.read_token(&token.await?) }))
 }
 
 impl Pinned {
     /// Waits until this edge holds all that the client's token stands for.
     pub(super) async fn reach(&self, token: Option<String>) -> Result<Option<ReadToken>, Failure> {
         let Some(text) = token else { return Ok(None) };
-        let token = self.keyring.keys().seal.open_read_token(&text)?;
+        let token = self.keyring.keys().cipher.open_read_token(&text)?;
         let reach = || self.inbox.request(Request::Reach(token.clone()));
         // A failed commit ends every open request, but the core that is opened next serves reads.
         match reach().await {
@@ -220,7 +220,7 @@ impl Pinned {
             next: picked.next.map(|next| {
                 BASE64_URL_SAFE_NO_PAD.encode(postcard::to_stdvec(&next).expect("values serialize"))
             }),
-            token: self.keyring.keys().seal.read_token(&picked.token),
+            token: self.keyring.keys().cipher.read_token(&picked.token),
             stale: picked.is_stale,
         };
         let json = serde_json::to_vec(&page).expect("a page is plain data");

@@ -56,7 +56,7 @@ pub(super) async fn prepare(
     let Response::Prepared(stamp) = service.ask_to_write(&caller, &ops, request).await? else {
         unreachable!("preparing is answered by Prepared");
     };
-    let stamp = service.keyring.keys().seal.stamp(&caller, &stamp);
+    let stamp = service.keyring.keys().cipher.stamp(&caller, &stamp);
     if stamp.len() + AROUND_STAMP_BYTES > service.commit_limit_bytes(&caller) {
         return Err(Refusal::TooLarge.into());
     }
@@ -78,7 +78,7 @@ pub(super) async fn commit(
     let limit_bytes = service.commit_limit_bytes(&caller);
     let (CommitRequest { stamp, wait }, _charge) = service.receive_json(body, limit_bytes).await?;
     let request =
-        Request::Commit(service.keyring.keys().seal.open_stamp(&caller, &stamp)?, wait.into());
+        Request::Commit(service.keyring.keys().cipher.open_stamp(&caller, &stamp)?, wait.into());
     service.written(service.inbox.request(request).await?)
 }
 
@@ -103,7 +103,7 @@ impl Pinned {
         };
         Ok(Json(WriteReply {
             state: state.into(),
-            token: self.keyring.keys().seal.read_token(&token),
+            token: self.keyring.keys().cipher.read_token(&token),
         }))
     }
 

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     budget::Share,
-    door::Door,
+    connection_limit::ConnectionLimit,
     driver::Inbox,
     network,
     socket::{Socket, within},
@@ -32,12 +32,12 @@ use crate::{
 /// Receives from every edge that dials this one.
 pub(crate) async fn accept_links(listener: TcpListener, links: Arc<Links>, inbox: Inbox) {
     // Only for handshakes: edges trust each other, and how many there are may change.
-    let door = Door::new(256);
+    let limit = ConnectionLimit::new(256);
     loop {
-        let (stream, place) = door.admit(&listener).await;
-        let (door, links, inbox) = (door.clone(), links.clone(), inbox.clone());
+        let (stream, place) = limit.admit(&listener).await;
+        let (limit, links, inbox) = (limit.clone(), links.clone(), inbox.clone());
         tokio::spawn(async move {
-            if let Err(error) = serve(stream, place, &door, &links, &inbox).await {
+            if let Err(error) = serve(stream, place, &limit, &links, &inbox).await {
                 tracing::debug!(%error, "a link from another edge ended");
             }
         });
@@ -47,13 +47,13 @@ pub(crate) async fn accept_links(listener: TcpListener, links: Arc<Links>, inbox
 async fn serve(
     stream: TcpStream,
     place: Share,
-    door: &Door,
+    limit: &ConnectionLimit,
     links: &Links,
     inbox: &Inbox,
 ) -> io::Result<()> {
     let (mut stream, peer) = tokio::select! {
         identified = within(PATIENCE, identify(stream, links)) => identified?,
-        () = door.crowding() => {
+        () = limit.crowding() => {
             links.metrics.evicted_connections.inc();
             return Ok(());
         }
@@ -82,16 +82,16 @@ async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Soc
     let acceptor = links.keyring.keys().tls.accept_links.clone();
     let mut stream = acceptor.accept(links.socket(network::stream(stream)?)).await?;
     let seat = links.hello.exchange(&mut stream).await?;
-    let residence = directory::hear_introduction(&mut stream).await?;
+    let member = directory::hear_introduction(&mut stream).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let is_proven = certificate
-        .is_some_and(|certificate| tls::vouches_for(certificate, seat, residence.tenure));
+    let is_proven =
+        certificate.is_some_and(|certificate| tls::vouches_for(certificate, seat, member.tenure));
     require(is_proven, "its certificate is for another seat")?;
     require(seat != links.hello.seat, "it has this edge's own seat")?;
     let generation = tls::generation(stream.get_ref().1);
-    let peer = Peer { seat, tenure: residence.tenure, generation };
+    let peer = Peer { seat, tenure: member.tenure, generation };
     if links.directory.check(peer).is_ok() {
-        links.directory.note(seat, &residence);
+        links.directory.note(seat, &member);
     }
     Ok((stream, peer))
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use driftwood_dial::Names;
-use driftwood_protocol::{EdgeId, Residence};
+use driftwood_protocol::{EdgeId, MemberRecord};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
     runtime::Handle,
@@ -121,11 +121,11 @@ impl Dialler {
     /// Ends well only when the link has gone idle.
     async fn connect_and_send(&mut self, first: Queued) -> io::Result<()> {
         let (links, to) = (self.links.clone(), self.to);
-        let residence = links.directory.find(to).ok_or(io::ErrorKind::NotFound)?;
-        let stream = self.connect(&residence).await;
-        let stream = stream.inspect_err(|_| Names::shared().note_failure(&residence.peer))?;
+        let member = links.directory.find(to).ok_or(io::ErrorKind::NotFound)?;
+        let stream = self.connect(&member).await;
+        let stream = stream.inspect_err(|_| Names::shared().note_failure(&member.peer))?;
         let generation = tls::generation(stream.get_ref().1);
-        let peer = Peer { seat: to, tenure: residence.tenure, generation };
+        let peer = Peer { seat: to, tenure: member.tenure, generation };
         links.directory.check(peer)?;
         let (reader, writer) = tokio::io::split(stream);
         tracing::debug!(edge = self.to.0, "linked");
@@ -135,13 +135,13 @@ impl Dialler {
         }
     }
 
-    async fn connect(&self, residence: &Residence) -> io::Result<TlsStream<Socket>> {
-        let (links, address) = (&self.links, &residence.peer);
+    async fn connect(&self, member: &MemberRecord) -> io::Result<TlsStream<Socket>> {
+        let (links, address) = (&self.links, &member.peer);
         let socket = links.socket(links.network.dial(self.to, address).await?);
         let connector = links.keyring.keys().tls.dial_links.clone();
         // The handshake proves the seat: it is the name that the certificate must have.
         let mut stream =
-            connector.connect(tls::server_name(self.to, residence.tenure), socket).await?;
+            connector.connect(tls::server_name(self.to, member.tenure), socket).await?;
         links.hello.exchange(&mut stream).await?;
         links.directory.introduce(&mut stream).await?;
         Ok(stream)

@@ -11,7 +11,7 @@ use std::{
     },
 };
 
-use driftwood_protocol::{Charter, EdgeId, Residence, Roster};
+use driftwood_protocol::{Charter, EdgeId, MemberRecord, Roster};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::watch,
@@ -22,7 +22,7 @@ use super::hello::require;
 
 /// The charter's roster, and what other edges have said of themselves beyond it.
 pub(crate) struct Directory {
-    own: Residence,
+    own: MemberRecord,
     charter: watch::Receiver<Arc<Charter>>,
     introduced: Mutex<Roster>,
     was_replaced: AtomicBool,
@@ -48,11 +48,11 @@ impl Directory {
     }
 
     /// The latest machine in `seat` that this edge has heard of.
-    pub(super) fn find(&self, seat: EdgeId) -> Option<Residence> {
+    pub(super) fn find(&self, seat: EdgeId) -> Option<MemberRecord> {
         let introduced = self.introduced.lock().unwrap_or_else(PoisonError::into_inner);
         let charter = self.charter.borrow();
         let known = introduced.get(seat).into_iter().chain(charter.roster.get(seat));
-        known.max_by_key(|residence| residence.tenure).cloned()
+        known.max_by_key(|member| member.tenure).cloned()
     }
 
     /// Whether the peer's seat has gone to another machine, or has been closed for good.
@@ -73,9 +73,9 @@ impl Directory {
     }
 
     /// Takes an introduction whose tenure a certificate has proved.
-    pub(super) fn note(&self, seat: EdgeId, residence: &Residence) {
-        if self.find(seat).is_none_or(|known| known.tenure < residence.tenure) {
-            self.introduced.lock().unwrap_or_else(PoisonError::into_inner).raise(seat, residence);
+    pub(super) fn note(&self, seat: EdgeId, member: &MemberRecord) {
+        if self.find(seat).is_none_or(|known| known.tenure < member.tenure) {
+            self.introduced.lock().unwrap_or_else(PoisonError::into_inner).raise(seat, member);
         }
     }
 
@@ -90,7 +90,7 @@ impl Directory {
     }
 
     pub(super) async fn introduce(&self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        let Residence { tenure, peer, .. } = &self.own;
+        let MemberRecord { tenure, peer, .. } = &self.own;
         let length = u8::try_from(peer.len()).map_err(io::Error::other)?;
         stream.write_all(&[&tenure.to_be_bytes()[..], &[length], peer.as_bytes()].concat()).await
     }
@@ -98,10 +98,10 @@ impl Directory {
 
 pub(super) async fn hear_introduction(
     stream: &mut (impl AsyncRead + Unpin),
-) -> io::Result<Residence> {
+) -> io::Result<MemberRecord> {
     let tenure = stream.read_u64().await?;
     let mut peer = vec![0; stream.read_u8().await?.into()];
     stream.read_exact(&mut peer).await?;
     let peer = String::from_utf8(peer).map_err(io::Error::other)?;
-    Ok(Residence { tenure, peer, ..Residence::default() })
+    Ok(MemberRecord { tenure, peer, ..MemberRecord::default() })
 }

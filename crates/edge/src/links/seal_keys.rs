@@ -44,10 +44,10 @@ pub(crate) async fn fetch_seal_keys(
 
 /// What comes is believed only as far as the charter has its fingerprints.
 async fn fetch(links: Arc<Links>, from: EdgeId) -> io::Result<()> {
-    let residence = links.directory.find(from).ok_or(io::ErrorKind::NotFound)?;
-    let socket = links.socket(links.network.dial(from, &residence.peer).await?);
+    let member = links.directory.find(from).ok_or(io::ErrorKind::NotFound)?;
+    let socket = links.socket(links.network.dial(from, &member.peer).await?);
     let connector = links.keyring.keys().tls.dial_links.clone();
-    let name = tls::server_name(from, residence.tenure);
+    let name = tls::server_name(from, member.tenure);
     let mut stream =
         connector.with_alpn(vec![tls::SEAL_KEYS_ALPN.into()]).connect(name, socket).await?;
     links.hello.exchange(&mut stream).await?;

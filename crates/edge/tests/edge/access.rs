@@ -2,7 +2,7 @@
 
 use driftwood_edge::cluster::Claims;
 use driftwood_flow::App;
-use driftwood_protocol::download::{Course, Cursor};
+use driftwood_protocol::download::{Cursor, DownloadState};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -76,7 +76,7 @@ fn a_phone_reads_its_view_and_adds_impressions_and_nothing_else() {
     let mut download = impressions(7, 1);
     let app = App::from_sql(PINECREST).unwrap();
     let contracts = app.edition(app.find("contracts").unwrap());
-    download.downloads.push(Course::new(contracts, Cursor::default()).request().clone());
+    download.downloads.push(DownloadState::new(contracts, Cursor::default()).request().clone());
     let threshold = json!({"variable": "impressions", "key": [7], "until": {"at_least": 1}});
     for reply in [
         phone.get("/v1/relations/contracts"),

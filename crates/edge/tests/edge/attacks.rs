@@ -97,7 +97,7 @@ fn silent_connections_give_way_to_a_phone() {
     let cluster = Cluster::start(PINECREST, 1);
     let address = &cluster.folder.file().edges[0].client;
     let mut silent = Vec::new();
-    // A few at a time, or the turnstile would close them before they had filled the port.
+    // A few at a time, or admission control would close them before they had filled the port.
     eventually("the port has been full, and has made room", || {
         silent.extend((0..128).map(|_| connect(address)));
         assert_eq!(cluster.client(0, "honest", "phone").sync(&impressions(7, 1)).status, 200);

@@ -18,7 +18,7 @@ use driftwood_edge::{
 use driftwood_flow::App;
 use driftwood_protocol::{
     EdgeId, SyncReply, SyncRequest,
-    download::{Course, Cursor, Fetch, Next, Piece},
+    download::{Cursor, DownloadState, Fetch, Next, Piece},
 };
 use serde_json::json;
 use ureq::http::{HeaderMap, HeaderName};
@@ -39,16 +39,20 @@ fn campaigns(ids: Range<i64>) -> impl Iterator<Item = serde_json::Value> {
 
 /// The first sync of a phone that has nothing.
 pub fn install(takes_packs: bool) -> SyncRequest {
-    sync_of(&new_course(), takes_packs)
+    sync_of(&new_download_state(), takes_packs)
 }
 
-fn new_course() -> Course {
+fn new_download_state() -> DownloadState {
     let app = App::from_sql(PINECREST).unwrap();
-    Course::new(app.edition(app.find("ads").unwrap()), Cursor::default())
+    DownloadState::new(app.edition(app.find("ads").unwrap()), Cursor::default())
 }
 
-fn sync_of(course: &Course, takes_packs: bool) -> SyncRequest {
-    SyncRequest { downloads: vec![course.request().clone()], takes_packs, ..impressions(7, 1) }
+fn sync_of(download_state: &DownloadState, takes_packs: bool) -> SyncRequest {
+    SyncRequest {
+        downloads: vec![download_state.request().clone()],
+        takes_packs,
+        ..impressions(7, 1)
+    }
 }
 
 /// The pack that the edge names to a new phone.
@@ -268,19 +272,20 @@ fn a_wiped_edge_sends_only_what_is_new_to_a_phone_that_last_synced_before_the_wi
     let mut cluster = Cluster::start(PINECREST, 2);
     load_ads(&cluster, 600);
     cluster.await_agreement();
-    let ask = |cluster: &Cluster, course: &Course, takes_packs| {
+    let ask = |cluster: &Cluster, download_state: &DownloadState, takes_packs| {
         let mut piece = None;
         eventually("the edge gives a list", || {
-            let reply = cluster.client(1, "honest", "phone").sync(&sync_of(course, takes_packs));
+            let reply =
+                cluster.client(1, "honest", "phone").sync(&sync_of(download_state, takes_packs));
             piece = SyncReply::decode(&reply.body).unwrap().pieces.pop();
             piece.is_some()
         });
         piece.unwrap()
     };
-    let mut course = new_course();
-    let whole = ask(&cluster, &course, false);
-    let piece = Piece::decode(course.request(), &whole).unwrap();
-    assert_eq!(course.advance(&piece, Vec::new), Next::Apply);
+    let mut download_state = new_download_state();
+    let whole = ask(&cluster, &download_state, false);
+    let piece = Piece::decode(download_state.request(), &whole).unwrap();
+    assert_eq!(download_state.advance(&piece, Vec::new), Next::Apply);
     cluster.operator(0).write(campaigns(600..800));
 
     cluster.stop_edge(1);
@@ -288,10 +293,10 @@ fn a_wiped_edge_sends_only_what_is_new_to_a_phone_that_last_synced_before_the_wi
     cluster.start_edge(1);
     cluster.await_ready(1);
     cluster.await_agreement();
-    let news = ask(&cluster, &course, true);
+    let news = ask(&cluster, &download_state, true);
     assert!(news.len() < whole.len() / 2);
-    let piece = Piece::decode(course.request(), &news).unwrap();
-    assert_eq!(course.advance(&piece, Vec::new), Next::Apply);
+    let piece = Piece::decode(download_state.request(), &news).unwrap();
+    assert_eq!(download_state.advance(&piece, Vec::new), Next::Apply);
 }
 
 #[test]

@@ -46,14 +46,15 @@ impl Catalog {
         &self.seen
     }
 
-    /// What a peer that has seen `peer_seen` lacks, and every death. Merge it only into that peer.
+    /// What a peer that has seen `peer_seen` lacks, and every removed dot. Merge it only into that
+    /// peer.
     pub fn since(&self, peer_seen: &DotSet) -> Self {
         let tables = self.tables.iter().map(|(&id, table)| (id, table.since(peer_seen)));
         Self::from_parts(tables, self.seen.clone())
     }
 
     /// About `bytes` of the rows and updates in [`Self::since`], and where the next page starts, if
-    /// there is one. A page names no edit and no death: the [`Self::last_page`] does.
+    /// there is one. A page names no edit and no removed dot: the [`Self::last_page`] does.
     pub fn page_since(
         &self,
         peer_seen: &DotSet,
@@ -74,10 +75,12 @@ impl Catalog {
         (Self::from_parts(tables.into_iter(), DotSet::new()), next)
     }
 
-    /// What completes the pages: every death, and the dots of every edit. A few bytes a row at most.
+    /// What completes the pages: every removed dot, and the dots of every edit. A few bytes a row
+    /// at most.
     pub fn last_page(&self) -> Self {
-        let deaths = self.tables.iter().map(|(&id, it)| (id, Table::of_deaths(it.dead().clone())));
-        Self::from_parts(deaths, self.seen.clone())
+        let removed_dots =
+            self.tables.iter().map(|(&id, it)| (id, Table::of_deaths(it.dead().clone())));
+        Self::from_parts(removed_dots, self.seen.clone())
     }
 
     /// All of [`Self::since`] in pages of about `bytes`, the last page included.
@@ -130,8 +133,8 @@ impl Catalog {
 
     /// Has a delta repeat that some dots of `table` are dead.
     pub fn repeat_deaths(&mut self, table: RelationId, dead: DotSet) {
-        let deaths = [(table, Table::of_deaths(dead))].into_iter();
-        self.merge(&Self::from_parts(deaths, DotSet::default()));
+        let removed_dots = [(table, Table::of_deaths(dead))].into_iter();
+        self.merge(&Self::from_parts(removed_dots, DotSet::default()));
     }
 
     /// The live cells, each with its dot, of the rows whose presence dots are in `support`.

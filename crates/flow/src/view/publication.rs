@@ -1,7 +1,7 @@
 //! Turns changes of a view's inputs into deltas of its state.
 //!
 //! Invariant: a derivation leaves a carrier only because one of its dots has died. So removals are
-//! never sent: the deaths say it all, however many rows rested on them.
+//! never sent: the removed dots say it all, however many rows rested on them.
 //! Cost: the carriers' operators. Neither the state nor anything above the cut is kept.
 
 use std::{

@@ -2,7 +2,8 @@
 //!
 //! Invariant: every part only grows, but for derivations and shadows, which are dropped once a dot
 //! of theirs is dead. Absence is never evidence of removal, so states of replicas that knew
-//! different things merge safely. Cost: the delta, and one scan of the supports if it has new deaths.
+//! different things merge safely. Cost: the delta, and one scan of the supports if it has new
+//! removed dots.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -105,7 +106,8 @@ impl ViewState {
         other: &Self,
         mut observe: impl FnMut(usize, &Derivation, Sign),
     ) -> bool {
-        // What comes in is alive by its own deaths, so it is tested only against those known here.
+        // What comes in is alive by its own removed dots, so it is tested only against those known
+        // here.
         let arriving: usize = other.carriers.iter().map(BTreeSet::len).sum();
         let probe = (arriving > self.dead.runs().len() / 32).then(|| DotProbe::new(&self.dead));
         let is_alive = |dot: Dot| match &probe {

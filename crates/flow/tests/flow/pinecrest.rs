@@ -91,7 +91,7 @@ fn the_published_list_holds_no_contract_data() {
 }
 
 #[test]
-fn switching_a_contract_off_is_one_death_whatever_its_size() {
+fn switching_a_contract_off_is_one_removed_dot_whatever_its_size() {
     let [mut server, mut other] = Server::several(PINECREST);
     other.merge(&server.contract(10, true));
     for id in 0..500 {

@@ -47,7 +47,7 @@ impl Sabotage {
             {
                 Ok(())
             }
-            (Self::DropRemoval, Item::Deaths(run)) if run.first % 10 == 1 => Ok(()),
+            (Self::DropRemoval, Item::RemovedDots(run)) if run.first % 10 == 1 => Ok(()),
             (Self::DropBound, Item::Bound { key: [Field::Int(id)], .. }) if id % 10 == 0 => Ok(()),
             (Self::StaleList, _) => Ok(()),
             _ => deliver(item),

@@ -51,7 +51,7 @@ impl Heading {
     }
 
     /// The dots that stand for the lack of `column`. Only the first is used, but there are as many
-    /// as the insert minted, so that the deaths of neighbouring rows join in one run.
+    /// as the insert minted, so that the removed dots of neighbouring rows join in one run.
     pub(super) fn lack(&self, presence: Dot, column: ColumnId) -> DotRun {
         DotRun { actor: column.lacking(presence.actor), ..self.minted(presence) }
     }

@@ -1,7 +1,7 @@
-//! How one table takes in the deaths, inserts and updates of another.
+//! How one table takes in the removed dots, inserts and updates of another.
 //!
 //! Invariant: whatever loses, or belongs to a dead incarnation, leaves its dot in `dead`.
-//! Cost: logarithmic for each run of deaths, incarnation and cell that comes in or goes out.
+//! Cost: logarithmic for each run of removed dots, incarnation and cell that comes in or goes out.
 
 use super::{Cell, Incarnation, Record, Table};
 use crate::{Dot, DotRun, DotSet, Lattice, PackedMap};
@@ -34,14 +34,14 @@ impl<R: Record> Table<R> {
         if self.live.is_empty() {
             self.key_len = other.key_len;
         }
-        let deaths = other.dead.difference(&self.dead);
+        let removed_dots = other.dead.difference(&self.dead);
         let mut merging = self.merging(observe);
-        deaths.runs().for_each(|run| merging.add_deaths(run));
+        removed_dots.runs().for_each(|run| merging.add_deaths(run));
         for (presence, incarnation) in other.incarnations() {
             merging.add_incarnation(presence, incarnation);
         }
         other.waiting.iter().for_each(|(presence, cells)| merging.add_cells(*presence, cells));
-        merging.follow_burials(deaths);
+        merging.follow_burials(removed_dots);
         merging.merged
     }
 

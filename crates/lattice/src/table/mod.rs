@@ -51,7 +51,7 @@ use crate::{Actor, Dot, DotRun, DotSet, Lattice, PackedMap};
 /// A table's state, or a delta of one.
 #[derive(Clone, Debug)]
 pub struct Table<R: Record> {
-    /// By presence dot, which is all that a death or an update names.
+    /// By presence dot, which is all that a removed dot or an update names.
     live: PackedMap<Dot, Incarnation<R>>,
     /// Updates of incarnations that have not arrived: a winner for each column, in column order.
     waiting: PackedMap<Dot, Vec<Cell<R::Value>>>,

@@ -15,7 +15,8 @@ impl<R: Record> Table<R> {
         delta
     }
 
-    /// The rows and updates of [`Self::since`] from the presence dot `start` on, without any deaths.
+    /// The rows and updates of [`Self::since`] from the presence dot `start` on, without any
+    /// removed dots.
     ///
     /// Each value's `size` is taken from `room`, and the page ends with the row that uses that up. Also
     /// returns where the next page starts, if the peer lacks more.

@@ -155,7 +155,7 @@ proptest! {
     }
 
     #[test]
-    fn a_merge_reports_exactly_the_new_deaths(choices in choices()) {
+    fn a_merge_reports_exactly_the_new_removed_dots(choices in choices()) {
         let mut table = Table::new();
         for delta in history(&choices).iter().rev() {
             let before = table.dead().clone();
@@ -257,7 +257,7 @@ fn columns_that_a_row_was_inserted_without_merge_as_if_it_had_their_defaults() {
 }
 
 #[test]
-fn filling_a_new_column_of_many_rows_leaves_one_run_of_deaths() {
+fn filling_a_new_column_of_many_rows_leaves_one_run_of_removed_dots() {
     let mut site = Site::default();
     site.write(1, |draft| (0..100).for_each(|key| draft.insert(&heading([2]), vec![key, 5])));
     let lack = |site: &Site| {
@@ -271,7 +271,7 @@ fn filling_a_new_column_of_many_rows_leaves_one_run_of_deaths() {
 }
 
 #[test]
-fn a_long_history_of_one_writer_leaves_one_run_of_deaths() {
+fn a_long_history_of_one_writer_leaves_one_run_of_removed_dots() {
     let mut site = Site::default();
     for _ in 0..1_000 {
         site.insert(1, 5);

@@ -34,7 +34,7 @@ struct Ballot {
     proposer: u64,
 }
 
-/// A layout, with the residences of the edges that it brings in.
+/// A layout, with the member records of the edges that it brings in.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Motion {
     pub layout: Layout,
@@ -46,7 +46,7 @@ pub(super) struct Vote {
     ballot: Ballot,
     motion: Motion,
     is_moved: bool,
-    /// The electors that agreed in the last round, each with its lineage.
+    /// The electors that agreed in the last round, each with its disk incarnation.
     agreed: BTreeSet<(EdgeId, u64)>,
 }
 
@@ -97,7 +97,8 @@ impl Vote {
         }
         let electors = Election::electors(&charter.layout);
         let may_vote = |it: &&Testimony| electors.contains(&it.edge) && it.may_vote;
-        let agreed = testimonies.iter().filter(may_vote).map(|it| (it.edge, it.lineage)).collect();
+        let agreed =
+            testimonies.iter().filter(may_vote).map(|it| (it.edge, it.disk_incarnation)).collect();
         let before = std::mem::replace(&mut self.agreed, agreed);
         let is_majority = |count: usize| 2 * count > electors.len();
         if !is_majority(self.agreed.intersection(&before).count()) {
@@ -121,22 +122,27 @@ impl Vote {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Goal, Newcomer, Residence, Steward};
+    use crate::{Coordinator, Goal, MemberRecord, Newcomer};
 
-    fn steward(name: &str, entropy: u64) -> Steward {
-        let residence = Residence { client: name.into(), ..Residence::default() };
-        let goal = Goal::Grow(vec![Newcomer { residence, domain: name.into() }]);
-        Steward::new(goal, Layout::for_edges(3).into(), entropy)
+    fn coordinator(name: &str, entropy: u64) -> Coordinator {
+        let member = MemberRecord { client: name.into(), ..MemberRecord::default() };
+        let goal = Goal::Grow(vec![Newcomer { member, domain: name.into() }]);
+        Coordinator::new(goal, Layout::for_edges(3).into(), entropy)
     }
 
     /// One round with the electors in `seats`, each of which is only a charter.
-    fn round(steward: &mut Steward, electors: &mut [Charter], seats: [u16; 2], lineage: u64) {
+    fn round(
+        coordinator: &mut Coordinator,
+        electors: &mut [Charter],
+        seats: [u16; 2],
+        disk_incarnation: u64,
+    ) {
         let testimonies = seats.map(|seat| {
             let charter = &mut electors[usize::from(seat)];
-            charter.merge(steward.charter());
+            charter.merge(coordinator.charter());
             Testimony {
                 edge: EdgeId(seat),
-                lineage,
+                disk_incarnation,
                 charter: charter.clone(),
                 is_caught_up: true,
                 may_vote: true,
@@ -144,18 +150,18 @@ mod tests {
                 has_handed_over: false,
             }
         });
-        steward.hear(&testimonies).unwrap();
+        coordinator.hear(&testimonies).unwrap();
     }
 
     #[test]
     fn a_layout_that_only_its_proposer_knows_to_be_chosen_is_chosen_again() {
         let mut electors = vec![Charter::from(Layout::for_edges(3)); 3];
         let chosen = [("first", [0, 1]), ("second", [1, 2])].map(|(name, seats)| {
-            let mut steward = steward(name, seats[0].into());
-            while steward.charter().layout.version() == 0 {
-                round(&mut steward, &mut electors, seats, 0);
+            let mut coordinator = coordinator(name, seats[0].into());
+            while coordinator.charter().layout.version() == 0 {
+                round(&mut coordinator, &mut electors, seats, 0);
             }
-            steward.charter().clone()
+            coordinator.charter().clone()
         });
         assert_eq!(chosen[0], chosen[1]);
     }
@@ -163,8 +169,10 @@ mod tests {
     #[test]
     fn electors_that_lose_their_disks_between_rounds_choose_nothing() {
         let mut electors = vec![Charter::from(Layout::for_edges(3)); 3];
-        let mut steward = steward("first", 0);
-        (0..20).for_each(|lineage| round(&mut steward, &mut electors, [0, 1], lineage));
-        assert_eq!(steward.charter().layout.version(), 0);
+        let mut coordinator = coordinator("first", 0);
+        (0..20).for_each(|disk_incarnation| {
+            round(&mut coordinator, &mut electors, [0, 1], disk_incarnation)
+        });
+        assert_eq!(coordinator.charter().layout.version(), 0);
     }
 }

@@ -4,8 +4,9 @@
 //! stolen edge cannot spread a key of its own. A cluster from before endorsements has none until its
 //! first command, and its edges believe each other until then.
 //!
-//! Invariant: a [reserved](super::Residence::is_reserved) tenure always needs an endorsement, so the CA's
-//! holder can outbid whatever tenure a stolen edge has given a seat. So does an outside issuer.
+//! Invariant: a [reserved](super::MemberRecord::is_reserved) tenure always needs an endorsement, so
+//! the CA's holder can outbid whatever tenure a stolen edge has given a seat. So does an outside
+//! issuer.
 
 use std::collections::BTreeSet;
 
@@ -38,10 +39,10 @@ struct Trust {
     keys: Keys,
     secrets: Secrets,
     revocation_floor_s: u64,
-    /// The reserved residences. In a subject they follow the rest, and only if there are any.
+    /// The reserved member records. In a subject they follow the rest, and only if there are any.
     #[serde(skip)]
     reserved: Roster,
-    /// In a subject they follow the residences, and only if there are any.
+    /// In a subject they follow the member records, and only if there are any.
     #[serde(skip)]
     issuers: Issuers,
 }
@@ -213,7 +214,7 @@ mod tests {
     use driftwood_lattice::laws;
 
     use super::*;
-    use crate::{EdgeId, Issuer, Layout, Residence};
+    use crate::{EdgeId, Issuer, Layout, MemberRecord};
 
     fn is_good(endorsement: &Endorsement) -> bool {
         endorsement.proof.starts_with("ca")
@@ -271,7 +272,7 @@ mod tests {
 
     fn with_tenure(before: &Charter, tenure: u64) -> Charter {
         let mut charter = before.clone();
-        charter.roster.raise(EdgeId(2), &Residence { tenure, ..Residence::default() });
+        charter.roster.raise(EdgeId(2), &MemberRecord { tenure, ..MemberRecord::default() });
         charter.started = charter.roster.clone();
         charter
     }
@@ -285,7 +286,7 @@ mod tests {
             assert_eq!(heard(&own, &last), own);
             assert_eq!(heard(&own, &rotated(&last, "first", "thief")).roster, own.roster);
 
-            let planted = with_tenure(&own, Residence::FIRST_RESERVED - 1);
+            let planted = with_tenure(&own, MemberRecord::FIRST_RESERVED - 1);
             assert_eq!(heard(&own, &planted), planted);
             let next = with_tenure(&planted, planted.roster.next_tenure(EdgeId(2), 7));
             assert_eq!(heard(&planted, &next), planted);
@@ -294,7 +295,7 @@ mod tests {
 
             let mut moved = next.clone();
             let tenure = next.roster.tenure(EdgeId(2));
-            let elsewhere = Residence { tenure, client: "thief".into(), peer: "thief".into() };
+            let elsewhere = MemberRecord { tenure, client: "thief".into(), peer: "thief".into() };
             moved.roster.raise(EdgeId(2), &elsewhere);
             assert_eq!(heard(&next, &moved), next);
             assert_eq!(heard(&next, &with_tenure(&next, tenure + 1)), next);

@@ -2,28 +2,30 @@
 //!
 //! The charter is one lattice, whose parts merge separately. Every edge keeps it on its disk, and
 //! an administrator changes it by giving any edge a greater one. Only the layout needs more than
-//! that: its versions are chosen by an [`election`], which a [`Steward`] conducts.
+//! that: its versions are chosen by an [`election`], which a [`Coordinator`] conducts.
 //!
 //! To add a part, add a field that is a [`Lattice`], a line to `merge`, and a record to `load`
 //! and `save`. It travels as postcard between edges and as JSON over HTTP.
 
+mod coordinator;
 mod election;
 mod endorsement;
 mod issuers;
 mod roster;
 mod seals;
-mod steward;
 mod trust;
 mod versions;
 
+pub use coordinator::{
+    Coordinator, CoordinatorError, Goal, LedgerCopy, Newcomer, Progress, Testimony,
+};
 use driftwood_lattice::Lattice;
 pub use election::Election;
 pub use endorsement::{Endorsement, Endorsements};
 pub use issuers::{Issuer, Issuers};
-pub use roster::{Residence, Roster};
+pub use roster::{MemberRecord, Roster};
 pub use seals::Seals;
 use serde::{Deserialize, Serialize};
-pub use steward::{Goal, LedgerCopy, Newcomer, Progress, Steward, StewardError, Testimony};
 pub use trust::{Keys, Revocations, Secrets};
 pub use versions::{Proposal, Versions};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

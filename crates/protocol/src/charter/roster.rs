@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::EdgeId;
 
-/// Each seat's residence. The later tenure wins, so replacing a machine needs no vote, and works
+/// Each seat's member record. The later tenure wins, so replacing a machine needs no vote, and works
 /// however many edges are dead.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Roster(BTreeMap<EdgeId, Residence>);
+pub struct Roster(BTreeMap<EdgeId, MemberRecord>);
 
 /// One machine's stay in a seat.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Residence {
+pub struct MemberRecord {
     /// 0 for the first machine in the seat, and greater for each that replaces it.
     pub tenure: u64,
     /// `host:port` for devices and other clients.
@@ -23,7 +23,7 @@ pub struct Residence {
     pub peer: String,
 }
 
-impl Residence {
+impl MemberRecord {
     /// A seat comes to this by 65,536 replacements, or by a stolen edge's lie.
     pub const FIRST_RESERVED: u64 = 1 << 48;
 
@@ -36,18 +36,18 @@ impl Residence {
 
 impl Roster {
     /// Where `edge` is.
-    pub fn get(&self, edge: EdgeId) -> Option<&Residence> {
+    pub fn get(&self, edge: EdgeId) -> Option<&MemberRecord> {
         self.0.get(&edge)
     }
 
-    /// Every seat that has a residence, in order.
-    pub fn iter(&self) -> impl Iterator<Item = (EdgeId, &Residence)> {
-        self.0.iter().map(|(&edge, residence)| (edge, residence))
+    /// Every seat that has a member record, in order.
+    pub fn iter(&self) -> impl Iterator<Item = (EdgeId, &MemberRecord)> {
+        self.0.iter().map(|(&edge, member)| (edge, member))
     }
 
     /// The tenure of the machine that holds the seat.
     pub fn tenure(&self, edge: EdgeId) -> u64 {
-        self.get(edge).map_or(0, |residence| residence.tenure)
+        self.get(edge).map_or(0, |member| member.tenure)
     }
 
     /// A tenure that ends the present one. `entropy` sets apart two replacements that know nothing
@@ -61,17 +61,17 @@ impl Roster {
         self.tenure(edge) >> 32 == (tenure >> 32) + 1
     }
 
-    /// Merges one seat's residence, and says whether it was news.
-    pub fn raise(&mut self, edge: EdgeId, residence: &Residence) -> bool {
-        let is_later = self.get(edge).is_none_or(|known| known < residence);
+    /// Merges one seat's member record, and says whether it was news.
+    pub fn raise(&mut self, edge: EdgeId, member: &MemberRecord) -> bool {
+        let is_later = self.get(edge).is_none_or(|known| known < member);
         if is_later {
-            self.0.insert(edge, residence.clone());
+            self.0.insert(edge, member.clone());
         }
         is_later
     }
 
     /// The part of it that `is_kept`.
-    pub(super) fn only(&self, is_kept: impl Fn(EdgeId, &Residence) -> bool) -> Self {
+    pub(super) fn only(&self, is_kept: impl Fn(EdgeId, &MemberRecord) -> bool) -> Self {
         let kept = self.iter().filter(|&(edge, it)| is_kept(edge, it));
         kept.map(|(edge, it)| (edge, it.clone())).collect()
     }
@@ -84,12 +84,12 @@ impl Roster {
 
 impl Lattice for Roster {
     fn merge(&mut self, other: &Self) -> bool {
-        other.iter().filter(|(edge, residence)| self.raise(*edge, residence)).count() > 0
+        other.iter().filter(|(edge, member)| self.raise(*edge, member)).count() > 0
     }
 }
 
-impl FromIterator<(EdgeId, Residence)> for Roster {
-    fn from_iter<T: IntoIterator<Item = (EdgeId, Residence)>>(residences: T) -> Self {
-        Self(residences.into_iter().collect())
+impl FromIterator<(EdgeId, MemberRecord)> for Roster {
+    fn from_iter<T: IntoIterator<Item = (EdgeId, MemberRecord)>>(members: T) -> Self {
+        Self(members.into_iter().collect())
     }
 }

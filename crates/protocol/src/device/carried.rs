@@ -1,4 +1,5 @@
-//! The sealed edits that a device [relays](crate::relay): on disk only, as one record for each reply.
+//! The encrypted edits that a device [relays](crate::relay): on disk only, as one record for each
+//! reply.
 //!
 //! Invariant: they take at most [`RelayRequest::EDITS_BYTES_MAX`]. The oldest give way.
 
@@ -7,7 +8,7 @@ use driftwood_lattice::{DotSet, Lattice};
 
 use crate::{
     RelayReply, RelayRequest, Storage,
-    relay::SealedEdit,
+    relay::EncryptedEdit,
     storage::{Space, require},
     stored,
 };
@@ -26,7 +27,7 @@ pub(super) fn dots(disk: &mut dyn Storage) -> DotSet {
 pub(super) fn select(disk: &mut dyn Storage, wanted: &DotSet) -> Bytes {
     let mut selected = Vec::new();
     visit(disk, |_, _, edits| {
-        let edits = SealedEdit::split(edits).filter(|(edit, _)| edit.dots.intersects(wanted));
+        let edits = EncryptedEdit::split(edits).filter(|(edit, _)| edit.dots.intersects(wanted));
         edits.for_each(|(_, encoding)| selected.extend_from_slice(encoding));
     });
     selected.into()
@@ -39,7 +40,7 @@ pub(super) fn receive(disk: &mut dyn Storage, reply: &RelayReply) {
     }
     let mut records = Vec::new();
     visit(disk, |number, dots, edits| records.push((number, dots, edits.len())));
-    let given = Vec::from_iter(SealedEdit::split(&reply.edits).map(|(edit, _)| edit.dots));
+    let given = Vec::from_iter(EncryptedEdit::split(&reply.edits).map(|(edit, _)| edit.dots));
     if !given.is_empty() {
         let number = records.last().map_or(0, |&(last, ..)| last.saturating_add(1));
         let dots = DotSet::join_all(&given);

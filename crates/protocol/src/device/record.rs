@@ -11,7 +11,7 @@ use super::{Identity, Strays, homing::Homing, outbox::Outbox};
 use crate::{LedgerId, Mark, OpenError, Storage, storage::Space, stored};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Record {
+pub(super) struct DeviceRecord {
     /// The variables of the application that made the folder. Every version of it has some of them.
     variables: Vec<RelationId>,
     /// Edges derive writers from the subject, so a resend under another would count twice.
@@ -29,7 +29,7 @@ pub(super) struct Record {
 /// Where earlier releases counted what was written between two syncs. It keeps the stored form.
 type Unused = (u64, [BTreeMap<RelationId, [u64; 2]>; 2]);
 
-impl Record {
+impl DeviceRecord {
     pub fn new(app: &App, identity: &Identity) -> Self {
         Self {
             variables: (app.relations().filter(|(_, it)| !it.is_view()).map(|(id, _)| id))
@@ -102,7 +102,7 @@ impl Record {
 }
 
 pub(crate) fn has_sound_record(disk: &mut dyn Storage) -> bool {
-    disk.get(&Space::Device.key(&[])).is_some_and(|bytes| Record::decode(&bytes).is_some())
+    disk.get(&Space::Device.key(&[])).is_some_and(|bytes| DeviceRecord::decode(&bytes).is_some())
 }
 
 /// Before storage version 4, streams lacked their last field, `verified`. Version 2 also had two timers

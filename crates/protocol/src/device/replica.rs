@@ -7,7 +7,8 @@ use driftwood_lattice::{Lattice, Level};
 
 use super::{
     DeviceError, Stage, Status, WriteId, allowance, losses::Losses, own_levels::OwnLevel,
-    record::Record, salvage::note_subscription, unreflected::UnreflectedLedgers, writes::Writes,
+    record::DeviceRecord, salvage::note_subscription, unreflected::UnreflectedLedgers,
+    writes::Writes,
 };
 use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, download::Subscriptions};
 
@@ -18,7 +19,7 @@ use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, downloa
 pub struct Device {
     pub(super) app: Arc<App>,
     pub(super) role: String,
-    pub(super) record: Record,
+    pub(super) record: DeviceRecord,
     pub(super) subscriptions: Subscriptions,
     pub(super) losses: Losses,
     pub(super) unreflected: UnreflectedLedgers,
@@ -49,13 +50,13 @@ impl Device {
         start: Start,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
-        let stored = Record::load(disk, &app, &identity.subject)?;
+        let stored = DeviceRecord::load(disk, &app, &identity.subject)?;
         let mut subscriptions = Subscriptions::open(app.clone(), disk)?;
         OwnLevel::restore(disk, &app, subscriptions.holder_mut())?;
         subscriptions.holder_mut().step();
 
         let carries_on = start.vouched && stored.is_some();
-        let mut record = stored.unwrap_or_else(|| Record::new(&app, identity));
+        let mut record = stored.unwrap_or_else(|| DeviceRecord::new(&app, identity));
         if !carries_on {
             record.outbox.close();
             record.save(disk);
@@ -199,7 +200,7 @@ impl Device {
 
     /// What is saved, safe and folded, and when the device last synced.
     pub fn status(&self) -> Status {
-        let Record { outbox, homing, last_sync_ms, .. } = &self.record;
+        let DeviceRecord { outbox, homing, last_sync_ms, .. } = &self.record;
         Status {
             saved: outbox.saved,
             safe: outbox.count(|stream| stream.safe),

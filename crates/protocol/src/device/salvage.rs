@@ -16,7 +16,7 @@ use driftwood_flow::{App, RelationId};
 use driftwood_lattice::Lattice;
 
 use super::{
-    Device, Identity, carried, losses::Losses, own_levels::OwnLevel, record::Record,
+    Device, Identity, carried, losses::Losses, own_levels::OwnLevel, record::DeviceRecord,
     unreflected::UnreflectedLedgers,
 };
 use crate::{
@@ -60,7 +60,7 @@ impl Device {
 
     /// Whether `strays` are from a device's folder.
     pub fn has_left(strays: &Strays) -> bool {
-        Record::keys().iter().any(|key| strays.contains_key(key))
+        DeviceRecord::keys().iter().any(|key| strays.contains_key(key))
     }
 
     /// Makes a disk from the entries that are left of one of storage `version`, among which a damaged
@@ -86,14 +86,14 @@ impl Device {
         let (_, spare_held, spare_record) =
             spare.filter(|(version, ..)| SPARE_VERSIONS.contains(version)).unwrap_or_default();
         held.extend(spare_held);
-        let may_be_old = Record::recover(&mut disk, strays, &spare_record);
+        let may_be_old = DeviceRecord::recover(&mut disk, strays, &spare_record);
         disk.scan(&subscription_key(&[]), &mut |key, _| {
             held.extend(key.last_chunk().map(|&id| RelationId(u32::from_be_bytes(id))));
         });
         if may_be_old {
             held.extend(strays.keys().filter_map(|key| Subscriptions::owner_of(key)));
         }
-        let record = Record::load(&mut disk, &app, &identity.subject)?;
+        let record = DeviceRecord::load(&mut disk, &app, &identity.subject)?;
         let mut record = record.ok_or(OpenError::Damaged("record of the device"))?;
         if may_be_old {
             record.outbox.catch_up(&mut disk, strays);

@@ -3,25 +3,25 @@
 //! An edge keeps nothing about a device. The device's [`Cursor`] is a *frontier*: the edits that
 //! some edge had seen when the device last finished a download. A derivation is true until one of
 //! its dots dies, so the device needs only the derivations with a dot beyond that frontier, the
-//! deaths, and the bounds. All three merge in any order: sending too much costs bytes, never
+//! removed dots, and the bounds. All three merge in any order: sending too much costs bytes, never
 //! correctness, and an edge that is behind the device does no harm. One that has *diverged* from it, so
 //! that each has edits which the other lacks, first [gets those from the device](crate::RelayRequest).
 //!
 //! A large value is *named* by the dot of the cell that it came from. It travels only if the edge
 //! can tell that the device lacks it, or the device asks for it by name.
 //!
-//! A download is one or more *rounds*, each of one or more bounded [`Piece`]s. [`Course`] decides
-//! what to ask next, and when the pieces add up to a state that an edge really had. The pieces of a
-//! large download come as the parts of a pack, which many devices share: see [`Fetch`].
+//! A download is one or more *rounds*, each of one or more bounded [`Piece`]s. [`DownloadState`]
+//! decides what to ask next, and when the pieces add up to a state that an edge really had. The
+//! pieces of a large download come as the parts of a pack, which many devices share: see [`Fetch`].
 
-mod course;
+mod download_state;
 mod format;
 mod pack;
 mod publisher;
 mod request;
 mod subscriptions;
 
-pub use course::{Course, Next};
+pub use download_state::{DownloadState, Next};
 pub use format::{Bundle, Field, Item, Part, Piece};
 pub(crate) use pack::apply_keystream;
 pub use pack::{Fetch, PACKS_KEPT_BYTES, PackId, PackSizes};

@@ -2,8 +2,8 @@
 //!
 //! An edge may answer a request with a [`Manifest`] and a *tail*, in place of a piece. The manifest
 //! names the *parts* of a pack, which are the pieces of a round as they were a little earlier. The tail
-//! is the round after that. So a [`Course`](super::Course) treats both like any other pieces, and a
-//! download that is cut goes on from the same step with another pack, or with none.
+//! is the round after that. So a [`DownloadState`](super::DownloadState) treats both like any other
+//! pieces, and a download that is cut goes on from the same step with another pack, or with none.
 //!
 //! Invariant: no byte of a part is used unless its hash is the one that an edge has told.
 
@@ -122,7 +122,7 @@ impl Fetch {
         self.manifest.parts.front().map(|part| part.hash)
     }
 
-    /// Checks and decrypts the next part. Gives a piece that answers the course's request.
+    /// Checks and decrypts the next part. Gives a piece that answers the download state's request.
     pub fn open(&mut self, part: &[u8]) -> Result<Bytes, DownloadError> {
         if self.part_hash() != Some(hash(part)) {
             return Err(DownloadError::WrongPart);
@@ -144,8 +144,8 @@ impl Fetch {
         [self.next_header(), body].concat().into()
     }
 
-    /// After the last part: a piece that answers `request`, which is the course's. `None` if some
-    /// parts came from another pack, so that only an edge can tell what the device lacks.
+    /// After the last part: a piece that answers `request`, which is the download state's. `None`
+    /// if some parts came from another pack, so that only an edge can tell what the device lacks.
     pub fn tail(self, request: &Request) -> Option<Bytes> {
         let fits = request.cursor.position == Some(self.manifest.position)
             && request.resume == Resume::Start;

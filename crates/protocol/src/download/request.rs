@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{stored, wire};
 
-/// A request for one piece of a relation. A [`Course`](super::Course) makes them.
+/// A request for one piece of a relation. A [`DownloadState`](super::DownloadState) makes them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     /// The view or variable.
@@ -31,8 +31,9 @@ impl Request {
     /// No edge builds a piece much larger than this, whatever is asked.
     pub const PIECE_BYTES_MAX: u32 = 8 << 20;
 
-    /// Asks for a piece of 64 KB in place of the usual 2 MB, and so on. A course whose pieces have grown
-    /// to the largest is left alone: the relation changes so fast that only those may end it.
+    /// Asks for a piece of 64 KB in place of the usual 2 MB, and so on. A download state whose
+    /// pieces have grown to the largest is left alone: the relation changes so fast that only those
+    /// may end it.
     pub fn shrink(&mut self) {
         if self.piece_bytes < Self::PIECE_BYTES_MAX {
             self.piece_bytes /= 32;
@@ -116,7 +117,7 @@ pub(super) fn digest(frontier: &DotSet) -> [u8; 8] {
 /// How much of a relation a device has. The default is nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor<Frontier = DotSet> {
-    /// The device has every death that these edits cause, and every derivation that rests on them
+    /// The device has every dot that these edits remove, and every derivation that rests on them
     /// alone. It is what one edge had seen, or an intersection of such, *never a union*: nobody
     /// has joined a row that only one edge saw with a row that only the other saw.
     pub(super) frontier: Frontier,
@@ -141,12 +142,12 @@ pub(super) struct Position {
     pub tick: u64,
 }
 
-/// Where in a round a piece starts. A round has the deaths, then the large values bucket by
+/// Where in a round a piece starts. A round has the removed dots, then the large values bucket by
 /// bucket, then the other records likewise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Resume {
     Start,
-    Deaths(Dot),
+    RemovedDots(Dot),
     Records(u16),
 }
 

@@ -11,7 +11,7 @@ use driftwood_lattice::Lattice;
 
 use super::{
     Edge, Io, Millis, State,
-    handover::Heirs,
+    handover::Recipients,
     links::Neighbours,
     message::{Envelope, Message, Topic},
     tree::{Reports, Shape},
@@ -166,18 +166,18 @@ impl Edge {
         }
     }
 
-    /// Takes the SQL files among the `sealed` edits that a device has relayed.
+    /// Takes the SQL files among the `encrypted` edits that a device has relayed.
     pub(super) fn take_relayed_files(
         &mut self,
-        sealed: &[u8],
+        encrypted: &[u8],
         now: Millis,
         disk: &mut dyn Storage,
     ) {
         let restoration = self.charter().restoration;
-        for files in self.state.edits.unsettled.unseal_files(sealed, restoration) {
+        for files in self.state.edits.unsettled.decrypt_files(encrypted, restoration) {
             *self.counts.events.entry("relayed_files_taken").or_default() += 1;
             self.amend(&Charter { versions: files.versions, ..Charter::default() }, now, disk);
-            // It was safe where it was sealed, so devices may be sent it here.
+            // It was safe where it was encrypted, so devices may be sent it here.
             if self.state.amendments.version.id() == files.safe {
                 self.confirm_version(disk);
             }
@@ -277,7 +277,7 @@ impl Edge {
         state.quorum.set_members(&self.neighbours);
         self.reports = Reports::default();
         // So a retired edge stops only once two keepers have the layout that lets it.
-        self.heirs = Heirs::default();
+        self.recipients = Recipients::default();
         self.catch_up.begin_again();
     }
 

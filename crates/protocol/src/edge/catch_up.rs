@@ -17,10 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Edge, Io, State,
-    ancestry::Forebears,
     edits::{Page, Portion},
     gather::Gathered,
     identity::Identity,
+    incarnation_history::Forebears,
     ledger::Ledgers,
     links::Neighbours,
     message::{Answer, Ask, Message, Topic},
@@ -82,7 +82,7 @@ struct Peer {
 /// What is kept of a peer's last answer.
 struct Answered {
     question: u64,
-    lineage: u64,
+    disk_incarnation: u64,
     forebears: Forebears,
     has_more_forebears: bool,
     credit: Credit,
@@ -134,10 +134,12 @@ impl CatchUp {
         self.questions
     }
 
-    /// If this edge has all that `peer` had at some time after `moment`: the peer's lineage then,
-    /// and the earlier ones on its disk.
+    /// If this edge has all that `peer` had at some time after `moment`: the peer's disk
+    /// incarnation then, and the earlier ones on its disk.
     pub fn heard_since(&self, peer: EdgeId, moment: u64) -> Option<(u64, &Forebears)> {
-        self.answered(peer).filter(|it| it.question > moment).map(|it| (it.lineage, &it.forebears))
+        self.answered(peer)
+            .filter(|it| it.question > moment)
+            .map(|it| (it.disk_incarnation, &it.forebears))
     }
 
     /// Forgets every question and answer: there are other edges to ask now, about other things.
@@ -393,8 +395,8 @@ impl CatchUp {
             state.ledgers.keep_summary(*ledger, summary, &mut state.tree, io);
         }
         answer.ledgers.iter().for_each(|a| state.ledgers.adopt(from, a, &mut state.tree, io));
-        if let Some(lineages) = &answer.lineages {
-            state.roll_call.on_lineages(from, lineages, true, io);
+        if let Some(disk_incarnations) = &answer.disk_incarnations {
+            state.roll_call.on_disk_incarnations(from, disk_incarnations, true, io);
             if self.is_founding && state.roll_call.has_a_predecessor() {
                 io.note("foundings_overruled");
                 self.is_founding = false;
@@ -417,14 +419,14 @@ impl CatchUp {
         if answer.is_caught_up {
             state.quorum.vouch_for(from, io.disk);
         }
-        let Answer { lineage, has_more_forebears, credit, vouches, .. } = answer;
+        let Answer { disk_incarnation, has_more_forebears, credit, vouches, .. } = answer;
         peer.wants_all_forebears &= has_more_forebears;
         let is_stuck =
             credit.hops < WHOLE && peer.answered.as_ref().is_some_and(|it| it.credit == credit);
         let absences = answer.absences.clone();
         peer.answered = Some(Answered {
             question: question.number,
-            lineage,
+            disk_incarnation,
             forebears: answer.forebears.clone(),
             has_more_forebears,
             credit,
@@ -494,11 +496,11 @@ pub(super) fn answer(
         // A retired edge takes nothing in, so its state says nothing of what the others have.
         let is_retired = state.amendments.charter.layout.is_retired(identity.seat);
         let credit = if is_retired { Credit { hops: 0, is_founding: false } } else { credit };
-        let forebears = state.ancestry.forebears();
+        let forebears = state.incarnation_history.forebears();
         let recent = forebears.abridged().filter(|_| !ask.wants_all_forebears);
         let answer = Answer {
             nonce: ask.nonce,
-            lineage: identity.lineage(),
+            disk_incarnation: identity.disk_incarnation(),
             has_more_forebears: recent.is_some(),
             forebears: recent.unwrap_or_else(|| forebears.clone()),
             charter: state.amendments.unless(ask.charter_digest),
@@ -506,7 +508,9 @@ pub(super) fn answer(
             totals: state.tree.differences(&ask.totals),
             bounds: Bounds::beyond_tree(&state.ledgers, &mut state.tree),
             roll_call: state.roll_call.stage(),
-            lineages: ask.is_catching_up.then(|| state.roll_call.lineages().clone()),
+            disk_incarnations: ask
+                .is_catching_up
+                .then(|| state.roll_call.disk_incarnations().clone()),
             ledgers: state.ledgers.answer(from, &ask.ledgers, &mut state.tree, io),
             credit,
             is_caught_up: !identity.catching_up,

@@ -83,8 +83,8 @@ impl Edge {
             let io = &Io { now, disk, links: &mut self.links, counts: &mut self.counts };
             self.state.ledgers.forget_holder(from, held, io);
             self.state.quorum.on_new_session(from);
-            self.heirs.on_new_session(from);
-            self.state.edits.deferred.forget_heir(from);
+            self.recipients.on_new_session(from);
+            self.state.edits.deferred.forget_recipient(from);
         }
         // A run that has ended may have lost its disk, and its successor may have caught up since.
         // To believe it would call an edit safe that has one copy.
@@ -118,7 +118,7 @@ impl Edge {
             self.on_other_era(from, &message, now, disk);
             return Ok(());
         }
-        let (is_retired, heirs_needed) = (self.is_retired(), self.heirs_needed());
+        let (is_retired, recipients_needed) = (self.is_retired(), self.recipients_needed());
         if is_retired && !self.screen(from, &message) {
             return Ok(());
         }
@@ -182,7 +182,7 @@ impl Edge {
                 io.send(from, Message::StampsKept(names));
             }
             Message::StampsKept(names) => {
-                edits.deferred.note_taken_over(from, &names, heirs_needed, io.disk)
+                edits.deferred.note_taken_over(from, &names, recipients_needed, io.disk)
             }
             Message::Unlogged => self.catch_up.request(from),
             Message::Offer(session, offers) => {
@@ -192,10 +192,14 @@ impl Edge {
                 ledgers.on_offer(from, session, offers, tree, io);
             }
             Message::Have(session, holdings) => ledgers.on_have(from, session, holdings, tree, io),
-            Message::Pact(ledger, word) => ledgers.on_word(from, ledger, word, tree, io),
-            Message::Marks(ledger, word) => ledgers.on_marks_word(from, ledger, word, tree, io),
-            Message::Excesses(ledger, totals) => {
-                ledgers.on_excesses(from, ledger, &totals, tree, io)
+            Message::Pact(ledger, message) => {
+                ledgers.on_pact_message(from, ledger, message, tree, io)
+            }
+            Message::Marks(ledger, message) => {
+                ledgers.on_marks_message(from, ledger, message, tree, io)
+            }
+            Message::OrphanedTotals(ledger, totals) => {
+                ledgers.on_orphans(from, ledger, &totals, tree, io)
             }
             Message::Evidence(ledger, account) => ledgers.on_evidence(from, ledger, &account, tree),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),
@@ -242,7 +246,7 @@ impl Edge {
             Message::Gathered(theirs) => {
                 self.catch_up.gathered.on_gathered(self.identity.seat, theirs, edits.seen())
             }
-            Message::Growth(word) => self.clients.on_growth_word(from, word, io),
+            Message::Growth(message) => self.clients.on_growth_message(from, message, io),
             Message::Lookup(lookup) => self.clients.on_lookup(from, lookup, &mut self.state, io),
             Message::WantHello | Message::Charter(_) => {}
             Message::Challenge(session) => io.send(from, Message::Echo(session)),
@@ -253,8 +257,8 @@ impl Edge {
             Message::Page { nonce, page, has_answer } => {
                 self.catch_up.on_page(from, nonce, page, has_answer, &mut self.state, io)?
             }
-            Message::Lineages { lineages, is_reply } => {
-                roll_call.on_lineages(from, &lineages, is_reply, io)
+            Message::DiskIncarnations { disk_incarnations, is_reply } => {
+                roll_call.on_disk_incarnations(from, &disk_incarnations, is_reply, io)
             }
             Message::RollCall(stage) => roll_call.on_stage(from, stage, io.disk),
             Message::Arrived(arrived) => io.links.on_arrived(from, arrived),

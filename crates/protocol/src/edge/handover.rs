@@ -15,9 +15,9 @@ use crate::{EdgeId, Millis, Storage, Testimony};
 
 /// The keepers that have been seen to hold every edit of a retired edge.
 #[derive(Default)]
-pub(super) struct Heirs(BTreeSet<EdgeId>);
+pub(super) struct Recipients(BTreeSet<EdgeId>);
 
-impl Heirs {
+impl Recipients {
     /// A peer has started again, perhaps without its disk.
     pub fn on_new_session(&mut self, peer: EdgeId) {
         self.0.remove(&peer);
@@ -52,12 +52,12 @@ impl Edge {
         };
         if has_all_edits && !self.links.may_be_dead(from) && self.neighbours.members.contains(&from)
         {
-            self.heirs.0.insert(from);
+            self.recipients.0.insert(from);
         }
         true
     }
 
-    pub(super) fn heirs_needed(&self) -> usize {
+    pub(super) fn recipients_needed(&self) -> usize {
         self.neighbours.mates.len().min(2)
     }
 
@@ -75,16 +75,16 @@ impl Edge {
     }
 
     pub(super) fn testify(&self) -> Testimony {
-        let has_heirs = self.heirs.0.len() >= self.heirs_needed();
+        let has_recipients = self.recipients.0.len() >= self.recipients_needed();
         Testimony {
             edge: self.identity.seat,
-            lineage: self.identity.lineage(),
+            disk_incarnation: self.identity.disk_incarnation(),
             charter: self.charter().as_ref().clone(),
             is_caught_up: !self.is_catching_up(),
             may_vote: self.identity.may_vote,
             ledgers: self.state.ledgers.copies(),
             has_handed_over: self.is_retired()
-                && has_heirs
+                && has_recipients
                 && self.state.edits.deferred.is_empty()
                 && self.state.ledgers.has_handed_over(),
         }

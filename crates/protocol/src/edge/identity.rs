@@ -1,7 +1,7 @@
 //! Who an edge is, on disk.
 //!
 //! A reused dot or stamp makes a new write vanish. So an edge's names outlive a start only if the
-//! witness vouches for the disk; otherwise it begins a new *lineage*, and has to catch up.
+//! witness vouches for the disk; otherwise it begins a new *disk incarnation*, and has to catch up.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ pub(super) struct Identity {
     pub seat: EdgeId,
     /// Of the machine in the seat. A disk from an earlier one is an old disk, whatever its witness.
     pub tenure: u64,
-    lineage: u128,
+    disk_incarnation: u128,
     pub author: Author,
     pub stream: Stream,
     /// The writers that this run has used for other ledgers.
@@ -43,7 +43,7 @@ pub(super) struct Stream {
 }
 
 impl Identity {
-    /// Also says whether the lineage carries on.
+    /// Also says whether the disk incarnation carries on.
     pub fn open(
         charter: &Charter,
         seat: EdgeId,
@@ -53,7 +53,7 @@ impl Identity {
         let fresh = Self {
             seat,
             tenure: charter.roster.tenure(seat),
-            lineage: start.entropy,
+            disk_incarnation: start.entropy,
             author: Author::new(start.entropy),
             stream: Stream { number: 0, home: LedgerId(0), mark: Mark::default() },
             resting: BTreeMap::new(),
@@ -82,8 +82,8 @@ impl Identity {
         disk.put(&Space::Edge.key(&[]), &stored::encode(self));
     }
 
-    pub fn lineage(&self) -> u64 {
-        xxh3_64(&self.lineage.to_le_bytes())
+    pub fn disk_incarnation(&self) -> u64 {
+        xxh3_64(&self.disk_incarnation.to_le_bytes())
     }
 
     /// The writer of the next updates that this edge stamps for `home`. A sequence lives in one ledger.
@@ -98,12 +98,12 @@ impl Identity {
             let last = std::mem::replace(&mut self.stream, next);
             self.resting.insert(last.home, last);
         }
-        WriterId::of_edge(self.lineage, self.stream.number)
+        WriterId::of_edge(self.disk_incarnation, self.stream.number)
     }
 
     /// Whether this run stamps updates as `writer`.
     pub fn writes_as(&self, writer: WriterId) -> bool {
         let mut streams = self.resting.values().chain([&self.stream]);
-        streams.any(|it| WriterId::of_edge(self.lineage, it.number) == writer)
+        streams.any(|it| WriterId::of_edge(self.disk_incarnation, it.number) == writer)
     }
 }

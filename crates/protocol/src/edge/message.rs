@@ -5,16 +5,16 @@ use driftwood_lattice::{Dot, DotSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ancestry::Forebears,
     catch_up::Credit,
-    clients::{GrowthWord, LookupMessage},
+    clients::{GrowthMessage, LookupMessage},
+    disk_incarnations::DiskIncarnations,
     edits::{DeferredStamp, Holdings, Missing, Page},
     gather::Gathered,
+    incarnation_history::Forebears,
     ledger::{
-        Account, FoldedAnswer, FoldedAsk, Holding, MarksWord, Offered, Position, Summary,
-        SummaryAsk, SummaryPage, Word,
+        Account, FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position,
+        Summary, SummaryAsk, SummaryPage,
     },
-    lineages::Lineages,
     links::{Places, Session, Silent},
     outage::Progress,
     own_adds::Bounds,
@@ -71,7 +71,7 @@ pub(super) enum Message {
     /// The answer to an offer, with its session.
     Have(Session, Vec<Holding>),
     /// About folding without a silent keeper.
-    Pact(LedgerId, Word),
+    Pact(LedgerId, PactMessage),
 
     /// Totals that have changed.
     Report(Report),
@@ -99,9 +99,9 @@ pub(super) enum Message {
     WantCharter,
     Charter(Box<Charter>),
 
-    /// "Our epochs differ. These are the lineages that I know."
-    Lineages {
-        lineages: Lineages,
+    /// "Our epochs differ. These are the disk incarnations that I know."
+    DiskIncarnations {
+        disk_incarnations: DiskIncarnations,
         is_reply: bool,
     },
     /// "I have come this far."
@@ -125,7 +125,7 @@ pub(super) enum Message {
     },
 
     /// About a book that its edge has given up, and may erase once the keepers have all of it.
-    Marks(LedgerId, MarksWord),
+    Marks(LedgerId, MarksMessage),
 
     /// "I have the edits of these edges."
     Gathered(Gathered),
@@ -141,7 +141,7 @@ pub(super) enum Message {
     Counted(BatchId, Vec<(Node, Entries)>),
 
     /// About how much lasting state a subject may add.
-    Growth(GrowthWord),
+    Growth(GrowthMessage),
 
     /// "No keeper has answered for this batch, and I show it thus. Keep that, in case I lose my disk."
     KeepBounds(BatchId, Bounds),
@@ -159,7 +159,7 @@ pub(super) enum Message {
     StampsKept(Vec<Dot>),
 
     /// "I was short of these totals of our ledger. Were you?"
-    Excesses(LedgerId, Entries),
+    OrphanedTotals(LedgerId, Entries),
     /// The answer.
     Evidence(LedgerId, Account),
 }
@@ -210,7 +210,7 @@ pub(super) struct Ask {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Answer {
     pub nonce: u64,
-    pub lineage: u64,
+    pub disk_incarnation: u64,
     pub forebears: Forebears,
     pub has_more_forebears: bool,
     /// If it is not the asker's.
@@ -222,7 +222,7 @@ pub(super) struct Answer {
     pub ledgers: Vec<FoldedAnswer>,
     pub roll_call: CallStage,
     /// For an asker that is catching up. They show whether its seat has had an edge before it.
-    pub lineages: Option<Lineages>,
+    pub disk_incarnations: Option<DiskIncarnations>,
     pub credit: Credit,
     pub is_caught_up: bool,
     /// The sender [has](super::quorum::Quorum::vouches_for) all that its seat ever confirmed to the asker's.
@@ -277,14 +277,14 @@ pub(super) enum Topic {
     Summary(LedgerId),
     Want,
     Ask,
-    Lineages,
+    DiskIncarnations,
     Absences,
     GivenUp(LedgerId),
     Gathered,
     /// Each long offer has a topic of its own.
     Offer(u64),
     Counted,
-    Excesses(LedgerId),
+    OrphanedTotals(LedgerId),
     Evidence(LedgerId),
     Lookup,
 }
@@ -300,16 +300,16 @@ impl Message {
             Self::Lookup(message) => message.topic(),
             Self::Answer(_) => Some(Topic::Answer),
             Self::Stamps(_) => Some(Topic::Stamps),
-            Self::Excesses(ledger, _) => Some(Topic::Excesses(*ledger)),
+            Self::OrphanedTotals(ledger, _) => Some(Topic::OrphanedTotals(*ledger)),
             Self::Evidence(ledger, _) => Some(Topic::Evidence(*ledger)),
             Self::Page { .. } => Some(Topic::Page),
             Self::Charter(_) => Some(Topic::Charter),
             Self::News(_) => Some(Topic::News),
             Self::Want(_) => Some(Topic::Want),
             Self::Ask(_) => Some(Topic::Ask),
-            Self::Lineages { .. } => Some(Topic::Lineages),
+            Self::DiskIncarnations { .. } => Some(Topic::DiskIncarnations),
             Self::Absences(..) => Some(Topic::Absences),
-            Self::Marks(ledger, MarksWord::Folded(_)) => Some(Topic::GivenUp(*ledger)),
+            Self::Marks(ledger, MarksMessage::Folded(_)) => Some(Topic::GivenUp(*ledger)),
             Self::Summary(ledger, _) => Some(Topic::Summary(*ledger)),
             Self::Gathered(_) => Some(Topic::Gathered),
             _ => None,

@@ -5,9 +5,9 @@
 //! [`turn`] has the order in which that happens, and [`dispatch`] takes what other edges say.
 
 mod amendments;
-mod ancestry;
 mod catch_up;
 mod clients;
+mod disk_incarnations;
 mod dispatch;
 mod durability;
 mod early;
@@ -16,11 +16,12 @@ mod gather;
 mod handover;
 mod hellos;
 mod identity;
+mod incarnation_history;
 mod lag;
 mod ledger;
-mod lineages;
 mod links;
 mod message;
+mod orphan_watch;
 mod outage;
 mod own_adds;
 mod quorum;
@@ -30,7 +31,6 @@ mod restoring;
 mod roll_call;
 mod state;
 mod status;
-mod surplus;
 mod tree;
 mod tuning;
 mod turn;
@@ -39,7 +39,6 @@ mod views;
 use std::{collections::BTreeMap, sync::Arc};
 
 use amendments::Amendments;
-use ancestry::Ancestry;
 use catch_up::CatchUp;
 use clients::Clients;
 use driftwood_flow::{App, Definition, Key, RelationId, Replica};
@@ -47,14 +46,16 @@ use driftwood_lattice::{Lane, Lattice};
 use early::Early;
 use edits::Edits;
 pub use edits::stored_edits;
-use handover::Heirs;
+use handover::Recipients;
 use identity::Identity;
+use incarnation_history::IncarnationHistory;
 use lag::Lag;
 use ledger::Ledgers;
 pub use ledger::{CellInDoubt, Doubts, StoredForm, StoredRun, stored_runs};
-pub(crate) use ledger::{migrate_pile, migrate_sealed_books};
+pub(crate) use ledger::{migrate_pending_log, migrate_sealed_books};
 use links::{Links, Neighbours, Silences};
 use message::Message;
+use orphan_watch::OrphanWatch;
 pub use outage::Outage;
 use own_adds::OwnAdds;
 use quorum::Quorum;
@@ -62,10 +63,9 @@ pub use read_token::ReadToken;
 pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stamp, Write};
 pub use restoring::{Salvage, copy_ledger};
 use roll_call::RollCall;
-pub(crate) use roll_call::migrate_lineages;
+pub(crate) use roll_call::migrate_disk_incarnations;
 use state::State;
 pub use status::{LedgerStatus, Status};
-use surplus::Surplus;
 pub(crate) use tree::{Entries, migrate_carried_sums};
 use tree::{Reports, Tree};
 pub use tuning::Tuning;
@@ -93,9 +93,9 @@ pub struct Edge {
     early: Early,
     lag: Lag,
     outage: Outage,
-    surplus: Surplus,
+    orphan_watch: OrphanWatch,
     clients: Clients,
-    heirs: Heirs,
+    recipients: Recipients,
     tuning: Tuning,
     counts: Counts,
     /// The cluster has been restored from a backup, and this disk is from before that.
@@ -179,7 +179,7 @@ impl Edge {
         ledgers.honour(&stored.seals, &mut tree, io);
         let roll_call = RollCall::open(&identity, stored.seating(), io.disk)?;
         let quorum = Quorum::open(vouched, &neighbours, io.disk)?;
-        let ancestry = Ancestry::open(identity.lineage(), io.disk)?;
+        let incarnation_history = IncarnationHistory::open(identity.disk_incarnation(), io.disk)?;
         let (own_adds, mut views) = (OwnAdds::default(), Views::new(tuning, now));
         views.step(&mut edits, &mut ledgers, &mut tree, now);
         let mut state = State {
@@ -191,9 +191,9 @@ impl Edge {
             amendments,
             roll_call,
             quorum,
-            ancestry,
+            incarnation_history,
         };
-        state.ancestry.begin_at(state.extent());
+        state.incarnation_history.begin_at(state.extent());
         let mut edge = Self {
             identity,
             state,
@@ -205,9 +205,9 @@ impl Edge {
             early: Early::default(),
             lag: Lag::new(now),
             outage: Outage::default(),
-            surplus: Surplus::default(),
+            orphan_watch: OrphanWatch::default(),
             clients: Clients::open(disk, now)?,
-            heirs: Heirs::default(),
+            recipients: Recipients::default(),
             tuning,
             counts,
             is_outlived: false,

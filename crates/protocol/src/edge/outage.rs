@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Edge, Io, Millis, Output, State,
-    clients::Footing,
+    clients::Freshness,
     message::{Hello, Message},
     tuning::{POLL_MS, ROUND_MS},
 };
@@ -83,7 +83,7 @@ impl Edge {
     /// Does no work of its own, which could raise a total that is not on disk. It only answers
     /// those who wait for a read token, and asks its mates for hellos.
     pub(super) fn flush_in_outage(&mut self, now: Millis, disk: &mut dyn Storage) -> Vec<Output> {
-        let footing = Footing {
+        let freshness = Freshness {
             is_cut_off: true,
             is_behind: self.is_behind(),
             is_starting: false,
@@ -91,7 +91,7 @@ impl Edge {
         };
         let Self { identity, catch_up, state, clients, links, counts, .. } = self;
         let io = &mut Io { now, disk, links, counts };
-        let replies = clients.answer(footing, identity, catch_up, state, io);
+        let replies = clients.answer(freshness, identity, catch_up, state, io);
         // Anything else that it has to say may rest on writes that are only held.
         io.links.flush(now);
         if self.hello_at <= now {

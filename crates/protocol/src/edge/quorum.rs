@@ -41,7 +41,7 @@ pub(super) struct Absences {
 
 #[derive(Default)]
 pub(super) struct Quorum {
-    record: Record,
+    record: StoredQuorum,
     members: BTreeSet<EdgeId>,
     mates: BTreeSet<EdgeId>,
     /// For each mate, the edges that it may take to be left out: those in any note that it has been
@@ -56,7 +56,7 @@ pub(super) struct Quorum {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Record {
+struct StoredQuorum {
     /// `None` until the edge has caught up, since it cannot know what its mates have been told.
     own: Option<Absences>,
     /// The edges that some mate may take to be left out. It follows from `own` and [`Quorum::told`],
@@ -94,7 +94,7 @@ impl Quorum {
             disk.delete(&vouched_for_key());
             disk.delete(&told_key());
         }
-        let record: Record = load(&key(), disk)?.unwrap_or_default();
+        let record: StoredQuorum = load(&key(), disk)?.unwrap_or_default();
         let vouched_for = load(&vouched_for_key(), disk)?.unwrap_or_default();
         let all_barred = |&mate: &EdgeId| (mate, record.barred.clone());
         let told = load(&told_key(), disk)?;

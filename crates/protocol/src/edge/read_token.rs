@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
-use super::ancestry::Revision;
+use super::incarnation_history::Revision;
 use crate::{Cell, EdgeId, VersionId, WireError, batch::Stamps, stored};
 
 /// A lower bound on what a client has seen. It is only ever waited for and never merged, so a
@@ -50,8 +50,8 @@ pub(crate) struct EditsAt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TotalsAt {
     pub edge: EdgeId,
-    /// An edge of another lineage may have lost what it showed.
-    pub lineage: u64,
+    /// An edge of another disk incarnation may have lost what it showed.
+    pub disk_incarnation: u64,
     pub digest: u64,
 }
 

@@ -1,6 +1,6 @@
 //! Gathering what every edge holds, so as to tell what is lost from what is only out of reach.
 //!
-//! Roll calls are numbered within an [epoch](super::lineages), and run only when a device's
+//! Roll calls are numbered within an [epoch](super::disk_incarnations), and run only when a device's
 //! [`Check`](crate::Check) needs one. In each, an edge first passes on the
 //! batches that it holds. It then [asks](super::catch_up) its mates for all that it lacks, and then,
 //! a level of the tree at a time, one edge of each sibling subtree that has gathered that whole
@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     Io,
     catch_up::CatchUp,
+    disk_incarnations::{DiskIncarnations, EntryOfVersion5},
     identity::Identity,
     ledger::Ledgers,
-    lineages::{EntryOfVersion5, Lineages},
     links::{Links, Neighbours},
     message::Message,
 };
@@ -37,9 +37,9 @@ const BURST_CALLS: u64 = 3 * TICKET_CALLS;
 
 pub(super) struct RollCall {
     seat: EdgeId,
-    lineage: u64,
+    disk_incarnation: u64,
     seating: u64,
-    lineages: Lineages,
+    disk_incarnations: DiskIncarnations,
     disks: Epoch,
     stage: CallStage,
     /// The last call that some device waits for.
@@ -74,18 +74,23 @@ pub(super) struct CallStage {
 
 /// What outlives a restart. An edge that forgot a call could give a ticket for one that is over.
 #[derive(Default, Serialize, Deserialize)]
-struct Record {
-    lineages: Lineages,
+struct StoredRollCall {
+    disk_incarnations: DiskIncarnations,
     epoch: Epoch,
     called: u64,
 }
 
-/// Before storage version 6, lineages had no promotions. A damaged record is left for `open` to report.
-pub(crate) fn migrate_lineages(disk: &mut dyn Storage) {
+/// Before storage version 6, disk incarnations had no promotions. A damaged record is left for
+/// `open` to report.
+pub(crate) fn migrate_disk_incarnations(disk: &mut dyn Storage) {
     let old: Option<(BTreeMap<EdgeId, EntryOfVersion5>, Epoch, u64)> =
         disk.get(&key()).and_then(|record| stored::decode(&record).ok());
     if let Some((entries, epoch, called)) = old {
-        let record = Record { lineages: Lineages::of_version_5(entries), epoch, called };
+        let record = StoredRollCall {
+            disk_incarnations: DiskIncarnations::of_version_5(entries),
+            epoch,
+            called,
+        };
         disk.put(&key(), &stored::encode(&record));
     }
 }
@@ -117,15 +122,15 @@ impl RollCall {
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let record = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
-        let Record { lineages, epoch, called } =
+        let StoredRollCall { disk_incarnations, epoch, called } =
             record.map_err(|_| OpenError::Damaged("epoch"))?.unwrap_or_default();
-        let promotions = lineages.promotions();
+        let promotions = disk_incarnations.promotions();
         let stage = CallStage { epoch, called, promotions, ..CallStage::default() };
         let mut roll_call = Self {
             seat: identity.seat,
-            lineage: identity.lineage(),
+            disk_incarnation: identity.disk_incarnation(),
             seating,
-            lineages,
+            disk_incarnations,
             disks: Epoch::default(),
             stage,
             wanted: 0,
@@ -145,13 +150,13 @@ impl RollCall {
         self.disks
     }
 
-    pub fn lineages(&self) -> &Lineages {
-        &self.lineages
+    pub fn disk_incarnations(&self) -> &DiskIncarnations {
+        &self.disk_incarnations
     }
 
     /// Whether this edge has heard of an earlier one in its seat.
     pub fn has_a_predecessor(&self) -> bool {
-        !self.lineages.is_first(self.seat)
+        !self.disk_incarnations.is_first(self.seat)
     }
 
     /// The epoch in which devices check what they hold.
@@ -180,12 +185,13 @@ impl RollCall {
         ticket.call <= self.stage.completed
     }
 
-    /// Begins another epoch, if the seating or the lineages have changed.
+    /// Begins another epoch, if the seating or the disk incarnations have changed.
     pub fn set_seating(&mut self, seating: u64, disk: &mut dyn Storage) {
         self.seating = seating;
-        self.lineages.insist_on(self.seat, self.lineage);
-        self.disks = self.lineages.disks(seating);
-        let (epoch, promotions) = (self.lineages.epoch(seating), self.lineages.promotions());
+        self.disk_incarnations.insist_on(self.seat, self.disk_incarnation);
+        self.disks = self.disk_incarnations.disks(seating);
+        let (epoch, promotions) =
+            (self.disk_incarnations.epoch(seating), self.disk_incarnations.promotions());
         if epoch != self.stage.epoch {
             (self.stage, self.wanted) =
                 (CallStage { epoch, promotions, ..CallStage::default() }, 0);
@@ -197,15 +203,27 @@ impl RollCall {
 
     /// Begins another epoch for devices, though no disk has changed. Calls and tickets still count.
     pub fn begin_epoch(&mut self, disk: &mut dyn Storage) {
-        self.lineages.promote(self.seat);
+        self.disk_incarnations.promote(self.seat);
         self.set_seating(self.seating, disk);
     }
 
-    pub fn on_lineages(&mut self, from: EdgeId, theirs: &Lineages, is_reply: bool, io: &mut Io) {
-        self.lineages.merge(theirs, self.seat);
+    pub fn on_disk_incarnations(
+        &mut self,
+        from: EdgeId,
+        theirs: &DiskIncarnations,
+        is_reply: bool,
+        io: &mut Io,
+    ) {
+        self.disk_incarnations.merge(theirs, self.seat);
         self.set_seating(self.seating, io.disk);
-        if !is_reply && self.lineages != *theirs {
-            io.send(from, Message::Lineages { lineages: self.lineages.clone(), is_reply: true });
+        if !is_reply && self.disk_incarnations != *theirs {
+            io.send(
+                from,
+                Message::DiskIncarnations {
+                    disk_incarnations: self.disk_incarnations.clone(),
+                    is_reply: true,
+                },
+            );
         }
     }
 
@@ -233,7 +251,8 @@ impl RollCall {
 
     fn save(&self, disk: &mut dyn Storage) {
         let CallStage { epoch, called, .. } = self.stage;
-        let record = Record { lineages: self.lineages.clone(), epoch, called };
+        let record =
+            StoredRollCall { disk_incarnations: self.disk_incarnations.clone(), epoch, called };
         disk.put(&key(), &stored::encode(&record));
     }
 
@@ -246,7 +265,7 @@ impl RollCall {
         io: &mut Io,
     ) {
         self.peers.retain(|&peer, _| io.links.is_heard(peer, io.now));
-        self.swap_lineages(io);
+        self.swap_disk_incarnations(io);
         let pace_ms =
             PACE_PER_LINK_MS * (neighbours.mates.len() + neighbours.siblings.len()) as u64;
         // Every edge pays for every call, but only the one that begins it can wait until it is
@@ -278,15 +297,22 @@ impl RollCall {
         }
     }
 
-    /// Sends the lineages to one peer of another epoch, which replies with what it knows besides.
-    fn swap_lineages(&mut self, io: &mut Io) {
+    /// Sends the disk incarnations to one peer of another epoch, which replies with what it knows
+    /// besides.
+    fn swap_disk_incarnations(&mut self, io: &mut Io) {
         let others = Vec::from_iter(self.of_other_epochs());
         if self.swap_at <= io.now && !others.is_empty() {
             // A millisecond for each entry holds this to about 12 KB/s while many edges start.
-            self.swap_at = io.now + self.lineages.len() as u64;
+            self.swap_at = io.now + self.disk_incarnations.len() as u64;
             let peer = others[io.links.nonce() as usize % others.len()];
             self.peers.remove(&peer);
-            io.send(peer, Message::Lineages { lineages: self.lineages.clone(), is_reply: false });
+            io.send(
+                peer,
+                Message::DiskIncarnations {
+                    disk_incarnations: self.disk_incarnations.clone(),
+                    is_reply: false,
+                },
+            );
         }
     }
 

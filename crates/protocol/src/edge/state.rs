@@ -2,8 +2,8 @@
 
 use super::{
     amendments::Amendments,
-    ancestry::{Ancestry, Extent, Revision},
     edits::Edits,
+    incarnation_history::{Extent, IncarnationHistory, Revision},
     ledger::Ledgers,
     own_adds::OwnAdds,
     quorum::Quorum,
@@ -25,7 +25,7 @@ pub(super) struct State {
     pub amendments: Amendments,
     pub roll_call: RollCall,
     pub quorum: Quorum,
-    pub ancestry: Ancestry,
+    pub incarnation_history: IncarnationHistory,
 }
 
 impl State {
@@ -37,6 +37,6 @@ impl State {
 
     /// Names all that reads see now.
     pub fn revision(&self) -> Revision {
-        self.ancestry.revision(self.extent())
+        self.incarnation_history.revision(self.extent())
     }
 }

@@ -20,7 +20,7 @@ pub struct Tuning {
     /// While a keeper is silent, its mates let this much pile up before they fold without it.
     pub unfolded_bytes: usize,
     /// A device then keeps this many of its updates, as their third copy.
-    pub reserve_updates: u64,
+    pub retained_updates: u64,
     /// Devices are given at most this much of the edits that some edge may lack: the newest.
     pub relay_bytes: usize,
     /// When it makes packs for devices, and how it cuts them.
@@ -37,7 +37,7 @@ impl Default for Tuning {
             lone_bytes: 256 << 10,
             prompt_cells: 512,
             unfolded_bytes: 4 << 20,
-            reserve_updates: 1 << 16,
+            retained_updates: 1 << 16,
             relay_bytes: 256 << 10,
             packs: Default::default(),
         }

@@ -2,7 +2,7 @@
 
 use super::{
     Counts, Edge, Io, Links, Millis, Output, State,
-    clients::Footing,
+    clients::Freshness,
     outage::Progress,
     tuning::{POLL_MS, SILENCE_MS},
 };
@@ -141,7 +141,7 @@ impl Edge {
             edits.fetch(io);
         }
         edits.poll(&self.neighbours, io);
-        ledgers.watch_excesses(is_new_round, roll_call, tree, io);
+        ledgers.watch_orphans(is_new_round, roll_call, tree, io);
     }
 
     /// Runs new edits and totals through the views.
@@ -152,7 +152,7 @@ impl Edge {
         let changed = views.step(edits, ledgers, tree, io.now);
         // A total may have hidden some of a device's updates. A new epoch has it check its numbers again.
         let has_hidden = ledgers.take_has_hidden();
-        if self.surplus.poll(self.identity.catching_up, ledgers, tree) || has_hidden {
+        if self.orphan_watch.poll(self.identity.catching_up, ledgers, tree) || has_hidden {
             io.note("updates_perhaps_hidden");
             roll_call.begin_epoch(io.disk);
         }
@@ -182,10 +182,14 @@ impl Edge {
         let is_starting =
             !neighbours.members.is_empty() && self.lag.is_starting(|| Progress::of(state), now);
         let is_too_old = !is_cut_off && self.reports.ages.is_too_old(&state.tree.shape, now);
-        let footing =
-            Footing { is_cut_off, is_behind, is_starting, may_be_stale: is_starting || is_too_old };
+        let freshness = Freshness {
+            is_cut_off,
+            is_behind,
+            is_starting,
+            may_be_stale: is_starting || is_too_old,
+        };
         let io = &mut turn.io(&mut self.links, &mut self.counts);
-        clients.answer(footing, identity, catch_up, state, io)
+        clients.answer(freshness, identity, catch_up, state, io)
     }
 
     /// Asks peers for what it lacks. This follows the replies, since a waiting read may need it too.
@@ -204,9 +208,9 @@ impl Edge {
     fn save_shown(&mut self, turn: &mut Turn) {
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let extent = self.state.extent();
-        let State { ledgers, views, edits, ancestry, .. } = &mut self.state;
+        let State { ledgers, views, edits, incarnation_history, .. } = &mut self.state;
         edits.safe.save(io.disk);
-        ancestry.save(extent, io.disk);
+        incarnation_history.save(extent, io.disk);
         views.save(edits, ledgers, io.disk);
         ledgers.release_totals(io);
     }

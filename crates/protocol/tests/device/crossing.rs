@@ -692,7 +692,7 @@ impl Visitor {
         self.next_request().relay.carried
     }
 
-    /// The sealed edits that it would be given at `seat`.
+    /// The encrypted edits that it would be given at `seat`.
     fn given(&mut self, scene: &mut Scene, seat: u16) -> Bytes {
         let session = self.phone.device.begin_download();
         self.phone.send(&mut scene.cluster, seat, &session).1.relay.edits

@@ -5,7 +5,7 @@ use driftwood_lattice::{Actor, Dot, DotSet, Lane};
 use driftwood_protocol::{
     Caller, Cell, Charter, Durability, EdgeId, Layout, LedgerId, Mark, Refusal, Request, Response,
     SyncRequest, Tuning, Update, Updates, Upload, VersionId, WireError, Write,
-    download::{Course, Cursor},
+    download::{Cursor, DownloadState},
 };
 
 use crate::{
@@ -700,7 +700,7 @@ fn no_phone_can_put_a_key_in_a_set_for_ever() {
 
 #[test]
 fn a_small_request_cannot_ask_for_one_view_many_times() {
-    let download = Course::new(APP.edition(id("ads")), Cursor::default()).request().clone();
+    let download = DownloadState::new(APP.edition(id("ads")), Cursor::default()).request().clone();
     let request = SyncRequest {
         version: VersionId::default(),
         uploads: vec![],

@@ -92,7 +92,7 @@ fn a_clone_whose_write_is_left_out_finds_out_though_its_twins_began_alike() {
 #[test]
 fn a_phone_that_is_the_third_copy_of_its_last_updates_keeps_whole_writes() {
     let tuning =
-        driftwood_protocol::Tuning { unfolded_bytes: 0, reserve_updates: 4, ..Default::default() };
+        driftwood_protocol::Tuning { unfolded_bytes: 0, retained_updates: 4, ..Default::default() };
     let (mut cluster, mut phone) = (Cluster::running(APP.clone(), 3, tuning), Phone::new("a"));
     cluster.cut_off.insert(2);
     cluster.run(8000);

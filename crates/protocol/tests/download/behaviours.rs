@@ -7,7 +7,7 @@ use driftwood_flow::{App, Author, Catalog, Edit, Edition, Value};
 use driftwood_lattice::Level;
 use driftwood_protocol::{
     OpenError,
-    download::{Course, Cursor, Item, Next, Part, Piece, Progress, Subscriptions},
+    download::{Cursor, DownloadState, Item, Next, Part, Piece, Progress, Subscriptions},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -153,7 +153,7 @@ fn a_removed_payload_is_not_sent_again() {
 }
 
 #[test]
-fn a_phone_gets_every_death_however_far_back_it_is() {
+fn a_phone_gets_every_removed_dot_however_far_back_it_is() {
     let mut scene = Scene::new();
     scene.edit(&(50..3000).map(|id| campaign(id, 1)).collect::<Vec<_>>());
     let mut phones = Vec::new();
@@ -241,15 +241,15 @@ fn a_value_outside_the_view_is_not_given_to_whoever_names_it() {
     let mut scene = Scene::new();
     scene.synced_phone();
     scene.switch(0, false);
-    let mut course = Course::new(scene.app.edition(*ADS), Cursor::default());
+    let mut download_state = DownloadState::new(scene.app.edition(*ADS), Cursor::default());
     let mut values = 0;
     let mut guesses: Vec<_> = scene.edge.replica.catalog().seen().iter().collect();
     for expected in [Next::Continue, Next::Apply] {
-        let request = course.request().clone();
+        let request = download_state.request().clone();
         let bytes = scene.edge.answer(&request);
         let piece = Piece::decode(&request, &bytes).unwrap();
         piece.visit(|item| values += usize::from(matches!(item, Item::Value { .. }))).unwrap();
-        assert_eq!(course.advance(&piece, || std::mem::take(&mut guesses)), expected);
+        assert_eq!(download_state.advance(&piece, || std::mem::take(&mut guesses)), expected);
     }
     assert_eq!(values, 0);
 }
@@ -320,9 +320,9 @@ fn bundles_with_one_digest_say_the_same_whichever_bit_of_their_piece_is_flipped(
     let small = |id: i64| [id.into(), 0_i64.into(), id.into(), Value::from(&[id as u8; 70][..])];
     scene.edit(&Vec::from_iter((100..600).map(|id| insert(*CAMPAIGNS, small(id)))));
     scene.set_caps(7);
-    let request = Course::new(scene.app.edition(*ADS), Cursor::default()).request().clone();
+    let request = DownloadState::new(scene.app.edition(*ADS), Cursor::default()).request().clone();
     let (whole, mut said, mut repeats) = (scene.edge.answer(&request), BTreeMap::new(), 0);
-    // The shapes, actors and deaths are at the front, and the blocks at the end.
+    // The shapes, actors and removed dots are at the front, and the blocks at the end.
     for place in (0..150).chain((150..whole.len()).rev().step_by(37).take(150)) {
         let mut bytes = whole.to_vec();
         bytes[place] ^= 1 << (place % 8);

@@ -36,7 +36,7 @@ pub struct Keeper {
     /// Of the folded updates, all on one key: see [`worth`].
     pub total: u16,
     /// A bit for each batch that it holds.
-    pub pile: u8,
+    pub pending: u8,
     /// The other two keepers, the next seat first.
     pub mates: [Mate; 2],
     /// With which of its mates.
@@ -146,8 +146,8 @@ impl Keeper {
 
     /// The batches that it holds, by where they start, with their bits.
     pub fn held(&self, ledger: &Ledger) -> impl Iterator<Item = (u8, Batch)> + use<> {
-        let pile = self.pile;
-        ledger.batches().filter(move |(bit, _)| pile & bit != 0)
+        let pending = self.pending;
+        ledger.batches().filter(move |(bit, _)| pending & bit != 0)
     }
 
     /// `Book::recount`.
@@ -178,7 +178,7 @@ impl Keeper {
             covers(self.folded, batch.marks()) || counted_by >= needed || has_partners_word
         }) {
             advance(&mut self.folded, &mut self.total, batch.marks());
-            self.pile &= !bit;
+            self.pending &= !bit;
             self.mates.iter_mut().for_each(|mate| mate.counted &= !bit);
         }
     }

@@ -148,7 +148,7 @@ impl Ledger {
         }
     }
 
-    /// `Word::Parting` and `Word::Parted`.
+    /// `PactMessage::Parting` and `PactMessage::Parted`.
     fn part(&self, state: &mut State, link: Link, is_answered: bool) {
         let (mate, back) = reverse(link);
         if self.has(Rule::AwaitParting) {
@@ -192,7 +192,7 @@ impl Ledger {
         let (keeper, mate) = answer.link();
         let keeper = &mut state.keepers[keeper];
         match answer {
-            Answer::Have(_, bit) => keeper.mates[mate].counted |= bit & keeper.pile,
+            Answer::Have(_, bit) => keeper.mates[mate].counted |= bit & keeper.pending,
             Answer::Folded(_, answer) => keeper.adopt(mate, answer, self),
         }
     }
@@ -232,7 +232,7 @@ impl Model for Ledger {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for (seat, keeper) in state.keepers.iter().enumerate() {
             let is_new = |&(bit, batch): &(u8, Batch)| {
-                keeper.pile & bit == 0 && !covers(keeper.folded, batch.marks())
+                keeper.pending & bit == 0 && !covers(keeper.folded, batch.marks())
             };
             steps.extend(self.batches().filter(is_new).map(|(bit, _)| Step::Take(seat, bit)));
             for answer in [0, 1].into_iter().flat_map(|mate| self.answers(state, (seat, mate))) {
@@ -253,7 +253,7 @@ impl Model for Ledger {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
         match step {
-            Step::Take(keeper, bit) => next.keepers[keeper].pile |= bit,
+            Step::Take(keeper, bit) => next.keepers[keeper].pending |= bit,
             Step::Ask { answer, is_delayed } => self.ask(&mut next, answer, is_delayed),
             Step::Arrive => {
                 self.receive(&mut next, state.delayed?);

@@ -476,7 +476,7 @@ fn an_edge_that_is_founded_again_by_mistake_is_corrected_by_any_edge_that_knew_i
     // It hears a mate, a mate that has rebooted and so has no notes, or an edge that is no mate.
     for (edges, heard, reboots) in [(3, C, false), (3, C, true), (6, D, false)] {
         let (mut world, mut routes) = (settled(edges)?, Vec::new());
-        // Its new lineage may be greater than the last, or less.
+        // Its new disk incarnation may be greater than the last, or less.
         for _ in 0..4 {
             world.split_off(&[A, B], &mut routes);
             world.insert_safely(A)?;
@@ -598,7 +598,8 @@ fn a_member_that_has_asked_only_a_wiped_edge_does_not_vouch_for_it() -> Result<(
 
 /// Only a seat's second edge has the same rank as its predecessor, and it must also win the tie.
 #[test]
-fn the_second_edge_in_a_seat_is_not_founded_again_whichever_lineage_is_greater() -> Result<()> {
+fn the_second_edge_in_a_seat_is_not_founded_again_whichever_disk_incarnation_is_greater()
+-> Result<()> {
     for draws in 0..8 {
         let (mut world, mut routes) = (settled(3)?, Vec::new());
         world.split_off(&[A, B], &mut routes);

@@ -1,6 +1,6 @@
 //! A cluster that changes: fixed seeds, and the histories that random search seldom finds.
 
-use driftwood_protocol::{Charter, Goal, Layout, Newcomer, Residence};
+use driftwood_protocol::{Charter, Goal, Layout, MemberRecord, Newcomer};
 
 use super::*;
 use crate::network::Route;
@@ -31,8 +31,8 @@ fn fixed_seeds_change_the_layout_amid_faults_and_keep_every_promise() {
 
 pub(super) fn more(name: &str, count: usize) -> Goal {
     let newcomer = |number| {
-        let residence = Residence { client: format!("{name} {number}"), ..Residence::default() };
-        Newcomer { residence, domain: name.into() }
+        let member = MemberRecord { client: format!("{name} {number}"), ..MemberRecord::default() };
+        Newcomer { member, domain: name.into() }
     };
     Goal::Grow((0..count).map(newcomer).collect())
 }

@@ -80,7 +80,7 @@ fn a_batch_that_a_silent_edge_carries_holds_up_no_later_one_and_counts_after_it(
 
 #[test]
 fn a_keeper_that_was_left_out_of_a_pact_adopts_what_lies_before_its_own_batch() -> Result<()> {
-    let tuning = Tuning { unfolded_bytes: 0, reserve_updates: 0, ..Tuning::default() };
+    let tuning = Tuning { unfolded_bytes: 0, retained_updates: 0, ..Tuning::default() };
     let mut world = settled_with(3, tuning)?;
     let routes = world.isolate(C);
     assert_eq!(world.add_and_keep_syncing(3, A)?, Stage::Folded);

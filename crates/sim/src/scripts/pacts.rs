@@ -3,8 +3,8 @@
 use super::*;
 
 /// A and B have folded a probe of phone 0's without C, which is cut off.
-fn without_c(reserve_updates: u64) -> Result<(World, Vec<Route>)> {
-    let tuning = Tuning { unfolded_bytes: 0, reserve_updates, ..Tuning::default() };
+fn without_c(retained_updates: u64) -> Result<(World, Vec<Route>)> {
+    let tuning = Tuning { unfolded_bytes: 0, retained_updates, ..Tuning::default() };
     let mut world = settled_with(3, tuning)?;
     let routes = world.isolate(C);
     world.hand_over_a_probe(0, A)?;

@@ -1,6 +1,6 @@
 //! A light phone's copy of the view, and the list that follows from it.
 //!
-//! It holds what a real phone holds (derivations, deaths, shadows and bounds) and
+//! It holds what a real phone holds (derivations, removed dots, shadows and bounds) and
 //! merges them by the documented rules, but in code of its own, and as bits. It leaves out one
 //! thing: a real phone also counts its own impressions. That could only hide an edge's mistake.
 //!

@@ -104,7 +104,8 @@ impl Installed {
         let (mut installed, mut download) =
             (Self::default(), Download::new(run, Cursor::default()));
         loop {
-            let (version, downloads) = (run.app.version, vec![download.course.request().clone()]);
+            let (version, downloads) =
+                (run.app.version, vec![download.download_state.request().clone()]);
             let request = SyncRequest {
                 version,
                 uploads: vec![],

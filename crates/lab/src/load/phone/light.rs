@@ -7,7 +7,7 @@ use std::{cell::LazyCell, sync::Arc};
 
 use driftwood_protocol::{
     Coverage, LedgerId, SyncReply, SyncRequest, Unreflected,
-    download::{Course, Cursor, DownloadError, Fetch, Next, Piece, Request},
+    download::{Cursor, DownloadError, DownloadState, Fetch, Next, Piece, Request},
 };
 use hyper::Uri;
 
@@ -62,7 +62,7 @@ struct OpenSync {
 }
 
 pub(super) struct Download {
-    pub course: Course,
+    pub download_state: DownloadState,
     /// The pieces so far, and the floor from before the first of them.
     staged: Option<(Received, Floor)>,
     has_advanced: bool,
@@ -187,7 +187,7 @@ impl Light {
                     if !transfer.finish(cache.as_ref()).await? {
                         pack_chances -= 1;
                     }
-                    piece = fetch.tail(download.course.request());
+                    piece = fetch.tail(download.download_state.request());
                 }
                 if let Some(piece) = piece {
                     fetched = download.receive(run, sync, view, &piece, floor)?;
@@ -250,7 +250,7 @@ impl OpenSync {
         let is_last =
             uploads.len() == deliveries.len() && deliveries.iter().all(|it| outbox.is_last(it));
         let download = self.download.as_ref().filter(|_| is_last);
-        let downloads = download.map(|download| download.course.request().clone());
+        let downloads = download.map(|download| download.download_state.request().clone());
         SyncRequest {
             version: run.app.version,
             uploads,
@@ -266,7 +266,7 @@ impl OpenSync {
 impl Download {
     pub fn new(run: &Run, cursor: Cursor) -> Self {
         Self {
-            course: Course::new(run.app.app.edition(run.app.ads), cursor),
+            download_state: DownloadState::new(run.app.app.edition(run.app.ads), cursor),
             staged: None,
             has_advanced: false,
         }
@@ -283,7 +283,8 @@ impl Download {
     ) -> Result<Fetched, Wrong> {
         let sabotage = run.sabotage.filter(|_| sync.number > 0);
         let damaged = sabotage.and_then(|sabotage| sabotage.piece(sync.phone, bytes));
-        let piece = Piece::decode(self.course.request(), damaged.as_deref().unwrap_or(bytes))?;
+        let piece =
+            Piece::decode(self.download_state.request(), damaged.as_deref().unwrap_or(bytes))?;
         Reader::new(run, sabotage).merge(&piece, self.stage(view, floor))?;
         Ok(self.advance(run, view, &piece))
     }
@@ -300,7 +301,7 @@ impl Download {
     ) -> Result<bool, Wrong> {
         let sabotage = run.sabotage.filter(|_| sync.number > 0);
         let damaged = sabotage.and_then(|sabotage| sabotage.piece(sync.phone, part));
-        let (request, part) = (self.course.request(), damaged.as_deref().unwrap_or(part));
+        let (request, part) = (self.download_state.request(), damaged.as_deref().unwrap_or(part));
         let Some((piece, opened)) = open_part(run, sabotage, request, fetch, part)? else {
             return Ok(false);
         };
@@ -324,7 +325,8 @@ impl Download {
         let (received, floor) = self.staged.take().expect("the piece has been merged");
         let known = || run.facts.numberer().known;
         let rows = LazyCell::new(|| run.shelf.rows(&received, &known()));
-        match self.course.advance(piece, || Arc::clone(&rows).lacking(&received, &known())) {
+        match self.download_state.advance(piece, || Arc::clone(&rows).lacking(&received, &known()))
+        {
             Next::Continue => {
                 drop(rows);
                 (self.staged, self.has_advanced) = (Some((received, floor)), true);
@@ -334,7 +336,8 @@ impl Download {
                 let rows = Arc::clone(&rows);
                 let holding = run.shelf.hold(rows, &received.bounds, &known());
                 let list = run.shelf.list(&holding, &known(), &run.plan);
-                let cursor = postcard::to_stdvec(self.course.cursor()).expect("a cursor encodes");
+                let cursor =
+                    postcard::to_stdvec(self.download_state.cursor()).expect("a cursor encodes");
                 view.0 = Some(Arc::new((cursor.as_slice().into(), holding)));
                 return Some((list, floor));
             }

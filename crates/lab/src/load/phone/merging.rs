@@ -116,7 +116,7 @@ impl<'a> Reader<'a> {
     fn check(&mut self, item: Item<'_, '_>, into: &mut Received) -> Result<(), Wrong> {
         let (facts, Run { plan, model, .. }) = (&mut self.facts, self.run);
         match item {
-            Item::Deaths(run) => facts.run(run, |dots| into.dead.insert_all(dots))?,
+            Item::RemovedDots(run) => facts.run(run, |dots| into.dead.insert_all(dots))?,
             Item::Value { name, value } => {
                 into.values.insert(facts.value(plan, model, name, value)?);
             }

@@ -9,9 +9,9 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{
     block::Block,
-    deaths,
     piece::read_record,
     record::{Item, Pattern},
+    removed_dots,
     varint::{Reader, Source},
 };
 use crate::download::DownloadError;
@@ -28,13 +28,13 @@ pub enum Part<'buffer, 'piece> {
     Bundle(Bundle<'buffer, 'piece>),
 }
 
-/// The deaths of a piece, a block of its rows, or a run of its values or bounds.
+/// The removed dots of a piece, a block of its rows, or a run of its values or bounds.
 pub struct Bundle<'buffer, 'piece>(pub(super) Contents<'buffer, 'piece>);
 
 /// All that the items depend on.
 #[derive(Hash)]
 pub(super) enum Contents<'buffer, 'piece> {
-    Deaths(Reader<'piece>),
+    RemovedDots(Reader<'piece>),
     Block(&'buffer Pattern, Block<'piece>),
     /// Records of one shape, each after that shape's number.
     Records(&'buffer Pattern, Reader<'piece>),
@@ -74,7 +74,9 @@ impl<'buffer, 'piece> Bundle<'buffer, 'piece> {
     pub fn visit(self, mut visit: impl FnMut(Item<'_, 'piece>)) -> Result<(), DownloadError> {
         let (mut dots, mut fields) = (Vec::new(), Vec::new());
         match self.0 {
-            Contents::Deaths(bytes) => deaths::decode(bytes, |run| visit(Item::Deaths(run)))?,
+            Contents::RemovedDots(bytes) => {
+                removed_dots::decode(bytes, |run| visit(Item::RemovedDots(run)))?
+            }
             Contents::Block(pattern, mut block) => {
                 for _ in 0..block.records {
                     visit(read_record(pattern, &mut block, &mut dots, &mut fields)?);

@@ -42,7 +42,7 @@ pub struct Numbers(SmallVec<[u64; 4]>);
 
 /// An encoded derivation, shadow or bound, or the start of a large value.
 #[derive(Debug)]
-pub struct Record<'a> {
+pub struct EncodedRecord<'a> {
     pub shape: u32,
     pub bytes: Vec<u8>,
     /// The large values that it leaves out, each with the place of its name among the dots.
@@ -58,7 +58,7 @@ impl Codebook {
         row: &'a [Value],
         support: &[Dot],
         cells: impl Fn() -> Cells,
-    ) -> Record<'a> {
+    ) -> EncodedRecord<'a> {
         let name = |value: &Value| {
             string(value).filter(|bytes| bytes.len() > LARGE_BYTES)?;
             let equal = cells().filter(|&(_, cell)| cell == value);
@@ -67,11 +67,16 @@ impl Codebook {
         self.record(Kind::Derivation { carrier: carrier as u16 }, support, row, name)
     }
 
-    pub fn shadow<'a>(&mut self, loser: Dot, winner: Dot) -> Record<'a> {
+    pub fn shadow<'a>(&mut self, loser: Dot, winner: Dot) -> EncodedRecord<'a> {
         self.record(Kind::Shadow, &[loser, winner], &[], |_| None)
     }
 
-    pub fn bound<'a>(&mut self, tally: RelationId, key: &'a [Value], level: Level) -> Record<'a> {
+    pub fn bound<'a>(
+        &mut self,
+        tally: RelationId,
+        key: &'a [Value],
+        level: Level,
+    ) -> EncodedRecord<'a> {
         let down = level.down > 0;
         let mut record = self.record(Kind::Bound { tally, down }, &[], key, |_| None);
         varint::put(&mut record.bytes, level.up);
@@ -82,7 +87,7 @@ impl Codebook {
     }
 
     /// Encodes all of a large value's record but the value's own bytes, which follow it.
-    pub fn value<'a>(&mut self, name: Dot, value: &Value) -> Record<'a> {
+    pub fn value<'a>(&mut self, name: Dot, value: &Value) -> EncodedRecord<'a> {
         let bytes = string(value).map_or(0, <[u8]>::len);
         let repeats = std::mem::replace(&mut self.last_value_bytes, bytes) == bytes;
         let (is_text, length) = (value.as_text().is_some(), repeats.then_some(bytes as u64));
@@ -155,7 +160,7 @@ impl Codebook {
         dots: &[Dot],
         row: &'a [Value],
         name: impl Fn(&Value) -> Option<usize>,
-    ) -> Record<'a> {
+    ) -> EncodedRecord<'a> {
         let (mut body, mut named) = (Vec::new(), SmallVec::new());
         let dots = self.put_dots(&mut body, dots);
         let tag = |value| match name(value) {
@@ -172,7 +177,7 @@ impl Codebook {
         varint::put(&mut bytes, code(shape));
         bytes.resize(bytes.len() + padding_bytes, 0);
         bytes.append(&mut body);
-        Record { shape, bytes, named }
+        EncodedRecord { shape, bytes, named }
     }
 
     fn put_dots(&mut self, body: &mut Vec<u8>, dots: &[Dot]) -> Vec<u32> {

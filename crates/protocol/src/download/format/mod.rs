@@ -2,10 +2,10 @@
 //!
 //! ```text
 //! header   postcard: see `Header`
-//! shapes   postcard: the shapes that the records use, and the actors that those use, with their numbers
-//! deaths   runs of dots, about a byte each
-//! answers  the wanted values
-//! records  large values, then derivations, shadows and bounds: a shape's number, and what it leaves open
+//! shapes        postcard: the shapes that the records use, and the actors that those use, with their numbers
+//! removed dots  runs of dots, about a byte each
+//! answers       the wanted values
+//! records       large values, then derivations, shadows and bounds: a shape's number, and what it leaves open
 //! ```
 //!
 //! A record does not depend on its neighbours, so an edge encodes it once and sends it in any number
@@ -17,17 +17,17 @@
 mod block;
 mod bundle;
 mod codebook;
-mod deaths;
 mod piece;
 mod record;
+mod removed_dots;
 mod varint;
 mod writer;
 
 pub use bundle::{Bundle, Part};
 use codebook::Numbers;
-pub(super) use codebook::{Codebook, Record, string};
-pub(super) use deaths::encode as encode_deaths;
+pub(super) use codebook::{Codebook, EncodedRecord, string};
 pub use piece::Piece;
 pub(super) use piece::{Header, Seen};
 pub use record::{Field, Item};
+pub(super) use removed_dots::encode as encode_removed_dots;
 pub(super) use writer::Writer;

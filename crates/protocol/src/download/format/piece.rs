@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::{
     block::{self, Block},
     bundle::{Bundle, Contents, Part},
-    deaths,
     record::{Field, Item, Kind, Pattern, read_large, read_string},
+    removed_dots,
     varint::{Reader, Source},
 };
 use crate::download::{
@@ -24,7 +24,7 @@ use crate::download::{
 #[derive(Clone, Debug)]
 pub struct Piece<'a> {
     header: Header,
-    deaths: Reader<'a>,
+    removed_dots: Reader<'a>,
     shapes: Reader<'a>,
     records: Reader<'a>,
     /// The answers to the first of the wanted names.
@@ -85,7 +85,7 @@ impl<'a> Piece<'a> {
     pub fn decode(request: &Request, bytes: &'a [u8]) -> Result<Self, DownloadError> {
         let mut bytes = Reader(bytes);
         let (header, lengths): (Header, [u64; 4]) = bytes.postcard()?;
-        let [shapes, deaths, values, records] = lengths.map(|n| bytes.take(n).map(Reader));
+        let [shapes, removed_dots, values, records] = lengths.map(|n| bytes.take(n).map(Reader));
         let goes_on = header.resume.is_none_or(|resume| resume > request.resume);
         if header.relation != request.relation || !goes_on || !bytes.is_empty() {
             return Err(Malformed);
@@ -102,8 +102,8 @@ impl<'a> Piece<'a> {
         if !is_in_order || !values.is_empty() {
             return Err(Malformed);
         }
-        let (deaths, shapes, records) = (deaths?, shapes?, records?);
-        Ok(Self { header, deaths, shapes, records, answers })
+        let (removed_dots, shapes, records) = (removed_dots?, shapes?, records?);
+        Ok(Self { header, removed_dots, shapes, records, answers })
     }
 
     /// Makes a smaller piece from the first `bytes` of one, whose rest did not arrive.
@@ -114,7 +114,7 @@ impl<'a> Piece<'a> {
         if !matches!(header.seen, Seen::Also(_) | Seen::Only(_)) {
             return None;
         }
-        let (shapes, deaths) = (bytes.take(lengths[0]).ok()?, bytes.take(lengths[1]).ok()?);
+        let (shapes, removed_dots) = (bytes.take(lengths[0]).ok()?, bytes.take(lengths[1]).ok()?);
         let (mut rest, mut answers) = (bytes, 0);
         while answers < header.answers {
             let mut next = rest;
@@ -126,7 +126,7 @@ impl<'a> Piece<'a> {
         if answers == header.answers {
             let piece = Piece {
                 header: header.clone(),
-                deaths: Reader(deaths),
+                removed_dots: Reader(removed_dots),
                 shapes: Reader(shapes),
                 records: rest,
                 answers: Vec::new(),
@@ -140,16 +140,16 @@ impl<'a> Piece<'a> {
         if values.is_empty() && records.is_empty() {
             return None;
         }
-        // A piece that has left out some deaths has no records.
+        // A piece that has left out some removed dots has no records.
         let resume = Resume::Records(step);
         header.resume = Some(header.resume.map_or(resume, |it| it.min(resume)));
         header.answers = answers;
-        let sections = [shapes, deaths, values, records];
+        let sections = [shapes, removed_dots, values, records];
         let head = postcard::to_stdvec(&(header, sections.map(<[u8]>::len))).ok()?;
         Some([head, sections.concat()].concat())
     }
 
-    /// Visits the deaths, then the values that were asked for, then everything else. After an
+    /// Visits the removed dots, then the values that were asked for, then everything else. After an
     /// error, forget what was visited.
     pub fn visit(&self, mut visit: impl FnMut(Item<'_, 'a>)) -> Result<(), DownloadError> {
         self.walk(|part| {
@@ -166,7 +166,7 @@ impl<'a> Piece<'a> {
         &self,
         mut step: impl FnMut(Part<'_, 'a>) -> Result<(), E>,
     ) -> Result<(), E> {
-        step(Part::Bundle(Bundle(Contents::Deaths(self.deaths))))?;
+        step(Part::Bundle(Bundle(Contents::RemovedDots(self.removed_dots))))?;
         for &(name, value) in &self.answers {
             value.map_or(Ok(()), |value| step(Part::Item(Item::Value { name, value })))?;
         }
@@ -206,10 +206,10 @@ impl<'a> Piece<'a> {
         Ok(())
     }
 
-    /// The deaths alone.
-    pub fn deaths(&self) -> Result<DotSet, DownloadError> {
+    /// The removed dots alone.
+    pub fn removed_dots(&self) -> Result<DotSet, DownloadError> {
         let mut dead = DotSetBuilder::default();
-        deaths::decode(self.deaths, |run| dead.push(run))?;
+        removed_dots::decode(self.removed_dots, |run| dead.push(run))?;
         Ok(dead.finish())
     }
 

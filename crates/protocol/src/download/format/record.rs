@@ -17,7 +17,7 @@ use crate::download::DownloadError::{self, Malformed};
 #[allow(missing_docs, reason = "each variant describes its fields")]
 pub enum Item<'buffer, 'piece> {
     /// These dots are dead, and so is whatever rests on one of them.
-    Deaths(DotRun),
+    RemovedDots(DotRun),
     /// A row of one of the view's carriers, and the sorted dots that it rests on.
     Derivation { carrier: usize, row: &'buffer [Field<'piece>], support: &'buffer [Dot] },
     /// While both live, the incarnation `winner` hides whatever rests on `loser`.

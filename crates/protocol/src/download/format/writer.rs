@@ -11,7 +11,7 @@ const CHUNK_BYTES_MIN: usize = 4 << 10;
 /// A piece that is being written.
 #[derive(Debug, Default)]
 pub struct Writer {
-    deaths: Vec<Bytes>,
+    removed_dots: Vec<Bytes>,
     answers: Vec<u8>,
     /// The records of large values.
     pub values: Section,
@@ -28,14 +28,14 @@ pub struct Section {
 }
 
 impl Writer {
-    /// A piece that begins with these encoded deaths.
-    pub fn new(deaths: Vec<Bytes>) -> Self {
-        Self { deaths, ..Self::default() }
+    /// A piece that begins with these encoded removed dots.
+    pub fn new(removed_dots: Vec<Bytes>) -> Self {
+        Self { removed_dots, ..Self::default() }
     }
 
     /// About how large the piece is so far.
     pub fn bytes(&self) -> usize {
-        length(&self.deaths) + self.answers.len() + self.values.bytes() + self.records.bytes()
+        length(&self.removed_dots) + self.answers.len() + self.values.bytes() + self.records.bytes()
     }
 
     /// Makes room for answers.
@@ -64,13 +64,13 @@ impl Writer {
 
     /// The lengths of the sections, and then the sections.
     fn sections(self, codebook: &Codebook) -> impl Iterator<Item = Bytes> + use<> {
-        let Self { deaths, answers, mut values, records } = self;
+        let Self { removed_dots, answers, mut values, records } = self;
         values.shapes.merge(&records.shapes);
         let shapes = codebook.encode(&values.shapes);
         let lengths =
-            [shapes.len(), length(&deaths), answers.len(), values.bytes() + records.bytes()];
+            [shapes.len(), length(&removed_dots), answers.len(), values.bytes() + records.bytes()];
         let lengths = postcard::to_stdvec(&lengths).expect("lengths serialize");
-        let chunks = [lengths.into(), shapes.into()].into_iter().chain(deaths);
+        let chunks = [lengths.into(), shapes.into()].into_iter().chain(removed_dots);
         chunks.chain([answers, values.copied, records.copied].map(Bytes::from))
     }
 }

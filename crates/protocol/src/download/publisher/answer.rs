@@ -10,8 +10,8 @@ use driftwood_lattice::{DotSet, Lattice};
 use super::{
     feed::Feed,
     frontier::Frontier,
-    milestones::Moment,
-    selection::{Record, STEPS},
+    past_frontiers::Moment,
+    selection::{STEPS, SelectedRecord},
 };
 use crate::download::{
     Request,
@@ -34,18 +34,18 @@ pub(super) fn answer(feed: &Feed, run: u64, replica: &Replica, request: &Request
         return Writer::default().finish(&header, &feed.codebook);
     };
     let since = needs.moment.map(|moment| moment.had);
-    let (deaths, more_deaths) = match request.resume {
-        Resume::Start => feed.deaths.encode(since, None, budget_bytes),
-        Resume::Deaths(from) => feed.deaths.encode(since, Some(from), budget_bytes),
+    let (removed_dots, more_removed_dots) = match request.resume {
+        Resume::Start => feed.removed_dots.encode(since, None, budget_bytes),
+        Resume::RemovedDots(from) => feed.removed_dots.encode(since, Some(from), budget_bytes),
         Resume::Records(_) => (Vec::new(), None),
     };
-    let mut writer = Writer::new(deaths);
+    let mut writer = Writer::new(removed_dots);
     let answers = answer_wanted(&mut writer, feed, request, budget_bytes);
     // However many values are wanted, leave room to end the round with the latest changes.
     let room_bytes = budget_bytes.saturating_sub(writer.bytes()).max(budget_bytes / 4);
     let first_step = if let Resume::Records(step) = request.resume { step } else { 0 };
-    let resume = match more_deaths {
-        Some(dot) => Some(Resume::Deaths(dot)),
+    let resume = match more_removed_dots {
+        Some(dot) => Some(Resume::RemovedDots(dot)),
         None => needs.write(&mut writer, first_step, room_bytes).map(Resume::Records),
     };
     let header = Header {
@@ -108,7 +108,7 @@ impl<'a> Needs<'a> {
         let cursor = &request.cursor;
         let tick = feed.tick_of(request, run);
         let has_bounds = cursor.bounds == Some(feed.bounds_digest.to_le_bytes());
-        let (frontier, moment) = feed.milestones.locate(&cursor.frontier, tick)?;
+        let (frontier, moment) = feed.past_frontiers.locate(&cursor.frontier, tick)?;
         Some(Self {
             feed,
             frontier: Frontier::new(frontier, seen, feed.codebook.actors()),
@@ -131,18 +131,20 @@ impl<'a> Needs<'a> {
         // for the rare large download that has no pack, and not for each small sync after a bulk edit.
         let is_packed = rows >= self.feed.rows.len() / 2;
         let stops = Vec::from_iter(cuts(&records, STOP_BYTES.min(room_bytes / 2)));
-        let stops_before = |record: &Record| stops.partition_point(|&stop| stop <= record.step);
+        let stops_before =
+            |record: &SelectedRecord| stops.partition_point(|&stop| stop <= record.step);
         if !stops.is_empty() {
             records.sort_by_cached_key(stops_before);
         }
-        let (values, rows) = records.split_at(records.partition_point(Record::is_value));
+        let (values, rows) = records.split_at(records.partition_point(SelectedRecord::is_value));
         writer.values.reserve(length(values) + STOP_LENGTH_MAX * stops.len());
         writer.records.reserve(length(rows) + STOP_LENGTH_MAX * stops.len());
         let mut rest = &records[..];
         for stop in stops.into_iter().map(Some).chain([None]) {
             let before = rest.partition_point(|record| stop.is_none_or(|stop| record.step < stop));
             let stretch = rest.split_off(..before).expect("it is within the records");
-            let (values, rows) = stretch.split_at(stretch.partition_point(Record::is_value));
+            let (values, rows) =
+                stretch.split_at(stretch.partition_point(SelectedRecord::is_value));
             values.iter().for_each(|value| writer.values.copy(value.shape, value.bytes));
             if is_packed {
                 let rows = rows.iter().map(|row| (row.shape, row.bytes[0]));
@@ -157,7 +159,7 @@ impl<'a> Needs<'a> {
     }
 
     /// All that the device lacks, with the large values first.
-    fn select(&self) -> Vec<Record<'a>> {
+    fn select(&self) -> Vec<SelectedRecord<'a>> {
         let (Self { feed, frontier, .. }, mut records) = (self, Vec::new());
         // It lacks the values that are newer than its last sync, or were not in the relation then.
         // When in doubt one stays behind, as the device can ask.
@@ -175,8 +177,8 @@ impl<'a> Needs<'a> {
     }
 }
 
-fn length(records: &[Record]) -> usize {
-    records.iter().map(Record::len).sum()
+fn length(records: &[SelectedRecord]) -> usize {
+    records.iter().map(SelectedRecord::len).sum()
 }
 
 /// The most that the last piece of a round may hold: a little over is better than another request.
@@ -185,12 +187,12 @@ pub(super) fn stretch(room_bytes: usize) -> usize {
 }
 
 /// The first step that does not fit. The first that has records always does.
-fn end_of_piece(records: &[Record], room_bytes: usize) -> Option<u16> {
+fn end_of_piece(records: &[SelectedRecord], room_bytes: usize) -> Option<u16> {
     (length(records) > stretch(room_bytes)).then(|| cuts(records, room_bytes).next()).flatten()
 }
 
 /// The steps at which to cut `records` so that each part fits in `room_bytes`, or is only one step.
-fn cuts(records: &[Record], room_bytes: usize) -> impl Iterator<Item = u16> + use<> {
+fn cuts(records: &[SelectedRecord], room_bytes: usize) -> impl Iterator<Item = u16> + use<> {
     let mut sizes = Vec::new();
     if length(records) > room_bytes {
         sizes.resize(STEPS.into(), 0);

@@ -1,4 +1,5 @@
-//! One published relation: its live records in the order of their birth, its deaths and its bounds.
+//! One published relation: its live records in the order of their birth, its removed dots and its
+//! bounds.
 //!
 //! Every change takes the next *tick*, so what has changed since a tick is the end of a list.
 //! Cost: a change is logarithmic in the size of the relation. Large values are shared with the
@@ -13,15 +14,15 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
-    deaths::Deaths,
     frontier::NumberedDot,
-    milestones::Milestones,
-    shelf::{Cargo, Shelf},
+    ordered_log::{Cargo, OrderedLog},
+    past_frontiers::PastFrontiers,
+    removed_dots::RemovedDots,
     values::Values,
 };
 use crate::download::{
     Request,
-    format::{Codebook, Record},
+    format::{Codebook, EncodedRecord},
 };
 
 /// Shapes and bounds that no row needs any more are tolerated up to twice the rest, plus this.
@@ -32,13 +33,13 @@ const CLUTTER_SLACK: usize = 4096;
 pub(super) struct Feed {
     pub codebook: Codebook,
     /// Derivations and shadows: what is true until one of its dots dies.
-    pub rows: Shelf<Names>,
-    pub bounds: Shelf<()>,
+    pub rows: OrderedLog<Names>,
+    pub bounds: OrderedLog<()>,
     /// Depends only on the set of bounds, so that edges that agree have the same.
     pub bounds_digest: u64,
     pub values: Values,
-    pub deaths: Deaths,
-    pub milestones: Milestones,
+    pub removed_dots: RemovedDots,
+    pub past_frontiers: PastFrontiers,
     /// The tick at which the feed was built. It knows nothing of earlier ones.
     pub first_tick: u64,
     pub tick: u64,
@@ -54,7 +55,7 @@ pub(super) struct Feed {
 /// An actor's number, and a place among its dots.
 type Block = (u32, u32);
 
-/// How many of a row's dots, as its shelf has them, are first the names of its large values.
+/// How many of a row's dots, as its log has them, are first the names of its large values.
 #[derive(Default)]
 pub(super) struct Names(u16);
 
@@ -74,7 +75,7 @@ impl Feed {
     /// Takes one step's delta. `catalog` is as it was after that step.
     pub fn merge(&mut self, delta: &ViewState, catalog: &Catalog) {
         self.tick += 1;
-        let died = self.deaths.merge(delta.dead(), self.tick);
+        let died = self.removed_dots.merge(delta.dead(), self.tick);
         // Births come first, so that a value never looks absent while its row is being replaced.
         self.add_rows(delta, catalog);
         died.runs().for_each(|run| self.bury(run));
@@ -86,7 +87,7 @@ impl Feed {
     /// Notes that the feed now shows exactly the edits of `frontier`.
     pub fn mark(&mut self, frontier: Arc<DotSet>) {
         self.tick += 1;
-        self.milestones.push(self.tick, frontier);
+        self.past_frontiers.push(self.tick, frontier);
     }
 
     /// The tick of a request's position, if that is in this feed of this `run`.
@@ -130,7 +131,7 @@ impl Feed {
     /// Adds rows and values in the order of their dots. That is all that is known of the order of
     /// those that come in one step, as all do after a start.
     fn add_rows(&mut self, delta: &ViewState, catalog: &Catalog) {
-        let before = self.milestones.last().cloned().unwrap_or_default();
+        let before = self.past_frontiers.last().cloned().unwrap_or_default();
         let newest = |support: &[Dot]| newest(support, &before, catalog.seen());
         let mut births = Vec::new();
         for (carrier, derivations) in delta.carriers().enumerate() {
@@ -155,7 +156,7 @@ impl Feed {
         }
     }
 
-    fn add_row(&mut self, record: &Record<'_>, support: &[Dot], newest: Dot) {
+    fn add_row(&mut self, record: &EncodedRecord<'_>, support: &[Dot], newest: Dot) {
         self.tick += 1;
         let is_name = |index: &usize| record.named.iter().any(|(name, _)| name == index);
         let names = record.named.iter().map(|&(index, _)| index);

@@ -5,13 +5,13 @@
 
 mod answer;
 mod checkpoints;
-mod deaths;
 mod feed;
 mod frontier;
-mod milestones;
+mod ordered_log;
 mod packs;
+mod past_frontiers;
+mod removed_dots;
 mod selection;
-mod shelf;
 mod values;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -181,7 +181,7 @@ impl Publisher {
                 packs.expect("it is published").checkpoints.advance(
                     &frontier,
                     gap,
-                    feed.deaths.all(),
+                    feed.removed_dots.all(),
                 );
             }
         }
@@ -259,7 +259,7 @@ impl Publisher {
             let packs =
                 self.packs.entry(relation).or_insert_with(|| Packs::new(Checkpoints::new(edition)));
             let (seen, gap) = (self.replica.catalog().seen(), self.packer.sizes.checkpoint_edits);
-            packs.checkpoints.advance(seen, gap, feed.deaths.all());
+            packs.checkpoints.advance(seen, gap, feed.removed_dots.all());
             self.feeds.insert(relation, feed);
         }
         true

@@ -22,7 +22,7 @@ use super::{
     checkpoints::Checkpoints,
     feed::Feed,
     frontier::Frontier,
-    selection::{Record, STEPS},
+    selection::{STEPS, SelectedRecord},
 };
 use crate::download::{
     Cursor, PACKS_KEPT_BYTES, PackId, PackSizes, Request,
@@ -120,7 +120,7 @@ impl Packs {
     ) -> Option<Vec<Bytes>> {
         let Source { feed, run, replica } = source;
         let (seen, tick) = (replica.catalog().seen(), feed.tick_of(request, run));
-        let (known, _) = feed.milestones.locate(&request.cursor.frontier, tick)?;
+        let (known, _) = feed.past_frontiers.locate(&request.cursor.frontier, tick)?;
         if !request.is_plain() || !seen.covers(known) {
             return None;
         }
@@ -186,7 +186,7 @@ impl Packs {
         packer.allowance_bytes = packer.allowance_bytes.checked_sub(pass_bytes)?;
         let (seen, base) = (replica.catalog().seen(), self.checkpoints.base_of(known));
         let records = select(feed, &base.frontier, &self.checkpoints.absent_after(base), seen);
-        let size: usize = records.iter().map(Record::len).sum();
+        let size: usize = records.iter().map(SelectedRecord::len).sum();
         if size < packer.sizes.least_bytes || size as u64 > BURST_BYTES / 2 {
             let now = seen.len();
             self.unsuitable.retain(|_, &mut until| now < until);
@@ -246,7 +246,7 @@ fn select<'a>(
     base: &DotSet,
     absent: &HashSet<Dot>,
     seen: &DotSet,
-) -> Vec<Record<'a>> {
+) -> Vec<SelectedRecord<'a>> {
     let (frontier, mut records) = (Frontier::new(base, seen, feed.codebook.actors()), Vec::new());
     feed.select_values(&mut records, 0, |value| {
         !frontier.contains(value.newest) || absent.contains(&feed.dot(value.newest))
@@ -261,11 +261,11 @@ fn select<'a>(
 /// `None` if some part would be larger than any piece may be.
 fn write(
     feed: &Feed,
-    records: &[Record],
+    records: &[SelectedRecord],
     part_bytes: usize,
 ) -> Option<(Vec<u8>, VecDeque<PartName>)> {
     let (mut pack, mut parts) = (Vec::new(), VecDeque::new());
-    let mut writer = Writer::new(feed.deaths.encode(None, None, usize::MAX).0);
+    let mut writer = Writer::new(feed.removed_dots.encode(None, None, usize::MAX).0);
     let mut steps = records.chunk_by(|a, b| a.step == b.step).peekable();
     loop {
         // A part has whole steps, so that another edge can go on from its end.

@@ -6,7 +6,7 @@
 use super::{
     feed::Feed,
     frontier::Frontier,
-    shelf::{BUCKETS, Cargo, Entry, Shelf},
+    ordered_log::{BUCKETS, Cargo, Entry, OrderedLog},
     values::Stay,
 };
 
@@ -14,17 +14,17 @@ use super::{
 pub(super) const STEPS: u16 = 2 * BUCKETS;
 
 /// One record that is to be sent.
-pub(super) struct Record<'a> {
+pub(super) struct SelectedRecord<'a> {
     /// Its place in a round.
     pub step: u16,
     pub shape: u32,
     pub bytes: [&'a [u8]; 2],
 }
 
-impl<'a> Record<'a> {
-    /// `pass` is the first step of the pass that goes through `shelf`.
-    fn of<C: Cargo>(shelf: &'a Shelf<C>, pass: u16, entry: &'a Entry<C>) -> Self {
-        Self { step: pass + entry.bucket, shape: entry.shape, bytes: shelf.bytes(entry) }
+impl<'a> SelectedRecord<'a> {
+    /// `pass` is the first step of the pass that goes through `log`.
+    fn of<C: Cargo>(log: &'a OrderedLog<C>, pass: u16, entry: &'a Entry<C>) -> Self {
+        Self { step: pass + entry.bucket, shape: entry.shape, bytes: log.bytes(entry) }
     }
 
     pub fn len(&self) -> usize {
@@ -40,31 +40,42 @@ impl Feed {
     /// Adds the values that came after the tick `had`, and that the device `lacks`.
     pub fn select_values<'a>(
         &'a self,
-        records: &mut Vec<Record<'a>>,
+        records: &mut Vec<SelectedRecord<'a>>,
         had: u64,
         lacks: impl Fn(&Entry<Stay>) -> bool,
     ) {
-        let shelf = &self.values.shelf;
-        records.extend(shelf.after(had).filter(|it| lacks(it)).map(|it| Record::of(shelf, 0, it)));
+        let log = &self.values.log;
+        records
+            .extend(log.after(had).filter(|it| lacks(it)).map(|it| SelectedRecord::of(log, 0, it)));
     }
 
     /// Adds the values whose names are beyond `frontier`.
-    pub fn select_new_values<'a>(&'a self, records: &mut Vec<Record<'a>>, frontier: &Frontier) {
-        let shelf = &self.values.shelf;
-        let new = shelf.beyond(0, frontier).filter(|value| !frontier.contains(value.newest));
-        records.extend(new.map(|it| Record::of(shelf, 0, it)));
+    pub fn select_new_values<'a>(
+        &'a self,
+        records: &mut Vec<SelectedRecord<'a>>,
+        frontier: &Frontier,
+    ) {
+        let log = &self.values.log;
+        let new = log.beyond(0, frontier).filter(|value| !frontier.contains(value.newest));
+        records.extend(new.map(|it| SelectedRecord::of(log, 0, it)));
     }
 
     /// Adds the rows that were born after the tick `had`, and have a dot beyond `frontier`.
-    pub fn select_rows<'a>(&'a self, records: &mut Vec<Record<'a>>, had: u64, frontier: &Frontier) {
-        let (shelf, has) = (&self.rows, |&dot: &_| frontier.contains(dot));
-        let lacks = |row: &&Entry<_>| !(has(&row.newest) && shelf.dots(row).iter().all(has));
-        let rows = shelf.beyond(had, frontier).filter(lacks);
-        records.extend(rows.map(|it| Record::of(shelf, BUCKETS, it)));
+    pub fn select_rows<'a>(
+        &'a self,
+        records: &mut Vec<SelectedRecord<'a>>,
+        had: u64,
+        frontier: &Frontier,
+    ) {
+        let (log, has) = (&self.rows, |&dot: &_| frontier.contains(dot));
+        let lacks = |row: &&Entry<_>| !(has(&row.newest) && log.dots(row).iter().all(has));
+        let rows = log.beyond(had, frontier).filter(lacks);
+        records.extend(rows.map(|it| SelectedRecord::of(log, BUCKETS, it)));
     }
 
     /// Adds the bounds that have risen after the tick `had`.
-    pub fn select_bounds<'a>(&'a self, records: &mut Vec<Record<'a>>, had: u64) {
-        records.extend(self.bounds.after(had).map(|it| Record::of(&self.bounds, BUCKETS, it)));
+    pub fn select_bounds<'a>(&'a self, records: &mut Vec<SelectedRecord<'a>>, had: u64) {
+        records
+            .extend(self.bounds.after(had).map(|it| SelectedRecord::of(&self.bounds, BUCKETS, it)));
     }
 }

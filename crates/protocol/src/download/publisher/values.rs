@@ -12,9 +12,9 @@ use smallvec::SmallVec;
 
 use super::{
     frontier::NumberedDot,
-    shelf::{Cargo, Shelf},
+    ordered_log::{Cargo, OrderedLog},
 };
-use crate::download::format::{Record, string};
+use crate::download::format::{EncodedRecord, string};
 
 /// How many absences of one value are remembered. A device that last synced in an earlier one asks.
 const ABSENCES_MAX: usize = 5;
@@ -23,8 +23,8 @@ type Absences = SmallVec<[Range<u64>; 1]>;
 
 #[derive(Default)]
 pub(super) struct Values {
-    pub shelf: Shelf<Stay>,
-    /// Each value's tick on the shelf, how many rows use it, and the value. After a start, each
+    pub log: OrderedLog<Stay>,
+    /// Each value's tick in the log, how many rows use it, and the value. After a start, each
     /// device asks for thousands by name.
     present: HashMap<NumberedDot, (u64, u32, Value)>,
     /// The last absence of each is still open.
@@ -60,7 +60,14 @@ impl Values {
     }
 
     /// Adds a value that is not there, with its first use.
-    pub fn add(&mut self, tick: u64, hash: u64, record: &Record, name: NumberedDot, value: &Value) {
+    pub fn add(
+        &mut self,
+        tick: u64,
+        hash: u64,
+        record: &EncodedRecord,
+        name: NumberedDot,
+        value: &Value,
+    ) {
         let mut absences = self.gone.remove(&name).unwrap_or_default();
         let left = absences.pop().map_or(0, |open| open.start);
         absences.push(left..tick);
@@ -68,7 +75,7 @@ impl Values {
             absences.remove(1);
         }
         self.present.insert(name, (tick, 1, value.clone()));
-        self.shelf.push(tick, hash, record, &[], name, Stay { value: value.clone(), absences });
+        self.log.push(tick, hash, record, &[], name, Stay { value: value.clone(), absences });
     }
 
     /// Counts one use less, and says whether that was the last.
@@ -77,7 +84,7 @@ impl Values {
         *uses -= 1;
         let is_last = *uses == 0;
         if is_last {
-            let mut absences = self.shelf.remove(*came).absences;
+            let mut absences = self.log.remove(*came).absences;
             absences.push(tick..u64::MAX);
             self.present.remove(&name);
             self.gone.insert(name, absences);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{old_overlay::OldOverlay, source};
 use crate::{
     OpenError, Storage,
-    download::{Course, Cursor, DownloadError, Piece, Request},
+    download::{Cursor, DownloadError, DownloadState, Piece, Request},
     storage::{Space, require},
 };
 
@@ -30,7 +30,7 @@ const PIECE_OVERHEAD_BYTES: u64 = 256;
 /// A small relation may grow by this much more before its snapshot.
 const SLACK_BYTES: u64 = 16 << 10;
 
-/// The head, but for the course.
+/// The head, but for the download state.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Archive {
     relation: RelationId,
@@ -65,20 +65,21 @@ impl Archive {
     }
 
     /// Every head on `disk`.
-    pub fn list(disk: &mut dyn Storage) -> Result<Vec<(Self, Course)>, OpenError> {
+    pub fn list(disk: &mut dyn Storage) -> Result<Vec<(Self, DownloadState)>, OpenError> {
         let mut heads = Vec::new();
         disk.scan(&Space::Views.key(&[HEADS]), &mut |_, head| {
             heads.push(postcard::from_bytes(head))
         });
-        let whole =
-            |(archive, course): &(Self, Course)| course.request().relation == archive.relation;
+        let whole = |(archive, download_state): &(Self, DownloadState)| {
+            download_state.request().relation == archive.relation
+        };
         let heads = heads.into_iter().map(|head| head.ok().filter(whole));
         heads.collect::<Option<_>>().ok_or(OpenError::Damaged("view"))
     }
 
     /// Writes the head. Call it after any change, in the same transaction.
-    pub fn save(&self, disk: &mut dyn Storage, course: &Course) {
-        let head = postcard::to_stdvec(&(self, course)).expect("a head serializes");
+    pub fn save(&self, disk: &mut dyn Storage, download_state: &DownloadState) {
+        let head = postcard::to_stdvec(&(self, download_state)).expect("a head serializes");
         disk.put(&self.head_key(), &head);
     }
 

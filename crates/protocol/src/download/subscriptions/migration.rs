@@ -14,7 +14,7 @@ use super::archive::{Archive, HEADS};
 use crate::{
     OpenError, Storage,
     download::{
-        Course, Cursor, Request,
+        Cursor, DownloadState, Request,
         format::{Header, Seen},
         request::{Position, Wanted},
     },
@@ -45,8 +45,9 @@ fn migrate_view(head: &[u8], disk: &mut dyn Storage) -> Option<()> {
         Some(Cursor { frontier, position, bounds }).filter(|it| *it != Cursor::default());
     // The large values that it has need not travel again.
     let has_values = !archive.is_empty();
-    let course = Course::new(edition, Cursor::default()).with_piece_bytes(old.piece_bytes);
-    archive.save(disk, &course.moved_to(edition, Cursor::default(), has_values));
+    let download_state =
+        DownloadState::new(edition, Cursor::default()).with_piece_bytes(old.piece_bytes);
+    archive.save(disk, &download_state.moved_to(edition, Cursor::default(), has_values));
     Some(())
 }
 
@@ -70,7 +71,7 @@ mod v2 {
     use super::{DotSet, RelationId};
     use crate::download::subscriptions::archive::Extent;
 
-    /// An archive's head, and its course as far as the request.
+    /// An archive's head, and its download state as far as the request.
     #[derive(Deserialize)]
     pub(super) struct Head {
         pub relation: RelationId,
@@ -124,7 +125,7 @@ mod v2 {
     #[derive(Deserialize)]
     enum Resume {
         Start,
-        Deaths(Dot),
+        RemovedDots(Dot),
         Records(u16),
     }
 

@@ -55,13 +55,14 @@ impl Subscriptions {
             version.transpose().map_err(|_| OpenError::Damaged("version"))?;
         let (mut holder, mut each) = (Holder::new(app.clone()), BTreeMap::new());
         let followed = version.as_ref().map_or(&app, |version| &version.app);
-        for (archive, course) in Archive::list(disk)? {
+        for (archive, download_state) in Archive::list(disk)? {
             let relation = archive.relation();
             if app.get(relation).is_none() {
                 archive.erase(disk);
                 continue;
             }
-            let subscription = Subscription::restore(disk, &mut holder, followed, archive, course);
+            let subscription =
+                Subscription::restore(disk, &mut holder, followed, archive, download_state);
             each.insert(relation, subscription.map_err(|_| OpenError::Damaged("view"))?);
         }
         Ok(Self { holder, each, version })

@@ -1,6 +1,6 @@
 //! Replacing an archive's applied pieces by new ones that hold only what is alive.
 //!
-//! It is done between a download's deaths and its rows, when least is alive. The download's own
+//! It is done between a download's removed dots and its rows, when least is alive. The download's own
 //! pieces stay as they are, so the more it changes, the less there is to write.
 
 use driftwood_flow::{Derivation, Edition, ViewState};
@@ -11,7 +11,7 @@ use crate::{
     Storage,
     download::{
         Cursor, Request,
-        format::{Codebook, Header, Record, Seen, Writer, encode_deaths, string},
+        format::{Codebook, EncodedRecord, Header, Seen, Writer, encode_removed_dots, string},
     },
 };
 
@@ -28,8 +28,8 @@ pub(super) fn write(
     coming: &Survey,
 ) {
     archive.drop_applied(disk);
-    let (deaths, _) = encode_deaths(state.dead().runs(), usize::MAX);
-    let (codebook, writer) = (Codebook::default(), Writer::new(vec![deaths]));
+    let (removed_dots, _) = encode_removed_dots(state.dead().runs(), usize::MAX);
+    let (codebook, writer) = (Codebook::default(), Writer::new(vec![removed_dots]));
     let kept = names.flags(coming.brought());
     let mut snapshot = Snapshot { disk, archive, codebook, writer, names, kept };
     for (carrier, derivations) in state.carriers().enumerate() {
@@ -68,7 +68,7 @@ struct Snapshot<'a> {
 }
 
 impl Snapshot<'_> {
-    fn add(&mut self, record: &Record<'_>, support: &[Dot]) {
+    fn add(&mut self, record: &EncodedRecord<'_>, support: &[Dot]) {
         self.writer.records.copy(record.shape, [&record.bytes, &[]]);
         record.named.iter().for_each(|&(index, _)| self.add_value(support[index]));
         self.flush_if_full();

@@ -18,7 +18,7 @@ use crate::{
 const SOURCES: &[u8] = &[2];
 
 #[derive(Default, Serialize, Deserialize)]
-struct Record {
+struct StoredSource {
     sql: String,
     /// Bounds that the device has shown, and that a state which it fetched anew did not reach.
     levels: Vec<((RelationId, Key), Level)>,
@@ -37,7 +37,7 @@ pub(super) fn save(
     write(
         disk,
         relation,
-        &Record { sql: app.source().into(), levels: levels.into_iter().collect() },
+        &StoredSource { sql: app.source().into(), levels: levels.into_iter().collect() },
     );
 }
 
@@ -51,7 +51,7 @@ pub(super) fn levels(
 
 pub(super) fn forget_levels(disk: &mut dyn Storage, relation: RelationId) {
     if let Some(record) = read(disk, relation) {
-        write(disk, relation, &Record { levels: Vec::new(), ..record });
+        write(disk, relation, &StoredSource { levels: Vec::new(), ..record });
     }
 }
 
@@ -63,7 +63,7 @@ pub(super) fn load<'a>(
     known: impl IntoIterator<Item = &'a Arc<App>>,
     holder: &mut Holder,
 ) -> Result<Arc<App>, DownloadError> {
-    let Record { sql, levels } = read(disk, relation).ok_or(DownloadError::Malformed)?;
+    let StoredSource { sql, levels } = read(disk, relation).ok_or(DownloadError::Malformed)?;
     levels.iter().for_each(|((tally, key), level)| holder.raise(*tally, key, *level));
     // A program that was built without SQL has fetched nothing under its own application.
     let known = known.into_iter().find(|app| app.source() == sql);
@@ -76,12 +76,12 @@ pub(super) fn erase(disk: &mut dyn Storage, relation: RelationId) {
     disk.delete(&key(relation));
 }
 
-fn read(disk: &mut dyn Storage, relation: RelationId) -> Option<Record> {
+fn read(disk: &mut dyn Storage, relation: RelationId) -> Option<StoredSource> {
     let record = disk.get(&key(relation))?;
     require(postcard::from_bytes(&record).ok(), "view", disk)
 }
 
-fn write(disk: &mut dyn Storage, relation: RelationId, record: &Record) {
+fn write(disk: &mut dyn Storage, relation: RelationId, record: &StoredSource) {
     disk.put(&key(relation), &postcard::to_stdvec(record).expect("a source serializes"));
 }
 

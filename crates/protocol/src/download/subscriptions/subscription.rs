@@ -1,6 +1,6 @@
 //! One held relation.
 //!
-//! Pieces are staged on disk until their [`Course`] says that they add up to a whole state. Only
+//! Pieces are staged on disk until their [`DownloadState`] says that they add up to a whole state. Only
 //! then does the [`Holder`] see them, between two of its steps, and the disk count them as applied,
 //! in the same transaction. So a reader never sees half of an edit, or a row without its bound.
 //!
@@ -9,7 +9,8 @@
 //! Invariant: outside a reset, a download shows only if its edge had every edit that was shown before,
 //! or had nothing besides. So the rows are always those that some edge derived.
 //!
-//! Cost: the deaths are merged before any new row is built, so old and new rows never meet in memory.
+//! Cost: the removed dots are merged before any new row is built, so old and new rows never meet in
+//! memory.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -27,16 +28,17 @@ use super::{
 };
 use crate::{
     Storage,
-    download::{Course, Cursor, DownloadError, Next, Piece, Request},
+    download::{Cursor, DownloadError, DownloadState, Next, Piece, Request},
 };
 
 pub(super) struct Subscription {
-    /// Defines what the course fetches. While the archive has a `left_at`, the holder has not it yet.
+    /// Defines what the download state fetches. While the archive has a `left_at`, the holder has
+    /// not it yet.
     source: Arc<App>,
     /// Defines what the holder has.
     held: Arc<App>,
     pub may_go_back: bool,
-    course: Course,
+    download_state: DownloadState,
     archive: Archive,
     /// The large values in the archive's applied pieces, but for most that no row uses.
     names: Names,
@@ -53,12 +55,20 @@ impl Subscription {
     ) -> Self {
         holder.set_awaited(relation, true);
         holder.hold_as(relation, &app);
-        let (archive, course) =
-            (Archive::new(relation), Course::new(app.edition(relation), Cursor::default()));
-        archive.save(disk, &course);
+        let (archive, download_state) =
+            (Archive::new(relation), DownloadState::new(app.edition(relation), Cursor::default()));
+        archive.save(disk, &download_state);
         source::save(disk, relation, &app, BTreeMap::new());
         let (names, staged) = Default::default();
-        Self { source: app.clone(), held: app, may_go_back: false, course, archive, names, staged }
+        Self {
+            source: app.clone(),
+            held: app,
+            may_go_back: false,
+            download_state,
+            archive,
+            names,
+            staged,
+        }
     }
 
     /// Merges the archive's applied pieces into `holder`, and surveys the rest.
@@ -67,7 +77,7 @@ impl Subscription {
         holder: &mut Holder,
         followed: &Arc<App>,
         archive: Archive,
-        mut course: Course,
+        mut download_state: DownloadState,
     ) -> Result<Self, DownloadError> {
         let (own, relation) = (holder.app().clone(), archive.relation());
         let app = source::load(disk, relation, [followed, &own], holder)?;
@@ -78,34 +88,37 @@ impl Subscription {
         let is_replanned = first_plan.is_some();
         let app = first_plan.map_or(app, Arc::new);
         let is_moving =
-            archive.left_at.is_some() && followed.has_edition(course.request().edition());
+            archive.left_at.is_some() && followed.has_edition(download_state.request().edition());
         let source = if is_moving { followed } else { &app }.clone();
         let shape = ViewShape::of(&source, relation).ok_or(DownloadError::Malformed)?;
-        if !source.has_edition(course.request().edition()) {
+        if !source.has_edition(download_state.request().edition()) {
             // An earlier release was in the middle of a download, of an edition that no edge has now.
             if !archive.is_empty() {
                 archive.erase(disk);
                 return Ok(Self::new(disk, holder, source, relation));
             }
             // The program was replaced before its first sync.
-            course = course.moved_to(source.edition(relation), Cursor::default(), false);
+            download_state =
+                download_state.moved_to(source.edition(relation), Cursor::default(), false);
         }
-        let is_bare = archive.left_at.as_ref().unwrap_or(course.cursor()) == &Cursor::default();
+        let is_bare =
+            archive.left_at.as_ref().unwrap_or(download_state.cursor()) == &Cursor::default();
         holder.set_awaited(relation, is_bare);
         holder.hold_as(relation, &app);
         let (mut applied, mut names, mut staged) =
             (Survey::default(), Names::default(), Survey::default());
         archive.read(disk, archive.applied(), |piece| {
-            piece.deaths().map(|d| _ = applied.dead.merge(&d))
+            piece.removed_dots().map(|d| _ = applied.dead.merge(&d))
         })?;
-        let deaths = merge_deaths(holder, relation, &mut applied, &mut names).0;
-        merge_rows(holder, &app, relation, deaths, &mut names, |update| {
+        let removed_dots = merge_removed_dots(holder, relation, &mut applied, &mut names).0;
+        merge_rows(holder, &app, relation, removed_dots, &mut names, |update| {
             archive.read(disk, archive.applied(), |piece| update.read(piece))
         })?;
-        let held = Holdings { shape: &shape, names: &names, dead: deaths_kept(&archive, holder) };
+        let held =
+            Holdings { shape: &shape, names: &names, dead: removed_dots_kept(&archive, holder) };
         archive.read(disk, archive.staged(), |piece| staged.add(piece, held))?;
         let mut subscription =
-            Self { source, held: app, may_go_back: false, course, archive, names, staged };
+            Self { source, held: app, may_go_back: false, download_state, archive, names, staged };
         if let Some(overlay) = OldOverlay::load(disk, relation)? {
             subscription.show_old_overlay(disk, holder, &overlay)?;
         }
@@ -139,14 +152,16 @@ impl Subscription {
         self.source = if app.get(relation).is_some() { app } else { &self.held }.clone();
         let edition = self.source.edition(relation);
         let is_held = self.held.has_edition(edition);
-        if self.course.request().edition() != edition {
-            let shown = self.archive.left_at.take().unwrap_or_else(|| self.course.cursor().clone());
+        if self.download_state.request().edition() != edition {
+            let shown =
+                self.archive.left_at.take().unwrap_or_else(|| self.download_state.cursor().clone());
             let is_bare = shown == Cursor::default();
             let (cursor, left_at) = match is_held && !OldOverlay::exists(disk, relation) {
                 true => (shown, None),
                 false => (Cursor::default(), (!is_bare).then_some(shown)),
             };
-            self.course = self.course.moved_to(edition, cursor, !is_held && self.names.len() > 0);
+            self.download_state =
+                self.download_state.moved_to(edition, cursor, !is_held && self.names.len() > 0);
             self.archive.left_at = left_at;
             self.start_over(disk);
         }
@@ -163,23 +178,24 @@ impl Subscription {
 
     /// Fetches the whole relation, but for the large values that the device has.
     pub fn refetch(&mut self, disk: &mut dyn Storage) {
-        self.archive.left_at.get_or_insert_with(|| self.course.cursor().clone());
-        let edition = self.course.request().edition();
-        self.course = self.course.moved_to(edition, Cursor::default(), self.names.len() > 0);
+        self.archive.left_at.get_or_insert_with(|| self.download_state.cursor().clone());
+        let edition = self.download_state.request().edition();
+        self.download_state =
+            self.download_state.moved_to(edition, Cursor::default(), self.names.len() > 0);
         self.start_over(disk);
     }
 
     /// Every edit whose effect the holder has shown.
     pub fn shown_frontier(&self) -> &DotSet {
-        &self.archive.left_at.as_ref().unwrap_or(self.course.cursor()).frontier
+        &self.archive.left_at.as_ref().unwrap_or(self.download_state.cursor()).frontier
     }
 
     pub fn untold(&self) -> DotSet {
-        self.shown_frontier().difference(self.course.told())
+        self.shown_frontier().difference(self.download_state.told())
     }
 
     pub fn drop_unshown_edits(&mut self, disk: &mut dyn Storage) -> bool {
-        let has_staged = !self.course.cursor().frontier.covers(self.course.told());
+        let has_staged = !self.download_state.cursor().frontier.covers(self.download_state.told());
         if has_staged {
             self.start_over(disk);
         }
@@ -192,11 +208,11 @@ impl Subscription {
     }
 
     pub fn request(&self) -> &Request {
-        self.course.request()
+        self.download_state.request()
     }
 
     pub fn set_piece_bytes(&mut self, disk: &mut dyn Storage, piece_bytes: u32) {
-        self.course = self.course.clone().with_piece_bytes(piece_bytes);
+        self.download_state = self.download_state.clone().with_piece_bytes(piece_bytes);
         self.start_over(disk);
     }
 
@@ -210,14 +226,14 @@ impl Subscription {
     ) -> Result<Progress, DownloadError> {
         let piece = Piece::decode(request, bytes)?;
         let shape = ViewShape::of(&self.source, request.relation).expect("it is held");
-        let dead = deaths_kept(&self.archive, holder);
+        let dead = removed_dots_kept(&self.archive, holder);
         let held = Holdings { shape: &shape, names: &self.names, dead };
         self.staged.add(&piece, held)?;
         let lacking = self.staged.lacking(held).inspect_err(|_| self.start_over(disk))?;
 
-        let mut course = self.course.clone();
-        let next = course.advance(&piece, || lacking);
-        let goes_back = !course.cursor().frontier.covers(self.shown_frontier());
+        let mut download_state = self.download_state.clone();
+        let next = download_state.advance(&piece, || lacking);
+        let goes_back = !download_state.cursor().frontier.covers(self.shown_frontier());
         if next == Next::Apply && goes_back && !self.may_go_back {
             self.start_over(disk);
             return Ok(Progress::Behind);
@@ -238,9 +254,9 @@ impl Subscription {
                 is_changed
             }
         };
-        if changed || course != self.course {
-            self.archive.save(disk, &course);
-            self.course = course;
+        if changed || download_state != self.download_state {
+            self.archive.save(disk, &download_state);
+            self.download_state = download_state;
         }
         Ok(if next == Next::Apply { Progress::Done } else { Progress::More })
     }
@@ -260,14 +276,14 @@ impl Subscription {
         if self.archive.left_at.take().is_none() {
             return self.merge_pieces(disk, holder, last, bytes, false);
         }
-        // Deaths are true of any edition, unless the edits that caused them are lost.
+        // Removed dots hold in any edition, unless the edits that removed them are lost.
         let known = holder.state(self.archive.relation()).dead();
         let dead = if goes_back { DotSet::new() } else { known.clone() };
         self.replace_state(disk, holder, dead, last, bytes)
     }
 
-    /// Holds the staged pieces and `last`, beside the deaths of `dead`. The levels that were shown
-    /// stay, since they are true of any edition, and on both sides of a partition.
+    /// Holds the staged pieces and `last`, beside the removed dots of `dead`. The levels that were
+    /// shown stay, since they are true of any edition, and on both sides of a partition.
     fn replace_state(
         &mut self,
         disk: &mut dyn Storage,
@@ -299,22 +315,23 @@ impl Subscription {
         bytes: &[u8],
         needs_snapshot: bool,
     ) -> Result<bool, DownloadError> {
-        let (archive, relation) = (&mut self.archive, self.course.request().relation);
+        let (archive, relation) = (&mut self.archive, self.download_state.request().relation);
         let mut survey = std::mem::take(&mut self.staged);
-        let (deaths, has_deaths) = merge_deaths(holder, relation, &mut survey, &mut self.names);
+        let (removed_dots, has_removed_dots) =
+            merge_removed_dots(holder, relation, &mut survey, &mut self.names);
         let takes_snapshot = needs_snapshot || archive.would_bloat(bytes);
         if takes_snapshot {
             snapshot::write(disk, archive, holder.state(relation), &mut self.names, &survey);
         }
         drop(survey);
         let has_rows =
-            merge_rows(holder, &self.source, relation, deaths, &mut self.names, |update| {
+            merge_rows(holder, &self.source, relation, removed_dots, &mut self.names, |update| {
                 archive.read(disk, archive.staged(), |piece| update.read(piece))?;
                 update.read(last)
             })?;
-        let is_kept = has_deaths || has_rows || takes_snapshot;
+        let is_kept = has_removed_dots || has_rows || takes_snapshot;
         if is_kept {
-            archive.stage(disk, self.course.request(), bytes);
+            archive.stage(disk, self.download_state.request(), bytes);
             archive.apply();
         } else {
             archive.unstage(disk);
@@ -333,49 +350,50 @@ impl Subscription {
     }
 
     pub fn start_over(&mut self, disk: &mut dyn Storage) {
-        self.course.start_over();
+        self.download_state.start_over();
         self.unstage(disk);
-        self.archive.save(disk, &self.course);
+        self.archive.save(disk, &self.download_state);
     }
 }
 
-/// The deaths that the staged pieces will meet: none, if they replace the state.
-fn deaths_kept<'a>(archive: &Archive, holder: &'a Holder) -> &'a DotSet {
+/// The removed dots that the staged pieces will meet: none, if they replace the state.
+fn removed_dots_kept<'a>(archive: &Archive, holder: &'a Holder) -> &'a DotSet {
     static NONE: DotSet = DotSet::new();
     if archive.left_at.is_some() { &NONE } else { holder.state(archive.relation()).dead() }
 }
 
-/// Takes the survey's deaths and merges them. Returns them, and whether any was new.
-fn merge_deaths(
+/// Takes the survey's removed dots and merges them. Returns them, and whether any was new.
+fn merge_removed_dots(
     holder: &mut Holder,
     relation: RelationId,
     survey: &mut Survey,
     names: &mut Names,
 ) -> (ViewState, bool) {
     let (carriers, shadows, bounds) = Default::default();
-    let deaths = ViewState::from_parts(carriers, std::mem::take(&mut survey.dead), shadows, bounds);
-    let is_new = holder.merge(relation, &deaths);
+    let removed_dots =
+        ViewState::from_parts(carriers, std::mem::take(&mut survey.dead), shadows, bounds);
+    let is_new = holder.merge(relation, &removed_dots);
     if names.len() > 0 {
-        survey.make_room(names, &DotProbe::new(deaths.dead()));
+        survey.make_room(names, &DotProbe::new(removed_dots.dead()));
     }
-    (deaths, is_new)
+    (removed_dots, is_new)
 }
 
-/// Merges what `read` reads, whose `deaths` have been merged. Says whether any of it was new.
+/// Merges what `read` reads, whose `removed_dots` have been merged. Says whether any of it was new.
 fn merge_rows(
     holder: &mut Holder,
     source: &App,
     relation: RelationId,
-    deaths: ViewState,
+    removed_dots: ViewState,
     names: &mut Names,
     read: impl FnOnce(&mut Update<'_>) -> Result<(), DownloadError>,
 ) -> Result<bool, DownloadError> {
     let shape = ViewShape::of(source, relation).expect("it is held");
-    let mut update = Update::new(DotProbe::new(deaths.dead()), names, shape);
+    let mut update = Update::new(DotProbe::new(removed_dots.dead()), names, shape);
     read(&mut update)?;
     let brings_values = update.brings_values();
     let rows = update.finish(holder.state(relation).dead())?;
-    drop(deaths);
+    drop(removed_dots);
     let has_rows = holder.merge(relation, &rows);
     // Later pieces may rely on the values, so they must reach the disk even if their rows did not stand.
     Ok(has_rows || brings_values)

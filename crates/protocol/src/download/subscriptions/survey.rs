@@ -40,9 +40,10 @@ pub(super) struct Holdings<'a> {
 impl Survey {
     /// Adds what `piece` says. After an error, nothing has been added.
     pub fn add(&mut self, piece: &Piece<'_>, held: Holdings) -> Result<(), DownloadError> {
-        let (mut later, mut deaths, mut fits) = (Self::default(), DotSetBuilder::default(), true);
+        let (mut later, mut removed_dots, mut fits) =
+            (Self::default(), DotSetBuilder::default(), true);
         piece.visit(|item| match item {
-            Item::Deaths(run) => deaths.push(run),
+            Item::RemovedDots(run) => removed_dots.push(run),
             Item::Value { name, value } => {
                 fits &= type_of(value).map(|ty| later.brought.entry(name).or_insert(ty)).is_ok();
             }
@@ -72,7 +73,7 @@ impl Survey {
         if !fits {
             return Err(DownloadError::Malformed);
         }
-        self.dead.merge(&deaths.finish());
+        self.dead.merge(&removed_dots.finish());
         later.brought.into_iter().for_each(|(name, ty)| _ = self.brought.entry(name).or_insert(ty));
         self.reused.append(&mut later.reused);
         self.unmet.append(&mut later.unmet);
@@ -95,7 +96,7 @@ impl Survey {
         Ok(self.unmet.iter().map(|need| need.name).collect())
     }
 
-    /// Drops the `names` that are of no more use. Call it once the holder has merged the deaths.
+    /// Drops the `names` that are of no more use. Call it once the holder has merged the removed dots.
     pub fn make_room(&self, names: &mut Names, dead: &DotProbe) {
         names.sweep(|name| dead.contains(name), self.brought.len(), &self.reused);
     }

@@ -1,6 +1,6 @@
 //! The rows of some pieces, built and added together, and the matching of names with their values.
 //!
-//! The pieces' deaths must be known first, so that no memory goes to a row that has died.
+//! The pieces' removed dots must be known first, so that no memory goes to a row that has died.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::names::Names;
 use crate::download::{DownloadError, Field, Item, Piece};
 
-/// What some pieces say, but for their deaths.
+/// What some pieces say, but for their removed dots.
 pub(super) struct Update<'a> {
     dead: DotProbe<'a>,
     names: &'a mut Names,
@@ -84,7 +84,7 @@ impl<'a> Update<'a> {
                 let (row, support) = (row.iter().map(column), support.iter().copied());
                 self.admit(Waiting { carrier, row: row.collect(), support: support.collect() })?;
             }
-            Item::Deaths(_) | Item::Value { .. } | Item::Derivation { .. } => {}
+            Item::RemovedDots(_) | Item::Value { .. } | Item::Derivation { .. } => {}
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use driftwood_lattice::Lattice;
 
-use super::debts::{Account, Debtor, Debts};
+use super::debts::{Account, AccountId, Debts};
 use crate::{
     Caller, Check, Claims, Millis, Ticket, Update, Updates, Verdict,
     edge::{Io, State},
@@ -40,8 +40,8 @@ impl OpenCheck {
         let app = &state.amendments.safe_version.app;
         let readable = app.relations().filter(|&(id, _)| app.may_read(&caller.role, id));
         let visible = BTreeSet::from_iter(readable.flat_map(|(id, _)| app.variables_of(id)));
-        let debtor = Debtor::of(caller, Account::Checks);
-        let is_paced = debts.owed_ms(debtor, io.now) > CREDIT_MS;
+        let account = AccountId::of(caller, Account::Checks);
+        let is_paced = debts.owed_ms(account, io.now) > CREDIT_MS;
         let mut totals = if is_paced { Vec::new() } else { claimed.unpack() };
         totals
             .retain(|claim| visible.contains(&claim.cell.tally) && claim.cell.kind(app).is_some());
@@ -55,7 +55,7 @@ impl OpenCheck {
         // A few kilobytes unpack to megabytes, which only a check that is charged may go on holding.
         check.totals.shrink_to_fit();
         if !check.totals.is_empty() {
-            debts.charge(debtor, LACKING_MS, io);
+            debts.charge(account, LACKING_MS, io);
         }
         check
     }

@@ -11,7 +11,7 @@ use crate::{Caller, Millis, OpenError, Storage, WriterId, edge::Io, storage::Spa
 
 /// Nearly every honest device owes less than this, and so costs no write.
 const STORED_MS: Millis = 60_000;
-const DEBTORS_MAX: usize = 16_384;
+const ACCOUNTS_MAX: usize = 16_384;
 const SWEEP_MS: Millis = 10_000;
 
 /// What a subject can owe for. Numbers are part of the disk format.
@@ -33,9 +33,9 @@ pub(super) enum Account {
 
 /// One account of one subject, in a fixed size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(in crate::edge) struct Debtor(pub(super) WriterId);
+pub(in crate::edge) struct AccountId(pub(super) WriterId);
 
-impl Debtor {
+impl AccountId {
     pub(super) fn of(caller: &Caller, account: Account) -> Self {
         Self(WriterId::of_device(&caller.subject, account as u64))
     }
@@ -47,7 +47,7 @@ impl Debtor {
 
 #[derive(Default)]
 pub(super) struct Debts {
-    debts: BTreeMap<Debtor, Debt>,
+    debts: BTreeMap<AccountId, Debt>,
     /// The clock of debts stood at `resumed_ms` when this run began, at `opened_at`.
     resumed_ms: Millis,
     opened_at: Millis,
@@ -69,7 +69,7 @@ impl Debts {
             stored::decode(record),
         ) {
             (Some(&id), Ok(paid_at)) => {
-                debts.debts.insert(Debtor(WriterId(id)), Debt { paid_at, is_stored: true });
+                debts.debts.insert(AccountId(WriterId(id)), Debt { paid_at, is_stored: true });
             }
             (None, Ok(clock_ms)) => debts.resumed_ms = clock_ms,
             (_, Err(_)) => is_whole = false,
@@ -85,30 +85,30 @@ impl Debts {
         disk.put(&Space::Debts.key(&[]), &stored::encode(&self.clock_ms(now)));
     }
 
-    pub fn owed_ms(&self, debtor: Debtor, now: Millis) -> Millis {
-        self.debts.get(&debtor).map_or(0, |debt| debt.paid_at.saturating_sub(self.clock_ms(now)))
+    pub fn owed_ms(&self, account: AccountId, now: Millis) -> Millis {
+        self.debts.get(&account).map_or(0, |debt| debt.paid_at.saturating_sub(self.clock_ms(now)))
     }
 
-    pub fn charge(&mut self, debtor: Debtor, price_ms: Millis, io: &mut Io) {
+    pub fn charge(&mut self, account: AccountId, price_ms: Millis, io: &mut Io) {
         if price_ms > 0 {
-            let owed_ms = self.owed_ms(debtor, io.now).saturating_add(price_ms);
-            self.set(debtor, owed_ms, io.disk, io.now);
+            let owed_ms = self.owed_ms(account, io.now).saturating_add(price_ms);
+            self.set(account, owed_ms, io.disk, io.now);
         }
     }
 
-    fn set(&mut self, debtor: Debtor, owed_ms: Millis, disk: &mut dyn Storage, now: Millis) {
+    fn set(&mut self, account: AccountId, owed_ms: Millis, disk: &mut dyn Storage, now: Millis) {
         let paid_at = self.clock_ms(now).saturating_add(owed_ms);
-        let debt = self.debts.entry(debtor).or_default();
+        let debt = self.debts.entry(account).or_default();
         *debt = Debt { paid_at, is_stored: debt.is_stored || owed_ms > STORED_MS };
         if debt.is_stored {
-            disk.put(&debtor.key(), &stored::encode(&paid_at));
+            disk.put(&account.key(), &stored::encode(&paid_at));
             self.save_clock(disk, now);
         }
-        if self.debts.len() > DEBTORS_MAX {
+        if self.debts.len() > ACCOUNTS_MAX {
             // Forgives the half that owes least, so a crowd cannot wash out a large debt.
             let mut debts = Vec::from_iter(self.debts.iter().map(|(&id, it)| (it.paid_at, id)));
-            let (_, &mut middle, _) = debts.select_nth_unstable(DEBTORS_MAX / 2);
-            self.forget(|debtor, paid_at| (paid_at, debtor) <= middle, disk);
+            let (_, &mut middle, _) = debts.select_nth_unstable(ACCOUNTS_MAX / 2);
+            self.forget(|account, paid_at| (paid_at, account) <= middle, disk);
         }
     }
 
@@ -124,7 +124,7 @@ impl Debts {
         }
     }
 
-    fn forget(&mut self, is_forgotten: impl Fn(Debtor, Millis) -> bool, disk: &mut dyn Storage) {
+    fn forget(&mut self, is_forgotten: impl Fn(AccountId, Millis) -> bool, disk: &mut dyn Storage) {
         let forgotten = self.debts.extract_if(.., |&id, debt| is_forgotten(id, debt.paid_at));
         forgotten.filter(|(_, debt)| debt.is_stored).for_each(|(id, _)| disk.delete(&id.key()));
     }
@@ -135,30 +135,33 @@ mod tests {
     use super::*;
     use crate::MemoryStorage;
 
-    fn debtor(subject: impl ToString) -> Debtor {
-        Debtor::of(&Caller { subject: subject.to_string(), role: "phone".into() }, Account::Writes)
+    fn account(subject: impl ToString) -> AccountId {
+        AccountId::of(
+            &Caller { subject: subject.to_string(), role: "phone".into() },
+            Account::Writes,
+        )
     }
 
     #[test]
     fn a_crowd_neither_grows_the_table_nor_washes_out_a_debt() {
         let (mut debts, disk) = (Debts::default(), &mut MemoryStorage::default());
-        debts.set(debtor("hostile"), 20 * STORED_MS, disk, 0);
-        for phone in 0..3 * DEBTORS_MAX {
-            debts.set(debtor(phone), 2 * STORED_MS, disk, 0);
-            assert!(debts.debts.len() <= DEBTORS_MAX && disk.0.len() <= DEBTORS_MAX + 1);
+        debts.set(account("hostile"), 20 * STORED_MS, disk, 0);
+        for phone in 0..3 * ACCOUNTS_MAX {
+            debts.set(account(phone), 2 * STORED_MS, disk, 0);
+            assert!(debts.debts.len() <= ACCOUNTS_MAX && disk.0.len() <= ACCOUNTS_MAX + 1);
         }
         debts.sweep(disk, 10 * STORED_MS);
-        assert_eq!(debts.owed_ms(debtor("hostile"), 10 * STORED_MS), 10 * STORED_MS);
+        assert_eq!(debts.owed_ms(account("hostile"), 10 * STORED_MS), 10 * STORED_MS);
         assert_eq!((debts.debts.len(), disk.0.len()), (1, 2));
     }
 
     #[test]
     fn a_restart_neither_forgives_a_debt_nor_takes_back_what_was_paid() {
         let disk = &mut MemoryStorage::default();
-        Debts::open(disk, 5).unwrap().set(debtor("hostile"), 9 * STORED_MS, disk, 70_000);
+        Debts::open(disk, 5).unwrap().set(account("hostile"), 9 * STORED_MS, disk, 70_000);
         for left in (0..=9).rev() {
             let mut debts = Debts::open(disk, 3).unwrap();
-            assert_eq!(debts.owed_ms(debtor("hostile"), 3), left * STORED_MS);
+            assert_eq!(debts.owed_ms(account("hostile"), 3), left * STORED_MS);
             debts.sweep(disk, 3 + STORED_MS);
         }
         assert_eq!(disk.0.len(), 1, "only the clock is left");

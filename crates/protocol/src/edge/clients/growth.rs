@@ -12,7 +12,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    debts::{Account, Debtor, Debts},
+    debts::{Account, AccountId, Debts},
     pace::{CREDIT_MS, excess_ms},
 };
 use crate::{
@@ -23,11 +23,11 @@ use crate::{
 /// Time to dial a distant keeper, which leaves a third of a request's time for a second copy.
 const APPROVAL_MS: Millis = 1000;
 
-/// What edges say about a subject's growth. A lost or repeated word changes only a price.
+/// What edges say about a subject's growth. A lost or repeated message changes only a price.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(in crate::edge) enum GrowthWord {
+pub(in crate::edge) enum GrowthMessage {
     /// "May this subject add what costs this much?"
-    Ask { debtor: Debtor, price_ms: Millis, nonce: u64 },
+    Ask { account: AccountId, price_ms: Millis, nonce: u64 },
     /// "After this long." If that is 0, it may, and has been charged.
     Answer { nonce: u64, wait_ms: Millis },
 }
@@ -56,14 +56,14 @@ impl Unapproved {
     ) -> Self {
         io.note("growth_asked");
         let caller = request.caller().expect("only callers are charged");
-        let debtor = Debtor::of(caller, Account::ClusterGrowth);
-        let ledger = u128::from_be_bytes(debtor.0.0) % layout.ledgers().len() as u128;
+        let account = AccountId::of(caller, Account::ClusterGrowth);
+        let ledger = u128::from_be_bytes(account.0.0) % layout.ledgers().len() as u128;
         let (nonce, mut wait_ms) = (io.links.nonce(), None);
         for &keeper in layout.keepers(LedgerId(ledger as u16)) {
             if keeper == me {
-                wait_ms = Some(approve(debtor, price_ms, debts, io));
+                wait_ms = Some(approve(account, price_ms, debts, io));
             } else {
-                io.send(keeper, Message::Growth(GrowthWord::Ask { debtor, price_ms, nonce }));
+                io.send(keeper, Message::Growth(GrowthMessage::Ask { account, price_ms, nonce }));
             }
         }
         Self { id, deadline, request, price_ms, wait_ms, nonce, asked_until: io.now + APPROVAL_MS }
@@ -74,7 +74,7 @@ impl Unapproved {
     }
 }
 
-impl GrowthWord {
+impl GrowthMessage {
     pub(super) fn handle(
         self,
         from: EdgeId,
@@ -83,8 +83,8 @@ impl GrowthWord {
         io: &mut Io,
     ) {
         match self {
-            Self::Ask { debtor, price_ms, nonce } => {
-                let wait_ms = approve(debtor, price_ms, debts, io);
+            Self::Ask { account, price_ms, nonce } => {
+                let wait_ms = approve(account, price_ms, debts, io);
                 io.send(from, Message::Growth(Self::Answer { nonce, wait_ms }));
             }
             Self::Answer { nonce, wait_ms } => {
@@ -97,10 +97,10 @@ impl GrowthWord {
 }
 
 /// Charges the subject and gives 0, or says how long it must wait.
-fn approve(debtor: Debtor, price_ms: Millis, debts: &mut Debts, io: &mut Io) -> Millis {
-    let wait_ms = excess_ms(debts, debtor, io.now);
+fn approve(account: AccountId, price_ms: Millis, debts: &mut Debts, io: &mut Io) -> Millis {
+    let wait_ms = excess_ms(debts, account, io.now);
     if wait_ms == 0 {
-        debts.charge(debtor, price_ms, io);
+        debts.charge(account, price_ms, io);
     }
     wait_ms
 }
@@ -113,11 +113,11 @@ pub(super) fn take_from_share(
     debts: &mut Debts,
     io: &mut Io,
 ) -> bool {
-    let debtor = Debtor::of(caller, Account::EdgeGrowth);
+    let account = AccountId::of(caller, Account::EdgeGrowth);
     let price_ms = price_ms.saturating_mul(layout.edge_count().into());
-    let has_room = debts.owed_ms(debtor, io.now).saturating_add(price_ms) <= CREDIT_MS;
+    let has_room = debts.owed_ms(account, io.now).saturating_add(price_ms) <= CREDIT_MS;
     if has_room {
-        debts.charge(debtor, price_ms, io);
+        debts.charge(account, price_ms, io);
     }
     has_room
 }

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    debts::{Account, Debtor, Debts},
+    debts::{Account, AccountId, Debts},
     pace::excess_ms,
 };
 use crate::{
@@ -114,10 +114,10 @@ impl Lookup {
         debts: &mut Debts,
         io: &mut Io,
     ) -> Self {
-        let debtor = Debtor::of(caller, Account::Lookups);
-        let is_allowed = excess_ms(debts, debtor, io.now) == 0;
+        let account = AccountId::of(caller, Account::Lookups);
+        let is_allowed = excess_ms(debts, account, io.now) == 0;
         if is_allowed {
-            debts.charge(debtor, price_ms, io);
+            debts.charge(account, price_ms, io);
         }
         let (nonce, tried) = (io.links.nonce(), Vec::new());
         Self { query, nonce, is_allowed, tried, retry_at: None, is_shown: false }

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use debts::Debts;
 use delivery::Delivery;
-pub(super) use growth::GrowthWord;
+pub(super) use growth::GrowthMessage;
 use growth::Unapproved;
 pub(super) use lookup::LookupMessage;
 use pace::Pace;
@@ -38,7 +38,7 @@ const REPLIES_BYTES_MAX: usize = 32 << 20;
 
 /// How the edge stands with the others.
 #[derive(Clone, Copy)]
-pub(super) struct Footing {
+pub(super) struct Freshness {
     pub is_cut_off: bool,
     pub is_behind: bool,
     /// It will soon know what it missed while it was down, so lists are worth waiting for.
@@ -104,8 +104,8 @@ impl Clients {
         sync::may_relay(caller, &self.debts, now)
     }
 
-    pub fn on_growth_word(&mut self, from: EdgeId, word: GrowthWord, io: &mut Io) {
-        word.handle(from, &mut self.unapproved, &mut self.debts, io);
+    pub fn on_growth_message(&mut self, from: EdgeId, message: GrowthMessage, io: &mut Io) {
+        message.handle(from, &mut self.unapproved, &mut self.debts, io);
     }
 
     pub fn on_lookup(
@@ -201,7 +201,7 @@ impl Clients {
     /// Answers the requests that are ready, or out of time. The replicas must have been stepped.
     pub fn answer(
         &mut self,
-        Footing { is_cut_off, is_behind, is_starting, may_be_stale }: Footing,
+        Freshness { is_cut_off, is_behind, is_starting, may_be_stale }: Freshness,
         identity: &Identity,
         catch_up: &mut CatchUp,
         state: &mut State,

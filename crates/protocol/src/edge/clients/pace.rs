@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, iter::Sum, ops::Add};
 use driftwood_flow::{App, Limits, RelationId, TallyKind};
 
 use super::{
-    debts::{Account, Debtor, Debts},
+    debts::{Account, AccountId, Debts},
     growth,
 };
 use crate::{
@@ -62,8 +62,8 @@ impl Pace<'_> {
         state: &State,
         io: &mut Io,
     ) -> Result<(), Refusal> {
-        let debtor = Debtor::of(caller, Account::Writes);
-        let wait_ms = excess_ms(self.debts, debtor, io.now);
+        let account = AccountId::of(caller, Account::Writes);
+        let wait_ms = excess_ms(self.debts, account, io.now);
         if price.now_ms > 0 && wait_ms > 0 {
             return Err(too_fast(wait_ms));
         }
@@ -73,14 +73,14 @@ impl Pace<'_> {
             self.unapproved_ms = Some(price.growth_ms);
             return Err(too_fast(1));
         }
-        self.debts.charge(debtor, price.now_ms, io);
+        self.debts.charge(account, price.now_ms, io);
         Ok(())
     }
 }
 
-/// How long until the debtor is within its credit.
-pub(super) fn excess_ms(debts: &Debts, debtor: Debtor, now: Millis) -> Millis {
-    debts.owed_ms(debtor, now).saturating_sub(CREDIT_MS)
+/// How long until the account is within its credit.
+pub(super) fn excess_ms(debts: &Debts, account: AccountId, now: Millis) -> Millis {
+    debts.owed_ms(account, now).saturating_sub(CREDIT_MS)
 }
 
 pub(super) fn too_fast(wait_ms: Millis) -> Refusal {

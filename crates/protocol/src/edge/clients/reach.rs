@@ -16,9 +16,9 @@ use crate::{
     batch::BatchId,
     edge::{
         Io, State,
-        ancestry::Revision,
         catch_up::CatchUp,
         identity::Identity,
+        incarnation_history::Revision,
         message::{Message, Topic},
         read_token::{EditsAt, TotalsAt},
         tree::{Buckets, Node},
@@ -56,10 +56,10 @@ pub(in crate::edge) fn extend(
         }
         _ => {
             token.levels.clear();
-            let (edge, lineage) = (identity.seat, identity.lineage());
+            let (edge, disk_incarnation) = (identity.seat, identity.disk_incarnation());
             // An edge with the same root lacks what only this one's overlay shows.
             let digest = state.tree.root_digest() ^ u64::from(state.tree.is_overlay_ahead());
-            token.totals = Some(TotalsAt { edge, lineage, digest });
+            token.totals = Some(TotalsAt { edge, disk_incarnation, digest });
             (token.more.totals_revision, token.more.batch) = (Some(revision), None);
         }
     }
@@ -173,8 +173,8 @@ impl OpenReach {
         state: &mut State,
         io: &mut Io,
     ) -> Result<(), Refusal> {
-        if let Some(TotalsAt { edge, lineage, .. }) = self.token.totals {
-            let unknown = Revision { lineage, number: u64::MAX };
+        if let Some(TotalsAt { edge, disk_incarnation, .. }) = self.token.totals {
+            let unknown = Revision { disk_incarnation, number: u64::MAX };
             self.hear(
                 edge,
                 self.token.more.totals_revision.unwrap_or(unknown),
@@ -240,8 +240,8 @@ impl OpenReach {
         catch_up: &mut CatchUp,
         state: &State,
     ) -> Result<(), Refusal> {
-        let (lineage, forebears) = if issuer == identity.seat {
-            (identity.lineage(), state.ancestry.forebears())
+        let (disk_incarnation, forebears) = if issuer == identity.seat {
+            (identity.disk_incarnation(), state.incarnation_history.forebears())
         } else if state.amendments.charter.layout.is_retired(issuer) {
             return Err(Refusal::IssuerReplaced(issuer));
         } else if let Some(heard) = catch_up.heard_since(issuer, self.since) {
@@ -250,7 +250,7 @@ impl OpenReach {
             catch_up.request(issuer);
             return Err(Refusal::IssuerSilent(issuer));
         };
-        if lineage != revision.lineage && !forebears.cover(revision) {
+        if disk_incarnation != revision.disk_incarnation && !forebears.cover(revision) {
             return Err(match catch_up.request_more_forebears(issuer) {
                 true => Refusal::IssuerSilent(issuer),
                 false => Refusal::IssuerReplaced(issuer),

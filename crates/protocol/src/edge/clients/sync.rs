@@ -5,7 +5,7 @@ use driftwood_lattice::Lattice;
 
 use super::{
     check::OpenCheck,
-    debts::{Account, Debtor, Debts},
+    debts::{Account, AccountId, Debts},
     delivery::{Delivery, Reflection},
     lookup::Lookup,
     pace::{Pace, Price, excess_ms},
@@ -27,7 +27,7 @@ pub(super) struct OpenSync {
     /// One for each delivery.
     prices: Vec<Price>,
     pub lookups: Vec<Lookup>,
-    debtor: Debtor,
+    account: AccountId,
     downloads: Vec<download::Request>,
     takes_packs: bool,
     relay: RelayRequest,
@@ -95,7 +95,7 @@ impl OpenSync {
         let edits = std::mem::take(&mut relay.edits);
         if may_relay(caller, pace.debts, io.now) {
             let price_ms = edits.len().div_ceil(RELAYED_BYTES_PER_MS) as Millis;
-            pace.debts.charge(Debtor::of(caller, Account::Relays), price_ms, io);
+            pace.debts.charge(AccountId::of(caller, Account::Relays), price_ms, io);
             let restoration = state.amendments.charter.restoration;
             for (batch, updates) in state.edits.on_relayed(&edits, restoration, io) {
                 state.ledgers.take(&batch, &updates, None, &mut state.tree, io);
@@ -107,7 +107,7 @@ impl OpenSync {
             deliveries,
             prices,
             lookups,
-            debtor: Debtor::of(caller, Account::Writes),
+            account: AccountId::of(caller, Account::Writes),
             downloads: request.downloads,
             takes_packs: request.takes_packs,
             relay,
@@ -155,7 +155,7 @@ impl OpenSync {
         let reads = self.downloads.iter().any(|it| app.may_read(&self.role, it.relation));
         let is_served = reads && !matches!(coverage, Coverage::Wants(_));
         let (given, has_more) = match is_served && *room_bytes > 0 {
-            true => edits.unsettled.seal(carried, *room_bytes as usize, amendments),
+            true => edits.unsettled.encrypt(carried, *room_bytes as usize, amendments),
             false => Default::default(),
         };
         if coverage == Coverage::Lacking {
@@ -173,7 +173,7 @@ impl OpenSync {
     pub fn charge_for_gaps(&self, debts: &mut Debts, ledgers: &Ledgers, io: &mut Io) {
         for (delivery, price) in self.deliveries.iter().zip(&self.prices) {
             if delivery.is_apart(ledgers) {
-                debts.charge(self.debtor, price.gap_ms, io);
+                debts.charge(self.account, price.gap_ms, io);
             }
         }
     }
@@ -251,7 +251,7 @@ impl OpenSync {
 }
 
 pub(super) fn may_relay(caller: &Caller, debts: &Debts, now: Millis) -> bool {
-    excess_ms(debts, Debtor::of(caller, Account::Relays), now) == 0
+    excess_ms(debts, AccountId::of(caller, Account::Relays), now) == 0
 }
 
 fn stamp(upload: Upload, caller: &Caller, state: &State) -> Result<(Batch, Updates), Refusal> {

@@ -30,11 +30,11 @@ pub(in crate::edge) struct Deferred {
     /// The roll call that is under way, and the stamps that waited when it was asked for.
     search: Option<(Ticket, BTreeSet<Dot>)>,
     /// At a retired edge, the peers that have taken over each stamp.
-    heirs: BTreeMap<Dot, BTreeSet<EdgeId>>,
+    recipients: BTreeMap<Dot, BTreeSet<EdgeId>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(in crate::edge) struct Record {
+pub(in crate::edge) struct DeferredStamp {
     pub name: Dot,
     pub lacking: DotSet,
     pub edit: Bytes,
@@ -45,7 +45,7 @@ fn key(name: Dot) -> Vec<u8> {
 }
 
 /// Hands over each stamp on `disk`, and says whether all of them could be read.
-pub(super) fn scan(disk: &mut dyn Storage, mut visit: impl FnMut(Record)) -> bool {
+pub(super) fn scan(disk: &mut dyn Storage, mut visit: impl FnMut(DeferredStamp)) -> bool {
     let mut is_sound = true;
     disk.scan(&Section::Deferred.prefix(), &mut |_, record| {
         is_sound &= stored::decode(record).map(&mut visit).is_ok();
@@ -64,7 +64,7 @@ impl Deferred {
     pub fn add(&mut self, name: Dot, lacking: DotSet, edit: Bytes, disk: &mut dyn Storage) {
         if disk.get(&key(name)).is_none() {
             self.note(name, &lacking);
-            disk.put(&key(name), &stored::encode(&Record { name, lacking, edit }));
+            disk.put(&key(name), &stored::encode(&DeferredStamp { name, lacking, edit }));
         }
     }
 
@@ -127,8 +127,8 @@ impl Deferred {
         peer: EdgeId,
         enough_bytes: usize,
         disk: &mut dyn Storage,
-    ) -> Vec<Record> {
-        let is_taken = |name: &Dot| self.heirs.get(name).is_some_and(|it| it.contains(&peer));
+    ) -> Vec<DeferredStamp> {
+        let is_taken = |name: &Dot| self.recipients.get(name).is_some_and(|it| it.contains(&peer));
         let mut names = self.waiting.values().flatten().filter(|name| !is_taken(name));
         let (mut page, mut bytes) = (Vec::new(), 0);
         while let Some(record) =
@@ -148,15 +148,15 @@ impl Deferred {
         enough: usize,
         disk: &mut dyn Storage,
     ) {
-        names.iter().for_each(|&name| _ = self.heirs.entry(name).or_default().insert(peer));
-        let taken = self.heirs.extract_if(.., |_, heirs| heirs.len() >= enough);
+        names.iter().for_each(|&name| _ = self.recipients.entry(name).or_default().insert(peer));
+        let taken = self.recipients.extract_if(.., |_, recipients| recipients.len() >= enough);
         let taken = BTreeSet::from_iter(taken.map(|(name, _)| name));
         self.take_if(|name| taken.contains(name), disk);
     }
 
     /// A peer has started again, perhaps without its disk.
-    pub fn forget_heir(&mut self, peer: EdgeId) {
-        self.heirs.values_mut().for_each(|heirs| _ = heirs.remove(&peer));
+    pub fn forget_recipient(&mut self, peer: EdgeId) {
+        self.recipients.values_mut().for_each(|recipients| _ = recipients.remove(&peer));
     }
 
     /// Takes out those whose names are `chosen`, whatever they lack.
@@ -173,7 +173,7 @@ impl Deferred {
     }
 }
 
-fn load(name: Dot, disk: &mut dyn Storage) -> Option<Record> {
+fn load(name: Dot, disk: &mut dyn Storage) -> Option<DeferredStamp> {
     let record = disk.get(&key(name)).and_then(|record| stored::decode(&record).ok());
     require(record, "deferred stamp", disk)
 }

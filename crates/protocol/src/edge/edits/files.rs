@@ -1,7 +1,7 @@
 //! The SQL files that devices [relay](crate::relay) beside the edits, which an edge cannot read without them.
 //!
-//! An edge's files are sealed together, as if they were one more edit. Its dot is their hash, under an
-//! actor of its own. So a device carries them once, and needs to know nothing of them.
+//! An edge's files are encrypted together, as if they were one more edit. Its dot is their hash,
+//! under an actor of its own. So a device carries them once, and needs to know nothing of them.
 //!
 //! Invariant: files that are settled wrongly, or too large to carry, cost only a sync that is not current.
 //! Cost: none once every edge has the files. Until then, a device that is given edits is given them once.
@@ -19,13 +19,14 @@ use crate::{
         amendments::Amendments,
         tuning::{ROUND_MS, SILENCE_MS},
     },
-    relay::SealedEdit,
+    relay::EncryptedEdit,
     storage::Space,
     stored,
 };
 
 const ACTOR: Actor = Actor(u64::MAX);
-/// The first byte of what is sealed, since a seal does not vouch for its dots. An edit begins with [`stored`]'s tag.
+/// The first byte of what is encrypted, since encryption does not vouch for its dots. An edit
+/// begins with [`stored`]'s tag.
 const IS_FILES: u8 = 2;
 /// A link may have been cut this many rounds before it counts as silent.
 const SILENCE_ROUNDS: usize = (SILENCE_MS / ROUND_MS) as usize + 1;
@@ -114,7 +115,7 @@ impl Files {
     }
 
     /// The files, unless every edge has them, or the device, or they exceed `bytes_max`.
-    pub fn seal(
+    pub fn encrypt(
         &self,
         carried: &DotSet,
         bytes_max: usize,
@@ -124,17 +125,17 @@ impl Files {
         let is_due = self.settled != Some(self.name)
             && self.plain.len() <= bytes_max
             && !carried.covers(&self.dots());
-        is_due.then(|| keys.seal(restoration, &self.dots(), &self.plain))?
+        is_due.then(|| keys.encrypt(restoration, &self.dots(), &self.plain))?
     }
 
-    /// The files among the `sealed` edits that no device has handed over before.
-    pub fn unseal(
+    /// The files among the `encrypted` edits that no device has handed over before.
+    pub fn decrypt(
         &mut self,
-        sealed: &[u8],
+        encrypted: &[u8],
         keys: &RelayKeys,
         restoration: u64,
     ) -> Vec<RelayedFiles> {
-        let files = SealedEdit::split(sealed).filter(|(it, _)| !among(&it.dots).is_empty());
+        let files = EncryptedEdit::split(encrypted).filter(|(it, _)| !among(&it.dots).is_empty());
         let opened = files.filter_map(|(it, _)| keys.open(restoration, &it));
         let new = opened.filter(|plain| self.taken.insert(name(plain)));
         new.filter_map(|plain| stored::decode(plain.strip_prefix(&[IS_FILES])?).ok()).collect()

@@ -28,7 +28,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use deferred::Deferred;
-pub(super) use deferred::Record as DeferredStamp;
+pub(super) use deferred::DeferredStamp;
 use driftwood_flow::{App, Author, Catalog, Edit, Key, LargeJoin, RelationId, Replica};
 use driftwood_lattice::{DotSet, Lattice};
 use encoding::{Removed, decode_catalog, with_removals};
@@ -54,7 +54,7 @@ use super::{
 };
 use crate::{
     EdgeId, OpenError, Refusal, Stamp, Storage, Updates, WireError, batch::Batch,
-    download::Publisher, relay::SealedEdit, storage::require, stored,
+    download::Publisher, relay::EncryptedEdit, storage::require, stored,
 };
 
 /// How often relayed edits are gone through. A device has each edge's in order, but not all of them.
@@ -203,7 +203,7 @@ impl Edits {
         let delta = self.latest.prepare(author, edits);
         let mut delta = delta.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let mut rests_on = self.removals.unlisted().clone();
-        let (mut deaths, mut removed) = (BTreeMap::<RelationId, DotSet>::new(), Vec::new());
+        let (mut removed_dots, mut removed) = (BTreeMap::<RelationId, DotSet>::new(), Vec::new());
         for edit in edits {
             let table = edit.table();
             let key = match edit {
@@ -221,11 +221,11 @@ impl Edits {
                 continue;
             }
             let rows = DotSet::from_iter(rows.chain(removals.map(|removal| removal.row)));
-            if deaths.entry(table).or_default().merge(&rows) && may_travel {
+            if removed_dots.entry(table).or_default().merge(&rows) && may_travel {
                 removed.push(Removed { table, key, rows });
             }
         }
-        deaths.into_iter().for_each(|(table, dead)| delta.repeat_deaths(table, dead));
+        removed_dots.into_iter().for_each(|(table, dead)| delta.repeat_deaths(table, dead));
         let plain = stored::encode(&delta);
         // Without the list, later stamps only wait for this one more often. So it refuses no write.
         let listed = may_travel.then(|| with_removals(&removed, &plain));
@@ -360,9 +360,9 @@ impl Edits {
         io: &mut Io,
     ) -> Vec<(Batch, Updates)> {
         let is_new = |dots: &DotSet| files::among(dots).is_empty() && !self.is_published(dots);
-        let new = SealedEdit::split(edits).filter(|(it, _)| is_new(&it.dots));
-        let open = |(sealed, _)| {
-            let (rests_on, bytes) = self.unsettled.unseal(&sealed, restoration)?;
+        let new = EncryptedEdit::split(edits).filter(|(it, _)| is_new(&it.dots));
+        let open = |(encrypted, _)| {
+            let (rests_on, bytes) = self.unsettled.decrypt(&encrypted, restoration)?;
             // It does not decode if it was made under a SQL file that the device could not carry.
             Some((rests_on, self.decode(&bytes).ok()?, self.batch_of(&bytes).ok()?, bytes))
         };
@@ -383,8 +383,8 @@ impl Edits {
         batches
     }
 
-    /// The edit was safe where it was sealed, so devices may be sent it here. But no peer is taken to
-    /// have it, so it makes no client's write safe.
+    /// The edit was safe where it was encrypted, so devices may be sent it here. But no peer is
+    /// taken to have it, so it makes no client's write safe.
     fn take_relayed(&mut self, edit: &Catalog, bytes: &[u8], io: &mut Io) {
         io.note("relayed_edits_taken");
         self.take(None, Origin::Peer, edit, bytes, io.disk);

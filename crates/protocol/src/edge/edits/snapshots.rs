@@ -61,7 +61,7 @@ impl MergedTables {
                 }
             }
         });
-        // A snapshot without a new edit adds only deaths that are known.
+        // A snapshot without a new edit adds only removed dots that are known.
         if self.seen != earlier {
             self.put(&gathered, scratch);
         }

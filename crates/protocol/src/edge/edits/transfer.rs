@@ -248,9 +248,9 @@ impl Edits {
         for (table, _, presence) in self.safe.catalog().rows_removed_by(delta) {
             rows.entry(table).or_default().insert(presence);
         }
-        let mut deaths = Catalog::default();
-        rows.into_iter().for_each(|(table, dead)| deaths.repeat_deaths(table, dead));
-        deaths
+        let mut removed_dots = Catalog::default();
+        rows.into_iter().for_each(|(table, dead)| removed_dots.repeat_deaths(table, dead));
+        removed_dots
     }
 
     /// Drops what is staged, if the same edits have come in another way.

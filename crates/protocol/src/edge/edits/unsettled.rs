@@ -21,15 +21,15 @@ use super::files::{Files, RelayedFiles};
 use crate::{
     EdgeId, OpenError, RelayKeys, Storage,
     edge::{Io, amendments::Amendments, links::Neighbours},
-    relay::SealedEdit,
+    relay::EncryptedEdit,
     storage::Space,
     stored,
 };
 
 /// A link has this many rounds to fetch an edit and to say so.
 const PATIENCE_ROUNDS: usize = 4;
-/// An edit is padded to a multiple of this. Sealing does not hide a length, and a device is given the
-/// edits of tables that it may not read.
+/// An edit is padded to a multiple of this. Encryption does not hide a length, and a device is
+/// given the edits of tables that it may not read.
 const STEP_BYTES: usize = 64;
 
 #[derive(Default)]
@@ -52,12 +52,12 @@ struct Recent {
     dots: DotSet,
     rests_on: DotSet,
     bytes: Bytes,
-    sealed_bytes: usize,
+    encrypted_bytes: usize,
     /// Once a device has needed it, with the cluster's restoration then.
-    sealed: Option<(u64, Bytes)>,
+    encrypted: Option<(u64, Bytes)>,
 }
 
-/// What is sealed of an edit.
+/// What is encrypted of an edit.
 fn padded(rests_on: &DotSet, bytes: &Bytes) -> Vec<u8> {
     let mut plain = Vec::from(stored::encode(&(rests_on, bytes)));
     plain.resize(plain.len().next_multiple_of(STEP_BYTES), 0);
@@ -78,7 +78,7 @@ impl Unsettled {
     pub fn set_keys(&mut self, keys: &RelayKeys) {
         if self.keys != *keys {
             self.keys = keys.clone();
-            self.edits.iter_mut().for_each(|edit| edit.sealed = None);
+            self.edits.iter_mut().for_each(|edit| edit.encrypted = None);
         }
     }
 
@@ -90,11 +90,12 @@ impl Unsettled {
         }
         let (dots, rests_on) = (edit.seen().clone(), edit.predecessors().intersection(safe));
         let bytes = Bytes::copy_from_slice(bytes);
-        let sealed_bytes = SealedEdit::overhead_bytes(&dots) + padded(&rests_on, &bytes).len();
-        self.bytes += sealed_bytes;
-        self.edits.push_back(Recent { dots, rests_on, bytes, sealed_bytes, sealed: None });
+        let encrypted_bytes =
+            EncryptedEdit::overhead_bytes(&dots) + padded(&rests_on, &bytes).len();
+        self.bytes += encrypted_bytes;
+        self.edits.push_back(Recent { dots, rests_on, bytes, encrypted_bytes, encrypted: None });
         while let Some(oldest) = self.edits.pop_front_if(|_| self.bytes > self.bytes_max) {
-            self.bytes -= oldest.sealed_bytes;
+            self.bytes -= oldest.encrypted_bytes;
         }
     }
 
@@ -113,14 +114,14 @@ impl Unsettled {
         self.files.wanted(carried)
     }
 
-    /// The SQL files among the `sealed` edits of a device, if they are news.
-    pub fn unseal_files(&mut self, sealed: &[u8], restoration: u64) -> Vec<RelayedFiles> {
-        self.files.unseal(sealed, &self.keys, restoration)
+    /// The SQL files among the `encrypted` edits of a device, if they are news.
+    pub fn decrypt_files(&mut self, encrypted: &[u8], restoration: u64) -> Vec<RelayedFiles> {
+        self.files.decrypt(encrypted, &self.keys, restoration)
     }
 
-    /// The oldest that are not among `carried`, sealed, until they come to `room_bytes`. Also says
+    /// The oldest that are not among `carried`, encrypted, until they come to `room_bytes`. Also says
     /// whether there are more. The SQL files come first, if some edge may lack them.
-    pub fn seal(
+    pub fn encrypt(
         &mut self,
         carried: &DotSet,
         room_bytes: usize,
@@ -131,7 +132,7 @@ impl Unsettled {
             self.files.follow(amendments);
             all.extend(
                 self.files
-                    .seal(carried, self.bytes_max, &self.keys, restoration)
+                    .encrypt(carried, self.bytes_max, &self.keys, restoration)
                     .unwrap_or_default(),
             );
         }
@@ -139,12 +140,12 @@ impl Unsettled {
             if all.len() >= room_bytes {
                 return (all.into(), true);
             }
-            if edit.sealed.as_ref().is_none_or(|(then, _)| *then != restoration) {
+            if edit.encrypted.as_ref().is_none_or(|(then, _)| *then != restoration) {
                 let plain = padded(&edit.rests_on, &edit.bytes);
-                let sealed = self.keys.seal(restoration, &edit.dots, &plain);
-                edit.sealed = sealed.map(|sealed| (restoration, sealed));
+                let encrypted = self.keys.encrypt(restoration, &edit.dots, &plain);
+                edit.encrypted = encrypted.map(|encrypted| (restoration, encrypted));
             }
-            edit.sealed.iter().for_each(|(_, sealed)| all.extend_from_slice(sealed));
+            edit.encrypted.iter().for_each(|(_, encrypted)| all.extend_from_slice(encrypted));
         }
         (all.into(), false)
     }
@@ -155,9 +156,9 @@ impl Unsettled {
         unseen.map(|edit| edit.bytes.clone()).collect()
     }
 
-    /// The edits that `edit` rests on, and its encoding. `None` unless an edge has sealed it, under a
-    /// key that is still good, and since the cluster was last restored.
-    pub fn unseal(&self, edit: &SealedEdit, restoration: u64) -> Option<(DotSet, Vec<u8>)> {
+    /// The edits that `edit` rests on, and its encoding. `None` unless an edge has encrypted it,
+    /// under a key that is still good, and since the cluster was last restored.
+    pub fn decrypt(&self, edit: &EncryptedEdit, restoration: u64) -> Option<(DotSet, Vec<u8>)> {
         stored::decode_padded(&self.keys.open(restoration, edit)?).ok()
     }
 
@@ -197,7 +198,7 @@ impl Unsettled {
         {
             io.disk.put(&key(), &stored::encode(&self.settled));
             self.edits.retain(|edit| !self.settled.covers(&edit.dots));
-            self.bytes = self.edits.iter().map(|edit| edit.sealed_bytes).sum();
+            self.bytes = self.edits.iter().map(|edit| edit.encrypted_bytes).sum();
         }
     }
 }

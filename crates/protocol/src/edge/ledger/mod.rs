@@ -1,9 +1,10 @@
 //! Counting each update exactly once, whatever is lost, repeated or wiped.
 //!
-//! Any edge takes any batch, and puts it in its [`pile`](book::pile). A keeper counts it in its [`book`] at
-//! once; any other edge carries it to a keeper. Whoever holds a batch keeps asking about it
-//! ([`exchange`](replication::exchange)) until it is *folded*: counted by all three keepers. Only then is it dropped.
-//! While one keeper is silent, the other two may make a [`pact`](recovery::pact), and fold without it.
+//! Any edge takes any batch, and puts it in its [`pending`](book::pending_log). A keeper counts it
+//! in its [`book`] at once; any other edge carries it to a keeper. Whoever holds a batch keeps
+//! asking about it ([`exchange`](replication::exchange)) until it is *folded*: counted by all three
+//! keepers. Only then is it dropped. While one keeper is silent, the other two may make a
+//! [`pact`](recovery::pact), and fold without it.
 //!
 //! Invariant: a keeper folds only on its own evidence, which is each mate's answer, in the
 //! current session, to a question about that very batch.
@@ -22,24 +23,24 @@ use std::{
 use book::Book;
 pub use book::inventory::{StoredForm, StoredRun, stored_runs};
 pub(crate) use book::migrate_sealed_books;
-use book::pile::Pile;
-pub(crate) use book::pile::migrate_pile;
-pub(super) use book::pile::{store_if_new, stored_batches};
+use book::pending_log::PendingLog;
+pub(crate) use book::pending_log::migrate_pending_log;
+pub(super) use book::pending_log::{store_if_new, stored_batches};
 pub use loss::doubts::{CellInDoubt, Doubts};
-pub(super) use loss::excesses::Account;
+pub(super) use loss::orphans::Account;
 use loss::past::Past;
 use loss::sealing::Seal;
 pub(super) use loss::summary::{Summary, SummaryAsk};
 pub(super) use loss::summary_log::{Position, SummaryPage};
 pub(super) use recovery::adoption::{FoldedAnswer, FoldedAsk};
 use recovery::given_up::GivenUp;
-pub(super) use recovery::given_up::MarksWord;
+pub(super) use recovery::given_up::MarksMessage;
 use recovery::pact::Pact;
-pub(super) use recovery::pact::Word;
+pub(super) use recovery::pact::PactMessage;
 use replication::copying::Recopy;
-use replication::courier::{Courier, Errand};
 pub(super) use replication::exchange::{Holding, Offered};
 use replication::merging::Merging;
+use replication::retry_queue::{RetryKind, RetryQueue};
 use visibility::barrier::Barrier;
 use visibility::withheld::Withheld;
 
@@ -71,7 +72,7 @@ pub(super) struct Ledgers {
     tuning: Tuning,
     books: BTreeMap<LedgerId, Book>,
     given_up: BTreeMap<LedgerId, GivenUp>,
-    pile: Pile,
+    pending: PendingLog,
     barrier: Barrier,
     /// Of the batches that the present message has brought.
     enclosed_edits: Vec<bytes::Bytes>,
@@ -83,7 +84,7 @@ pub(super) struct Ledgers {
     has_released: bool,
     /// Whether a total may have hidden some updates since that was last asked.
     has_hidden: bool,
-    couriers: BTreeMap<EdgeId, Courier>,
+    retry_queues: BTreeMap<EdgeId, RetryQueue>,
     recopies: VecDeque<Recopy>,
     /// What the next flush will send.
     offers: BTreeMap<EdgeId, Vec<Offered>>,
@@ -104,7 +105,7 @@ pub(super) struct Answers {
     pub standings: Vec<(BatchId, Standing)>,
     /// The totals in those answers, at the node through which this edge sees the batch's ledger.
     pub totals: Vec<(BatchId, Node, Entries)>,
-    /// Those of their batches that a total [may hide](loss::excesses).
+    /// Those of their batches that a total [may hide](loss::orphans).
     pub held_back: Vec<BatchId>,
     /// The updates in those batches that a sealed ledger has in doubt.
     pub in_doubt: Vec<(BatchId, Runs)>,
@@ -122,7 +123,7 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Result<Self, OpenError> {
-        let mut pile = Pile::open(io.disk, io.now + RETRY_MS)?;
+        let mut pending = PendingLog::open(io.disk, io.now + RETRY_MS)?;
         let layout = charter.layout.clone();
         let seals = Self::decode_seals(&charter.seals, &BTreeMap::new(), &mut tree.cells);
         let mut books = BTreeMap::new();
@@ -130,8 +131,8 @@ impl Ledgers {
             let mates = layout.keepers(ledger).iter().copied().filter(|&edge| edge != me).collect();
             let mut book = Book::open(ledger, mates, &mut tree.cells, io)?;
             book.seal = seals.get(&ledger).filter(|_| book.past == Past::Sealed).cloned();
-            book.recount(&mut pile, tree, io.disk);
-            book.load_excesses(tree, io.disk)?;
+            book.recount(&mut pending, tree, io.disk);
+            book.load_orphans(tree, io.disk)?;
             if !vouched {
                 book.pact = Pact::None;
                 book.await_mates();
@@ -152,7 +153,7 @@ impl Ledgers {
             tuning,
             books,
             given_up,
-            pile,
+            pending,
             barrier: Barrier::default(),
             enclosed_edits: Vec::new(),
             merging: Merging::default(),
@@ -160,7 +161,7 @@ impl Ledgers {
             overlaid: Self::load_overlaid(io.disk)?,
             has_released: false,
             has_hidden: false,
-            couriers: BTreeMap::new(),
+            retry_queues: BTreeMap::new(),
             recopies: VecDeque::new(),
             offers: BTreeMap::new(),
             served_until: BTreeMap::new(),
@@ -171,8 +172,8 @@ impl Ledgers {
         };
         ledgers.load_former(tree, io.disk);
         ledgers.open_barrier(io);
-        ledgers.recopy(ledgers.pile.ids().collect(), io.now);
-        for id in Vec::from_iter(ledgers.pile.ids()) {
+        ledgers.recopy(ledgers.pending.ids().collect(), io.now);
+        for id in Vec::from_iter(ledgers.pending.ids()) {
             match ledgers.keeps(id.ledger) {
                 true => ledgers.fold(id, tree, io),
                 false => ledgers.carry(id, io.now, io),
@@ -194,7 +195,7 @@ impl Ledgers {
     }
 
     pub fn holds(&self, id: BatchId) -> bool {
-        self.pile.get(id).is_some()
+        self.pending.get(id).is_some()
     }
 
     pub fn exists(&self, ledger: LedgerId) -> bool {
@@ -207,7 +208,7 @@ impl Ledgers {
     }
 
     pub fn stray_count(&self) -> usize {
-        self.pile
+        self.pending
             .starting_at(BatchId::first_of(LedgerId(self.layout.ledgers().len() as u16)))
             .count()
     }
@@ -251,7 +252,7 @@ impl Ledgers {
         let is_alone =
             book.is_some_and(|it| it.mates.iter().all(|&m| !io.links.is_alive(m, io.now)));
         let stand_in_at = is_lone.then_some(io.now + if is_alone { 0 } else { DETOUR_MS });
-        self.pile.insert(batch, admitted.unwrap_or_default(), stand_in_at, io.disk);
+        self.pending.insert(batch, admitted.unwrap_or_default(), stand_in_at, io.disk);
         if from.is_some() && !batch.edits.is_empty() {
             self.enclosed_edits.push(batch.edits.clone());
         }
@@ -260,8 +261,8 @@ impl Ledgers {
             self.carry(id, io.now + if from.is_some() { 0 } else { RETRY_MS }, io);
             return false;
         };
-        book.notice_excesses(tree);
-        let counted = book.count(batch, updates, &mut self.pile, tree, io.disk);
+        book.notice_orphans(tree);
+        let counted = book.count(batch, updates, &mut self.pending, tree, io.disk);
         if book.applied_below(id.writer, id.last).start.seq == id.after && id.after > 0 {
             io.note("batches_counted_early");
         }
@@ -278,20 +279,20 @@ impl Ledgers {
         let is_first = from.is_none_or(|from| !mates.contains(&from));
         for &mate in mates {
             let offer = is_first.then(|| self.offer_to(mate, batch.clone()));
-            let courier = self.couriers.entry(mate).or_default();
+            let retry_queue = self.retry_queues.entry(mate).or_default();
             // Just after a start no link is alive yet, and a mate that is only asked thinks itself behind.
             let may_hear = io.links.is_alive(mate, io.now) || !io.links.is_suspect(mate, io.now);
             if is_first && may_hear && !io.links.is_clogged(mate, io.now) {
-                courier.note_sent(batch.id, batch.bytes(), io.now);
+                retry_queue.note_sent(batch.id, batch.bytes(), io.now);
                 self.offers.entry(mate).or_default().extend(offer);
             } else {
                 if !is_first && may_hear && from != Some(mate) {
                     self.offers.entry(mate).or_default().push(Offered::Held(batch.id));
                 }
                 // On a grid, so that many questions share a message.
-                courier.plan(
+                retry_queue.plan(
                     batch.id,
-                    Errand::Ask,
+                    RetryKind::Ask,
                     (io.now + SETTLE_MS).next_multiple_of(SETTLE_MS),
                 );
             }
@@ -300,22 +301,22 @@ impl Ledgers {
 
     fn carry(&mut self, id: BatchId, at: Millis, io: &Io) {
         if let Some(keeper) = self.keepers_to_try(id.ledger, io).first() {
-            self.ask_keeper(id, *keeper, Errand::Ask, at);
+            self.ask_keeper(id, *keeper, RetryKind::Ask, at);
         }
     }
 
     /// Makes `keeper` the one that is asked about a carried batch.
-    fn ask_keeper(&mut self, id: BatchId, keeper: EdgeId, errand: Errand, at: Millis) {
-        if let Some(held) = self.pile.get_mut(id) {
+    fn ask_keeper(&mut self, id: BatchId, keeper: EdgeId, retry: RetryKind, at: Millis) {
+        if let Some(held) = self.pending.get_mut(id) {
             let before = held.asking.replace(keeper);
             self.cancel(id, before);
-            self.couriers.entry(keeper).or_default().plan(id, errand, at);
+            self.retry_queues.entry(keeper).or_default().plan(id, retry, at);
         }
     }
 
     fn cancel(&mut self, id: BatchId, edges: impl IntoIterator<Item = EdgeId>) {
         for edge in edges {
-            self.couriers.entry(edge).and_modify(|courier| courier.cancel(id));
+            self.retry_queues.entry(edge).and_modify(|retry_queue| retry_queue.cancel(id));
         }
     }
 
@@ -340,7 +341,7 @@ impl Ledgers {
         }
         let Some(book) = self.books.get_mut(&id.ledger) else { return };
         let mates = book.mates.clone();
-        for spent in book.fold(id, &mut self.pile, &mut tree.cells, io) {
+        for spent in book.fold(id, &mut self.pending, &mut tree.cells, io) {
             self.cancel(spent, mates.iter().copied());
             // A lone batch is dropped too, if the same updates have been folded from another.
             self.release(spent, tree, io.disk);
@@ -352,8 +353,8 @@ impl Ledgers {
     pub fn on_new_session(&mut self, peer: EdgeId, now: Millis) {
         self.given_up.values_mut().for_each(|it| _ = it.checks.remove(&peer));
         if self.layout.is_retired(self.me) {
-            for id in Vec::from_iter(self.pile.ids()) {
-                self.pile
+            for id in Vec::from_iter(self.pending.ids()) {
+                self.pending
                     .get_mut(id)
                     .into_iter()
                     .for_each(|it| it.counted_by.retain(|&it| it != peer));
@@ -365,11 +366,11 @@ impl Ledgers {
                 // It may have been given a backup.
                 book.await_mates();
             }
-            for id in Vec::from_iter(self.pile.of_ledger(book.id)) {
-                if let Some(held) = self.pile.get_mut(id) {
+            for id in Vec::from_iter(self.pending.of_ledger(book.id)) {
+                if let Some(held) = self.pending.get_mut(id) {
                     held.counted_by.retain(|&mate| mate != peer);
                 }
-                self.couriers.entry(peer).or_default().ask_again(id, now);
+                self.retry_queues.entry(peer).or_default().ask_again(id, now);
             }
         }
     }
@@ -387,7 +388,7 @@ impl Ledgers {
     /// How many batches clients have brought, and how many came before the first that is counted
     /// here and has no second copy.
     pub fn progress(&self) -> (u64, u64) {
-        self.pile.progress(|id| self.shows(id))
+        self.pending.progress(|id| self.shows(id))
     }
 
     /// Whether this edge itself has put a batch that it holds into its totals, or will.
@@ -396,8 +397,8 @@ impl Ledgers {
     }
 
     pub fn standing(&self, id: BatchId, forked: bool) -> Option<Standing> {
-        let reserve = self.tuning.reserve_updates;
-        self.books.get(&id.ledger).map(|book| book.standing(id, forked, reserve))
+        let retained = self.tuning.retained_updates;
+        self.books.get(&id.ledger).map(|book| book.standing(id, forked, retained))
     }
 
     /// The edits in the batches that other edges have sent. They must be committed in this transaction.
@@ -429,10 +430,10 @@ impl Ledgers {
         let is_for_keeper = |id: &BatchId| self.is_keeper(keeper, id.ledger);
         let is_lacked = |id: &BatchId| held.binary_search(id).is_err();
         let mut ids =
-            self.pile.starting_at(first).filter(is_for_keeper).filter(is_lacked).peekable();
+            self.pending.starting_at(first).filter(is_for_keeper).filter(is_lacked).peekable();
         let (mut page, mut bytes) = (Vec::new(), 0);
         while let Some(id) = ids.next_if(|_| bytes < 2 * self.tuning.page_bytes) {
-            let batch = Pile::load(id, io.disk);
+            let batch = PendingLog::load(id, io.disk);
             bytes += size_of::<Batch>() + batch.as_ref().map_or(0, Batch::bytes);
             page.extend(batch);
         }
@@ -441,7 +442,11 @@ impl Ledgers {
 
     /// Some of the batches of its own ledgers, from `first` on, that no page need bring.
     pub fn held_from(&self, first: BatchId) -> Vec<BatchId> {
-        self.pile.starting_at(first).filter(|id| self.keeps(id.ledger)).take(LISTED_MAX).collect()
+        self.pending
+            .starting_at(first)
+            .filter(|id| self.keeps(id.ledger))
+            .take(LISTED_MAX)
+            .collect()
     }
 
     /// Whether some book may lack what its mates have folded, because its disk is in doubt or is new.
@@ -475,34 +480,36 @@ impl Ledgers {
             }
         }
         let asked = asks.iter().filter_map(|ask| Some((self.books.get(&ask.ledger)?, ask)));
-        asked.map(|(book, ask)| book.answer(asker, ask, &self.pile, &mut tree.cells, io)).collect()
+        asked
+            .map(|(book, ask)| book.answer(asker, ask, &self.pending, &mut tree.cells, io))
+            .collect()
     }
 
     pub fn adopt(&mut self, mate: EdgeId, answer: &FoldedAnswer, tree: &mut Tree, io: &mut Io) {
         let Some(book) = self.books.get_mut(&answer.ledger) else { return };
-        book.adopt(mate, answer, &mut self.pile, tree, io);
+        book.adopt(mate, answer, &mut self.pending, tree, io);
         if !book.ahead.is_empty() {
             // This may be a backup from a pact whose two disks were lost. The mates have then folded
             // on without what the pair had, and only those batches can bring the books together.
-            for batch in book.take_reserve(io.disk) {
+            for batch in book.take_retained(io.disk) {
                 if !self.holds(batch.id) {
-                    self.pile.insert(&batch, Runs::default(), None, io.disk);
+                    self.pending.insert(&batch, Runs::default(), None, io.disk);
                     self.ask_afresh(batch.id, tree, io);
                 }
             }
         }
     }
 
-    pub fn on_word(
+    pub fn on_pact_message(
         &mut self,
         mate: EdgeId,
         ledger: LedgerId,
-        word: Word,
+        message: PactMessage,
         tree: &mut Tree,
         io: &mut Io,
     ) {
         if let Some(book) = self.books.get_mut(&ledger).filter(|book| book.mates.contains(&mate)) {
-            book.on_word(mate, word, &mut tree.cells, io);
+            book.on_pact_message(mate, message, &mut tree.cells, io);
         }
     }
 
@@ -511,7 +518,7 @@ impl Ledgers {
         let closed = self.books.values_mut().filter_map(|book| {
             let is_traced = !catching_up && book.trace_past(tree, io);
             let is_closed = book.close(&mut tree.cells, io);
-            let is_full = self.pile.weight_bytes(book.id) > self.tuning.unfolded_bytes;
+            let is_full = self.pending.weight_bytes(book.id) > self.tuning.unfolded_bytes;
             let is_freed = book.mind_pact(is_full, &mut tree.cells, io);
             (is_traced || is_closed || is_freed).then_some(book.id)
         });
@@ -521,7 +528,7 @@ impl Ledgers {
     }
 
     fn fold_all(&mut self, ledger: LedgerId, tree: &mut Tree, io: &mut Io) {
-        for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
+        for id in Vec::from_iter(self.pending.of_ledger(ledger)) {
             self.fold(id, tree, io);
         }
     }
@@ -544,8 +551,8 @@ impl Ledgers {
             id: book.id,
             mates: book.mates.to_vec(),
             writers: book.folded_marks().len(),
-            unfolded_batches: self.pile.of_ledger(book.id).count(),
-            unfolded_bytes: self.pile.weight_bytes(book.id),
+            unfolded_batches: self.pending.of_ledger(book.id).count(),
+            unfolded_bytes: self.pending.weight_bytes(book.id),
             gaps: book.gaps(),
             silent: book.mates.iter().copied().filter(|&mate| !links.is_alive(mate, now)).collect(),
             awaited: book.awaited.iter().copied().collect(),
@@ -554,7 +561,7 @@ impl Ledgers {
             is_behind: !book.talks.pursued.is_empty(),
             behind: book.behind.iter().copied().collect(),
             uncounted: book.uncounted(tree),
-            lost: book.excesses.lost(),
+            lost: book.orphans.lost(),
             left_out: book.left_out(),
             sealed: self.is_sealed(book.id),
             destroyed: book.is_destroyed(),
@@ -574,15 +581,15 @@ impl Ledgers {
     }
 
     pub fn carried(&self) -> BTreeSet<LedgerId> {
-        self.pile.ids().map(|id| id.ledger).filter(|id| !self.books.contains_key(id)).collect()
+        self.pending.ids().map(|id| id.ledger).filter(|id| !self.books.contains_key(id)).collect()
     }
 
     /// How many batches are held, and how many of them are on no other edge's disk.
     pub fn counts(&self) -> (usize, usize) {
-        (self.pile.len(), self.pile.lone_count())
+        (self.pending.len(), self.pending.lone_count())
     }
 
     pub fn has_deadlines(&self) -> bool {
-        self.pile.len() > 0
+        self.pending.len() > 0
     }
 }

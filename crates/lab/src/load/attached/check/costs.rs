@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::{Event, Part, Record, to_ms};
+use super::{Event, Part, RunRecord, to_ms};
 use crate::load::{
     attached::{history::Sample, observe::SAMPLE_EVERY_S},
     report::{ratio, shown},
@@ -40,7 +40,7 @@ struct MachineCost {
 }
 
 impl Costs {
-    pub fn of(record: &Record) -> Self {
+    pub fn of(record: &RunRecord) -> Self {
         let steps = (record.terms.duration_s(&record.plan) / SAMPLE_EVERY_S) as usize;
         let (mut cpu_ms, mut syncs, mut first_syncs) = (0, 0, 0);
         let mut gossip_kb = vec![vec![0; steps]; record.terms.edges];

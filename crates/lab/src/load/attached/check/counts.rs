@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftwood_protocol::Updates;
 use rayon::prelude::*;
 
-use super::{Event, Part, Record, to_ms};
+use super::{Event, Part, RunRecord, to_ms};
 use crate::{
     load::model::{Impressions, Miscount},
     workload::PlannedSync,
@@ -42,7 +42,7 @@ pub enum Fate {
     Unknown,
 }
 
-pub fn check(record: &Record) -> Counted {
+pub fn check(record: &RunRecord) -> Counted {
     let (mut finished, mut names, mut pieces) = (Vec::new(), Vec::new(), Vec::new());
     for (machine, part) in record.machines.iter().enumerate() {
         for (index, sync, is_finished) in begun(part) {
@@ -72,7 +72,7 @@ pub fn check(record: &Record) -> Counted {
 
 /// A safe batch outlives its machine. So one that is absent is wrong, unless the history shows that
 /// it was not safe until the last few seconds, or it was not even due before them.
-fn judge_absent(record: &Record, fates: &BTreeMap<(usize, u32), Fate>) -> Option<i64> {
+fn judge_absent(record: &RunRecord, fates: &BTreeMap<(usize, u32), Fate>) -> Option<i64> {
     let unwatched = |(&(machine, sync), _): (&(usize, u32), _)| {
         let fault = record.faults.iter().find(|fault| fault.destroys(machine))?;
         let (part, from_ms) = (&record.machines[machine], fault.from_ms);
@@ -106,7 +106,7 @@ fn begun(part: &Part) -> impl Iterator<Item = (u32, &PlannedSync, bool)> {
 }
 
 /// Each campaign's impressions in these syncs.
-fn sum(record: &Record, syncs: &[&PlannedSync]) -> Vec<i64> {
+fn sum(record: &RunRecord, syncs: &[&PlannedSync]) -> Vec<i64> {
     let (plan, zeros) = (&record.plan, || vec![0; record.plan.campaign_count()]);
     let add = |mut sums: Vec<i64>, sync: &&PlannedSync| {
         plan.batch(sync).into_iter().for_each(|id| sums[id as usize] += 1);

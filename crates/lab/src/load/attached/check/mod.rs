@@ -51,7 +51,7 @@ pub struct Options {
 }
 
 /// All that is known of a run.
-struct Record {
+struct RunRecord {
     terms: Terms,
     plan: std::sync::Arc<Plan>,
     machines: Vec<Part>,
@@ -71,7 +71,7 @@ struct Part {
 
 /// Checks the histories and prints the report. Fails if anything was wrong.
 pub fn check(options: &Options) -> anyhow::Result<()> {
-    let record = Record::read(options)?;
+    let record = RunRecord::read(options)?;
     record.check_ends();
     let counted = counts::check(&record);
     let lags = replay::check(&record, &counted);
@@ -84,7 +84,7 @@ pub fn check(options: &Options) -> anyhow::Result<()> {
     Ok(())
 }
 
-impl Record {
+impl RunRecord {
     fn read(options: &Options) -> anyhow::Result<Self> {
         let histories = options.histories.iter().map(|path| History::load(path));
         let histories = histories.collect::<anyhow::Result<Vec<_>>>()?;

@@ -6,7 +6,7 @@
 use rayon::prelude::*;
 
 use super::{
-    Event, Record,
+    Event, RunRecord,
     counts::{Counted, Fate},
     to_ms,
 };
@@ -33,7 +33,7 @@ pub enum Step {
 }
 
 /// All that happened, in order.
-pub fn moments(record: &Record, counted: &Counted) -> Vec<Moment> {
+pub fn moments(record: &RunRecord, counted: &Counted) -> Vec<Moment> {
     let (mut moments, error_ms) = (Vec::new(), record.clock_error_ms);
     for (machine, part) in record.machines.iter().enumerate() {
         let mut add = |at_ms, step| moments.push(Moment { at_ms, machine, step });

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 
 use super::{
-    Event, Record,
+    Event, RunRecord,
     counts::Counted,
     moments::{Moment, Step, moments},
 };
@@ -42,7 +42,7 @@ pub struct Lags {
 }
 
 struct Replay<'a> {
-    record: &'a Record,
+    record: &'a RunRecord,
     model: Model,
     start: Instant,
     now: Instant,
@@ -84,7 +84,7 @@ struct LastList {
 }
 
 /// Adds whatever is wrong to the record's score.
-pub fn check(record: &Record, counted: &Counted) -> Lags {
+pub fn check(record: &RunRecord, counted: &Counted) -> Lags {
     let (moments, plan) = (moments(record, counted), &record.plan);
     let mut ticked_ms = moments.first().map_or(0, |first| first.at_ms) - TICK_MS;
     let mut replay = Replay::new(record, ticked_ms);
@@ -112,7 +112,7 @@ pub fn check(record: &Record, counted: &Counted) -> Lags {
 
 impl<'a> Replay<'a> {
     /// The model of a cluster whose edges all have the catalog and the history's edits.
-    fn new(record: &'a Record, at_ms: i64) -> Self {
+    fn new(record: &'a RunRecord, at_ms: i64) -> Self {
         let (plan, now) = (&record.plan, Instant::now());
         replay_at(now);
         let (model, list) = (Model::new(plan.clone()), first_list(plan));

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use serde::Serialize;
 
 use super::{
-    Record,
+    RunRecord,
     costs::Costs,
     counts::{Counted, Fate},
     replay::Lags,
@@ -68,7 +68,7 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn new(record: &Record, counted: &Counted, Lags { caps, removals }: &Lags) -> Self {
+    pub fn new(record: &RunRecord, counted: &Counted, Lags { caps, removals }: &Lags) -> Self {
         let (sums, plan) = (Sums::of(record), &record.plan);
         let healed_ms = record.faults.iter().map(|fault| fault.until_ms).max();
         let agreed_ms = sums.agreed_ms(&record.survivors());

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::{Event, Record, to_ms};
+use super::{Event, RunRecord, to_ms};
 use crate::load::score::CohortScore;
 
 /// Sums over all histories.
@@ -21,7 +21,7 @@ pub struct Sums {
 }
 
 impl Sums {
-    pub fn of(record: &Record) -> Self {
+    pub fn of(record: &RunRecord) -> Self {
         let cohorts = vec![CohortScore::default(); record.plan.cohorts().count()];
         let mut sums = Self { cohorts, ..Self::default() };
         for part in &record.machines {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 
 use super::{
     marks,
-    pile::{Header, parse_key},
+    pending_log::{Header, parse_key},
 };
 use crate::{LedgerId, Run, Storage, WriterId, batch::BatchId, storage::Space, stored};
 

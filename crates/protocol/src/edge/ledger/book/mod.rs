@@ -3,12 +3,12 @@
 //! It is a grow-only set of writes, compressed. Any batch counts as soon as it comes, but for the
 //! stamps that the book has already. Invariant: the *folded* totals are exactly the writes within the
 //! folded marks, and every other update within the *applied* marks is counted from a batch of the
-//! pile. Only the folded part is checkpointed; the rest is counted again on a start.
+//! pending log. Only the folded part is checkpointed; the rest is counted again on a start.
 //! Where a stamp has had several bodies, see [`twins`](crate::edge::ledger::loss::twins).
 
 pub(super) mod inventory;
 pub(super) mod marks;
-pub(super) mod pile;
+pub(super) mod pending_log;
 pub(super) mod slice;
 pub(super) mod totals;
 
@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     loss::comparison::Comparison,
-    loss::excesses::Excesses,
     loss::held_back::HeldBack,
+    loss::orphans::OrphanedTotals,
     loss::past::Past,
     loss::sealing::Seal,
     loss::summary::Summary,
@@ -44,7 +44,7 @@ use crate::{
     stored,
 };
 use marks::Marks;
-use pile::Pile;
+use pending_log::PendingLog;
 use slice::{RecentSlices, Slice};
 use totals::Totals;
 
@@ -93,7 +93,7 @@ pub(super) struct Book {
     pub applied_totals: Totals,
     pub withheld: Withheld,
     pub unshown: Unshown,
-    pub excesses: Excesses,
+    pub orphans: OrphanedTotals,
     pub held_back: HeldBack,
     pub comparison: Comparison,
     recent: RecentSlices,
@@ -104,7 +104,7 @@ pub(super) struct Book {
 
 /// A book on disk, but for its marks.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Record {
+pub(super) struct StoredBook {
     awaited: BTreeSet<EdgeId>,
     past: Past,
     pact: Pact,
@@ -135,7 +135,7 @@ pub(crate) fn migrate_sealed_books(disk: &mut dyn Storage) -> Result<(), OpenErr
     let mut sealed = Vec::new();
     disk.scan(&Space::Ledgers.key(&[]), &mut |key, record| {
         if let &[_, high, low] = key
-            && stored::decode(record).is_ok_and(|it: Record| it.past == Past::Sealed)
+            && stored::decode(record).is_ok_and(|it: StoredBook| it.past == Past::Sealed)
         {
             sealed.push(LedgerId(u16::from_be_bytes([high, low])));
         }
@@ -194,7 +194,7 @@ impl Book {
         let record = io.disk.get(&Space::Ledgers.key(&[&id.0.to_be_bytes()]));
         let record =
             record.map(|record| stored::decode(&record)).transpose().map_err(|_| damaged())?;
-        let Record { mut awaited, past, pact, mut behind, totals } = record.unwrap_or_default();
+        let StoredBook { mut awaited, past, pact, mut behind, totals } = record.unwrap_or_default();
         // The disk may be a copy of a mate's.
         [&mut awaited, &mut behind]
             .into_iter()
@@ -258,7 +258,7 @@ impl Book {
             applied_totals: Totals::default(),
             withheld: Withheld::default(),
             unshown: Unshown::default(),
-            excesses: Excesses::default(),
+            orphans: OrphanedTotals::default(),
             held_back: HeldBack::default(),
             comparison: Comparison::default(),
             recent: RecentSlices::default(),
@@ -271,11 +271,11 @@ impl Book {
     pub fn erase(self, disk: &mut dyn Storage) {
         disk.delete_prefix(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));
         disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
-        self.unsaved.batches.into_iter().for_each(|id| Pile::erase(id, disk));
+        self.unsaved.batches.into_iter().for_each(|id| PendingLog::erase(id, disk));
     }
 
-    /// Gives up a provisional folded part, and counts the pile from the summary on.
-    pub fn start_afresh(&mut self, pile: &mut Pile, tree: &mut Tree, io: &mut Io) {
+    /// Gives up a provisional folded part, and counts the pending log from the summary on.
+    pub fn start_afresh(&mut self, pending: &mut PendingLog, tree: &mut Tree, io: &mut Io) {
         io.note("old_books_given_up");
         io.disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
         io.disk.delete_prefix(&doubts_key(self.id, &[]));
@@ -285,11 +285,11 @@ impl Book {
         self.await_mates();
         self.checkpoint(&mut tree.cells, io.disk);
         tree.save(io.disk);
-        self.recount(pile, tree, io.disk);
+        self.recount(pending, tree, io.disk);
     }
 
-    /// Works out the applied part afresh, from the folded part and the pile.
-    pub fn recount(&mut self, pile: &mut Pile, tree: &mut Tree, disk: &mut dyn Storage) {
+    /// Works out the applied part afresh, from the folded part and the pending log.
+    pub fn recount(&mut self, pending: &mut PendingLog, tree: &mut Tree, disk: &mut dyn Storage) {
         (self.applied_marks, self.lingering) = Default::default();
         let mut totals = self.folded_totals.to_vector();
         for (slot, base) in self.seal.iter().flat_map(|seal| seal.beside_book()) {
@@ -299,26 +299,27 @@ impl Book {
         self.sending.restart();
         self.withheld = Withheld::default();
         self.publish_all(tree);
-        self.admit_rest(pile, disk);
-        for id in Vec::from_iter(pile.of_ledger(self.id)) {
-            if let Some((batch, updates)) = Pile::load_updates(id, disk) {
-                self.count(&batch, &updates, pile, tree, disk);
+        self.admit_rest(pending, disk);
+        for id in Vec::from_iter(pending.of_ledger(self.id)) {
+            if let Some((batch, updates)) = PendingLog::load_updates(id, disk) {
+                self.count(&batch, &updates, pending, tree, disk);
             }
         }
-        self.excesses.note_recounted();
+        self.orphans.note_recounted();
         self.show_all(tree);
     }
 
-    /// Admits each update in the pile whose stamp is neither folded nor admitted from any batch, as
-    /// when the batch was only carried before.
-    fn admit_rest(&self, pile: &mut Pile, disk: &mut dyn Storage) {
+    /// Admits each update in the pending log whose stamp is neither folded nor admitted from any
+    /// batch, as when the batch was only carried before.
+    fn admit_rest(&self, pending: &mut PendingLog, disk: &mut dyn Storage) {
         // These marks have no use for hashes.
         let bare = |run: Run| {
             let [start, end] = [run.after, run.last].map(|seq| Mark { seq, chain: 0 });
             Span { start, end }
         };
-        let held =
-            pile.of_ledger(self.id).filter_map(|id| Some((id, pile.get(id)?.admitted.clone())));
+        let held = pending
+            .of_ledger(self.id)
+            .filter_map(|id| Some((id, pending.get(id)?.admitted.clone())));
         let held = Vec::from_iter(held);
         let admitted =
             held.iter().flat_map(|(id, runs)| runs.iter().map(|it| (id.writer, bare(it))));
@@ -327,8 +328,8 @@ impl Book {
             let unfolded = self.folded_marks.lacking(id.writer, &id.run().into());
             let rest = taken.lacking(id.writer, &unfolded);
             taken.extend(rest.iter().map(|run| (id.writer, bare(run))));
-            pile.set_admitted(id, admitted.with(&rest), disk);
-            pile.get_mut(id).into_iter().for_each(|held| held.counted = Runs::default());
+            pending.set_admitted(id, admitted.with(&rest), disk);
+            pending.get_mut(id).into_iter().for_each(|held| held.counted = Runs::default());
         }
     }
 
@@ -448,10 +449,10 @@ impl Book {
     }
 
     /// How the writer of a batch stands there. While a mate is behind, a writer is the third copy of
-    /// its last `reserve` updates.
-    pub fn standing(&self, id: BatchId, forked: bool, reserve: u64) -> Standing {
+    /// its last `retained` updates.
+    pub fn standing(&self, id: BatchId, forked: bool, retained: u64) -> Standing {
         let (writer, mut folded) = (id.writer, self.folded_below(id.writer, id.last));
-        let kept = if self.behind.is_empty() { 0 } else { reserve };
+        let kept = if self.behind.is_empty() { 0 } else { retained };
         let held_back = self.held_back.above(writer).unwrap_or(u64::MAX);
         folded.last = folded.last.saturating_sub(kept).min(held_back);
         let summarized = self.summarized_mark(writer);
@@ -472,20 +473,21 @@ impl Book {
             })
     }
 
-    /// Counts what is admitted of a batch in the pile, and not counted yet. Gives that, if there was any.
+    /// Counts what is admitted of a batch in the pending log, and not counted yet. Gives that, if
+    /// there was any.
     pub fn count(
         &mut self,
         batch: &Batch,
         updates: &Updates,
-        pile: &mut Pile,
+        pending: &mut PendingLog,
         tree: &mut Tree,
         disk: &mut dyn Storage,
     ) -> Option<Arc<Slice>> {
         let id = batch.id;
         let fresh =
-            pile.get(id).map(|held| self.lacking(id.writer, &held.admitted)).unwrap_or_default();
-        let runs = fresh.with(&self.uncounted_twins((id, updates), &fresh, pile, disk));
-        let held = pile.get_mut(id).filter(|_| !runs.is_empty())?;
+            pending.get(id).map(|held| self.lacking(id.writer, &held.admitted)).unwrap_or_default();
+        let runs = fresh.with(&self.uncounted_twins((id, updates), &fresh, pending, disk));
+        let held = pending.get_mut(id).filter(|_| !runs.is_empty())?;
         held.counted = held.counted.with(&runs);
         let (seal, cells) = (self.seal.as_deref(), &mut tree.cells);
         let slice = Arc::new(Slice::cut(batch, updates, &runs, seal, cells));
@@ -493,7 +495,7 @@ impl Book {
         if self.withheld.is_full() {
             self.show_all(tree);
         }
-        match pile.is_lone(id) {
+        match pending.is_lone(id) {
             true => self.withheld.add(id, slice.clone()),
             false => self.applied_totals.add(slice.clone()),
         }
@@ -512,25 +514,26 @@ impl Book {
     }
 
     /// Folds a batch if every mate has counted it, or the partner in a [pact](crate::edge::ledger::recovery::pact). Returns
-    /// the batches that the pile no longer needs.
+    /// the batches that the pending log no longer needs.
     pub fn fold(
         &mut self,
         id: BatchId,
-        pile: &mut Pile,
+        pending: &mut PendingLog,
         cells: &mut Cells,
         io: &mut Io,
     ) -> Vec<BatchId> {
         let may_fold = self.awaited.is_empty() && self.may_fold() && self.talks.pursued.is_empty();
-        if !may_fold || pile.get(id).is_none() {
+        if !may_fold || pending.get(id).is_none() {
             return Vec::new();
         }
-        let (group, partner) = (pile.with_twins(id), self.sole_witness());
-        let is_agreed = group.iter().filter_map(|&id| pile.get(id)).all(|held| {
+        let (group, partner) = (pending.with_twins(id), self.sole_witness());
+        let is_agreed = group.iter().filter_map(|&id| pending.get(id)).all(|held| {
             held.counted_by.len() == self.mates.len()
                 || partner.is_some_and(|partner| held.counted_by.contains(&partner))
         });
         for id in group {
-            if let Some(held) = pile.get_mut(id).filter(|held| is_agreed || held.counted.is_empty())
+            if let Some(held) =
+                pending.get_mut(id).filter(|held| is_agreed || held.counted.is_empty())
             {
                 self.fold_counted(id, &std::mem::take(&mut held.counted), cells, io);
                 self.lingering.insert(id);
@@ -538,7 +541,7 @@ impl Book {
         }
         let is_spent = |it: &BatchId| self.folded_marks.covers(it.writer, it.run());
         let spent = self.lingering.extract_if(BatchId::all_of(self.id, id.writer), is_spent);
-        let spent = Vec::from_iter(spent.filter(|&id| pile.remove(id).is_some()));
+        let spent = Vec::from_iter(spent.filter(|&id| pending.remove(id).is_some()));
         if !spent.is_empty() {
             self.unsaved.due.get_or_insert(io.now + CHECKPOINT_MS);
         }
@@ -617,7 +620,7 @@ impl Book {
             }
         }
         let (awaited, behind) = (self.awaited.clone(), self.behind.clone());
-        let record = Record { awaited, past: self.past, pact: self.pact, behind, totals };
+        let record = StoredBook { awaited, past: self.past, pact: self.pact, behind, totals };
         disk.put(&Space::Ledgers.key(&[&ledger]), &stored::encode(&record));
         let Unsaved { spans, batches, .. } = std::mem::take(&mut self.unsaved);
         for (writer, after) in spans {
@@ -630,8 +633,8 @@ impl Book {
                 }
             }
         }
-        self.update_reserve(&batches, disk);
-        batches.into_iter().for_each(|id| Pile::erase(id, disk));
+        self.update_retained(&batches, disk);
+        batches.into_iter().for_each(|id| PendingLog::erase(id, disk));
     }
 }
 
@@ -646,7 +649,7 @@ mod tests {
         let mark_key = |ledger: u16| Space::Marks.key(&[&ledger.to_be_bytes(), &writer.0]);
         let old = Mark { seq: 9, chain: 4 };
         for (ledger, past) in [(0_u16, Past::Known), (1, Past::Sealed)] {
-            let record = stored::encode(&Record { past, ..Record::default() });
+            let record = stored::encode(&StoredBook { past, ..StoredBook::default() });
             disk.put(&Space::Ledgers.key(&[&ledger.to_be_bytes()]), &record);
             disk.put(&mark_key(ledger), &stored::encode(&old));
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use driftwood_flow::Combine;
 use smallvec::SmallVec;
 
-use super::pile::Pile;
+use super::pending_log::PendingLog;
 use crate::{
     Mark, Millis, Run, Span, Storage, Updates,
     batch::{Batch, BatchId},
@@ -111,7 +111,7 @@ impl Slice {
         cells: &mut Cells,
         disk: &mut dyn Storage,
     ) -> Option<Self> {
-        let (batch, updates) = Pile::load_updates(id, disk)?;
+        let (batch, updates) = PendingLog::load_updates(id, disk)?;
         Some(Self::cut(&batch, &updates, runs, seal, cells))
     }
 

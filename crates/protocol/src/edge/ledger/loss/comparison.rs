@@ -9,7 +9,7 @@
 //!
 //! A keeper compares by [covering](crate::edge::ledger::recovery::adoption) a mate, and folds nothing meanwhile. It does so when
 //! it has folded a [note](super::notes), as of a fork. A writer can choose bodies with one hash, which
-//! leave no note, so it also does when its ledger's totals [stay above its own](super::excesses).
+//! leave no note, so it also does when its ledger's totals [stay above its own](super::orphans).
 //!
 //! Cost: nothing while no update is in doubt. Then the totals, once from each mate.
 
@@ -19,7 +19,7 @@ use crate::{
     EdgeId, Millis, Span, WriterId,
     edge::{
         Io,
-        ledger::{FoldedAnswer, book::Book, book::marks::Marks, book::pile::Pile},
+        ledger::{FoldedAnswer, book::Book, book::marks::Marks, book::pending_log::PendingLog},
         tree::Cells,
     },
 };
@@ -79,11 +79,11 @@ impl Book {
     pub(in crate::edge::ledger) fn is_short_of(
         &self,
         answer: &FoldedAnswer,
-        pile: &Pile,
+        pending: &PendingLog,
         cells: &mut Cells,
         io: &mut Io,
     ) -> bool {
-        let ours = self.totals_at(&answer.marks, pile, cells, io);
+        let ours = self.totals_at(&answer.marks, pending, cells, io);
         cells.resolve(&answer.totals).any(|(slot, theirs)| theirs > ours.get(slot))
     }
 }

@@ -91,7 +91,7 @@ impl Ledgers {
         }
         let (mut recorded, mut by_writer) =
             (book.folded_doubts().clone(), book.doubts_by_writer().clone());
-        for (id, runs) in self.pile.counted(ledger) {
+        for (id, runs) in self.pending.counted(ledger) {
             if let Some(slice) = Slice::load(id, runs, Some(seal), &mut tree.cells, io.disk) {
                 slice.add_doubts_to(&mut recorded);
                 *by_writer.entry(id.writer).or_default() += u64::from(slice.updates_in_doubt);
@@ -104,12 +104,12 @@ impl Ledgers {
                 let (base, lost_total) = (seal.base.get(slot), book.lost_totals.get(slot));
                 // Without the summary's marks, the book has counted from nothing.
                 let base = if book.lacks_summary() { 0 } else { base };
-                let excess = seal.published.get(slot).max(lost_total).saturating_sub(base);
-                let is_hiding = seal.excess(slot) > 0 || lost_total > 0;
+                let orphan = seal.published.get(slot).max(lost_total).saturating_sub(base);
+                let is_hiding = seal.orphan(slot) > 0 || lost_total > 0;
                 let hidden = if is_hiding { counted.get(slot).saturating_sub(base) } else { 0 };
                 // The greater of the two sums shows, so the total can lack only the lesser.
                 let [amount, missing_max] =
-                    [hidden, hidden.min(excess)].map(|it| it.saturating_add(recorded.get(slot)));
+                    [hidden, hidden.min(orphan)].map(|it| it.saturating_add(recorded.get(slot)));
                 let cell = || tree.cells.cell(slot).clone();
                 (amount > 0).then(|| CellInDoubt { cell: cell(), amount, missing_max })
             });

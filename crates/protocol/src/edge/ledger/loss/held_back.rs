@@ -1,4 +1,5 @@
-//! The updates that an [excess](super::excesses) may hide, while it is open whether its batches are lost.
+//! The updates that an [orphaned total](super::orphans) may hide, while it is open whether its
+//! batches are lost.
 //!
 //! They are counted as ever, but nobody is told that they are safe or folded. That outlives a restart.
 
@@ -9,7 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::excesses::{Place, Suspicion};
+use super::orphans::{Place, Suspicion};
 use crate::{
     EdgeId, LedgerId, OpenError, Run, Storage, Updates, WriterId,
     batch::BatchId,
@@ -39,13 +40,13 @@ struct Unproven {
 struct Hold {
     /// How many of its updates come before the first of them.
     after: u64,
-    /// For each excess, the place of the last update that it would hide.
+    /// For each orphaned total, the place of the last update that it would hide.
     under: BTreeMap<Place, u64>,
 }
 
 /// A [`Hold`] on disk.
 #[derive(Serialize, Deserialize)]
-struct Record {
+struct StoredHold {
     after: u64,
     under: Vec<(Node, Entries)>,
 }
@@ -72,7 +73,7 @@ impl Hold {
             Vec::from_iter(by_node.into_iter().map(|(node, it)| (node, cells.entries_of(it))));
         match under.is_empty() {
             true => disk.delete(key),
-            false => disk.put(key, &stored::encode(&Record { after: self.after, under })),
+            false => disk.put(key, &stored::encode(&StoredHold { after: self.after, under })),
         }
     }
 }
@@ -105,7 +106,7 @@ impl Book {
     ) -> Result<(), OpenError> {
         let mut result = Ok(());
         disk.scan(&key(self.id, &[]), &mut |key, record| {
-            let (Some(&writer), Ok(Record { after, under })) =
+            let (Some(&writer), Ok(StoredHold { after, under })) =
                 (key.last_chunk(), stored::decode(record))
             else {
                 return result = Err(OpenError::Damaged("updates held back"));
@@ -130,7 +131,7 @@ impl Book {
         disk: &mut dyn Storage,
     ) -> Option<u64> {
         let amounts = slice.slots.iter().zip(slice.amounts());
-        let covers = Vec::from_iter(amounts.flat_map(|(&slot, &it)| self.excesses.cover(slot, it)));
+        let covers = Vec::from_iter(amounts.flat_map(|(&slot, &it)| self.orphans.cover(slot, it)));
         if covers.is_empty() {
             return None;
         }
@@ -141,7 +142,7 @@ impl Book {
             // A device knows a write by its last update.
             let ends_write = |seq: &u64| updates.is_between_writes((seq - id.after) as usize);
             let last = (last..id.last).find(ends_write).unwrap_or(id.last);
-            if self.excesses.get(place).is_some_and(|it| it.suspicion == Suspicion::Lost) {
+            if self.orphans.get(place).is_some_and(|it| it.suspicion == Suspicion::Lost) {
                 last_lost = last_lost.max(Some(last));
             } else {
                 let hold = self.held_back.writers.entry(id.writer);
@@ -157,8 +158,8 @@ impl Book {
         last_lost
     }
 
-    /// Lets go of the updates whose excesses are settled. Says whether there were any, and gives each
-    /// writer's that are under a lost one.
+    /// Lets go of the updates whose orphaned totals are settled. Says whether there were any, and
+    /// gives each writer's that are under a lost one.
     pub(super) fn settle_held_back(
         &mut self,
         cells: &mut Cells,
@@ -166,11 +167,11 @@ impl Book {
     ) -> (bool, Vec<Hidden>) {
         let (mut has_let_go, mut hidden) = (false, Vec::new());
         self.held_back.writers.retain(|&writer, hold| {
-            let excess = |place: &Place| self.excesses.get(*place);
+            let orphan = |place: &Place| self.orphans.get(*place);
             let settled =
-                hold.under.extract_if(.., |it, _| !excess(it).is_some_and(|it| it.is_open()));
+                hold.under.extract_if(.., |it, _| !orphan(it).is_some_and(|it| it.is_open()));
             let settled = Vec::from_iter(settled);
-            let is_lost = |place| excess(place).is_some_and(|it| it.suspicion == Suspicion::Lost);
+            let is_lost = |place| orphan(place).is_some_and(|it| it.suspicion == Suspicion::Lost);
             let last = settled.iter().filter(|(place, _)| is_lost(place)).map(|it| it.1).max();
             hidden.extend(last.map(|last| Hidden { ledger: self.id, writer, last }));
             if !settled.is_empty() {
@@ -202,7 +203,7 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        let book = self.books.get_mut(&id.ledger).filter(|it| !it.excesses.is_empty());
+        let book = self.books.get_mut(&id.ledger).filter(|it| !it.orphans.is_empty());
         let Some((book, slice)) = book.zip(slice) else { return };
         let last = book.hold_back(id, updates, &slice, &mut tree.cells, io.disk);
         if book.held_back.writers.contains_key(&id.writer) {
@@ -213,7 +214,7 @@ impl Ledgers {
     }
 
     /// A `carrier` has offered a batch. Unless a client has just given it that, the batch may well be
-    /// one that an excess lacked, even if its writer has sent it here again meanwhile.
+    /// one that an orphaned total lacked, even if its writer has sent it here again meanwhile.
     pub fn note_carried_by(&mut self, carrier: EdgeId, id: BatchId, is_for_client: bool) {
         let book = self.books.get_mut(&id.ledger).filter(|it| !it.mates.contains(&carrier));
         let Some(book) = book else { return };
@@ -222,7 +223,7 @@ impl Ledgers {
             unproven.fresh_at.insert(carrier);
         } else if !unproven.fresh_at.contains(&carrier) {
             for (&slot, &amount) in unproven.slice.slots.iter().zip(unproven.slice.amounts()) {
-                book.excesses.note_recovered((slot, id.ledger.into()), amount);
+                book.orphans.note_recovered((slot, id.ledger.into()), amount);
             }
             book.held_back.unproven.remove(&id);
         }

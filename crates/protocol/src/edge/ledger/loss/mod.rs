@@ -2,10 +2,10 @@
 
 pub(super) mod comparison;
 pub(super) mod doubts;
-pub(super) mod excesses;
 pub(super) mod held_back;
 pub(super) mod notes;
 pub(super) mod old_summary;
+pub(super) mod orphans;
 pub(super) mod past;
 pub(super) mod sealing;
 pub(super) mod summary;

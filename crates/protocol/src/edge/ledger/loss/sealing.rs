@@ -25,7 +25,10 @@ use crate::{
     batch::BatchId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book, book::marks::Marks, book::pile::Pile, book::slice::Slice},
+        ledger::{
+            Ledgers, book::Book, book::marks::Marks, book::pending_log::PendingLog,
+            book::slice::Slice,
+        },
         tree::{Cells, Entries, Slot, Tree, Vector},
     },
     ranges::Runs,
@@ -102,7 +105,7 @@ impl Seal {
     }
 
     /// How far the published total is above the summary's.
-    pub fn excess(&self, slot: Slot) -> u64 {
+    pub fn orphan(&self, slot: Slot) -> u64 {
         self.published.get(slot).saturating_sub(self.base.get(slot))
     }
 
@@ -128,7 +131,7 @@ impl Seal {
                 Fate::Added
             } else if seq <= none_above && self.base.get(slot) > 0 {
                 if seq <= all_up_to.seq { Fate::Summarized } else { Fate::Recorded }
-            } else if self.excess(slot) > 0 {
+            } else if self.orphan(slot) > 0 {
                 Fate::PerhapsHidden
             } else {
                 Fate::Added
@@ -179,8 +182,8 @@ impl Ledgers {
         let own = book.may_fold().then(|| book.summarize_folded(&mut tree.cells));
         let summary =
             Summary::load(ledger, 0, disk).into_iter().chain(own).max_by_key(|it| it.updates);
-        // A total that this book accounts for hides nothing: the summary or the pile has its updates.
-        // That is not so of a muted book, whose seal may leave some of those out.
+        // A total that this book accounts for hides nothing: the summary or the pending log has its
+        // updates. That is not so of a muted book, whose seal may leave some of those out.
         let (counted, mut published) = (book.counted_totals(&tree.cells), Vector::default());
         for (slot, total) in tree.published(ledger.into()) {
             *published.entry(slot) =
@@ -224,16 +227,16 @@ impl Ledgers {
             if book.past == Past::Sealed {
                 // Two seals have met. What the book has added so far is still distinct updates.
                 book.seal = Some(seal);
-                book.recount(&mut self.pile, tree, io.disk);
+                book.recount(&mut self.pending, tree, io.disk);
                 continue;
             }
             io.note("ledgers_sealed");
-            let successor = book.sealed(seal, &self.pile, &mut tree.cells, io);
+            let successor = book.sealed(seal, &self.pending, &mut tree.cells, io);
             self.books.remove(&ledger).into_iter().for_each(|book| book.erase(io.disk));
             self.withhold_former(ledger, tree, io.disk);
             self.take_on(successor, Past::Sealed, tree, io);
             self.take_summary(ledger, tree, io);
-            for id in Vec::from_iter(self.pile.of_ledger(ledger)) {
+            for id in Vec::from_iter(self.pending.of_ledger(ledger)) {
                 self.ask_afresh(id, tree, io);
             }
         }
@@ -246,7 +249,7 @@ impl Ledgers {
                 book.seal.as_ref().and_then(|it| it.load_summary(ledger, io.disk))
         {
             io.note("summaries_taken");
-            book.take_summary(&summary, &mut self.pile, tree, io);
+            book.take_summary(&summary, &mut self.pending, tree, io);
         }
     }
 }
@@ -281,12 +284,19 @@ impl Book {
 
     /// Merges the summary into the folded part. Each span is also marked under a second writer, so that
     /// a device which sends it again is not told that it is in doubt.
-    fn take_summary(&mut self, summary: &Summary, pile: &mut Pile, tree: &mut Tree, io: &mut Io) {
+    fn take_summary(
+        &mut self,
+        summary: &Summary,
+        pending: &mut PendingLog,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
         let Writers::Listed(spans) = &summary.writers else { return };
         let mut marks = Marks::dense();
         marks.extend(spans.iter().copied());
-        // Both are sums of distinct updates. With what the pile has of the summary, a live book's has both.
-        let mut totals = self.totals_at(&marks, pile, &mut tree.cells, io);
+        // Both are sums of distinct updates. With what the pending log has of the summary, a live
+        // book's has both.
+        let mut totals = self.totals_at(&marks, pending, &mut tree.cells, io);
         for (slot, total) in tree.cells.resolve(&summary.totals) {
             *totals.entry(slot) = total.max(totals.get(slot));
         }
@@ -301,7 +311,7 @@ impl Book {
         self.add_folded(WriterId::of_seal(), TAKEN);
         self.await_mates();
         self.checkpoint(&mut tree.cells, io.disk);
-        self.recount(pile, tree, io.disk);
+        self.recount(pending, tree, io.disk);
     }
 
     /// The book that takes this one's place under `seal`.
@@ -310,7 +320,13 @@ impl Book {
     /// book keeps that: later updates lie above both its marks and the summary's, and so add to the
     /// greater of the two totals. But it may be on an old disk, whose mates have gone on without it.
     /// So what it keeps is *provisional* until both mates have it too. So is a summary that it takes.
-    fn sealed(&mut self, seal: Arc<Seal>, pile: &Pile, cells: &mut Cells, io: &mut Io) -> Self {
+    fn sealed(
+        &mut self,
+        seal: Arc<Seal>,
+        pending: &PendingLog,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) -> Self {
         let mut book = Self::new(self.id, self.mates.clone(), io);
         let is_alive = self.may_fold();
         book.is_provisional = is_alive || seal.summary.digest().is_some();
@@ -319,7 +335,7 @@ impl Book {
             // Devices are told by the seal alone what is in doubt. Which cells the folded updates
             // were for is no longer known, so the record must allow for any above the summary.
             let is_hiding =
-                |(slot, _)| seal.excess(slot) > 0 && cells.combine(slot) == Combine::Sum;
+                |(slot, _)| seal.orphan(slot) > 0 && cells.combine(slot) == Combine::Sum;
             let may_hide = seal.published.iter().any(is_hiding);
             for (writer, span) in self.folded_marks().iter() {
                 book.add_folded(writer, span);
@@ -328,7 +344,7 @@ impl Book {
                 book.set_doubts(writer, book.doubts_of(writer) + above);
             }
             let mut sums = self.folded_totals();
-            self.add_summarized(&mut sums, &seal, pile, cells, io.disk);
+            self.add_summarized(&mut sums, &seal, pending, cells, io.disk);
             for (slot, base) in seal.beside_book() {
                 *sums.entry(slot) = sums.get(slot).saturating_sub(base);
             }
@@ -347,11 +363,11 @@ impl Book {
         &self,
         sums: &mut Vector<u64>,
         seal: &Seal,
-        pile: &Pile,
+        pending: &PendingLog,
         cells: &mut Cells,
         disk: &mut dyn Storage,
     ) {
-        for (id, runs) in pile.counted(self.id) {
+        for (id, runs) in pending.counted(self.id) {
             if let Some(all) = Slice::load(id, runs, None, cells, disk)
                 && let Some(added) = Slice::load(id, runs, Some(seal), cells, disk)
             {

@@ -18,7 +18,10 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{Ledgers, Offered, book::Book, book::pile::Pile, replication::courier::Errand},
+        ledger::{
+            Ledgers, Offered, book::Book, book::pending_log::PendingLog,
+            replication::retry_queue::RetryKind,
+        },
         tree::Tree,
     },
     ranges::Runs,
@@ -66,10 +69,10 @@ impl Book {
         &self,
         (id, updates): (BatchId, &Updates),
         fresh: &Runs,
-        pile: &Pile,
+        pending: &PendingLog,
         disk: &mut dyn Storage,
     ) -> Runs {
-        let Some(held) = pile.get(id).filter(|_| id.digest.is_some()) else {
+        let Some(held) = pending.get(id).filter(|_| id.digest.is_some()) else {
             return Runs::default();
         };
         let (unfolded, own) = (self.unfolded(id.writer, &held.admitted), held.counted.with(fresh));
@@ -79,11 +82,11 @@ impl Book {
         let body = Body::new(id, updates.clone());
         let (mut twins, own) = (body.writes(&unfolded), body.writes(&own));
         twins.retain(|write| own.binary_search(write).is_err());
-        for (other, held) in pile.overlapping(id).filter(|it| !it.1.counted.is_empty()) {
+        for (other, held) in pending.overlapping(id).filter(|it| !it.1.counted.is_empty()) {
             if other.digest.is_none() {
                 // It is from before storage version 7, and does not say where its writes end.
                 twins.retain(|&write| !held.counted.overlaps(write));
-            } else if let Some((_, theirs)) = Pile::load_updates(other, disk) {
+            } else if let Some((_, theirs)) = PendingLog::load_updates(other, disk) {
                 let theirs = Body::new(other, theirs);
                 let counted = theirs.writes(&held.counted);
                 twins.retain(|&write| {
@@ -96,7 +99,7 @@ impl Book {
     }
 }
 
-impl Pile {
+impl PendingLog {
     /// A batch, and all that must be folded with it: a twin under folded stamps would no longer count.
     pub(in crate::edge::ledger) fn with_twins(&self, id: BatchId) -> Vec<BatchId> {
         let (mut group, mut done) = (vec![id], 0);
@@ -117,7 +120,7 @@ impl Ledgers {
     /// A batch as it is sent to `edge`. A mate is told at once what is admitted of it, so that it counts
     /// a twin even if this disk is lost a moment later.
     pub(in crate::edge::ledger) fn offer_to(&self, edge: EdgeId, batch: Batch) -> Offered {
-        let held = self.pile.get(batch.id).filter(|_| self.tells_admissions(edge, batch.id));
+        let held = self.pending.get(batch.id).filter(|_| self.tells_admissions(edge, batch.id));
         match held {
             Some(held) => Offered::Admitted(batch, held.admitted.clone()),
             None => Offered::Batch(batch),
@@ -133,9 +136,9 @@ impl Ledgers {
         if !self.tells_admissions(asker, id) {
             return Admissions::default();
         }
-        let others = self.pile.overlapping(id).filter(|it| it.1.admitted.overlaps(id.run()));
+        let others = self.pending.overlapping(id).filter(|it| it.1.admitted.overlaps(id.run()));
         Admissions {
-            of_batch: self.pile.get(id).map(|held| held.admitted.clone()).unwrap_or_default(),
+            of_batch: self.pending.get(id).map(|held| held.admitted.clone()).unwrap_or_default(),
             of_others: others.map(|(id, held)| (id, held.admitted.clone())).collect(),
         }
     }
@@ -154,7 +157,7 @@ impl Ledgers {
         for (id, runs) in others.chain([(id, &theirs.of_batch)]) {
             has_theirs &= self.admit(mate, id, runs, tree, io);
         }
-        let held = self.pile.get(id).filter(|_| self.tells_admissions(mate, id));
+        let held = self.pending.get(id).filter(|_| self.tells_admissions(mate, id));
         let ours = held.map(|held| self.books[&id.ledger].unfolded(id.writer, &held.admitted));
         has_theirs
             && ours.is_none_or(|it| it.without(theirs.of_batch.iter()).without([folded]).is_empty())
@@ -172,21 +175,22 @@ impl Ledgers {
         let is_told = self.tells_admissions(mate, id);
         let Some(book) = self.books.get_mut(&id.ledger).filter(|_| is_told) else { return true };
         let runs = book.unfolded(id.writer, &runs.iter().map(|it| it.within(id.run())).collect());
-        let Some(held) = self.pile.get_mut(id) else { return runs.is_empty() };
+        let Some(held) = self.pending.get_mut(id) else { return runs.is_empty() };
         let admitted = held.admitted.with(&runs);
         if admitted == held.admitted {
             return true;
         }
         // The mates' answers were about less.
         for mate in std::mem::take(&mut held.counted_by) {
-            self.couriers.entry(mate).or_default().plan(id, Errand::Ask, io.now);
+            self.retry_queues.entry(mate).or_default().plan(id, RetryKind::Ask, io.now);
         }
-        self.pile.set_admitted(id, admitted, io.disk);
+        self.pending.set_admitted(id, admitted, io.disk);
         // The mate has the batch, so its twins are counted as safe.
         self.note_copy(id, tree, io.disk);
         let book = self.books.get_mut(&id.ledger).expect("it was just used");
-        if let Some((batch, updates)) = Pile::load_updates(id, io.disk)
-            && let counted @ Some(_) = book.count(&batch, &updates, &mut self.pile, tree, io.disk)
+        if let Some((batch, updates)) = PendingLog::load_updates(id, io.disk)
+            && let counted @ Some(_) =
+                book.count(&batch, &updates, &mut self.pending, tree, io.disk)
         {
             io.note("twins_counted");
             self.expose_kept(io);

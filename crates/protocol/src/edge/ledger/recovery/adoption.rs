@@ -26,7 +26,8 @@ use crate::{
     edge::{
         Io,
         ledger::{
-            book::Book, book::marks::Marks, book::pile::Pile, book::slice::Slice, loss::past::Past,
+            book::Book, book::marks::Marks, book::pending_log::PendingLog, book::slice::Slice,
+            loss::past::Past,
         },
         tree::{Cells, Entries, Tree, Vector},
     },
@@ -105,7 +106,7 @@ impl Book {
         &self,
         asker: EdgeId,
         ask: &FoldedAsk,
-        pile: &Pile,
+        pending: &PendingLog,
         cells: &mut Cells,
         io: &mut Io,
     ) -> FoldedAnswer {
@@ -118,7 +119,7 @@ impl Book {
         let mut doubts_by_writer = self.doubts_by_writer().clone();
         doubts_by_writer.retain(|&writer, _| is_sent(writer));
         let wanted = Marks::from_iter(ask.at_least.iter().filter(|it| is_sent(it.0)));
-        self.each_unfolded(&wanted, pile, cells, io, |writer, slice| {
+        self.each_unfolded(&wanted, pending, cells, io, |writer, slice| {
             slice.add_to(&mut totals);
             slice.add_doubts_to(&mut doubts);
             if slice.updates_in_doubt > 0 {
@@ -149,12 +150,12 @@ impl Book {
     fn each_unfolded(
         &self,
         marks: &Marks,
-        pile: &Pile,
+        pending: &PendingLog,
         cells: &mut Cells,
         io: &mut Io,
         mut visit: impl FnMut(WriterId, Slice),
     ) {
-        for (id, counted) in pile.counted(self.id) {
+        for (id, counted) in pending.counted(self.id) {
             let runs = counted.without(marks.lacking(id.writer, counted).iter());
             if !runs.is_empty()
                 && let Some(slice) = Slice::load(id, &runs, self.seal.as_deref(), cells, io.disk)
@@ -164,16 +165,16 @@ impl Book {
         }
     }
 
-    /// The folded totals, with what the pile has within `marks`.
+    /// The folded totals, with what the pending log has within `marks`.
     pub(in crate::edge::ledger) fn totals_at(
         &self,
         marks: &Marks,
-        pile: &Pile,
+        pending: &PendingLog,
         cells: &mut Cells,
         io: &mut Io,
     ) -> Vector<u64> {
         let mut totals = self.folded_totals();
-        self.each_unfolded(marks, pile, cells, io, |_, slice| slice.add_to(&mut totals));
+        self.each_unfolded(marks, pending, cells, io, |_, slice| slice.add_to(&mut totals));
         totals
     }
 
@@ -182,7 +183,7 @@ impl Book {
         &mut self,
         mate: EdgeId,
         answer: &FoldedAnswer,
-        pile: &mut Pile,
+        pending: &mut PendingLog,
         tree: &mut Tree,
         io: &mut Io,
     ) {
@@ -197,7 +198,7 @@ impl Book {
             let ahead = self.marks_ahead_of(answer);
             if std::mem::take(&mut self.is_provisional) && !ahead.is_empty() {
                 // The mate has gone on without this book, perhaps from the summary alone.
-                return self.start_afresh(pile, tree, io);
+                return self.start_afresh(pending, tree, io);
             }
             if !ahead.is_empty() {
                 io.note("ledgers_ahead_of_mate");
@@ -205,15 +206,15 @@ impl Book {
                 return;
             }
             io.note("ledgers_adopted");
-            self.replace_folded(answer, pile, tree, io);
+            self.replace_folded(answer, pending, tree, io);
         } else if self.may_fold() && answer.past == self.past && !self.is_provisional {
             let ahead = self.marks_ahead_of(answer);
             if self.must_ask_further(mate, &ahead) {
                 return;
             }
-            if ahead.is_empty() && self.is_short_of(answer, pile, &mut tree.cells, io) {
+            if ahead.is_empty() && self.is_short_of(answer, pending, &mut tree.cells, io) {
                 io.note("totals_raised_to_a_mates");
-                self.replace_folded(answer, pile, tree, io);
+                self.replace_folded(answer, pending, tree, io);
             }
         }
         self.end_comparison(mate, io.now);
@@ -249,7 +250,7 @@ impl Book {
     pub(super) fn adopt_given_up(
         &mut self,
         answer: &FoldedAnswer,
-        pile: &mut Pile,
+        pending: &mut PendingLog,
         tree: &mut Tree,
         io: &mut Io,
     ) {
@@ -261,7 +262,7 @@ impl Book {
         {
             io.note("given_up_ledgers_adopted");
             self.leave_behind(self.mates.clone());
-            self.replace_folded(answer, pile, tree, io);
+            self.replace_folded(answer, pending, tree, io);
         }
     }
 
@@ -275,14 +276,14 @@ impl Book {
     fn replace_folded(
         &mut self,
         answer: &FoldedAnswer,
-        pile: &mut Pile,
+        pending: &mut PendingLog,
         tree: &mut Tree,
         io: &mut Io,
     ) {
         self.leave_behind(self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)));
         let mut totals = match self.is_publishing() {
             // It may have published a body that the mate has not counted.
-            true => self.totals_at(&answer.marks, pile, &mut tree.cells, io),
+            true => self.totals_at(&answer.marks, pending, &mut tree.cells, io),
             false => self.folded_totals(),
         };
         for (writer, span) in answer.marks.iter() {
@@ -300,7 +301,7 @@ impl Book {
         self.checkpoint(&mut tree.cells, io.disk);
         // If a writer was cloned, the mate may have counted less than this keeper has shown.
         tree.save(io.disk);
-        self.recount(pile, tree, io.disk);
+        self.recount(pending, tree, io.disk);
     }
 
     /// The folded spans that a mate's answer does not cover.

@@ -3,7 +3,8 @@
 //! A layout does not show that a ledger's keepers have all of it. A pact may have left one of them
 //! behind during the vote, or this edge may have been given up for dead. So it sends them its
 //! marks, a page at a time, and asks whether they have counted that far. One that has not gets
-//! the rest from its mates, from this edge's [reserve](super::reserve), or by adopting the book.
+//! the rest from its mates, from this edge's [retained log](super::retained_log), or by adopting
+//! the book.
 //!
 //! Invariant: a book leaves the disk only after two keepers have said so, or the only one.
 //! Cost: the marks once to each keeper, and for as long as a keeper lacks some, that page and the book again.
@@ -48,7 +49,7 @@ pub(in crate::edge::ledger) struct Check {
 
 /// What a former keeper and a keeper say to each other.
 #[derive(Debug, Serialize, Deserialize)]
-pub(in crate::edge) enum MarksWord {
+pub(in crate::edge) enum MarksMessage {
     /// "Have you counted each of these runs?"
     Ask { nonce: u64, marks: Vec<(WriterId, Run)> },
     /// "I have."
@@ -72,14 +73,15 @@ impl Check {
 }
 
 impl Ledgers {
-    /// Stops counting in `book`. This edge carries its reserve from now on, like its other batches.
+    /// Stops counting in `book`. This edge carries its retained log from now on, like its other
+    /// batches.
     pub(super) fn give_up(&mut self, mut book: Book, tree: &mut Tree, io: &mut Io) {
         io.note("ledgers_given_up");
         let ledger = book.id;
         book.checkpoint(&mut tree.cells, io.disk);
-        for batch in book.take_reserve(io.disk) {
+        for batch in book.take_retained(io.disk) {
             if !self.holds(batch.id) {
-                self.pile.insert(&batch, Runs::default(), None, io.disk);
+                self.pending.insert(&batch, Runs::default(), None, io.disk);
             }
         }
         self.withhold_former(ledger, tree, io.disk);
@@ -105,7 +107,7 @@ impl Ledgers {
                     check.ask_at = io.now + RETRY_MS;
                     let page = marks.iter().skip(check.reached).take(PAGE_MARKS);
                     let marks = page.map(|(writer, span)| (writer, span.run())).collect();
-                    let ask = MarksWord::Ask { nonce: check.nonce, marks };
+                    let ask = MarksMessage::Ask { nonce: check.nonce, marks };
                     io.send(keeper, Message::Marks(ledger, ask));
                 }
             }
@@ -118,11 +120,11 @@ impl Ledgers {
         }
     }
 
-    pub fn on_marks_word(
+    pub fn on_marks_message(
         &mut self,
         from: EdgeId,
         ledger: LedgerId,
-        word: MarksWord,
+        message: MarksMessage,
         tree: &mut Tree,
         io: &mut Io,
     ) {
@@ -130,24 +132,24 @@ impl Ledgers {
         let kept = self.books.get_mut(&ledger).filter(|_| !is_unfounded);
         let given_up = self.given_up.get_mut(&ledger);
         let checked = given_up.and_then(|it| Some((&it.book, it.checks.get_mut(&from)?)));
-        match (word, kept, checked) {
-            (MarksWord::Ask { nonce, marks }, Some(book), _) => {
+        match (message, kept, checked) {
+            (MarksMessage::Ask { nonce, marks }, Some(book), _) => {
                 if marks.iter().all(|&(writer, run)| book.has_counted(writer, run)) {
-                    io.send(from, Message::Marks(ledger, MarksWord::Reached { nonce }));
+                    io.send(from, Message::Marks(ledger, MarksMessage::Reached { nonce }));
                 } else if book.may_adopt_given_up() {
-                    io.send(from, Message::Marks(ledger, MarksWord::Want(book.ask())));
+                    io.send(from, Message::Marks(ledger, MarksMessage::Want(book.ask())));
                 }
             }
-            (MarksWord::Reached { nonce }, _, Some((_, check))) if check.nonce == nonce => {
+            (MarksMessage::Reached { nonce }, _, Some((_, check))) if check.nonce == nonce => {
                 *check = Check::new(check.reached + PAGE_MARKS, io);
             }
-            (MarksWord::Want(ask), _, Some((book, check))) if check.send_at <= io.now => {
+            (MarksMessage::Want(ask), _, Some((book, check))) if check.send_at <= io.now => {
                 check.send_at = io.now + RESEND_MS;
-                let answer = book.answer(from, &ask, &self.pile, &mut tree.cells, io);
-                io.send(from, Message::Marks(ledger, MarksWord::Folded(answer.into())));
+                let answer = book.answer(from, &ask, &self.pending, &mut tree.cells, io);
+                io.send(from, Message::Marks(ledger, MarksMessage::Folded(answer.into())));
             }
-            (MarksWord::Folded(answer), Some(book), _) => {
-                book.adopt_given_up(&answer, &mut self.pile, tree, io);
+            (MarksMessage::Folded(answer), Some(book), _) => {
+                book.adopt_given_up(&answer, &mut self.pending, tree, io);
                 self.fold_all(ledger, tree, io);
             }
             _ => {}

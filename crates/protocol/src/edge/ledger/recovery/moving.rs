@@ -1,4 +1,4 @@
-//! What a new layout means for the books and the pile.
+//! What a new layout means for the books and the pending log.
 //!
 //! A new keeper is like one whose disk was wiped: it awaits every mate, and adopts what they have
 //! folded. A mate answers it only under the new layout, and from then on folds nothing without its
@@ -15,7 +15,7 @@ use crate::{
     batch::BatchId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book, loss::past::Past, replication::courier::Errand},
+        ledger::{Ledgers, book::Book, loss::past::Past, replication::retry_queue::RetryKind},
         tree::Tree,
     },
 };
@@ -51,7 +51,7 @@ impl Ledgers {
             }
             self.take_on(book, Past::Inherited, tree, io);
         }
-        self.couriers.clear();
+        self.retry_queues.clear();
         self.offers.clear();
         self.expose_kept(io);
         // The tree still has what the books that are gone had counted.
@@ -62,7 +62,7 @@ impl Ledgers {
     /// Says whether saved is safe from now on, and asks about every batch afresh.
     pub fn set_alone(&mut self, is_alone: bool, tree: &mut Tree, io: &mut Io) {
         self.is_alone = is_alone;
-        for id in Vec::from_iter(self.pile.ids()) {
+        for id in Vec::from_iter(self.pending.ids()) {
             if is_alone {
                 self.note_copy(id, tree, io.disk);
             }
@@ -74,7 +74,7 @@ impl Ledgers {
         self.layout.keepers(ledger).iter().copied().filter(|&edge| edge != self.me).collect()
     }
 
-    /// Opens a new book, which counts the pile afresh and awaits its mates.
+    /// Opens a new book, which counts the pending log afresh and awaits its mates.
     pub(in crate::edge::ledger) fn take_on(
         &mut self,
         mut book: Book,
@@ -86,7 +86,7 @@ impl Ledgers {
         let ledger = book.id;
         book.past = past;
         book.await_mates();
-        book.recount(&mut self.pile, tree, io.disk);
+        book.recount(&mut self.pending, tree, io.disk);
         book.checkpoint(&mut tree.cells, io.disk);
         self.books.insert(ledger, book);
     }
@@ -97,12 +97,12 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        let Some(held) = self.pile.get_mut(id) else { return };
+        let Some(held) = self.pending.get_mut(id) else { return };
         held.counted_by.clear();
         (held.asking, held.waits) = (None, 0);
         let Some(book) = self.books.get(&id.ledger) else { return self.carry(id, io.now, io) };
         for &mate in &book.mates {
-            self.couriers.entry(mate).or_default().plan(id, Errand::Ask, io.now);
+            self.retry_queues.entry(mate).or_default().plan(id, RetryKind::Ask, io.now);
         }
         self.fold(id, tree, io);
     }
@@ -130,7 +130,7 @@ impl Ledgers {
         id: BatchId,
         keeper: EdgeId,
     ) -> Option<EdgeId> {
-        let held = self.pile.get_mut(id).filter(|_| self.layout.is_retired(self.me))?;
+        let held = self.pending.get_mut(id).filter(|_| self.layout.is_retired(self.me))?;
         if !held.counted_by.contains(&keeper) {
             held.counted_by.push(keeper);
         }
@@ -144,11 +144,11 @@ impl Ledgers {
         let successor = LedgerId(self.layout.ledgers().len() as u16);
         let has_only_sealed = self.layout.ledgers().all(|ledger| self.is_sealed(ledger));
         let is_handed_over = |id: BatchId| {
-            let holders = self.pile.get(id).map_or(0, |held| held.counted_by.len());
+            let holders = self.pending.get(id).map_or(0, |held| held.counted_by.len());
             let is_for_successor = id.ledger == successor && has_only_sealed;
             holders >= self.layout.keepers(id.ledger).len().min(2) && !is_for_successor
         };
-        self.given_up.is_empty() && self.pile.ids().all(is_handed_over)
+        self.given_up.is_empty() && self.pending.ids().all(is_handed_over)
     }
 }
 

@@ -52,7 +52,7 @@ pub(in crate::edge::ledger) enum Pledge {
 
 /// What mates say about a pact. Each is repeated until it has had its effect.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(in crate::edge) enum Word {
+pub(in crate::edge) enum PactMessage {
     /// "I cannot reach the third keeper. Can you?"
     Wish,
     /// "Do not be bound to me."
@@ -67,12 +67,14 @@ pub(in crate::edge) enum Word {
 pub(in crate::edge::ledger) struct Talks {
     /// Pledges and partings count only if they echo this. It changes with the pact.
     pub ticket: u64,
-    /// The same for [`Word::Covered`]. It changes when a mate falls further behind.
+    /// The same for [`PactMessage::Covered`]. It changes when a mate falls further behind.
     pub behind_ticket: u64,
     /// The ticket of each mate that has said that this keeper is behind.
     told: BTreeMap<EdgeId, u64>,
-    /// The mates that it has yet to cover, for that, for a search for [excesses](crate::edge::ledger::loss::excesses) or for a
-    /// [comparison](crate::edge::ledger::loss::comparison). It has lost nothing, so it is not in doubt.
+    /// The mates that it has yet to cover, for that, for a search for [orphaned
+    /// totals](crate::edge::ledger::loss::orphans) or for a
+    /// [comparison](crate::edge::ledger::loss::comparison). It has lost nothing, so it is not in
+    /// doubt.
     pub pursued: BTreeSet<EdgeId>,
     /// From when it wishes for a pact, if one mate stays silent.
     wish_at: Option<Millis>,
@@ -146,7 +148,7 @@ impl Book {
         if self.talks.pursued.remove(&mate)
             && let Some(&ticket) = self.talks.told.get(&mate)
         {
-            self.say(mate, Word::Covered(ticket), io);
+            self.say(mate, PactMessage::Covered(ticket), io);
         }
         let is_pledged = self.pact == Pact::Pledged(mate);
         match pledge {
@@ -216,42 +218,44 @@ impl Book {
         has_given_up || !was_folding && self.sole_witness().is_some()
     }
 
-    pub(in crate::edge::ledger) fn on_word(
+    pub(in crate::edge::ledger) fn on_pact_message(
         &mut self,
         mate: EdgeId,
-        word: Word,
+        message: PactMessage,
         cells: &mut Cells,
         io: &mut Io,
     ) {
         let before = (self.pact, self.behind.len());
-        match word {
-            Word::Wish if self.pact == Pact::None && self.wish(io) == Some(mate) => {
+        match message {
+            PactMessage::Wish if self.pact == Pact::None && self.wish(io) == Some(mate) => {
                 self.set_pact(Pact::Pledged(mate));
-                self.say(mate, Word::Wish, io);
+                self.say(mate, PactMessage::Wish, io);
             }
-            Word::Parting(ticket) => {
+            PactMessage::Parting(ticket) => {
                 match self.pact {
                     Pact::Ending(it) if it == mate => {}
                     pact if pact.partner() == Some(mate) => self.set_pact(Pact::Ending(mate)),
                     _ => self.void_pledges(),
                 }
-                self.say(mate, Word::Parted(ticket), io);
+                self.say(mate, PactMessage::Parted(ticket), io);
             }
-            Word::Parted(ticket)
+            PactMessage::Parted(ticket)
                 if self.pact == Pact::Ending(mate) && ticket == self.talks.ticket =>
             {
                 self.set_pact(Pact::None);
             }
-            Word::YouAreBehind(ticket) if self.talks.told.insert(mate, ticket) != Some(ticket) => {
+            PactMessage::YouAreBehind(ticket)
+                if self.talks.told.insert(mate, ticket) != Some(ticket) =>
+            {
                 io.note("keepers_left_behind");
                 self.talks.pursued.insert(mate);
                 self.closing.remove(&mate);
                 self.void_answers();
             }
-            Word::YouAreBehind(ticket) if !self.talks.pursued.contains(&mate) => {
-                self.say(mate, Word::Covered(ticket), io);
+            PactMessage::YouAreBehind(ticket) if !self.talks.pursued.contains(&mate) => {
+                self.say(mate, PactMessage::Covered(ticket), io);
             }
-            Word::Covered(ticket) if ticket == self.talks.behind_ticket => {
+            PactMessage::Covered(ticket) if ticket == self.talks.behind_ticket => {
                 self.behind.remove(&mate);
             }
             _ => {}
@@ -275,14 +279,15 @@ impl Book {
     fn speak(&mut self, wish: Option<EdgeId>, io: &mut Io) {
         let wish = wish.filter(|_| self.talks.wish_at.is_some_and(|at| at <= io.now));
         let about_pact = match self.pact {
-            Pact::None | Pact::Pledged(_) => wish.map(|mate| (mate, Word::Wish)),
+            Pact::None | Pact::Pledged(_) => wish.map(|mate| (mate, PactMessage::Wish)),
             Pact::Bound(_) => None,
-            Pact::Ending(partner) => Some((partner, Word::Parting(self.talks.ticket))),
+            Pact::Ending(partner) => Some((partner, PactMessage::Parting(self.talks.ticket))),
         };
         let behind = self.behind.iter().filter(|&&mate| io.links.is_alive(mate, io.now));
-        let behind = behind.map(|&mate| (mate, Word::YouAreBehind(self.talks.behind_ticket)));
-        for (mate, word) in Vec::from_iter(about_pact.into_iter().chain(behind)) {
-            self.say(mate, word, io);
+        let behind =
+            behind.map(|&mate| (mate, PactMessage::YouAreBehind(self.talks.behind_ticket)));
+        for (mate, message) in Vec::from_iter(about_pact.into_iter().chain(behind)) {
+            self.say(mate, message, io);
             self.talks.speak_at = io.now + RETRY_MS;
         }
     }
@@ -294,7 +299,7 @@ impl Book {
         self.talks.speak_at = 0;
     }
 
-    fn say(&self, mate: EdgeId, word: Word, io: &mut Io) {
-        io.send(mate, Message::Pact(self.id, word));
+    fn say(&self, mate: EdgeId, message: PactMessage, io: &mut Io) {
+        io.send(mate, Message::Pact(self.id, message));
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     batch::BatchId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book, book::pile::Pile, loss::past::Past},
+        ledger::{Ledgers, book::Book, book::pending_log::PendingLog, loss::past::Past},
     },
     storage::{Space, require},
     stored,
@@ -68,7 +68,7 @@ impl Ledgers {
     /// Whether this edge still holds an overlaid batch, or the layout lacks the ledger of one.
     pub fn awaits_overlaid(&mut self) -> bool {
         while let Some((&(ledger, writer), &last)) = self.overlaid.first_key_value() {
-            let first = self.pile.of_writer(ledger, writer).next();
+            let first = self.pending.of_writer(ledger, writer).next();
             if !self.exists(ledger) || first.is_some_and(|(id, _)| id.after < last) {
                 return true;
             }
@@ -106,15 +106,15 @@ impl Ledgers {
         is_changed_by: impl Fn(&Cell, u64) -> bool,
         disk: &mut dyn Storage,
     ) -> bool {
-        if self.pile.of_writer(ledger, writer).nth(WEIGHED_MAX).is_some() {
+        if self.pending.of_writer(ledger, writer).nth(WEIGHED_MAX).is_some() {
             return true;
         }
         let (mut sums, mut summed_up_to) = (BTreeMap::<Cell, u64>::new(), 0_u64);
-        for (id, _) in self.pile.of_writer(ledger, writer) {
+        for (id, _) in self.pending.of_writer(ledger, writer) {
             // A device that has lost a reply sends a longer batch over the same updates.
             let first = summed_up_to.saturating_sub(id.after) as usize;
             summed_up_to = summed_up_to.max(id.last);
-            let Some((_, updates)) = Pile::load_updates(id, disk) else { continue };
+            let Some((_, updates)) = PendingLog::load_updates(id, disk) else { continue };
             let mut amounts = vec![0_u64; updates.cells().len()];
             updates.each(first.min(updates.len())..updates.len(), |at, amount| {
                 amounts[at] = amounts[at].saturating_add(amount);

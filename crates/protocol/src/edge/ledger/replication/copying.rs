@@ -12,7 +12,7 @@ use crate::{
     cell::mix,
     edge::{
         Io,
-        ledger::{Ledgers, Offered, book::pile::Pile},
+        ledger::{Ledgers, Offered, book::pending_log::PendingLog},
         links::Written,
         tuning::{DETOUR_MS, RETRY_MS},
     },
@@ -32,7 +32,7 @@ pub(in crate::edge::ledger) struct Recopy {
 impl Ledgers {
     /// Has these batches copied again, unless some edge soon confirms them.
     pub fn recopy(&mut self, ids: Vec<BatchId>, now: Millis) {
-        let copied = ids.into_iter().filter(|&id| !self.pile.is_lone(id));
+        let copied = ids.into_iter().filter(|&id| !self.pending.is_lone(id));
         self.recopies.extend(copied.map(|id| Recopy { id, try_at: now + RETRY_MS, tries: 0 }));
     }
 
@@ -60,7 +60,7 @@ impl Ledgers {
         let has_copy = |id, counts: &dyn Fn(EdgeId) -> bool| {
             io.links.confirmations.any(Written::Batch(id), counts)
         };
-        let kept = self.books.keys().flat_map(|&ledger| self.pile.of_ledger(ledger));
+        let kept = self.books.keys().flat_map(|&ledger| self.pending.of_ledger(ledger));
         let confirmed = kept.filter(|&id| has_copy(id, &|_| true));
         // Others have had their confirmations forgotten, when this edge or a peer started again.
         let forgotten = self.recopies.iter().map(|it| it.id);
@@ -69,14 +69,14 @@ impl Ledgers {
     }
 
     pub fn is_lone(&self, id: BatchId) -> bool {
-        self.pile.is_lone(id)
+        self.pending.is_lone(id)
     }
 
     /// Gets a second copy onto any edge at all, when no keeper is taking a ledger's batches.
     pub(super) fn find_stand_ins(&mut self, io: &mut Io) {
-        for (id, tries) in self.pile.pressing(STAND_IN_BATCHES, io.now) {
+        for (id, tries) in self.pending.pressing(STAND_IN_BATCHES, io.now) {
             if self.offer_outsider(id, tries, io) {
-                self.pile.note_stand_in_tried(id, io.now + DETOUR_MS);
+                self.pending.note_stand_in_tried(id, io.now + DETOUR_MS);
             }
         }
         let mut turns = 0;
@@ -117,7 +117,7 @@ impl Ledgers {
         if edges.is_empty() {
             return false;
         }
-        let Some(batch) = Pile::load(id, io.disk) else { return false };
+        let Some(batch) = PendingLog::load(id, io.disk) else { return false };
         io.note("batches_sent_to_stand_in");
         // All edges rank them alike, so a ledger's batches meet at one.
         edges.sort_by_key(|edge| mix(id.ledger.0.into(), edge.0.into()));

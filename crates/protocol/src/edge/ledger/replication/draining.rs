@@ -11,8 +11,8 @@ use crate::{
 impl Ledgers {
     /// Has [`Self::is_drained`] wait for the batches that are held now.
     pub fn begin_drain(&mut self, io: &Io) {
-        self.undrained = self.pile.ids().collect();
-        for id in Vec::from_iter(self.pile.ids().filter(|id| !self.keeps(id.ledger))) {
+        self.undrained = self.pending.ids().collect();
+        for id in Vec::from_iter(self.pending.ids().filter(|id| !self.keeps(id.ledger))) {
             self.carry(id, io.now, io);
         }
     }
@@ -26,7 +26,7 @@ impl Ledgers {
     }
 
     fn is_under_way(&self, id: BatchId) -> bool {
-        self.pile.get(id).is_some_and(|_| match self.books.get(&id.ledger) {
+        self.pending.get(id).is_some_and(|_| match self.books.get(&id.ledger) {
             // A muted book has not published the batch, and a device must not be told that it is lost.
             Some(book) => !book.is_destroyed() || book.is_muted,
             None => self.exists(id.ledger),

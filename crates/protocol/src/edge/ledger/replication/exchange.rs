@@ -5,13 +5,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::courier::Errand;
+use super::retry_queue::RetryKind;
 use crate::{
     EdgeId, LedgerId, Millis, Run, Standing, Storage,
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{Ledgers, SETTLE_MS, book::Book, book::pile::Pile, loss::twins::Admissions},
+        ledger::{
+            Ledgers, SETTLE_MS, book::Book, book::pending_log::PendingLog, loss::twins::Admissions,
+        },
         links::Session,
         message::Message,
         tree::{Entries, Tree},
@@ -216,10 +218,10 @@ impl Ledgers {
                     true => self.destroyed.insert(id.ledger),
                     false => self.destroyed.remove(&id.ledger),
                 };
-                self.on_keepers_word(from, &holding, io);
+                self.on_keepers_holding(from, &holding, io);
             } else if session == io.links.session(from) {
                 self.compare_marks(id, standing.applied, tree, io);
-                self.on_mates_word(from, &holding, tree, io);
+                self.on_mates_holding(from, &holding, tree, io);
             } else {
                 io.note("answers_outdated");
             }
@@ -232,11 +234,11 @@ impl Ledgers {
         tree: &mut Tree,
         disk: &mut dyn Storage,
     ) {
-        self.pile.note_copy(id);
+        self.pending.note_copy(id);
         self.release(id, tree, disk);
     }
 
-    fn on_keepers_word(&mut self, keeper: EdgeId, holding: &Holding, io: &mut Io) {
+    fn on_keepers_holding(&mut self, keeper: EdgeId, holding: &Holding, io: &mut Io) {
         let &Holding { id, on_disk, folded, .. } = holding;
         if on_disk {
             self.undrained.remove(&id);
@@ -244,22 +246,22 @@ impl Ledgers {
         // A retired edge asks every keeper, even about a folded batch: it may have been this keeper's
         // partner in a pact, and so have the only other copy.
         if on_disk && let Some(next) = self.hand_over(id, keeper) {
-            self.ask_keeper(id, next, Errand::Ask, io.now);
+            self.ask_keeper(id, next, RetryKind::Ask, io.now);
         } else if !folded.covers(id.run()) {
-            if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
-                self.ask_keeper(id, keeper, errand, io.now + 2 * pause_ms);
+            if let Some((retry, pause_ms)) = self.next_retry(id, on_disk) {
+                self.ask_keeper(id, keeper, retry, io.now + 2 * pause_ms);
             }
         } else {
             self.end_wait(id, &self.mates_in(id.ledger), io.now);
-            if let Some(held) = self.pile.remove(id) {
+            if let Some(held) = self.pending.remove(id) {
                 self.cancel(id, held.asking);
                 self.note_durable(id);
-                Pile::erase(id, io.disk);
+                PendingLog::erase(id, io.disk);
             }
         }
     }
 
-    fn on_mates_word(&mut self, mate: EdgeId, holding: &Holding, tree: &mut Tree, io: &mut Io) {
+    fn on_mates_holding(&mut self, mate: EdgeId, holding: &Holding, tree: &mut Tree, io: &mut Io) {
         let &Holding { id, on_disk, folded, is_evidence, .. } = holding;
         let Some(book) = self.books.get_mut(&id.ledger).filter(|b| b.mates.contains(&mate)) else {
             return;
@@ -272,10 +274,10 @@ impl Ledgers {
         }
         let is_agreed = self.merge_admissions((mate, id), (&holding.admissions, folded), tree, io);
         if !(is_evidence && is_agreed) {
-            if let Some((errand, pause_ms)) = self.next_errand(id, on_disk) {
-                self.couriers.entry(mate).or_default().plan(id, errand, io.now + pause_ms);
+            if let Some((retry, pause_ms)) = self.next_retry(id, on_disk) {
+                self.retry_queues.entry(mate).or_default().plan(id, retry, io.now + pause_ms);
             }
-        } else if let Some(held) = self.pile.get_mut(id) {
+        } else if let Some(held) = self.pending.get_mut(id) {
             if !held.counted_by.contains(&mate) {
                 held.counted_by.push(mate);
                 self.end_wait(id, &[mate], io.now);
@@ -286,23 +288,28 @@ impl Ledgers {
     }
 
     /// What follows an answer that does not settle a batch, and after how long.
-    fn next_errand(&mut self, id: BatchId, is_on_their_disk: bool) -> Option<(Errand, u64)> {
-        let is_first = self.pile.of_ledger(id.ledger).next() == Some(id);
-        let held = self.pile.get_mut(id)?;
+    fn next_retry(&mut self, id: BatchId, is_on_their_disk: bool) -> Option<(RetryKind, u64)> {
+        let is_first = self.pending.of_ledger(id.ledger).next() == Some(id);
+        let held = self.pending.get_mut(id)?;
         if !is_on_their_disk {
-            return Some((Errand::Deliver, 0));
+            return Some((RetryKind::Deliver, 0));
         }
         held.waits = (held.waits + 1).min(WAITS_MAX);
         // One batch of each ledger does not back off as far, and finds out when the wait is over.
         held.is_probe = is_first && held.waits > PROBE_WAITS_MAX;
-        Some((Errand::Ask, SETTLE_MS << if held.is_probe { PROBE_WAITS_MAX } else { held.waits }))
+        Some((
+            RetryKind::Ask,
+            SETTLE_MS << if held.is_probe { PROBE_WAITS_MAX } else { held.waits },
+        ))
     }
 
     /// If the batch that an answer has settled was the probe, asks `peers` about all the rest now.
     fn end_wait(&mut self, id: BatchId, peers: &[EdgeId], now: Millis) {
-        if self.pile.get(id).is_some_and(|held| held.is_probe) {
+        if self.pending.get(id).is_some_and(|held| held.is_probe) {
             for &peer in peers {
-                self.couriers.entry(peer).and_modify(|courier| courier.hasten(id.ledger, now));
+                self.retry_queues
+                    .entry(peer)
+                    .and_modify(|retry_queue| retry_queue.make_due(id.ledger, now));
             }
         }
     }
@@ -312,7 +319,7 @@ impl Ledgers {
         self.close_books(catching_up, tree, io);
         self.check_given_up(io);
         self.retry_overdue(io);
-        self.run_errands(io);
+        self.run_retries(io);
         self.find_stand_ins(io);
         self.find_third_disks(io);
         for (to, offers) in std::mem::take(&mut self.offers) {
@@ -339,50 +346,50 @@ impl Ledgers {
     }
 
     fn retry_overdue(&mut self, io: &mut Io) {
-        self.couriers.retain(|_, courier| !courier.is_idle());
+        self.retry_queues.retain(|_, retry_queue| !retry_queue.is_idle());
         let overdue = self
-            .couriers
+            .retry_queues
             .iter()
             .flat_map(|(&to, c)| c.overdue(to, io.links, io.now).map(move |id| (to, id)));
         for (peer, id) in Vec::from_iter(overdue) {
             io.note("batches_retried");
             io.links.suspect(peer, io.now);
             if self.keeps(id.ledger) {
-                self.couriers.entry(peer).or_default().plan(id, Errand::Ask, io.now);
+                self.retry_queues.entry(peer).or_default().plan(id, RetryKind::Ask, io.now);
             } else {
                 let keepers = self.layout.keepers(id.ledger);
                 let next = keepers.iter().skip_while(|&&keeper| keeper != peer).nth(1);
-                self.ask_keeper(id, *next.unwrap_or(&keepers[0]), Errand::Ask, io.now);
+                self.ask_keeper(id, *next.unwrap_or(&keepers[0]), RetryKind::Ask, io.now);
             }
         }
     }
 
-    fn run_errands(&mut self, io: &mut Io) {
-        let mut couriers = std::mem::take(&mut self.couriers);
-        for (&peer, courier) in &mut couriers {
+    fn run_retries(&mut self, io: &mut Io) {
+        let mut retry_queues = std::mem::take(&mut self.retry_queues);
+        for (&peer, retry_queue) in &mut retry_queues {
             // A silent mate is still asked, a window at a time: the same edge may keep another
             // ledger, for which this one carries batches that must move on to the next keeper.
             let mut room_bytes = io.links.room_bytes(peer, io.now);
             if room_bytes == 0 && io.links.is_stalled(peer, io.now) {
                 // What is on its way may be lost. One question finds out, and the rest count as lost.
-                let first = courier.next(io.now).map(|(id, _)| Offered::Id(id));
+                let first = retry_queue.next(io.now).map(|(id, _)| Offered::Id(id));
                 self.offers.entry(peer).or_default().extend(first);
-                while let Some((id, _)) = courier.next(io.now) {
-                    courier.note_sent(id, 0, io.now);
+                while let Some((id, _)) = retry_queue.next(io.now) {
+                    retry_queue.note_sent(id, 0, io.now);
                 }
             }
             while room_bytes > 0
-                && let Some((id, errand)) = courier.next(io.now)
+                && let Some((id, retry)) = retry_queue.next(io.now)
             {
-                // It may have been folded since the errand was planned.
-                let is_delivered = errand == Errand::Deliver && self.pile.get(id).is_some();
-                let batch = is_delivered.then(|| Pile::load(id, io.disk)).flatten();
+                // It may have been folded since the retry was planned.
+                let is_delivered = retry == RetryKind::Deliver && self.pending.get(id).is_some();
+                let batch = is_delivered.then(|| PendingLog::load(id, io.disk)).flatten();
                 let offer = batch.map_or(Offered::Id(id), |batch| self.offer_to(peer, batch));
-                courier.note_sent(id, offer.bytes(), io.now);
+                retry_queue.note_sent(id, offer.bytes(), io.now);
                 room_bytes = room_bytes.saturating_sub(offer.bytes());
                 self.offers.entry(peer).or_default().push(offer);
             }
         }
-        self.couriers = couriers;
+        self.retry_queues = retry_queues;
     }
 }

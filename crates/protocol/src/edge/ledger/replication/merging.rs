@@ -1,8 +1,9 @@
 //! Keeping a backlog that no other edge takes in few batches.
 //!
-//! Each batch in the pile costs about 1 KB of memory. A cut-off edge would gain one with each add over
-//! HTTP, and one with each sync of a device, which sends all that is not safe again. So a writer's lone
-//! batches are replaced by one that has all their updates. Keepers count each stamp once, however it comes.
+//! Each batch in the pending log costs about 1 KB of memory. A cut-off edge would gain one with
+//! each add over HTTP, and one with each sync of a device, which sends all that is not safe again.
+//! So a writer's lone batches are replaced by one that has all their updates. Keepers count each
+//! stamp once, however it comes.
 //!
 //! Invariant: the merged batch has exactly the updates and the writes of its parts, and whatever waited
 //! for one of those waits for it.
@@ -19,7 +20,7 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{Ledgers, book::pile::Pile},
+        ledger::{Ledgers, book::pending_log::PendingLog},
         tree::Tree,
     },
 };
@@ -64,7 +65,7 @@ struct Group {
 
 impl Group {
     fn load(id: BatchId, disk: &mut dyn Storage) -> Option<Self> {
-        let (batch, updates) = Pile::load_updates(id, disk).filter(|it| !it.0.is_note())?;
+        let (batch, updates) = PendingLog::load_updates(id, disk).filter(|it| !it.0.is_note())?;
         Some(Self {
             parts: vec![id],
             base: batch.base(),
@@ -112,7 +113,7 @@ impl Group {
     fn to_batch(&self, disk: &mut dyn Storage) -> Option<Batch> {
         let is_all = |id: &&BatchId| (id.after, id.last) == (self.base.seq, self.end.seq);
         if let Some(&id) = self.parts.iter().find(is_all) {
-            return Pile::load(id, disk);
+            return PendingLog::load(id, disk);
         }
         let BatchId { ledger, writer, .. } = self.parts[0];
         let updates = Updates::pack(&self.updates).in_writes(&self.continued);
@@ -160,7 +161,7 @@ impl Ledgers {
         let Merging { places, repeats_from, unanswered_rounds } = &mut self.merging;
         let (from, to) = (places[0], places[1]);
         places.rotate_left(1);
-        places[WAITING_ROUNDS] = self.pile.taken();
+        places[WAITING_ROUNDS] = self.pending.taken();
         *unanswered_rounds = unanswered_rounds.saturating_add(1);
         if *unanswered_rounds > UNANSWERED_ROUNDS {
             let from = std::mem::replace(repeats_from, to);
@@ -179,7 +180,7 @@ impl Ledgers {
 
     /// A seal judges each batch as it comes, and may put one part in doubt and not another.
     fn writers_between(&self, places: Range<u64>) -> BTreeSet<(LedgerId, WriterId)> {
-        let open = self.pile.lone_between(places).filter(|id| !self.is_sealed(id.ledger));
+        let open = self.pending.lone_between(places).filter(|id| !self.is_sealed(id.ledger));
         open.map(|id| (id.ledger, id.writer)).collect()
     }
 
@@ -187,11 +188,11 @@ impl Ledgers {
     fn mergeable(&self, (ledger, writer): (LedgerId, WriterId), to: u64) -> Vec<BatchId> {
         let book = self.books.get(&ledger);
         let is_due = |&id: &BatchId| {
-            self.pile.is_lone_before(id, to)
+            self.pending.is_lone_before(id, to)
                 && !self.former.has(id)
                 && book.is_none_or(|book| !book.withheld.has_unshown(id))
         };
-        self.pile.of_writer(ledger, writer).map(|(id, _)| id).filter(is_due).collect()
+        self.pending.of_writer(ledger, writer).map(|(id, _)| id).filter(is_due).collect()
     }
 
     fn merge(&mut self, ids: Vec<BatchId>, tree: &mut Tree, io: &mut Io) {
@@ -222,14 +223,14 @@ impl Ledgers {
         }
         io.note("batches_merged");
         self.expose_merged(parts, id, tree, io);
-        self.pile.replace(parts, &batch, io.disk);
+        self.pending.replace(parts, &batch, io.disk);
         if let Some(book) = self.books.get_mut(&id.ledger) {
             book.note_merged(parts, id);
         }
         let mut is_undrained = false;
         for &part in parts {
             is_undrained |= self.undrained.remove(&part);
-            self.couriers.values_mut().for_each(|courier| courier.cancel(part));
+            self.retry_queues.values_mut().for_each(|retry_queue| retry_queue.cancel(part));
         }
         self.undrained.extend(is_undrained.then_some(id));
         self.ask_afresh(id, tree, io);

@@ -2,7 +2,7 @@
 
 pub(super) mod carried;
 pub(super) mod copying;
-pub(super) mod courier;
 pub(super) mod draining;
 pub(super) mod exchange;
 pub(super) mod merging;
+pub(super) mod retry_queue;

@@ -24,7 +24,7 @@ use crate::{
         Io,
         ledger::{
             Ledgers, Offered,
-            book::pile::{Held, Pile},
+            book::pending_log::{Held, PendingLog},
             book::slice::Slice,
         },
         links::{Clearance, Links, Written},
@@ -98,7 +98,7 @@ impl Ledgers {
     /// After a start, nothing is known of other disks.
     pub(in crate::edge::ledger) fn open_barrier(&mut self, io: &mut Io) {
         self.barrier.is_marked = io.disk.get(&mark_key()).is_some();
-        for id in Vec::from_iter(self.pile.ids()) {
+        for id in Vec::from_iter(self.pending.ids()) {
             if self.barrier.is_marked || self.shows(id) || self.has_edits(id) {
                 self.expose(id, io.now + DETOUR_MS, io);
             }
@@ -142,7 +142,7 @@ impl Ledgers {
     }
 
     fn has_edits(&self, id: BatchId) -> bool {
-        self.pile.get(id).is_some_and(|held| held.has_edits)
+        self.pending.get(id).is_some_and(|held| held.has_edits)
     }
 
     /// Sends a message with edits. It waits as totals do, if one of them may belong to an exposed batch.
@@ -169,7 +169,7 @@ impl Ledgers {
         }
         self.mark_carried(true, io.disk);
         let carried = self.barrier.carried_since.replace(Vec::new());
-        let all = || self.pile.ids().filter(|id| !self.keeps(id.ledger)).collect();
+        let all = || self.pending.ids().filter(|id| !self.keeps(id.ledger)).collect();
         for id in carried.unwrap_or_else(all) {
             self.expose(id, io.now, io);
         }
@@ -179,7 +179,7 @@ impl Ledgers {
     /// Has each batch of this edge's ledgers copied again, unless it still has its copies.
     pub(in crate::edge::ledger) fn expose_kept(&mut self, io: &Io) {
         self.barrier.sums = Sums::default();
-        for id in Vec::from_iter(self.books.keys().flat_map(|&it| self.pile.of_ledger(it))) {
+        for id in Vec::from_iter(self.books.keys().flat_map(|&it| self.pending.of_ledger(it))) {
             self.expose(id, io.now + DETOUR_MS, io);
         }
     }
@@ -316,7 +316,7 @@ impl Ledgers {
                 (Vec::new(), if is_overdue { piece_bytes } else { 0 });
             let before = exposed.range((*first_lacked).min(place)..place).map(|(_, it)| it.id);
             for id in before.filter(|&id| is_lacked(id)) {
-                match self.pile.get(id).map(Held::body_bytes) {
+                match self.pending.get(id).map(Held::body_bytes) {
                     Some(bytes) if bytes + size_of::<Batch>() <= room_bytes => {
                         room_bytes -= bytes + size_of::<Batch>();
                         enclosed.push(id);
@@ -325,7 +325,7 @@ impl Ledgers {
                     None => {}
                 }
             }
-            let enclosed = enclosed.into_iter().filter_map(|id| Pile::load(id, io.disk));
+            let enclosed = enclosed.into_iter().filter_map(|id| PendingLog::load(id, io.disk));
             Clearance::RestingOnReceiver(enclosed.collect())
         });
     }
@@ -359,7 +359,7 @@ impl Ledgers {
             let is_left_to_mates =
                 io.now < patient_until && holders.len() + expected.count() >= COPIES;
             // A lone batch is on its way to a second disk already.
-            if try_at <= io.now && !is_left_to_mates && !self.pile.is_lone(id) {
+            if try_at <= io.now && !is_left_to_mates && !self.pending.is_lone(id) {
                 let mut edges = waiting.clone();
                 edges.extend(io.links.alive(io.now));
                 edges.retain(|it| !holders.contains(it) && !mates.contains(it));
@@ -411,7 +411,8 @@ impl Ledgers {
         }
         for (_, &Exposed { id, .. }) in exposed.range(sums.up_to..) {
             let book = self.books.get(&id.ledger);
-            let counted = self.pile.get(id).filter(|_| book.is_some()).map(|it| it.counted.clone());
+            let counted =
+                self.pending.get(id).filter(|_| book.is_some()).map(|it| it.counted.clone());
             let runs = counted.unwrap_or_else(|| id.run().into());
             let seal = book.and_then(|it| it.seal.as_deref());
             if (book.is_some() || *is_marked)

@@ -17,7 +17,7 @@ use crate::{
     edge::{
         ledger::{
             Ledgers,
-            book::pile::{key_in, parse_key},
+            book::pending_log::{key_in, parse_key},
             book::slice::Slice,
             loss::past::Past,
             loss::sealing::Seal,
@@ -215,7 +215,7 @@ impl Ledgers {
     pub fn save_copies(&mut self, disk: &mut dyn Storage) {
         let awaits_erasure =
             |id: BatchId| self.books.get(&id.ledger).is_some_and(|book| book.awaits_erasure(id));
-        self.pile.save_copies(awaits_erasure, disk);
+        self.pending.save_copies(awaits_erasure, disk);
     }
 
     /// Lets devices have a batch's updates, if it is now safe.
@@ -225,7 +225,7 @@ impl Ledgers {
         tree: &mut Tree,
         disk: &mut dyn Storage,
     ) {
-        if self.pile.is_lone(id) {
+        if self.pending.is_lone(id) {
             return;
         }
         let mut load = |runs: &Runs, seal: Option<&Seal>, disk: &mut dyn Storage| {
@@ -258,7 +258,7 @@ impl Ledgers {
         tree: &mut Tree,
         disk: &mut dyn Storage,
     ) {
-        for id in self.pile.of_ledger(ledger).filter(|&id| self.pile.is_lone(id)) {
+        for id in self.pending.of_ledger(ledger).filter(|&id| self.pending.is_lone(id)) {
             disk.put(&key_in(Space::Withheld, id), &[]);
         }
         self.load_former(tree, disk);
@@ -271,7 +271,7 @@ impl Ledgers {
         disk.scan(&Space::Withheld.key(&[]), &mut |key, _| ids.extend(parse_key(key)));
         self.former = Withheld::default();
         for &id in &ids {
-            if self.pile.get(id).is_none() {
+            if self.pending.get(id).is_none() {
                 disk.delete(&key_in(Space::Withheld, id));
             } else if let Some(slice) =
                 Slice::load(id, &id.run().into(), None, &mut tree.cells, disk)

@@ -1,8 +1,9 @@
 //! An administrator's side of a change of the layout, without its network.
 //!
-//! Its shell repeats one round: give [`Steward::charter`] to each of [`Steward::audience`], and pass
-//! the answers to [`Steward::hear`]. What to do next follows from the charter and those answers
-//! alone, so a steward may stop at any moment, and a new one with the same goal carries on.
+//! Its shell repeats one round: give [`Coordinator::charter`] to each of [`Coordinator::audience`],
+//! and pass the answers to [`Coordinator::hear`]. What to do next follows from the charter and
+//! those answers alone, so a coordinator may stop at any moment, and a new one with the same goal
+//! carries on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,13 +11,13 @@ use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Charter, Election, Residence, Roster,
+    Charter, Election, MemberRecord, Roster,
     election::{Count, Motion, Vote},
 };
 use crate::{EdgeId, Layout, LayoutError, LedgerId, Stage, cell::mix};
 
 /// Takes a cluster to a [`Goal`].
-pub struct Steward {
+pub struct Coordinator {
     goal: Goal,
     charter: Charter,
     vote: Option<Vote>,
@@ -45,7 +46,7 @@ pub enum Goal {
 #[derive(Clone, Debug)]
 pub struct Newcomer {
     /// Where it will be.
-    pub residence: Residence,
+    pub member: MemberRecord,
     /// Its failure domain, or nothing.
     pub domain: String,
 }
@@ -56,7 +57,8 @@ pub struct Testimony {
     /// Its seat.
     pub edge: EdgeId,
     /// Changes whenever its disk comes into doubt.
-    pub lineage: u64,
+    #[serde(rename = "lineage")]
+    pub disk_incarnation: u64,
     /// Its charter now.
     pub charter: Charter,
     /// Whether it answers reads.
@@ -108,7 +110,7 @@ pub enum Progress {
 
 /// A goal that is refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum StewardError {
+pub enum CoordinatorError {
     /// It would be no layout.
     #[error(transparent)]
     Layout(#[from] LayoutError),
@@ -120,7 +122,7 @@ pub enum StewardError {
     LastCopy(EdgeId, LedgerId),
 }
 
-impl Steward {
+impl Coordinator {
     /// Starts from any charter of the cluster, however old.
     pub fn new(goal: Goal, charter: Charter, entropy: u64) -> Self {
         Self { goal, charter, vote: None, entropy, is_lost: false }
@@ -158,7 +160,7 @@ impl Steward {
     }
 
     /// Takes the answers of those who gave one in this round.
-    pub fn hear(&mut self, testimonies: &[Testimony]) -> Result<Progress, StewardError> {
+    pub fn hear(&mut self, testimonies: &[Testimony]) -> Result<Progress, CoordinatorError> {
         let era = self.charter.era();
         testimonies.iter().for_each(|it| _ = self.charter.merge(&it.charter));
         let electors = Election::electors(&self.charter.layout).to_vec();
@@ -182,7 +184,7 @@ impl Steward {
         })
     }
 
-    fn decide(&mut self, testimonies: &[Testimony]) -> Result<Progress, StewardError> {
+    fn decide(&mut self, testimonies: &[Testimony]) -> Result<Progress, CoordinatorError> {
         let heard = Heard::from_iter(testimonies.iter().map(|it| (it.edge, it)));
         let step = match self.goal {
             Goal::Grow(ref newcomers) => self.grow(newcomers, &heard)?,
@@ -199,13 +201,13 @@ impl Steward {
         })
     }
 
-    fn grow(&self, newcomers: &[Newcomer], heard: &Heard) -> Result<Step, StewardError> {
+    fn grow(&self, newcomers: &[Newcomer], heard: &Heard) -> Result<Step, CoordinatorError> {
         let layout = &self.charter.layout;
         let unseated = Vec::from_iter(newcomers.iter().filter(|it| self.seat_of(it).is_none()));
         if !unseated.is_empty() {
             let next = layout.enlisting(unseated.iter().map(|it| it.domain.clone()).collect())?;
             let seats = (layout.edge_count()..next.edge_count()).map(EdgeId);
-            let newcomers = seats.zip(unseated.iter().map(|it| it.residence.clone())).collect();
+            let newcomers = seats.zip(unseated.iter().map(|it| it.member.clone())).collect();
             return Ok(Step::Propose(Motion { layout: next, newcomers }));
         }
         let mut joining = self.subjects();
@@ -219,7 +221,12 @@ impl Steward {
         })
     }
 
-    fn retire(&self, edge: EdgeId, may_be_gone: bool, heard: &Heard) -> Result<Step, StewardError> {
+    fn retire(
+        &self,
+        edge: EdgeId,
+        may_be_gone: bool,
+        heard: &Heard,
+    ) -> Result<Step, CoordinatorError> {
         let layout = &self.charter.layout;
         let stage = layout.stage(edge).ok_or(LayoutError::NoSuchEdge(edge))?;
         let testimony = heard.get(&edge);
@@ -241,7 +248,7 @@ impl Steward {
                 |it: &&Testimony, ledger| it.ledgers.get(&ledger) > Some(&LedgerCopy::Empty);
             let is_last = |&ledger: &LedgerId| !heard.values().any(|it| has_past(it, ledger));
             return match layout.ledgers_of(edge).find(is_last) {
-                Some(ledger) => Err(StewardError::LastCopy(edge, ledger)),
+                Some(ledger) => Err(CoordinatorError::LastCopy(edge, ledger)),
                 None => Ok(layout.without(edge)?.into()),
             };
         }
@@ -252,7 +259,7 @@ impl Steward {
         })
     }
 
-    fn succeed(&self, sealed: LedgerId, heard: &Heard) -> Result<Step, StewardError> {
+    fn succeed(&self, sealed: LedgerId, heard: &Heard) -> Result<Step, CoordinatorError> {
         let Charter { layout, seals, .. } = &self.charter;
         let is_idle = |&edge: &EdgeId| layout.ledgers_of(edge).all(|ledger| seals.contains(ledger));
         Ok(match self.settle(heard) {
@@ -283,7 +290,7 @@ impl Steward {
     fn seat_of(&self, newcomer: &Newcomer) -> Option<EdgeId> {
         let Charter { layout, roster, .. } = &self.charter;
         let mut seats = roster.iter().filter(|&(edge, _)| !layout.is_retired(edge));
-        seats.find(|(_, it)| it.client == newcomer.residence.client).map(|(edge, _)| edge)
+        seats.find(|(_, it)| it.client == newcomer.member.client).map(|(edge, _)| edge)
     }
 }
 
@@ -310,7 +317,7 @@ mod tests {
         let answering = layout.edges().filter(|&edge| edge != EdgeId(4));
         let testimonies = Vec::from_iter(answering.map(|edge| Testimony {
             edge,
-            lineage: 0,
+            disk_incarnation: 0,
             charter: layout.clone().into(),
             is_caught_up: true,
             may_vote: true,
@@ -318,7 +325,7 @@ mod tests {
             has_handed_over: false,
         }));
         let goal = Goal::Retire { edge: EdgeId(5), may_be_gone: true };
-        let progress = Steward::new(goal, layout.into(), 0).hear(&testimonies);
+        let progress = Coordinator::new(goal, layout.into(), 0).hear(&testimonies);
         assert_eq!(progress, Ok(Progress::Keepers(vec![EdgeId(4)])));
     }
 }

@@ -1,12 +1,12 @@
 //! Encoded records in the order of their ticks, so that what a device lacks is nearly the end.
 //!
-//! Cost: a removal leaves a hole. Holes are closed when they are an eighth of the shelf, so a
+//! Cost: a removal leaves a hole. Holes are closed when they are an eighth of the log, so a
 //! removal costs a binary search and, amortised, the copying of eight records.
 
 use std::ops::Range;
 
 use super::frontier::{Frontier, Hull, NumberedDot};
-use crate::download::format::Record;
+use crate::download::format::EncodedRecord;
 
 /// A piece is made of whole buckets, so pieces keep to their size until a round has this many. It is
 /// part of the protocol.
@@ -16,7 +16,7 @@ pub(super) const BUCKETS: u16 = 4096;
 const SPAN_RECORDS: usize = 256;
 
 /// Records, each with its dots and some cargo. They lie flat, so that a scan reads memory in order.
-pub(super) struct Shelf<C> {
+pub(super) struct OrderedLog<C> {
     entries: Vec<Entry<C>>,
     bytes: Vec<u8>,
     dots: Vec<NumberedDot>,
@@ -25,7 +25,7 @@ pub(super) struct Shelf<C> {
     hulls: Vec<Hull>,
 }
 
-/// One record of a shelf.
+/// One record of a log.
 pub(super) struct Entry<C> {
     pub tick: u64,
     /// Its place in a round of several pieces: the same on every edge. A hole is in none.
@@ -38,7 +38,7 @@ pub(super) struct Entry<C> {
     dots: Range<u32>,
 }
 
-/// What a shelf keeps beside each record.
+/// What a log keeps beside each record.
 pub(super) trait Cargo: Default {
     /// Bytes that follow the record's own, and are too many to keep twice.
     fn tail(&self) -> &[u8] {
@@ -48,7 +48,7 @@ pub(super) trait Cargo: Default {
 
 impl Cargo for () {}
 
-impl<C: Cargo> Shelf<C> {
+impl<C: Cargo> OrderedLog<C> {
     /// How many records there are.
     pub fn len(&self) -> usize {
         self.entries.len() - self.holes
@@ -59,7 +59,7 @@ impl<C: Cargo> Shelf<C> {
         &mut self,
         tick: u64,
         hash: u64,
-        record: &Record<'_>,
+        record: &EncodedRecord<'_>,
         dots: &[NumberedDot],
         newest: NumberedDot,
         cargo: C,
@@ -77,12 +77,12 @@ impl<C: Cargo> Shelf<C> {
         });
     }
 
-    /// The record with this tick, which must be on the shelf.
+    /// The record with this tick, which must be in the log.
     pub fn get(&self, tick: u64) -> &Entry<C> {
         &self.entries[self.place(tick)]
     }
 
-    /// Removes the record with this tick, which must be on the shelf.
+    /// Removes the record with this tick, which must be in the log.
     pub fn remove(&mut self, tick: u64) -> C {
         let place = self.place(tick);
         let entry = &mut self.entries[place];
@@ -138,7 +138,7 @@ impl<C: Cargo> Shelf<C> {
     }
 }
 
-impl<C> Default for Shelf<C> {
+impl<C> Default for OrderedLog<C> {
     fn default() -> Self {
         let (entries, bytes, dots, hulls) = Default::default();
         Self { entries, bytes, dots, holes: 0, hulls }
@@ -154,7 +154,7 @@ fn widen_last(hulls: &mut Vec<Hull>, place: usize, newest: NumberedDot, dots: &[
     dots.iter().chain([&newest]).for_each(|&dot| hull.add(dot));
 }
 
-/// A shelf is megabytes long, so it grows by an eighth and does not double.
+/// A log is megabytes long, so it grows by an eighth and does not double.
 fn make_room<T>(all: &mut Vec<T>, more: usize) {
     if all.capacity() - all.len() < more {
         all.reserve_exact(more.max(all.len() / 8));

@@ -9,7 +9,7 @@ use std::{cell::OnceCell, collections::VecDeque, ops::Range};
 use bytes::Bytes;
 use driftwood_lattice::{Dot, DotRun, DotSet, Lattice};
 
-use crate::download::format::encode_deaths;
+use crate::download::format::encode_removed_dots;
 
 /// The log holds a quarter as many runs as the whole set, plus this. Its runs are further apart, and
 /// so take more bytes each.
@@ -22,23 +22,23 @@ const STALE_RUNS_MAX: usize = 128;
 const PAGE_RUNS: usize = 128;
 
 #[derive(Default)]
-pub(super) struct Deaths {
+pub(super) struct RemovedDots {
     all: DotSet,
     /// The whole set as it was at some tick.
     encoded: OnceCell<(u64, Bytes)>,
     log: VecDeque<(u64, DotRun)>,
-    /// The log has every death after this tick.
+    /// The log has every dot removed after this tick.
     logged_after: u64,
-    /// The deaths of consecutive ticks, all after `logged_after`.
+    /// The removed dots of consecutive ticks, all after `logged_after`.
     pages: VecDeque<(Range<u64>, Bytes)>,
 }
 
-impl Deaths {
+impl RemovedDots {
     pub fn all(&self) -> &DotSet {
         &self.all
     }
 
-    /// Adds deaths at `tick`, and returns those that are new.
+    /// Adds removed dots at `tick`, and returns those that are new.
     pub fn merge(&mut self, dead: &DotSet, tick: u64) -> DotSet {
         let died = dead.difference(&self.all);
         self.all.merge(&died);
@@ -63,7 +63,7 @@ impl Deaths {
         died
     }
 
-    /// Encodes at least the deaths after the tick `since`, from the dot `from` on, up to about
+    /// Encodes at least the removed dots after the tick `since`, from the dot `from` on, up to about
     /// `budget_bytes`. Also returns where to go on, if some were left out.
     pub fn encode(
         &self,
@@ -77,7 +77,7 @@ impl Deaths {
             None => {
                 let (at, whole) = self.encoded.get_or_init(|| {
                     let last = self.log.back().map_or(0, |&(tick, _)| tick);
-                    (last, encode_deaths(self.all.runs(), usize::MAX).0)
+                    (last, encode_removed_dots(self.all.runs(), usize::MAX).0)
                 });
                 vec![encode_all(self.logged(at + 1..u64::MAX)), whole.clone()]
             }
@@ -88,9 +88,9 @@ impl Deaths {
         // Several pieces go in the order of the dots, which every edge shares.
         let recent = since.map(|tick| DotSet::from_iter(self.logged(tick + 1..u64::MAX)));
         let runs = recent.as_ref().unwrap_or(&self.all).runs();
-        let (deaths, rest) =
-            encode_deaths(runs.filter(|run| Some(run.end()) >= from), budget_bytes);
-        (vec![deaths], rest)
+        let (removed_dots, rest) =
+            encode_removed_dots(runs.filter(|run| Some(run.end()) >= from), budget_bytes);
+        (vec![removed_dots], rest)
     }
 
     /// The log from the tick `first` on.
@@ -112,5 +112,5 @@ impl Deaths {
 fn encode_all(runs: impl Iterator<Item = DotRun>) -> Bytes {
     let mut runs: Vec<_> = runs.collect();
     runs.sort_unstable_by_key(|run| run.start());
-    encode_deaths(runs.into_iter(), usize::MAX).0
+    encode_removed_dots(runs.into_iter(), usize::MAX).0
 }

@@ -22,7 +22,7 @@ use crate::{
 const OVERHEAD_BYTES: usize = 2048;
 
 #[derive(Default)]
-pub(in crate::edge::ledger) struct Pile {
+pub(in crate::edge::ledger) struct PendingLog {
     held: BTreeMap<BatchId, Held>,
     /// The batches that are on no other edge's disk, in the order they came.
     lone: BTreeMap<u64, Lone>,
@@ -82,9 +82,9 @@ pub(in crate::edge::ledger) struct Header {
 /// The batch came from another edge's disk.
 const IS_COPY: u8 = 1;
 
-impl Pile {
+impl PendingLog {
     pub fn open(disk: &mut dyn Storage, now: Millis) -> Result<Self, OpenError> {
-        let mut pile = Self::default();
+        let mut pending = Self::default();
         let mut result = Ok(());
         let mut copied = BTreeSet::new();
         disk.scan(&Space::Copied.key(&[]), &mut |key, _| copied.extend(parse_key(key)));
@@ -95,12 +95,12 @@ impl Pile {
                 Some((Header { flags, admitted, .. }, batch)) => {
                     let is_copy = flags & IS_COPY != 0;
                     let is_copy = is_copy || copied.contains(&batch.id);
-                    pile.index(&batch, record.len(), admitted, (!is_copy).then_some(now));
+                    pending.index(&batch, record.len(), admitted, (!is_copy).then_some(now));
                 }
                 None => result = Err(OpenError::Damaged("batch")),
             }
         });
-        result.map(|()| pile)
+        result.map(|()| pending)
     }
 
     /// Stores a new batch. If it is lone, `stand_in_at` says when to look for a stand-in.
@@ -147,7 +147,7 @@ impl Pile {
         self.held.insert(id, Held { place, admitted, has_edits, weight_bytes, ..Held::default() });
     }
 
-    /// Reads a batch that the pile holds. `None` means damage, and that the commit will fail.
+    /// Reads a batch that the pending log holds. `None` means damage, and that the commit will fail.
     pub fn load(id: BatchId, disk: &mut dyn Storage) -> Option<Batch> {
         let entry = disk.get(&key(id)).and_then(|record| decode(id, &record));
         require(entry, "batch", disk).map(|(_, batch)| batch)
@@ -346,21 +346,21 @@ impl BatchId {
 
 /// The batches of writers on an edge's disk, read without starting an edge on it.
 pub(in crate::edge) fn stored_batches(disk: &mut dyn Storage) -> Result<Vec<Batch>, OpenError> {
-    let ids = Vec::from_iter(Pile::open(disk, 0)?.ids());
-    let batches = ids.into_iter().filter_map(|id| Pile::load(id, disk));
+    let ids = Vec::from_iter(PendingLog::open(disk, 0)?.ids());
+    let batches = ids.into_iter().filter_map(|id| PendingLog::load(id, disk));
     Ok(batches.filter(|batch| !batch.is_note()).collect())
 }
 
 /// Puts a batch on the disk of an edge that is not running, as a client's that no book has counted.
 pub(in crate::edge) fn store_if_new(batch: &Batch, disk: &mut dyn Storage) {
     if disk.get(&key(batch.id)).is_none() {
-        Pile::default().insert(batch, Runs::default(), Some(0), disk);
+        PendingLog::default().insert(batch, Runs::default(), Some(0), disk);
     }
 }
 
 /// Before storage version 7, a writer's batches counted in order. A header had the place from which its
 /// batch was counted, or none while it waited behind a gap. Such a batch counts when its book opens.
-pub(crate) fn migrate_pile(disk: &mut dyn Storage) -> Result<(), OpenError> {
+pub(crate) fn migrate_pending_log(disk: &mut dyn Storage) -> Result<(), OpenError> {
     let mut keys = Vec::new();
     disk.scan(&Space::Batches.key(&[]), &mut |key, _| keys.push(key.to_vec()));
     for key in keys {

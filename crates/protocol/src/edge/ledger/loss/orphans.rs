@@ -5,8 +5,8 @@
 //! above it. Totals merge by max, so the next updates of that cell do not raise it. They cannot be added
 //! on top, since any of them may be one of the lost ones, sent again.
 //!
-//! But nearly always such an *excess* has only overtaken its batches. So a keeper first [holds
-//! back](super::held_back) "safe" from the updates under it. If the excess outlasts a
+//! But nearly always such an *orphaned total* has only overtaken its batches. So a keeper first [holds
+//! back](super::held_back) "safe" from the updates under it. If the orphaned total outlasts a
 //! [roll call](crate::edge::roll_call), which brings in all that any edge has, its batches are lost.
 //! The updates under it are then counted as ever, and [noted](super::notes) as in doubt.
 //!
@@ -38,25 +38,27 @@ use crate::{
 /// By then the reports that a total has overtaken have come.
 const OVERTAKING_ROUNDS: u8 = 4;
 
-/// Where an excess is.
+/// Where an orphaned total is.
 pub(in crate::edge::ledger) type Place = (Slot, Node);
 
 #[derive(Default)]
-pub(in crate::edge::ledger) struct Excesses {
-    all: BTreeMap<Place, Excess>,
+pub(in crate::edge::ledger) struct OrphanedTotals {
+    all: BTreeMap<Place, OrphanedTotal>,
     /// The lost totals at the leaf that the count has passed, for a mate that still asks about them.
     passed: BTreeMap<Slot, (u64, Evidence)>,
-    /// How often the tree's own nodes had been raised by others, when it last looked for excesses.
+    /// How often the tree's own nodes had been raised by others, when it last looked for orphaned
+    /// totals.
     measured_at: Option<u64>,
     /// No disk was known to be lost at the last turn, and no totals have been compared since.
     is_trusting: bool,
     search: Option<Search>,
-    /// The mates have yet to be told of an excess, or asked about one that the count has passed.
+    /// The mates have yet to be told of an orphaned total, or asked about one that the count has
+    /// passed.
     has_news: bool,
     is_unsaved: bool,
 }
 
-pub(in crate::edge::ledger) struct Excess {
+pub(in crate::edge::ledger) struct OrphanedTotal {
     total: u64,
     /// How much more it would hide.
     pub left: u64,
@@ -84,7 +86,7 @@ struct Evidence {
     recovered: u64,
 }
 
-/// How far the search for the batches under the excesses has come.
+/// How far the search for the batches under the orphaned totals has come.
 #[derive(Clone, Copy)]
 enum Search {
     Calling(Ticket),
@@ -101,9 +103,9 @@ pub(in crate::edge) struct Account {
     recovered: Entries,
 }
 
-/// A book's excesses on disk: those at each node that are lost, or else still open.
+/// A book's orphaned totals on disk: those at each node that are lost, or else still open.
 #[derive(Serialize, Deserialize)]
-struct Record {
+struct StoredOrphans {
     node: Node,
     is_lost: bool,
     account: Account,
@@ -134,7 +136,7 @@ impl Account {
     }
 }
 
-impl Excess {
+impl OrphanedTotal {
     pub fn is_open(&self) -> bool {
         matches!(self.suspicion, Suspicion::Suspected | Suspicion::Sought)
     }
@@ -147,8 +149,8 @@ impl Excess {
     }
 }
 
-impl Excesses {
-    /// The book has counted its pile again, and may have come to less.
+impl OrphanedTotals {
+    /// The book has counted its pending log again, and may have come to less.
     pub fn note_recounted(&mut self) {
         self.measured_at = None;
     }
@@ -157,21 +159,21 @@ impl Excesses {
         self.all.is_empty()
     }
 
-    pub fn get(&self, place: Place) -> Option<&Excess> {
+    pub fn get(&self, place: Place) -> Option<&OrphanedTotal> {
         self.all.get(&place)
     }
 
-    /// Takes an `amount` that has just been counted off the excesses at `slot`, the lowest first. Gives
-    /// each that hides some of it, with how much of the amount lies above that.
+    /// Takes an `amount` that has just been counted off the orphaned totals at `slot`, the lowest
+    /// first. Gives each that hides some of it, with how much of the amount lies above that.
     pub fn cover(&mut self, slot: Slot, mut amount: u64) -> Vec<(Place, u64)> {
         let mut covers = Vec::new();
-        let excesses = self.all.range_mut((slot, LedgerId(0).into())..);
-        for (&place, excess) in excesses.take_while(|(place, _)| place.0 == slot) {
-            let under = amount.min(excess.left);
-            (amount, excess.left) = (amount - under, excess.left - under);
-            if under > 0 && !matches!(excess.suspicion, Suspicion::Overtaking(_)) {
+        let orphans = self.all.range_mut((slot, LedgerId(0).into())..);
+        for (&place, orphan) in orphans.take_while(|(place, _)| place.0 == slot) {
+            let under = amount.min(orphan.left);
+            (amount, orphan.left) = (amount - under, orphan.left - under);
+            if under > 0 && !matches!(orphan.suspicion, Suspicion::Overtaking(_)) {
                 covers.push((place, amount));
-                if excess.left == 0 {
+                if orphan.left == 0 {
                     (self.has_news, self.measured_at) = (true, None);
                 }
             }
@@ -179,10 +181,11 @@ impl Excesses {
         covers
     }
 
-    /// Notes that an amount which was counted under an excess was on another edge's disk before.
+    /// Notes that an amount which was counted under an orphaned total was on another edge's disk
+    /// before.
     pub fn note_recovered(&mut self, place: Place, amount: u64) {
-        if let Some(excess) = self.all.get_mut(&place).filter(|it| it.is_open()) {
-            excess.own.recovered = excess.own.recovered.saturating_add(amount);
+        if let Some(orphan) = self.all.get_mut(&place).filter(|it| it.is_open()) {
+            orphan.own.recovered = orphan.own.recovered.saturating_add(amount);
             self.is_unsaved = true;
         }
     }
@@ -198,7 +201,11 @@ impl Excesses {
     }
 
     /// Those at `node` that `are_wanted`, with this keeper's evidence.
-    fn at(&self, node: Node, are_wanted: impl Fn(&Excess) -> bool) -> Vec<(Slot, u64, Evidence)> {
+    fn at(
+        &self,
+        node: Node,
+        are_wanted: impl Fn(&OrphanedTotal) -> bool,
+    ) -> Vec<(Slot, u64, Evidence)> {
         let wanted = self.all.iter().filter(|(place, it)| place.1 == node && are_wanted(it));
         wanted.map(|(place, it)| (place.0, it.total, it.own)).collect()
     }
@@ -206,14 +213,14 @@ impl Excesses {
 
 impl Book {
     /// Reads what an earlier run has found.
-    pub(in crate::edge::ledger) fn load_excesses(
+    pub(in crate::edge::ledger) fn load_orphans(
         &mut self,
         tree: &mut Tree,
         disk: &mut dyn Storage,
     ) -> Result<(), OpenError> {
         let records = disk.get(&key(self.id)).map(|it| stored::decode::<Vec<_>>(&it)).transpose();
         let records = records.map_err(|_| OpenError::Damaged("lost totals"))?.unwrap_or_default();
-        for Record { node, is_lost, account } in records {
+        for StoredOrphans { node, is_lost, account } in records {
             let suspicion = if is_lost { Suspicion::Lost } else { Suspicion::Suspected };
             for (slot, total, own) in account.resolve(&mut tree.cells) {
                 // A restored disk has the book, and none of the totals that were only heard.
@@ -221,22 +228,25 @@ impl Book {
                     && total <= tree.total_of(node, slot)
                 {
                     let left = total.saturating_sub(self.under(node, slot, tree));
-                    let excess = Excess { total, left, suspicion, own, of_mates: Vec::new() };
-                    self.excesses.all.insert((slot, node), excess);
+                    let orphan =
+                        OrphanedTotal { total, left, suspicion, own, of_mates: Vec::new() };
+                    self.orphans.all.insert((slot, node), orphan);
                 }
             }
         }
         self.load_held_back(&mut tree.cells, disk)
     }
 
-    fn save_excesses(&mut self, tree: &mut Tree, disk: &mut dyn Storage) {
+    fn save_orphans(&mut self, tree: &mut Tree, disk: &mut dyn Storage) {
         let mut records = Vec::new();
         for node in Vec::from_iter(tree.shape.above(self.id)) {
-            let lost = self.excesses.at(node, |it| it.suspicion == Suspicion::Lost);
-            for (is_lost, all) in [(true, lost), (false, self.excesses.at(node, Excess::is_open))] {
+            let lost = self.orphans.at(node, |it| it.suspicion == Suspicion::Lost);
+            for (is_lost, all) in
+                [(true, lost), (false, self.orphans.at(node, OrphanedTotal::is_open))]
+            {
                 if !all.is_empty() {
                     let account = Account::new(&all, &mut tree.cells);
-                    records.push(Record { node, is_lost, account });
+                    records.push(StoredOrphans { node, is_lost, account });
                 }
             }
         }
@@ -257,30 +267,30 @@ impl Book {
     }
 
     /// Must come before it counts a batch, which a total that it has just heard may hide.
-    pub(in crate::edge::ledger) fn notice_excesses(&mut self, tree: &mut Tree) {
-        if self.may_fold() && self.excesses.measured_at != Some(tree.own_hearings) {
+    pub(in crate::edge::ledger) fn notice_orphans(&mut self, tree: &mut Tree) {
+        if self.may_fold() && self.orphans.measured_at != Some(tree.own_hearings) {
             self.measure(tree);
         }
     }
 
-    /// Drops the excesses that are explained, and finds new ones.
+    /// Drops the orphaned totals that are explained, and finds new ones.
     fn measure(&mut self, tree: &mut Tree) {
         self.show_all(tree);
-        let (mut excesses, leaf) = (std::mem::take(&mut self.excesses), self.id.into());
-        let Excesses { all, passed, is_unsaved, has_news, is_trusting, measured_at, .. } =
-            &mut excesses;
+        let (mut orphans, leaf) = (std::mem::take(&mut self.orphans), self.id.into());
+        let OrphanedTotals { all, passed, is_unsaved, has_news, is_trusting, measured_at, .. } =
+            &mut orphans;
         let mut has_room = false;
-        all.retain(|&(slot, node), excess| {
-            let left = excess.total.saturating_sub(self.under(node, slot, tree));
-            let is_passed = std::mem::replace(&mut excess.left, left) > 0 && left == 0;
+        all.retain(|&(slot, node), orphan| {
+            let left = orphan.total.saturating_sub(self.under(node, slot, tree));
+            let is_passed = std::mem::replace(&mut orphan.left, left) > 0 && left == 0;
             *has_news |= is_passed;
             // Above the leaf, a late report looks just like a new one.
-            let is_over = left == 0 && (node != leaf || !excess.is_open() || excess.is_explained());
-            if is_over && node == leaf && !excess.is_open() {
-                passed.insert(slot, (excess.total, excess.own));
+            let is_over = left == 0 && (node != leaf || !orphan.is_open() || orphan.is_explained());
+            if is_over && node == leaf && !orphan.is_open() {
+                passed.insert(slot, (orphan.total, orphan.own));
             }
             has_room |= is_over;
-            *is_unsaved |= is_over && !matches!(excess.suspicion, Suspicion::Overtaking(_));
+            *is_unsaved |= is_over && !matches!(orphan.suspicion, Suspicion::Overtaking(_));
             !is_over
         });
         if measured_at.replace(tree.own_hearings) != Some(tree.own_hearings) || has_room {
@@ -295,24 +305,26 @@ impl Book {
                 };
                 for (&slot, total) in sums.iter().zip(tree.totals_of(node, &sums)) {
                     let before = self.under(node, slot, tree);
-                    let is_lower = |it: &Excess| node == leaf && it.left > 0 && it.total < total;
+                    let is_lower =
+                        |it: &OrphanedTotal| node == leaf && it.left > 0 && it.total < total;
                     if before < total && all.get(&(slot, node)).is_none_or(is_lower) {
                         let (left, own) = (total - before, Evidence { before, recovered: 0 });
-                        let excess = Excess { total, left, suspicion, own, of_mates: Vec::new() };
-                        all.insert((slot, node), excess);
+                        let orphan =
+                            OrphanedTotal { total, left, suspicion, own, of_mates: Vec::new() };
+                        all.insert((slot, node), orphan);
                         *is_unsaved |= !is_overtaking;
                         *has_news |= node == leaf;
                     }
                 }
             }
         }
-        self.excesses = excesses;
+        self.orphans = orphans;
     }
 
-    /// Counts down the rounds for which excesses are taken to have overtaken reports.
-    fn age_excesses(&mut self, is_new_round: bool) {
-        let Excesses { all, is_trusting, is_unsaved, .. } = &mut self.excesses;
-        for Excess { suspicion, .. } in all.values_mut() {
+    /// Counts down the rounds for which orphaned totals are taken to have overtaken reports.
+    fn age_orphans(&mut self, is_new_round: bool) {
+        let OrphanedTotals { all, is_trusting, is_unsaved, .. } = &mut self.orphans;
+        for OrphanedTotal { suspicion, .. } in all.values_mut() {
             if let Suspicion::Overtaking(rounds) = suspicion {
                 *rounds -= u8::from(is_new_round);
                 if *rounds == 0 || !*is_trusting {
@@ -324,14 +336,14 @@ impl Book {
 
     /// Tells the mates the totals that it is short of, or has passed. Each answers with its evidence.
     fn ask_mates(&mut self, tree: &mut Tree, io: &mut Io) {
-        let open = self.excesses.at(self.id.into(), Excess::is_open);
+        let open = self.orphans.at(self.id.into(), OrphanedTotal::is_open);
         // A keeper in doubt is about to get most of them from those mates.
         if !open.is_empty() && self.awaited.is_empty() {
             let totals = tree.cells.entries_of(open.iter().map(|it| (it.0, it.1)).collect());
             for &mate in &self.mates {
-                let is_sending = io.links.is_sending(mate, Topic::Excesses(self.id));
+                let is_sending = io.links.is_sending(mate, Topic::OrphanedTotals(self.id));
                 if io.links.is_alive(mate, io.now) && !is_sending {
-                    io.links.send_totals(mate, Message::Excesses(self.id, totals.clone()));
+                    io.links.send_totals(mate, Message::OrphanedTotals(self.id, totals.clone()));
                 }
             }
         }
@@ -339,14 +351,15 @@ impl Book {
 
     /// Moves the search on, and says whether it has just ended.
     fn search(&mut self, is_new_round: bool, roll_call: &mut RollCall, io: &Io) -> bool {
-        let (Excesses { all, search, has_news, .. }, leaf) = (&mut self.excesses, self.id.into());
+        let (OrphanedTotals { all, search, has_news, .. }, leaf) =
+            (&mut self.orphans, self.id.into());
         let has_mates = self.mates.iter().all(|&mate| io.links.is_alive(mate, io.now));
         match *search {
             None if is_new_round => {
                 let suspected = all.iter_mut().filter(|it| it.1.suspicion == Suspicion::Suspected);
                 let mut is_short = false;
-                for (place, excess) in suspected {
-                    excess.suspicion = Suspicion::Sought;
+                for (place, orphan) in suspected {
+                    orphan.suspicion = Suspicion::Sought;
                     is_short |= place.1 == leaf;
                     *search = Some(Search::Calling(roll_call.renew(None)));
                 }
@@ -375,7 +388,7 @@ impl Book {
                 *search = Some(Search::Calling(roll_call.renew(None)))
             }
             Some(Search::CoveringMates) => {
-                let is_sought = |it: &Excess| it.suspicion == Suspicion::Sought;
+                let is_sought = |it: &OrphanedTotal| it.suspicion == Suspicion::Sought;
                 let mut asked = all.iter().filter(|(place, it)| place.1 == leaf && is_sought(it));
                 return self.awaited.is_empty()
                     && self.talks.pursued.is_empty()
@@ -388,12 +401,12 @@ impl Book {
     /// Takes what the search has not explained for lost.
     fn end_search(&mut self, tree: &mut Tree, io: &mut Io) {
         self.measure(tree);
-        let Excesses { all, search, is_unsaved, .. } = &mut self.excesses;
+        let OrphanedTotals { all, search, is_unsaved, .. } = &mut self.orphans;
         let mut lost = Vec::new();
-        for (&place, excess) in all.iter_mut().filter(|it| it.1.suspicion == Suspicion::Sought) {
+        for (&place, orphan) in all.iter_mut().filter(|it| it.1.suspicion == Suspicion::Sought) {
             io.note("totals_found_without_batches");
-            lost.push((place, excess.total, excess.left));
-            (excess.suspicion, *is_unsaved) = (Suspicion::Lost, true);
+            lost.push((place, orphan.total, orphan.left));
+            (orphan.suspicion, *is_unsaved) = (Suspicion::Lost, true);
         }
         *search = None;
         let leaf = self.id.into();
@@ -405,13 +418,13 @@ impl Book {
 }
 
 impl Ledgers {
-    /// Has any excess suspected at once: totals are compared only when they are at rest.
+    /// Has any orphaned total suspected at once: totals are compared only when they are at rest.
     pub fn note_totals_compared(&mut self) {
-        self.books.values_mut().for_each(|book| book.excesses.is_trusting = false);
+        self.books.values_mut().for_each(|book| book.orphans.is_trusting = false);
     }
 
-    /// Looks after each book's excesses.
-    pub fn watch_excesses(
+    /// Looks after each book's orphaned totals.
+    pub fn watch_orphans(
         &mut self,
         is_new_round: bool,
         roll_call: &mut RollCall,
@@ -420,23 +433,23 @@ impl Ledgers {
     ) {
         let has_retired = self.layout.edges().count() < self.layout.edge_count().into();
         // A roll call would have brought this edge every total that was lost before it.
-        let has_lost_disks = has_retired || roll_call.lineages().has_changed();
+        let has_lost_disks = has_retired || roll_call.disk_incarnations().has_changed();
         let is_trusting = !has_lost_disks || roll_call.stage().has_completed_any();
         let mut hidden = Vec::new();
         for book in self.books.values_mut().filter(|book| book.may_fold()) {
-            let was_searching = book.excesses.search.is_some();
-            let is_stale = book.excesses.measured_at != Some(tree.own_hearings);
-            let has_changed = book.excesses.has_news || book.excesses.is_unsaved;
-            book.excesses.is_trusting &= is_trusting;
-            let is_due = is_stale || has_changed || is_new_round && !book.excesses.is_empty();
+            let was_searching = book.orphans.search.is_some();
+            let is_stale = book.orphans.measured_at != Some(tree.own_hearings);
+            let has_changed = book.orphans.has_news || book.orphans.is_unsaved;
+            book.orphans.is_trusting &= is_trusting;
+            let is_due = is_stale || has_changed || is_new_round && !book.orphans.is_empty();
             if is_due {
                 book.measure(tree);
-                book.age_excesses(is_new_round);
-                if !book.excesses.has(Suspicion::Sought) {
-                    book.excesses.search = None;
+                book.age_orphans(is_new_round);
+                if !book.orphans.has(Suspicion::Sought) {
+                    book.orphans.search = None;
                 }
             }
-            book.excesses.is_trusting = is_trusting;
+            book.orphans.is_trusting = is_trusting;
             if is_new_round {
                 book.begin_comparison(io);
             }
@@ -450,18 +463,18 @@ impl Ledgers {
                 self.has_hidden |= has_let_go && was_searching && has_lost_disks;
                 hidden.extend(lost);
             }
-            if std::mem::take(&mut book.excesses.has_news) || is_new_round {
+            if std::mem::take(&mut book.orphans.has_news) || is_new_round {
                 book.ask_mates(tree, io);
             }
-            if std::mem::take(&mut book.excesses.is_unsaved) {
-                book.save_excesses(tree, io.disk);
+            if std::mem::take(&mut book.orphans.is_unsaved) {
+                book.save_orphans(tree, io.disk);
             }
         }
         self.put_in_doubt(hidden, tree, io);
     }
 
     /// A mate is short of these `totals` of a ledger, or was.
-    pub fn on_excesses(
+    pub fn on_orphans(
         &mut self,
         mate: EdgeId,
         ledger: LedgerId,
@@ -474,8 +487,8 @@ impl Ledgers {
         tree.hear(&[(leaf, totals.clone())], io.disk);
         book.measure(tree);
         let all = Vec::from_iter(tree.cells.resolve(totals).map(|(slot, total)| {
-            let present = book.excesses.get((slot, leaf)).map(|it| (it.total, it.own));
-            let mut known = book.excesses.passed.get(&slot).copied().into_iter().chain(present);
+            let present = book.orphans.get((slot, leaf)).map(|it| (it.total, it.own));
+            let mut known = book.orphans.passed.get(&slot).copied().into_iter().chain(present);
             let now = Evidence { before: book.under(leaf, slot, tree), recovered: 0 };
             (slot, total, known.find(|it| total <= it.0).map_or(now, |it| it.1))
         }));
@@ -494,11 +507,11 @@ impl Ledgers {
             return;
         };
         for (slot, total, evidence) in theirs.resolve(&mut tree.cells) {
-            let excess = book.excesses.all.get_mut(&(slot, ledger.into()));
-            if let Some(excess) = excess.filter(|it| it.total == total) {
-                excess.of_mates.retain(|it| it.0 != mate && book.mates.contains(&it.0));
-                excess.of_mates.push((mate, evidence));
-                book.excesses.is_unsaved |= excess.left == 0 && excess.is_explained();
+            let orphan = book.orphans.all.get_mut(&(slot, ledger.into()));
+            if let Some(orphan) = orphan.filter(|it| it.total == total) {
+                orphan.of_mates.retain(|it| it.0 != mate && book.mates.contains(&it.0));
+                orphan.of_mates.push((mate, evidence));
+                book.orphans.is_unsaved |= orphan.left == 0 && orphan.is_explained();
             }
         }
     }
@@ -511,10 +524,10 @@ impl Ledgers {
         updates: &Updates,
         tree: &mut Tree,
     ) -> LedgerId {
-        let excesses = self.books.get(&home).map(|book| &book.excesses);
-        let Some(excesses) = excesses.filter(|it| !it.is_empty()) else { return home };
+        let orphans = self.books.get(&home).map(|book| &book.orphans);
+        let Some(orphans) = orphans.filter(|it| !it.is_empty()) else { return home };
         let slots = tree.cells.slots(updates.cells()).unwrap_or_default();
-        let is_lost = |place| excesses.get(place).is_some_and(|it| it.suspicion == Suspicion::Lost);
+        let is_lost = |place| orphans.get(place).is_some_and(|it| it.suspicion == Suspicion::Lost);
         let lost =
             tree.shape.above(home).filter(|&it| slots.iter().any(|&slot| is_lost((slot, it))));
         let Some(highest) = lost.last() else { return home };

@@ -24,7 +24,7 @@ const REFUSAL_BURST: u32 = 32;
 
 /// The queue of connections that have not begun their handshakes.
 #[derive(Default)]
-pub(crate) struct Turnstile {
+pub(crate) struct AdmissionControl {
     line: Mutex<()>,
     /// When all refusals so far would have ended, at one each [`REFUSAL_GAP`].
     refusals_end_at: Mutex<Option<Instant>>,
@@ -38,7 +38,7 @@ pub(super) enum Turn {
     Missed,
 }
 
-impl Turnstile {
+impl AdmissionControl {
     /// Fails if no turn comes in time, and the edge cannot afford to say so.
     pub(super) async fn pass(&self, inbox: &Inbox) -> io::Result<Turn> {
         match self.wait_for_turn(inbox).await {
@@ -81,33 +81,34 @@ mod tests {
 
     #[tokio::test]
     async fn a_connection_gets_no_turn_until_the_core_has_taken_some_of_its_queue() {
-        let (turnstile, (inbox, events)) = (Turnstile::default(), Inbox::new());
+        let (admission_control, (inbox, events)) = (AdmissionControl::default(), Inbox::new());
         while !inbox.is_busy() {
             inbox.request(Request::Reach(ReadToken::default())).now_or_never();
         }
-        assert_eq!(turnstile.pass(&inbox).await.unwrap(), Turn::Missed);
+        assert_eq!(admission_control.pass(&inbox).await.unwrap(), Turn::Missed);
         drop(events.queue.next(Duration::ZERO));
-        assert_eq!(turnstile.pass(&inbox).await.unwrap(), Turn::Taken);
+        assert_eq!(admission_control.pass(&inbox).await.unwrap(), Turn::Taken);
     }
 
     #[tokio::test]
     async fn a_connection_with_no_turn_is_closed_once_refusals_are_used_up() {
-        let (turnstile, (inbox, _events)) = (Turnstile::default(), Inbox::new());
+        let (admission_control, (inbox, _events)) = (AdmissionControl::default(), Inbox::new());
         while !inbox.is_busy() {
             inbox.request(Request::Reach(ReadToken::default())).now_or_never();
         }
-        *turnstile.refusals_end_at.lock().await = Some(Instant::now() + Duration::from_secs(3600));
-        assert!(turnstile.pass(&inbox).await.is_err());
+        *admission_control.refusals_end_at.lock().await =
+            Some(Instant::now() + Duration::from_secs(3600));
+        assert!(admission_control.pass(&inbox).await.is_err());
     }
 
     #[tokio::test]
     async fn refusals_are_explained_in_a_burst_and_then_at_a_steady_rate() {
-        let (turnstile, now) = (Turnstile::default(), Instant::now());
+        let (admission_control, now) = (AdmissionControl::default(), Instant::now());
         for _ in 0..REFUSAL_BURST {
-            assert!(turnstile.can_afford_refusal(now).await);
+            assert!(admission_control.can_afford_refusal(now).await);
         }
-        assert!(!turnstile.can_afford_refusal(now).await);
-        assert!(turnstile.can_afford_refusal(now + REFUSAL_GAP).await);
-        assert!(!turnstile.can_afford_refusal(now + REFUSAL_GAP).await);
+        assert!(!admission_control.can_afford_refusal(now).await);
+        assert!(admission_control.can_afford_refusal(now + REFUSAL_GAP).await);
+        assert!(!admission_control.can_afford_refusal(now + REFUSAL_GAP).await);
     }
 }

@@ -1,7 +1,7 @@
 //! Some of the frontiers that this run has had, to place a cursor that comes from elsewhere.
 //!
 //! Recent ones are all kept, and older ones thinned in proportion to their age: a few hundred
-//! milestones place any cursor within about 3% of its age.
+//! past frontiers place any cursor within about 3% of its age.
 
 use std::{ops::Range, sync::Arc};
 
@@ -9,23 +9,23 @@ use driftwood_lattice::{DotSet, Lattice};
 
 use crate::download::request::{Told, digest};
 
-/// A milestone may go if that leaves a gap of at most its age divided by this, both in milestones
-/// and in ticks.
+/// A past frontier may go if that leaves a gap of at most its age divided by this, both in past
+/// frontiers and in ticks.
 const AGE_PER_GAP: u64 = 32;
 /// A device gets the benefit of the doubt about at most this share of what it missed.
 const AGE_PER_DOUBT: u64 = 16;
 const DOUBT_TICKS_MAX: u64 = 2048;
-/// How many milestones are added between two thinnings.
+/// How many past frontiers are added between two thinnings.
 const THIN_EVERY: u64 = 64;
 
 /// Frontiers, each covering the one before.
 #[derive(Default)]
-pub(super) struct Milestones {
-    kept: Vec<Milestone>,
+pub(super) struct PastFrontiers {
+    kept: Vec<PastFrontier>,
     count: u64,
 }
 
-struct Milestone {
+struct PastFrontier {
     number: u64,
     tick: u64,
     frontier: Arc<DotSet>,
@@ -35,7 +35,7 @@ struct Milestone {
 /// When, in this run's ticks, a device last synced.
 #[derive(Clone, Copy)]
 pub(super) struct Moment {
-    /// The device certainly has every row and every death up to this tick.
+    /// The device certainly has every row and every removed dot up to this tick.
     pub had: u64,
     /// It is taken to lack the values that left by this tick, and came after the next.
     pub left_by: u64,
@@ -54,10 +54,15 @@ impl Moment {
     }
 }
 
-impl Milestones {
+impl PastFrontiers {
     pub fn push(&mut self, tick: u64, frontier: Arc<DotSet>) {
         self.count += 1;
-        self.kept.push(Milestone { number: self.count, tick, digest: digest(&frontier), frontier });
+        self.kept.push(PastFrontier {
+            number: self.count,
+            tick,
+            digest: digest(&frontier),
+            frontier,
+        });
         if self.count.is_multiple_of(THIN_EVERY) {
             self.thin(tick);
         }
@@ -82,7 +87,7 @@ impl Milestones {
         Some((&stone.frontier, Some(Moment::at(tick))))
     }
 
-    /// The moment of a device with `frontier`, unless that is from before the first milestone.
+    /// The moment of a device with `frontier`, unless that is from before the first past frontier.
     fn place(&self, frontier: &DotSet) -> Option<Moment> {
         let covered = self.kept.partition_point(|stone| frontier.covers(&stone.frontier));
         let later = &self.kept[covered.checked_sub(1)?..];
@@ -97,7 +102,7 @@ impl Milestones {
         Some(Moment { had: first.tick, left_by, came_after })
     }
 
-    /// The frontier of the last milestone.
+    /// The latest of them.
     pub fn last(&self) -> Option<&Arc<DotSet>> {
         self.kept.last().map(|stone| &stone.frontier)
     }

@@ -18,7 +18,7 @@ use super::{
 
 /// The downloads of one relation by one device, without the rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Course {
+pub struct DownloadState {
     /// What the device had when this download began.
     cursor: Cursor,
     /// The size of this download's first pieces.
@@ -56,24 +56,25 @@ struct Round {
     refused: Vec<Dot>,
 }
 
-impl Course {
-    /// The course of a device that has `cursor`, in pieces of about [`Request::PIECE_BYTES`].
+impl DownloadState {
+    /// The download state of a device that has `cursor`, in pieces of about [`Request::PIECE_BYTES`].
     pub fn new(edition: Edition, cursor: Cursor) -> Self {
         Self::open(edition, cursor, Request::PIECE_BYTES)
     }
 
     /// The same from the start of the download, in pieces of about `piece_bytes`.
     pub fn with_piece_bytes(self, piece_bytes: u32) -> Self {
-        let mut course = Self { piece_bytes, ..self };
-        course.start_over();
-        course
+        let mut download_state = Self { piece_bytes, ..self };
+        download_state.start_over();
+        download_state
     }
 
-    /// The course of the same device, from `cursor` in another edition.
+    /// The download state of the same device, from `cursor` in another edition.
     pub(super) fn moved_to(&self, edition: Edition, cursor: Cursor, has_values: bool) -> Self {
-        let mut course = Self { has_values, ..Self::open(edition, cursor, self.piece_bytes) };
-        course.start_over();
-        course
+        let mut download_state =
+            Self { has_values, ..Self::open(edition, cursor, self.piece_bytes) };
+        download_state.start_over();
+        download_state
     }
 
     fn open(edition: Edition, cursor: Cursor, piece_bytes: u32) -> Self {

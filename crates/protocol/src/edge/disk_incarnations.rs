@@ -1,12 +1,14 @@
 //! Which disk each seat has, as far as this edge has heard. The [`Epoch`] is a digest of that.
 //!
-//! Invariant: an edge's own lineage is in its own epoch. So if a device was shown something in the
-//! epoch that all edges come to agree on, the disk that showed it has not been lost.
+//! Invariant: an edge's own disk incarnation is in its own epoch. So if a device was shown
+//! something in the epoch that all edges come to agree on, the disk that showed it has not been
+//! lost.
 //!
 //! An edge also *promotes* its seat, to have devices check again. That loses nothing, and may happen with
 //! every batch. So it changes the epoch that devices are told, but not the one in which roll calls count.
 //!
-//! Cost: 9 to 18 bytes a hello. A new lineage has each edge swap the whole list with about one other.
+//! Cost: 9 to 18 bytes a hello. A new disk incarnation has each edge swap the whole list with about
+//! one other.
 
 use std::collections::BTreeMap;
 
@@ -14,16 +16,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{EdgeId, Epoch, cell::mix};
 
-/// Each seat's latest lineage.
+/// Each seat's latest disk incarnation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Lineages(BTreeMap<EdgeId, Entry>);
+pub(super) struct DiskIncarnations(BTreeMap<EdgeId, Entry>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Entry {
-    /// Greater than that of any other lineage of the seat that this one has heard of.
+    /// Greater than that of any other disk incarnation of the seat that this one has heard of.
     rank: u32,
     #[serde(with = "postcard::fixint::le")]
-    lineage: u64,
+    disk_incarnation: u64,
     promotions: u32,
 }
 
@@ -32,12 +34,16 @@ struct Entry {
 pub(super) struct EntryOfVersion5 {
     rank: u32,
     #[serde(with = "postcard::fixint::le")]
-    lineage: u64,
+    disk_incarnation: u64,
 }
 
-impl Lineages {
+impl DiskIncarnations {
     pub fn of_version_5(entries: BTreeMap<EdgeId, EntryOfVersion5>) -> Self {
-        let entry = |EntryOfVersion5 { rank, lineage }| Entry { rank, lineage, promotions: 0 };
+        let entry = |EntryOfVersion5 { rank, disk_incarnation }| Entry {
+            rank,
+            disk_incarnation,
+            promotions: 0,
+        };
         Self(entries.into_iter().map(|(seat, old)| (seat, entry(old))).collect())
     }
 
@@ -50,7 +56,8 @@ impl Lineages {
         for (&seat, &theirs) in &other.0 {
             let ours = self.0.entry(seat).or_insert(theirs);
             // The loser of a tie is forgotten, but not that the seat has had two.
-            let is_tie = ours.rank == theirs.rank && ours.lineage != theirs.lineage;
+            let is_tie =
+                ours.rank == theirs.rank && ours.disk_incarnation != theirs.disk_incarnation;
             // Devices may have checked under that entry before this edge's last promotion.
             let is_swallowed = seat == own && ours.promotions > 0 && theirs > *ours;
             *ours = theirs.max(*ours);
@@ -59,22 +66,22 @@ impl Lineages {
         }
     }
 
-    /// Whether the seat is known to have had only one lineage, and no promotion.
+    /// Whether the seat is known to have had only one disk incarnation, and no promotion.
     pub fn is_first(&self, seat: EdgeId) -> bool {
         self.0.get(&seat).is_none_or(|entry| entry.rank <= 1 && entry.promotions == 0)
     }
 
-    /// Whether some seat has had another lineage before.
+    /// Whether some seat has had another disk incarnation before.
     pub fn has_changed(&self) -> bool {
         self.0.values().any(|entry| entry.rank > 1)
     }
 
-    /// Puts an edge's own lineage in its seat. A wiped edge cannot know the rank of its predecessor,
-    /// so it does this again after each merge.
-    pub fn insist_on(&mut self, seat: EdgeId, lineage: u64) {
+    /// Puts an edge's own disk incarnation in its seat. A wiped edge cannot know the rank of its
+    /// predecessor, so it does this again after each merge.
+    pub fn insist_on(&mut self, seat: EdgeId, disk_incarnation: u64) {
         let entry = self.0.entry(seat).or_default();
-        if entry.lineage != lineage {
-            *entry = Entry { rank: entry.rank.saturating_add(1), lineage, ..*entry };
+        if entry.disk_incarnation != disk_incarnation {
+            *entry = Entry { rank: entry.rank.saturating_add(1), disk_incarnation, ..*entry };
         }
     }
 
@@ -85,12 +92,12 @@ impl Lineages {
     /// A digest of all the promotions, or 0 if there are none.
     pub fn promotions(&self) -> u64 {
         let promoted = self.0.values().filter(|it| it.promotions > 0);
-        promoted.fold(0, |all, it| mix(mix(all, it.lineage), it.promotions.into()))
+        promoted.fold(0, |all, it| mix(mix(all, it.disk_incarnation), it.promotions.into()))
     }
 
     /// As [`Self::epoch`], but it changes only with a disk or the seating, and not with a rank.
     pub fn disks(&self, seating: u64) -> Epoch {
-        Epoch(self.0.values().fold(seating, |all, it| mix(all, it.lineage)))
+        Epoch(self.0.values().fold(seating, |all, it| mix(all, it.disk_incarnation)))
     }
 
     /// The epoch of the roll calls.
@@ -98,7 +105,7 @@ impl Lineages {
     /// `seating` is the [charter's](crate::Charter::seating), since a retired edge takes its disk along.
     pub fn epoch(&self, seating: u64) -> Epoch {
         let entries = self.0.values();
-        Epoch(entries.fold(seating, |all, it| mix(mix(all, it.rank.into()), it.lineage)))
+        Epoch(entries.fold(seating, |all, it| mix(mix(all, it.rank.into()), it.disk_incarnation)))
     }
 }
 
@@ -110,7 +117,7 @@ mod tests {
     #[test]
     fn a_promotion_is_not_swallowed_by_a_tie_that_its_edge_had_not_heard_of() {
         let (seat, other_seat) = (EdgeId(0), EdgeId(1));
-        let [mut own, mut predecessor] = [Lineages::default(), Lineages::default()];
+        let [mut own, mut predecessor] = [DiskIncarnations::default(), DiskIncarnations::default()];
         own.insist_on(seat, 9);
         predecessor.insist_on(seat, 5);
         let mut other = own.clone();

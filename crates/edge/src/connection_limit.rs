@@ -1,7 +1,7 @@
 //! Lets a bounded number of connections in, and makes room when it is full.
 //!
 //! Connections cost nothing to open, so waiting for their time limits would let anyone lock
-//! everybody out. A full door says so instead, and each connection that is of no use leaves.
+//! everybody out. A full port says so instead, and each connection that is of no use leaves.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -21,13 +21,13 @@ const GRACE: Duration = Duration::from_secs(1);
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 
 /// The way in to one port.
-pub(crate) struct Door {
+pub(crate) struct ConnectionLimit {
     size: u32,
     places: Budget,
     full: Notify,
 }
 
-impl Door {
+impl ConnectionLimit {
     pub fn new(size: u32) -> Arc<Self> {
         Arc::new(Self { size, places: Budget::new(size as usize), full: Notify::new() })
     }

@@ -15,9 +15,9 @@ const GAP: Duration = Duration::from_millis(5);
 const WAIT_MAX_S: u64 = 30;
 
 /// When the last device that was refused is due back.
-pub(crate) struct Appointments(Mutex<Instant>);
+pub(crate) struct RetrySlots(Mutex<Instant>);
 
-impl Appointments {
+impl RetrySlots {
     pub fn new(now: Instant) -> Self {
         Self(Mutex::new(now))
     }
@@ -44,11 +44,11 @@ mod tests {
     #[test]
     fn a_crowd_is_told_to_come_back_a_few_at_a_time_and_never_too_late() {
         let now = Instant::now();
-        let appointments = Appointments::new(now);
-        let waits = Vec::from_iter((0..10_000).map(|_| appointments.next_wait_s(now)));
+        let retry_slots = RetrySlots::new(now);
+        let waits = Vec::from_iter((0..10_000).map(|_| retry_slots.next_wait_s(now)));
         assert_eq!(waits[0], 1);
         assert_eq!(waits.iter().filter(|&&wait| wait == 2).count(), 200);
         assert_eq!(waits.iter().max(), Some(&WAIT_MAX_S));
-        assert_eq!(appointments.next_wait_s(now + Duration::from_secs(60)), 1);
+        assert_eq!(retry_slots.next_wait_s(now + Duration::from_secs(60)), 1);
     }
 }

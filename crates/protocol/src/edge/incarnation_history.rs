@@ -1,11 +1,12 @@
-//! How much of its earlier lineages an edge's disk is known to hold.
+//! How much of its earlier disk incarnations an edge's disk is known to hold.
 //!
 //! A [read token](super::clients::reach) may stand for all that one edge showed. After a power cut that
-//! edge begins a new lineage, since it cannot tell that its disk is the latest. But the token can: each
-//! commit that changes what reads see has a *revision*, which is stored in that commit. A disk with the
-//! token's lineage and at least its revision has all that the token stands for.
+//! edge begins a new disk incarnation, since it cannot tell that its disk is the latest. But the
+//! token can: each commit that changes what reads see has a *revision*, which is stored in that
+//! commit. A disk with the token's disk incarnation and at least its revision has all that the
+//! token stands for.
 //!
-//! Cost: a small record in each such commit, and 17 bytes for each earlier lineage.
+//! Cost: a small record in each such commit, and 17 bytes for each earlier disk incarnation.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,13 +15,13 @@ use crate::{OpenError, Storage, storage::Space, stored};
 /// How many forebears an edge tells a peer that has not asked for all.
 const RECENT_MAX: usize = 16;
 
-/// The last revision of each lineage that has run on a disk, the latest last.
+/// The last revision of each disk incarnation that has run on a disk, the latest last.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Forebears(Vec<Revision>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Revision {
-    pub lineage: u64,
+    pub disk_incarnation: u64,
     #[serde(with = "postcard::fixint::le")]
     pub number: u64,
 }
@@ -32,7 +33,7 @@ pub(super) struct Extent {
     pub totals: u128,
 }
 
-pub(super) struct Ancestry {
+pub(super) struct IncarnationHistory {
     forebears: Forebears,
     own: Revision,
     saved: Extent,
@@ -40,7 +41,9 @@ pub(super) struct Ancestry {
 
 impl Forebears {
     pub fn cover(&self, wanted: Revision) -> bool {
-        self.0.iter().any(|it| it.lineage == wanted.lineage && it.number >= wanted.number)
+        self.0
+            .iter()
+            .any(|it| it.disk_incarnation == wanted.disk_incarnation && it.number >= wanted.number)
     }
 
     /// The latest few, if there are more than those.
@@ -50,16 +53,16 @@ impl Forebears {
     }
 }
 
-impl Ancestry {
-    pub fn open(lineage: u64, disk: &mut dyn Storage) -> Result<Self, OpenError> {
-        let fresh = Revision { lineage, number: 0 };
+impl IncarnationHistory {
+    pub fn open(disk_incarnation: u64, disk: &mut dyn Storage) -> Result<Self, OpenError> {
+        let fresh = Revision { disk_incarnation, number: 0 };
         let stored: Option<Revision> = load(OWN, disk)?;
         // No edge makes so many commits, and such a number would cover every token.
         if stored.is_some_and(|it| it.number > u64::MAX / 2) {
             return Err(OpenError::Damaged("revision"));
         }
         let mut forebears: Forebears = load(FOREBEARS, disk)?.unwrap_or_default();
-        let own = stored.filter(|it| it.lineage == lineage).unwrap_or(fresh);
+        let own = stored.filter(|it| it.disk_incarnation == disk_incarnation).unwrap_or(fresh);
         if stored != Some(own) {
             forebears.0.extend(stored);
             disk.put(&Space::Edge.key(&[FOREBEARS]), &stored::encode(&forebears));

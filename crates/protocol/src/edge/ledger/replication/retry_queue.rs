@@ -16,8 +16,8 @@ const WINDOW_BATCHES: usize = 2048;
 const WINDOW_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
-pub(in crate::edge::ledger) struct Courier {
-    planned: BTreeMap<BatchId, (Millis, Errand)>,
+pub(in crate::edge::ledger) struct RetryQueue {
+    planned: BTreeMap<BatchId, (Millis, RetryKind)>,
     by_time: BTreeSet<(Millis, BatchId)>,
     /// When each will count as lost, and its size.
     unanswered: BTreeMap<BatchId, (Millis, usize)>,
@@ -25,21 +25,21 @@ pub(in crate::edge::ledger) struct Courier {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::edge::ledger) enum Errand {
+pub(in crate::edge::ledger) enum RetryKind {
     /// Ask whether the peer has the batch. Retries are of this kind, so they add little load.
     Ask,
     /// The peer lacks it: send it whole.
     Deliver,
 }
 
-impl Courier {
+impl RetryQueue {
     pub fn is_idle(&self) -> bool {
         self.planned.is_empty() && self.unanswered.is_empty()
     }
 
-    pub fn plan(&mut self, id: BatchId, errand: Errand, at: Millis) {
+    pub fn plan(&mut self, id: BatchId, retry: RetryKind, at: Millis) {
         self.cancel(id);
-        self.planned.insert(id, (at, errand));
+        self.planned.insert(id, (at, retry));
         self.by_time.insert((at, id));
     }
 
@@ -47,11 +47,11 @@ impl Courier {
     pub fn ask_again(&mut self, id: BatchId, now: Millis) {
         let arrived_at =
             self.unanswered.get(&id).map(|(lost_at, _)| lost_at - RETRY_MS + SETTLE_MS);
-        self.plan(id, Errand::Ask, arrived_at.unwrap_or(0).max(now));
+        self.plan(id, RetryKind::Ask, arrived_at.unwrap_or(0).max(now));
     }
 
-    /// Makes every errand for `ledger` due now.
-    pub fn hasten(&mut self, ledger: LedgerId, now: Millis) {
+    /// Makes every retry for `ledger` due now.
+    pub fn make_due(&mut self, ledger: LedgerId, now: Millis) {
         let planned = self.planned.range_mut(BatchId::first_of(ledger)..);
         for (&id, (at, _)) in planned.take_while(|(id, _)| id.ledger == ledger) {
             self.by_time.remove(&(*at, id));
@@ -75,8 +75,8 @@ impl Courier {
         self.unanswered_bytes += bytes;
     }
 
-    /// The next errand, if one is due and the window has room. [`Self::note_sent`] takes it off.
-    pub fn next(&self, now: Millis) -> Option<(BatchId, Errand)> {
+    /// The next retry, if one is due and the window has room. [`Self::note_sent`] takes it off.
+    pub fn next(&self, now: Millis) -> Option<(BatchId, RetryKind)> {
         let &(at, id) = self.by_time.first()?;
         let has_room =
             self.unanswered.len() < WINDOW_BATCHES && self.unanswered_bytes < WINDOW_BYTES;

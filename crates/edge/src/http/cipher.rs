@@ -17,10 +17,10 @@ const SALT_BYTES: usize = 16;
 /// A read token is bound to no caller: one service may pass it to another.
 const READ_TOKEN: &[u8] = b"read token";
 
-/// Seals and opens, for one cluster. The first key seals, and any opens.
-pub(crate) struct Seal(Vec<hmac::Key>);
+/// Encrypts and opens, for one cluster. The first key encrypts, and any opens.
+pub(crate) struct Cipher(Vec<hmac::Key>);
 
-impl Seal {
+impl Cipher {
     /// From a secret on each line. `None` if there is none, or one is too short.
     pub fn new(secrets: &str) -> Option<Self> {
         let key = |secret: &str| {
@@ -57,18 +57,18 @@ impl Seal {
     fn close(&self, purpose: &[u8], plain: &[u8]) -> String {
         let salt: [u8; SALT_BYTES] = rand::random();
         let (key, nonce) = derive(&self.0[0], &salt);
-        let mut sealed = plain.to_vec();
-        key.seal_in_place_append_tag(nonce, Aad::from(purpose), &mut sealed)
+        let mut encrypted = plain.to_vec();
+        key.seal_in_place_append_tag(nonce, Aad::from(purpose), &mut encrypted)
             .expect("a request is far shorter than the cipher's limit");
-        sealed.extend(salt);
-        BASE64_URL_SAFE_NO_PAD.encode(sealed)
+        encrypted.extend(salt);
+        BASE64_URL_SAFE_NO_PAD.encode(encrypted)
     }
 
     fn open(&self, purpose: &[u8], text: &str) -> Option<Vec<u8>> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-        let (sealed, salt) = bytes.split_last_chunk::<SALT_BYTES>()?;
+        let (encrypted, salt) = bytes.split_last_chunk::<SALT_BYTES>()?;
         self.0.iter().find_map(|secret| {
-            let ((key, nonce), mut plain) = (derive(secret, salt), sealed.to_vec());
+            let ((key, nonce), mut plain) = (derive(secret, salt), encrypted.to_vec());
             let length = key.open_in_place(nonce, Aad::from(purpose), &mut plain).ok()?.len();
             plain.truncate(length);
             Some(plain)

@@ -4,18 +4,18 @@
 //! So if this keeper is given up for dead, its partner loses its disk, and the others fold on
 //! without what those two had, it can still hand them these.
 //!
-//! Cost: nothing while no mate is behind. Then up to [`RESERVE_BYTES`] of disk, and no memory.
+//! Cost: nothing while no mate is behind. Then up to [`RETAINED_BYTES`] of disk, and no memory.
 
 use crate::{
     LedgerId, Storage,
     batch::{Batch, BatchId, Stamps},
-    edge::ledger::{book::Book, book::pile::Pile},
+    edge::ledger::{book::Book, book::pending_log::PendingLog},
     storage::{Space, require},
     stored,
 };
 
 /// A keeper that is gone must fill no disk, so later batches are not kept.
-const RESERVE_BYTES: usize = 16 << 20;
+const RETAINED_BYTES: usize = 16 << 20;
 /// What a batch weighs beside its size, so that there are at most 65,536.
 const OVERHEAD_BYTES: usize = 256;
 
@@ -27,8 +27,9 @@ fn key(ledger: LedgerId, part: &[u8]) -> Vec<u8> {
 }
 
 impl Book {
-    /// Adds batches that a checkpoint is about to erase, or empties the reserve if no mate is behind.
-    pub(in crate::edge::ledger) fn update_reserve(
+    /// Adds batches that a checkpoint is about to erase, or empties the retained log if no mate is
+    /// behind.
+    pub(in crate::edge::ledger) fn update_retained(
         &self,
         folded: &[BatchId],
         disk: &mut dyn Storage,
@@ -40,8 +41,8 @@ impl Book {
         let weight = record.and_then(|it| require(stored::decode(&it).ok(), "reserve", disk));
         let mut weight_bytes: usize = weight.unwrap_or(0);
         for &id in folded {
-            if weight_bytes < RESERVE_BYTES
-                && let Some(batch) = Pile::load(id, disk)
+            if weight_bytes < RETAINED_BYTES
+                && let Some(batch) = PendingLog::load(id, disk)
             {
                 let place = [BATCHES, &(weight_bytes as u64).to_be_bytes()].concat();
                 let record = stored::encode(&(id.stamps(), batch.chain, &batch.body));
@@ -52,8 +53,8 @@ impl Book {
         disk.put(&key(self.id, WEIGHT), &stored::encode(&weight_bytes));
     }
 
-    /// Takes the reserve off the disk.
-    pub(in crate::edge::ledger) fn take_reserve(&self, disk: &mut dyn Storage) -> Vec<Batch> {
+    /// Takes the retained log off the disk.
+    pub(in crate::edge::ledger) fn take_retained(&self, disk: &mut dyn Storage) -> Vec<Batch> {
         let mut batches = Vec::new();
         disk.scan(&key(self.id, BATCHES), &mut |_, record| {
             let batch = stored::decode_front(record).map(
