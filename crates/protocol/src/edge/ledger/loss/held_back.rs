@@ -2,15 +2,18 @@
 //! batches are lost.
 //!
 //! They are counted as ever, but nobody is told that they are safe or folded. That outlives a restart.
+//!
+//! Cost: a keeper that is behind holds back its whole backlog, which may have millions of cells.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
 
-use super::orphans::{Place, Suspicion};
+use super::orphans::Suspicion;
 use crate::{
     EdgeId, LedgerId, OpenError, Run, Storage, Updates, WriterId,
     batch::BatchId,
@@ -26,6 +29,8 @@ use crate::{
 #[derive(Default)]
 pub(in crate::edge::ledger) struct HeldBack {
     writers: BTreeMap<WriterId, Hold>,
+    /// The writers whose holds have grown in this turn.
+    unsaved: BTreeSet<WriterId>,
     /// The batches among them that may be newer than the totals.
     unproven: BTreeMap<BatchId, Unproven>,
 }
@@ -40,8 +45,8 @@ struct Unproven {
 struct Hold {
     /// How many of its updates come before the first of them.
     after: u64,
-    /// For each orphaned total, the place of the last update that it would hide.
-    under: BTreeMap<Place, u64>,
+    /// For the node and slot of each orphaned total, the place of the last update that it would hide.
+    under: BTreeMap<Node, Vec<(Slot, u64)>>,
 }
 
 /// A [`Hold`] on disk.
@@ -64,13 +69,14 @@ impl HeldBack {
 }
 
 impl Hold {
-    fn save(&self, key: &[u8], cells: &mut Cells, disk: &mut dyn Storage) {
-        let mut by_node = BTreeMap::<_, Vec<_>>::new();
-        for (&(slot, node), &last) in &self.under {
-            by_node.entry(node).or_default().push((slot, last - self.after));
-        }
-        let under =
-            Vec::from_iter(by_node.into_iter().map(|(node, it)| (node, cells.entries_of(it))));
+    fn save(&mut self, key: &[u8], cells: &mut Cells, disk: &mut dyn Storage) {
+        let under = Vec::from_iter(self.under.iter_mut().map(|(&node, lasts)| {
+            // Of several batches under one orphaned total, only the last matters.
+            lasts.sort_by_key(|&(slot, last)| (slot, Reverse(last)));
+            lasts.dedup_by_key(|&mut (slot, _)| slot);
+            let offsets = lasts.iter().map(|&(slot, last)| (slot, last - self.after));
+            (node, cells.entries_of(offsets.collect()))
+        }));
         match under.is_empty() {
             true => disk.delete(key),
             false => disk.put(key, &stored::encode(&StoredHold { after: self.after, under })),
@@ -78,24 +84,36 @@ impl Hold {
     }
 }
 
-/// For each slot, the place and the amount of each update in the counted part of a batch.
-fn adds_of(id: BatchId, updates: &Updates, slice: &Slice) -> BTreeMap<Slot, Vec<(u64, u64)>> {
-    let mut adds = BTreeMap::<_, Vec<_>>::new();
+/// For each slot that a total covers, where the last write ends that the total hides.
+///
+/// `above` has, for each cell of the batch that is covered, how far the slice takes its count above the
+/// total. Doubt is kept as a place in a writer's sequence, so it covers the earlier writes too.
+fn last_writes_under(
+    id: BatchId,
+    updates: &Updates,
+    slice: &Slice,
+    mut above: Vec<Option<u64>>,
+) -> Vec<(Slot, u64)> {
+    let mut adds = Vec::new();
     for Run { after: mut seq, last } in slice.whole.iter() {
-        updates.each((seq - id.after) as usize..(last - id.after) as usize, |at, amount| {
+        updates.each((seq - id.after) as usize..(last - id.after) as usize, |cell, amount| {
             seq += 1;
-            adds.entry(slice.slots[at]).or_default().push((seq, amount));
+            adds.push((seq, cell, amount));
         });
     }
-    adds
-}
-
-/// The place of the last of `adds` that a total hides, if they take the count `above` it by so much.
-/// Doubt is kept as a place in a writer's sequence, so it covers the updates before that one too.
-fn last_under(adds: &[(u64, u64)], mut above: u64) -> Option<u64> {
-    let is_hidden =
-        |&&(_, amount): &&(u64, u64)| above.checked_sub(amount).map(|it| above = it).is_none();
-    adds.iter().rev().find(is_hidden).map(|&(seq, _)| seq)
+    // From the last update back, each cell's updates use up what lies above its total.
+    let (mut lasts, mut write_end) = (Vec::new(), id.last);
+    for (seq, cell, amount) in adds.into_iter().rev() {
+        // A device knows a write by its last update.
+        if updates.is_between_writes((seq - id.after) as usize) {
+            write_end = seq;
+        }
+        if let Some(rest) = above[cell] {
+            above[cell] = rest.checked_sub(amount);
+            lasts.extend(above[cell].is_none().then_some((slice.slots[cell], write_end)));
+        }
+    }
+    lasts
 }
 
 impl Book {
@@ -114,7 +132,8 @@ impl Book {
             let mut hold = Hold { after, under: BTreeMap::new() };
             for (node, lasts) in under {
                 let lasts = cells.resolve(&lasts);
-                hold.under.extend(lasts.map(|(slot, it)| ((slot, node), after.saturating_add(it))));
+                let lasts = lasts.map(|(slot, it)| (slot, after.saturating_add(it)));
+                hold.under.insert(node, lasts.collect());
             }
             self.held_back.writers.insert(WriterId(writer), hold);
         });
@@ -122,40 +141,41 @@ impl Book {
     }
 
     /// Judges what it has just counted of a batch. Gives the place up to which a lost total hides that.
-    fn hold_back(
-        &mut self,
-        id: BatchId,
-        updates: &Updates,
-        slice: &Slice,
-        cells: &mut Cells,
-        disk: &mut dyn Storage,
-    ) -> Option<u64> {
-        let amounts = slice.slots.iter().zip(slice.amounts());
-        let covers = Vec::from_iter(amounts.flat_map(|(&slot, &it)| self.orphans.cover(slot, it)));
-        if covers.is_empty() {
-            return None;
+    fn hold_back(&mut self, id: BatchId, updates: &Updates, slice: &Slice) -> Option<u64> {
+        let mut above_by_node = BTreeMap::new();
+        for (cell, (&slot, &amount)) in slice.slots.iter().zip(slice.amounts()).enumerate() {
+            for ((_, node), above) in self.orphans.cover(slot, amount) {
+                let none_covered = || vec![None; slice.slots.len()];
+                above_by_node.entry(node).or_insert_with(none_covered)[cell] = Some(above);
+            }
         }
-        let (adds, after) = (adds_of(id, updates, slice), slice.spans[0].start.seq);
         let mut last_lost = None;
-        for (place, above) in covers {
-            let last = adds.get(&place.0).and_then(|it| last_under(it, above)).unwrap_or(id.last);
-            // A device knows a write by its last update.
-            let ends_write = |seq: &u64| updates.is_between_writes((seq - id.after) as usize);
-            let last = (last..id.last).find(ends_write).unwrap_or(id.last);
-            if self.orphans.get(place).is_some_and(|it| it.suspicion == Suspicion::Lost) {
-                last_lost = last_lost.max(Some(last));
-            } else {
+        for (node, above) in above_by_node {
+            let mut lasts = last_writes_under(id, updates, slice, above);
+            let lost = lasts.extract_if(.., |&mut (slot, _)| {
+                self.orphans.get((slot, node)).is_some_and(|it| it.suspicion == Suspicion::Lost)
+            });
+            last_lost = last_lost.max(lost.map(|(_, last)| last).max());
+            if !lasts.is_empty() {
+                let after = slice.spans[0].start.seq;
                 let hold = self.held_back.writers.entry(id.writer);
                 let hold = hold.or_insert(Hold { after, under: BTreeMap::new() });
                 // A writer's batches count in any order.
                 hold.after = hold.after.min(after);
-                hold.under.entry(place).and_modify(|it| *it = last.max(*it)).or_insert(last);
+                hold.under.entry(node).or_default().extend(lasts);
+                self.held_back.unsaved.insert(id.writer);
             }
         }
-        if let Some(hold) = self.held_back.writers.get(&id.writer) {
-            hold.save(&key(self.id, &id.writer.0), cells, disk);
-        }
         last_lost
+    }
+
+    /// Must end each turn.
+    pub(super) fn save_held_back(&mut self, cells: &mut Cells, disk: &mut dyn Storage) {
+        for writer in std::mem::take(&mut self.held_back.unsaved) {
+            if let Some(hold) = self.held_back.writers.get_mut(&writer) {
+                hold.save(&key(self.id, &writer.0), cells, disk);
+            }
+        }
     }
 
     /// Lets go of the updates whose orphaned totals are settled. Says whether there were any, and
@@ -166,21 +186,31 @@ impl Book {
         disk: &mut dyn Storage,
     ) -> (bool, Vec<Hidden>) {
         let (mut has_let_go, mut hidden) = (false, Vec::new());
+        let suspicions = self.orphans.suspicions();
         self.held_back.writers.retain(|&writer, hold| {
-            let orphan = |place: &Place| self.orphans.get(*place);
-            let settled =
-                hold.under.extract_if(.., |it, _| !orphan(it).is_some_and(|it| it.is_open()));
-            let settled = Vec::from_iter(settled);
-            let is_lost = |place| orphan(place).is_some_and(|it| it.suspicion == Suspicion::Lost);
-            let last = settled.iter().filter(|(place, _)| is_lost(place)).map(|it| it.1).max();
-            hidden.extend(last.map(|last| Hidden { ledger: self.id, writer, last }));
-            if !settled.is_empty() {
-                has_let_go = true;
+            let mut last_lost = None;
+            hold.under.retain(|node, lasts| {
+                let at_node = suspicions.get(node);
+                lasts.retain(|&(slot, last)| {
+                    let suspicion = at_node.and_then(|it| it.get(slot));
+                    if suspicion == Some(Suspicion::Lost) {
+                        last_lost = last_lost.max(Some(last));
+                    }
+                    let is_open = suspicion.is_some_and(Suspicion::is_open);
+                    has_let_go |= !is_open;
+                    is_open
+                });
+                !lasts.is_empty()
+            });
+            hidden.extend(last_lost.map(|last| Hidden { ledger: self.id, writer, last }));
+            // A stored hold may go on naming orphaned totals that are explained. A restart drops
+            // them again.
+            if hold.under.is_empty() || last_lost.is_some() {
                 hold.save(&key(self.id, &writer.0), cells, disk);
             }
             !hold.under.is_empty()
         });
-        let HeldBack { writers, unproven } = &mut self.held_back;
+        let HeldBack { writers, unproven, .. } = &mut self.held_back;
         unproven.retain(|id, _| writers.contains_key(&id.writer));
         (has_let_go, hidden)
     }
@@ -205,7 +235,7 @@ impl Ledgers {
     ) {
         let book = self.books.get_mut(&id.ledger).filter(|it| !it.orphans.is_empty());
         let Some((book, slice)) = book.zip(slice) else { return };
-        let last = book.hold_back(id, updates, &slice, &mut tree.cells, io.disk);
+        let last = book.hold_back(id, updates, &slice);
         if book.held_back.writers.contains_key(&id.writer) {
             book.held_back.unproven.insert(id, Unproven { slice, fresh_at: BTreeSet::new() });
         }

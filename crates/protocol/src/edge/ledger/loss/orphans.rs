@@ -15,7 +15,9 @@
 //! since, unless it has lost its disk.
 //!
 //! Invariant: no update is put in doubt unless a disk that had counted the total is gone.
-//! Cost: a pass over the totals whenever another edge has raised one of this edge's own nodes.
+//! Cost: a pass over the totals whenever another edge has raised one of this edge's own nodes, and one
+//! in each round while there are orphaned totals. A keeper with a backlog has an orphaned total at
+//! nearly every cell, so a batch may cost only its own cells, and a turn nothing.
 
 use std::collections::BTreeMap;
 
@@ -23,13 +25,13 @@ use driftwood_flow::Combine;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EdgeId, LedgerId, OpenError, Storage, Ticket, Updates,
+    EdgeId, LedgerId, Millis, OpenError, Storage, Ticket, Updates,
     edge::{
         Io,
         ledger::{Ledgers, book::Book},
         message::{Message, Topic},
         roll_call::RollCall,
-        tree::{Cells, Entries, Node, Slot, Tree},
+        tree::{Cells, Entries, Node, Slot, SlotSet, Tree, Vector},
     },
     storage::Space,
     stored,
@@ -37,6 +39,9 @@ use crate::{
 
 /// By then the reports that a total has overtaken have come.
 const OVERTAKING_ROUNDS: u8 = 4;
+/// The pause between two reviews of the orphaned totals, for each `Tuning::prompt_cells` of them.
+/// Reviews then take under a tenth of the edge's time.
+const REVIEW_PAUSE_MS: Millis = 5;
 
 /// Where an orphaned total is.
 pub(in crate::edge::ledger) type Place = (Slot, Node);
@@ -49,6 +54,10 @@ pub(in crate::edge::ledger) struct OrphanedTotals {
     /// How often the tree's own nodes had been raised by others, when it last looked for orphaned
     /// totals.
     measured_at: Option<u64>,
+    /// The slots at which an orphaned total may have been passed or explained since then.
+    unmeasured: SlotSet,
+    /// Before this time, only a new orphaned total or a new round sets off a review.
+    review_at: Millis,
     /// No disk was known to be lost at the last turn, and no totals have been compared since.
     is_trusting: bool,
     search: Option<Search>,
@@ -136,9 +145,15 @@ impl Account {
     }
 }
 
+impl Suspicion {
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Suspected | Self::Sought)
+    }
+}
+
 impl OrphanedTotal {
-    pub fn is_open(&self) -> bool {
-        matches!(self.suspicion, Suspicion::Suspected | Suspicion::Sought)
+    fn is_open(&self) -> bool {
+        self.suspicion.is_open()
     }
 
     /// Whether the keepers have reached its total without the updates that came from clients since.
@@ -174,7 +189,8 @@ impl OrphanedTotals {
             if under > 0 && !matches!(orphan.suspicion, Suspicion::Overtaking(_)) {
                 covers.push((place, amount));
                 if orphan.left == 0 {
-                    (self.has_news, self.measured_at) = (true, None);
+                    self.has_news = true;
+                    self.unmeasured.insert(slot);
                 }
             }
         }
@@ -187,13 +203,58 @@ impl OrphanedTotals {
         if let Some(orphan) = self.all.get_mut(&place).filter(|it| it.is_open()) {
             orphan.own.recovered = orphan.own.recovered.saturating_add(amount);
             self.is_unsaved = true;
+            self.unmeasured.insert(place.0);
         }
+    }
+
+    /// The suspicion of each orphaned total, by node and slot. It is for millions of lookups.
+    pub fn suspicions(&self) -> BTreeMap<Node, Vector<Option<Suspicion>>> {
+        let mut by_node = BTreeMap::<_, Vector<_>>::new();
+        for (&(slot, node), orphan) in &self.all {
+            *by_node.entry(node).or_default().entry(slot) = Some(orphan.suspicion);
+        }
+        by_node
     }
 
     /// By how much the lost totals still stand above the counts, summed over the cells.
     pub fn lost(&self) -> u64 {
         let lost = self.all.values().filter(|it| it.suspicion == Suspicion::Lost);
         lost.map(|it| it.left).fold(0, u64::saturating_add)
+    }
+
+    /// Brings the orphaned total at `place` up to what is `counted` under it, and drops it if that
+    /// settles it.
+    fn drop_if_over(&mut self, place: Place, is_leaf: bool, counted: u64) {
+        let Some(orphan) = self.all.get_mut(&place) else { return };
+        let left = orphan.total.saturating_sub(counted);
+        self.has_news |= std::mem::replace(&mut orphan.left, left) > 0 && left == 0;
+        // Above the leaf, a late report looks just like a new one.
+        if left == 0 && (!is_leaf || !orphan.is_open() || orphan.is_explained()) {
+            if is_leaf && !orphan.is_open() {
+                self.passed.insert(place.0, (orphan.total, orphan.own));
+            }
+            self.is_unsaved |= !matches!(orphan.suspicion, Suspicion::Overtaking(_));
+            self.all.remove(&place);
+        }
+    }
+
+    /// The `total` at `place` is above what is `counted` under it.
+    fn note_short(&mut self, place: Place, is_leaf: bool, counted: u64, total: u64) {
+        let is_lower = |it: &OrphanedTotal| is_leaf && it.left > 0 && it.total < total;
+        if !self.all.get(&place).is_none_or(is_lower) {
+            return;
+        }
+        // A leaf's total has left its keeper only after its batches, as a rule to this one too.
+        let suspicion = if self.is_trusting && !is_leaf {
+            Suspicion::Overtaking(OVERTAKING_ROUNDS)
+        } else {
+            // It must be stored in the same commit as the first update that it holds back.
+            (self.is_unsaved, self.review_at) = (true, 0);
+            Suspicion::Suspected
+        };
+        let (left, own) = (total - counted, Evidence { before: counted, recovered: 0 });
+        self.all.insert(place, OrphanedTotal { total, left, suspicion, own, of_mates: Vec::new() });
+        self.has_news |= is_leaf;
     }
 
     fn has(&self, suspicion: Suspicion) -> bool {
@@ -268,57 +329,39 @@ impl Book {
 
     /// Must come before it counts a batch, which a total that it has just heard may hide.
     pub(in crate::edge::ledger) fn notice_orphans(&mut self, tree: &mut Tree) {
-        if self.may_fold() && self.orphans.measured_at != Some(tree.own_hearings) {
+        if !self.may_fold() {
+            return;
+        }
+        if self.orphans.measured_at != Some(tree.own_hearings) {
             self.measure(tree);
+        } else if self.orphans.unmeasured.len() > 0 {
+            let slots = self.orphans.unmeasured.take();
+            self.measure_at(&slots, tree);
         }
     }
 
     /// Drops the orphaned totals that are explained, and finds new ones.
     fn measure(&mut self, tree: &mut Tree) {
+        self.orphans.measured_at = Some(tree.own_hearings);
+        self.orphans.unmeasured.take();
+        let sums = 0..tree.cells.len() as Slot;
+        let sums = Vec::from_iter(sums.filter(|&it| tree.cells.combine(it) == Combine::Sum));
+        self.measure_at(&sums, tree);
+    }
+
+    /// The same, for the sums at `slots`.
+    fn measure_at(&mut self, slots: &[Slot], tree: &mut Tree) {
         self.show_all(tree);
-        let (mut orphans, leaf) = (std::mem::take(&mut self.orphans), self.id.into());
-        let OrphanedTotals { all, passed, is_unsaved, has_news, is_trusting, measured_at, .. } =
-            &mut orphans;
-        let mut has_room = false;
-        all.retain(|&(slot, node), orphan| {
-            let left = orphan.total.saturating_sub(self.under(node, slot, tree));
-            let is_passed = std::mem::replace(&mut orphan.left, left) > 0 && left == 0;
-            *has_news |= is_passed;
-            // Above the leaf, a late report looks just like a new one.
-            let is_over = left == 0 && (node != leaf || !orphan.is_open() || orphan.is_explained());
-            if is_over && node == leaf && !orphan.is_open() {
-                passed.insert(slot, (orphan.total, orphan.own));
-            }
-            has_room |= is_over;
-            *is_unsaved |= is_over && !matches!(orphan.suspicion, Suspicion::Overtaking(_));
-            !is_over
-        });
-        if measured_at.replace(tree.own_hearings) != Some(tree.own_hearings) || has_room {
-            let sums = 0..tree.cells.len() as Slot;
-            let sums = Vec::from_iter(sums.filter(|&it| tree.cells.combine(it) == Combine::Sum));
-            for node in tree.shape.above(self.id) {
-                // A leaf's total has left its keeper only after its batches, as a rule to this one too.
-                let is_overtaking = *is_trusting && node != leaf;
-                let suspicion = match is_overtaking {
-                    true => Suspicion::Overtaking(OVERTAKING_ROUNDS),
-                    false => Suspicion::Suspected,
-                };
-                for (&slot, total) in sums.iter().zip(tree.totals_of(node, &sums)) {
-                    let before = self.under(node, slot, tree);
-                    let is_lower =
-                        |it: &OrphanedTotal| node == leaf && it.left > 0 && it.total < total;
-                    if before < total && all.get(&(slot, node)).is_none_or(is_lower) {
-                        let (left, own) = (total - before, Evidence { before, recovered: 0 });
-                        let orphan =
-                            OrphanedTotal { total, left, suspicion, own, of_mates: Vec::new() };
-                        all.insert((slot, node), orphan);
-                        *is_unsaved |= !is_overtaking;
-                        *has_news |= node == leaf;
-                    }
+        for node in tree.shape.above(self.id) {
+            let is_leaf = node == self.id.into();
+            for (&slot, total) in slots.iter().zip(tree.totals_of(node, slots)) {
+                let counted = self.under(node, slot, tree);
+                self.orphans.drop_if_over((slot, node), is_leaf, counted);
+                if counted < total {
+                    self.orphans.note_short((slot, node), is_leaf, counted, total);
                 }
             }
         }
-        self.orphans = orphans;
     }
 
     /// Counts down the rounds for which orphaned totals are taken to have overtaken reports.
@@ -441,9 +484,13 @@ impl Ledgers {
             let is_stale = book.orphans.measured_at != Some(tree.own_hearings);
             let has_changed = book.orphans.has_news || book.orphans.is_unsaved;
             book.orphans.is_trusting &= is_trusting;
-            let is_due = is_stale || has_changed || is_new_round && !book.orphans.is_empty();
+            let is_due = is_stale
+                || has_changed && (is_new_round || book.orphans.review_at <= io.now)
+                || is_new_round && !book.orphans.is_empty();
             if is_due {
                 book.measure(tree);
+                let pauses = book.orphans.all.len() / self.tuning.prompt_cells.max(1);
+                book.orphans.review_at = io.now + pauses as Millis * REVIEW_PAUSE_MS;
                 book.age_orphans(is_new_round);
                 if !book.orphans.has(Suspicion::Sought) {
                     book.orphans.search = None;
@@ -462,13 +509,14 @@ impl Ledgers {
                 // Their devices may have added them to a total that hid them.
                 self.has_hidden |= has_let_go && was_searching && has_lost_disks;
                 hidden.extend(lost);
+                if std::mem::take(&mut book.orphans.has_news) || is_new_round {
+                    book.ask_mates(tree, io);
+                }
+                if std::mem::take(&mut book.orphans.is_unsaved) {
+                    book.save_orphans(tree, io.disk);
+                }
             }
-            if std::mem::take(&mut book.orphans.has_news) || is_new_round {
-                book.ask_mates(tree, io);
-            }
-            if std::mem::take(&mut book.orphans.is_unsaved) {
-                book.save_orphans(tree, io.disk);
-            }
+            book.save_held_back(&mut tree.cells, io.disk);
         }
         self.put_in_doubt(hidden, tree, io);
     }
@@ -511,7 +559,10 @@ impl Ledgers {
             if let Some(orphan) = orphan.filter(|it| it.total == total) {
                 orphan.of_mates.retain(|it| it.0 != mate && book.mates.contains(&it.0));
                 orphan.of_mates.push((mate, evidence));
-                book.orphans.is_unsaved |= orphan.left == 0 && orphan.is_explained();
+                if orphan.left == 0 && orphan.is_explained() {
+                    book.orphans.is_unsaved = true;
+                    book.orphans.unmeasured.insert(slot);
+                }
             }
         }
     }
