@@ -489,7 +489,6 @@ pub(super) fn answer(
         }
         let Some(edits) = last else { return };
         io.note("questions_answered");
-        state.ledgers.show_all(&mut state.tree);
         let page =
             ask.carried_from.map(|first| state.ledgers.carried_for(from, first, &ask.held, io));
         let (carried, next_carried) = page.unwrap_or_default();
@@ -498,20 +497,20 @@ pub(super) fn answer(
         let credit = if is_retired { Credit { hops: 0, is_founding: false } } else { credit };
         let forebears = state.incarnation_history.forebears();
         let recent = forebears.abridged().filter(|_| !ask.wants_all_forebears);
-        let answer = Answer {
+        let mut answer = Answer {
             nonce: ask.nonce,
             disk_incarnation: identity.disk_incarnation(),
             has_more_forebears: recent.is_some(),
             forebears: recent.unwrap_or_else(|| forebears.clone()),
             charter: state.amendments.unless(ask.charter_digest),
             edits,
-            totals: state.tree.differences(&ask.totals),
-            bounds: Bounds::beyond_tree(&state.ledgers, &mut state.tree),
+            totals: Vec::new(),
+            bounds: Bounds::default(),
             roll_call: state.roll_call.stage(),
             disk_incarnations: ask
                 .is_catching_up
                 .then(|| state.roll_call.disk_incarnations().clone()),
-            ledgers: state.ledgers.answer(from, &ask.ledgers, &mut state.tree, io),
+            ledgers: Vec::new(),
             credit,
             is_caught_up: !identity.catching_up,
             vouches: state.quorum.vouches_for(from),
@@ -521,8 +520,18 @@ pub(super) fn answer(
                 .all(|it| state.ledgers.has_copy_beside(from, it.id, io.links)),
             carried,
             next_carried,
-            summaries: state.ledgers.answer_summaries(&ask.summaries, io.disk),
+            summaries: Vec::new(),
         };
+        // Totals come with the last page of batches. Ahead of those they would look lost, and the
+        // asker would hold back the rest of its backlog.
+        if answer.next_carried.is_none() {
+            let State { ledgers, tree, .. } = state;
+            ledgers.show_all(tree);
+            answer.totals = tree.differences(&ask.totals);
+            answer.bounds = Bounds::beyond_tree(ledgers, tree);
+            answer.ledgers = ledgers.answer(from, &ask.ledgers, tree, io);
+            answer.summaries = ledgers.answer_summaries(&ask.summaries, io.disk);
+        }
         io.links.send_totals(from, Message::Answer(answer));
     }
 }

@@ -140,6 +140,10 @@ impl Edge {
                 edits.unsettled.on_hello(from, hello.calm);
                 roll_call.on_stage(from, hello.roll_call, io.disk);
                 self.reports.on_hello(from, &hello, tree, io);
+                // The first answer brings the totals too, and only after their batches.
+                if !self.identity.catching_up || self.catch_up.has_an_answer() {
+                    self.reports.compare(from, &hello, tree, io);
+                }
                 self.silences.on_hello(from, &hello.silent);
                 // Such an edge may count this edge's copies as safe.
                 let is_needed = hello.counts_on_you && hello.hears_you && !is_retired;

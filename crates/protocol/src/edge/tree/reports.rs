@@ -107,6 +107,10 @@ impl Reports {
         let is_watched = |node| hello.watches.iter().any(|watch| watch.node == node);
         self.watchers.retain(|&(edge, node), _| edge != from || is_watched(node));
         hello.watches.iter().for_each(|watch| self.on_watch(from, watch, tree, io));
+    }
+
+    /// Asks for the totals of a hello's sender, if both edges are at rest and their digests differ.
+    pub fn compare(&mut self, from: EdgeId, hello: &Hello, tree: &mut Tree, io: &mut Io) {
         if let Some(theirs) = hello.totals_digest.map(u64::from_le_bytes)
             && self.comparisons < COMPARISONS_PER_ROUND
             && !io.links.is_receiving(from, Topic::Totals)
