@@ -16,6 +16,7 @@ pub(super) struct Disk {
     undo: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// Of every write that it has been given.
     pub written: Digest,
+    pub written_bytes: usize,
     /// Whether the witness names the last commit.
     pub vouched: bool,
     pub is_full: bool,
@@ -149,6 +150,7 @@ impl Storage for Disk {
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.overwrite(key);
         self.written.add(value);
+        self.written_bytes += value.len();
         self.data.put(key, value);
     }
 

@@ -1,6 +1,7 @@
 //! The first seeds of each kind, and scripts: for each history that once failed, and for those that
 //! random search misses. No test pins a seed, since a seed's path follows the protocol.
 
+mod backlogs;
 mod barrier;
 mod catching_up;
 mod changes;

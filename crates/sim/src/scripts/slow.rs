@@ -59,7 +59,7 @@ impl World {
         self.core(edge).replica().level(*tally, key).up
     }
 
-    fn within(&mut self, limit_ms: u64, holds: impl Fn(&Self) -> bool) -> Result<()> {
+    pub(super) fn within(&mut self, limit_ms: u64, holds: impl Fn(&Self) -> bool) -> Result<()> {
         let began = self.now;
         while self.edges.iter().any(|it| it.process.is_none()) || !holds(self) {
             let sent = &self.network.sent_bytes;

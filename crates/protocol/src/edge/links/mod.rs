@@ -66,6 +66,8 @@ struct Peer {
     /// The run has followed another, and has not yet echoed the session.
     may_be_dead: bool,
     heard_until: Millis,
+    /// As of its last hello.
+    is_caught_up: bool,
     /// Until when it is known to hear us too.
     alive_until: Millis,
     fresh_until: Millis,
@@ -202,6 +204,7 @@ impl Links {
     pub fn hear_hello(&mut self, from: EdgeId, hello: &Hello, now: Millis) -> bool {
         let was_alive = self.is_alive(from, now);
         let peer = self.peers.entry(from).or_default();
+        peer.is_caught_up = hello.is_caught_up;
         if hello.needs_you {
             peer.needs_us_until = now + SILENCE_MS + self.patience_ms;
         }
@@ -223,6 +226,11 @@ impl Links {
     /// Whether messages have lately passed both ways. Only links with hellos on them can tell.
     pub fn is_alive(&self, edge: EdgeId, now: Millis) -> bool {
         self.peers.get(&edge).is_some_and(|peer| now < peer.alive_until)
+    }
+
+    /// Whether the link is alive, and `edge` is not catching up.
+    pub fn is_serving(&self, edge: EdgeId, now: Millis) -> bool {
+        self.is_alive(edge, now) && self.peers[&edge].is_caught_up
     }
 
     /// Whether one of the last two rounds has shown the link to be alive.

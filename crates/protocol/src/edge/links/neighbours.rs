@@ -99,11 +99,14 @@ impl Neighbours {
     }
 
     /// Gives each subtree a live contact if it has one: the preferred, or else the present one.
+    /// An edge that is catching up has old totals to report, so any other goes before it.
     pub fn choose(&mut self, links: &Links, now: Millis) {
         for sibling in &mut self.siblings {
             let mut choices =
                 sibling.edges[..1].iter().chain(&sibling.contact).chain(&sibling.edges);
-            sibling.contact = choices.find(|&&edge| links.is_alive(edge, now)).copied();
+            let serving = choices.clone().find(|&&edge| links.is_serving(edge, now));
+            sibling.contact =
+                serving.or_else(|| choices.find(|&&edge| links.is_alive(edge, now))).copied();
         }
     }
 

@@ -1,0 +1,107 @@
+//! A keeper that is behind does work in proportion to its backlog, and holds up no other edge.
+
+use driftwood_lattice::Lane;
+use driftwood_protocol::{Cell, SyncRequest, Update, Updates, Upload};
+
+use super::{super::network::Capacity, slow::operator, *};
+
+const BATCHES: u64 = 200;
+const KEYS: u64 = 20_000;
+const KEYS_PER_BATCH: u64 = 1000;
+
+impl World {
+    /// Gives `edge` a batch from each of many phones, each in a turn of its own. They share their keys.
+    fn pile_up_at(&mut self, edge: EdgeId) -> Result<()> {
+        let (script, _replies) = std::sync::mpsc::channel();
+        for nonce in (BATCHES * u64::from(edge.0)..).take(BATCHES as usize) {
+            let updates = Vec::from_iter((0..KEYS_PER_BATCH).map(|place| {
+                let key = ((nonce * 997 + place * 19) % KEYS).cast_signed().into();
+                let cell = Cell { tally: relation("impressions"), lane: Lane::Up, key };
+                Update { cell, amount: 1 }
+            }));
+            let (base, version, downloads, unreflected, check, takes_packs, relay) =
+                Default::default();
+            let updates = Updates::pack(&updates).encode();
+            let uploads = vec![Upload { ledger: LedgerId(0), nonce, base, updates }];
+            let request =
+                SyncRequest { version, uploads, downloads, unreflected, check, takes_packs, relay };
+            let call = Call::Operator(Job::Script(script.clone()));
+            self.call(edge, Request::Sync(operator(), request), call);
+            self.run_for(5)?;
+        }
+        self.run_for(2000)
+    }
+
+    fn unfolded_at(&self, edge: EdgeId) -> usize {
+        self.core(edge).status(self.now).ledgers[0].unfolded_batches
+    }
+}
+
+/// A and B hold a backlog that C lacks. Returns C's routes, which are cut.
+fn with_a_backlog(edges: u16) -> Result<(World, Vec<Route>)> {
+    let tuning = Tuning { page_bytes: 8 << 10, piece_bytes: 2 << 10, ..Tuning::default() };
+    let mut world = settled_with(edges, tuning)?;
+    world.mix.weather.delay_ms = 1;
+    let routes = world.isolate(C);
+    world.pile_up_at(A)?;
+    // So the backlog takes many turns to arrive.
+    world.mix.capacity = Some(Capacity { bytes_per_s: 100_000, latency_ms: 5 });
+    Ok((world, routes))
+}
+
+#[test]
+fn a_batch_under_many_orphaned_totals_costs_only_its_own_cells() -> Result<()> {
+    let (mut world, routes) = with_a_backlog(4)?;
+    world.run_for(5000)?;
+    world.network.drops_batches = true;
+    world.network.mend(&routes);
+    world.within(20_000, |it| it.core(C).status(it.now).ledgers[0].uncounted > 0)?;
+    assert_eq!(world.unfolded_at(C), 0, "the script has gone astray");
+
+    let backlog_bytes = world.status(A).ledgers[0].unfolded_bytes;
+    let before = world.node(C).disk.written_bytes;
+    world.pile_up_at(C)?;
+    assert_eq!(world.unfolded_at(C), BATCHES as usize);
+    let written = world.node(C).disk.written_bytes - before;
+    assert!(written < 2 * backlog_bytes, "{written} bytes for a backlog of {backlog_bytes}");
+    Ok(())
+}
+
+#[test]
+fn a_keeper_that_catches_up_gets_its_backlog_before_the_totals() -> Result<()> {
+    let (mut world, routes) = with_a_backlog(4)?;
+    // Only the pages of answers bring it any batches.
+    world.network.drops_batches = true;
+    world.inject(Fault::PowerLoss, C, 0, 1)?;
+    world.run_for(1000)?;
+    world.network.mend(&routes);
+    world.within(20_000, |it| {
+        let status = it.core(C).status(it.now);
+        assert_eq!(
+            status.ledgers[0].uncounted, 0,
+            "totals have overtaken batches: {:?}",
+            status.events
+        );
+        !status.catching_up
+    })?;
+    assert!(world.status(C).events.contains_key("carried_pages_asked"));
+    Ok(())
+}
+
+#[test]
+fn an_edge_that_is_catching_up_holds_up_no_totals_of_others() -> Result<()> {
+    let (mut world, routes) = with_a_backlog(6)?;
+    // Only C's many pages can bring it the backlog, and each waits for its slow disk.
+    world.wipe(C);
+    world.node(C).commit_ms = 2500;
+    world.network.mend(&routes);
+    // Its preferred contact in ledger 0 is C.
+    let (watcher, tally) = (EdgeId(5), relation("impressions"));
+    for key in -5_i64..0 {
+        world.save(A, vec![Write::Tally(tally, key.into(), TallyOp::Add(1))])?;
+        world.run_for(3000)?;
+        assert_eq!(world.core(watcher).replica().level(tally, &key.into()).up, 1, "key {key}");
+    }
+    assert!(world.status(C).catching_up, "the script has gone astray");
+    Ok(())
+}
