@@ -15,7 +15,7 @@ const AWAY_SYNCS: u8 = 3;
 const STALLED_MS: u64 = 10 * 60 * 1000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Homing {
+pub(crate) struct Homing {
     pub home: LedgerId,
     /// The ledger that the latest syncs had in common, and how many they were.
     away: Option<(LedgerId, u8)>,
@@ -39,7 +39,7 @@ impl Homing {
     }
 
     /// Takes in a sync at an edge that keeps `homes`. Returns whether the device has moved.
-    pub fn observe(&mut self, now_ms: u64, homes: &[Home], folding: Folding) -> bool {
+    pub(super) fn observe(&mut self, now_ms: u64, homes: &[Home], folding: Folding) -> bool {
         let since_ms = self.stalled_since_ms.map_or(now_ms, |since_ms| since_ms.min(now_ms));
         self.stalled_since_ms = (folding == Folding::Stalled).then_some(since_ms);
 

@@ -30,7 +30,8 @@ mod unreflected;
 mod writes;
 
 pub use error::{Denial, DeviceError};
-pub(crate) use record::{has_sound_record, migrate_record};
+pub(crate) use homing::Homing;
+pub(crate) use record::has_sound_record;
 pub use replica::{Device, Identity};
 pub use salvage::{Salvaged, Spare, Strays};
 pub use session::{Exchange, Outcome, Session};

@@ -8,7 +8,7 @@ use driftwood_flow::{App, RelationId};
 use serde::{Deserialize, Serialize};
 
 use super::{Identity, Strays, homing::Homing, outbox::Outbox};
-use crate::{LedgerId, Mark, OpenError, Storage, storage::Space, stored};
+use crate::{OpenError, Storage, storage::Space, stored};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DeviceRecord {
@@ -103,29 +103,4 @@ impl DeviceRecord {
 
 pub(crate) fn has_sound_record(disk: &mut dyn Storage) -> bool {
     disk.get(&Space::Device.key(&[])).is_some_and(|bytes| DeviceRecord::decode(&bytes).is_some())
-}
-
-/// Before storage version 4, streams lacked their last field, `verified`. Version 2 also had two timers
-/// after the homing, each of a time, a count and a flag.
-pub(crate) fn migrate_record(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
-    type Before = (Vec<RelationId>, String);
-    type Start = (LedgerId, u64, u64, Mark);
-    type Stream = (Start, u64, (u64, [bool; 3], Option<Mark>));
-    type Middle = ([u64; 3], Vec<(u64, u64)>, u64, Unused, Homing);
-    type Timers = [(u64, u8, bool); 2];
-    type After = (Option<u64>, Option<u64>);
-    let Some(bytes) = disk.get(&Space::Device.key(&[])) else { return Ok(()) };
-    let record: Result<(Before, Vec<Stream>, Middle, After), _> = match version {
-        2 => stored::decode(&bytes).map(
-            |(before, streams, middle, _, after): (_, _, _, Timers, _)| {
-                (before, streams, middle, after)
-            },
-        ),
-        _ => stored::decode(&bytes),
-    };
-    let (before, streams, middle, after) =
-        record.map_err(|_| OpenError::Damaged("record of the device"))?;
-    let streams = Vec::from_iter(streams.into_iter().map(|stream @ (_, safe, _)| (stream, safe)));
-    disk.put(&Space::Device.key(&[]), &stored::encode(&(before, streams, middle, after)));
-    Ok(())
 }

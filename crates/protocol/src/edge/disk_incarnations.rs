@@ -29,24 +29,7 @@ struct Entry {
     promotions: u32,
 }
 
-/// An entry before storage version 6, when a promotion raised the rank.
-#[derive(Deserialize)]
-pub(super) struct EntryOfVersion5 {
-    rank: u32,
-    #[serde(with = "postcard::fixint::le")]
-    disk_incarnation: u64,
-}
-
 impl DiskIncarnations {
-    pub fn of_version_5(entries: BTreeMap<EdgeId, EntryOfVersion5>) -> Self {
-        let entry = |EntryOfVersion5 { rank, disk_incarnation }| Entry {
-            rank,
-            disk_incarnation,
-            promotions: 0,
-        };
-        Self(entries.into_iter().map(|(seat, old)| (seat, entry(old))).collect())
-    }
-
     pub fn len(&self) -> usize {
         self.0.len()
     }

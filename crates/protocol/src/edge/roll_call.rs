@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Io,
     catch_up::CatchUp,
-    disk_incarnations::{DiskIncarnations, EntryOfVersion5},
+    disk_incarnations::DiskIncarnations,
     identity::Identity,
     ledger::Ledgers,
     links::{Links, Neighbours},
@@ -78,21 +78,6 @@ struct StoredRollCall {
     disk_incarnations: DiskIncarnations,
     epoch: Epoch,
     called: u64,
-}
-
-/// Before storage version 6, disk incarnations had no promotions. A damaged record is left for
-/// `open` to report.
-pub(crate) fn migrate_disk_incarnations(disk: &mut dyn Storage) {
-    let old: Option<(BTreeMap<EdgeId, EntryOfVersion5>, Epoch, u64)> =
-        disk.get(&key()).and_then(|record| stored::decode(&record).ok());
-    if let Some((entries, epoch, called)) = old {
-        let record = StoredRollCall {
-            disk_incarnations: DiskIncarnations::of_version_5(entries),
-            epoch,
-            called,
-        };
-        disk.put(&key(), &stored::encode(&record));
-    }
 }
 
 impl CallStage {

@@ -9,10 +9,11 @@ use std::ops::Range;
 use driftwood_flow::{Edition, RelationId};
 use serde::{Deserialize, Serialize};
 
-use super::{old_overlay::OldOverlay, source};
+use super::source;
 use crate::{
     OpenError, Storage,
     download::{Cursor, DownloadError, DownloadState, Piece, Request},
+    migration::old_overlay::OldOverlay,
     storage::{Space, require},
 };
 

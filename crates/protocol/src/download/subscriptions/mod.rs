@@ -3,7 +3,6 @@
 mod archive;
 mod migration;
 mod names;
-mod old_overlay;
 mod snapshot;
 mod source;
 mod subscription;

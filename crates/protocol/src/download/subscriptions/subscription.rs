@@ -21,7 +21,6 @@ use super::{
     Progress,
     archive::Archive,
     names::Names,
-    old_overlay::OldOverlay,
     snapshot, source,
     survey::{Holdings, Survey},
     update::Update,
@@ -29,6 +28,7 @@ use super::{
 use crate::{
     Storage,
     download::{Cursor, DownloadError, DownloadState, Next, Piece, Request},
+    migration::old_overlay::OldOverlay,
 };
 
 pub(super) struct Subscription {

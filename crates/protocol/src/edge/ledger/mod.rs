@@ -22,9 +22,8 @@ use std::{
 
 use book::Book;
 pub use book::inventory::{StoredForm, StoredRun, stored_runs};
-pub(crate) use book::migrate_sealed_books;
 use book::pending_log::PendingLog;
-pub(crate) use book::pending_log::migrate_pending_log;
+pub(crate) use book::pending_log::parse_key as parse_batch_key;
 pub(super) use book::pending_log::{store_if_new, stored_batches};
 pub use loss::doubts::{CellInDoubt, Doubts};
 pub(super) use loss::orphans::Account;

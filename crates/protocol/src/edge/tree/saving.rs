@@ -17,21 +17,6 @@ const GROWTH: usize = 4;
 /// A record of the log is a list of these.
 type Heard = (Node, Entries);
 
-/// Before storage version 7, an entry of the log said whether it was a total or a carrier's sum. Reads
-/// have seen those sums, and each is a lower bound of its node, so they become totals.
-pub(crate) fn migrate_carried_sums(disk: &mut dyn Storage) -> Result<(), OpenError> {
-    let mut records = Vec::new();
-    disk.scan(&Space::Heard.key(&[]), &mut |key, record| {
-        records.push((key.to_vec(), stored::decode::<Vec<(bool, Heard)>>(record)));
-    });
-    for (key, record) in records {
-        let entries = record.map_err(|_| OpenError::Damaged("log of totals"))?;
-        disk.put(&key, &stored::encode(&Vec::from_iter(entries.into_iter().map(|it| it.1))));
-    }
-    disk.delete_prefix(&Space::Edge.key(&[b"shown sum"]));
-    Ok(())
-}
-
 #[derive(Default)]
 pub(super) struct Saving {
     records: u64,
@@ -207,7 +192,7 @@ mod tests {
         let record = stored::encode(&vec![entry(0, 1, 5), entry(1, 1, 30), entry(0, 2, 100)]);
         disk.put(&Space::Heard.key(&[&0_u64.to_be_bytes()]), &record);
         disk.put(&Space::Edge.key(&[b"shown sum", &[0, 1]]), &[0]);
-        migrate_carried_sums(&mut disk).unwrap();
+        crate::migrate(6, &mut disk).unwrap();
         assert_eq!(disk.0.len(), 1);
         let (layout, tuning) = (Layout::for_edges(9), Tuning::default());
         let tree = Tree::open(&app, &layout, EdgeId(0), tuning, 0, &mut disk).unwrap();

@@ -130,29 +130,6 @@ fn doubts_key(ledger: LedgerId, writer: &[u8]) -> Vec<u8> {
     Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"d", writer])
 }
 
-/// Before storage version 4, a sealed book's marks counted their writers' doubts in place of a hash.
-pub(crate) fn migrate_sealed_books(disk: &mut dyn Storage) -> Result<(), OpenError> {
-    let mut sealed = Vec::new();
-    disk.scan(&Space::Ledgers.key(&[]), &mut |key, record| {
-        if let &[_, high, low] = key
-            && stored::decode(record).is_ok_and(|it: StoredBook| it.past == Past::Sealed)
-        {
-            sealed.push(LedgerId(u16::from_be_bytes([high, low])));
-        }
-    });
-    for ledger in sealed {
-        let prefix = Space::Marks.key(&[&ledger.0.to_be_bytes()]);
-        for (writer, Mark { seq, chain: count }) in scan_writers::<Mark, Vec<_>>(&prefix, disk)? {
-            let mark = Mark { seq, chain: 0 };
-            disk.put(&[&prefix[..], &writer.0].concat(), &stored::encode(&mark));
-            if count > 0 {
-                disk.put(&doubts_key(ledger, &writer.0), &stored::encode(&u64::from(count)));
-            }
-        }
-    }
-    Ok(())
-}
-
 /// The records whose keys are `prefix` and a writer.
 fn scan_writers<T: DeserializeOwned, All: Default + Extend<(WriterId, T)>>(
     prefix: &[u8],

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EdgeId, LedgerId, Millis, OpenError, Run, Storage, Updates, WriterId,
+    EdgeId, LedgerId, Millis, OpenError, Storage, Updates, WriterId,
     batch::{Batch, BatchId},
     ranges::Runs,
     storage::{Space, require},
@@ -358,25 +358,6 @@ pub(in crate::edge) fn store_if_new(batch: &Batch, disk: &mut dyn Storage) {
     }
 }
 
-/// Before storage version 7, a writer's batches counted in order. A header had the place from which its
-/// batch was counted, or none while it waited behind a gap. Such a batch counts when its book opens.
-pub(crate) fn migrate_pending_log(disk: &mut dyn Storage) -> Result<(), OpenError> {
-    let mut keys = Vec::new();
-    disk.scan(&Space::Batches.key(&[]), &mut |key, _| keys.push(key.to_vec()));
-    for key in keys {
-        let record = disk.get(&key).and_then(|record| stored::decode(&record).ok());
-        let (id, (chain, flags, counted_from, body)): (_, (u32, u8, Option<u64>, Bytes)) =
-            parse_key(&key).zip(record).ok_or(OpenError::Damaged("batch"))?;
-        let admitted = counted_from.map(|after| id.run().within(Run { after, last: id.last }));
-        let admitted = admitted.into_iter().collect();
-        disk.put(
-            &key,
-            &stored::encode(&(Header { chain, flags: flags & IS_COPY, admitted }, body)),
-        );
-    }
-    Ok(())
-}
-
 fn decode(id: BatchId, record: &[u8]) -> Option<(Header, Batch)> {
     let ((header, body), edits): ((Header, Bytes), _) = stored::decode_front(record).ok()?;
     let batch =
@@ -394,7 +375,7 @@ pub(in crate::edge::ledger) fn key_in(space: Space, id: BatchId) -> Vec<u8> {
     space.key(&[&id.ledger.0.to_be_bytes(), &id.writer.0, &after, &last, digest])
 }
 
-pub(in crate::edge::ledger) fn parse_key(key: &[u8]) -> Option<BatchId> {
+pub(crate) fn parse_key(key: &[u8]) -> Option<BatchId> {
     let (ledger, rest) = key.get(1..)?.split_first_chunk()?;
     let (writer, rest) = rest.split_first_chunk()?;
     let (after, rest) = rest.split_first_chunk()?;

@@ -4,7 +4,6 @@ pub(super) mod comparison;
 pub(super) mod doubts;
 pub(super) mod held_back;
 pub(super) mod notes;
-pub(super) mod old_summary;
 pub(super) mod orphans;
 pub(super) mod past;
 pub(super) mod sealing;

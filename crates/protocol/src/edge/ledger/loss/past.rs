@@ -4,7 +4,7 @@
 //! whatever it counted anew. So while it is short of its published totals or its last summary, it
 //! folds nothing, and calls nothing safe.
 //!
-//! If its summary is [coarse](super::old_summary), it also publishes nothing of its own. A seal would leave out the updates
+//! If its summary is [coarse](crate::migration::old_summary), it also publishes nothing of its own. A seal would leave out the updates
 //! that such a summary may have, and a total that counted them would then hide later ones.
 //!
 //! Invariant: an empty book publishes nothing until its edge has caught up. So a total that it

@@ -7,7 +7,7 @@
 //!
 //! The charter holds only totals, and the digest of the summary's marks. A keeper takes that summary as
 //! its folded state, and from then on it is copied and recovered with the rest of the book. An
-//! [old summary](super::old_summary) cannot be taken so. It stays in the charter, beside the book.
+//! [old summary](crate::migration::old_summary) cannot be taken so. It stays in the charter, beside the book.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -15,7 +15,6 @@ use bytes::Bytes;
 use driftwood_flow::Combine;
 
 use super::{
-    old_summary::Coverage,
     past::Past,
     summary::{Summary, Writers},
     summary_log,
@@ -31,6 +30,7 @@ use crate::{
         },
         tree::{Cells, Entries, Slot, Tree, Vector},
     },
+    migration::old_summary::Coverage,
     ranges::Runs,
     stored,
 };

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{old_summary::Buckets, summary_log};
+use super::summary_log;
 use crate::{
     LedgerId, Span, Storage, WriterId,
     edge::{
@@ -18,6 +18,7 @@ use crate::{
         ledger::{Ledgers, book::Book},
         tree::{Cells, Entries, Tree},
     },
+    migration::old_summary::{Buckets, OldSummary},
     storage::{Space, require},
     stored,
 };
@@ -60,6 +61,12 @@ fn bucketed_key(ledger: LedgerId) -> Vec<u8> {
     Space::Summaries.key(&[&ledger.0.to_be_bytes()])
 }
 
+impl From<OldSummary> for Summary {
+    fn from(OldSummary { updates, totals, buckets }: OldSummary) -> Self {
+        Self { updates, totals, writers: Writers::Bucketed(buckets) }
+    }
+}
+
 impl Summary {
     pub(in crate::edge::ledger) fn encode(&self) -> Bytes {
         match &self.writers {
@@ -72,7 +79,7 @@ impl Summary {
     pub(in crate::edge::ledger) fn decode(record: &[u8]) -> Option<Self> {
         match stored::decode(record) {
             Ok((TAG, summary)) => Some(summary),
-            _ => Buckets::decode_summary(record),
+            _ => OldSummary::decode(record).map(Self::from),
         }
     }
 

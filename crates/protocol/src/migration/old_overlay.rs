@@ -15,7 +15,7 @@ use crate::{Storage, download::DownloadError, storage::Space};
 const OVERLAYS: &[u8] = &[4];
 
 #[derive(Deserialize)]
-pub(super) struct OldOverlay {
+pub(crate) struct OldOverlay {
     /// The edits of every side that the device had met.
     pub shown: DotSet,
     _removals: ViewState,

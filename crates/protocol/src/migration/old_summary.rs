@@ -7,13 +7,18 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::summary::{Summary, Writers};
-use crate::{Mark, Span, WriterId, stored};
+use crate::{Mark, Span, WriterId, edge::Entries, stored};
 
 const BUCKET_BITS: u32 = 14;
 
+pub(crate) struct OldSummary {
+    pub updates: u128,
+    pub totals: Entries,
+    pub buckets: Buckets,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(in crate::edge::ledger) struct Buckets {
+pub(crate) struct Buckets {
     highest: BTreeMap<u16, Highest>,
     /// Every other writer's mark, by its bucket and name, unless the summary is coarse.
     others: Option<BTreeMap<(u16, u32), Mark>>,
@@ -30,7 +35,7 @@ struct Highest {
 
 /// What the buckets say of one writer.
 #[derive(Clone, Copy, Default)]
-pub(in crate::edge::ledger) struct Coverage {
+pub(crate) struct Coverage {
     /// The summary has all of the writer's updates up to here,
     pub all_up_to: Mark,
     /// and none above this.
@@ -43,8 +48,8 @@ fn place(writer: WriterId) -> (u16, u32) {
     ((bits >> (128 - BUCKET_BITS)) as u16, bits as u32)
 }
 
-impl Buckets {
-    pub fn decode_summary(record: &[u8]) -> Option<Summary> {
+impl OldSummary {
+    pub fn decode(record: &[u8]) -> Option<Self> {
         // Version 3 has no hashes, and is always coarse.
         let version_3 = || {
             let (updates, totals, marks): (_, _, BTreeMap<u16, (u64, [u8; 4])>) =
@@ -52,12 +57,14 @@ impl Buckets {
             let highest = marks.into_iter().map(|(bucket, (seq, name))| {
                 (bucket, Highest { seq, name: u32::from_le_bytes(name), chain: 0 })
             });
-            Some((updates, totals, Self { highest: highest.collect(), others: None }))
+            Some((updates, totals, Buckets { highest: highest.collect(), others: None }))
         };
         let (updates, totals, buckets) = stored::decode(record).ok().or_else(version_3)?;
-        Some(Summary { updates, totals, writers: Writers::Bucketed(buckets) })
+        Some(Self { updates, totals, buckets })
     }
+}
 
+impl Buckets {
     pub fn coverage(&self, writer: WriterId) -> Coverage {
         let (bucket, name) = place(writer);
         let Some(highest) = self.highest.get(&bucket) else { return Coverage::default() };
@@ -90,15 +97,14 @@ impl Buckets {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::edge::tree::Entries;
 
     #[test]
     fn a_summary_of_storage_version_3_covers_what_it_did() {
         let writer = WriterId([7; 16]);
         let (bucket, name) = place(writer);
         let marks = BTreeMap::from([(bucket, (5_u64, name.to_le_bytes()))]);
-        let summary = Summary::decode(&stored::encode(&(5_u64, Entries::default(), marks)));
-        let Writers::Bucketed(buckets) = summary.unwrap().writers else { panic!("it is listed") };
+        let summary = OldSummary::decode(&stored::encode(&(5_u64, Entries::default(), marks)));
+        let buckets = summary.unwrap().buckets;
         let Coverage { all_up_to, none_above } = buckets.coverage(writer);
         assert!(all_up_to.lacks_hash() && buckets.is_coarse());
         assert_eq!((all_up_to.seq, none_above), (5, 5));

@@ -1,8 +1,12 @@
 //! The version of what is stored, and the way up from an earlier one.
 //!
-//! A folder has one version, which the store keeps. When a stored type changes, copy its old shape
-//! into a `migrate` function beside it, and call that from [`migrate`]. A version that has not been
-//! released needs no step of its own: change the step that leads to it.
+//! A folder has one version, which the store keeps. When a stored type changes, add a step to the file
+//! that is named for the new version, and call it from [`migrate`]. Spell out both the shape that it reads
+//! and the one that it writes, so that the next change to the type leaves the step alone. A version that
+//! has not been released needs no step of its own: change the step that leads to it.
+//!
+//! The step to version 3 is in `download/subscriptions/migration.rs`, since it is made of that module's
+//! private parts. Two old forms are read as they are, and never rewritten: [`old_overlay`] and [`old_summary`].
 //!
 //! A view's edition and an application's digest are stored too, so the plans that they hash must stay.
 //!
@@ -10,9 +14,15 @@
 //! and the disks of versions 3 to 6 in `crates/fuzz/tests`. Version 5 only adds records, which an earlier
 //! release would leave stale.
 
+pub(crate) mod old_overlay;
+pub(crate) mod old_summary;
+mod to_version_4;
+mod to_version_6;
+mod to_version_7;
+
 use std::ops::RangeInclusive;
 
-use crate::{MemoryStorage, OpenError, Storage, device, download, edge, storage::Space};
+use crate::{MemoryStorage, OpenError, Storage, device, download, storage::Space};
 
 /// The version of the records, and of the database that holds them.
 pub const STORAGE_VERSION: u32 = 7;
@@ -28,15 +38,15 @@ pub fn migrate(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
         download::migrate_views(disk)?;
     }
     if version < 4 {
-        device::migrate_record(version, disk)?;
-        edge::migrate_sealed_books(disk)?;
+        to_version_4::device_record(version, disk)?;
+        to_version_4::sealed_books(disk)?;
     }
     if version < 6 {
-        edge::migrate_disk_incarnations(disk);
+        to_version_6::disk_incarnations(disk);
     }
     if version < 7 {
-        edge::migrate_carried_sums(disk)?;
-        edge::migrate_pending_log(disk)?;
+        to_version_7::carried_sums(disk)?;
+        to_version_7::pending_log(disk)?;
     }
     Ok(())
 }
@@ -66,7 +76,7 @@ pub fn version_by_records(claimed: u32, get: &dyn Fn(&[u8]) -> Option<Vec<u8>>) 
     }
     let has_old_disk_incarnations = alone(Space::Edge.key(&[b"epoch"])).is_some_and(|record| {
         let mut disk = record.clone();
-        edge::migrate_disk_incarnations(&mut disk);
+        to_version_6::disk_incarnations(&mut disk);
         disk.0 != record.0
     });
     if has_old_disk_incarnations { 5 } else { claimed }
