@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{download::apply_keystream, wire};
 
 /// The device's part of the relay, in a request. The default takes no part in it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct RelayRequest {
     /// The edits that it has shown, and that the cursors of its downloads do not tell. Of very many, only some.
     pub shown: DotSet,
@@ -28,26 +28,24 @@ pub struct RelayRequest {
     /// About how many bytes of further edits it takes.
     pub room_bytes: u32,
     /// The edits that the edge has asked for: encrypted edits, one after another.
-    #[serde(skip)]
     pub edits: Bytes,
 }
 
 /// The edge's part, in a reply that answers downloads.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RelayReply {
     /// Whether the edge has all that the device has shown or staged.
     pub coverage: Coverage,
     /// Those of the carried edits that are on every edge, so that the device may drop them.
     pub settled: DotSet,
     /// More to carry: encrypted edits, one after another.
-    #[serde(skip)]
     pub edits: Bytes,
     /// There are more than the device had room for.
     pub has_more: bool,
 }
 
 /// How an edge's edits compare with a device's.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Coverage {
     /// The edge has all of the device's.
     #[default]

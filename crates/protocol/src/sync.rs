@@ -3,20 +3,20 @@
 //! An edge keeps nothing about a device between requests, so any request may go to any edge, any
 //! number of times.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use driftwood_flow::RelationId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Run, Span, Unreflected, Verdict,
-    Version, VersionId, WireError, download, wire,
+    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Run, Sdk, Span, Unreflected, Verdict,
+    Version, VersionId, download,
 };
 
 /// One request of a sync.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct SyncRequest {
+    /// The library that sends it.
+    pub sdk: Sdk,
     /// The cluster's version of the application, as far as the device has heard.
     pub version: VersionId,
     /// At most [`Self::UPLOADS_MAX`]: one for each writer that has something unfolded.
@@ -31,17 +31,15 @@ pub struct SyncRequest {
     /// Whether a download may be answered with the name of a [pack](download::Fetch).
     pub takes_packs: bool,
     /// The edits that the device takes from edge to edge. It is sent only with downloads.
-    #[serde(skip)]
     pub relay: RelayRequest,
 }
 
 /// Some of one writer's writes, each whole. With none, it only asks how the writer stands.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Upload {
     /// The writer's home.
     pub ledger: LedgerId,
     /// The device's name for the writer: see [`WriterId::of_device`](crate::WriterId::of_device).
-    #[serde(with = "postcard::fixint::le")]
     pub nonce: u64,
     /// The place before the first of the updates.
     pub base: Mark,
@@ -50,7 +48,7 @@ pub struct Upload {
 }
 
 /// An edge's answer to a [`SyncRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SyncReply {
     /// One for each upload that was taken, in order. That is at least the first. The edge leaves those
     /// that would cost too much at once, and the device sends them again.
@@ -79,19 +77,17 @@ pub struct SyncReply {
     /// Some of the device's updates may change a list, and no keeper has shown them to this edge.
     pub lacks_own_updates: bool,
     /// Differs between edges, and after a restart. A run that has shown an update goes on showing it.
-    #[serde(with = "postcard::fixint::le")]
     pub run: u64,
     /// The edge's version, unless that is the one that the device has.
     pub version: Option<Version>,
     /// One for each download, in order; none while catching up. One is empty if the edge's version
     /// does not have that edition or does not let the device read it, or if the edge must first have
     /// edits that the device has.
-    #[serde(skip)]
     pub pieces: Vec<Bytes>,
 }
 
 /// What became of an [`Upload`]. Whatever it says, the updates are on this edge's disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Receipt {
     /// These updates are on two edges' disks. That says nothing of the writer's earlier ones.
     pub safe: bool,
@@ -105,7 +101,7 @@ pub struct Receipt {
 }
 
 /// A run of an upload's updates, of which nobody can tell whether the counts have them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InDoubt {
     /// The upload's place in the request.
     pub upload: usize,
@@ -137,7 +133,7 @@ pub struct Standing {
 }
 
 /// A ledger that a device could take as its home.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Home {
     /// The ledger.
     pub ledger: LedgerId,
@@ -152,85 +148,4 @@ impl SyncRequest {
     pub const DOWNLOADS_MAX: usize = 16;
     /// The most bytes in one encoded request.
     pub const BYTES_MAX: usize = 4 << 20;
-
-    /// The most that its downloads and its check take of those. Decoded, they are up to twenty times as large.
-    const DOWNLOADS_BYTES_MAX: usize = 1 << 20;
-
-    /// The body of the request.
-    pub fn encode(&self) -> Bytes {
-        let head = wire::encode(self);
-        if self.downloads.is_empty() {
-            return head;
-        }
-        let relay = postcard::to_stdvec(&self.relay).expect("wire types serialize");
-        [&head[..], &relay, &self.relay.edits].concat().into()
-    }
-
-    /// Reads what [`Self::encode`] wrote.
-    pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
-        let ((version, uploads), rest): ((_, Vec<_>), _) = wire::decode_front(bytes)?;
-        let bounded = &rest[..rest.len().min(Self::DOWNLOADS_BYTES_MAX)];
-        type Middle = (Vec<download::Request>, Vec<Unreflected>, Option<Box<Check>>, bool);
-        let ((downloads, unreflected, check, takes_packs), after): (Middle, _) =
-            postcard::take_from_bytes(bounded).or(Err(WireError::Malformed))?;
-        let (mut relay, after, edits_bytes_max) = match postcard::take_from_bytes(after) {
-            _ if downloads.is_empty() => (RelayRequest::default(), after, 0),
-            Ok((relay, after)) => (relay, after, RelayRequest::EDITS_BYTES_MAX),
-            Err(_) => return Err(WireError::Malformed),
-        };
-        let edits = &rest[bounded.len() - after.len()..];
-        let writers = unreflected.iter().map(|it| it.unfolded.len());
-        let longest = writers.fold(uploads.len().max(unreflected.len()), usize::max);
-        if longest > Self::UPLOADS_MAX || edits.len() > edits_bytes_max {
-            return Err(WireError::Malformed);
-        }
-        relay.edits = Bytes::copy_from_slice(edits);
-        // Asking for one relation twice would only multiply the reply.
-        let relations = BTreeSet::from_iter(downloads.iter().map(|download| download.relation));
-        if downloads.len() > relations.len().min(Self::DOWNLOADS_MAX) {
-            return Err(WireError::Malformed);
-        }
-        Ok(Self { version, uploads, downloads, unreflected, check, takes_packs, relay })
-    }
-}
-
-impl wire::Message for SyncRequest {}
-/// With the lengths of the pieces and of the relayed edits that follow it.
-impl wire::Message for (&SyncReply, Vec<usize>, usize) {}
-
-impl SyncReply {
-    /// The body of the reply, in chunks: `self`, then `pieces` as they are, without a copy, and
-    /// then the edits to relay.
-    pub(crate) fn encode(&self, pieces: Vec<Vec<Bytes>>) -> Vec<Bytes> {
-        let lengths: Vec<usize> = pieces.iter().map(|p| p.iter().map(Bytes::len).sum()).collect();
-        let head = wire::encode(&(self, lengths, self.relay.edits.len()));
-        let edits = Some(self.relay.edits.clone()).filter(|edits| !edits.is_empty());
-        [head].into_iter().chain(pieces.into_iter().flatten()).chain(edits).collect()
-    }
-
-    /// Reads the start of a body that was cut short. Each piece has what arrived of it, and there
-    /// are no edits to relay.
-    pub fn decode_head(bytes: &Bytes) -> Result<Self, WireError> {
-        let ((mut reply, lengths), rest): ((Self, Vec<usize>), _) = wire::decode_front(bytes)?;
-        let mut rest = postcard::take_from_bytes::<usize>(rest).map_or(&[][..], |(_, rest)| rest);
-        for length in lengths {
-            let (piece, after) = rest.split_at(length.min(rest.len()));
-            reply.pieces.push(bytes.slice_ref(piece));
-            rest = after;
-        }
-        Ok(reply)
-    }
-
-    /// Reads the body of a reply. The pieces share its memory.
-    pub fn decode(bytes: &Bytes) -> Result<Self, WireError> {
-        let ((mut reply, lengths, edits_bytes), mut rest): ((Self, Vec<usize>, usize), _) =
-            wire::decode_front(bytes)?;
-        for length in lengths {
-            let (piece, after) = rest.split_at_checked(length).ok_or(WireError::Malformed)?;
-            reply.pieces.push(bytes.slice_ref(piece));
-            rest = after;
-        }
-        reply.relay.edits = bytes.slice_ref(rest);
-        if rest.len() == edits_bytes { Ok(reply) } else { Err(WireError::Malformed) }
-    }
 }

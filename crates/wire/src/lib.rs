@@ -3,8 +3,10 @@
 //! These types are generated, and have no behaviour. `driftwood-protocol` converts them to and from
 //! its own, so a change to an internal or stored struct does not change what is sent.
 
+mod bounded;
 mod features;
 
+pub use bounded::{Bounded, Limits, decode};
 pub use features::Features;
 
 /// Types that both devices and edges send.

@@ -255,6 +255,7 @@ pub fn impressions(campaign: i64, count: u64) -> SyncRequest {
     let updates = Updates::pack([&Update { cell, amount: count }]).encode();
     let upload = Upload { ledger: LedgerId(0), nonce: 1, base: Mark::default(), updates };
     SyncRequest {
+        sdk: Default::default(),
         version: driftwood_protocol::VersionId::first(&app),
         uploads: vec![upload],
         downloads: Vec::new(),

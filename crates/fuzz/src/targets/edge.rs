@@ -19,7 +19,8 @@ const KIND_OFFSET: usize = 17;
 
 /// Requests from one hostile phone. Afterwards the edges must agree, and serve an honest one.
 pub fn sync(input: &[u8]) -> Option<()> {
-    let requests = frames::split(input).map(|frame| SyncRequest::decode(frame).ok());
+    let requests =
+        frames::split(input).map(|frame| SyncRequest::decode(&frame.to_vec().into()).ok());
     let requests: Vec<_> = requests.collect::<Option<_>>()?;
     let mut cluster = Cluster::resume(&STORY.disks);
     cluster.exchange();

@@ -61,6 +61,7 @@ fn request(app: &App, writers: Range<u64>, amount: u64) -> Result<SyncRequest> {
     };
     let uploads = writers.map(upload).collect();
     Ok(SyncRequest {
+        sdk: Default::default(),
         version: VersionId::first(app),
         uploads,
         downloads: Vec::new(),

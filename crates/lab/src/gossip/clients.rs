@@ -169,6 +169,7 @@ impl Clients {
         let uploads = vec![Upload { ledger, nonce, base: Mark::default(), updates }];
         let version = VersionId::first(&cluster.app);
         let request = SyncRequest {
+            sdk: Default::default(),
             version,
             uploads,
             downloads: Vec::new(),

@@ -375,6 +375,7 @@ impl Device {
             _ => Vec::new(),
         };
         let request = SyncRequest {
+            sdk: Default::default(),
             version,
             uploads,
             downloads: sent,

@@ -20,6 +20,7 @@ mod pack;
 mod publisher;
 mod request;
 mod subscriptions;
+mod wire;
 
 pub use download_state::{DownloadState, Next};
 pub use format::{Bundle, Field, Item, Part, Piece};

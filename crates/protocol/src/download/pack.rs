@@ -16,6 +16,7 @@ use chacha20::{
 };
 use driftwood_flow::RelationId;
 use driftwood_lattice::DotSet;
+use driftwood_wire::Limits;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -23,6 +24,7 @@ use super::{
     format::{Codebook, Header, Seen, Writer},
     request::{Position, Resume},
 };
+use crate::wire::{self, Wire, WireError};
 
 /// A shell keeps at least the newest this many bytes of packs. The core names only those in the newer
 /// half, so a device that has been told of one has time to fetch it.
@@ -50,7 +52,7 @@ impl Default for PackSizes {
 }
 
 /// What a device needs in order to fetch and read a pack.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(super) struct Manifest {
     pub id: PackId,
     pub key: [u8; 32],
@@ -65,7 +67,7 @@ pub(super) struct Manifest {
     pub parts: VecDeque<PartName>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct PartName {
     pub hash: [u8; 16],
     pub bytes: u32,
@@ -87,8 +89,8 @@ impl Fetch {
         let Ok(((relation, Seen::Packed), rest)) = postcard::take_from_bytes(answer) else {
             return Ok(None);
         };
-        let (manifest, tail): (Manifest, _) =
-            postcard::take_from_bytes(rest).or(Err(DownloadError::Malformed))?;
+        let (manifest, tail) =
+            Manifest::decode(answer.slice_ref(rest)).or(Err(DownloadError::Malformed))?;
         let Manifest { parts, offset, .. } = &manifest;
         let is_sized = |part: &PartName| (1..=Request::PIECE_BYTES_MAX).contains(&part.bytes);
         let ends_last = parts.iter().position(|part| part.next_step.is_none()).map(|at| at + 1);
@@ -98,7 +100,7 @@ impl Fetch {
         {
             return Err(DownloadError::Malformed);
         }
-        Ok(Some(Self { relation, manifest, tail: answer.slice_ref(tail) }))
+        Ok(Some(Self { relation, manifest, tail }))
     }
 
     /// The pack.
@@ -170,7 +172,16 @@ impl Fetch {
 impl Manifest {
     /// The start of an answer. The tail follows.
     pub fn encode(&self, relation: RelationId) -> Bytes {
-        postcard::to_stdvec(&(relation, Seen::Packed, self)).expect("it serializes").into()
+        let start = postcard::to_stdvec(&(relation, Seen::Packed)).expect("it serializes");
+        wire::encode_delimited(&start, &self.to_wire())
+    }
+
+    /// Reads what follows [`Seen::Packed`]: the manifest, and the tail.
+    fn decode(bytes: Bytes) -> Result<(Self, Bytes), WireError> {
+        // A round has fewer steps than this, and each part ends at another.
+        let limits = Limits { messages: 1 << 17, number_bytes: usize::MAX };
+        let (manifest, tail) = wire::decode_delimited(bytes, limits)?;
+        Ok((Self::from_wire(manifest)?, tail))
     }
 }
 

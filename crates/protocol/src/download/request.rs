@@ -15,7 +15,7 @@ pub struct Request {
     /// The view or variable.
     pub relation: RelationId,
     #[serde(with = "postcard::fixint::le")]
-    form: u32,
+    pub(super) form: u32,
     pub(super) cursor: Cursor<Told>,
     /// The device has large values from another edition, and will ask for any that it lacks.
     pub(super) has_values: bool,
@@ -196,6 +196,7 @@ mod tests {
             let (version, uploads, unreflected, check, takes_packs, relay) = Default::default();
             SyncRequest::decode(
                 &SyncRequest {
+                    sdk: Default::default(),
                     version,
                     uploads,
                     downloads,

@@ -1,27 +1,32 @@
 //! Messages: postcard, behind the protocol's version. What is kept is [`stored`](crate::stored).
 
 mod common;
-#[allow(dead_code)]
 mod convert;
+mod device;
 
 use bytes::Bytes;
-#[allow(unused_imports)]
 pub(crate) use convert::{Wire, or_default, required, unless_default};
+pub(crate) use device::{decode_delimited, encode_delimited};
 use serde::{Serialize, de::DeserializeOwned};
 
-/// The version of everything that replicas say. postcard has no field tags, so any change to a
-/// type that travels needs a new one.
-pub const PROTOCOL_VERSION: u8 = 6;
+/// The first byte of every message. Messages grow by fields and features, so it is not meant to
+/// change: a new one would lock out every shipped game.
+pub const PROTOCOL_VERSION: u8 = 7;
 
 /// Bytes that are not what they should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {
     /// They come from another version of Driftwood.
-    #[error("this is protocol version {0}, not {PROTOCOL_VERSION}; run one version on both ends")]
+    #[error(
+        "this is protocol version {0}, not {PROTOCOL_VERSION}; update the game or the edge that has the lower one"
+    )]
     Version(u8),
     /// They do not decode.
     #[error("the message is malformed")]
     Malformed,
+    /// They take a form that only a later release knows.
+    #[error("the message is from a later release of Driftwood")]
+    Unknown,
 }
 
 /// A whole message. Only these carry the protocol's version, which so never reaches a disk or a digest.
@@ -35,11 +40,6 @@ pub(crate) fn decode<T: Message + DeserializeOwned>(bytes: &[u8]) -> Result<T, W
     decode_rest(body(bytes)?)
 }
 
-/// Decodes the first fields of a message, and returns the bytes after them too.
-pub(crate) fn decode_front<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), WireError> {
-    postcard::take_from_bytes(body(bytes)?).map_err(|_| WireError::Malformed)
-}
-
 fn body(message: &[u8]) -> Result<&[u8], WireError> {
     match message {
         [PROTOCOL_VERSION, body @ ..] => Ok(body),
@@ -48,8 +48,7 @@ fn body(message: &[u8]) -> Result<&[u8], WireError> {
     }
 }
 
-/// Decodes what [`decode_front`] left.
-pub(crate) fn decode_rest<T: DeserializeOwned>(rest: &[u8]) -> Result<T, WireError> {
+fn decode_rest<T: DeserializeOwned>(rest: &[u8]) -> Result<T, WireError> {
     match postcard::take_from_bytes(rest) {
         Ok((value, [])) => Ok(value),
         _ => Err(WireError::Malformed),

@@ -42,6 +42,7 @@ fn sync(uploads: impl IntoIterator<Item = Upload>) -> Request {
     Request::Sync(
         mallory(),
         SyncRequest {
+            sdk: Default::default(),
             version: VersionId::first(&APP),
             uploads,
             downloads: vec![],
@@ -702,6 +703,7 @@ fn no_phone_can_put_a_key_in_a_set_for_ever() {
 fn a_small_request_cannot_ask_for_one_view_many_times() {
     let download = DownloadState::new(APP.edition(id("ads")), Cursor::default()).request().clone();
     let request = SyncRequest {
+        sdk: Default::default(),
         version: VersionId::default(),
         uploads: vec![],
         downloads: vec![download; 2],
@@ -722,6 +724,7 @@ fn a_cursor_that_would_decode_to_millions_of_runs_is_refused() {
         let download = (id("ads"), [0_u8; 5], DotSet::from_iter(dots), [0_u8; 6]);
         let download = postcard::from_bytes(&postcard::to_stdvec(&download).unwrap()).unwrap();
         SyncRequest {
+            sdk: Default::default(),
             version: VersionId::default(),
             uploads: vec![],
             downloads: vec![download],

@@ -62,6 +62,7 @@ impl Cluster {
             Some(Check { claims: Claims { totals, ..Claims::default() }, ticket: None }.into());
         let version = VersionId::first(&APP);
         let request = SyncRequest {
+            sdk: Default::default(),
             version,
             uploads: vec![],
             downloads: vec![],

@@ -415,8 +415,10 @@ fn known_issue_files_whose_ids_clash_keep_edges_apart() {
 
 /// The request is the golden file `fuzz/seeds/sync-request/return`, as `6b96433` wrote it.
 #[test]
-#[should_panic(expected = "an edge cannot read the request of an earlier SDK: Version(3)")]
-fn known_issue_a_game_with_an_earlier_protocol_cannot_sync() {
-    let request = SyncRequest::decode(include_bytes!("request-of-protocol-3.bin"));
-    request.expect("an edge cannot read the request of an earlier SDK");
+fn a_game_from_before_protocol_7_is_told_to_update() {
+    let request = include_bytes!("request-of-protocol-3.bin")[..].into();
+    assert_eq!(
+        SyncRequest::decode(&request).unwrap_err().to_string(),
+        "this is protocol version 3, not 7; update the game or the edge that has the lower one"
+    );
 }

@@ -23,8 +23,16 @@ impl World {
                 Default::default();
             let updates = Updates::pack(&updates).encode();
             let uploads = vec![Upload { ledger: LedgerId(0), nonce, base, updates }];
-            let request =
-                SyncRequest { version, uploads, downloads, unreflected, check, takes_packs, relay };
+            let request = SyncRequest {
+                sdk: Default::default(),
+                version,
+                uploads,
+                downloads,
+                unreflected,
+                check,
+                takes_packs,
+                relay,
+            };
             let call = Call::Operator(Job::Script(script.clone()));
             self.call(edge, Request::Sync(operator(), request), call);
             self.run_for(5)?;

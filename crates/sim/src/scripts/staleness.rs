@@ -20,6 +20,7 @@ impl World {
     fn calls_lists_current(&mut self, edge: EdgeId) -> Result<bool> {
         let (version, uploads, downloads, check, takes_packs, relay) = Default::default();
         let request = SyncRequest {
+            sdk: Default::default(),
             version,
             uploads,
             downloads,

@@ -107,6 +107,7 @@ impl Installed {
             let (version, downloads) =
                 (run.app.version, vec![download.download_state.request().clone()]);
             let request = SyncRequest {
+                sdk: Default::default(),
                 version,
                 uploads: vec![],
                 downloads,

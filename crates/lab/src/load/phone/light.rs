@@ -252,6 +252,7 @@ impl OpenSync {
         let download = self.download.as_ref().filter(|_| is_last);
         let downloads = download.map(|download| download.download_state.request().clone());
         SyncRequest {
+            sdk: Default::default(),
             version: run.app.version,
             uploads,
             downloads: downloads.into_iter().collect(),

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use driftwood_lattice::Lattice;
+use driftwood_wire::{Features, device::Feature};
 
 use super::{
     check::OpenCheck,
@@ -29,6 +30,8 @@ pub(super) struct OpenSync {
     pub lookups: Vec<Lookup>,
     account: AccountId,
     downloads: Vec<download::Request>,
+    /// The encodings that the device reads.
+    features: Features,
     takes_packs: bool,
     relay: RelayRequest,
     pub check: Option<OpenCheck>,
@@ -92,6 +95,9 @@ impl OpenSync {
         let lookups =
             Lookup::start_all(unreflected, uploads, publisher, caller, pace.debts, state, io);
         let mut relay = request.relay;
+        if !request.sdk.features.has(Feature::RelayV1) {
+            relay.room_bytes = 0;
+        }
         let edits = std::mem::take(&mut relay.edits);
         if may_relay(caller, pace.debts, io.now) {
             let price_ms = edits.len().div_ceil(RELAYED_BYTES_PER_MS) as Millis;
@@ -109,7 +115,8 @@ impl OpenSync {
             lookups,
             account: AccountId::of(caller, Account::Writes),
             downloads: request.downloads,
-            takes_packs: request.takes_packs,
+            features: request.sdk.features,
+            takes_packs: request.takes_packs && request.sdk.features.has(Feature::PacksV1),
             relay,
             check,
             role: caller.role.clone(),
@@ -219,7 +226,8 @@ impl OpenSync {
         let downloads = self.downloads.iter().filter(|_| has_lists);
         let app = version.app.clone();
         let answer = |download: &download::Request| {
-            let is_served = app.has_edition(download.edition())
+            let is_served = self.features.has(Feature::PiecesV1)
+                && app.has_edition(download.edition())
                 && app.may_read(&self.role, download.relation)
                 && !wants_edits
                 && !state.edits.safe.has_diverged(download);

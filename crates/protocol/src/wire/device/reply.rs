@@ -1,0 +1,224 @@
+//! An edge's reply to a device.
+//!
+//! Invariant: a field that is absent, or has a value from a later release, never reads as safe or current.
+
+use bytes::Bytes;
+use driftwood_flow::RelationId;
+use driftwood_wire::{Limits, common, device as proto};
+
+use super::check_required;
+use crate::{
+    Coverage, Epoch, Home, InDoubt, LedgerId, PROTOCOL_VERSION, Receipt, RelayReply, Standing,
+    SyncReply, Verdict, Version, VersionId, sdk, version,
+    wire::{self, Wire, WireError, or_default, required, unless_default},
+};
+
+/// Only runs in doubt and carried edits can be many, and a request bounds both.
+const LIMITS: Limits = Limits { messages: 1 << 18, number_bytes: 4 << 20 };
+
+impl SyncReply {
+    /// The body of the reply, in chunks: the message, then `pieces` as they are, without a copy, and
+    /// then the edits to relay.
+    pub(crate) fn encode(&self, pieces: Vec<Vec<Bytes>>) -> Vec<Bytes> {
+        let length = |piece: &Vec<Bytes>| piece.iter().map(|chunk| chunk.len() as u64).sum();
+        let proto = self.to_proto(pieces.iter().map(length).collect());
+        let head = wire::encode_delimited(&[PROTOCOL_VERSION], &proto);
+        let edits = Some(self.relay.edits.clone()).filter(|edits| !edits.is_empty());
+        [head].into_iter().chain(pieces.into_iter().flatten()).chain(edits).collect()
+    }
+
+    /// Reads the start of a body that was cut short. Each piece has what arrived of it, and there
+    /// are no edits to relay.
+    pub fn decode_head(body: &Bytes) -> Result<Self, WireError> {
+        let (proto, bulk) = split(body)?;
+        let mut reply = Self::from_proto(proto, bulk)?;
+        reply.relay.edits.clear();
+        Ok(reply)
+    }
+
+    /// Reads the body of a reply, from this release or another. The pieces share its memory.
+    pub fn decode(body: &Bytes) -> Result<Self, WireError> {
+        let (proto, bulk) = split(body)?;
+        let edits_bytes = proto.relay.as_ref().map_or(0, |relay| relay.edits_bytes);
+        let bulk_bytes = proto.piece_bytes.iter().copied().fold(edits_bytes, u64::saturating_add);
+        if bulk_bytes != bulk.len() as u64 {
+            return Err(WireError::Malformed);
+        }
+        Self::from_proto(proto, bulk)
+    }
+
+    fn to_proto(&self, piece_bytes: Vec<u64>) -> proto::SyncReply {
+        let (verdict, ticket) = match self.verdict {
+            None => (proto::Verdict::Unspecified, None),
+            Some(Verdict::Held) => (proto::Verdict::Held, None),
+            Some(Verdict::Lost) => (proto::Verdict::Lost, None),
+            Some(Verdict::Pending(ticket)) => (proto::Verdict::Pending, Some(ticket.to_wire())),
+        };
+        let freshness = match self.may_be_stale {
+            true => proto::Freshness::MayBeStale,
+            false => proto::Freshness::Current,
+        };
+        proto::SyncReply {
+            features: sdk::features().0,
+            required_features: 0,
+            receipts: self.receipts.to_wire(),
+            in_doubt: self.in_doubt.to_wire(),
+            homes: self.homes.to_wire(),
+            sealed_ledgers: self.sealed.to_wire(),
+            restoration: self.restoration,
+            epoch: self.epoch.0,
+            run: self.run,
+            freshness: freshness.into(),
+            reflects_own_updates: !self.lacks_own_updates,
+            relay: Some(self.relay.to_wire()),
+            piece_bytes,
+            version: self.version.as_ref().map(version_to_wire),
+            catching_up: self.catching_up,
+            verdict: verdict.into(),
+            ticket,
+            suspended: self.suspended.map(|relation| relation.0),
+        }
+    }
+
+    /// `bulk` is what follows the message.
+    fn from_proto(proto: proto::SyncReply, mut bulk: Bytes) -> Result<Self, WireError> {
+        check_required(proto.required_features)?;
+        let take = |&bytes: &u64| bulk.split_to(bytes.min(bulk.len() as u64) as usize);
+        let pieces = proto.piece_bytes.iter().map(take).collect();
+        // An accessor gives `Unspecified` for a value that it does not know.
+        let verdict = match proto.verdict() {
+            proto::Verdict::Unspecified => None,
+            proto::Verdict::Held => Some(Verdict::Held),
+            proto::Verdict::Lost => Some(Verdict::Lost),
+            proto::Verdict::Pending => Some(Verdict::Pending(required(proto.ticket)?)),
+        };
+        Ok(Self {
+            may_be_stale: proto.freshness() != proto::Freshness::Current,
+            receipts: Wire::from_wire(proto.receipts)?,
+            in_doubt: Wire::from_wire(proto.in_doubt)?,
+            homes: Wire::from_wire(proto.homes)?,
+            sealed: Wire::from_wire(proto.sealed_ledgers)?,
+            restoration: proto.restoration,
+            epoch: Epoch(proto.epoch),
+            verdict,
+            catching_up: proto.catching_up,
+            relay: RelayReply { edits: bulk, ..Wire::from_wire(proto.relay.unwrap_or_default())? },
+            suspended: proto.suspended.map(RelationId),
+            lacks_own_updates: !proto.reflects_own_updates,
+            run: proto.run,
+            version: proto.version.map(version_from_wire).transpose()?,
+            pieces,
+        })
+    }
+}
+
+/// The message at the start of `body`, and the bytes after it.
+fn split(body: &Bytes) -> Result<(proto::SyncReply, Bytes), WireError> {
+    wire::decode_delimited(body.slice_ref(wire::body(body)?), LIMITS)
+}
+
+fn version_to_wire(version: &Version) -> proto::Version {
+    proto::Version { id: Some(version.id().to_wire()), sql: version.app.source().into() }
+}
+
+fn version_from_wire(proto: proto::Version) -> Result<Version, WireError> {
+    let id: VersionId = required(proto.id)?;
+    let app = version::compile(&proto.sql).or(Err(WireError::Malformed))?;
+    Ok(Version { number: id.number, app })
+}
+
+/// The edits themselves follow the message.
+impl Wire for RelayReply {
+    type Proto = proto::RelayReply;
+
+    fn to_wire(&self) -> Self::Proto {
+        let (coverage, wanted) = match &self.coverage {
+            Coverage::Whole => (proto::Coverage::Whole, None),
+            Coverage::Wants(dots) => (proto::Coverage::Wants, Some(dots.to_wire())),
+            Coverage::Lacking => (proto::Coverage::Lacking, None),
+        };
+        proto::RelayReply {
+            coverage: coverage.into(),
+            wanted,
+            settled: unless_default(&self.settled),
+            edits_bytes: self.edits.len() as u64,
+            has_more: self.has_more,
+        }
+    }
+
+    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
+        let coverage = match proto.coverage() {
+            proto::Coverage::Whole => Coverage::Whole,
+            proto::Coverage::Wants => Coverage::Wants(required(proto.wanted)?),
+            proto::Coverage::Lacking | proto::Coverage::Unspecified => Coverage::Lacking,
+        };
+        let settled = or_default(proto.settled)?;
+        Ok(Self { coverage, settled, edits: Bytes::new(), has_more: proto.has_more })
+    }
+}
+
+impl Wire for Receipt {
+    type Proto = proto::Receipt;
+
+    fn to_wire(&self) -> Self::Proto {
+        let (standing, further) = (self.standing.to_wire(), self.further.to_wire());
+        proto::Receipt { safe: self.safe, standing, further, is_destroyed: self.is_destroyed }
+    }
+
+    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
+        Ok(Self {
+            safe: proto.safe,
+            standing: Wire::from_wire(proto.standing)?,
+            further: Wire::from_wire(proto.further)?,
+            is_destroyed: proto.is_destroyed,
+        })
+    }
+}
+
+impl Wire for Standing {
+    type Proto = common::Standing;
+
+    fn to_wire(&self) -> Self::Proto {
+        common::Standing {
+            applied: unless_default(&self.applied),
+            folded: unless_default(&self.folded),
+            forked: self.forked,
+            skipped: self.skipped,
+            summarized: self.summarized.to_wire(),
+        }
+    }
+
+    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
+        Ok(Self {
+            applied: or_default(proto.applied)?,
+            folded: or_default(proto.folded)?,
+            forked: proto.forked,
+            skipped: proto.skipped,
+            summarized: Wire::from_wire(proto.summarized)?,
+        })
+    }
+}
+
+impl Wire for InDoubt {
+    type Proto = proto::InDoubt;
+
+    fn to_wire(&self) -> Self::Proto {
+        proto::InDoubt { upload: self.upload as u32, after: self.after, last: self.last }
+    }
+
+    fn from_wire(proto::InDoubt { upload, after, last }: Self::Proto) -> Result<Self, WireError> {
+        Ok(Self { upload: upload as usize, after, last })
+    }
+}
+
+impl Wire for Home {
+    type Proto = proto::Home;
+
+    fn to_wire(&self) -> Self::Proto {
+        proto::Home { ledger: self.ledger.to_wire(), complete: self.complete }
+    }
+
+    fn from_wire(proto::Home { ledger, complete }: Self::Proto) -> Result<Self, WireError> {
+        Ok(Self { ledger: LedgerId::from_wire(ledger)?, complete })
+    }
+}
