@@ -5,7 +5,7 @@ use std::{env, time::Instant};
 use anyhow::{Context, Result};
 
 use crate::{
-    faults, javascript, python,
+    faults, javascript, mutants, python,
     shell::{self, cargo},
     tools,
 };
@@ -36,6 +36,7 @@ pub fn run() -> Result<()> {
         shell::run(cargo(arguments).env("RUSTDOCFLAGS", "-D warnings"))
             .with_context(|| format!("the {name} step failed: fix what it reports above"))?;
     }
+    mutants::check_types().context("a planted bug does not compile: mend xtask/mutants.toml")?;
     // Last and alone, since they judge real processes by the clock.
     eprintln!("\n[{count}/{count}, {} s in] fault cases", started.elapsed().as_secs());
     let outcome = match faults::check_machine() {

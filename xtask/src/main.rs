@@ -48,6 +48,9 @@ enum Chore {
     Mutants {
         /// From xtask/mutants.toml. Without any, all of them.
         names: Vec<String>,
+        /// Only check that every planted bug compiles.
+        #[arg(long, conflicts_with = "names")]
+        check: bool,
     },
     /// Build the SDKs for C, Unity, Kotlin, Python and Swift, in target/sdk.
     Sdk,
@@ -63,7 +66,8 @@ fn main() -> ExitCode {
         Chore::FuzzApi(options) => api::run(&options),
         Chore::Golden => fuzz::rewrite_seeds(),
         Chore::LintScripts => check::lint_scripts(),
-        Chore::Mutants { names } => mutants::run(&names),
+        Chore::Mutants { check: true, .. } => mutants::check_types(),
+        Chore::Mutants { names, .. } => mutants::run(&names),
         Chore::Sdk => sdk::run(),
         Chore::Test => check::run(),
     };

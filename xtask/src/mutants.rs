@@ -67,6 +67,14 @@ pub fn run(names: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// Fails if a planted bug does not compile, which would stop [`run`] for all of them.
+pub fn check_types() -> Result<()> {
+    let copy = shell::root().join("target/mutants");
+    write_copy(&copy, plant(&load()?)?)?;
+    let mut check = cargo("check --locked --package driftwood-cli --package driftwood-lab");
+    shell::run(check.current_dir(&copy).env("CARGO_TARGET_DIR", copy.join("target")))
+}
+
 fn load() -> Result<Vec<Mutant>> {
     let mut file: BTreeMap<String, Vec<Mutant>> = toml::from_str(include_str!("../mutants.toml"))?;
     file.remove("mutant").context("mutants.toml lists nothing")
@@ -101,6 +109,13 @@ fn write_copy(copy: &Path, planted: BTreeMap<PathBuf, String>) -> Result<()> {
     let mut git = Command::new("git");
     git.args(["ls-files", "--cached", "--others", "--exclude-standard", "-z"]);
     let listing = String::from_utf8(git.current_dir(shell::root()).output()?.stdout)?;
+    // A module that has moved must not be found in both places.
+    let earlier = fs::read_to_string(copy.join("listing")).unwrap_or_default();
+    for gone in earlier.split_terminator('\0').filter(|it| !shell::root().join(it).exists()) {
+        _ = fs::remove_file(copy.join(gone));
+    }
+    fs::create_dir_all(copy)?;
+    fs::write(copy.join("listing"), &listing)?;
     let paths = listing.split_terminator('\0').map(Path::new);
     for path in paths.filter(|path| shell::root().join(path).is_file()) {
         let bytes = match planted.get(path) {
