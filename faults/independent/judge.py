@@ -130,8 +130,12 @@ def lasting(history, now, but_for_twins=False):
         # A stamped edit may rest on edits that only the preparing edge had.
         is_stamped_edit = entry["op"] == "commit" and entry["update"]["kind"] != "add"
         is_taken = losses.take(entry) or (is_stamped_edit and losses.take(prepared[number]))
-        return is_taken and (
-            not entry["safe"] or losses.may_take_two_copies(sent_at[number], entry["end"])
+        if not entry["safe"]:
+            return is_taken
+        return (
+            is_taken
+            and losses.may_take_two_copies(sent_at[number], entry["end"])
+            and losses.were_parted(entry["start"], entry["end"])
         )
 
     return {
