@@ -1,5 +1,7 @@
 # What we read, what we take and what we leave
 
+> `Causal`, `DotStore` and the other stand-alone types that are named here were [removed](only-the-product.md), and are in `9cbd458`.
+
 We checked the sources against their abstracts, authors' posts and published notes, not their full texts; finer points, and
 the sources marked *, are from memory. Figures about running Lasp come from the starting design; we did not repeat them.
 

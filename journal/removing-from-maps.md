@@ -1,5 +1,7 @@
 # Removing any lattice from a map
 
+> Overturned. The maps that are described here were [removed](only-the-product.md), and are in `9cbd458`.
+
 **The problem.** A map must hold counters, maxima and grow-only sets, and remove them. But those only grow, and have no dots for a
 removal to kill. What should be left when one replica removes a key while another writes to it?
 

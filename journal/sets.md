@@ -1,5 +1,7 @@
 # Which set for whom
 
+> The choice stands, as tables and set tallies. The stand-alone sets and the tests that are named here were [removed](only-the-product.md), and are in `9cbd458`.
+
 **The problem.** Four million phones may change a set of 40,000 elements, and its metadata must not outgrow its data.
 Servers also edit sets, and there an add must beat a concurrent remove. We found no one set that does both.
 

@@ -1,45 +1,29 @@
 //! What is merged: join-semilattices with deltas.
 //!
-//! | To keep | From any number of writers | From hundreds, each an [`Actor`] |
-//! |---|---|---|
-//! | a count | a tally's [`Level`] | [`GrowCounter`], [`PnCounter`], [`ResettableCounter`] |
-//! | a set | [`GrowSet`], [`CausalLengthSet`] | [`AddWinsSet`] |
-//! | a value | [`LastWriterRegister`], [`Max`], [`Min`] | [`MultiValueRegister`] |
-//! | a flag | [`GrowFlag`] | [`EnableWinsFlag`] |
-//! | any of these by key | | [`ObservedRemoveMap`] |
-//! | rows whose columns merge separately | | [`table::Table`] |
+//! | To keep | Use |
+//! |---|---|
+//! | one key of a counter, set, flag, maximum or minimum, from any number of writers | [`Level`] |
+//! | add-wins rows whose columns merge separately, from hundreds of [`Actor`]s | [`table::Table`] |
+//! | which edits have been seen | [`DotSet`] |
 //!
-//! A write returns its delta. The types that are a [`DotStore`] live in a [`Causal`], which holds
-//! their one causal context. A [`Variable`] gives any lattice threshold reads and a stream of
-//! changes, and [`laws`] checks one.
+//! A write returns its delta, and [`laws`] checks that a type is a lattice.
 
 mod actor_table;
-mod causal;
 mod dot;
 mod dot_probe;
 mod dot_set;
 pub mod laws;
 mod level;
 mod packed_map;
-mod plain;
 mod run_list;
 pub mod table;
-mod variable;
 
 pub use actor_table::{ActorTable, PackedDot};
-pub use causal::{
-    AddWinsSet, Causal, DotStore, EnableWinsFlag, MultiValueRegister, ObservedRemoveMap, Removable,
-    ResettableCounter, Write,
-};
 pub use dot::{Actor, Dot};
 pub use dot_probe::DotProbe;
 pub use dot_set::{DotRun, DotSet, DotSetBuilder};
 pub use level::{Lane, Level};
 pub use packed_map::PackedMap;
-pub use plain::{
-    CausalLengthSet, GrowCounter, GrowFlag, GrowSet, LastWriterRegister, Max, Min, PnCounter,
-};
-pub use variable::{Changes, Threshold, Variable};
 
 /// A join-semilattice whose `Default` is its bottom.
 ///

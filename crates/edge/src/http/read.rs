@@ -236,9 +236,7 @@ impl Pinned {
         text: &str,
     ) -> Result<Bookmark, Failure> {
         let lengths = [self.app[relation].key_len, self.app[relation].columns.len()];
-        let mut bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
-        // Earlier releases gave only the place. With this it reads as one that has no hashes.
-        bytes.push(0);
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
         (postcard::from_bytes::<Bookmark>(&bytes).ok())
             .filter(|Bookmark { place, .. }| {
                 lengths.contains(&place.len()) && place.starts_with(prefix)
