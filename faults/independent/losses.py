@@ -52,8 +52,9 @@ class Losses:
             return False
         victims, lost_at = {loss["node"] for loss in losses}, max(loss["start"] for loss in losses)
         between = [network for network in self.networks if sent_at < network["start"] < lost_at]
+        # A pair is a tuple while the history is being recorded, and a list once it has been saved.
         return all(
-            [victim, other] in network["cut"]
+            (victim, other) in map(tuple, network["cut"])
             for network in [before[-1], *between]
             for victim in victims
             for other in self.edges - victims
