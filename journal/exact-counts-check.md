@@ -91,7 +91,7 @@ The changelog's "always shows the adds that it has saved" lacks that qualificati
 Later seeds cap the published part at what had been sent by the loss. Nobody else has checked that change.
 
 **`ledger doubts` and the phones disagree.** Three of the 13 seals left doubt. In seed 4 the report listed 24 updates, and phones were told of 22. In seed 12 it was 22 and 20. Each time one writer had one write more in the report,
-and a key that the report names was one short, within its `missing_max`. A guess, not traced: a carrier handed over a write that its phone had already let go of as folded. The report never had less than the phones.
+and a key that the report names was one short, within its `missing_max`. A guess, not traced: a carrier handed over a write that its phone had already let go of as folded. The report never had less than the phones. (The guess [was right](bugs/doubts-beyond-the-phones.md).)
 Seed 12 also lost one safe write that was folded in a split, 50 ms before all three keepers died. That is stop 3.
 
 ## Are the limits true?

@@ -35,6 +35,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A phone whose uploads were delayed stopped downloading](delayed-phone-downloads-nothing.md)
 - [A wiped edge answered without a safe count that it had carried to a distant keeper](distant-keeper.md)
 - [Doubt reached beyond the last add that a lost total hides](doubt-beyond-the-hidden.md)
+- [`ledger doubts` listed a write that its phone was not told of, and was right](doubts-beyond-the-phones.md)
 - [A view that took a dropped one's name broke old games](dropped-views-name.md)
 - [An edge on its earlier folder undid a restore](earlier-folder-undid-a-restore.md)
 - [`backup` could succeed with no snapshot at all](empty-backup.md)

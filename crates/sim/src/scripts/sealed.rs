@@ -187,8 +187,8 @@ fn what_keepers_were_handed_between_the_loss_and_the_seal_is_counted() -> Result
     world.assert_count(9)
 }
 
-/// A sealed ledger that has published 112, and whose summary has 110.
-fn with_more_published_than_summarized() -> Result<World> {
+/// A ledger that has published 112, and whose summary has 110.
+fn before_a_loss_with_more_published_than_summarized() -> Result<World> {
     // The budget allows one summary in about half a minute.
     let mut world = settled_with(6, Tuning { log_bytes: 1, ..Tuning::default() })?;
     world.add_on_phone(1, 100)?;
@@ -200,9 +200,47 @@ fn with_more_published_than_summarized() -> Result<World> {
         world.sync(1, A)?;
         world.run_for(2000)?;
     }
+    Ok(world)
+}
+
+/// The same ledger, lost and sealed.
+fn with_more_published_than_summarized() -> Result<World> {
+    let mut world = before_a_loss_with_more_published_than_summarized()?;
     world.lose_the_keepers();
     world.seal_and_succeed()?;
     Ok(world)
+}
+
+/// The report is of writes, wherever they survive. A phone hears only of those that it still holds.
+#[test]
+fn the_report_has_a_write_that_a_carrier_kept_even_if_its_phone_had_let_go_of_it() -> Result<()> {
+    for has_let_go in [false, true] {
+        let mut world = before_a_loss_with_more_published_than_summarized()?;
+        let write = world.add_on_phone(0, 1)?;
+        // The phone's add goes by way of D, which never hears that the keepers have it.
+        let outward = [A, B, C].map(|near| [3, 4, 5].map(|far| (near, EdgeId(far)))).concat();
+        world.network.cut(&outward);
+        world.sync(0, D)?;
+        world.run_for(4000)?;
+        if has_let_go {
+            world.drain_phone(0, A)?;
+        }
+        world.lose_the_keepers();
+        world.network.mend(&outward);
+        world.seal_and_succeed()?;
+        world.drain_phone(0, A)?;
+
+        // The published total hides the add in both histories, and no edge can tell them apart.
+        world.assert_count(112)?;
+        let Response::Doubts(doubts) = world.ask(B, Request::Doubts(LEDGER, None))?? else {
+            bail!("no report")
+        };
+        assert_eq!(doubts.cells, [CellInDoubt { cell: cell(), amount: 1, missing_max: 1 }]);
+        assert!(matches!(doubts.writers[..], [(_, 1)]), "{doubts:?}");
+        let stage = if has_let_go { Stage::Folded } else { Stage::InDoubt };
+        assert_eq!(world.phones[0].device.stage(write), stage);
+    }
+    Ok(())
 }
 
 #[test]

@@ -5,7 +5,8 @@
 //! have. Only a keeper can tell. A mark does not say which of its updates are in doubt, so the book
 //! also counts those for each writer.
 //!
-//! Invariant: the report has each update that a device is told is in doubt, and none twice.
+//! Invariant: the report has each update that a device is told is in doubt, and none twice. It
+//! also has those that a carrier kept after their device had let go of them.
 
 use std::collections::BTreeMap;
 
