@@ -1,6 +1,7 @@
 # Adds that passed a lost total during the search for it were called safe
 
 **Fixed: see [the last section](#the-fix).** The rest describes `9cbd458`, and names tests that have since become ordinary ones.
+Its claim that what is left errs only towards "safe" [was wrong](judging-a-passed-total.md).
 
 **How it showed.** `driftwood-lab sim --double-losses --slow-links` failed at seeds 50020227, 60501310 and 73100040. Both disks of a safe add were lost after its total was published.
 New adds took the count past that total before every edge had answered the search for its batch. In the last seed, the keepers had found the total lost already, and a restart made them search again.

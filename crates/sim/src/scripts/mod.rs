@@ -16,6 +16,7 @@ mod orphans;
 mod own_adds;
 mod packs;
 mod pacts;
+mod passing;
 mod removals;
 mod safe;
 mod sealed;

@@ -21,12 +21,12 @@ impl World {
     }
 
     /// Adds to key 0 on phone 0, syncs at each of `edges`, and gives how far the add has come.
-    fn add_and_visit(&mut self, amount: i64, edges: &[EdgeId]) -> Result<Stage> {
+    pub(super) fn add_and_visit(&mut self, amount: i64, edges: &[EdgeId]) -> Result<Stage> {
         self.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(amount)))?;
         self.visit(edges)
     }
 
-    fn visit(&mut self, edges: &[EdgeId]) -> Result<Stage> {
+    pub(super) fn visit(&mut self, edges: &[EdgeId]) -> Result<Stage> {
         edges.iter().try_for_each(|&edge| self.sync(0, edge).and_then(|()| self.run_for(4000)))?;
         let device = &self.phones[0].device;
         Ok(device.stage(WriteId(device.status().saved)))
@@ -37,7 +37,7 @@ impl World {
     }
 
     /// Has A count `amount`, and tell all the edges that are not `deaf`.
-    fn spread_a_total_of(&mut self, amount: i64, deaf: &[EdgeId]) -> Result<Vec<Route>> {
+    pub(super) fn spread_a_total_of(&mut self, amount: i64, deaf: &[EdgeId]) -> Result<Vec<Route>> {
         let routes = self.cut_off(deaf);
         self.run_for(5000)?;
         assert_eq!(self.add_and_wait(A, amount)?, Told::Safe);
@@ -45,7 +45,7 @@ impl World {
         Ok(routes)
     }
 
-    fn lose_its_disks(&mut self, loss: Loss) {
+    pub(super) fn lose_its_disks(&mut self, loss: Loss) {
         let stand_ins = if loss == Loss::Three { self.carriers() } else { Vec::new() };
         [A, B].into_iter().chain(stand_ins).for_each(|edge| self.wipe(edge));
     }
@@ -58,7 +58,7 @@ impl World {
     }
 
     /// After two losses the phone's last add must be folded, and the count `sum`. Otherwise it must be in doubt.
-    fn assert_exact_or_in_doubt(&mut self, loss: Loss, sum: u64) -> Result<()> {
+    pub(super) fn assert_exact_or_in_doubt(&mut self, loss: Loss, sum: u64) -> Result<()> {
         let stage = self.visit(&[C; 5])?;
         assert_eq!(
             stage,
@@ -84,7 +84,7 @@ impl World {
 
 /// Which disks are lost, of an add that was made while C was away.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Loss {
+pub(super) enum Loss {
     /// A's and B's. A stand-in has the third copy.
     Two,
     /// The stand-in's too.
@@ -96,7 +96,7 @@ enum Loss {
 const LOSSES: [Loss; 3] = [Loss::Two, Loss::Three, Loss::Pact];
 
 impl Loss {
-    fn cluster(self, edges: u16) -> Result<World> {
+    pub(super) fn cluster(self, edges: u16) -> Result<World> {
         match self {
             Self::Pact => settled_with(edges, Tuning { unfolded_bytes: 0, ..Tuning::default() }),
             _ => settled(edges),

@@ -244,6 +244,7 @@ impl Ledgers {
             io.note("writers_forked");
         }
         if !is_new {
+            self.pending.get_mut(id).into_iter().for_each(|held| held.has_come_again = true);
             return forked;
         }
         let admitted = book.map(|book| book.lacking(id.writer, &id.run().into()));

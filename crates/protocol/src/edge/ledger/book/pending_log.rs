@@ -59,6 +59,8 @@ pub(in crate::edge::ledger) struct Held {
     pub waits: u8,
     /// It is asked about more often than the other waiting batches of its ledger.
     pub is_probe: bool,
+    /// It was sent here again while it was held.
+    pub has_come_again: bool,
     /// Whether it encloses edits of tables.
     pub has_edits: bool,
     weight_bytes: usize,

@@ -1,7 +1,8 @@
 //! The updates that an [orphaned total](super::orphans) may hide, while it is open whether its
 //! batches are lost.
 //!
-//! They are counted as ever, but nobody is told that they are safe or folded. That outlives a restart.
+//! They are counted as ever, but nobody is told that they are folded, nor as a rule that they are
+//! safe. That outlives a restart.
 //!
 //! Cost: a keeper that is behind holds back its whole backlog, which may have millions of cells.
 
@@ -28,17 +29,19 @@ use crate::{
 
 #[derive(Default)]
 pub(in crate::edge::ledger) struct HeldBack {
-    writers: BTreeMap<WriterId, Hold>,
-    /// The writers whose holds have grown in this turn.
-    unsaved: BTreeSet<WriterId>,
-    /// The batches among them that may be newer than the totals.
-    unproven: BTreeMap<BatchId, Unproven>,
+    holds: BTreeMap<(WriterId, Withholding), Hold>,
+    /// The holds that have grown in this turn.
+    unsaved: BTreeSet<(WriterId, Withholding)>,
 }
 
-struct Unproven {
-    slice: Arc<Slice>,
-    /// The carriers that a client has only just given it to.
-    fresh_at: BTreeSet<EdgeId>,
+/// What a [`Hold`] keeps from its writer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Withholding {
+    /// Both "safe" and "folded".
+    Safe,
+    /// Only "folded", under a total that [seemed to be early](Suspicion::Overtaking). That happens
+    /// without any fault, so no client waits. The device keeps the updates, and can still hear of doubt.
+    Folded,
 }
 
 /// One writer's updates that are held back.
@@ -57,14 +60,16 @@ struct StoredHold {
 }
 
 /// `writer` is empty for the prefix of them all.
-fn key(ledger: LedgerId, writer: &[u8]) -> Vec<u8> {
-    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"h", writer])
+fn key(ledger: LedgerId, withholding: Withholding, writer: &[u8]) -> Vec<u8> {
+    let tag = if withholding == Withholding::Safe { b"h" } else { b"f" };
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), tag, writer])
 }
 
 impl HeldBack {
-    /// Where the updates begin that may not yet be called safe, if the writer has any.
+    /// Where the updates begin that may not yet be called folded, if the writer has any.
     pub fn above(&self, writer: WriterId) -> Option<u64> {
-        self.writers.get(&writer).map(|it| it.after)
+        let holds = self.holds.range((writer, Withholding::Safe)..=(writer, Withholding::Folded));
+        holds.map(|(_, hold)| hold.after).min()
     }
 }
 
@@ -123,20 +128,22 @@ impl Book {
         disk: &mut dyn Storage,
     ) -> Result<(), OpenError> {
         let mut result = Ok(());
-        disk.scan(&key(self.id, &[]), &mut |key, record| {
-            let (Some(&writer), Ok(StoredHold { after, under })) =
-                (key.last_chunk(), stored::decode(record))
-            else {
-                return result = Err(OpenError::Damaged("updates held back"));
-            };
-            let mut hold = Hold { after, under: BTreeMap::new() };
-            for (node, lasts) in under {
-                let lasts = cells.resolve(&lasts);
-                let lasts = lasts.map(|(slot, it)| (slot, after.saturating_add(it)));
-                hold.under.insert(node, lasts.collect());
-            }
-            self.held_back.writers.insert(WriterId(writer), hold);
-        });
+        for withholding in [Withholding::Safe, Withholding::Folded] {
+            disk.scan(&key(self.id, withholding, &[]), &mut |key, record| {
+                let (Some(&writer), Ok(StoredHold { after, under })) =
+                    (key.last_chunk(), stored::decode(record))
+                else {
+                    return result = Err(OpenError::Damaged("updates held back"));
+                };
+                let mut hold = Hold { after, under: BTreeMap::new() };
+                for (node, lasts) in under {
+                    let lasts = cells.resolve(&lasts);
+                    let lasts = lasts.map(|(slot, it)| (slot, after.saturating_add(it)));
+                    hold.under.insert(node, lasts.collect());
+                }
+                self.held_back.holds.insert((WriterId(writer), withholding), hold);
+            });
+        }
         result
     }
 
@@ -151,19 +158,23 @@ impl Book {
         }
         let mut last_lost = None;
         for (node, above) in above_by_node {
-            let mut lasts = last_writes_under(id, updates, slice, above);
-            let lost = lasts.extract_if(.., |&mut (slot, _)| {
-                self.orphans.get((slot, node)).is_some_and(|it| it.suspicion == Suspicion::Lost)
-            });
-            last_lost = last_lost.max(lost.map(|(_, last)| last).max());
-            if !lasts.is_empty() {
+            let (mut suspected, mut early) = (Vec::new(), Vec::new());
+            for (slot, last) in last_writes_under(id, updates, slice, above) {
+                match self.orphans.get((slot, node)).map(|it| it.suspicion) {
+                    Some(Suspicion::Lost) => last_lost = last_lost.max(Some(last)),
+                    Some(Suspicion::Overtaking(_)) => early.push((slot, last)),
+                    _ => suspected.push((slot, last)),
+                }
+            }
+            let held = [(Withholding::Safe, suspected), (Withholding::Folded, early)];
+            for (withholding, lasts) in held.into_iter().filter(|(_, lasts)| !lasts.is_empty()) {
                 let after = slice.spans[0].start.seq;
-                let hold = self.held_back.writers.entry(id.writer);
+                let hold = self.held_back.holds.entry((id.writer, withholding));
                 let hold = hold.or_insert(Hold { after, under: BTreeMap::new() });
                 // A writer's batches count in any order.
                 hold.after = hold.after.min(after);
                 hold.under.entry(node).or_default().extend(lasts);
-                self.held_back.unsaved.insert(id.writer);
+                self.held_back.unsaved.insert((id.writer, withholding));
             }
         }
         last_lost
@@ -171,9 +182,9 @@ impl Book {
 
     /// Must end each turn.
     pub(super) fn save_held_back(&mut self, cells: &mut Cells, disk: &mut dyn Storage) {
-        for writer in std::mem::take(&mut self.held_back.unsaved) {
-            if let Some(hold) = self.held_back.writers.get_mut(&writer) {
-                hold.save(&key(self.id, &writer.0), cells, disk);
+        for (writer, withholding) in std::mem::take(&mut self.held_back.unsaved) {
+            if let Some(hold) = self.held_back.holds.get_mut(&(writer, withholding)) {
+                hold.save(&key(self.id, withholding, &writer.0), cells, disk);
             }
         }
     }
@@ -187,7 +198,7 @@ impl Book {
     ) -> (bool, Vec<Hidden>) {
         let (mut has_let_go, mut hidden) = (false, Vec::new());
         let suspicions = self.orphans.suspicions();
-        self.held_back.writers.retain(|&writer, hold| {
+        self.held_back.holds.retain(|&(writer, withholding), hold| {
             let mut last_lost = None;
             hold.under.retain(|node, lasts| {
                 let at_node = suspicions.get(node);
@@ -196,7 +207,7 @@ impl Book {
                     if suspicion == Some(Suspicion::Lost) {
                         last_lost = last_lost.max(Some(last));
                     }
-                    let is_open = suspicion.is_some_and(Suspicion::is_open);
+                    let is_open = suspicion.is_some_and(|it| it != Suspicion::Lost);
                     has_let_go |= !is_open;
                     is_open
                 });
@@ -206,12 +217,10 @@ impl Book {
             // A stored hold may go on naming orphaned totals that are explained. A restart drops
             // them again.
             if hold.under.is_empty() || last_lost.is_some() {
-                hold.save(&key(self.id, &writer.0), cells, disk);
+                hold.save(&key(self.id, withholding, &writer.0), cells, disk);
             }
             !hold.under.is_empty()
         });
-        let HeldBack { writers, unproven, .. } = &mut self.held_back;
-        unproven.retain(|id, _| writers.contains_key(&id.writer));
         (has_let_go, hidden)
     }
 }
@@ -236,26 +245,24 @@ impl Ledgers {
         let book = self.books.get_mut(&id.ledger).filter(|it| !it.orphans.is_empty());
         let Some((book, slice)) = book.zip(slice) else { return };
         let last = book.hold_back(id, updates, &slice);
-        if book.held_back.writers.contains_key(&id.writer) {
-            book.held_back.unproven.insert(id, Unproven { slice, fresh_at: BTreeSet::new() });
-        }
+        book.orphans.note_unproven(id, &slice);
         let hidden = last.map(|last| Hidden { ledger: id.ledger, writer: id.writer, last });
         self.put_in_doubt(hidden, tree, io);
     }
 
     /// A `carrier` has offered a batch. Unless a client has just given it that, the batch may well be
     /// one that an orphaned total lacked, even if its writer has sent it here again meanwhile.
-    pub fn note_carried_by(&mut self, carrier: EdgeId, id: BatchId, is_for_client: bool) {
+    pub fn note_carried_by(
+        &mut self,
+        carrier: EdgeId,
+        id: BatchId,
+        is_for_client: bool,
+        tree: &mut Tree,
+    ) {
         let book = self.books.get_mut(&id.ledger).filter(|it| !it.mates.contains(&carrier));
-        let Some(book) = book else { return };
-        let Some(unproven) = book.held_back.unproven.get_mut(&id) else { return };
-        if is_for_client {
-            unproven.fresh_at.insert(carrier);
-        } else if !unproven.fresh_at.contains(&carrier) {
-            for (&slot, &amount) in unproven.slice.slots.iter().zip(unproven.slice.amounts()) {
-                book.orphans.note_recovered((slot, id.ledger.into()), amount);
-            }
-            book.held_back.unproven.remove(&id);
+        if let Some(book) = book.filter(|it| !it.orphans.is_empty()) {
+            book.notice_orphans(tree);
+            book.orphans.note_carried_by(carrier, id, is_for_client);
         }
     }
 
@@ -277,9 +284,10 @@ impl Ledgers {
         std::mem::take(&mut self.has_hidden)
     }
 
-    /// Whether it is still open if a total hides some of the batch.
+    /// Whether the batch may not yet be called safe, because a total may hide some of it.
     pub fn may_be_hidden(&self, id: BatchId) -> bool {
         let book = self.books.get(&id.ledger);
-        book.and_then(|it| it.held_back.above(id.writer)).is_some_and(|it| it < id.last)
+        let hold = book.and_then(|it| it.held_back.holds.get(&(id.writer, Withholding::Safe)));
+        hold.is_some_and(|it| it.after < id.last)
     }
 }

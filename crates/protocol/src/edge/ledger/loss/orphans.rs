@@ -24,11 +24,13 @@ use std::collections::BTreeMap;
 use driftwood_flow::Combine;
 use serde::{Deserialize, Serialize};
 
+use super::unproven::{Credit, Unproven};
 use crate::{
     EdgeId, LedgerId, Millis, OpenError, Storage, Ticket, Updates,
+    batch::BatchId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book},
+        ledger::{Ledgers, book::Book, book::slice::Slice},
         message::{Message, Topic},
         roll_call::RollCall,
         tree::{Cells, Entries, Node, Slot, SlotSet, Tree, Vector},
@@ -61,6 +63,7 @@ pub(in crate::edge::ledger) struct OrphanedTotals {
     /// No disk was known to be lost at the last turn, and no totals have been compared since.
     is_trusting: bool,
     search: Option<Search>,
+    unproven: Unproven,
     /// The mates have yet to be told of an orphaned total, or asked about one that the count has
     /// passed.
     has_news: bool,
@@ -145,15 +148,14 @@ impl Account {
     }
 }
 
-impl Suspicion {
-    pub fn is_open(self) -> bool {
-        matches!(self, Self::Suspected | Self::Sought)
-    }
-}
-
 impl OrphanedTotal {
     fn is_open(&self) -> bool {
-        self.suspicion.is_open()
+        matches!(self.suspicion, Suspicion::Suspected | Suspicion::Sought)
+    }
+
+    /// How much this keeper has counted towards the total, and has no evidence for.
+    fn uncredited(&self) -> u64 {
+        (self.total - self.left).saturating_sub(self.own.before).saturating_sub(self.own.recovered)
     }
 
     /// Whether the keepers have reached its total without the updates that came from clients since.
@@ -168,6 +170,7 @@ impl OrphanedTotals {
     /// The book has counted its pending log again, and may have come to less.
     pub fn note_recounted(&mut self) {
         self.measured_at = None;
+        self.unproven.is_incomplete = self.has_open();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -186,7 +189,7 @@ impl OrphanedTotals {
         for (&place, orphan) in orphans.take_while(|(place, _)| place.0 == slot) {
             let under = amount.min(orphan.left);
             (amount, orphan.left) = (amount - under, orphan.left - under);
-            if under > 0 && !matches!(orphan.suspicion, Suspicion::Overtaking(_)) {
+            if under > 0 {
                 covers.push((place, amount));
                 if orphan.left == 0 {
                     self.has_news = true;
@@ -197,13 +200,34 @@ impl OrphanedTotals {
         covers
     }
 
-    /// Notes that an amount which was counted under an orphaned total was on another edge's disk
-    /// before.
-    pub fn note_recovered(&mut self, place: Place, amount: u64) {
-        if let Some(orphan) = self.all.get_mut(&place).filter(|it| it.is_open()) {
-            orphan.own.recovered = orphan.own.recovered.saturating_add(amount);
-            self.is_unsaved = true;
-            self.unmeasured.insert(place.0);
+    /// Notes what a batch has just added to the cells of the open orphaned totals at its leaf, whether
+    /// it lies under them or above.
+    pub fn note_unproven(&mut self, id: BatchId, slice: &Slice) {
+        let is_open = |slot| self.get((slot, id.ledger.into())).is_some_and(OrphanedTotal::is_open);
+        let amounts = slice.slots.iter().copied().zip(slice.amounts().iter().copied());
+        let amounts = amounts.filter(|&(slot, _)| is_open(slot)).collect();
+        self.unproven.note_counted(id, amounts);
+    }
+
+    /// Adds to this keeper's evidence what a carrier's batch explains.
+    pub fn note_carried_by(&mut self, carrier: EdgeId, id: BatchId, is_for_client: bool) {
+        if is_for_client {
+            return self.unproven.note_fresh_at(carrier, id);
+        }
+        let leaf = id.ledger.into();
+        let amounts = match self.unproven.take_credit(carrier, id) {
+            Credit::Amounts(amounts) => amounts,
+            Credit::AllCounted => {
+                let at_leaf = self.all.iter().filter(|(place, _)| place.1 == leaf);
+                at_leaf.map(|(place, it)| (place.0, it.uncredited())).collect()
+            }
+        };
+        for (slot, amount) in amounts {
+            if let Some(orphan) = self.all.get_mut(&(slot, leaf)).filter(|it| it.is_open()) {
+                orphan.own.recovered = orphan.own.recovered.saturating_add(amount);
+                self.is_unsaved = true;
+                self.unmeasured.insert(slot);
+            }
         }
     }
 
@@ -257,6 +281,10 @@ impl OrphanedTotals {
         self.has_news |= is_leaf;
     }
 
+    fn has_open(&self) -> bool {
+        self.all.values().any(OrphanedTotal::is_open)
+    }
+
     fn has(&self, suspicion: Suspicion) -> bool {
         self.all.values().any(|it| it.suspicion == suspicion)
     }
@@ -295,6 +323,7 @@ impl Book {
                 }
             }
         }
+        self.orphans.unproven.is_incomplete = self.orphans.has_open();
         self.load_held_back(&mut tree.cells, disk)
     }
 
@@ -494,6 +523,9 @@ impl Ledgers {
                 book.age_orphans(is_new_round);
                 if !book.orphans.has(Suspicion::Sought) {
                     book.orphans.search = None;
+                }
+                if !book.orphans.has_open() {
+                    book.orphans.unproven = Unproven::default();
                 }
             }
             book.orphans.is_trusting = is_trusting;

@@ -79,7 +79,12 @@ impl Offered {
 impl Ledgers {
     /// Sends a carried batch to a keeper. The answer turns up in [`Self::take_answers`].
     pub fn inquire(&mut self, keeper: EdgeId, batch: Batch) {
-        self.offers.entry(keeper).or_default().push(Offered::Inquiry(batch));
+        let offers = self.offers.entry(keeper).or_default();
+        // The keeper takes an inquiry's batch to be new here. An older copy may explain a total.
+        if self.pending.get(batch.id).is_some_and(|held| held.has_come_again) {
+            offers.push(Offered::Batch(batch.clone()));
+        }
+        offers.push(Offered::Inquiry(batch));
     }
 
     /// Whether any offer only names a batch of this edge's ledgers that has not reached it.
@@ -149,7 +154,7 @@ impl Ledgers {
                 (batch.id, forked, totals)
             }
         };
-        self.note_carried_by(from, id, matches!(offer, Offered::Inquiry(_)));
+        self.note_carried_by(from, id, matches!(offer, Offered::Inquiry(_)), tree);
         let standing = self.standing(id, forked);
         let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
         // A clone may have sent another body under the stamps of a device's batch.

@@ -1,0 +1,219 @@
+//! Totals that a keeper cannot judge at once: one that may have overtaken a report, and one that the
+//! count has passed. Most scripts play a history beyond the guarantee beside its twin within it.
+
+use driftwood_protocol::device::{Stage, WriteId};
+
+use super::{orphans::Loss, *};
+
+const D: EdgeId = EdgeId(3);
+const E: EdgeId = EdgeId(4);
+const F: EdgeId = EdgeId(5);
+
+impl World {
+    /// Has phone 0 add to key 0 and sync at `edge`, for 200 ms each of so many `times`.
+    fn add_and_sync_briefly(&mut self, amount: i64, edge: EdgeId, times: usize) -> Result<WriteId> {
+        self.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(amount)))?;
+        (0..times).try_for_each(|_| self.sync(0, edge).and_then(|()| self.run_for(200)))?;
+        Ok(WriteId(self.phones[0].device.status().saved))
+    }
+}
+
+/// A read token has just brought A a total of 5 for the first two ledgers together. A has no report of
+/// that add, and knows of no lost disk. Gives the three edges that have it, and the routes to them.
+fn with_a_total_ahead_of_its_report() -> Result<(World, Vec<EdgeId>, Vec<Route>)> {
+    // The first two ledgers have a parent, and the third's keepers hold only that.
+    let mut world = settled_with(9, Tuning { fan_out: 2, ..Tuning::default() })?;
+    let routes = world.cut_off(&[A, B, C, F]);
+    world.run_for(15_000)?;
+    assert_eq!(world.add_and_wait(D, 5)?, Told::Safe);
+    let holders = [vec![D, E], world.carriers()].concat();
+    let issuer = (6..9).map(EdgeId).find(|it| !holders.contains(it)).context("all stand in")?;
+    let token = world.token_of_a_read(issuer)?;
+    // While totals change they are not compared, which would have them suspected at once.
+    let write = world.tally_write((relation("impressions"), 1, TallyOp::Add(1)));
+    world.write_at(A, write, false);
+    world.network.mend(&routes);
+    let away = world.cut_off(&holders);
+    world.request(A, Request::Reach(token))?;
+    assert_eq!(world.read_level(A, "impressions")?, 5, "the script has gone astray");
+    Ok((world, holders, away))
+}
+
+#[test]
+fn an_add_under_a_total_that_seemed_only_early_ends_in_doubt_if_that_is_lost() -> Result<()> {
+    for (is_lost, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
+        let write = world.add_and_sync_briefly(3, A, 3)?;
+        assert!(world.phones[0].device.stage(write) >= Stage::Safe, "it waits for a report");
+        if restarts {
+            world.kill(A);
+        }
+        holders.iter().filter(|_| is_lost).for_each(|&edge| world.wipe(edge));
+        world.network.mend(&away);
+        let (stage, count) = if is_lost { (Stage::InDoubt, 5) } else { (Stage::Folded, 8) };
+        assert_eq!((world.visit(&[A; 6])?, world.impressions()?), (stage, vec![count; 9]));
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_add_that_was_called_safe_under_an_early_total_holds_up_no_later_one() -> Result<()> {
+    let (mut world, ..) = with_a_total_ahead_of_its_report()?;
+    world.add_and_sync_briefly(3, A, 1)?;
+    // By then A suspects the total.
+    world.run_for(8000)?;
+    world.write_on_phone(0, (relation("impressions"), 1, TallyOp::Add(1)))?;
+    assert!(world.visit(&[A])? >= Stage::Safe);
+    assert_eq!(world.add_and_visit(1, &[A])?, Stage::Saved);
+    Ok(())
+}
+
+impl World {
+    /// Has A count the 5 that `add` writes, and then loses the disks of A and B. All three keepers are
+    /// short of that total, and the stand-in with the third copy is cut off. Gives its routes.
+    fn lose_two_copies(&mut self, add: impl FnOnce(&mut Self) -> Result<()>) -> Result<Vec<Route>> {
+        let routes = self.cut_off(&[C]);
+        self.run_for(5000)?;
+        add(self)?;
+        self.run_for(4000)?;
+        let stand_ins = self.carriers();
+        self.lose_its_disks(Loss::Two);
+        self.network.mend(&routes);
+        let away = self.cut_off(&stand_ins);
+        self.run_for(12_000)?;
+        assert_eq!(self.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
+        Ok(away)
+    }
+}
+
+/// If the add is made `on_phone`, phone 0 still has it too.
+fn while_the_third_copy_is_away(on_phone: bool) -> Result<(World, Vec<Route>)> {
+    let mut world = settled(6)?;
+    let away = world.lose_two_copies(|world| match on_phone {
+        true => world.add_and_visit(5, &[A]).map(drop),
+        false => world.add_and_wait(A, 5).map(drop),
+    })?;
+    Ok((world, away))
+}
+
+#[test]
+fn a_third_copy_explains_a_total_that_a_new_add_has_passed() -> Result<()> {
+    let (mut world, away) = while_the_third_copy_is_away(false)?;
+    assert_eq!(world.add_and_visit(7, &[C])?, Stage::Saved);
+    world.network.mend(&away);
+    world.assert_exact_or_in_doubt(Loss::Two, 12)
+}
+
+#[test]
+fn a_third_copy_explains_a_total_though_its_phone_has_sent_a_longer_batch() -> Result<()> {
+    let (mut world, away) = while_the_third_copy_is_away(true)?;
+    assert_eq!(world.add_and_visit(2, &[C, C])?, Stage::Saved);
+    world.network.mend(&away);
+    world.assert_exact_or_in_doubt(Loss::Two, 7)
+}
+
+#[test]
+fn a_third_copy_explains_a_total_though_its_keepers_have_restarted() -> Result<()> {
+    let (mut world, away) = while_the_third_copy_is_away(true)?;
+    world.visit(&[C, C])?;
+    [A, B, C].into_iter().for_each(|edge| world.kill(edge));
+    world.run_for(8000)?;
+    world.network.mend(&away);
+    world.assert_exact_or_in_doubt(Loss::Two, 5)
+}
+
+#[test]
+fn a_third_copy_explains_a_total_that_was_passed_before_its_phone_sent_it_again() -> Result<()> {
+    let (mut world, away) = while_the_third_copy_is_away(true)?;
+    world.write_on_phone(1, (relation("impressions"), 0, TallyOp::Add(7)))?;
+    world.sync(1, C)?;
+    world.run_for(4000)?;
+    world.visit(&[C, C])?;
+    world.network.mend(&away);
+    world.assert_exact_or_in_doubt(Loss::Two, 12)
+}
+
+#[test]
+fn a_third_copy_explains_a_total_though_a_client_brings_it_to_that_stand_in() -> Result<()> {
+    // The client may come before the stand-in next asks about its backlog.
+    for pause_ms in (0..3000).step_by(200) {
+        let mut world = settled(6)?;
+        let stamp = world.prepare_add(A, 5)?;
+        let away = world.lose_two_copies(|world| world.commit(A, &stamp).map(drop))?;
+        let stand_in = world.carriers()[0];
+        world.add_and_visit(3, &[C])?;
+        world.run_for(pause_ms)?;
+        world.network.mend(&away);
+        world.commit(stand_in, &stamp)?;
+        world.assert_exact_or_in_doubt(Loss::Two, 8)?;
+    }
+    Ok(())
+}
+
+/// Stop 2 of the promises. Either way the count is the exact sum of the writes that survive.
+#[test]
+fn another_write_in_a_carriers_backlog_passes_for_the_third_copy() -> Result<()> {
+    let mut world = Loss::Pact.cluster(6)?;
+    let away = world.isolate(F);
+    world.write_on_phone(1, (relation("impressions"), 0, TallyOp::Add(5)))?;
+    world.sync(1, F)?;
+    let routes = world.spread_a_total_of(5, &[C])?;
+    world.lose_its_disks(Loss::Pact);
+    world.network.mend(&routes);
+    world.run_for(12_000)?;
+    for (mut world, away) in [(world, away), while_the_third_copy_is_away(false)?] {
+        assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved);
+        world.network.mend(&away);
+        assert_eq!((world.visit(&[C; 5])?, world.impressions()?), (Stage::Folded, vec![8; 6]));
+    }
+    Ok(())
+}
+
+/// C has heard a total of 5 from a pact whose two edges have lost their disks. Gives their routes.
+fn while_both_of_a_pact_are_gone() -> Result<(World, Vec<Route>)> {
+    let mut world = Loss::Pact.cluster(6)?;
+    let routes = world.spread_a_total_of(5, &[C])?;
+    world.network.mend(&routes);
+    let away = world.cut_off(&[A, B]);
+    world.lose_its_disks(Loss::Pact);
+    world.run_for(12_000)?;
+    assert_eq!(world.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
+    Ok((world, away))
+}
+
+#[test]
+#[should_panic(expected = "the add explains the total")]
+fn known_issue_an_adds_own_copy_at_a_stand_in_passes_for_the_lost_write() {
+    let story = || while_both_of_a_pact_are_gone()?.0.add_and_visit(7, &[C, C]);
+    assert!(story().unwrap() < Stage::Safe, "the add explains the total");
+}
+
+#[test]
+#[should_panic(expected = "the add explains the total")]
+fn known_issue_an_adds_own_copy_at_a_mate_passes_for_the_lost_write() {
+    let story = || {
+        let (mut world, away) = while_both_of_a_pact_are_gone()?;
+        let alone = world.isolate(C);
+        world.add_and_visit(7, &[C])?;
+        // The mates get the add from C before they hear the total of 5.
+        world.network.mend(&[away, alone].concat());
+        let apart = world.cut_off(&[A, B, C]);
+        world.run_for(8000)?;
+        world.network.mend(&apart);
+        world.visit(&[C; 5])
+    };
+    assert!(story().unwrap() < Stage::Safe, "the add explains the total");
+}
+
+#[test]
+#[should_panic(expected = "the add explains the total")]
+fn known_issue_an_add_that_passes_a_lost_total_of_several_ledgers_is_called_safe() {
+    let story = || {
+        let (mut world, holders, _) = with_a_total_ahead_of_its_report()?;
+        holders.iter().for_each(|&edge| world.wipe(edge));
+        world.run_for(12_000)?;
+        world.add_and_visit(7, &[A, A])
+    };
+    assert!(story().unwrap() < Stage::Safe, "the add explains the total");
+}
