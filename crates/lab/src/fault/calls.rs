@@ -23,8 +23,8 @@ use super::{dials::Dials, unsynced::Unsynced};
 /// How a machine tells its process where its folders are.
 pub(super) const DATA_VARIABLE: &str = "DRIFTWOOD_LAB_DATA";
 pub(super) const MEMORY_VARIABLE: &str = "DRIFTWOOD_LAB_MEMORY";
-/// Inside the second of those. It stands for a second disk, which loses power but never fills.
-pub(super) const WITNESS_FOLDER: &str = "witness";
+/// The witness's folder stands for a second disk, which loses power but never fills.
+pub(super) const WITNESS_VARIABLE: &str = "DRIFTWOOD_WITNESS_DIR";
 
 static INSIDE: OnceLock<Inside> = OnceLock::new();
 
@@ -40,9 +40,10 @@ struct Inside {
 /// Puts this process's disk and clock under the machine that started it, if one did.
 /// Call it first in `main`.
 pub fn enter() -> io::Result<()> {
-    if let (Some(data), Some(memory)) = (env::var_os(DATA_VARIABLE), env::var_os(MEMORY_VARIABLE)) {
+    let folders = [DATA_VARIABLE, MEMORY_VARIABLE, WITNESS_VARIABLE].map(env::var_os);
+    if let [Some(data), Some(memory), Some(witness)] = folders {
         let (dials, unsynced) = (Dials::open(memory.as_ref())?, Unsynced::open(memory.as_ref())?);
-        let (data, witness) = (data.into(), Path::new(&memory).join(WITNESS_FOLDER));
+        let (data, witness) = (data.into(), witness.into());
         INSIDE.get_or_init(|| Inside { data, witness, dials, unsynced: unsynced.into() });
     }
     Ok(())

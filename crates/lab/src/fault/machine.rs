@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::{
     Conditions,
-    calls::{DATA_VARIABLE, MEMORY_VARIABLE, WITNESS_FOLDER},
+    calls::{DATA_VARIABLE, MEMORY_VARIABLE, WITNESS_VARIABLE},
     dials::Dials,
     unsynced::Unsynced,
 };
@@ -24,6 +24,7 @@ use super::{
 pub struct Machine {
     data: PathBuf,
     memory: PathBuf,
+    witness: PathBuf,
     dials: Dials,
     unsynced: Unsynced,
     state: State,
@@ -51,11 +52,19 @@ impl Machine {
         Ok(Self {
             data: data.canonicalize()?,
             memory: memory.canonicalize()?,
+            witness: memory.canonicalize()?.join("witness"),
             dials: Dials::open(memory)?,
             unsynced: Unsynced::open(memory)?,
             state: State::Down,
             process: None,
         })
+    }
+
+    /// Keeps the witness in `folder` from the next start on.
+    pub fn keep_witness_in(&mut self, folder: &Path) -> io::Result<()> {
+        fs::create_dir_all(folder)?;
+        self.witness = folder.canonicalize()?;
+        Ok(())
     }
 
     /// Allows [`Self::cut_power`], at the cost of a log of each write from now on.
@@ -69,7 +78,7 @@ impl Machine {
         self.kill();
         self.unsynced.trim()?;
         command.env(DATA_VARIABLE, &self.data).env(MEMORY_VARIABLE, &self.memory);
-        command.env("DRIFTWOOD_WITNESS_DIR", self.witness_path());
+        command.env(WITNESS_VARIABLE, &self.witness);
         // In a group of its own, Ctrl-C reaches only the lab, which then cleans up in order. And
         // if the lab dies while this is frozen, the kernel hangs up on it.
         let process = command.process_group(0).spawn()?;
@@ -134,7 +143,7 @@ impl Machine {
     /// Says how many writes were dropped.
     pub fn cut_power(&mut self) -> io::Result<usize> {
         let dropped = self.cut_power_keeping_witness()?;
-        remove_folder(&self.witness_path()).map(|()| dropped)
+        remove_folder(&self.witness).map(|()| dropped)
     }
 
     /// The same for a machine whose witness is on a second disk, and so loses only what is unsynced.
@@ -150,7 +159,7 @@ impl Machine {
     /// Kills the process, and erases its disk and its witness.
     pub fn wipe_disk(&mut self) -> io::Result<()> {
         self.remove_disk()?;
-        remove_folder(&self.witness_path())?;
+        remove_folder(&self.witness)?;
         fs::create_dir(&self.data)
     }
 
@@ -191,10 +200,6 @@ impl Machine {
     /// The folder that is its disk.
     pub fn data_path(&self) -> &Path {
         &self.data
-    }
-
-    fn witness_path(&self) -> PathBuf {
-        self.memory.join(WITNESS_FOLDER)
     }
 
     fn remove_disk(&mut self) -> io::Result<()> {

@@ -65,6 +65,14 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     tool_cores: Option<usize>,
 
+    /// Has all the edges share N cores, in place of one each.
+    #[arg(long, value_name = "N", conflicts_with = "tool_cores")]
+    edge_cores: Option<usize>,
+
+    /// Keeps the edges' witnesses on the disk, as a real cluster does, and not in memory.
+    #[arg(long)]
+    witness_on_disk: bool,
+
     /// How long to measure the edges at rest, after they have settled.
     #[arg(long, value_name = "SECONDS", default_value = "10")]
     idle: u64,
@@ -98,12 +106,17 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let plan = Plan::new(&workload, overrides)?.stretched(options.stretch)?;
     let cache = options.cache.then(Cache::prepare).transpose()?;
     raise_file_limit()?;
-    let cores = Cores::split_keeping(plan.edges(), options.tool_cores)?;
+    let cores = match options.edge_cores {
+        Some(count) => Cores::shared(count)?,
+        None => Cores::split_keeping(plan.edges(), options.tool_cores)?,
+    };
     cores.pin_tool()?;
 
     // Declared before the runtime, so that the folders go only after everything that uses them.
     let create = if options.allow_tmpfs { Scratch::create_anywhere } else { Scratch::create };
-    let scratch = Arc::new(create(&options.dir)?);
+    let mut scratch = create(&options.dir)?;
+    scratch.has_lasting_witnesses = options.witness_on_disk;
+    let scratch = Arc::new(scratch);
     let runtime = tokio::runtime::Runtime::new()?;
     let report = runtime.block_on(async {
         let (mut interrupt, mut terminate) =

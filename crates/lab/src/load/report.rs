@@ -32,6 +32,7 @@ pub struct Report {
     edge_cores: usize,
     stretch: f64,
     disks_in_memory: bool,
+    witnesses_on_disk: bool,
     phones: u32,
     real_phones: u64,
     /// How many different frontiers the light phones returned from.
@@ -139,6 +140,7 @@ impl Report {
             edge_cores: run.cores.for_edges(),
             stretch: start.stretch,
             disks_in_memory: run.scratch.is_in_memory(),
+            witnesses_on_disk: run.scratch.has_lasting_witnesses,
             phones: run.plan.phone_count(),
             real_phones: totals.real_phones,
             frontiers: totals.frontiers,
@@ -263,6 +265,12 @@ impl fmt::Display for Report {
                 f,
                 "Time was stretched {} times, so every rate is that much lower",
                 self.stretch
+            )?;
+        }
+        if !self.witnesses_on_disk {
+            writeln!(
+                f,
+                "The witnesses were in memory, which saves an fsync: see --witness-on-disk"
             )?;
         }
         if self.disks_in_memory {

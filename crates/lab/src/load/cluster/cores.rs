@@ -20,16 +20,24 @@ impl Cores {
 
     /// Leaves the tool at least so many cores, or else a quarter.
     pub fn split_keeping(edges: usize, tool_cores: Option<usize>) -> io::Result<Self> {
-        let allowed = sched_getaffinity(None)?;
-        let mut tool: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-        // So that runs side by side do not all choose the same cores.
-        let first = rand::random_range(0..tool.len());
-        tool.rotate_left(first);
+        let mut tool = allowed_cores()?;
         let kept = tool_cores.unwrap_or(tool.len().div_ceil(4)).clamp(1, tool.len());
         let for_edges = edges.min(tool.len() - kept);
         let are_shared = for_edges < edges;
         let edges = if for_edges == 0 { tool.clone() } else { tool.drain(..for_edges).collect() };
         Ok(Self { edges, are_shared, tool })
+    }
+
+    /// Gives all the edges the same `count` cores, and the tool the rest.
+    pub fn shared(count: usize) -> io::Result<Self> {
+        let mut tool = allowed_cores()?;
+        if !(1..tool.len()).contains(&count) {
+            let all = tool.len();
+            return Err(io::Error::other(format!(
+                "the edges cannot have {count} of {all} cores: they need one, and so does the tool"
+            )));
+        }
+        Ok(Self { edges: tool.drain(..count).collect(), are_shared: true, tool })
     }
 
     /// How many cores the edges have between them.
@@ -50,6 +58,15 @@ impl Cores {
     pub fn of_edge(&self, edge: usize) -> usize {
         self.edges[edge % self.edges.len()]
     }
+}
+
+/// The cores that this thread may use, from a random one on, so that runs side by side choose different ones.
+fn allowed_cores() -> io::Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    let mut cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    let first = rand::random_range(0..cores.len());
+    cores.rotate_left(first);
+    Ok(cores)
 }
 
 pub fn pin(cores: &[usize]) -> io::Result<()> {

@@ -142,7 +142,10 @@ impl Cluster {
     fn add_seat(&mut self) -> std::io::Result<()> {
         let edge = self.seats.len();
         let memory = self.scratch.witness(MACHINES).join(edge.to_string());
-        let machine = Machine::new(&self.data_path(edge), &memory)?;
+        let mut machine = Machine::new(&self.data_path(edge), &memory)?;
+        if self.scratch.has_lasting_witnesses {
+            machine.keep_witness_in(&self.scratch.disk(&format!("witness-{edge}")))?;
+        }
         if self.setup.faults.iter().any(|it| matches!(it, FaultKind::PowerLoss | FaultKind::Reboot))
         {
             machine.expect_power_loss();

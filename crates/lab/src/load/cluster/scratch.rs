@@ -11,6 +11,8 @@ const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 pub struct Scratch {
     disk: TempDir,
     witnesses: TempDir,
+    /// The edges' witnesses are on the disk, as a real cluster's are, and so are synced.
+    pub has_lasting_witnesses: bool,
 }
 
 impl Scratch {
@@ -31,7 +33,8 @@ impl Scratch {
             let made = TempDir::with_prefix_in("driftwood-load-", parent);
             made.with_context(|| format!("cannot make a folder in {}", parent.display()))
         };
-        Ok(Self { disk: inside(parent)?, witnesses: inside(Path::new("/dev/shm"))? })
+        let (disk, witnesses) = (inside(parent)?, inside(Path::new("/dev/shm"))?);
+        Ok(Self { disk, witnesses, has_lasting_witnesses: false })
     }
 
     /// Whether the disk is only a tmpfs.
