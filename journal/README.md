@@ -36,6 +36,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [crossing-a-partition](crossing-a-partition.md): a phone carries, sealed, the edits that its next edge lacks
 
 **The server**
+- [device-messages](device-messages.md): Protocol Buffers, features, and games that outlive their release
 - [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [storage-versions](storage-versions.md), [full-disk](full-disk.md)
 - [rotation](rotation.md): revoking subjects, and new keys with no restart
 - [outside-issuers](outside-issuers.md): tokens of a login service, and where its keys come from

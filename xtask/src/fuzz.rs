@@ -104,3 +104,12 @@ fn fuzz(target: &str, seconds: u64) -> Result<String> {
     let runs = runs.filter(|_| status.success()).map(str::to_owned);
     runs.with_context(|| format!("see {}", log.display()))
 }
+
+/// Records today's descriptor and transcripts as those of `release`, which must be new.
+pub fn freeze(release: &str) -> Result<()> {
+    let folder = root().join("crates/wire/frozen").join(release);
+    anyhow::ensure!(!folder.exists(), "{release} is frozen already; name a new release");
+    std::fs::create_dir_all(folder)?;
+    let mut test = cargo("test --workspace --lib --test compatibility released_");
+    shell::run(test.env("DRIFTWOOD_FREEZE", release))
+}

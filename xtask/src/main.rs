@@ -40,6 +40,11 @@ enum Chore {
     Fuzz(fuzz::Options),
     /// Test a real edge against docs/openapi.json, with Schemathesis. Needs Python 3.
     FuzzApi(api::Options),
+    /// Freeze the messages of a release, which all later ones must then understand.
+    Freeze {
+        /// The release, such as 0.2.0.
+        release: String,
+    },
     /// Write the golden files in fuzz/seeds afresh, after a change of format that was meant.
     Golden,
     /// Lint the Python and JavaScript files, and check their types.
@@ -64,6 +69,7 @@ fn main() -> ExitCode {
         Chore::Faults { words } => faults::run(&words),
         Chore::Fuzz(options) => fuzz::run(&options),
         Chore::FuzzApi(options) => api::run(&options),
+        Chore::Freeze { release } => fuzz::freeze(&release),
         Chore::Golden => fuzz::rewrite_seeds(),
         Chore::LintScripts => check::lint_scripts(),
         Chore::Mutants { check: true, .. } => mutants::check_types(),

@@ -82,6 +82,9 @@ pub struct EdgeStatus {
     pub progress: Progress,
     /// The devices' syncs that it has answered.
     pub syncs: u64,
+    /// Devices' sync requests, by the version of their SDK. Versions past the first 32 count as `other`.
+    #[serde(default)]
+    pub syncs_by_sdk: BTreeMap<String, u64>,
     /// What it has received from other edges.
     pub received: Traffic,
     /// What it has sent them.

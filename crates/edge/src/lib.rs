@@ -24,6 +24,7 @@ mod packs;
 mod process;
 mod public_certificate;
 mod readers;
+mod sdk_counts;
 mod server;
 mod socket;
 mod tls;

@@ -15,6 +15,7 @@ use prometheus_client::{
 
 use crate::{
     api::{Digest, EdgeStatus, LedgerStatus},
+    sdk_counts::SdkCounts,
     socket::WireBytes,
 };
 
@@ -36,6 +37,7 @@ pub(crate) struct Metrics {
     pub group_seconds: Histogram,
     pub group_events: Histogram,
     pub disk_failures: Counter,
+    pub sdks: SdkCounts,
     requests: Family<Outcome, Counter>,
     request_seconds: Family<Route, Histogram, fn() -> Histogram>,
 }
@@ -70,6 +72,7 @@ impl Metrics {
             group_seconds: seconds(),
             group_events: Histogram::new(exponential_buckets(1.0, 2.0, 10)),
             disk_failures: Counter::default(),
+            sdks: SdkCounts::default(),
             requests: Family::default(),
             request_seconds: Family::new_with_constructor(seconds),
         })
@@ -146,6 +149,15 @@ fn register_relations(registry: &mut Registry, digests: &[Digest]) {
 }
 
 fn register_status(registry: &mut Registry, status: &EdgeStatus) {
+    let by_sdk = Family::<[(&str, String); 1], Counter>::default();
+    for (sdk, &syncs) in &status.syncs_by_sdk {
+        by_sdk.get_or_create(&[("sdk", sdk.clone())]).inc_by(syncs);
+    }
+    registry.register(
+        "device_syncs",
+        "Devices' sync requests, by the version of their SDK",
+        by_sdk,
+    );
     let writers = status.ledgers.iter().map(|ledger| ledger.writers).sum();
     let unfolded = status.ledgers.iter().map(|ledger| ledger.unfolded_batches).sum();
     for (name, help, value) in [

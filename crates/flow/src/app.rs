@@ -236,6 +236,13 @@ impl App {
         *self.digest.get_or_init(|| digest(&(self.fingerprint(), &self.grants)))
     }
 
+    /// Makes it stand for the application with this [`digest`](Self::digest), of which it is the
+    /// [known part](Self::known_part_of).
+    #[must_use]
+    pub fn with_digest(self, digest: u64) -> Self {
+        Self { digest: digest.into(), ..self }
+    }
+
     /// The SQL that it was compiled from. Empty if it was built in another way.
     pub fn source(&self) -> &str {
         &self.source

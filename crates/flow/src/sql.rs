@@ -11,6 +11,7 @@ mod error;
 mod expression;
 mod from;
 mod grant;
+mod known_part;
 mod misread;
 mod new_file;
 mod query;

@@ -11,5 +11,7 @@ mod phone;
 mod server;
 mod story;
 mod targets;
+#[cfg(test)]
+mod transcripts;
 
 pub use targets::{Samples, TARGETS, Target};

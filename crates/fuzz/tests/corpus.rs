@@ -45,7 +45,7 @@ fn what_is_written_today_is_what_the_golden_files_hold() {
     assert!(
         changed.is_empty(),
         "the bytes of {changed:?} have changed. If you meant that, run `cargo xtask golden`; and if \
-         a released format has changed, raise PROTOCOL_VERSION for a message, or STORAGE_VERSION, with \
+         a released format has changed, add a feature for a message, or raise STORAGE_VERSION, with \
          a migration, for a record"
     );
 }

@@ -50,5 +50,5 @@ pub use storage::{MemoryStorage, OpenError, Start, Storage};
 pub use sync::{Home, InDoubt, Receipt, Standing, SyncReply, SyncRequest, Upload};
 pub use unreflected::{SafePrefix, Unreflected};
 pub use updates::Updates;
-pub use version::{Version, VersionId};
+pub use version::{SqlFile, Version, VersionId};
 pub use wire::{PROTOCOL_VERSION, WireError};

@@ -8,8 +8,8 @@ use driftwood_flow::RelationId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Run, Sdk, Span, Unreflected, Verdict,
-    Version, VersionId, download,
+    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Run, Sdk, Span, SqlFile, Unreflected,
+    Verdict, VersionId, download,
 };
 
 /// One request of a sync.
@@ -79,7 +79,7 @@ pub struct SyncReply {
     /// Differs between edges, and after a restart. A run that has shown an update goes on showing it.
     pub run: u64,
     /// The edge's version, unless that is the one that the device has.
-    pub version: Option<Version>,
+    pub version: Option<SqlFile>,
     /// One for each download, in order; none while catching up. One is empty if the edge's version
     /// does not have that edition or does not let the device read it, or if the edge must first have
     /// edits that the device has.

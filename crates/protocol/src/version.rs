@@ -35,6 +35,34 @@ pub struct Version {
     pub app: Arc<App>,
 }
 
+/// A version as an edge tells it to a device, whose release may not understand all of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SqlFile {
+    /// Its name at the edges.
+    pub id: VersionId,
+    /// Its text.
+    pub sql: String,
+}
+
+impl SqlFile {
+    /// As much of it as this release understands, under the file's own id. `own` is the game's
+    /// application, which supplies what is not understood.
+    pub(crate) fn known_part(&self, own: &Arc<App>) -> Version {
+        let known = compile(&self.sql).or_else(|_| compile(&own.known_part_of(&self.sql)));
+        let mut app = known.unwrap_or_else(|_| own.clone());
+        if app.digest() != self.id.digest {
+            app = Arc::new(App::clone(&app).with_digest(self.id.digest));
+        }
+        Version { number: self.id.number, app }
+    }
+}
+
+impl From<&Version> for SqlFile {
+    fn from(version: &Version) -> Self {
+        Self { id: version.id(), sql: version.app.source().into() }
+    }
+}
+
 impl VersionId {
     /// That of a cluster which was founded with `app`.
     pub fn first(app: &App) -> Self {

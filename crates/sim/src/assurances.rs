@@ -67,7 +67,7 @@ impl World {
             (Some(Call::Phone(sync)), Response::Synced(chunks)) => {
                 let reply = SyncReply::decode(&Bytes::from(chunks.concat()))?;
                 self.check_packs_are_kept(edge, &reply)?;
-                if let Some(version) = reply.version.as_ref().map(|it| it.id()) {
+                if let Some(version) = reply.version.as_ref().map(|it| it.id) {
                     let is_safe =
                         version.number == 1 || self.record.safe_versions.contains(&version);
                     ensure!(is_safe, "edge {edge} sends version {version}, which only it has had");

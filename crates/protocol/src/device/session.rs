@@ -21,8 +21,8 @@ use super::{
     writes::{self, Writes},
 };
 use crate::{
-    Check, Coverage, Epoch, LedgerId, OpenError, Receipt, RelayRequest, Run, Storage, SyncReply,
-    SyncRequest, Update, Updates, Upload, Verdict, Version, VersionId,
+    Check, Coverage, Epoch, LedgerId, OpenError, Receipt, RelayRequest, Run, SqlFile, Storage,
+    SyncReply, SyncRequest, Update, Updates, Upload, Verdict, Version, VersionId,
     download::{self, DownloadError, Fetch, Piece, Progress},
     wire,
 };
@@ -691,8 +691,9 @@ impl Device {
         reply: &SyncReply,
     ) -> Result<(), DeviceError> {
         // The version that the device follows may be among what was lost.
-        let is_news = |it: &&Version| it.id() > self.followed_id() || self.losses.is_resetting();
-        let Some(version) = reply.version.as_ref().filter(is_news) else { return Ok(()) };
+        let is_news = |it: &&SqlFile| it.id > self.followed_id() || self.losses.is_resetting();
+        let Some(file) = reply.version.as_ref().filter(is_news) else { return Ok(()) };
+        let version = file.known_part(&self.app);
         if !version.app.is_related_to(&self.app) {
             return Err(DeviceError::OtherApp);
         }
@@ -701,7 +702,7 @@ impl Device {
             self.begin_reset(disk);
         }
         let checked = self.tallies_read();
-        self.subscriptions.follow(disk, version.clone());
+        self.subscriptions.follow(disk, file, version);
         // An edge judges claims only of the tallies that the role reads, so a check has passed over these.
         if checked
             .is_some_and(|checked| !self.tallies_read().is_some_and(|it| it.is_subset(&checked)))

@@ -738,3 +738,9 @@ fn a_cursor_that_would_decode_to_millions_of_runs_is_refused() {
     SyncRequest::decode(&request(100_000)).unwrap();
     assert_eq!(SyncRequest::decode(&request(2_000_000)).unwrap_err(), WireError::Malformed);
 }
+
+#[test]
+fn a_request_of_two_million_empty_downloads_is_refused() {
+    let request = [vec![driftwood_protocol::PROTOCOL_VERSION], [6 << 3 | 2, 0].repeat(2_000_000)];
+    assert_eq!(SyncRequest::decode(&request.concat().into()).unwrap_err(), WireError::Malformed);
+}

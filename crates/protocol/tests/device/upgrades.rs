@@ -422,3 +422,58 @@ fn a_game_from_before_protocol_7_is_told_to_update() {
         "this is protocol version 3, not 7; update the game or the edge that has the lower one"
     );
 }
+
+/// A sync at an edge of a later release, whose file says the same with words that this one lacks.
+fn sync_with_later_edge(phone: &mut Phone, cluster: &mut Cluster, reword: &dyn Fn(&str) -> String) {
+    let mut session = phone.device.begin_sync();
+    while session.outcome().is_none() {
+        let (exchange, mut reply) = phone.send(cluster, 0, &session);
+        if let Some(file) = &mut reply.version {
+            file.sql = reword(&file.sql);
+            assert!(App::from_sql(&file.sql).is_err(), "{}", file.sql);
+        }
+        phone.device.receive(0, &mut phone.disk, &mut session, &exchange, &reply).unwrap();
+    }
+    assert!(is_whole(session.outcome().unwrap()), "{}", reword(APP.source()));
+}
+
+#[test]
+fn a_game_goes_on_with_all_that_it_knows_of_a_file_from_a_later_release() {
+    let more = "CREATE STREAM taps (at INSTANT); CREATE VIEW late AS SELECT at FROM taps;
+        GRANT SELECT, WATCH ON late, ads TO phone WITH (max_age = 5); VACUUM;";
+    let rewordings: [&dyn Fn(&str) -> String; 4] = [
+        &|sql| format!("{more}{sql}"),
+        &|sql| sql.replace("payload  BYTEA NOT NULL", "payload BYTEA NOT NULL, area GEOMETRY"),
+        &|sql| sql.replace("COUNTER", "COUNTER KEPT FOR 30 DAYS"),
+        &|sql| sql.replace("GRANT ", "GRANT WATCH, "),
+    ];
+    for reword in rewordings {
+        let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+        phone.subscribe("ads").unwrap();
+        phone.sync(&mut cluster, 0);
+        cluster.apply(0, only_above(15));
+        cluster.run(5_000);
+        sync_with_later_edge(&mut phone, &mut cluster, reword);
+        assert_eq!(phone.ids("ads"), [2], "it follows the view's new definition");
+
+        phone.restart();
+        assert_eq!(phone.ids("ads"), [2]);
+        phone.show(2, 20);
+        sync_with_later_edge(&mut phone, &mut cluster, &|_| APP.source().into());
+        assert_eq!(phone.ids("ads"), [0; 0], "its writes count, and the file is not sent again");
+    }
+}
+
+#[test]
+fn a_game_is_sent_no_encoding_that_it_has_not_announced_and_its_writes_count() {
+    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    phone.subscribe("ads").unwrap();
+    phone.show(1, 1);
+    let session = phone.device.begin_sync();
+    let mut request = phone.device.request(&mut phone.disk, &session).unwrap().request;
+    let caller = Caller { subject: "a".into(), role: "phone".into() };
+    assert!(!cluster.sync(0, caller.clone(), &request).pieces[0].is_empty());
+    request.sdk.features = Default::default();
+    let reply = cluster.sync(0, caller, &request);
+    assert!(reply.receipts[0].safe && reply.pieces[0].is_empty() && reply.relay.edits.is_empty());
+}

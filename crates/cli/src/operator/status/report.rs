@@ -1,6 +1,6 @@
 //! A survey, for people.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use driftwood_client::api::{ClusterStatus, EdgeReport, LedgerReport, list};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration};
@@ -40,6 +40,7 @@ pub fn text(survey: &ClusterStatus, shows_all: bool) -> String {
             shows_all,
         ),
         (!survey.digests.is_empty()).then(|| digests_table(&survey.digests)),
+        sdk_shares(survey),
         advice("edge", for_edges),
         advice("ledger", for_ledgers),
     ];
@@ -54,6 +55,17 @@ fn advice(noun: &str, lines: impl Iterator<Item = String>) -> Option<String> {
         lines.push(format!("--json has advice for {} more.", counted(more, noun)));
     }
     (!lines.is_empty()).then(|| lines.join("\n"))
+}
+
+fn sdk_shares(survey: &ClusterStatus) -> Option<String> {
+    let mut by_sdk = BTreeMap::<&str, u64>::new();
+    let statuses = survey.edges.iter().flat_map(|edge| &edge.status);
+    for (sdk, syncs) in statuses.flat_map(|status| &status.syncs_by_sdk) {
+        *by_sdk.entry(sdk).or_default() += syncs;
+    }
+    let shares = by_sdk.iter().map(|(sdk, &syncs)| format!("{sdk} ({})", HumanCount(syncs)));
+    let shares = Vec::from_iter(shares).join(", ");
+    (!by_sdk.is_empty()).then(|| format!("Devices' sync requests by SDK version: {shares}"))
 }
 
 fn edge_line(edge: &EdgeReport) -> Line {

@@ -18,9 +18,11 @@ use driftwood_lattice::{DotSet, Lattice, Level};
 pub(crate) use self::migration::migrate_views;
 use self::{archive::Archive, subscription::Subscription};
 use super::{DownloadError, Request};
-use crate::{OpenError, Storage, Version, storage::Space, stored};
+use crate::{OpenError, SqlFile, Storage, Version, storage::Space, stored};
 
 const VERSION: &[u8] = &[3];
+/// The cluster's whole file, if the stored version is only its known part.
+const WHOLE_FILE: &[u8] = &[9];
 
 /// The views and variables that a device holds.
 ///
@@ -64,7 +66,13 @@ impl Subscriptions {
                 Subscription::restore(disk, &mut holder, followed, archive, download_state);
             each.insert(relation, subscription.map_err(|_| OpenError::Damaged("view"))?);
         }
-        Ok(Self { holder, each, version })
+        let mut subscriptions = Self { holder, each, version };
+        if let Some(record) = disk.get(&Space::Views.key(&[WHOLE_FILE])) {
+            // The game may have been updated since, and understand more of it.
+            let file: SqlFile = stored::decode(&record).or(Err(OpenError::Damaged("version")))?;
+            subscriptions.follow(disk, &file, file.known_part(&app));
+        }
+        Ok(subscriptions)
     }
 
     /// The cluster's version of the application, if an edge has told it.
@@ -77,9 +85,14 @@ impl Subscriptions {
         self.version.as_ref().map_or(self.holder.app(), |version| &version.app)
     }
 
-    /// Takes up `version`. A relation whose edition changes reads as it did until its next download
+    /// Takes up `version`, the known part of `file`. A relation whose edition changes reads as it did until its next download
     /// is whole; any other keeps its cursor.
-    pub fn follow(&mut self, disk: &mut dyn Storage, version: Version) {
+    pub fn follow(&mut self, disk: &mut dyn Storage, file: &SqlFile, version: Version) {
+        let key = Space::Views.key(&[WHOLE_FILE]);
+        match version.app.source() == file.sql {
+            true => disk.delete(&key),
+            false => disk.put(&key, &stored::encode(file)),
+        }
         disk.put(&Space::Views.key(&[VERSION]), &stored::encode(&version));
         for subscription in self.each.values_mut() {
             subscription.follow(disk, &mut self.holder, &version.app);

@@ -220,7 +220,7 @@ impl OpenSync {
             suspended: None,
             lacks_own_updates: self.lookups.iter().any(|lookup| !lookup.is_shown),
             run: io.links.run(),
-            version: (is_news && has_lists).then(|| version.clone()),
+            version: (is_news && has_lists).then(|| version.into()),
             pieces: Vec::new(),
         };
         let downloads = self.downloads.iter().filter(|_| has_lists);

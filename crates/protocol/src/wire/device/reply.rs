@@ -8,8 +8,8 @@ use driftwood_wire::{Limits, common, device as proto};
 
 use super::check_required;
 use crate::{
-    Coverage, Epoch, Home, InDoubt, LedgerId, PROTOCOL_VERSION, Receipt, RelayReply, Standing,
-    SyncReply, Verdict, Version, VersionId, sdk, version,
+    Coverage, Epoch, Home, InDoubt, LedgerId, PROTOCOL_VERSION, Receipt, RelayReply, SqlFile,
+    Standing, SyncReply, Verdict, sdk,
     wire::{self, Wire, WireError, or_default, required, unless_default},
 };
 
@@ -72,7 +72,7 @@ impl SyncReply {
             reflects_own_updates: !self.lacks_own_updates,
             relay: Some(self.relay.to_wire()),
             piece_bytes,
-            version: self.version.as_ref().map(version_to_wire),
+            version: self.version.to_wire(),
             catching_up: self.catching_up,
             verdict: verdict.into(),
             ticket,
@@ -106,7 +106,7 @@ impl SyncReply {
             suspended: proto.suspended.map(RelationId),
             lacks_own_updates: !proto.reflects_own_updates,
             run: proto.run,
-            version: proto.version.map(version_from_wire).transpose()?,
+            version: Wire::from_wire(proto.version)?,
             pieces,
         })
     }
@@ -117,14 +117,16 @@ fn split(body: &Bytes) -> Result<(proto::SyncReply, Bytes), WireError> {
     wire::decode_delimited(body.slice_ref(wire::body(body)?), LIMITS)
 }
 
-fn version_to_wire(version: &Version) -> proto::Version {
-    proto::Version { id: Some(version.id().to_wire()), sql: version.app.source().into() }
-}
+impl Wire for SqlFile {
+    type Proto = proto::Version;
 
-fn version_from_wire(proto: proto::Version) -> Result<Version, WireError> {
-    let id: VersionId = required(proto.id)?;
-    let app = version::compile(&proto.sql).or(Err(WireError::Malformed))?;
-    Ok(Version { number: id.number, app })
+    fn to_wire(&self) -> Self::Proto {
+        proto::Version { id: Some(self.id.to_wire()), sql: self.sql.clone() }
+    }
+
+    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
+        Ok(Self { id: required(proto.id)?, sql: proto.sql })
+    }
 }
 
 /// The edits themselves follow the message.
@@ -220,5 +222,39 @@ impl Wire for Home {
 
     fn from_wire(proto::Home { ledger, complete }: Self::Proto) -> Result<Self, WireError> {
         Ok(Self { ledger: LedgerId::from_wire(ledger)?, complete })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::*;
+
+    /// With a field from a later release after the others.
+    fn decode(proto: &proto::SyncReply) -> Result<SyncReply, WireError> {
+        let mut message = proto.encode_to_vec();
+        prost::encoding::string::encode(999, &"later".to_owned(), &mut message);
+        SyncReply::decode(&[vec![PROTOCOL_VERSION, message.len() as u8], message].concat().into())
+    }
+
+    #[test]
+    fn what_is_absent_or_unknown_is_neither_safe_nor_current() {
+        for value in [0, 99] {
+            let relay = Some(proto::RelayReply { coverage: value, ..Default::default() });
+            let (receipts, freshness, verdict) = (vec![proto::Receipt::default()], value, value);
+            let proto =
+                proto::SyncReply { receipts, freshness, verdict, relay, ..Default::default() };
+            let reply = decode(&proto).unwrap();
+            assert!(reply.may_be_stale && reply.lacks_own_updates && !reply.receipts[0].safe);
+            assert_eq!((reply.verdict, reply.relay.coverage), (None, Coverage::Lacking));
+        }
+    }
+
+    #[test]
+    fn an_unknown_feature_may_be_announced_but_not_required() {
+        assert!(decode(&proto::SyncReply { features: 1 << 60, ..Default::default() }).is_ok());
+        let proto = proto::SyncReply { required_features: 1 << 60, ..Default::default() };
+        assert_eq!(decode(&proto), Err(WireError::Unknown));
     }
 }
