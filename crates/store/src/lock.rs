@@ -61,6 +61,21 @@ impl Drop for LockedFile {
     }
 }
 
+/// Lets one process at a time try the locks of the files in a folder, where folders can be locked.
+pub(crate) struct FolderGuard(File);
+
+impl FolderGuard {
+    pub(crate) fn wait_for(folder: &Path) -> Option<Self> {
+        File::open(folder).ok().filter(|it| it.lock().is_ok()).map(Self)
+    }
+}
+
+impl Drop for FolderGuard {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
 /// The standard library's locks fail on Android, as unsupported.
 #[cfg(unix)]
 fn try_lock(file: &File) -> Result<(), TryLockError> {

@@ -20,7 +20,7 @@ use std::sync::Once;
 use rand::{TryRng, rngs::SysRng};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::lock::LockedFile;
+use crate::lock::{FolderGuard, LockedFile};
 use crate::{Seat, StoreError, folder, seat};
 
 const ID_BYTES: usize = size_of::<u128>();
@@ -207,6 +207,7 @@ impl Head {
 fn open_file(path: &Path, folder: &Path) -> Result<LockedFile, StoreError> {
     let witnesses = path.parent().unwrap_or(path);
     folder::create(witnesses, 0o700).map_err(StoreError::at(witnesses))?;
+    let _turn = FolderGuard::wait_for(witnesses);
     // The folder's own lock is not enough: a copy may take its place while it is open.
     let file = LockedFile::open(path)?.ok_or_else(|| StoreError::Locked(folder.into()))?;
     if file.metadata().map_err(StoreError::at(path))?.len() == 0 {
@@ -238,6 +239,8 @@ fn sweep(witnesses: &Path, own: &Path) {
         let is_gone = recorded_folder(&path).is_some_and(|it| matches!(fs::exists(it), Ok(false)));
         let is_an_edges =
             path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(seat::PREFIX));
+        // Trying its lock would turn away an owner that starts at this moment.
+        let _turn = is_gone.then(|| FolderGuard::wait_for(witnesses));
         if is_gone
             && let Ok(Some(unused)) = LockedFile::open(&path)
             && (!is_an_edges || is_in_memory(&unused))
@@ -341,6 +344,19 @@ mod tests {
         let path = witness.path.clone();
         drop(witness);
         assert!(vouches(root.path(), Some(2), &fs::read(path).unwrap(), commits[1].0));
+    }
+
+    #[test]
+    fn a_sweep_keeps_no_store_from_its_witness() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join(format!("{}4.{EXTENSION}", seat::PREFIX));
+        fs::write(&path, [&[1; ID_BYTES][..], b"/gone"].concat()).unwrap();
+        std::thread::scope(|scope| {
+            let sweeps = scope.spawn(|| (0..2000).for_each(|_| sweep(root.path(), Path::new(""))));
+            while !sweeps.is_finished() {
+                open_file(&path, Path::new("/moved")).unwrap();
+            }
+        });
     }
 
     #[test]
