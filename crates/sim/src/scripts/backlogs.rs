@@ -113,3 +113,20 @@ fn an_edge_that_is_catching_up_holds_up_no_totals_of_others() -> Result<()> {
     assert!(world.status(C).catching_up, "the script has gone astray");
     Ok(())
 }
+
+#[test]
+fn an_edge_that_catches_up_is_not_paged_the_batches_that_came_after_its_start() -> Result<()> {
+    let mut world = settled_with(4, Tuning { page_bytes: 8 << 10, ..Tuning::default() })?;
+    // The others hear of C's new run, and then take a crowd's batches before C can ask them.
+    let routes = [A, B, EdgeId(3)].map(|from| (from, C));
+    world.network.cut(&routes);
+    world.inject(Fault::PowerLoss, C, 0, 1)?;
+    world.run_for(2000)?;
+    world.pile_up_at(A)?;
+    assert!(world.status(C).catching_up, "the script has gone astray");
+    world.network.mend(&routes);
+    world.within(20_000, |it| it.core(C).status(it.now).ledgers[0].writers >= BATCHES as usize)?;
+    assert!(!world.status(C).catching_up);
+    assert_eq!(world.status(C).events.get("carried_pages_asked"), None);
+    Ok(())
+}

@@ -95,6 +95,8 @@ pub(super) struct Ledgers {
     answers: Answers,
     /// The batches that a roll call may still be waiting for.
     undrained: BTreeSet<BatchId>,
+    /// For each peer, how many batches had come here when its present run was first heard.
+    arrivals_before_run: BTreeMap<EdgeId, u64>,
 }
 
 /// What other edges have just said about batches, for the clients that wait on them.
@@ -168,6 +170,7 @@ impl Ledgers {
             seals,
             answers: Answers::default(),
             undrained: BTreeSet::new(),
+            arrivals_before_run: BTreeMap::new(),
         };
         ledgers.load_former(tree, io.disk);
         ledgers.open_barrier(io);
@@ -351,6 +354,7 @@ impl Ledgers {
 
     /// A peer has started again, perhaps without its disk: forgets what it said, and asks afresh.
     pub fn on_new_session(&mut self, peer: EdgeId, now: Millis) {
+        self.arrivals_before_run.insert(peer, self.pending.arrivals);
         self.given_up.values_mut().for_each(|it| _ = it.checks.remove(&peer));
         if self.layout.is_retired(self.me) {
             for id in Vec::from_iter(self.pending.ids()) {
@@ -420,6 +424,9 @@ impl Ledgers {
     ///
     /// A mate sends its own too. Two mates may each have the only copy of a safe batch, and their
     /// totals would not add up.
+    ///
+    /// Batches that came after the keeper's present run began are left out, as they would be from an
+    /// answer made at that moment. They reach it by the usual way, and pages could not outrun a storm.
     pub fn carried_for(
         &self,
         keeper: EdgeId,
@@ -429,8 +436,10 @@ impl Ledgers {
     ) -> (Vec<Batch>, Option<BatchId>) {
         let is_for_keeper = |id: &BatchId| self.is_keeper(keeper, id.ledger);
         let is_lacked = |id: &BatchId| held.binary_search(id).is_err();
-        let mut ids =
-            self.pending.starting_at(first).filter(is_for_keeper).filter(is_lacked).peekable();
+        let arrivals = self.arrivals_before_run.get(&keeper).copied().unwrap_or(u64::MAX);
+        let is_older = |id: &BatchId| self.pending.get(*id).is_some_and(|it| it.arrival < arrivals);
+        let ids = self.pending.starting_at(first).filter(is_for_keeper).filter(is_older);
+        let mut ids = ids.filter(is_lacked).peekable();
         let (mut page, mut bytes) = (Vec::new(), 0);
         while let Some(id) = ids.next_if(|_| bytes < 2 * self.tuning.page_bytes) {
             let batch = PendingLog::load(id, io.disk);

@@ -28,6 +28,8 @@ pub(in crate::edge::ledger) struct PendingLog {
     lone: BTreeMap<u64, Lone>,
     /// How many batches have been lone in this run.
     taken: u64,
+    /// How many batches it has held in this run.
+    pub arrivals: u64,
     /// The batches that are no longer lone, though the disk says so.
     unsaved_copies: Vec<BatchId>,
     /// For each ledger, the sum of its batches' weights.
@@ -45,6 +47,8 @@ struct Lone {
 pub(in crate::edge::ledger) struct Held {
     /// Its key in `lone`.
     place: Option<u64>,
+    /// How many batches came before it in this run.
+    pub arrival: u64,
     /// For a keeper, the updates whose stamps were new when it came here, or to a mate. Clones write
     /// different updates under the same stamps, so [which came first matters](crate::edge::ledger::loss::twins).
     pub admitted: Runs,
@@ -146,7 +150,10 @@ impl PendingLog {
         });
         let weight_bytes = bytes + OVERHEAD_BYTES;
         *self.weights_bytes.entry(id.ledger).or_default() += weight_bytes;
-        self.held.insert(id, Held { place, admitted, has_edits, weight_bytes, ..Held::default() });
+        let arrival = self.arrivals;
+        self.arrivals += 1;
+        let held = Held { place, arrival, admitted, has_edits, weight_bytes, ..Held::default() };
+        self.held.insert(id, held);
     }
 
     /// Reads a batch that the pending log holds. `None` means damage, and that the commit will fail.
@@ -283,6 +290,7 @@ impl PendingLog {
         let admitted = held.iter().flat_map(|it| it.admitted.iter()).collect();
         self.index(merged, merged.bytes(), admitted, None);
         self.held.entry(merged.id).and_modify(|it| {
+            it.arrival = held.iter().map(|part| part.arrival).min().unwrap_or(0);
             (it.place, it.counted) =
                 (Some(place), held.iter().flat_map(|it| it.counted.iter()).collect())
         });
