@@ -12,32 +12,47 @@ const KEYS_PER_BATCH: u64 = 1000;
 impl World {
     /// Gives `edge` a batch from each of many phones, each in a turn of its own. They share their keys.
     fn pile_up_at(&mut self, edge: EdgeId) -> Result<()> {
-        let (script, _replies) = std::sync::mpsc::channel();
-        for nonce in (BATCHES * u64::from(edge.0)..).take(BATCHES as usize) {
-            let updates = Vec::from_iter((0..KEYS_PER_BATCH).map(|place| {
-                let key = ((nonce * 997 + place * 19) % KEYS).cast_signed().into();
-                let cell = Cell { tally: relation("impressions"), lane: Lane::Up, key };
-                Update { cell, amount: 1 }
-            }));
-            let (base, version, downloads, unreflected, check, takes_packs, relay) =
-                Default::default();
-            let updates = Updates::pack(&updates).encode();
-            let uploads = vec![Upload { ledger: LedgerId(0), nonce, base, updates }];
-            let request = SyncRequest {
-                sdk: Default::default(),
-                version,
-                uploads,
-                downloads,
-                unreflected,
-                check,
-                takes_packs,
-                relay,
-            };
-            let call = Call::Operator(Job::Script(script.clone()));
-            self.call(edge, Request::Sync(operator(), request), call);
+        for phone in (BATCHES * u64::from(edge.0)..).take(BATCHES as usize) {
+            self.upload_at(edge, phone);
             self.run_for(5)?;
         }
         self.run_for(2000)
+    }
+
+    /// Gives A and B fifty batches a second.
+    fn storm_for(&mut self, duration_ms: u64) -> Result<()> {
+        for edge in [A, B].into_iter().cycle().take(duration_ms as usize / 20) {
+            self.upload_at(edge, self.now / 20);
+            self.run_for(20)?;
+        }
+        Ok(())
+    }
+
+    /// Sends a new phone's batch, and does not wait for the reply.
+    fn upload_at(&mut self, edge: EdgeId, nonce: u64) {
+        let updates = Vec::from_iter((0..KEYS_PER_BATCH).map(|place| {
+            let key = ((nonce * 997 + place * 19) % KEYS).cast_signed().into();
+            let cell = Cell { tally: relation("impressions"), lane: Lane::Up, key };
+            Update { cell, amount: 1 }
+        }));
+        let (base, version, downloads, unreflected, check, takes_packs, relay) = Default::default();
+        let updates = Updates::pack(&updates).encode();
+        let uploads = vec![Upload { ledger: LedgerId(0), nonce, base, updates }];
+        let request = SyncRequest {
+            sdk: Default::default(),
+            version,
+            uploads,
+            downloads,
+            unreflected,
+            check,
+            takes_packs,
+            relay,
+        };
+        let (script, replies) = std::sync::mpsc::channel();
+        // The reply needs an open channel, whenever it comes.
+        std::mem::forget(replies);
+        let call = Call::Operator(Job::Script(script));
+        self.call(edge, Request::Sync(operator(), request), call);
     }
 
     fn unfolded_at(&self, edge: EdgeId) -> usize {
@@ -68,7 +83,10 @@ fn a_batch_under_many_orphaned_totals_costs_only_its_own_cells() -> Result<()> {
 
     let backlog_bytes = world.status(A).ledgers[0].unfolded_bytes;
     let before = world.node(C).disk.written_bytes;
+    let passes_before = world.status(C).events["orphans_sought_in_all_totals"];
     world.pile_up_at(C)?;
+    let passes = world.status(C).events["orphans_sought_in_all_totals"] - passes_before;
+    assert!(passes < BATCHES / 5, "{passes} passes over all the totals");
     assert_eq!(world.unfolded_at(C), BATCHES as usize);
     let written = world.node(C).disk.written_bytes - before;
     assert!(written < 2 * backlog_bytes, "{written} bytes for a backlog of {backlog_bytes}");
@@ -129,4 +147,32 @@ fn an_edge_that_catches_up_is_not_paged_the_batches_that_came_after_its_start() 
     assert!(!world.status(C).catching_up);
     assert_eq!(world.status(C).events.get("carried_pages_asked"), None);
     Ok(())
+}
+
+/// The clock cannot tell on every machine whether a recovery keeps up with a load. Work can be counted.
+#[test]
+fn a_keeper_recovers_from_each_fault_in_a_storm_with_little_more_work_than_its_mates() -> Result<()>
+{
+    let faults = [Fault::Kill, Fault::Pause, Fault::PowerLoss, Fault::WipeDisk, Fault::FullDisk];
+    faults.into_par_iter().try_for_each(|fault| {
+        let tuning = Tuning { page_bytes: 8 << 10, piece_bytes: 2 << 10, ..Tuning::default() };
+        let mut world = settled_with(5, tuning)?;
+        world.mix.weather.delay_ms = 1;
+        world.mix.capacity = Some(Capacity { bytes_per_s: 300_000, latency_ms: 5 });
+        world.storm_for(1000)?;
+        world.inject(fault, C, 0, 6000)?;
+        world.storm_for(6000 + 15_000)?;
+        let [written, by_mate] = [C, B].map(|edge| world.node(edge).disk.written_bytes);
+        let unfolded = world.unfolded_at(A);
+        let status = world.status(C);
+        let passes = status.events["orphans_sought_in_all_totals"];
+        eprintln!("{fault:?} {written} {by_mate} {unfolded} {passes}");
+        assert!(!status.catching_up && unfolded < 100, "{fault:?}: {unfolded} batches wait");
+        assert!(
+            written < 2 * by_mate,
+            "{fault:?}: {written} bytes written, and {by_mate} by a mate"
+        );
+        assert!(passes < 100, "{fault:?}: {passes} passes over all the totals");
+        Ok(())
+    })
 }

@@ -60,6 +60,8 @@ pub(in crate::edge::ledger) struct OrphanedTotals {
     unmeasured: SlotSet,
     /// Before this time, only a new orphaned total or a new round sets off a review.
     review_at: Millis,
+    /// The passes over all the totals in this turn, for metrics.
+    passes: usize,
     /// No disk was known to be lost at the last turn, and no totals have been compared since.
     is_trusting: bool,
     search: Option<Search>,
@@ -373,6 +375,7 @@ impl Book {
     fn measure(&mut self, tree: &mut Tree) {
         self.orphans.measured_at = Some(tree.own_hearings);
         self.orphans.unmeasured.take();
+        self.orphans.passes += 1;
         let sums = 0..tree.cells.len() as Slot;
         let sums = Vec::from_iter(sums.filter(|&it| tree.cells.combine(it) == Combine::Sum));
         self.measure_at(&sums, tree);
@@ -549,6 +552,9 @@ impl Ledgers {
                 }
             }
             book.save_held_back(&mut tree.cells, io.disk);
+            for _ in 0..std::mem::take(&mut book.orphans.passes) {
+                io.note("orphans_sought_in_all_totals");
+            }
         }
         self.put_in_doubt(hidden, tree, io);
     }
