@@ -63,7 +63,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [slow-links](slow-links.md): playing a phone's link, and what that showed
 - [serving-packs](serving-packs.md): `sendfile` against TLS, and thousands of slow readers in bounded memory
 - [many-machines](many-machines.md): checking a load that a thousand machines play
-- [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
+- [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [a-backlog-that-outran-its-keeper](a-backlog-that-outran-its-keeper.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
 - [mutants](mutants.md), [reviewing-tests](reviewing-tests.md): whether the checks can fail
 - [exact-counts-test-review](exact-counts-test-review.md): whether the tests that the counting redesign changed are as strict as before
 - [exact-counts-check](exact-counts-check.md): the promises about counts, checked on real processes by someone who wrote none of it
