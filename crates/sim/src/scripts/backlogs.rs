@@ -166,13 +166,12 @@ fn a_keeper_recovers_from_each_fault_in_a_storm_with_little_more_work_than_its_m
         let unfolded = world.unfolded_at(A);
         let status = world.status(C);
         let passes = status.events["orphans_sought_in_all_totals"];
-        eprintln!("{fault:?} {written} {by_mate} {unfolded} {passes}");
         assert!(!status.catching_up && unfolded < 100, "{fault:?}: {unfolded} batches wait");
         assert!(
             written < 2 * by_mate,
             "{fault:?}: {written} bytes written, and {by_mate} by a mate"
         );
-        assert!(passes < 100, "{fault:?}: {passes} passes over all the totals");
+        assert!(passes < 40, "{fault:?}: {passes} passes over all the totals");
         Ok(())
     })
 }
