@@ -34,6 +34,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [download-cursors](download-cursors.md): a download that resumes at any edge
 - [resumed-syncs](resumed-syncs.md): a list reflects what an earlier attempt made safe
 - [crossing-a-partition](crossing-a-partition.md): a phone carries, sealed, the edits that its next edge lacks
+- [removals-beyond-the-bound](removals-beyond-the-bound.md): a phone that cannot carry them still drops what its edge has removed
 
 **The server**
 - [device-messages](device-messages.md): Protocol Buffers, features, and games that outlive their release

@@ -2,6 +2,8 @@
 
 **Overturns** the last section of [view-metadata](view-metadata.md), where an edge that had diverged from a phone sent it elsewhere, and the two overlays that followed.
 
+**Overturned in part** by [removals-beyond-the-bound](removals-beyond-the-bound.md): files now travel without edits, and a phone that cannot carry enough no longer keeps its whole list.
+
 ## The problem
 
 Split `AB|CD`. A changes the cap of campaign 3. C inserts its contract again, and deletes campaign 4. A phone syncs at A, and from then on at C.
@@ -95,7 +97,7 @@ That is a few lines, but it overturns the documented answer of an edge that is b
 ## What is left
 
 - **Counts do not cross,** but for the bounds that the phone was sent. That is [stop 7](../docs/promises.md#where-the-promises-stop).
-- **Beyond the bound the phone keeps its list,** which is the second row of the table above, but honest. The overlay did pass removals on there, and called its guesses current. It is [a known issue](../docs/known-issues.md).
+- **Beyond the bound the phone keeps its list,** which is the second row of the table above, but honest. The overlay did pass removals on there, and called its guesses current. That was [fixed later](removals-beyond-the-bound.md).
 - The load tool's light phones carry nothing. They go to another edge if theirs lacks an edit, so its figures leave out the cost of a dead edge. Its real phones do carry.
 
 ## Wrong guesses

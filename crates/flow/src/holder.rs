@@ -12,7 +12,7 @@ use std::{
 use driftwood_lattice::Level;
 
 use crate::{
-    App, Definition, Key, LargeJoin, Relation, RelationId, Row, Rows, Step, ViewState,
+    App, Definition, Key, LargeJoin, Likeness, Relation, RelationId, Row, Rows, Step, ViewState,
     graph::{Batch, PASS_CHANGES_MAX, Purpose, Sign},
     inputs::tallies::Tallies,
     read::{Form, Watches},
@@ -187,6 +187,15 @@ impl Holder {
     pub fn state(&self, relation: RelationId) -> &ViewState {
         static BOTTOM: ViewState = ViewState::new();
         self.held.get(&relation).map_or(&BOTTOM, |held| &held.state)
+    }
+
+    /// How to compare the derivations of `relation`, which is held as `source` defines it.
+    pub fn likeness(&self, relation: RelationId, source: &App) -> Likeness {
+        let reads_it = |&view: &RelationId| {
+            source.get(view).is_some() && source.variables_of(view).contains(&relation)
+        };
+        let readers = self.computed.iter().flat_map(Maintained::views).filter(reads_it);
+        Likeness::new(source, relation, readers)
     }
 
     /// Raises one key of a tally to at least `level`, as a device does for its own writes.

@@ -35,5 +35,7 @@ pub use sql::{SqlError, closest};
 pub use tally_kind::{Combine, TallyKind, TallyOp, TallyOpError};
 pub use upgrade::{Change, Clash, ViewSignature};
 pub use value::{Blob, Key, Real, Row, Type, Value};
-pub use view::{Content, Derivation, Edition, Support, ViewShape, ViewState, ViewStateError};
+pub use view::{
+    Content, Derivation, Edition, Likeness, Support, ViewShape, ViewState, ViewStateError,
+};
 pub use why::{Reason, Trail, Why};

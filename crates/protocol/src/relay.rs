@@ -50,7 +50,7 @@ pub enum Coverage {
     /// The edge has all of the device's.
     #[default]
     Whole,
-    /// It lacks these, which the device offers. It answers no download until it has them.
+    /// It lacks these edits or SQL files, which the device offers. It answers no download until it has them.
     Wants(DotSet),
     /// It lacks some that it cannot get from the device, which so is not current here.
     Lacking,
@@ -73,6 +73,12 @@ pub struct RelayKeys(Vec<[u8; 32]>);
 impl RelayRequest {
     /// The most that a device carries, and so hands over in one request.
     pub const EDITS_BYTES_MAX: usize = 1 << 20;
+
+    /// Whether the device takes part in the relay. One that does not has no use for an answer from
+    /// an edge that lacks its edits or its SQL file.
+    pub fn takes_part(&self) -> bool {
+        self.room_bytes > 0
+    }
 
     /// Takes few edits at a time, as a download [may](crate::download::Request::shrink) take few rows.
     pub fn shrink(&mut self) {

@@ -81,8 +81,8 @@ pub struct SyncReply {
     /// The edge's version, unless that is the one that the device has.
     pub version: Option<SqlFile>,
     /// One for each download, in order; none while catching up. One is empty if the edge's version
-    /// does not have that edition or does not let the device read it, or if the edge must first have
-    /// edits that the device has.
+    /// is later and has another edition, or does not let the device read the relation, or if the edge
+    /// must first have edits or a SQL file that the device carries.
     pub pieces: Vec<Bytes>,
 }
 

@@ -12,7 +12,7 @@ use super::{
     copies::Name,
     phones::{Phone, Tables},
     record::{Claim, Effect, Place, Probe, Reading},
-    schema::WIDEST,
+    schema::{WIDEST, relation},
     world::World,
 };
 
@@ -110,13 +110,64 @@ impl World {
     ///
     /// `served` are those tables, at each reply. Nothing is judged if they changed during the sync.
     pub fn check_rows_are_exact(&mut self, number: usize, served: &[Option<Tables>]) -> Result<()> {
-        let Some(Some(Tables { app, catalog })) = served.last() else { return Ok(()) };
+        let Some(replica) = self.replica_that_served(number, served) else { return Ok(()) };
+        let device = &self.phones[number].device;
+        device.subscribed().try_for_each(|id| compare_rows(device, &replica, id))?;
+        self.note_path("current_phones_compared");
+        Ok(())
+    }
+
+    /// Even a phone that is not current has dropped each key that its edge does not list, unless it has
+    /// a derivation of that key in which the edge knows no dot to be dead.
+    pub fn check_removals_have_arrived(
+        &mut self,
+        number: usize,
+        served: &[Option<Tables>],
+    ) -> Result<()> {
+        let Some(mut replica) = self.replica_that_served(number, served) else { return Ok(()) };
+        let (device, catalog) = (&self.phones[number].device, replica.catalog());
+        let tables = ["contracts", "campaigns", "tracers"].map(|it| catalog.table(relation(it)));
+        let dead = DotSet::join_all(tables.map(|table| table.dead()));
+        // In these, a row and its derivations begin with the same key.
+        let keyed = ["campaigns", "tracers", "live", "ads"].map(relation);
+        for id in device.subscribed().filter(|id| keyed.contains(id)) {
+            let (published, ended) = (replica.publish(id), device.holder().state(id).dead());
+            let derivations = device.holder().state(id).carriers().flatten();
+            let alive = derivations.filter(|it| !it.support.iter().any(|dot| dead.contains(dot)));
+            // It is no removal if the edge hides a row for a contest of inserts that the phone has seen ended.
+            let stale = published
+                .shadows()
+                .iter()
+                .filter(|it| ended.contains(it.0) || ended.contains(it.1));
+            let stale = DotSet::from_iter(stale.map(|&(loser, _)| loser));
+            let hidden = published
+                .carriers()
+                .flatten()
+                .filter(|it| it.support.iter().any(|dot| stale.contains(dot)));
+            let excused =
+                alive.chain(hidden).map(|it| it.row.clone()).chain(replica.read(id).iter());
+            let excused = BTreeSet::from_iter(excused.map(|row| row[0].clone()));
+            for row in device.holder().read(id).into_iter().flat_map(|rows| rows.iter()) {
+                let name = &WIDEST[id].name;
+                ensure!(
+                    excused.contains(&row[0]),
+                    "its {name} keeps {row:?}, which its edge has removed"
+                );
+            }
+        }
+        self.note_path("phones_that_are_not_current_compared");
+        Ok(())
+    }
+
+    /// The tables that `served` a whole sync, under the phone's counts.
+    fn replica_that_served(&self, number: usize, served: &[Option<Tables>]) -> Option<Replica> {
+        let Tables { app, catalog } = served.last()?.as_ref()?;
         let is_same =
             |it: &Tables| it.catalog.seen() == catalog.seen() && it.app.digest() == app.digest();
         let Phone { device, folder, .. } = &self.phones[number];
         let follows = device.subscribed().all(|id| app.get(id).is_some());
         if !follows || !served.iter().all(|it| it.as_ref().is_some_and(is_same)) {
-            return Ok(());
+            return None;
         }
         let mut replica = Replica::new(app.clone());
         replica.merge(catalog);
@@ -124,9 +175,7 @@ impl World {
             replica.raise(tally, &key.into(), device.holder().level(tally, &key.into()));
         }
         replica.step();
-        device.subscribed().try_for_each(|id| compare_rows(device, &replica, id))?;
-        self.note_path("current_phones_compared");
-        Ok(())
+        Some(replica)
     }
 
     /// Notes how many phones are left with a write that no edge has any more.

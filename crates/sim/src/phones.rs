@@ -96,6 +96,8 @@ pub(super) struct Attempt {
     pub session: Session,
     /// The tables behind each reply that has answered downloads.
     pub served: Vec<Option<Tables>>,
+    /// Whether the last reply came from an edge that gives lists, so that no download was left undone.
+    has_lists: bool,
 }
 
 /// What an edge derives its views from. Not known while it has edits that devices are not sent yet, or
@@ -332,6 +334,7 @@ impl World {
             began: self.now,
             session,
             served: Vec::new(),
+            has_lists: false,
         })
     }
 
@@ -390,6 +393,7 @@ impl World {
         };
         let body = Bytes::from(chunks.concat());
         let reply = SyncReply::decode(&body)?;
+        attempt.has_lists = !reply.catching_up;
         if !reply.pieces.is_empty() && !matches!(reply.relay.coverage, Coverage::Wants(_)) {
             // The edge may still be serving the version before its own.
             attempt
@@ -452,6 +456,9 @@ impl World {
             self.check_rows_are_fresh(number, began)?;
             let checked = self.check_rows_are_exact(number, &attempt.served);
             checked.with_context(|| format!("phone {number} is told that it is current"))?;
+        } else if attempt.has_lists {
+            let checked = self.check_removals_have_arrived(number, &attempt.served);
+            checked.with_context(|| format!("phone {number} has synced, and is not current"))?;
         }
         Ok(())
     }

@@ -177,12 +177,25 @@ pub(crate) fn is_carrier(app: &App, plan: &Plan) -> bool {
 }
 
 /// Adds to `read` what decides which rows `plan` has, and their `wanted` columns.
-fn note_columns(app: &App, plan: &Plan, mut wanted: BTreeSet<usize>, read: &mut ColumnsRead) {
+fn note_columns(app: &App, plan: &Plan, wanted: BTreeSet<usize>, read: &mut ColumnsRead) {
+    if let Plan::Scan(table) = plan {
+        read.entry(*table).or_default().extend(&wanted);
+    }
+    for (input, wanted) in columns_of_inputs(app, plan, wanted) {
+        note_columns(app, input, wanted, read);
+    }
+}
+
+/// Each input of `plan`, with its columns that decide which rows `plan` has, and their `wanted` columns.
+pub(super) fn columns_of_inputs<'a>(
+    app: &App,
+    plan: &'a Plan,
+    mut wanted: BTreeSet<usize>,
+) -> Vec<(&'a Arc<Plan>, BTreeSet<usize>)> {
     let want = |wanted: &mut BTreeSet<usize>, expr: &Expr, offset: usize| {
         expr.each_column(&mut |column| _ = wanted.insert(offset + column));
     };
     match plan {
-        Plan::Scan(table) => read.entry(*table).or_default().extend(&wanted),
         Plan::Map { columns, .. } => {
             std::mem::take(&mut wanted)
                 .iter()
@@ -197,14 +210,24 @@ fn note_columns(app: &App, plan: &Plan, mut wanted: BTreeSet<usize>, read: &mut 
             }
         }
         Plan::Intersect { left, .. } => wanted.extend(0..left.width(app)),
-        _ => {}
+        Plan::Fold { input, group, .. } => {
+            let wants_aggregate = wanted.last().is_some_and(|&last| last >= group.len());
+            wanted = match wants_aggregate {
+                true => (0..input.width(app)).collect(),
+                false => group.iter().copied().collect(),
+            };
+        }
+        Plan::Lookup { input, key, .. } => {
+            wanted.remove(&input.width(app));
+            key.iter().for_each(|part| want(&mut wanted, part, 0));
+        }
+        Plan::Scan(_) | Plan::Product { .. } | Plan::Union { .. } => {}
     }
     if let Plan::Product { left, right } | Plan::Join { left, right, .. } = plan {
         let width = left.width(app);
         let of_right = wanted.split_off(&width).iter().map(|column| column - width).collect();
-        note_columns(app, left, wanted, read);
-        note_columns(app, right, of_right, read);
+        vec![(left, wanted), (right, of_right)]
     } else {
-        plan.inputs().into_iter().for_each(|input| note_columns(app, input, wanted.clone(), read));
+        plan.inputs().into_iter().map(|input| (input, wanted.clone())).collect()
     }
 }

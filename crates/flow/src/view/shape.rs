@@ -1,7 +1,9 @@
 //! What a state of one view may hold, so that one can be checked before it is built.
 
+use driftwood_lattice::DotSet;
+
 use super::cut::Cut;
-use crate::{App, Key, RelationId, Type, Value, plan::Keys};
+use crate::{App, Catalog, Key, Plan, Relation, RelationId, Type, Value, plan::Keys};
 
 /// The carriers and tallies of one view.
 pub struct ViewShape<'a> {
@@ -33,16 +35,24 @@ impl<'a> ViewShape<'a> {
 
     /// For each carrier, the columns that identify its rows. If none are known to, that is all of them.
     pub fn keys(&self) -> Vec<Vec<usize>> {
-        let key_of = |keys: Keys| {
-            let mut key = Vec::from_iter(0..keys.width());
-            for column in (0..keys.width()).rev() {
-                if keys.is_key(key.iter().copied().filter(|&other| other != column)) {
-                    key.retain(|&other| other != column);
-                }
+        self.cut.carriers.iter().map(|plan| key_of(self.app, plan)).collect()
+    }
+
+    /// The presence dots, among the `known` edits, of the rows in which the view reads a cell that is
+    /// not among those. A holder that has such a row may have a concurrent write of that cell.
+    ///
+    /// Cost: a pass over the view's tables.
+    pub fn updated_rows(&self, catalog: &Catalog, known: &DotSet) -> DotSet {
+        let (news, mut updated) = (catalog.seen().difference(known), Vec::new());
+        for (table, columns) in self.cut.columns_read(self.app) {
+            let Relation { key_len, heading, .. } = &self.app[table];
+            let ids = columns.range(key_len..).map(|column| heading.columns()[column - key_len]);
+            for (presence, row) in catalog.table(table).incarnations() {
+                let is_updated = ids.clone().any(|id| news.contains(row.dot_of(presence, id)));
+                updated.extend((is_updated && known.contains(presence)).then_some(presence));
             }
-            key
-        };
-        self.cut.carriers.iter().map(|plan| key_of(Keys::of(plan, self.app))).collect()
+        }
+        updated.into_iter().collect()
     }
 
     /// Whether `carrier` exists, and may hold this row.
@@ -62,4 +72,16 @@ impl<'a> ViewShape<'a> {
     pub fn fits_bound(&self, tally: RelationId, key: &Key) -> bool {
         self.cut.reads_tally(tally) && self.app[tally].accepts_key(key)
     }
+}
+
+/// The columns that identify the rows of `plan`. If none are known to, that is all of them.
+pub(super) fn key_of(app: &App, plan: &Plan) -> Vec<usize> {
+    let keys = Keys::of(plan, app);
+    let mut key = Vec::from_iter(0..keys.width());
+    for column in (0..keys.width()).rev() {
+        if keys.is_key(key.iter().copied().filter(|&other| other != column)) {
+            key.retain(|&other| other != column);
+        }
+    }
+    key
 }

@@ -753,12 +753,6 @@ impl Device {
             }
             let progress = match piece.is_empty() {
                 true if self.followed_id() != exchange.request.version => Ok(Progress::More),
-                // The edge may lack only edits that another has sent in this download.
-                true if session.coverage == Coverage::Lacking
-                    && self.subscriptions.drop_unshown_edits(disk, request.relation) =>
-                {
-                    Ok(Progress::More)
-                }
                 true => Ok(Progress::Behind),
                 false => self.subscriptions.receive(disk, request, piece.clone()),
             };

@@ -152,6 +152,10 @@ impl DownloadState {
         if steady && cursor.bounds.is_none() {
             self.double_pieces();
         }
+        if !(steady && self.from.covers(&most)) {
+            // Earlier rounds have staged these edits. Nobody has joined them with any that their edge lacked.
+            self.torn.merge(&self.from.difference(&self.cursor.frontier));
+        }
         if !steady {
             self.torn.merge(&most);
             self.double_pieces();

@@ -6,6 +6,7 @@
 //! removed dots, and the bounds. All three merge in any order: sending too much costs bytes, never
 //! correctness, and an edge that is behind the device does no harm. One that has *diverged* from it, so
 //! that each has edits which the other lacks, first [gets those from the device](crate::RelayRequest).
+//! If it cannot, the device takes only removals and counts from its answer.
 //!
 //! A large value is *named* by the dot of the cell that it came from. It travels only if the edge
 //! can tell that the device lacks it, or the device asks for it by name.

@@ -4,14 +4,18 @@
 //! edits of every edge at which the phone was current, as they were then. Its counts are those that
 //! the phone was sent or made, and those of the edge that has just served it.
 
+mod beyond_the_bound;
+
 use std::{
     sync::{Arc, LazyLock},
     time::Instant,
 };
 
 use bytes::Bytes;
-use driftwood_flow::{App, Catalog, Edit, Key, RelationId, Replica, Row, TallyOp, Value};
-use driftwood_lattice::{DotSet, Lattice, Level};
+use driftwood_flow::{
+    App, Catalog, Derivation, Edit, Key, RelationId, Replica, Row, TallyOp, Value, ViewState,
+};
+use driftwood_lattice::{DotSet, Lattice};
 use driftwood_protocol::{
     Caller, Charter, Coverage, Durability, EdgeId, MemoryStorage, RelayKeys, RelayRequest, Request,
     Response, Stamp, SyncRequest, Tuning, Write, device::Outcome,
@@ -82,43 +86,15 @@ fn a_phone_that_cannot_carry_all_is_never_wrongly_called_current() {
     assert!(crossings.current > 100 && crossings.not_current > 100, "{crossings:?}");
 }
 
-/// Stop 7 of `docs/promises.md`: two histories that differ only in an edit which the phone does not carry.
-#[test]
-fn beyond_the_bound_a_phone_keeps_its_list_and_is_not_current_until_the_sides_meet() {
-    let [closed, open] = [0, 9].map(|cap: i64| {
-        let (mut scene, mut visitor) = apart(Tuning { relay_bytes: 0, ..Tuning::default() });
-        scene.write(0, Write::Table(insert("items", [2.into(), 1.into(), cap.into(), "".into()])));
-        assert!(visitor.sync(&mut scene, 0));
-        let list = visitor.rows();
-        scene.write(2, Write::Table(insert("owners", [1.into(), true.into(), 0.into()])));
-        scene.write(2, Write::Table(delete("items", 1)));
-        assert!(!visitor.phone.sync(&mut scene.cluster, 2).current);
-        assert_eq!(visitor.rows(), list);
-        let known = (visitor.phone.disk.clone(), scene.cluster.edge(2).replica().catalog().clone());
-
-        scene.heal();
-        assert!(visitor.sync(&mut scene, 2));
-        (known, Vec::from_iter(visitor.rows()[0].iter().filter_map(|row| row[0].as_int())))
-    });
-    assert!(closed.0 == open.0, "the phone or its edge can tell the two histories apart");
-    assert_eq!((closed.1, open.1), (vec![0], vec![0, 2]));
-}
-
-/// The two histories above both end without item 1, so they do not excuse keeping that.
-#[test]
-#[should_panic(expected = "the removal has not arrived")]
-fn known_issue_beyond_the_bound_a_phone_keeps_a_row_that_its_edge_has_removed() {
-    let (mut scene, mut visitor) = apart(Tuning { relay_bytes: 0, ..Tuning::default() });
-    scene.write(2, Write::Table(delete("items", 1)));
-    visitor.phone.sync(&mut scene.cluster, 2);
-    assert_eq!(visitor.rows()[0].len(), 1, "the removal has not arrived");
-}
-
 /// Applies a file with one more table and one more counter at edge 0.
 fn apply_more(scene: &mut Scene) -> Arc<App> {
     let more = "CREATE TABLE more (id BIGINT PRIMARY KEY);
     CREATE TABLE taps (id BIGINT PRIMARY KEY, count COUNTER); GRANT ALL ON more, taps TO operator;";
-    let app = Arc::new(App::from_sql(&format!("{}{more}", SHOP.source())).unwrap());
+    apply(scene, &format!("{}{more}", SHOP.source()))
+}
+
+fn apply(scene: &mut Scene, sql: &str) -> Arc<App> {
+    let app = Arc::new(App::from_sql(sql).unwrap());
     let versions = &scene.cluster.edge(0).charter().versions;
     let versions = versions.propose(app.clone(), &versions.current().unwrap()).unwrap().versions;
     let charter = Charter { versions, ..Charter::default() };
@@ -153,6 +129,22 @@ fn a_phone_carries_the_file_of_an_edit_across_a_partition() {
         assert_eq!(visitor.rows()[0].len(), 1, "the removal has not arrived");
         assert_eq!(scene.cluster.edge(2).app_for_devices().digest(), app.digest());
     }
+}
+
+#[test]
+fn a_phone_carries_a_file_that_changes_its_view_though_no_edit_goes_with_it() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    scene.heal();
+    scene.write(0, Write::Table(insert("items", [2.into(), 0.into(), 1.into(), "".into()])));
+    scene.cluster.run(30_000);
+    scene.split();
+    apply(&mut scene, &SHOP.source().replace("o.active AND", "o.active AND i.cap > 1 AND"));
+    assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+    assert_eq!((visitor.listed(), visitor.carried().len()), (vec![0, 1], 1));
+
+    scene.write(2, Write::Table(delete("items", 1)));
+    assert!(visitor.phone.sync(&mut scene.cluster, 2).current);
+    assert_eq!(visitor.listed(), [0]);
 }
 
 #[test]
@@ -651,6 +643,10 @@ struct Visitor {
     phone: Phone,
     held: Vec<&'static str>,
     met: Catalog,
+    /// For each held relation, the edits of the last download that it has shown whole.
+    applied: Vec<Catalog>,
+    /// Its last sync was not current, so it may have shown removals whose edits are not among `met`.
+    has_strayed: bool,
     /// How often it is killed in its next sync, each time after one more request than before.
     kills: usize,
     /// It has added to a count since it was last safe and current.
@@ -661,7 +657,8 @@ impl Visitor {
     fn new(number: usize, held: Vec<&'static str>) -> Self {
         let mut phone = Phone::built_with(SHOP.clone(), &format!("phone {number}"), "phone");
         held.iter().for_each(|name| phone.device.subscribe(&mut phone.disk, id(name)).unwrap());
-        Self { phone, held, met: Catalog::default(), kills: 0, has_counted: false }
+        let (met, applied) = (Catalog::default(), vec![Catalog::default(); held.len()]);
+        Self { phone, held, met, applied, has_strayed: false, kills: 0, has_counted: false }
     }
 
     fn rows(&self) -> Vec<Vec<Row>> {
@@ -711,7 +708,7 @@ impl Visitor {
         // Totals take a round to reach the side's other edge.
         scene.cluster.run(1_700);
         let replica = scene.cluster.edge(seat).replica();
-        let edits = replica.catalog().clone();
+        let (edits, before) = (replica.catalog().clone(), self.states());
         let keys =
             (0..ITEMS).flat_map(|item| ["hits", "votes"].map(|it| (id(it), Key::from(item))));
         let counts =
@@ -753,11 +750,13 @@ impl Visitor {
         let name = &self.phone.identity.subject;
         scene.story.push(format!("{name} syncs at {seat}, and is current: {is_current}"));
 
-        // If it is not current it keeps its list, and may have been told some counts.
+        let with_relayed = scene.cluster.edge(seat).replica().catalog();
         let mut merge = Replica::new(SHOP.clone());
         if is_current {
-            self.met.merge(&edits);
+            self.met.merge(if self.has_strayed { with_relayed } else { &edits });
+            self.applied.fill(self.met.clone());
         }
+        self.has_strayed = !is_current;
         merge.merge(&self.met);
         for (at_edge, tally, key) in counts {
             let level = self.phone.device.holder().level(tally, &key);
@@ -765,7 +764,11 @@ impl Visitor {
                 tally != id("hits") || level.up <= scene.written[key[0].as_int().unwrap() as usize];
             assert!(is_written, "{key:?} counts {level:?}\n{}", scene.story.join("\n"));
             merge.raise(tally, &key, level);
-            merge.raise(tally, &key, if is_current { at_edge } else { Level::default() });
+            merge.raise(tally, &key, at_edge);
+        }
+        if !is_current {
+            self.check_removals(&before, with_relayed, &scene.story.join("\n"));
+            return false;
         }
         merge.step();
         for (name, rows) in self.held.iter().zip(self.rows()) {

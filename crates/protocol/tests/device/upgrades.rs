@@ -5,7 +5,8 @@ use std::sync::Arc;
 use driftwood_flow::{App, Edit, Row, TallyOp, Value};
 use driftwood_lattice::{Lattice, laws};
 use driftwood_protocol::{
-    Caller, Charter, Durability, Refusal, Request, Response, SyncRequest, Versions, Write,
+    Caller, Charter, Durability, Refusal, RelayKeys, Request, Response, SyncRequest, Versions,
+    Write,
     device::{DeviceError, Outcome, Stage},
 };
 
@@ -250,25 +251,32 @@ fn a_phone_gets_a_new_edition_from_an_edge_to_which_it_has_brought_its_edits() {
 }
 
 #[test]
-fn a_phone_goes_back_to_an_earlier_version_only_when_no_edge_has_its_own() {
-    let (mut cluster, mut phone) = (Cluster::of_size_with_campaigns(4), Phone::new("a"));
-    cluster.cut_off = [0, 1].into();
-    cluster.apply(2, only_above(15));
-    phone.sync(&mut cluster, 2);
-    cluster.cut_off = [2, 3].into();
-    cluster.run(5_000);
-    phone.show(2, 1);
-    for _ in 0..5 {
-        let outcome = phone.sync(&mut cluster, 0);
-        assert_eq!((outcome.safe, outcome.current, phone.ids("ads")), (true, false, vec![2]));
-        cluster.run(250_000);
+fn a_phone_goes_back_to_an_earlier_version_only_when_no_edge_has_its_own_or_can_be_handed_it() {
+    for is_handed_over in [false, true] {
+        let (mut cluster, mut phone) = (Cluster::of_size_with_campaigns(4), Phone::new("a"));
+        cluster.cut_off = [0, 1].into();
+        cluster.apply(2, only_above(15));
+        if !is_handed_over {
+            cluster.edge_mut(2).set_relay_keys(&RelayKeys::new(["a key that no other edge has"]));
+        }
+        phone.sync(&mut cluster, 2);
+        cluster.cut_off = [2, 3].into();
+        cluster.run(5_000);
+        phone.show(2, 1);
+        for _ in 0..5 {
+            let Outcome { safe, current, .. } = phone.sync(&mut cluster, 0);
+            assert_eq!((safe, current, phone.ids("ads")), (true, is_handed_over, vec![2]));
+            cluster.run(250_000);
+        }
+        cluster.wipe(2);
+        cluster.wipe(3);
+        cluster.heal();
+        assert!(is_whole(phone.sync(&mut cluster, 0)));
+        let status = phone.device.status();
+        let expected =
+            if is_handed_over { (vec![2], Some(2), 0) } else { (vec![1, 2], Some(1), 1) };
+        assert_eq!((phone.ids("ads"), status.version, status.resets), expected);
     }
-    cluster.wipe(2);
-    cluster.wipe(3);
-    cluster.heal();
-    assert!(is_whole(phone.sync(&mut cluster, 0)));
-    let status = phone.device.status();
-    assert_eq!((phone.ids("ads"), status.version, status.resets), (vec![1, 2], Some(1), 1));
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Random histories: edges that lag, diverge and restart, and a phone that roams between pieces.
 //!
-//! After every piece the phone holds exactly what it held before, joined with whole states that
-//! edges really had. So it never goes backward, and never shows half of an edit.
+//! After every download the phone holds exactly what it held after the last, joined with whole states that
+//! edges really had. So it never goes backward, and never shows half of an edit. In between it only
+//! withdraws derivations that some edge has removed, and only at the end of an answer that it cannot apply.
 
 use std::sync::Arc;
 
@@ -69,6 +70,8 @@ struct History {
     at: usize,
     /// The state of the answering edge, for each piece of the download under way.
     answered: Vec<ViewState>,
+    /// What the phone held after the last download that it applied.
+    applied: ViewState,
     /// Whether the link drops within half of the pieces.
     has_cuts: bool,
 }
@@ -91,6 +94,7 @@ impl History {
             phone,
             at: 0,
             answered,
+            applied: ViewState::new(),
             has_cuts,
         }
     }
@@ -167,17 +171,42 @@ impl History {
         let after = self.held();
         let shown = self.phone.views.shown_frontier();
         assert!(shown.covers(&shown_before), "seed {seed}: it merged states that have diverged");
-        if progress != Progress::Done {
-            assert_eq!(after, before, "seed {seed}: part of a download shows");
-        } else {
-            assert!(after.covers(&before), "seed {seed}: the phone went backward");
-            self.check_whole(&before, &after);
+        match progress {
+            Progress::More => assert_eq!(after, before, "seed {seed}: part of a download shows"),
+            Progress::Behind => self.check_withdrawn(&before, &after),
+            Progress::Done => {
+                let applied = std::mem::replace(&mut self.applied, after.clone());
+                assert!(after.covers(&applied), "seed {seed}: the phone went backward");
+                self.check_whole(&applied, &after);
+            }
         }
         if request != self.phone.request() {
             let again = self.phone.views.receive(&mut self.phone.disk, &request, piece);
             assert_eq!(again, Err(DownloadError::Stale), "seed {seed}");
         }
         progress
+    }
+
+    fn check_withdrawn(&self, before: &ViewState, after: &ViewState) {
+        let seed = self.seed;
+        let rest = |it: &ViewState| (it.dead().clone(), it.shadows().clone(), it.bounds().clone());
+        assert!(
+            before.covers(after) && rest(before) == rest(after),
+            "seed {seed}: part of a download shows"
+        );
+        let is_removed = |dot| {
+            let has_lost = |it: &ViewState| it.shadows().iter().any(|&(loser, _)| loser == dot);
+            self.answered.iter().any(|state| state.dead().contains(dot) || has_lost(state))
+        };
+        for (place, derivations) in before.carriers().enumerate() {
+            for derivation in derivations {
+                let stays = after.carriers().nth(place).is_some_and(|it| it.contains(derivation));
+                assert!(
+                    stays || derivation.support.iter().any(is_removed),
+                    "seed {seed}: nobody has removed {derivation:?}"
+                );
+            }
+        }
     }
 
     fn check_whole(&mut self, before: &ViewState, after: &ViewState) {

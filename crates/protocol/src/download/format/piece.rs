@@ -59,6 +59,18 @@ pub enum Seen {
     Packed,
     /// As `Also`, but the piece is older than the answer that named it, so another round must follow.
     FromPack(DotSet),
+    /// As `Only`, from an edge that lacks some of the device's edits, and has updated some of its rows.
+    Diverged(Divergence),
+    /// The edge has another edition. The piece is no step of a round, and its rows are of no use.
+    OtherEdition(Divergence),
+}
+
+/// What an edge says of its edits to a device that cannot take its state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Divergence {
+    pub seen: DotSet,
+    /// See [`driftwood_flow::ViewShape::updated_rows`].
+    pub updated_rows: DotSet,
 }
 
 impl Header {
@@ -81,6 +93,18 @@ impl<'a> Piece<'a> {
         matches!(self.header.seen, Seen::FromPack(_))
     }
 
+    /// The edits that its edge had seen, if that edge has another edition than was asked for.
+    pub(in crate::download) fn edits_of_other_edition(&self) -> Option<&DotSet> {
+        if let Seen::OtherEdition(edge) = &self.header.seen { Some(&edge.seen) } else { None }
+    }
+
+    pub(in crate::download) fn updated_rows(&self) -> Option<&DotSet> {
+        let (Seen::Diverged(edge) | Seen::OtherEdition(edge)) = &self.header.seen else {
+            return None;
+        };
+        Some(&edge.updated_rows)
+    }
+
     /// Reads the header of the answer to `request`. [`Self::visit`] reads and checks the rest.
     pub fn decode(request: &Request, bytes: &'a [u8]) -> Result<Self, DownloadError> {
         let mut bytes = Reader(bytes);
@@ -96,6 +120,7 @@ impl<'a> Piece<'a> {
         let answers: Vec<_> = answers.collect::<Result<_, _>>()?;
         let is_in_order = match header.seen {
             Seen::Packed => false,
+            Seen::OtherEdition(_) => true,
             Seen::Unplaced => matches!(request.cursor.frontier, Told::Digest(_)),
             _ => !answers.is_empty() || request.wanted.iter().next().is_none(),
         };
@@ -111,7 +136,7 @@ impl<'a> Piece<'a> {
     pub fn shorten(bytes: &[u8]) -> Option<Vec<u8>> {
         let mut bytes = Reader(bytes);
         let (mut header, lengths): (Header, [u64; 4]) = bytes.postcard().ok()?;
-        if !matches!(header.seen, Seen::Also(_) | Seen::Only(_)) {
+        if !matches!(header.seen, Seen::Also(_) | Seen::Only(_) | Seen::Diverged(_)) {
             return None;
         }
         let (shapes, removed_dots) = (bytes.take(lengths[0]).ok()?, bytes.take(lengths[1]).ok()?);
@@ -217,8 +242,8 @@ impl<'a> Piece<'a> {
     pub(in crate::download) fn reached(&self, from: &DotSet) -> Option<Cursor> {
         let frontier = match &self.header.seen {
             Seen::Also(more) | Seen::FromPack(more) => from.clone().joined(more),
-            Seen::Only(seen) => seen.clone(),
-            Seen::Unplaced | Seen::Packed => return None,
+            Seen::Only(seen) | Seen::Diverged(Divergence { seen, .. }) => seen.clone(),
+            Seen::Unplaced | Seen::Packed | Seen::OtherEdition(_) => return None,
         };
         Some(Cursor { frontier, position: self.header.position, bounds: self.header.bounds })
     }

@@ -26,7 +26,15 @@ const STOP_BYTES: usize = 64 << 10;
 const STOP_LENGTH_MAX: usize = 4;
 
 /// The piece that answers `request`. The feed shows exactly the edits that `replica` has.
-pub(super) fn answer(feed: &Feed, run: u64, replica: &Replica, request: &Request) -> Vec<Bytes> {
+///
+/// With `told`, the header says that in place of how those edits compare with the cursor.
+pub(super) fn answer(
+    feed: &Feed,
+    run: u64,
+    replica: &Replica,
+    request: &Request,
+    told: Option<Seen>,
+) -> Vec<Bytes> {
     let seen = replica.catalog().seen();
     let budget_bytes = request.piece_bytes.min(Request::PIECE_BYTES_MAX) as usize;
     let Some(needs) = Needs::new(feed, run, seen, request) else {
@@ -48,9 +56,10 @@ pub(super) fn answer(feed: &Feed, run: u64, replica: &Replica, request: &Request
         Some(dot) => Some(Resume::RemovedDots(dot)),
         None => needs.write(&mut writer, first_step, room_bytes).map(Resume::Records),
     };
+    let resume = resume.filter(|_| !matches!(told, Some(Seen::OtherEdition(_))));
     let header = Header {
         relation: request.relation,
-        seen: tell(seen, needs.frontier.dots),
+        seen: told.unwrap_or_else(|| tell(seen, needs.frontier.dots)),
         position: Some(Position { run, tick: feed.tick }),
         bounds: Some(feed.bounds_digest.to_le_bytes()),
         resume,

@@ -17,7 +17,7 @@ mod values;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Catalog, Key, LargeJoin, RelationId, Replica, Step};
+use driftwood_flow::{App, Catalog, Key, LargeJoin, RelationId, Replica, Step, ViewShape};
 use driftwood_lattice::{DotSet, Lattice, Level};
 
 use self::{
@@ -25,7 +25,11 @@ use self::{
     feed::Feed,
     packs::{Packer, Packs, Source},
 };
-use super::{PackId, PackSizes, Request, request::Told};
+use super::{
+    PackId, PackSizes, Request,
+    format::{Divergence, Seen},
+    request::{Resume, Told, Wanted},
+};
 use crate::Storage;
 
 /// Answers devices' requests. Feed it only edits that are safe: a device is no copy of one.
@@ -222,13 +226,44 @@ impl Publisher {
     /// The first request for a relation publishes it, unless that is done. The piece is empty if
     /// the relation has a [large join](Self::large_join).
     pub fn answer(&mut self, request: &Request) -> Vec<Bytes> {
+        self.answer_telling(request, None)
+    }
+
+    /// The first piece of a round, for a device that has `shown` edits which are lacking here, besides
+    /// any in its cursor. `None` if the usual answer will do.
+    pub fn answer_diverged(&mut self, request: &Request, shown: &DotSet) -> Option<Vec<Bytes>> {
+        let divergence = (request.resume == Resume::Start).then(|| self.divergence(request, shown));
+        let divergence = divergence.filter(|it| !it.updated_rows.is_empty())?;
+        Some(self.answer_telling(request, Some(Seen::Diverged(divergence))))
+    }
+
+    /// One piece of a relation that exists and may be read, but not in the edition that is asked for.
+    /// The device can take only removals and counts from it.
+    pub fn answer_in_other_edition(&mut self, request: &Request, shown: &DotSet) -> Vec<Bytes> {
+        let mut first = request.clone();
+        (first.resume, first.wanted, first.has_values) = (Resume::Start, Wanted::default(), true);
+        self.answer_telling(&first, Some(Seen::OtherEdition(self.divergence(request, shown))))
+    }
+
+    fn divergence(&self, request: &Request, shown: &DotSet) -> Divergence {
+        let shape = ViewShape::of(self.replica.app(), request.relation).expect("it exists");
+        let updated_rows = match &request.cursor.frontier {
+            // The device is fetching the relation afresh, so its cursor does not tell what it holds.
+            Told::Whole(told) if told.is_empty() => shape.updated_rows(self.catalog(), shown),
+            Told::Whole(told) => shape.updated_rows(self.catalog(), told),
+            Told::Digest(_) => DotSet::new(),
+        };
+        Divergence { seen: self.catalog().seen().clone(), updated_rows }
+    }
+
+    fn answer_telling(&mut self, request: &Request, told: Option<Seen>) -> Vec<Bytes> {
         if self.edited {
             self.step();
         }
         if !self.publish(request.relation) {
             return Vec::new();
         }
-        answer::answer(&self.feeds[&request.relation], self.run, &self.replica, request)
+        answer::answer(&self.feeds[&request.relation], self.run, &self.replica, request, told)
     }
 
     /// The same, but a large download is answered with the manifest of a pack, and a tail.

@@ -236,7 +236,7 @@ impl Pack {
         // With its position from the start, a long frontier would be told by its digest.
         let mut request = Request::first(edition, cursor, piece_bytes);
         request.cursor.position = Some(*position);
-        answer::answer(source.feed, source.run, source.replica, &request)
+        answer::answer(source.feed, source.run, source.replica, &request, None)
     }
 }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use driftwood_flow::{Edition, RelationId};
 use serde::{Deserialize, Serialize};
 
-use super::source;
+use super::{source, withdrawn::Withdrawn};
 use crate::{
     OpenError, Storage,
     download::{Cursor, DownloadError, DownloadState, Piece, Request},
@@ -181,6 +181,7 @@ impl Archive {
         disk.delete(&self.head_key());
         source::erase(disk, self.relation);
         OldOverlay::erase(disk, self.relation);
+        Withdrawn::erase(disk, self.relation);
     }
 
     pub fn relation(&self) -> RelationId {

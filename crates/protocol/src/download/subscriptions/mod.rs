@@ -8,6 +8,7 @@ mod source;
 mod subscription;
 mod survey;
 mod update;
+mod withdrawn;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -27,7 +28,7 @@ const WHOLE_FILE: &[u8] = &[9];
 /// The views and variables that a device holds.
 ///
 /// It merges into its [`Holder`] but never steps it: the owner does, after opening, subscribing and
-/// [`Progress::Done`], and so learns what changed.
+/// the end of a download, and so learns what changed.
 pub struct Subscriptions {
     holder: Holder,
     each: BTreeMap<RelationId, Subscription>,
@@ -42,7 +43,8 @@ pub enum Progress {
     Done,
     /// Nothing shows yet. Ask again, at any edge.
     More,
-    /// The edge gave a whole state, but lacks edits that the device has shown. Ask elsewhere.
+    /// The edge lacks edits that the device has shown, or its edition. The holder has taken only removals
+    /// and counts. Ask elsewhere.
     Behind,
 }
 
@@ -137,13 +139,6 @@ impl Subscriptions {
     /// The edits that `relation` has shown, and that its next request does not tell.
     pub fn untold(&self, relation: RelationId) -> DotSet {
         self.each[&relation].untold()
-    }
-
-    /// Gives up the download of `relation`, if it has staged edits that have not been shown. Says whether it had.
-    pub fn drop_unshown_edits(&mut self, disk: &mut dyn Storage, relation: RelationId) -> bool {
-        self.each
-            .get_mut(&relation)
-            .is_some_and(|subscription| subscription.drop_unshown_edits(disk))
     }
 
     /// The highest bound that edges have sent for each key.

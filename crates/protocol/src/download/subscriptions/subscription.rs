@@ -7,7 +7,8 @@
 //! A new edition is staged in the same way, beside the old one, and replaces it in one such step.
 //!
 //! Invariant: outside a reset, a download shows only if its edge had every edit that was shown before,
-//! or had nothing besides. So the rows are always those that some edge derived.
+//! or had nothing besides. So the rows are always those that some edge derived. Any other download
+//! can only [withdraw](super::withdrawn) some of them.
 //!
 //! Cost: the removed dots are merged before any new row is built, so old and new rows never meet in
 //! memory.
@@ -24,6 +25,7 @@ use super::{
     snapshot, source,
     survey::{Holdings, Survey},
     update::Update,
+    withdrawn::{Removals, Withdrawn},
 };
 use crate::{
     Storage,
@@ -43,6 +45,7 @@ pub(super) struct Subscription {
     /// The large values in the archive's applied pieces, but for most that no row uses.
     names: Names,
     staged: Survey,
+    withdrawn: Option<Withdrawn>,
 }
 
 impl Subscription {
@@ -59,7 +62,7 @@ impl Subscription {
             (Archive::new(relation), DownloadState::new(app.edition(relation), Cursor::default()));
         archive.save(disk, &download_state);
         source::save(disk, relation, &app, BTreeMap::new());
-        let (names, staged) = Default::default();
+        let (names, staged, withdrawn) = Default::default();
         Self {
             source: app.clone(),
             held: app,
@@ -68,6 +71,7 @@ impl Subscription {
             archive,
             names,
             staged,
+            withdrawn,
         }
     }
 
@@ -117,10 +121,22 @@ impl Subscription {
         let held =
             Holdings { shape: &shape, names: &names, dead: removed_dots_kept(&archive, holder) };
         archive.read(disk, archive.staged(), |piece| staged.add(piece, held))?;
-        let mut subscription =
-            Self { source, held: app, may_go_back: false, download_state, archive, names, staged };
+        let withdrawn = Withdrawn::load(disk, relation)?;
+        let mut subscription = Self {
+            source,
+            held: app,
+            may_go_back: false,
+            download_state,
+            archive,
+            names,
+            staged,
+            withdrawn,
+        };
         if let Some(overlay) = OldOverlay::load(disk, relation)? {
             subscription.show_old_overlay(disk, holder, &overlay)?;
+        }
+        if let Some(withdrawn) = &subscription.withdrawn {
+            withdrawn.hide(holder, &subscription.held, relation);
         }
         if is_replanned {
             subscription.follow(disk, holder, followed);
@@ -187,19 +203,12 @@ impl Subscription {
 
     /// Every edit whose effect the holder has shown.
     pub fn shown_frontier(&self) -> &DotSet {
-        &self.archive.left_at.as_ref().unwrap_or(self.download_state.cursor()).frontier
+        let applied = self.archive.left_at.as_ref().unwrap_or(self.download_state.cursor());
+        self.withdrawn.as_ref().map_or(&applied.frontier, |withdrawn| &withdrawn.shown)
     }
 
     pub fn untold(&self) -> DotSet {
         self.shown_frontier().difference(self.download_state.told())
-    }
-
-    pub fn drop_unshown_edits(&mut self, disk: &mut dyn Storage) -> bool {
-        let has_staged = !self.download_state.cursor().frontier.covers(self.download_state.told());
-        if has_staged {
-            self.start_over(disk);
-        }
-        has_staged
     }
 
     /// Removes all of it from `disk`.
@@ -225,6 +234,15 @@ impl Subscription {
         bytes: &[u8],
     ) -> Result<Progress, DownloadError> {
         let piece = Piece::decode(request, bytes)?;
+        if let Some(edits) = piece.edits_of_other_edition() {
+            // An answer to a later round leaves out the removals that are only staged.
+            if !self.download_state.cursor().frontier.covers(self.download_state.told()) {
+                self.start_over(disk);
+                return Ok(Progress::More);
+            }
+            self.withdraw(disk, holder, edits, &piece)?;
+            return Ok(Progress::Behind);
+        }
         let shape = ViewShape::of(&self.source, request.relation).expect("it is held");
         let dead = removed_dots_kept(&self.archive, holder);
         let held = Holdings { shape: &shape, names: &self.names, dead };
@@ -235,8 +253,9 @@ impl Subscription {
         let next = download_state.advance(&piece, || lacking);
         let goes_back = !download_state.cursor().frontier.covers(self.shown_frontier());
         if next == Next::Apply && goes_back && !self.may_go_back {
+            let withdrawn = self.withdraw(disk, holder, &download_state.cursor().frontier, &piece);
             self.start_over(disk);
-            return Ok(Progress::Behind);
+            return withdrawn.map(|()| Progress::Behind);
         }
         let changed = match next {
             Next::Continue => {
@@ -261,6 +280,74 @@ impl Subscription {
         Ok(if next == Next::Apply { Progress::Done } else { Progress::More })
     }
 
+    /// Takes the removals and the counts of a download that ends with `last`, from an edge with `edits`.
+    fn withdraw(
+        &mut self,
+        disk: &mut dyn Storage,
+        holder: &mut Holder,
+        edits: &DotSet,
+        last: &Piece<'_>,
+    ) -> Result<(), DownloadError> {
+        let (app, relation) = (&self.held, self.archive.relation());
+        let shape = ViewShape::of(app, relation).expect("it is held");
+        let ends_download = last.edits_of_other_edition().is_none();
+        let is_same_edition =
+            ends_download && app.has_edition(self.download_state.request().edition());
+        let mut removals = Removals::default();
+        let mut read = |piece: &Piece<'_>| removals.read(piece, &shape, is_same_edition);
+        if ends_download {
+            self.archive.read(disk, self.archive.staged(), &mut read)?;
+        }
+        read(last)?;
+
+        // The counts come first, since they decide whether a row with another cap is still listed.
+        let mut levels = std::mem::take(&mut removals.levels);
+        for known in
+            [holder.state(relation).bounds(), &source::levels(disk, relation).into_iter().collect()]
+        {
+            levels.retain(|key, level| known.get(key).is_none_or(|it| !it.covers(level)));
+        }
+        if !levels.is_empty() {
+            levels.iter().for_each(|((tally, key), level)| holder.raise(*tally, key, *level));
+            source::save(disk, relation, app, levels);
+        }
+
+        let lacking = self.shown_frontier().difference(edits);
+        let mut digests = removals.select(holder, app, relation, &lacking, |it| self.names.get(it));
+        if !digests.is_empty() {
+            let withdrawn = self.withdrawn.get_or_insert_default();
+            withdrawn.shown = lacking.joined(edits);
+            withdrawn.digests.append(&mut digests);
+            withdrawn.save(disk, relation);
+            withdrawn.hide(holder, app, relation);
+        }
+        Ok(())
+    }
+
+    /// Gives the holder back what was withdrawn, for the download that is being applied to judge.
+    /// Most of it is dead there. But an edge does not send again what has survived.
+    fn reinstate(
+        &mut self,
+        disk: &mut dyn Storage,
+        holder: &mut Holder,
+    ) -> Result<(), DownloadError> {
+        let (archive, relation) = (&self.archive, self.archive.relation());
+        if self.withdrawn.take().is_none() {
+            return Ok(());
+        }
+        Withdrawn::erase(disk, relation);
+        let keeps_state = archive.left_at.is_none();
+        if keeps_state {
+            let (carriers, shadows, bounds) = Default::default();
+            let dead = holder.state(relation).dead().clone();
+            let removed_dots = ViewState::from_parts(carriers, dead, shadows, bounds);
+            merge_rows(holder, &self.held, relation, removed_dots, &mut self.names, |update| {
+                archive.read(disk, archive.applied(), |piece| update.read(piece))
+            })?;
+        }
+        Ok(())
+    }
+
     /// Shows a whole download, which `goes_back` if it lacks edits that were shown. Says whether the
     /// head has changed.
     ///
@@ -273,6 +360,7 @@ impl Subscription {
         last: &Piece<'_>,
         bytes: &[u8],
     ) -> Result<bool, DownloadError> {
+        self.reinstate(disk, holder)?;
         if self.archive.left_at.take().is_none() {
             return self.merge_pieces(disk, holder, last, bytes, false);
         }

@@ -1,7 +1,7 @@
 //! The return: a device's updates are taken, made safe, and answered with its views.
 
 use bytes::Bytes;
-use driftwood_lattice::Lattice;
+use driftwood_lattice::{DotSet, Lattice};
 use driftwood_wire::{Features, device::Feature};
 
 use super::{
@@ -143,17 +143,25 @@ impl OpenSync {
         let (safe, RelayRequest { shown, carried, offers, .. }) = (&state.edits.safe, &self.relay);
         let mut lacking = shown.difference(safe.catalog().seen());
         self.downloads.iter().for_each(|download| _ = lacking.merge(&safe.lacking(download)));
+        let can_hand_over = !lacking.is_empty() && carried.covers(&lacking);
+        let mut wanted = if can_hand_over { lacking.clone() } else { DotSet::new() };
+        if can_hand_over || self.has_later_version(state) {
+            wanted.merge(&state.edits.unsettled.wanted_files(carried));
+        }
         match () {
+            () if *offers && !wanted.is_empty() => Coverage::Wants(wanted),
             () if lacking.is_empty() => Coverage::Whole,
-            () if *offers && carried.covers(&lacking) => {
-                Coverage::Wants(lacking.joined(&state.edits.unsettled.wanted_files(carried)))
-            }
             () => Coverage::Lacking,
         }
     }
 
+    fn has_later_version(&self, state: &State) -> bool {
+        self.version > state.amendments.safe_version.id()
+    }
+
     /// What to say of relayed edits, beside the answers to the downloads.
     fn relay(&self, state: &mut State, io: &mut Io) -> RelayReply {
+        let lacks_file = self.has_later_version(state);
         let (coverage, RelayRequest { carried, room_bytes, .. }) =
             (self.coverage(state), &self.relay);
         let State { edits, amendments, .. } = state;
@@ -169,8 +177,8 @@ impl OpenSync {
             io.note("devices_ahead");
         }
         let mut settled = edits.unsettled.settled(carried);
-        // An edge that lacks edits may not have noticed yet that it is cut off.
-        if coverage == Coverage::Whole {
+        // An edge that lacks edits or a file may not have noticed yet that it is cut off.
+        if coverage == Coverage::Whole && !lacks_file {
             settled.merge(&edits.unsettled.settled_files(carried));
         }
         RelayReply { coverage, settled, edits: given, has_more }
@@ -224,16 +232,26 @@ impl OpenSync {
             pieces: Vec::new(),
         };
         let downloads = self.downloads.iter().filter(|_| has_lists);
-        let app = version.app.clone();
+        let (app, lacks_file) = (version.app.clone(), self.version > version.id());
+        let (takes_removals, shown) = (self.relay.takes_part(), &self.relay.shown);
+        let lacks_edits = reply.relay.coverage == Coverage::Lacking;
         let answer = |download: &download::Request| {
+            let safe = &mut state.edits.safe;
             let is_served = self.features.has(Feature::PiecesV1)
-                && app.has_edition(download.edition())
+                && app.get(download.relation).is_some()
                 && app.may_read(&self.role, download.relation)
                 && !wants_edits
-                && !state.edits.safe.has_diverged(download);
-            let piece = match is_served {
-                true if self.takes_packs => state.edits.safe.answer_with_pack(download),
-                true => state.edits.safe.answer(download),
+                && (takes_removals || !safe.has_diverged(download));
+            let piece = match app.has_edition(download.edition()) {
+                _ if !is_served => return Vec::new(),
+                true if lacks_edits && let Some(piece) = safe.answer_diverged(download, shown) => {
+                    piece
+                }
+                true if self.takes_packs => safe.answer_with_pack(download),
+                true => safe.answer(download),
+                false if lacks_file && takes_removals => {
+                    safe.answer_in_other_edition(download, shown)
+                }
                 false => return Vec::new(),
             };
             if piece.is_empty() && state.edits.safe.large_join(download.relation).is_some() {

@@ -1,10 +1,10 @@
-//! The SQL files that devices [relay](crate::relay) beside the edits, which an edge cannot read without them.
+//! The SQL files that devices [relay](crate::relay). Without them an edge can neither read the edits nor derive the views.
 //!
 //! An edge's files are encrypted together, as if they were one more edit. Its dot is their hash,
 //! under an actor of its own. So a device carries them once, and needs to know nothing of them.
 //!
 //! Invariant: files that are settled wrongly, or too large to carry, cost only a sync that is not current.
-//! Cost: none once every edge has the files. Until then, a device that is given edits is given them once.
+//! Cost: none once every edge has the files. Until then, a device is given them once.
 
 use std::collections::BTreeSet;
 

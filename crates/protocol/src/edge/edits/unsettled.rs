@@ -109,7 +109,7 @@ impl Unsettled {
         self.files.settled(carried)
     }
 
-    /// Those of the `carried` SQL files that this edge may need to read the edits.
+    /// Those of the `carried` SQL files that this edge may lack.
     pub fn wanted_files(&self, carried: &DotSet) -> DotSet {
         self.files.wanted(carried)
     }
@@ -127,15 +127,10 @@ impl Unsettled {
         room_bytes: usize,
         amendments: &Amendments,
     ) -> (Bytes, bool) {
-        let (mut all, restoration) = (Vec::new(), amendments.charter.restoration);
-        if !self.edits.is_empty() {
-            self.files.follow(amendments);
-            all.extend(
-                self.files
-                    .encrypt(carried, self.bytes_max, &self.keys, restoration)
-                    .unwrap_or_default(),
-            );
-        }
+        let restoration = amendments.charter.restoration;
+        self.files.follow(amendments);
+        let files = self.files.encrypt(carried, self.bytes_max, &self.keys, restoration);
+        let mut all = Vec::from(files.unwrap_or_default());
         for edit in self.edits.iter_mut().filter(|edit| !carried.covers(&edit.dots)) {
             if all.len() >= room_bytes {
                 return (all.into(), true);

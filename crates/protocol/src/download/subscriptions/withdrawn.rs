@@ -1,0 +1,191 @@
+//! Removals from an edge whose state the device cannot take, since it lacks edits that the device has shown.
+//!
+//! The device takes no row from such an edge, as any may be older than its own. It takes the counts, and
+//! *withdraws* each derivation that an edit there has overtaken, unless the edge has derived one
+//! [like it](driftwood_flow::Likeness) in its place. The removed dots themselves are not merged: that would
+//! drop every row that was only edited, and show any that a dead one had shadowed.
+//!
+//! Invariant: the edits of an edge that has withdrawn something count as shown. So the next download to be
+//! applied has them all, and decides for good. If they are lost, the device resets.
+//! Cost: a pass over the held derivations, and 16 bytes on disk for each that is withdrawn.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftwood_flow::{
+    App, Derivation, Holder, Key, RelationId, Support, Value, ViewShape, ViewState,
+};
+use driftwood_lattice::{Dot, DotSet, Lattice, Level};
+use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::update::bound_key;
+use crate::{
+    Storage,
+    download::{DownloadError, Item, Piece},
+    storage::Space,
+    stored,
+};
+
+const WITHDRAWN: &[u8] = &[5];
+
+/// The derivations of the applied pieces that the holder does not have.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Withdrawn {
+    /// The edits of the applied pieces, and of each edge that has withdrawn something.
+    pub shown: DotSet,
+    pub digests: BTreeSet<Digest>,
+}
+
+/// Names a derivation.
+type Digest = [u8; 16];
+
+/// What the pieces of a download that cannot be applied say of the rows that are held.
+#[derive(Default)]
+pub(super) struct Removals {
+    pub levels: BTreeMap<(RelationId, Key), Level>,
+    dead: DotSet,
+    /// See [`ViewShape::updated_rows`].
+    updated: DotSet,
+    shadows: BTreeSet<(Dot, Dot)>,
+    successors: BTreeSet<Successor>,
+    values: HashMap<Dot, Value>,
+}
+
+/// A derivation that the edge has sent.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Successor {
+    carrier: usize,
+    support: Support,
+    /// Each column's value, or else its name.
+    row: Vec<Result<Value, Dot>>,
+}
+
+impl Withdrawn {
+    pub fn load(
+        disk: &mut dyn Storage,
+        relation: RelationId,
+    ) -> Result<Option<Self>, DownloadError> {
+        let withdrawn = disk.get(&key(relation)).map(|record| stored::decode(&record));
+        withdrawn.transpose().or(Err(DownloadError::Malformed))
+    }
+
+    pub fn save(&self, disk: &mut dyn Storage, relation: RelationId) {
+        disk.put(&key(relation), &stored::encode(self));
+    }
+
+    pub fn erase(disk: &mut dyn Storage, relation: RelationId) {
+        disk.delete(&key(relation));
+    }
+
+    /// Takes the derivations out of `holder`, which holds `relation` as `app` defines it.
+    pub fn hide(&self, holder: &mut Holder, app: &App, relation: RelationId) {
+        let state = holder.state(relation);
+        let carriers = state.carriers().enumerate().map(|(carrier, derivations)| {
+            let stays = |it: &&Derivation| !self.digests.contains(&digest(carrier, it));
+            derivations.iter().filter(stays).cloned().collect()
+        });
+        let (dead, shadows) = (state.dead().clone(), state.shadows().clone());
+        let rest = ViewState::from_parts(carriers.collect(), dead, shadows, state.bounds().clone());
+        holder.hold_as(relation, app);
+        holder.merge(relation, &rest);
+    }
+}
+
+impl Removals {
+    /// Adds what `piece` says of a relation that is held in `shape`. The rows of a piece of another
+    /// edition cannot be compared with those that are held, but its removed dots and counts are true of any.
+    pub fn read(
+        &mut self,
+        piece: &Piece<'_>,
+        shape: &ViewShape,
+        is_same_edition: bool,
+    ) -> Result<(), DownloadError> {
+        self.dead.merge(&piece.removed_dots()?);
+        piece.updated_rows().inspect(|rows| _ = self.updated.merge(rows));
+        piece.visit(|item| match item {
+            Item::Shadow { loser, winner } => _ = self.shadows.insert((loser, winner)),
+            Item::Bound { tally, key, level } => {
+                if let Some(key) = bound_key(shape, tally, key) {
+                    self.levels.entry((tally, key)).or_default().merge(&level);
+                }
+            }
+            Item::Value { name, value } if is_same_edition => {
+                self.values.extend(value.to_value().map(|value| (name, value)));
+            }
+            Item::Derivation { carrier, row, support } if is_same_edition => {
+                let row = row.iter().map(|field| field.to_value()).collect();
+                let support = support.iter().copied().collect();
+                self.successors.insert(Successor { carrier, support, row });
+            }
+            Item::RemovedDots(_) | Item::Value { .. } | Item::Derivation { .. } => {}
+        })
+    }
+
+    /// The held derivations to withdraw. The edge is `lacking` some of the edits that were shown, and
+    /// `value_of` finds the large values that the device has.
+    pub fn select<'a>(
+        &'a self,
+        holder: &Holder,
+        app: &App,
+        relation: RelationId,
+        lacking: &DotSet,
+        value_of: impl Fn(Dot) -> Option<&'a Value>,
+    ) -> BTreeSet<Digest> {
+        let (state, likeness) = (holder.state(relation), holder.likeness(relation, app));
+        let carriers = state.carriers().enumerate();
+        let held = carriers.flat_map(|(carrier, all)| all.iter().map(move |it| (carrier, it)));
+        let is_dead = |dot| self.dead.contains(dot) || state.dead().contains(dot);
+        // A winner that the edge lacks hides nothing there.
+        let known_there = state.shadows().iter().filter(|&&(_, winner)| !lacking.contains(winner));
+        let shadows = self.shadows.iter().chain(known_there);
+        let losers = shadows.filter(|&&(_, winner)| !is_dead(winner)).map(|&(loser, _)| loser);
+        let losers = HashSet::from_iter(losers);
+        let hidden = HashSet::from_iter(state.shadows().iter().map(|&(loser, _)| loser));
+
+        // Each new derivation stands in for one old one, so that an aggregate loses the rows that it should.
+        let known = HashSet::from_iter(held.clone().map(|(carrier, it)| (carrier, &it.support)));
+        let mut stand_ins = BTreeMap::<_, usize>::new();
+        for Successor { carrier, support, row } in &self.successors {
+            // A dot that only the device knows to be dead is no fault: both sides have edited that row.
+            let is_listed =
+                !support.iter().any(|it| self.dead.contains(it) || losers.contains(&it));
+            if is_listed && !known.contains(&(*carrier, support)) {
+                let find = |name| self.values.get(&name).or(value_of(name)).cloned();
+                let value =
+                    |it: &Result<_, _>| it.clone().map_or_else(find, Some).unwrap_or_default();
+                let row = Vec::from_iter(row.iter().map(value));
+                let signature = likeness.signature(*carrier, &row, holder);
+                *stand_ins.entry((*carrier, signature)).or_default() += 1;
+            }
+        }
+
+        let is_overtaken = |support: &Support| {
+            let has_lost = |dot| losers.contains(&dot) && !hidden.contains(&dot);
+            // The edge cannot know that its update beats one which it lacks. It is taken to.
+            let is_contested = support.iter().any(|dot| self.updated.contains(dot))
+                && support.iter().any(|dot| lacking.contains(dot));
+            is_contested || support.iter().any(|dot| self.dead.contains(dot) || has_lost(dot))
+        };
+        let mut withdrawn = BTreeSet::new();
+        for (carrier, derivation) in held {
+            let Derivation { row, support } = derivation;
+            if is_overtaken(support) && !support.iter().any(|dot| hidden.contains(&dot)) {
+                match stand_ins.get_mut(&(carrier, likeness.signature(carrier, row, holder))) {
+                    Some(count) if *count > 0 => *count -= 1,
+                    _ => _ = withdrawn.insert(digest(carrier, derivation)),
+                }
+            }
+        }
+        withdrawn
+    }
+}
+
+fn digest(carrier: usize, Derivation { row, support }: &Derivation) -> Digest {
+    let bytes = postcard::to_stdvec(&(carrier, row, &support.dots()[..]));
+    xxh3_128(&bytes.expect("a derivation serializes")).to_le_bytes()
+}
+
+fn key(relation: RelationId) -> Vec<u8> {
+    Space::Views.key(&[WITHDRAWN, &relation.0.to_be_bytes()])
+}

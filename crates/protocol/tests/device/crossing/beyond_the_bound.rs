@@ -1,0 +1,275 @@
+//! A phone at an edge that lacks edits, or a SQL file, which the phone does not carry.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+fn carrying_nothing() -> (Scene, Visitor) {
+    apart(Tuning { relay_bytes: 0, ..Tuning::default() })
+}
+
+fn item(id: i64, owner: i64, cap: i64) -> Edit {
+    insert("items", [id.into(), owner.into(), cap.into(), "".into()])
+}
+
+fn owner(id: i64, active: bool) -> Edit {
+    insert("owners", [id.into(), active.into(), 0.into()])
+}
+
+/// Stop 7 of `docs/promises.md`: two histories that differ only in an edit which the phone does not carry.
+#[test]
+fn a_phone_takes_no_new_row_and_is_not_current_until_the_sides_meet() {
+    let [closed, open] = [0, 9].map(|cap: i64| {
+        let (mut scene, mut visitor) = carrying_nothing();
+        scene.write(0, Write::Table(item(2, 1, cap)));
+        assert!(visitor.sync(&mut scene, 0));
+        let list = visitor.rows();
+        scene.write(2, Write::Table(owner(1, true)));
+        scene.write(2, Write::Table(delete("items", 1)));
+        assert!(!visitor.phone.sync(&mut scene.cluster, 2).current);
+        assert_eq!(visitor.rows(), [&list[0][..1]]);
+        let known = (visitor.phone.disk.clone(), scene.cluster.edge(2).replica().catalog().clone());
+
+        scene.heal();
+        assert!(visitor.sync(&mut scene, 2));
+        (known, visitor.listed())
+    });
+    assert!(closed.0 == open.0, "the phone or its edge can tell the two histories apart");
+    assert_eq!((closed.1, open.1), (vec![0], vec![0, 2]));
+}
+
+/// Stop 7 again: the phone is not told the owner of item 2, and its edge has never heard of that item.
+#[test]
+fn nobody_can_tell_that_an_insert_beats_one_which_the_phone_does_not_carry() {
+    // Which insert wins depends on the actors, so each side is the phone's first in turn.
+    let lists = [(0, 2), (2, 0)].map(|(first, second)| {
+        let [rival, other] = [1, 2].map(|id: i64| {
+            let (mut scene, _) = carrying_nothing();
+            let mut visitor = Visitor::new(1, vec!["gated"]);
+            scene.write(first, Write::Table(owner(id, true)));
+            scene.write(first, Write::Table(item(2, id, 9)));
+            scene.write(second, Write::Table(owner(1, false)));
+            assert!(visitor.sync(&mut scene, first) && !visitor.sync(&mut scene, second));
+            let tables = scene.cluster.edge(second).replica().catalog().clone();
+            let known = (visitor.phone.disk.clone(), tables);
+            scene.heal();
+            assert!(visitor.sync(&mut scene, second));
+            (known, visitor.listed())
+        });
+        assert!(rival.0 == other.0, "the phone or its edge can tell the two histories apart");
+        (rival.1, other.1)
+    });
+    assert!(lists.contains(&(vec![0, 1], vec![0, 1, 2])), "{lists:?}");
+}
+
+#[test]
+fn a_phone_drops_a_row_that_its_edge_has_removed_and_no_edge_brings_it_back() {
+    // The first side has changed the cap of item 0, and not that of item 1.
+    for (removed, kept) in [(0, 1), (1, 0)] {
+        let removals = [
+            Write::Table(delete("items", removed)),
+            Write::Table(update("items", removed, 1, 7.into())),
+            Write::Table(update("items", removed, 2, 0.into())),
+            Write::Table(item(removed, 0, 0)),
+        ];
+        let capped = Write::Tally(id("hits"), 1.into(), TallyOp::Add(9));
+        for removal in removals.into_iter().chain((removed == 1).then_some(capped)) {
+            let (mut scene, mut visitor) = carrying_nothing();
+            // The second write of a cell beats the other side's first.
+            (0..2).for_each(|_| scene.write(2, removal.clone()));
+            for seat in [2, 0, 3] {
+                visitor.sync(&mut scene, seat);
+                assert_eq!(visitor.listed(), [kept], "{removal:?}, at {seat}");
+                visitor.restart();
+                scene.write(0, Write::Table(update("items", removed, 3, body(seat.into()))));
+            }
+            scene.heal();
+            assert!(visitor.sync(&mut scene, 0));
+            visitor.restart();
+            assert_eq!((visitor.listed(), visitor.phone.device.resets()), (vec![kept], 0));
+        }
+    }
+}
+
+#[test]
+fn a_removal_reaches_a_phone_after_an_import_that_exceeds_the_real_bound() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    for id in 10..40 {
+        let row = [id.into(), 1.into(), 9.into(), body(10_000)];
+        scene.write(0, Write::Table(insert("items", row)));
+    }
+    scene.write(0, Write::Table(owner(1, true)));
+    assert!(visitor.sync(&mut scene, 0));
+    scene.write(2, Write::Table(delete("items", 1)));
+    assert!(!visitor.sync(&mut scene, 2));
+    let rest = Vec::from_iter([0].into_iter().chain(10..40));
+    assert_eq!(visitor.listed(), rest);
+    // It can carry the second side's few edits, so it is current again on the first.
+    assert!(visitor.sync(&mut scene, 0));
+    assert_eq!(visitor.listed(), rest);
+}
+
+#[test]
+fn a_row_returns_if_the_update_that_removed_it_has_lost() {
+    let (mut scene, mut visitor) = carrying_nothing();
+    (0..2).for_each(|_| scene.write(0, Write::Table(update("items", 0, 2, 40.into()))));
+    scene.write(2, Write::Table(update("items", 0, 2, 0.into())));
+    assert!(visitor.sync(&mut scene, 0) && !visitor.sync(&mut scene, 2));
+    assert_eq!(visitor.listed(), [1]);
+    scene.heal();
+    assert!(visitor.sync(&mut scene, 0));
+    visitor.restart();
+    assert_eq!(visitor.listed(), [0, 1]);
+}
+
+#[test]
+fn a_row_returns_in_a_reset_if_its_removal_is_lost() {
+    let (mut scene, mut visitor) = carrying_nothing();
+    scene.write(2, Write::Table(delete("items", 1)));
+    assert!(!visitor.sync(&mut scene, 2));
+    assert_eq!(visitor.listed(), [0]);
+    [2, 3].into_iter().for_each(|seat| scene.cluster.wipe_with(seat, SHOP.clone()));
+    scene.heal();
+    scene.cluster.run(30_000);
+    assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+    assert_eq!((visitor.listed(), visitor.phone.device.resets()), (vec![0, 1], 1));
+}
+
+#[test]
+fn a_row_stays_if_it_has_a_second_derivation_that_the_edge_cannot_know() {
+    let (mut scene, _) = carrying_nothing();
+    let mut visitor = Visitor::new(1, vec!["either", "items"]);
+    scene.write(0, Write::Table(item(2, 0, 9)));
+    for removal in [delete("owners", 0), delete("items", 0), delete("items", 1)] {
+        scene.write(2, Write::Table(removal));
+    }
+    assert!(visitor.sync(&mut scene, 0) && !visitor.sync(&mut scene, 2));
+    assert_eq!((visitor.listed(), visitor.rows()[1].len()), (vec![0], 1));
+}
+
+#[test]
+fn a_removal_reaches_a_view_that_the_phone_computes_from_its_tables() {
+    let (mut scene, _) = carrying_nothing();
+    let mut visitor = Visitor::new(1, vec!["items", "owners"]);
+    scene.write(2, Write::Table(update("items", 1, 2, (-1).into())));
+    assert!(visitor.sync(&mut scene, 0) && !visitor.sync(&mut scene, 2));
+    let dear = visitor.phone.device.holder().read(id("dear")).unwrap();
+    assert_eq!(keys(dear.iter()), [0].into());
+}
+
+#[test]
+fn removals_and_caps_reach_a_phone_that_does_not_carry_the_file_of_its_view() {
+    let capped = Write::Tally(id("hits"), 1.into(), TallyOp::Add(9));
+    for removal in [Write::Table(delete("items", 1)), capped] {
+        let (mut scene, mut visitor) = carrying_nothing();
+        scene.heal();
+        scene.split();
+        apply(&mut scene, &SHOP.source().replace("o.active AND", "o.active AND i.cap > 1 AND"));
+        assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+        scene.write(2, removal);
+        scene.cluster.run(2_000);
+        assert!(!visitor.phone.sync(&mut scene.cluster, 2).current);
+        visitor.restart();
+        assert_eq!(visitor.listed(), [0]);
+        scene.heal();
+        assert!(visitor.phone.sync(&mut scene.cluster, 2).current);
+        assert_eq!(visitor.listed(), [0]);
+    }
+}
+
+fn keys(rows: impl IntoIterator<Item = Row>) -> BTreeSet<i64> {
+    rows.into_iter().map(|row| row[0].as_int().unwrap()).collect()
+}
+
+fn is_shadowed(derivation: &Derivation, state: &ViewState) -> bool {
+    state.shadows().iter().any(|&(loser, _)| derivation.support.iter().any(|dot| dot == loser))
+}
+
+impl Visitor {
+    /// The keys of its first relation.
+    pub(super) fn listed(&self) -> Vec<i64> {
+        Vec::from_iter(self.rows()[0].iter().map(|row| row[0].as_int().unwrap()))
+    }
+
+    pub(super) fn states(&self) -> Vec<ViewState> {
+        Vec::from_iter(self.held.iter().map(|it| self.phone.device.holder().state(id(it)).clone()))
+    }
+
+    /// A replica with `edits` and the phone's counts.
+    fn replica_of(&self, edits: &Catalog) -> Replica {
+        let mut replica = Replica::new(SHOP.clone());
+        replica.merge(edits);
+        for (tally, item) in (0..ITEMS).flat_map(|item| ["hits", "votes"].map(|it| (id(it), item)))
+        {
+            replica.raise(
+                tally,
+                &item.into(),
+                self.phone.device.holder().level(tally, &item.into()),
+            );
+        }
+        replica.step();
+        replica
+    }
+
+    /// Checks a sync that was not current, at an edge with `edits`. The phone's states were `before`.
+    pub(super) fn check_removals(&mut self, before: &[ViewState], edits: &Catalog, story: &str) {
+        let mut edge = self.replica_of(edits);
+        let derivations =
+            |state: &ViewState| BTreeSet::from_iter(state.carriers().flatten().cloned());
+        for (place, (after, rows)) in self.states().iter().zip(self.rows()).enumerate() {
+            let name = self.held[place];
+            let read = |replica: &Replica| Vec::from_iter(replica.read(id(name)).iter());
+            // Only another relation has shown the edits that this edge lacks.
+            if edits.seen().covers(self.applied[place].seen())
+                && after.dead() != before[place].dead()
+                || !derivations(after).is_subset(&derivations(&before[place]))
+            {
+                assert!(
+                    edits.seen().covers(self.applied[place].seen()),
+                    "{name} goes back\n{story}"
+                );
+                assert_eq!(rows, read(&edge), "{name} is not the edge's\n{story}");
+                self.applied[place] = edits.clone();
+                continue;
+            }
+            let old = read(&self.replica_of(&self.applied[place]));
+            let is_old = rows.iter().all(|row| old.contains(row));
+            assert!(is_old || name == "totals", "{name} has a new row\n{story}");
+
+            let (listed, at_edge) = (keys(rows), keys(read(&edge)));
+            let dead = DotSet::join_all(["items", "owners"].map(|it| edits.table(id(it)).dead()));
+            let is_alive = |it: &Derivation| !it.support.iter().any(|dot| dead.contains(dot));
+            let keys_of = |state: &ViewState, keep: &dyn Fn(&Derivation) -> bool| {
+                keys(derivations(state).into_iter().filter(keep).map(|it| it.row))
+            };
+            if name == "totals" {
+                assert!(listed.is_subset(&keys(old)), "{name} has a new group\n{story}");
+                continue;
+            }
+            // It is no removal if the edge hides a row for a contest of inserts that the phone has seen ended.
+            let (published, ended) = (edge.publish(id(name)), after.dead());
+            let stale = published
+                .shadows()
+                .iter()
+                .filter(|it| ended.contains(it.0) || ended.contains(it.1));
+            let stale = DotSet::from_iter(stale.map(|&(loser, _)| loser));
+            let hidden =
+                keys_of(&published, &|it| it.support.iter().any(|dot| stale.contains(dot)));
+            let excused = &(&at_edge | &hidden) | &keys_of(after, &is_alive);
+            assert!(listed.is_subset(&excused), "{name} keeps a removed row\n{story}");
+
+            // A table's row also goes if it has changed in a column that a computed view tests.
+            let merge = self.replica_of(&self.applied[place].clone().joined(edits));
+            let was_held = keys_of(&before[place], &|it| !is_shadowed(it, &before[place]));
+            // An old derivation that the phone's side has removed says nothing of the phone's own.
+            let is_news = |it: &Derivation| {
+                it.support.iter().any(|dot| !self.applied[place].seen().contains(dot))
+            };
+            let renewed =
+                &at_edge & &keys_of(&published, &|it| is_news(it) && !is_shadowed(it, &published));
+            let everywhere = &(&keys(old) & &was_held) & &(&renewed & &keys(read(&merge)));
+            let is_keyed_view = !["items", "owners", "either"].contains(&name);
+            assert!(!is_keyed_view || everywhere.is_subset(&listed), "{name} loses a row\n{story}");
+        }
+    }
+}
