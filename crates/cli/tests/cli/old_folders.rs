@@ -1,4 +1,4 @@
-//! Folders of other versions. `../folders/make.py` tells what those of storage versions 2, 3 and 6 hold.
+//! Folders of other versions. `../folders/make.py` tells what those of storage versions 2, 3, 6 and 7 hold.
 
 use std::{
     collections::BTreeMap,
@@ -147,6 +147,11 @@ fn folders_of_version_6_count_exactly_with_their_witnesses() {
     count_with_witnesses(6);
 }
 
+#[test]
+fn folders_of_version_7_count_exactly_with_their_witnesses() {
+    count_with_witnesses(7);
+}
+
 fn count_with_witnesses(version: u32) {
     let mut site = unpack(version);
     move_witnesses(&site.desk);
@@ -173,6 +178,11 @@ fn folders_of_version_6_count_exactly_without_their_witnesses() {
     count_without_witnesses(6);
 }
 
+#[test]
+fn folders_of_version_7_count_exactly_without_their_witnesses() {
+    count_without_witnesses(7);
+}
+
 fn count_without_witnesses(version: u32) {
     let mut site = unpack(version);
     fs::remove_dir_all(site.desk.path("witnesses")).unwrap();
@@ -192,6 +202,11 @@ fn a_backup_of_version_3_is_restored() {
 #[test]
 fn a_backup_of_version_6_is_restored() {
     restore_backup(6);
+}
+
+#[test]
+fn a_backup_of_version_7_is_restored() {
+    restore_backup(7);
 }
 
 fn restore_backup(version: u32) {

@@ -85,6 +85,13 @@ mod tests {
         migrate_and_run(6);
     }
 
+    /// And these those of `64657575`.
+    #[test]
+    fn disks_of_storage_version_7_work_and_are_then_closed_to_that_version() {
+        migrate_and_run(7);
+        assert_ne!(driftwood_protocol::STORAGE_VERSION, 7);
+    }
+
     #[test]
     fn a_flipped_bit_in_a_version_without_a_copy_does_not_change_the_migration() {
         for version in 3..=5 {
