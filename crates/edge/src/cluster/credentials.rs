@@ -105,15 +105,19 @@ impl ClusterFolder {
         read(&self.key_path(seat)).is_ok_and(|pem| crate::tls::names(&pem, EdgeId(seat), tenure))
     }
 
-    /// Takes the keys of an edge that has left out of the folder.
+    /// Takes the keys of an edge that has left out of the folder. Its standing stays, since it may
+    /// still be running, and would write that again.
     pub fn withdraw(&self, seat: u16) -> Result<(), ClusterError> {
-        let path = self.path().join(format!("edges/{seat}"));
-        match fs::remove_dir_all(&path) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                Err(ClusterError::Io(path, error))
+        let paths = [Self::key_path, Self::certificate_path, Self::seal_key_path, Self::names_path];
+        for path in paths.map(|path| path(self, seat)) {
+            match fs::remove_file(&path) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    return Err(ClusterError::Io(path, error));
+                }
+                _ => {}
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
 
     /// An edge's certificate and its introductions, in PEM, for other programs to use.
@@ -155,5 +159,21 @@ impl ClusterFolder {
     fn write_key(&self, seat: u16, pem: &str) -> Result<(), ClusterError> {
         write_public(&self.certificate_path(seat), split_key(pem).1)?;
         Ok(write_secret(&self.key_path(seat), pem)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::Addresses;
+
+    #[test]
+    fn a_withdrawn_edge_loses_its_keys_and_has_no_reason_to_write() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = ClusterFolder::create(root.path(), Addresses::loopback(2).unwrap()).unwrap();
+        folder.set_standing(1, Standing::NotAlone).unwrap();
+        (0..2).for_each(|_| folder.withdraw(1).unwrap());
+        assert!(folder.standing(1) == Standing::NotAlone);
+        assert_eq!(fs::read_dir(root.path().join("edges/1")).unwrap().count(), 1);
     }
 }

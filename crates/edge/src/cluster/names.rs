@@ -36,7 +36,7 @@ impl ClusterFolder {
         if is_changed || !has_all { self.certify(seat, &self.authority()?) } else { Ok(()) }
     }
 
-    fn names_path(&self, seat: u16) -> PathBuf {
+    pub(super) fn names_path(&self, seat: u16) -> PathBuf {
         self.path().join(format!("edges/{seat}/names"))
     }
 }
