@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::device_count::{DeviceCount, DeviceEstimate};
+
 /// The answer to a probe of health or readiness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Health {
@@ -82,9 +84,10 @@ pub struct EdgeStatus {
     pub progress: Progress,
     /// The devices' syncs that it has answered.
     pub syncs: u64,
-    /// Devices' sync requests, by the version of their SDK. Versions past the first 32 count as `other`.
+    /// The devices that have synced here in the last day, by the version of their SDK, or else as `other`.
     #[serde(default)]
-    pub syncs_by_sdk: BTreeMap<String, u64>,
+    #[schema(value_type = BTreeMap<String, DeviceEstimate>)]
+    pub devices_by_sdk: BTreeMap<String, DeviceCount>,
     /// What it has received from other edges.
     pub received: Traffic,
     /// What it has sent them.

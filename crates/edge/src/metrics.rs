@@ -72,7 +72,7 @@ impl Metrics {
             group_seconds: seconds(),
             group_events: Histogram::new(exponential_buckets(1.0, 2.0, 10)),
             disk_failures: Counter::default(),
-            sdks: SdkCounts::default(),
+            sdks: SdkCounts::new(),
             requests: Family::default(),
             request_seconds: Family::new_with_constructor(seconds),
         })
@@ -149,13 +149,13 @@ fn register_relations(registry: &mut Registry, digests: &[Digest]) {
 }
 
 fn register_status(registry: &mut Registry, status: &EdgeStatus) {
-    let by_sdk = Family::<[(&str, String); 1], Counter>::default();
-    for (sdk, &syncs) in &status.syncs_by_sdk {
-        by_sdk.get_or_create(&[("sdk", sdk.clone())]).inc_by(syncs);
+    let by_sdk = Family::<[(&str, String); 1], Gauge>::default();
+    for (sdk, count) in &status.devices_by_sdk {
+        by_sdk.get_or_create(&[("sdk", sdk.clone())]).set(count.devices() as i64);
     }
     registry.register(
-        "device_syncs",
-        "Devices' sync requests, by the version of their SDK",
+        "devices",
+        "Devices that have synced in the last day, by SDK version",
         by_sdk,
     );
     let writers = status.ledgers.iter().map(|ledger| ledger.writers).sum();

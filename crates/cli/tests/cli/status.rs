@@ -60,3 +60,29 @@ fn among_a_thousand_edges_only_those_in_trouble_are_listed() {
     assert_says(&text, "777   https://127.0.0.1:1");
     assert!(text.lines().count() < 60, "{text}");
 }
+
+#[test]
+fn status_counts_each_device_once_however_often_and_wherever_it_syncs() {
+    let desk = Desk::new(PINECREST);
+    let _cluster = desk.up(3);
+    assert!(!desk.run("status --wait 60").contains("SDK"));
+    let urls = desk.profile().edges;
+    for (subject, edge) in [("roaming", 0), ("roaming", 1), ("roaming", 2), ("settled", 1)] {
+        desk.run(&format!("token {subject} --role phone --save {subject}-{edge}.toml"));
+        let (folder, path) = (format!("{subject}-{edge}"), format!("{subject}-{edge}.toml"));
+        let profile = Profile::load(&desk.path(&path)).unwrap();
+        Profile { edges: vec![urls[edge].clone()], ..profile }.save(&desk.path(&path)).unwrap();
+        desk.run(&format!("device {folder} init app.sql --profile {path}"));
+        desk.run(&format!("device {folder} add impressions 7"));
+        desk.run(&format!("device {folder} sync"));
+    }
+    let version = env!("CARGO_PKG_VERSION");
+    let metrics = desk.shell(&format!(
+        "curl -s --cacert driftwood-cluster/ca.pem -H 'Authorization: Bearer {}' {}/metrics",
+        desk.profile().token,
+        urls[1]
+    ));
+    assert_says(&metrics, &format!("driftwood_devices{{sdk=\"{version}\"}} 2"));
+    desk.run("device settled-1 sync");
+    assert_says(&desk.run("status --wait 60"), &format!("each edge started: {version} (2)"));
+}

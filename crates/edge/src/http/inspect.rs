@@ -183,7 +183,7 @@ impl Service {
             unsafe_edits: core.unsafe_edits,
             progress,
             syncs: self.metrics.answered("/v1/device/sync"),
-            syncs_by_sdk: self.metrics.sdks.by_label(),
+            devices_by_sdk: self.metrics.sdks.by_label(),
             // Batches first: they are counted after their wire bytes, and must not pass them.
             received: Traffic {
                 batch_bytes: batches.received.get(),

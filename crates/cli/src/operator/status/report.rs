@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftwood_client::api::{ClusterStatus, EdgeReport, LedgerReport, list};
+use driftwood_client::api::{ClusterStatus, DeviceCount, EdgeReport, LedgerReport, list};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration};
 
 use crate::{operator::digest::digests_table, table::table, text::counted};
@@ -58,14 +58,16 @@ fn advice(noun: &str, lines: impl Iterator<Item = String>) -> Option<String> {
 }
 
 fn sdk_shares(survey: &ClusterStatus) -> Option<String> {
-    let mut by_sdk = BTreeMap::<&str, u64>::new();
+    let mut by_sdk = BTreeMap::<&str, DeviceCount>::new();
     let statuses = survey.edges.iter().flat_map(|edge| &edge.status);
-    for (sdk, syncs) in statuses.flat_map(|status| &status.syncs_by_sdk) {
-        *by_sdk.entry(sdk).or_default() += syncs;
+    for (sdk, count) in statuses.flat_map(|status| &status.devices_by_sdk) {
+        by_sdk.entry(sdk).or_default().merge(count);
     }
-    let shares = by_sdk.iter().map(|(sdk, &syncs)| format!("{sdk} ({})", HumanCount(syncs)));
+    let shares = by_sdk.iter().map(|(sdk, it)| format!("{sdk} ({})", HumanCount(it.devices())));
     let shares = Vec::from_iter(shares).join(", ");
-    (!by_sdk.is_empty()).then(|| format!("Devices' sync requests by SDK version: {shares}"))
+    (!by_sdk.is_empty()).then(|| {
+        format!("Devices by SDK version, in the last day or since each edge started: {shares}")
+    })
 }
 
 fn edge_line(edge: &EdgeReport) -> Line {
