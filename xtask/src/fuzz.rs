@@ -109,7 +109,9 @@ fn fuzz(target: &str, seconds: u64) -> Result<String> {
 pub fn freeze(release: &str) -> Result<()> {
     let folder = root().join("crates/wire/frozen").join(release);
     anyhow::ensure!(!folder.exists(), "{release} is frozen already; name a new release");
-    std::fs::create_dir_all(folder)?;
+    std::fs::create_dir_all(&folder)?;
     let mut test = cargo("test --workspace --lib --test compatibility released_");
+    // Half a release would fail every later test, and could not be frozen again.
     shell::run(test.env("DRIFTWOOD_FREEZE", release))
+        .inspect_err(|_| _ = fs::remove_dir_all(folder))
 }

@@ -125,3 +125,61 @@ fn status(code: ErrorCode) -> StatusCode {
         ErrorCode::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{env, fs, path::Path};
+
+    use driftwood_protocol::{LedgerId, WireError};
+    use futures_util::FutureExt;
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// The response to each refusal that a device may meet, by a name that never changes.
+    fn refusals() -> Value {
+        let failures = [
+            ("unknown-feature", Refusal::Wire(WireError::Unknown).into()),
+            ("unknown-cell", Refusal::UnknownCell.into()),
+            ("unknown-ledger", Refusal::UnknownLedger(LedgerId(9)).into()),
+            ("behind-version", Refusal::BehindVersion.into()),
+            ("may-not-read", Refusal::MayNotRead("ads".into()).into()),
+            ("may-not-write", Refusal::MayNotWrite("clicks".into()).into()),
+            ("over-limit", Refusal::OverLimit("clicks".into()).into()),
+            ("too-fast", Refusal::TooFast { wait_s: 7 }.into()),
+            ("catching-up", Refusal::CatchingUp.into()),
+            ("departed", Refusal::Departed.into()),
+            ("busy", Failure::overloaded()),
+            ("disk-full", Failure::from(&StoreError::Full)),
+            ("bad-token", Failure::new(ErrorCode::Unauthorized, "the token has expired")),
+        ];
+        Value::from_iter(failures.map(|(name, failure)| {
+            let (head, body) = failure.into_response().into_parts();
+            let body = axum::body::to_bytes(body, usize::MAX).now_or_never().unwrap().unwrap();
+            let body: Value = serde_json::from_slice(&body).unwrap();
+            let wait = head.headers.get(header::RETRY_AFTER).map(|it| it.to_str().unwrap());
+            (name, json!({ "status": head.status.as_u16(), "retry_after": wait, "body": body }))
+        }))
+    }
+
+    #[test]
+    fn released_games_are_refused_as_they_were() {
+        let (frozen, today) = (Path::new("../wire/frozen"), refusals());
+        // A game takes a response without these for a proxy's.
+        for error in today.as_object().unwrap().values().map(|it| &it["body"]["error"]) {
+            assert!(error["code"].is_string() && error["message"].is_string(), "{error}");
+        }
+        if let Ok(release) = env::var("DRIFTWOOD_FREEZE") {
+            fs::write(frozen.join(release).join("refusals.json"), format!("{today:#}\n")).unwrap();
+        }
+        let paths = fs::read_dir(frozen).unwrap().map(|it| it.unwrap().path());
+        for release in paths.filter(|path| path.is_dir()) {
+            let text = fs::read_to_string(release.join("refusals.json")).unwrap();
+            for (name, then) in text.parse::<Value>().unwrap().as_object().unwrap() {
+                for part in ["status", "retry_after"] {
+                    assert_eq!(today[name][part], then[part], "{part} of {name} in {release:?}");
+                }
+            }
+        }
+    }
+}

@@ -18,6 +18,8 @@ pub struct Cluster {
     size: u16,
     /// For the edges that start from now on.
     pub tuning: Tuning,
+    /// The edge whose messages, both ways, are lost.
+    pub cut_off: Option<u16>,
     now_ms: Millis,
     starts: u128,
     /// Those that are running.
@@ -45,7 +47,17 @@ impl Cluster {
             log_bytes: 400,
             ..Tuning::default()
         };
-        Self { size, tuning, now_ms: 0, starts: 0, edges, traffic, packs, reply: None }
+        Self {
+            size,
+            tuning,
+            cut_off: None,
+            now_ms: 0,
+            starts: 0,
+            edges,
+            traffic,
+            packs,
+            reply: None,
+        }
     }
 
     /// A cluster with an edge running on each of `disks`.
@@ -83,7 +95,8 @@ impl Cluster {
     }
 
     pub fn deliver(&mut self, from: u16, to: u16, message: Bytes) {
-        if let Some((edge, disk)) = self.edges.get_mut(&to) {
+        let is_lost = self.cut_off.is_some_and(|seat| seat == from || seat == to);
+        if !is_lost && let Some((edge, disk)) = self.edges.get_mut(&to) {
             edge.handle_message(self.now_ms, disk, EdgeId(from), message);
         }
     }

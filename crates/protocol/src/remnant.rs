@@ -10,23 +10,20 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use driftwood_wire::{
+    Features, Limits,
+    device::{Feature, LeftOut},
+};
 
-use crate::WireError;
+use crate::{WireError, wire};
 
 const CHUNK_BYTES_MIN: usize = 4 << 10;
 const CHUNK_BYTES_MAX: usize = 16 << 10;
+/// Enough for the holes in a reply of a gigabyte.
+const LEFT_OUT_LIMITS: Limits = Limits { messages: 0, number_bytes: 2 << 20 };
 
 /// A chunk's hash. Anyone may have written its bytes, so it is one that nobody can make collide.
 type Name = [u8; 16];
-
-/// A chunk that was left out. A list of these begins a reply to a request that has names.
-#[derive(serde::Serialize, serde::Deserialize)]
-struct Hole {
-    /// How many of the bytes that are sent lie between it and the hole before.
-    after_bytes: usize,
-    /// The place of its name in the request.
-    chunk: usize,
-}
 
 /// The chunks that a device has. They are only in memory.
 #[derive(Default)]
@@ -58,15 +55,18 @@ impl Remnant {
     }
 
     /// At an edge: the `reply` without the chunks that have these `names`. It shares the reply's memory,
-    /// and keeps the end of each of its buffers.
-    pub fn leave_out(names: &[u8], reply: Vec<Bytes>) -> Vec<Bytes> {
-        let places: BTreeMap<&Name, usize> = names.as_chunks().0.iter().zip(0..).collect();
-        let (mut holes, mut sent, mut after_bytes) = (Vec::new(), vec![Bytes::new()], 0);
+    /// and keeps the end of each of its buffers. `features` are the request's.
+    pub fn leave_out(names: &[u8], features: Features, reply: Vec<Bytes>) -> Vec<Bytes> {
+        // A device that names its chunks in some later way is sent the whole reply.
+        let names = if features.has(Feature::ChunksV1) { names } else { &[] };
+        let places: BTreeMap<&Name, u32> = names.as_chunks().0.iter().zip(0..).collect();
+        let (mut holes, mut sent, mut after_bytes) = (LeftOut::default(), vec![Bytes::new()], 0);
         for buffer in reply {
             let (mut from, mut at) = (0, 0);
             for bytes in chunks(&buffer) {
                 if let Some(&chunk) = places.get(&name(bytes)) {
-                    holes.push(Hole { after_bytes: after_bytes + at - from, chunk });
+                    holes.after_bytes.push((after_bytes + at - from) as u64);
+                    holes.chunks.push(chunk);
                     sent.extend((from < at).then(|| buffer.slice(from..at)));
                     (from, after_bytes) = (at + bytes.len(), 0);
                 }
@@ -75,29 +75,29 @@ impl Remnant {
             after_bytes += buffer.len() - from;
             sent.push(buffer.slice(from..));
         }
-        sent[0] = postcard::to_stdvec(&holes).expect("holes serialize").into();
+        sent[0] = wire::encode_delimited(&[], &holes);
         sent
     }
 
     /// The reply to a request with [`Self::names`], as far as it goes with the bytes that were `sent`.
     /// Lets go of the chunks that a large reply has no use for.
-    pub fn fill_in(&mut self, sent: &[u8], bytes_max: u64) -> Result<Bytes, WireError> {
-        let (holes, mut sent): (Vec<Hole>, _) =
-            postcard::take_from_bytes(sent).or(Err(WireError::Malformed))?;
-        let held = Vec::from_iter(self.0.values());
+    pub fn fill_in(&mut self, sent: Bytes, bytes_max: u64) -> Result<Bytes, WireError> {
+        let (holes, sent): (LeftOut, _) = wire::decode_delimited(sent, LEFT_OUT_LIMITS)?;
+        let (held, mut sent) = (Vec::from_iter(self.0.values()), &sent[..]);
         let (mut is_used, mut bytes) = (vec![false; held.len()], sent.len() as u64);
-        for hole in &holes {
-            *is_used.get_mut(hole.chunk).ok_or(WireError::Malformed)? = true;
-            bytes += held[hole.chunk].len() as u64;
+        for &chunk in &holes.chunks {
+            *is_used.get_mut(chunk as usize).ok_or(WireError::Malformed)? = true;
+            bytes += held[chunk as usize].len() as u64;
         }
-        if bytes > bytes_max {
+        if bytes > bytes_max || holes.after_bytes.len() != holes.chunks.len() {
             return Err(WireError::Malformed);
         }
         let mut reply = Vec::with_capacity(bytes as usize);
-        for hole in &holes {
-            let Some(before) = sent.split_off(..hole.after_bytes) else { break };
+        for (&after_bytes, &chunk) in holes.after_bytes.iter().zip(&holes.chunks) {
+            let after_bytes = usize::try_from(after_bytes).or(Err(WireError::Malformed))?;
+            let Some(before) = sent.split_off(..after_bytes) else { break };
             reply.extend_from_slice(before);
-            reply.extend_from_slice(held[hole.chunk]);
+            reply.extend_from_slice(held[chunk as usize]);
         }
         reply.extend_from_slice(sent);
         // A small reply may only ask for the frontier, or come before the large record.
@@ -134,6 +134,7 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
+    use crate::sdk::features;
 
     #[test]
     fn any_record_arrives_over_a_link_that_always_drops_wherever_it_lies_in_each_reply() {
@@ -149,10 +150,14 @@ mod tests {
             let mut remnant = Remnant::default();
             let has_arrived = (0..1_000_000 / (200_000 - (128 << 10))).any(|_| {
                 let reply = [noise(300), [noise(9000), record.clone()].concat(), noise(300)];
-                let sent =
-                    Remnant::leave_out(&remnant.names(), reply.clone().map(Bytes::from).into());
-                let sent = sent.concat();
-                let start = remnant.fill_in(&sent[..sent.len().min(200_000)], u64::MAX).unwrap();
+                let sent = Remnant::leave_out(
+                    &remnant.names(),
+                    features(),
+                    reply.clone().map(Bytes::from).into(),
+                );
+                let sent = Bytes::from(sent.concat());
+                let start =
+                    remnant.fill_in(sent.slice(..sent.len().min(200_000)), u64::MAX).unwrap();
                 assert!(reply.concat().starts_with(&start), "seed {seed}");
                 assert_eq!(start == reply.concat(), sent.len() <= 200_000, "seed {seed}");
                 remnant.keep(&start);
@@ -167,9 +172,25 @@ mod tests {
         let mut remnant = Remnant::default();
         remnant.keep(&[7; CHUNK_BYTES_MAX]);
         let mut fill_in = |chunk, count| {
-            let holes = Vec::from_iter((0..count).map(|_| Hole { after_bytes: 0, chunk }));
-            remnant.fill_in(&postcard::to_stdvec(&holes).unwrap(), 1 << 20).is_ok()
+            let holes = LeftOut { after_bytes: vec![0; count], chunks: vec![chunk; count] };
+            remnant.fill_in(wire::encode_delimited(&[], &holes), 1 << 20).is_ok()
         };
         assert_eq!([fill_in(0, 10), fill_in(1, 1), fill_in(0, 100)], [true, false, false]);
+    }
+
+    #[test]
+    fn either_side_may_be_of_a_later_release() {
+        let (mut remnant, reply) = (Remnant::default(), Bytes::from(vec![7; CHUNK_BYTES_MAX]));
+        remnant.keep(&reply);
+        let send =
+            |features| Remnant::leave_out(&remnant.names(), features, vec![reply.clone()]).concat();
+        let (whole, mut sparse) = (send(Features(1 << 63)), send(features()));
+        assert!(whole.ends_with(&reply) && sparse.len() < reply.len());
+        // The list of holes gains a field 15.
+        sparse[0] += 2;
+        sparse.splice(1..1, [15 << 3, 1]);
+        for sent in [whole, sparse] {
+            assert_eq!(remnant.fill_in(sent.into(), u64::MAX).unwrap(), reply);
+        }
     }
 }

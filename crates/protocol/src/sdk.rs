@@ -26,7 +26,13 @@ pub struct SdkVersion {
 
 /// The features of `device.proto` that this release has, as a device and as an edge.
 pub(crate) fn features() -> Features {
-    Features::from_iter([Feature::UpdatesV1, Feature::PiecesV1, Feature::PacksV1, Feature::RelayV1])
+    Features::from_iter([
+        Feature::UpdatesV1,
+        Feature::PiecesV1,
+        Feature::PacksV1,
+        Feature::RelayV1,
+        Feature::ChunksV1,
+    ])
 }
 
 impl Default for Sdk {

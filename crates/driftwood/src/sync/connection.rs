@@ -176,7 +176,7 @@ impl<'a> Connection<'a> {
         let read = reader.read_to_end(&mut body);
         let mut body = Bytes::from(body);
         if !names.is_empty() {
-            body = remnant.fill_in(&body, limit).map_err(|cause| self.unavailable(cause))?;
+            body = remnant.fill_in(body, limit).map_err(|cause| self.unavailable(cause))?;
         }
         if let Err(cause) = read {
             remnant.keep(&body);
@@ -296,6 +296,28 @@ mod tests {
     fn plain_http_goes_to_the_port_of_https() {
         assert_eq!(without_tls("https://[::1]:7400"), "http://[::1]:7400");
         assert_eq!(without_tls("https://a.example/edge-1"), "http://a.example:443/edge-1");
+    }
+
+    #[test]
+    fn the_refusals_of_every_frozen_release_are_understood() {
+        let settings = Settings::default();
+        let connection = Connection::new("https://a", &settings, &Meter::default());
+        let paths = std::fs::read_dir("../wire/frozen").unwrap().map(|it| it.unwrap().path());
+        for release in paths.filter(|path| path.is_dir()) {
+            let text = std::fs::read_to_string(release.join("refusals.json")).unwrap();
+            for (name, sent) in text.parse::<serde_json::Value>().unwrap().as_object().unwrap() {
+                let status = sent["status"].as_u64().unwrap() as u16;
+                let body = Body::builder().data(sent["body"].to_string());
+                let response = Response::builder().status(status).body(body).unwrap();
+                let told = match (status, connection.refusal(response)) {
+                    (401, Error::Unauthorized { message, .. })
+                    | (400 | 403 | 413, Error::Refused { message, .. })
+                    | (409 | 429 | 500.., Error::Unavailable { cause: message, .. }) => message,
+                    (_, error) => panic!("{name} of {release:?} is read as {error:?}"),
+                };
+                assert_eq!(sent["body"]["error"]["message"], told);
+            }
+        }
     }
 
     #[test]

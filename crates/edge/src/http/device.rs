@@ -109,7 +109,7 @@ async fn answer(
         body.split_at_checked(names_bytes).ok_or(Refusal::from(WireError::Malformed))?;
     let mut request = SyncRequest::decode(&body.slice_ref(request)).map_err(Refusal::from)?;
     service.metrics.sdks.count(request.sdk.version, &caller.subject);
-    let wants_lists = !request.downloads.is_empty();
+    let (wants_lists, features) = (!request.downloads.is_empty(), request.sdk.features);
     // With packs the reply is small as a rule, and needs no room.
     if wants_lists && !request.takes_packs && !service.inbox.replies().has_room() {
         return Err(Failure::overloaded());
@@ -130,7 +130,9 @@ async fn answer(
         return Ok(chunks);
     }
     let names = names.to_vec();
-    spawn_blocking(move || Remnant::leave_out(&names, chunks)).await.or(Err(Failure::overloaded()))
+    spawn_blocking(move || Remnant::leave_out(&names, features, chunks))
+        .await
+        .or(Err(Failure::overloaded()))
 }
 
 /// Ends if a core that has no lists to give is slow to say so. Merging a whole state takes it a

@@ -1,7 +1,7 @@
 //! Into a device's core: from an edge, and from its disk.
 
 use bytes::Bytes;
-use driftwood_protocol::{MemoryStorage, SyncReply, download::PackSizes};
+use driftwood_protocol::{MemoryStorage, Remnant, Sdk, SyncReply, download::PackSizes};
 
 use super::{Samples, named};
 use crate::{
@@ -73,6 +73,27 @@ pub fn replies() -> Samples {
         ("install", sample(0, &STORY.install.replies)),
         ("return", sample(1, &STORY.return_.replies)),
     ])
+}
+
+/// A reply without the chunks that the phone has of one that was cut.
+pub fn resumed(input: &[u8]) -> Option<()> {
+    let reply = remnant().fill_in(Bytes::copy_from_slice(input), 1 << 20).ok()?;
+    assert!(reply.len() <= 1 << 20);
+    Some(())
+}
+
+pub fn resumed_replies() -> Samples {
+    let reply = vec!["head".into(), Bytes::from_static(&CUT_REPLY), "end".into()];
+    let sent = Remnant::leave_out(&remnant().names(), Sdk::default().features, reply);
+    named([("two-holes", sent.concat())])
+}
+
+static CUT_REPLY: [u8; 32 << 10] = [7; _];
+
+fn remnant() -> Remnant {
+    let mut remnant = Remnant::default();
+    remnant.keep(&CUT_REPLY);
+    remnant
 }
 
 pub fn disk(input: &[u8]) -> Option<()> {

@@ -135,3 +135,30 @@ fn awkward_value(column: &Column, turn: usize) -> Value {
 pub fn sql_files() -> Samples {
     named([("library.sql", library::SQL), ("expressions.sql", include_str!("expressions.sql"))])
 }
+
+/// An SQL file of a later release, as a game reads it. The part that the game keeps must compile.
+pub fn later_sql(input: &[u8]) -> Option<()> {
+    let known = APP.known_part_of(std::str::from_utf8(input).ok()?);
+    if known.is_empty() {
+        return None;
+    }
+    if let Err(error) = App::from_sql(&known) {
+        panic!("{error}, in the known part:\n{known}");
+    }
+    Some(())
+}
+
+pub fn later_sql_files() -> Samples {
+    let statements = "CREATE STREAM taps (at INSTANT);
+CREATE VIEW late AS SELECT at FROM taps;
+CREATE TABLE \"Keyed\" (id BIGINT NOT NULL, name TEXT);
+ALTER TABLE ONLY \"Keyed\" ADD CONSTRAINT k PRIMARY KEY (id);
+CREATE TABLE loans (id BIGINT PRIMARY KEY, count COUNTER KEPT FOR 30 DAYS);
+GRANT SELECT, WATCH ON late, \"Keyed\" TO phone, operator;
+GRANT INSERT ON loans TO phone WITH (max_age = 5, max_keys = 9);
+VACUUM;";
+    named([
+        ("statements.sql", statements.to_owned()),
+        ("types.sql", library::SQL.replace("BYTEA", "IMAGE").replace("UNION", "MINGLE WITH")),
+    ])
+}

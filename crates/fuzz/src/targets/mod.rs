@@ -21,7 +21,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 16] = [
+pub static TARGETS: [Target; 18] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
@@ -29,10 +29,12 @@ pub static TARGETS: [Target; 16] = [
     Target { name: "edge-disk", run: edge::disk, samples: edge::disks },
     Target { name: "sync-reply", run: device::reply, samples: device::replies },
     Target { name: "pack", run: device::pack, samples: device::packs },
+    Target { name: "resumed-reply", run: device::resumed, samples: device::resumed_replies },
     Target { name: "device-disk", run: device::disk, samples: device::disks },
     Target { name: "catalog", run: flow::catalog, samples: flow::catalogs },
     Target { name: "view-state", run: flow::view_state, samples: flow::view_states },
     Target { name: "sql", run: flow::sql, samples: flow::sql_files },
+    Target { name: "later-sql", run: flow::later_sql, samples: flow::later_sql_files },
     Target { name: "csv", run: files::csv, samples: files::csv_files },
     Target { name: "lattice", run: lattice::pair, samples: lattice::pairs },
     Target { name: "http", run: sockets::request, samples: sockets::requests },

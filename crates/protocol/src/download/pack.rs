@@ -154,6 +154,11 @@ impl Fetch {
         (fits && self.manifest.parts.is_empty()).then_some(self.tail)
     }
 
+    /// The tail as it was sent, whichever request it answers.
+    pub fn tail_bytes(&self) -> &[u8] {
+        &self.tail
+    }
+
     /// Moves past the next part, and gives the header that an edge would have put before it.
     fn next_header(&mut self) -> Vec<u8> {
         let Manifest { also, position, bounds, offset, parts, .. } = &mut self.manifest;

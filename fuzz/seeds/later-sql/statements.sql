@@ -1,0 +1,8 @@
+CREATE STREAM taps (at INSTANT);
+CREATE VIEW late AS SELECT at FROM taps;
+CREATE TABLE "Keyed" (id BIGINT NOT NULL, name TEXT);
+ALTER TABLE ONLY "Keyed" ADD CONSTRAINT k PRIMARY KEY (id);
+CREATE TABLE loans (id BIGINT PRIMARY KEY, count COUNTER KEPT FOR 30 DAYS);
+GRANT SELECT, WATCH ON late, "Keyed" TO phone, operator;
+GRANT INSERT ON loans TO phone WITH (max_age = 5, max_keys = 9);
+VACUUM;
