@@ -57,7 +57,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A full btrfs killed games and edges, and an edge that started on a full disk gave no backups](full-btrfs-kills-the-process.md)
 - [A phone with a full disk did not hand over its writes](full-disk-strands-uploads.md)
 - [An edge that was retired as gone could not hand over after a rotation](gone-edge-after-a-rotation.md)
-- [Open: a gone edge that knows only retired edges may not hand over](gone-edge-that-knows-nobody.md)
+- [A gone edge that knew only retired edges did not hand over](gone-edge-that-knows-nobody.md)
 - [An import misnumbered the lines of a CSV file with CRLF](import-line-numbers.md)
 - [A damaged count of commits overflowed](impossible-revision.md)
 - [`cluster init` overwrote the keys of a folder that had no `cluster.toml`](init-overwrote-keys.md)

@@ -23,6 +23,8 @@ A hello lists only the 16 silent edges with the lowest numbers (`links/silences.
 
 ## A keeper that never started
 
+**[Fixed since](../healing.md#three-known-issues).**
+
 With one of three edges cut off from the first moment, the other two kept a batch that they fold if it has run for 8 s. A new book awaits both mates, as a wiped one does, and only a whole one makes a [pact](../dead-keepers.md).
 But the first edge in a seat knows that it has lost nothing, and two such could pledge themselves. *Test:* `known_issue_a_ledger_whose_third_keeper_never_started_does_not_fold`.
 

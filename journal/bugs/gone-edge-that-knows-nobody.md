@@ -1,4 +1,6 @@
-# Open: a gone edge that knows only retired edges may not hand over
+# A gone edge that knew only retired edges did not hand over
+
+**Fixed since:** keepers now [greet an edge that has left](../healing.md#three-known-issues). The rest is as we wrote it while it was open.
 
 **How it showed.** Seed 97000751 of `--changes` failed by [a mistake of the simulator's](false-alarms-of-the-simulator.md). Playing its story with real processes showed this bug, which the simulator cannot.
 Edge 2 saves an add alone, and is retired as gone. The cluster grows, and edges 0 and 1 retire. Edge 2 returns without its witness. `cluster retire 2` then waits "for edge 2 to hand over" without end, and the add does not show.

@@ -72,6 +72,15 @@ pub struct EdgeStatus {
     /// Silent edges that may have what some device was shown. The device is not reset until they answer.
     #[serde(default)]
     pub resets_await: Vec<u16>,
+    /// Its neighbours that have been silent for the whole of `replace-after`.
+    #[serde(default)]
+    pub overdue: Vec<u16>,
+    /// The edges whose ledgers have gone to others for their silence, and that have not rejoined.
+    #[serde(default)]
+    pub away: Vec<u16>,
+    /// What repairs wait for, in words. Only the edge that coordinates them knows.
+    #[serde(default)]
+    pub repairs_await: Vec<String>,
     /// Batches that it holds for other ledgers.
     pub carried_batches: usize,
     /// Those of them whose ledgers are not in the layout.

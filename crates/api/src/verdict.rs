@@ -46,7 +46,10 @@ impl Severity {
 }
 
 pub(super) fn notes(survey: &ClusterStatus) -> Vec<String> {
-    [strays, unapplied_files, delayed_resets].iter().filter_map(|note| note(survey)).collect()
+    [edges_away, waiting_repairs, strays, unapplied_files, delayed_resets]
+        .iter()
+        .filter_map(|note| note(survey))
+        .collect()
 }
 
 pub(super) fn summary(survey: &ClusterStatus) -> String {
@@ -100,6 +103,33 @@ fn unapplied_files(survey: &ClusterStatus) -> Option<String> {
             list(edges)
         )
     })
+}
+
+fn edges_away(survey: &ClusterStatus) -> Option<String> {
+    let statuses = survey.edges.iter().flat_map(|edge| &edge.status);
+    let away = BTreeSet::from_iter(statuses.flat_map(|it| &it.away));
+    (!away.is_empty()).then(|| {
+        format!(
+            "Edges that are away: {}. They were silent for too long, and their ledgers have gone to \
+             others. Each rejoins by itself when it runs again. If one never will, `driftwood cluster \
+             replace` it, or `driftwood cluster retire --gone`.",
+            list(away)
+        )
+    })
+}
+
+fn waiting_repairs(survey: &ClusterStatus) -> Option<String> {
+    const SHOWN_MAX: usize = 10;
+    let statuses = || survey.edges.iter().flat_map(|edge| &edge.status);
+    let overdue = BTreeSet::from_iter(statuses().flat_map(|it| &it.overdue));
+    let waits = BTreeSet::from_iter(statuses().flat_map(|it| &it.repairs_await));
+    let heading = (!overdue.is_empty()).then(|| {
+        format!("Edges that have been silent for all of replace-after: {}.", list(overdue))
+    });
+    let lines = waits.iter().take(SHOWN_MAX).map(|wait| format!("A repair waits for {wait}."));
+    let more = (waits.len() > SHOWN_MAX).then(|| "--json lists what else repairs wait for.".into());
+    let all = Vec::from_iter(heading.into_iter().chain(lines).chain(more));
+    (!all.is_empty()).then(|| all.join("\n"))
 }
 
 fn delayed_resets(survey: &ClusterStatus) -> Option<String> {

@@ -31,13 +31,13 @@ pub use cell::Cell;
 pub use charter::{
     Charter, Coordinator, CoordinatorError, Election, Endorsement, Endorsements, Goal, Issuer,
     Issuers, Keys, LedgerCopy, MemberRecord, Newcomer, Progress, Proposal, Revocations, Roster,
-    Seals, Secrets, Testimony, Versions,
+    Seals, Secrets, Settings, Testimony, Versions,
 };
 pub use check::{Check, Claims, Epoch, Ticket, Verdict};
 pub use edge::{
     Caller, CellInDoubt, Doubts, Durability, Edge, LedgerStatus, Millis, Outage, Output, ReadToken,
-    Request, RequestId, Response, Salvage, Stamp, Status, StoredForm, StoredRun, Tuning, Write,
-    copy_ledger, stored_edits, stored_runs,
+    RepairWait, Request, RequestId, Response, Salvage, Stamp, Status, StoredForm, StoredRun,
+    Tuning, Write, copy_ledger, stored_edits, stored_runs,
 };
 pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
 pub use migration::{STORAGE_VERSION, STORAGE_VERSIONS, migrate, version_by_records};

@@ -288,9 +288,14 @@ impl World {
         }
     }
 
-    fn describe_edges(&self) -> String {
+    pub fn describe_edges(&self) -> String {
         let processes = self.edges.iter().filter_map(|node| node.process.as_ref());
         processes.map(|process| format!("\n{:?}", process.edge.status(self.now))).collect()
+    }
+
+    /// Whether nobody waits for `edge`, by an administrator's word or for its long silence.
+    pub fn is_given_up(layout: &Layout, edge: EdgeId) -> bool {
+        matches!(layout.stage(edge), Some(Stage::Retired | Stage::Away))
     }
 
     pub fn note_path(&mut self, path: &'static str) {

@@ -41,6 +41,7 @@ pub(super) enum Source {
     /// Between an edge and its clients.
     ClientLink(EdgeId),
     Aims,
+    Silences,
 }
 
 pub(super) struct Dice {

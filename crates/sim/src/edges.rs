@@ -312,6 +312,11 @@ impl World {
         if layout.version() > file.layout.version() && id.0.is_multiple_of(2) {
             *file = Charter { roster: roster.clone(), ..layout.clone().into() };
         }
+        // The edges have chosen it themselves.
+        if layout.version() >= self.layout.version() && *layout != self.layout {
+            let chosen = Charter { roster: roster.clone(), ..layout.clone().into() };
+            self.note_charter(&chosen)?;
+        }
         Ok(())
     }
 
@@ -320,7 +325,10 @@ impl World {
         let entropy = self.rng_of(Source::EdgeStart(id)).random();
         let node = &mut self.edges[usize::from(id.0)];
         let start = Start { vouched: node.disk.vouched, entropy };
-        let (charter, tuning) = (node.file.clone(), self.mix.tuning);
+        let (mut charter, tuning) = (node.file.clone(), self.mix.tuning);
+        if self.mix.replace_after_s.is_some() {
+            charter.settings.set_replace_after_s(self.mix.replace_after_s);
+        }
         match Edge::open_tuned(app, charter, id, start, tuning, &mut node.disk, clock) {
             Ok(mut edge) => {
                 edge.set_relay_keys(&RelayKeys::new(["the cluster's secret"]));

@@ -18,6 +18,7 @@ const KINDS: &[&str] = &[
     "--forks",
     "--upgrades",
     "--slow-links",
+    "--healing",
 ];
 
 /// What `--sweep` plays `--pairs` of.
@@ -39,6 +40,12 @@ const PAIRS: &[&str] = &[
     "--aimed 3 --slow-links",
     "--forks --slow-links",
     "--upgrades --slow-links",
+    "--healing --upgrades",
+    "--healing --slow-links",
+    "--healing --changes",
+    "--healing --double-losses",
+    "--healing --aimed 2",
+    "--healing --forks",
 ];
 
 // The options that choose what a seed plays. A doc comment would replace the command's help.
@@ -79,6 +86,9 @@ pub(super) struct Kind {
     /// Give the links between edges so little bandwidth that messages queue, also after healing.
     #[arg(long, conflicts_with = "calm")]
     slow_links: bool,
+    /// Set `replace-after` to a few seconds, and have edges, racks and pairs of keepers silent for longer.
+    #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "restores"])]
+    healing: bool,
     /// Keep the shipped sizes of packs, which no simulated view reaches, and cut no download.
     #[arg(long)]
     no_packs: bool,
@@ -118,6 +128,7 @@ impl Kind {
             },
         };
         let mix = Mix { has_upgrades: self.upgrades, ..mix };
+        let mix = if self.healing { mix.with_healing(seed) } else { mix };
         let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };
         let mix = if self.large_summaries { mix.with_large_summaries(seed) } else { mix };
         if self.no_packs { mix } else { mix.with_packs(seed) }

@@ -15,6 +15,7 @@ mod double_losses;
 mod edges;
 mod faults;
 mod ghosts;
+mod healing;
 mod holdings;
 mod kinds;
 mod mix;

@@ -44,6 +44,8 @@ pub(super) struct Mix {
     pub has_double_losses: bool,
     /// Now and then some write that is on so many disks loses them all.
     pub aimed_disks: Option<usize>,
+    /// The setting `replace-after`. If it is given, edges fall silent for longer than that.
+    pub replace_after_s: Option<u32>,
 }
 
 /// What the network does to each message. Shares run from 0 to 1.
@@ -89,6 +91,7 @@ impl Mix {
             has_a_restore: false,
             has_double_losses: false,
             aimed_disks: None,
+            replace_after_s: None,
         }
     }
 
@@ -184,6 +187,25 @@ impl Mix {
             change_gap_ms: Some(if seed.is_multiple_of(2) { 1000 } else { 4000 }),
             ..if seed.is_multiple_of(3) { pairs } else { mix }
         }
+    }
+
+    /// The same, in a cluster that soon replaces a silent edge, and has edges to spare. In half, pairs
+    /// of keepers fold at once. What they fold is on two disks, so only one may be bad at a time.
+    pub fn with_healing(mut self, seed: u64) -> Self {
+        let rng = &mut StdRng::seed_from_u64(seed.rotate_left(48));
+        self.replace_after_s = Some(pick(rng, &[5, 5, 8]));
+        if self.edges < 5 {
+            self.edges = pick(rng, &[4, 5, 6, 7, 9]);
+        }
+        self.edges = self.edges.min(15);
+        self.duration_ms = self.duration_ms.max(rng.random_range(25_000..50_000));
+        (self.fault_gap_ms, self.action_gap_ms) = (4 * self.fault_gap_ms, 2 * self.action_gap_ms);
+        if rng.random_bool(0.5) && !self.has_double_losses && self.aimed_disks.is_none() {
+            (self.tuning.unfolded_bytes, self.tuning.retained_updates) = (0, 0);
+            self.tuning.retained_bytes = pick(rng, &[0, self.tuning.retained_bytes]);
+            self.bad_disks = 1;
+        }
+        self
     }
 
     /// The same, with packs so small that these views fill them, a faulty cache, and links that drop.

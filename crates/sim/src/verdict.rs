@@ -47,7 +47,12 @@ impl World {
     fn await_agreement(&mut self) -> Result<u64> {
         let stragglers_ms = if self.mix.weather.stragglers > 0.0 { 10_000 } else { ROUND_MS };
         self.heal();
-        self.finish_changes()?;
+        if self.mix.change_gap_ms.is_some() || self.mix.replace_after_s.is_none() {
+            self.finish_changes()?;
+        }
+        if self.mix.replace_after_s.is_some() {
+            self.finish_repairs()?;
+        }
         let healed_at = self.now;
         self.run_for(stragglers_ms)?;
         let mut agreement = None;

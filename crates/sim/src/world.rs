@@ -78,6 +78,10 @@ pub(super) enum Event {
     Upgrade,
     /// Some edge goes away for long.
     Absence,
+    /// Some edges fall silent for longer than `replace-after`.
+    Silence,
+    /// This edge goes away again, for so long.
+    Flap(EdgeId, u64),
     /// Some administrator starts to change the cluster.
     Change,
     /// This administrator ends a round of questions.
@@ -143,6 +147,9 @@ impl World {
         if self.mix.has_absences {
             self.after(2000, Event::Absence);
         }
+        if self.mix.replace_after_s.is_some() {
+            self.after(2000, Event::Silence);
+        }
         self.run_for(self.mix.duration_ms)?;
         if std::mem::take(&mut self.mix.has_absences) && self.heal_and_judge()? > 0 {
             self.run_for(5000)?;
@@ -153,6 +160,7 @@ impl World {
             () if self.mix.has_a_seal => self.outlast_a_ledger(),
             () if self.mix.has_a_restore => self.outlast_the_cluster(),
             () if self.mix.has_double_losses && agreement_ms > 0 => self.outlast_double_losses(),
+            () if self.mix.replace_after_s.is_some() && agreement_ms > 0 => self.end_with_deaths(),
             () => Ok(agreement_ms),
         }
     }
@@ -187,6 +195,7 @@ impl World {
             Event::Aim(_) => Source::Aims,
             Event::Upgrade => Source::Upgrades,
             Event::Absence => Source::Absences,
+            Event::Silence | Event::Flap(..) => Source::Silences,
             Event::Change => Source::Changes,
             &Event::Round(administrator) => Source::Administrator(administrator),
             Event::Part(attempt) => Source::Download(attempt.phone),
@@ -220,6 +229,9 @@ impl World {
             }
             Event::Absence if self.mix.has_absences => self.start_absence()?,
             Event::Absence => {}
+            Event::Silence | Event::Flap(..) if self.now >= self.mix.duration_ms => {}
+            Event::Silence => self.start_silence()?,
+            Event::Flap(edge, for_ms) => self.go_away(edge, for_ms)?,
             Event::Aim(disks) => self.aim_a_loss(disks)?,
             Event::Act => {
                 self.again(self.mix.action_gap_ms, event);
@@ -295,6 +307,7 @@ impl World {
 
     /// Ends every fault that is due to end, at once.
     pub fn undo_everything(&mut self) {
+        self.events.retain(|_, event| !matches!(event, Event::Silence | Event::Flap(..)));
         let undos = self.events.extract_if(.., |_, event| matches!(event, Event::Undo(_)));
         for (_, event) in Vec::from_iter(undos) {
             self.after(0, event);

@@ -11,6 +11,7 @@ mod restart;
 mod retire;
 mod revoke;
 mod rotate;
+mod set;
 mod token;
 mod up;
 mod waiting;
@@ -50,6 +51,9 @@ pub enum Command {
     Replace(replace::Options),
     /// Take an edge out of a running cluster, with nothing lost.
     Retire(retire::Options),
+    /// Change a setting of a running cluster.
+    #[command(subcommand)]
+    Set(set::Setting),
     /// Restart the edges: one by one, or all at once.
     Restart(restart::Options),
     /// Have edges that are catching up answer reads, without those that they wait for.
@@ -66,6 +70,7 @@ impl Command {
             Self::Grow(options) => grow::run(options),
             Self::Replace(options) => replace::run(&options),
             Self::Retire(options) => retire::run(&options),
+            Self::Set(setting) => set::run(&setting),
             Self::Restart(options) => restart::run(&options),
             Self::StopWaiting(options) => waiting::stop(&options),
             Self::Found(options) => waiting::found(&options),

@@ -169,9 +169,9 @@ fn known_keys(folder: &ClusterFolder, backup: &Path) -> Result<Charter> {
         return Ok(Charter::default());
     }
     let then = ClusterFolder::open(backup)?.file().charter();
-    let Charter { keys, secrets, issuers, endorsements, .. } =
+    let Charter { keys, secrets, issuers, settings, endorsements, .. } =
         then.joined(&folder.file().charter());
-    Ok(Charter { keys, secrets, issuers, endorsements, ..Charter::default() })
+    Ok(Charter { keys, secrets, issuers, settings, endorsements, ..Charter::default() })
 }
 
 /// Has the folder's keys fit `charter`, or no edge could link or be commanded. Says whether it made

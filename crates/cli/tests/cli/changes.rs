@@ -95,6 +95,42 @@ fn a_dead_edge_is_retired_only_when_said_to_be_gone_and_not_without_a_majority()
 }
 
 #[test]
+fn a_ledger_outlives_three_deaths_in_a_row_with_no_operator_and_an_edge_rejoins() {
+    let desk = Desk::new(PINECREST);
+    desk.run(&format!("cluster init {}", addresses(6).join(" ")));
+    let mut machines = Vec::from_iter((0..6).map(|seat| desk.machine(&format!("m{seat}"), seat)));
+    desk.run("status --wait 60");
+    desk.fails("cluster set replace-after 1s", "at least 5s");
+    desk.fails("cluster set replace-after 600", "such as 30s");
+    assert_says(&desk.run("cluster set replace-after never"), "is never at 6 edges");
+    assert_says(&desk.run("cluster set replace-after 5s"), "is 5s at 6 edges");
+
+    let profile = desk.folder().administrator().unwrap();
+    let agree_on = |away: &[u16]| {
+        (0..6).filter(|seat| !away.contains(seat)).all(|seat| {
+            Client::only_at(&profile, seat.into()).unwrap().status().is_ok_and(|it| {
+                it.away == away && it.ledgers.iter().all(|book| book.awaited.is_empty())
+            })
+        })
+    };
+    for seat in 0..3 {
+        desk.run(&format!("write add impressions 7 --at {seat}"));
+        drop(machines.remove(0));
+        eventually(|| agree_on(&Vec::from_iter(0..=seat)));
+    }
+    // A total that had outlived its ledger would show too, but without the marks of its writers.
+    desk.run("write add impressions 7 --at 3");
+    desk.counts(4);
+    let mut survivor = Client::only_at(&profile, 3).unwrap();
+    eventually(|| {
+        survivor.status().unwrap().ledgers.iter().map(|it| it.writers).sum::<usize>() == 4
+    });
+
+    let _returned = desk.serve("m0", 0);
+    eventually(|| agree_on(&[1, 2]));
+}
+
+#[test]
 fn machines_that_others_run_are_added_replaced_and_kept_out_once_replaced() {
     let (desk, at) = (Desk::new(PINECREST), addresses(5));
     desk.run(&format!("cluster init {}@a {}@a {}@b", at[0], at[1], at[2]));
@@ -174,14 +210,12 @@ fn what_only_a_replaced_machine_had_saved_is_handed_over_as_its_last_words_say()
 
 /// See `journal/bugs/gone-edge-that-knows-nobody.md`.
 #[test]
-#[should_panic(expected = "the returned edge needs a current cluster.toml")]
-fn known_issue_a_gone_edge_in_doubt_does_not_hand_over_once_all_that_it_knew_have_retired() {
+fn a_gone_edge_in_doubt_hands_over_though_all_that_it_knew_have_retired() {
     return_among_strangers(false);
 }
 
 #[test]
-#[should_panic(expected = "the returned edge needs a current cluster.toml")]
-fn known_issue_an_edge_that_knows_it_has_retired_does_not_hand_over_to_strangers() {
+fn an_edge_that_knows_it_has_retired_hands_over_to_strangers() {
     return_among_strangers(true);
 }
 
@@ -218,17 +252,9 @@ fn return_among_strangers(is_told: bool) {
 
     let witness = if is_told { "" } else { " --witness new" };
     let serve = format!("serve app.sql --cluster m2 --edge 2 --exit-with-parent{witness}");
-    let returned = desk.start(&serve);
-    let unaided = desk.feed("cluster retire 2 --timeout 10", "");
-    if let Err(said) = &unaided {
-        assert!(said.contains("give it cluster.toml"), "it does not say what to do: {said}");
-        drop(returned);
-        desk.shell("cp driftwood-cluster/cluster.toml m2");
-        let _returned = desk.start(&serve);
-        desk.run("cluster retire 2 --timeout 60");
-    }
+    let _returned = desk.start(&serve);
+    desk.run("cluster retire 2 --timeout 10");
     desk.counts(5);
-    assert!(unaided.is_ok(), "the returned edge needs a current cluster.toml: {unaided:?}");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, io};
 
 use driftwood_protocol::{
-    Charter, EdgeId, Endorsements, Issuers, Keys, Layout, LedgerId, MemberRecord, Secrets,
+    Charter, EdgeId, Endorsements, Issuers, Keys, Layout, LedgerId, MemberRecord, Secrets, Settings,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,9 @@ pub struct ClusterFile {
     /// The outside services whose tokens are taken.
     #[serde(default, skip_serializing_if = "Issuers::is_empty")]
     pub issuers: Issuers,
+    /// What `driftwood cluster set` has changed.
+    #[serde(default, skip_serializing_if = "Settings::is_empty")]
+    pub settings: Settings,
     /// The CA's word for the keys. Without any, edges are believed about theirs.
     #[serde(default, skip_serializing_if = "Endorsements::is_empty")]
     pub endorsements: Endorsements,
@@ -59,6 +62,7 @@ impl ClusterFile {
             secrets,
             issuers,
             endorsements,
+            settings: self.settings,
             ..self.ledgers.clone().into()
         }
     }
@@ -87,6 +91,7 @@ impl ClusterFile {
             restoration,
             issuers,
             endorsements,
+            settings,
             ..
         } = charter;
         let addresses =
@@ -101,6 +106,7 @@ impl ClusterFile {
             secrets,
             issuers,
             endorsements,
+            settings,
             ledgers: layout,
             ..self.clone()
         }

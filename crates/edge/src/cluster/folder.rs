@@ -94,6 +94,7 @@ impl ClusterFolder {
             keys,
             secrets: Default::default(),
             issuers: Default::default(),
+            settings: Default::default(),
             endorsements: Default::default(),
             ledgers: layout,
             sealed: Default::default(),

@@ -25,6 +25,10 @@ impl Committed<'_> {
         self.edge.replica()
     }
 
+    pub fn repairs_await(&self) -> Vec<driftwood_protocol::RepairWait> {
+        self.edge.repairs_await()
+    }
+
     pub fn status(&self) -> Status {
         self.edge.status(self.now)
     }

@@ -4,6 +4,7 @@ mod edited;
 mod error;
 mod memory;
 mod process;
+mod repairs;
 mod seat;
 
 use std::{
@@ -181,6 +182,7 @@ impl Server {
         if let Some(listener) = peers {
             runtime.spawn(links::accept_links(listener, links.clone(), service.inbox.clone()));
             runtime.spawn(links::fetch_seal_keys(links.clone(), charter.clone()));
+            runtime.spawn(repairs::log_repairs(service.clone()));
             runtime.spawn(keep_file_current(folder.clone(), charter));
         }
         let clients = runtime.spawn(http::accept_clients(clients, service.clone()));

@@ -65,6 +65,10 @@ pub async fn play(run: Arc<Run>, start: Start) -> anyhow::Result<Option<Instant>
             }
             Step::Inject => {
                 let backup = backups.remove(&index);
+                if planned.kind == FaultKind::Destroy {
+                    let (dead, end) = (planned.edges.clone(), start.plus(run.plan.duration_s()));
+                    tokio::spawn(super::repairs::time(run.clone(), dead, end));
+                }
                 let injected = spawn_blocking(move || inject(&shared, planned, backup)).await?;
                 in_force.extend(injected.map(|injected| (index, injected)));
             }

@@ -17,6 +17,7 @@ pub mod model;
 mod operator;
 pub mod phone;
 pub mod play;
+mod repairs;
 pub mod report;
 pub mod run;
 mod sabotage;
@@ -93,6 +94,10 @@ pub struct Options {
     #[arg(long)]
     allow_tmpfs: bool,
 
+    /// Has the cluster replace an edge that is silent for this long, such as 10s, or `never`.
+    #[arg(long, value_name = "TIME")]
+    replace_after: Option<driftwood_edge::cluster::ReplaceAfter>,
+
     /// Plants an error, to show that the checks find it.
     #[arg(long, value_name = "KIND")]
     sabotage: Option<Sabotage>,
@@ -124,6 +129,9 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         let (blank, idle) = (Census::blank(), Duration::from_secs(options.idle));
         let run =
             Arc::new(Run::start(plan, scratch.clone(), cores, options.sabotage, cache.clone())?);
+        if let Some(after) = options.replace_after {
+            tokio::task::block_in_place(|| repairs::set(run.cluster.folder(), after))?;
+        }
         tokio::select! {
             report = phases(&run, blank, idle, cache.as_deref()) => report,
             error = run.keep_time() => Err(error),

@@ -50,6 +50,8 @@ pub struct Report {
     faults_skipped: u64,
     /// From an edge's start until its first answer, at worst, by the fault that had stopped it.
     first_answer_s: BTreeMap<FaultKind, f64>,
+    /// For each `destroy`: from the end of `replace-after` until its ledgers had three copies again.
+    repair_s: Vec<Option<f64>>,
     edge_cpu_s: f64,
     syncs_per_cpu_s: Option<f64>,
     cache_cpu_s: Option<f64>,
@@ -156,6 +158,7 @@ impl Report {
             faults_injected: totals.faults.injected.clone(),
             faults_skipped: totals.faults.skipped,
             first_answer_s: totals.faults.first_answer_s.clone(),
+            repair_s: totals.faults.repair_s.clone(),
             edge_cpu_s,
             syncs_per_cpu_s: ratio(syncs_finished, edge_cpu_s),
             cache_cpu_s,
@@ -408,6 +411,10 @@ impl Report {
         }
         let first_answer = |(kind, s)| format!("after {kind:?}, an edge answered within {s:.1} s");
         lines.extend(self.first_answer_s.iter().map(first_answer));
+        lines.extend(self.repair_s.iter().map(|took_s| match took_s {
+            Some(s) => format!("three copies again {s:.1} s after the set silence"),
+            None => "a destroyed edge was not replaced".into(),
+        }));
         lines.extend(self.agree_after_faults_s.map(|s| format!("agreed {s:.1} s after the last")));
         lines.join(&format!("\n{:20}", ""))
     }

@@ -72,6 +72,8 @@ pub struct FaultScore {
     pub skipped: u64,
     /// The longest that an edge took from its start to its first answer, by what had stopped it.
     pub first_answer_s: BTreeMap<FaultKind, f64>,
+    /// How long each repair that came due took. `None` until it has ended.
+    pub repair_s: Vec<Option<f64>>,
 }
 
 /// Durations, to three digits.

@@ -11,7 +11,7 @@ use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Charter, Election, MemberRecord, Roster,
+    Charter, Election, MemberRecord,
     election::{Count, Motion, Vote},
 };
 use crate::{EdgeId, Layout, LayoutError, LedgerId, Stage, cell::mix};
@@ -173,7 +173,9 @@ impl Coordinator {
             return Ok(Progress::Moving);
         }
         let Some(mut vote) = vote else { return self.decide(testimonies) };
-        Ok(match vote.count(&mut self.charter, testimonies) {
+        let voters = testimonies.iter().filter(|it| it.may_vote);
+        let voters = voters.map(|it| (it.edge, it.disk_incarnation));
+        Ok(match vote.count(&mut self.charter, voters) {
             Count::Open => {
                 self.vote = Some(vote);
                 Progress::Moving
@@ -303,7 +305,7 @@ enum Step {
 
 impl From<Layout> for Step {
     fn from(layout: Layout) -> Self {
-        Self::Propose(Motion { layout, newcomers: Roster::default() })
+        Self::Propose(layout.into())
     }
 }
 

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
-use super::{Charter, Roster, Testimony};
+use super::{Charter, Roster};
 use crate::{EdgeId, Layout, LedgerId};
 
 /// The ledger whose keepers vote.
@@ -36,13 +36,13 @@ struct Ballot {
 
 /// A layout, with the member records of the edges that it brings in.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Motion {
+pub(crate) struct Motion {
     pub layout: Layout,
     pub newcomers: Roster,
 }
 
 /// One proposer's attempt, with one ballot.
-pub(super) struct Vote {
+pub(crate) struct Vote {
     ballot: Ballot,
     motion: Motion,
     is_moved: bool,
@@ -51,7 +51,7 @@ pub(super) struct Vote {
 }
 
 /// How a round of a vote ended.
-pub(super) enum Count {
+pub(crate) enum Count {
     Open,
     /// Too few electors answered with a vote.
     Short,
@@ -78,6 +78,12 @@ impl Election {
     }
 }
 
+impl From<Layout> for Motion {
+    fn from(layout: Layout) -> Self {
+        Self { layout, newcomers: Roster::default() }
+    }
+}
+
 impl Vote {
     /// Puts a new ballot into `charter`, which is then to be given to the electors.
     pub fn open(charter: &mut Charter, motion: Motion, proposer: u64) -> Self {
@@ -88,17 +94,20 @@ impl Vote {
     }
 
     /// Takes one round's answers, all of which `charter` has merged without a change of era.
+    /// `voters` are the edges that answered and may vote, each with its disk incarnation.
     ///
     /// A majority must agree twice running, on the same disks. Otherwise an elector could agree,
     /// lose its disk, and recover from a mate that had yet to agree.
-    pub fn count(&mut self, charter: &mut Charter, testimonies: &[Testimony]) -> Count {
+    pub fn count(
+        &mut self,
+        charter: &mut Charter,
+        voters: impl Iterator<Item = (EdgeId, u64)>,
+    ) -> Count {
         if charter.election.promised != Some(self.ballot) {
             return Count::Outbid;
         }
         let electors = Election::electors(&charter.layout);
-        let may_vote = |it: &&Testimony| electors.contains(&it.edge) && it.may_vote;
-        let agreed =
-            testimonies.iter().filter(may_vote).map(|it| (it.edge, it.disk_incarnation)).collect();
+        let agreed = voters.filter(|(edge, _)| electors.contains(edge)).collect();
         let before = std::mem::replace(&mut self.agreed, agreed);
         let is_majority = |count: usize| 2 * count > electors.len();
         if !is_majority(self.agreed.intersection(&before).count()) {
@@ -122,7 +131,7 @@ impl Vote {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Coordinator, Goal, MemberRecord, Newcomer};
+    use crate::{Coordinator, Goal, MemberRecord, Newcomer, Testimony};
 
     fn coordinator(name: &str, entropy: u64) -> Coordinator {
         let member = MemberRecord { client: name.into(), ..MemberRecord::default() };

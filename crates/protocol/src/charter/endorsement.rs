@@ -5,15 +5,15 @@
 //! first command, and its edges believe each other until then.
 //!
 //! Invariant: a [reserved](super::MemberRecord::is_reserved) tenure always needs an endorsement, so
-//! the CA's holder can outbid whatever tenure a stolen edge has given a seat. So does an outside
-//! issuer.
+//! the CA's holder can outbid whatever tenure a stolen edge has given a seat. So do an outside
+//! issuer and a setting.
 
 use std::collections::BTreeSet;
 
 use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
-use super::{Charter, Issuers, Keys, Roster, Secrets};
+use super::{Charter, Issuers, Keys, Roster, Secrets, Settings};
 use crate::stored;
 
 /// Sets a charter's subject apart from anything else that the CA endorses.
@@ -45,6 +45,9 @@ struct Trust {
     /// In a subject they follow the member records, and only if there are any.
     #[serde(skip)]
     issuers: Issuers,
+    /// In a subject they follow the issuers, and only if any is set.
+    #[serde(skip)]
+    settings: Settings,
 }
 
 impl Charter {
@@ -74,6 +77,7 @@ impl Charter {
         let endorsed = Trust::join_all(&endorsed);
         vetted.roster = other.roster.only(|_, it| !it.is_reserved()).joined(&endorsed.reserved);
         vetted.issuers = endorsed.issuers.clone();
+        vetted.settings = endorsed.settings;
         vetted.started = other
             .started
             .only(|edge, it| !it.is_reserved() || it.tenure <= vetted.roster.tenure(edge));
@@ -109,6 +113,7 @@ impl Charter {
             revocation_floor_s: self.revoked.floor_s(),
             reserved,
             issuers: self.issuers.clone(),
+            settings: self.settings,
         }
     }
 
@@ -172,11 +177,15 @@ impl Lattice for Endorsements {
 impl Trust {
     fn encode(&self) -> Vec<u8> {
         let mut bytes = stored::encode(self).to_vec();
-        if self.reserved != Roster::default() || !self.issuers.is_empty() {
+        let has_issuers = !self.issuers.is_empty() || !self.settings.is_empty();
+        if self.reserved != Roster::default() || has_issuers {
             bytes.extend(stored::encode(&self.reserved));
         }
-        if !self.issuers.is_empty() {
+        if has_issuers {
             bytes.extend(stored::encode(&self.issuers));
+        }
+        if !self.settings.is_empty() {
+            bytes.extend(stored::encode(&self.settings));
         }
         bytes
     }
@@ -187,7 +196,10 @@ impl Trust {
             (trust.reserved, rest) = stored::decode_front(rest).ok()?;
         }
         if !rest.is_empty() {
-            trust.issuers = stored::decode(rest).ok()?;
+            (trust.issuers, rest) = stored::decode_front(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            trust.settings = stored::decode(rest).ok()?;
         }
         Some(trust)
     }
@@ -206,6 +218,7 @@ impl Lattice for Trust {
             | self.secrets.merge(&other.secrets)
             | self.reserved.merge(&other.reserved)
             | self.issuers.merge(&other.issuers)
+            | self.settings.merge(&other.settings)
     }
 }
 
@@ -268,6 +281,18 @@ mod tests {
             removed.issuers.set("login", None);
             assert_eq!(heard(&endorsed, &removed), endorsed);
         }
+    }
+
+    #[test]
+    fn neither_a_stolen_edge_nor_a_token_changes_a_setting() {
+        let heard = |own: &Charter, other: &Charter| own.joined(&own.vet(other, is_good));
+        let own = rotated(&Layout::for_edges(3).into(), "first", "ca");
+        let mut hasty = own.clone();
+        hasty.settings.set_replace_after_s(Some(5));
+        assert_ne!(hasty.guarded_parts(), own.guarded_parts());
+        assert_eq!(heard(&own, &rotated(&hasty, "first", "thief")), own);
+        let endorsed = rotated(&hasty, "first", "ca");
+        assert_eq!(heard(&own, &endorsed), endorsed);
     }
 
     fn with_tenure(before: &Charter, tenure: u64) -> Charter {

@@ -13,6 +13,7 @@ mod endorsement;
 mod issuers;
 mod roster;
 mod seals;
+mod settings;
 mod trust;
 mod versions;
 
@@ -21,11 +22,13 @@ pub use coordinator::{
 };
 use driftwood_lattice::Lattice;
 pub use election::Election;
+pub(crate) use election::{Count, Vote};
 pub use endorsement::{Endorsement, Endorsements};
 pub use issuers::{Issuer, Issuers};
 pub use roster::{MemberRecord, Roster};
 pub use seals::Seals;
 use serde::{Deserialize, Serialize};
+pub use settings::Settings;
 pub use trust::{Keys, Revocations, Secrets};
 pub use versions::{Proposal, Versions};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -38,6 +41,8 @@ const LATER_PARTS: &[u8] = b"secrets";
 const ENDORSEMENTS: &[u8] = b"endorsements";
 /// The record of the outside issuers. It is absent until one is added, as on every disk before version 7.
 const ISSUERS: &[u8] = b"issuers";
+/// The record of the settings. It is absent until one is set.
+const SETTINGS: &[u8] = b"settings";
 
 /// The cluster's settings. The default is empty, so a change may leave out the other parts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -63,10 +68,12 @@ pub struct Charter {
     pub secrets: Secrets,
     /// For each seat that was replaced, the latest machine that is known to have run in it.
     pub started: Roster,
-    /// The CA's word for `keys`, `secrets`, `issuers`, the floor of `revoked` and the reserved tenures.
+    /// The CA's word for `keys`, `secrets`, `issuers`, `settings`, the floor of `revoked` and the reserved tenures.
     pub endorsements: Endorsements,
     /// The outside services whose tokens are taken.
     pub issuers: Issuers,
+    /// What an operator has tuned.
+    pub settings: Settings,
 }
 
 impl Charter {
@@ -82,6 +89,8 @@ impl Charter {
         let endorsements = endorsed.transpose().map_err(damaged)?.unwrap_or_default();
         let issuers = disk.get(&Space::Charter.key(&[ISSUERS])).map(|it| stored::decode(&it));
         let issuers = issuers.transpose().map_err(damaged)?.unwrap_or_default();
+        let settings = disk.get(&Space::Charter.key(&[SETTINGS])).map(|it| stored::decode(&it));
+        let settings = settings.transpose().map_err(damaged)?.unwrap_or_default();
         Ok(Some(Self {
             layout,
             roster,
@@ -95,6 +104,7 @@ impl Charter {
             started,
             endorsements,
             issuers,
+            settings,
         }))
     }
 
@@ -112,6 +122,7 @@ impl Charter {
             started,
             endorsements,
             issuers,
+            settings,
         } = self;
         let first = (layout, roster, election, versions, seals, keys, revoked, restoration);
         disk.put(&Space::Charter.key(&[]), &stored::encode(&first));
@@ -123,6 +134,9 @@ impl Charter {
         }
         if !issuers.is_empty() {
             disk.put(&Space::Charter.key(&[ISSUERS]), &stored::encode(issuers));
+        }
+        if !settings.is_empty() {
+            disk.put(&Space::Charter.key(&[SETTINGS]), &stored::encode(settings));
         }
     }
 
@@ -166,6 +180,7 @@ impl Lattice for Charter {
             | self.started.merge(&other.started)
             | self.endorsements.merge(&other.endorsements)
             | self.issuers.merge(&other.issuers)
+            | self.settings.merge(&other.settings)
             | self.revoked.merge(&other.revoked)
             | self.seals.merge(&other.seals)
             | self.election.merge_after(&self.layout, &other.election)

@@ -258,7 +258,10 @@ impl Edge {
         // It may have been founded again by mistake, or on a snapshot of its whole machine.
         identity.catching_up |= has_missed_some && before.is_alone(me);
         // A book that had no mates awaits none, however doubtful its disk.
-        let is_in_doubt = has_missed_some || identity.catching_up && before.is_alone(me);
+        let was_alone_in_doubt = identity.catching_up && before.is_alone(me);
+        // A seat that came back is still arriving, since no move is settled without its keeper's word.
+        let is_in_doubt =
+            |ledger| was_alone_in_doubt || has_missed_some && layout.is_arriving(ledger, me);
         // An edge in doubt cannot tell whether it voted for a later layout than this.
         let is_alone = layout.is_alone(me) && !identity.catching_up;
         identity.may_vote &= !has_missed_some;
@@ -279,6 +282,7 @@ impl Edge {
         // So a retired edge stops only once two keepers have the layout that lets it.
         self.recipients = Recipients::default();
         self.catch_up.begin_again();
+        self.repairs.begin_era(now);
     }
 
     /// An elector whose disk is in doubt may have forgotten a vote. Its fellows' answers bring it back.

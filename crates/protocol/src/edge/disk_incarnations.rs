@@ -49,6 +49,11 @@ impl DiskIncarnations {
         }
     }
 
+    /// Whether any edge is known to have run in the seat.
+    pub fn has(&self, seat: EdgeId) -> bool {
+        self.0.contains_key(&seat)
+    }
+
     /// Whether the seat is known to have had only one disk incarnation, and no promotion.
     pub fn is_first(&self, seat: EdgeId) -> bool {
         self.0.get(&seat).is_none_or(|entry| entry.rank <= 1 && entry.promotions == 0)

@@ -252,6 +252,7 @@ impl Edge {
             }
             Message::Growth(message) => self.clients.on_growth_message(from, message, io),
             Message::Lookup(lookup) => self.clients.on_lookup(from, lookup, &mut self.state, io),
+            Message::Repair(message) => self.on_repair_message(from, message, now, disk),
             Message::WantHello | Message::Charter(_) => {}
             Message::Challenge(session) => io.send(from, Message::Echo(session)),
             Message::Echo(session) => io.links.hear_echo(from, session),

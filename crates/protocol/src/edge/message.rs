@@ -19,6 +19,7 @@ use super::{
     outage::Progress,
     own_adds::Bounds,
     quorum::Absences,
+    repair::RepairMessage,
     roll_call::CallStage,
     tree::{Buckets, Entries, Node, Report, Watch},
 };
@@ -162,6 +163,9 @@ pub(super) enum Message {
     OrphanedTotals(LedgerId, Entries),
     /// The answer.
     Evidence(LedgerId, Account),
+
+    /// About giving a silent edge's ledgers to others.
+    Repair(RepairMessage),
 }
 
 /// The heartbeat of a link.

@@ -26,6 +26,7 @@ mod outage;
 mod own_adds;
 mod quorum;
 mod read_token;
+mod repair;
 mod request;
 mod restoring;
 mod roll_call;
@@ -60,6 +61,8 @@ pub use outage::Outage;
 use own_adds::OwnAdds;
 use quorum::Quorum;
 pub use read_token::ReadToken;
+pub use repair::RepairWait;
+use repair::Repairs;
 pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stamp, Write};
 pub use restoring::{Salvage, copy_ledger};
 use roll_call::RollCall;
@@ -95,6 +98,7 @@ pub struct Edge {
     orphan_watch: OrphanWatch,
     clients: Clients,
     recipients: Recipients,
+    repairs: Repairs,
     tuning: Tuning,
     counts: Counts,
     /// The cluster has been restored from a backup, and this disk is from before that.
@@ -207,6 +211,7 @@ impl Edge {
             orphan_watch: OrphanWatch::default(),
             clients: Clients::open(disk, now)?,
             recipients: Recipients::default(),
+            repairs: Repairs::default(),
             tuning,
             counts,
             is_outlived: false,
@@ -214,6 +219,7 @@ impl Edge {
             hello_at: now,
             next_timer: now,
         };
+        edge.repairs.begin_era(now);
         edge.amend(&given, now, disk);
         // That is how a lone edge gets another address. No other edge could tell it anything.
         if edge.identity.has_only_moved && edge.is_unfounded() {

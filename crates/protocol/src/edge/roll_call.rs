@@ -55,6 +55,8 @@ pub(super) struct RollCall {
     /// When the calls so far will have been paid for.
     paid_at: Millis,
     swap_at: Millis,
+    /// Calls do not wait for this edge, so one that it names in a ticket may be over already.
+    is_away: bool,
 }
 
 /// How far an edge has come.
@@ -125,6 +127,7 @@ impl RollCall {
             drained_for: None,
             paid_at: 0,
             swap_at: 0,
+            is_away: false,
         };
         roll_call.set_seating(seating, disk);
         Ok(roll_call)
@@ -167,7 +170,7 @@ impl RollCall {
     }
 
     pub fn has_reached(&self, ticket: Ticket) -> bool {
-        ticket.call <= self.stage.completed
+        !self.is_away && ticket.call <= self.stage.completed
     }
 
     /// Begins another epoch, if the seating or the disk incarnations have changed.
@@ -249,6 +252,7 @@ impl RollCall {
         catch_up: &mut CatchUp,
         io: &mut Io,
     ) {
+        self.is_away = neighbours.is_away;
         self.peers.retain(|&peer, _| io.links.is_heard(peer, io.now));
         self.swap_disk_incarnations(io);
         let pace_ms =

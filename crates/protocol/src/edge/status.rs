@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use driftwood_flow::LargeJoin;
 
-use super::{Edge, Millis};
+use super::{Edge, Millis, RepairWait};
 use crate::{Cell, EdgeId, LedgerId, WriterId};
 
 /// How an edge is doing.
@@ -24,6 +24,12 @@ pub struct Status {
     pub ledgers: Vec<LedgerStatus>,
     /// Silent edges that may have what some device was shown. It is not reset until they answer.
     pub resets_await: Vec<EdgeId>,
+    /// Its neighbours that have been silent for `replace-after`.
+    pub overdue: Vec<EdgeId>,
+    /// The edges whose ledgers have gone to others for their silence, and that have not rejoined.
+    pub away: Vec<EdgeId>,
+    /// What repairs wait for. Only the elector that coordinates them knows.
+    pub repairs_await: Vec<RepairWait>,
     /// The joins that keep views from being read here, or sent to devices.
     pub large_joins: Vec<LargeJoin>,
     /// Batches that it holds for other ledgers.
@@ -120,6 +126,7 @@ impl Edge {
         let links = &self.neighbours.needed() | &self.links.needing_us(now).collect();
         let ledgers = self.state.ledgers.status(&self.state.tree, &self.links, now);
         let (batches, unsafe_batches) = self.state.ledgers.counts();
+        let layout = &self.charter().layout;
         Status {
             id: self.identity.seat,
             catching_up: self.identity.catching_up,
@@ -134,6 +141,9 @@ impl Edge {
             stray_batches: self.state.ledgers.stray_count(),
             ledgers,
             resets_await: self.state.roll_call.awaited(&self.neighbours, &self.links, now),
+            overdue: self.overdue(now).into_iter().collect(),
+            away: layout.edges().filter(|&edge| layout.is_away(edge)).collect(),
+            repairs_await: self.repairs_await(),
             unsafe_batches,
             unsafe_edits: self.state.edits.lone_count(),
             batch_bytes_in: self.counts.batch_bytes_in,

@@ -21,6 +21,8 @@ pub struct Tuning {
     pub unfolded_bytes: usize,
     /// A device then keeps this many of its updates, as their third copy.
     pub retained_updates: u64,
+    /// And each of the two keeps this much of the batches that they fold. A dead keeper must fill no disk.
+    pub retained_bytes: usize,
     /// Devices are given at most this much of the edits that some edge may lack: the newest.
     pub relay_bytes: usize,
     /// When it makes packs for devices, and how it cuts them.
@@ -38,6 +40,7 @@ impl Default for Tuning {
             prompt_cells: 512,
             unfolded_bytes: 4 << 20,
             retained_updates: 1 << 16,
+            retained_bytes: 16 << 20,
             relay_bytes: 256 << 10,
             packs: Default::default(),
         }

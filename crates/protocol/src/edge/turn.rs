@@ -62,6 +62,7 @@ impl Edge {
             edits.on_round(amendments, &self.neighbours, roll_call, io);
             self.say_hellos(now);
             self.hand_over_stamps(now, *disk);
+            self.mind_repairs(now, *disk);
         }
         self.regain_vote(now, *disk);
         if self.charter().layout.is_alone(self.identity.seat) && !self.identity.catching_up {

@@ -101,7 +101,7 @@ impl Layout {
         Self { version: self.version.saturating_add(1), ..self.clone() }
     }
 
-    fn advance(&mut self, edge: EdgeId, stage: Stage) {
+    pub(super) fn advance(&mut self, edge: EdgeId, stage: Stage) {
         if let Some(member) = self.members.get_mut(usize::from(edge.0)) {
             member.stage = stage.max(member.stage);
         }
@@ -111,18 +111,22 @@ impl Layout {
     fn rearranged(mut self) -> Self {
         let placed = placement::place(&self);
         self.keepers.resize(placed.len(), Vec::new());
-        self.leaving.clear();
-        for ((ledger, keepers), wanted) in (0..).map(LedgerId).zip(&mut self.keepers).zip(placed) {
-            let unwanted = keepers.iter().filter(|keeper| !wanted.contains(keeper));
-            self.leaving.extend(unwanted.map(|&edge| (ledger, edge)));
-            for edge in wanted {
-                if !keepers.contains(&edge) {
-                    keepers.push(edge);
-                    self.arriving.insert((ledger, edge));
-                }
+        self.ledgers().zip(placed).for_each(|(ledger, wanted)| self.start_moves(ledger, &wanted));
+        self
+    }
+
+    /// Starts the moves after which `wanted` keep `ledger`.
+    pub(super) fn start_moves(&mut self, ledger: LedgerId, wanted: &[EdgeId]) {
+        let keepers = &mut self.keepers[usize::from(ledger.0)];
+        self.leaving.retain(|&(it, _)| it != ledger);
+        let unwanted = keepers.iter().filter(|keeper| !wanted.contains(keeper));
+        self.leaving.extend(unwanted.map(|&edge| (ledger, edge)));
+        for &edge in wanted {
+            if !keepers.contains(&edge) {
+                keepers.push(edge);
+                self.arriving.insert((ledger, edge));
             }
         }
-        self
     }
 }
 

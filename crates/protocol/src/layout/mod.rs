@@ -4,10 +4,12 @@
 //! successors. Seats move between edges, but a ledger's number, like an edge's, is never used again.
 
 mod changes;
+mod draft;
 mod placement;
 
 use std::{collections::BTreeSet, fmt};
 
+pub(crate) use draft::Draft;
 use driftwood_lattice::Lattice;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
@@ -42,22 +44,25 @@ struct Member {
     domain: String,
 }
 
-/// Where an edge is in its life. It passes through these in the order of their numbers.
+/// Where an edge is in its life. It passes through these in the order of their numbers, but that
+/// one which serves may be away for a time.
 ///
 /// They are stored by their places in this list, so a new one goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
     /// It has a seat, but is given no ledger until it is known to run.
-    Joining = 0,
+    Joining = 1,
     /// It may keep ledgers.
-    Serving = 1,
+    Serving = 2,
     /// It keeps its ledgers until other edges have them.
-    Retiring = 2,
+    Retiring = 3,
     /// It has handed over, or has been given up. If it runs, it hands over what it still holds.
-    Retired = 4,
+    Retired = 5,
     /// It keeps nothing and serves nobody, but may still have the last copy of something.
-    HandingOver = 3,
+    HandingOver = 4,
+    /// It was silent for so long that its ledgers went to others. Nobody waits for it until it returns.
+    Away = 0,
 }
 
 /// A layout, or a change of one, that cannot be.

@@ -40,6 +40,14 @@ pub(super) fn place(layout: &Layout) -> Vec<Vec<EdgeId>> {
     ledgers
 }
 
+/// The one of `candidates` that is best placed to keep a ledger with `mates`.
+pub(super) fn best_of(layout: &Layout, candidates: &[EdgeId], mates: &[EdgeId]) -> Option<EdgeId> {
+    let seats = vec![0; layout.edge_count().into()];
+    let mut loads = Loads { layout, serving: candidates.to_vec(), seats };
+    layout.ledgers().flat_map(|it| layout.staying(it)).for_each(|edge| *loads.of(edge) += 1);
+    loads.best_beside(mates)
+}
+
 /// One edge's seat in a ledger goes to another edge.
 #[derive(Clone, Copy)]
 struct Move {

@@ -10,6 +10,7 @@ mod counts;
 mod dice;
 mod excuses;
 mod gaps;
+mod healing;
 mod losses;
 mod once_failed;
 mod orphans;

@@ -86,8 +86,7 @@ fn a_keeper_is_not_bound_until_it_has_its_partners_unfolded_batches() -> Result<
 }
 
 #[test]
-#[should_panic(expected = "batches pile up")]
-fn known_issue_a_ledger_whose_third_keeper_never_started_does_not_fold() {
+fn a_ledger_whose_third_keeper_never_started_folds_without_it() {
     let unfolded_if_c_runs_for = |duration_ms| {
         let tuning = Tuning { unfolded_bytes: 0, ..Tuning::default() };
         let mut world = World::new(1, Mix { tuning, ..Mix::quiet(3) });

@@ -130,7 +130,7 @@ impl Ledgers {
         let mut books = BTreeMap::new();
         for ledger in layout.ledgers_of(me) {
             let mates = layout.keepers(ledger).iter().copied().filter(|&edge| edge != me).collect();
-            let mut book = Book::open(ledger, mates, &mut tree.cells, io)?;
+            let mut book = Book::open(ledger, mates, tuning.retained_bytes, &mut tree.cells, io)?;
             book.seal = seals.get(&ledger).filter(|_| book.past == Past::Sealed).cloned();
             book.recount(&mut pending, tree, io.disk);
             book.load_orphans(tree, io.disk)?;
@@ -144,7 +144,7 @@ impl Ledgers {
         let mut given_up = BTreeMap::new();
         for ledger in layout.ledgers().filter(|ledger| !books.contains_key(ledger)) {
             if Book::is_stored(ledger, io.disk) {
-                given_up.insert(ledger, Book::open(ledger, vec![], &mut tree.cells, io)?.into());
+                given_up.insert(ledger, Book::open(ledger, vec![], 0, &mut tree.cells, io)?.into());
             }
         }
         let mut ledgers = Self {

@@ -27,11 +27,15 @@ pub(in crate::edge) struct Neighbours {
     pub guests: Vec<EdgeId>,
     /// The other retired edges that may still have the last copy of something.
     pub handing_over: Vec<EdgeId>,
+    /// The edges that are away or have retired, and would take this one for a mate.
+    pub departed: Vec<EdgeId>,
+    /// This edge is away itself, so no other waits for it.
+    pub is_away: bool,
     pub siblings: Vec<Sibling>,
     /// Of its [quorum](crate::edge::quorum): its mates, each sibling's preferred edge, and in a
     /// small cluster the keepers in the seats after its own.
     pub members: BTreeSet<EdgeId>,
-    /// All the other edges.
+    /// All the other edges, but for those that are away.
     pub outsiders: Vec<EdgeId>,
     /// Every keeper is within this many hops from one edge to a member of its own.
     pub hops: u8,
@@ -58,7 +62,11 @@ impl Neighbours {
         let keeps_a_ledger = shape.keeps_any(me);
         let is_host_of =
             |edge| layout.ledgers_near(edge).into_iter().any(|it| layout.keepers(it).contains(&me));
-        let guests = layout.edges().filter(|&it| !shape.keeps_any(it) && is_host_of(it)).collect();
+        let has_departed = |&it: &EdgeId| layout.is_away(it) || layout.is_retired(it);
+        let seats = (0..layout.edge_count()).map(EdgeId);
+        let departed = seats.filter(has_departed).filter(|&it| is_host_of(it)).collect();
+        let guests =
+            layout.present().filter(|&it| !shape.keeps_any(it) && is_host_of(it)).collect();
         let keepers = layout.ledgers_near(me).into_iter().flat_map(|ledger| layout.keepers(ledger));
         let sibling = |node| {
             let edges = shape.ledgers_under(node).flat_map(|ledger| layout.keepers(ledger));
@@ -83,12 +91,14 @@ impl Neighbours {
         // One hop to a keeper, one for each level of the tree, and one within the last ledger.
         let has_all = others.all(|edge| members.contains(edge));
         let hops = if has_all { 1 } else { shape.root().level() + 2 };
-        let outsiders = layout.edges().filter(|it| *it != me && !members.contains(it)).collect();
+        let outsiders = layout.present().filter(|it| *it != me && !members.contains(it)).collect();
         Self {
             mates,
             keeps_a_ledger,
             guests,
             handing_over: layout.handing_over().filter(|&edge| edge != me).collect(),
+            departed,
+            is_away: layout.is_away(me),
             siblings,
             members,
             outsiders,

@@ -66,6 +66,8 @@ pub(super) struct Book {
     pub pact: Pact,
     /// The mates that may lack some of the folded part, because it was folded without them.
     pub behind: BTreeSet<EdgeId>,
+    /// How much of what it folds meanwhile it keeps as batches too.
+    pub retained_bytes: usize,
     pub talks: Talks,
     folded_marks: Marks,
     folded_totals: Totals,
@@ -164,6 +166,7 @@ impl Book {
     pub fn open(
         id: LedgerId,
         mates: Vec<EdgeId>,
+        retained_bytes: usize,
         cells: &mut Cells,
         io: &mut Io,
     ) -> Result<Self, OpenError> {
@@ -203,15 +206,16 @@ impl Book {
             folded_doubts,
             doubts_by_writer: scan_writers(&doubts_key(id, &[]), io.disk)?,
             is_provisional: io.disk.get(&provisional_key(id)).is_some(),
-            ..Self::new(id, mates, io)
+            ..Self::new(id, mates, retained_bytes, io)
         })
     }
 
     /// A book that has counted nothing.
-    pub fn new(id: LedgerId, mates: Vec<EdgeId>, io: &mut Io) -> Self {
+    pub fn new(id: LedgerId, mates: Vec<EdgeId>, retained_bytes: usize, io: &mut Io) -> Self {
         Self {
             id,
             mates,
+            retained_bytes,
             awaited: BTreeSet::new(),
             doubted: BTreeSet::new(),
             past: Past::Unknown,

@@ -327,7 +327,7 @@ impl Book {
         cells: &mut Cells,
         io: &mut Io,
     ) -> Self {
-        let mut book = Self::new(self.id, self.mates.clone(), io);
+        let mut book = Self::new(self.id, self.mates.clone(), self.retained_bytes, io);
         let is_alive = self.may_fold();
         book.is_provisional = is_alive || seal.summary.digest().is_some();
         book.seal = Some(seal.clone());

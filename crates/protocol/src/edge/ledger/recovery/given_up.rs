@@ -6,7 +6,7 @@
 //! the rest from its mates, from this edge's [retained log](super::retained_log), or by adopting
 //! the book.
 //!
-//! Invariant: a book leaves the disk only after two keepers have said so, or the only one.
+//! Invariant: a book leaves the disk only after every keeper has said so. For a retired edge, two will do.
 //! Cost: the marks once to each keeper, and for as long as a keeper lacks some, that page and the book again.
 
 use std::collections::BTreeMap;
@@ -111,8 +111,10 @@ impl Ledgers {
                     io.send(keeper, Message::Marks(ledger, ask));
                 }
             }
+            // No operator has given up the copy of an edge that stays, and its successor may have none yet.
+            let copies_needed = if self.layout.is_retired(self.me) { 2 } else { keepers.len() };
             // The keepers of a sealed ledger count on from its summary, and may never reach these.
-            if copies >= keepers.len().min(2) || self.is_sealed(ledger) {
+            if copies >= keepers.len().min(copies_needed) || self.is_sealed(ledger) {
                 given_up.book.erase(io.disk);
             } else {
                 self.given_up.insert(ledger, given_up);

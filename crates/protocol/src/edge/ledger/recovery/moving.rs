@@ -16,6 +16,7 @@ use crate::{
     edge::{
         Io,
         ledger::{Ledgers, book::Book, loss::past::Past, replication::retry_queue::RetryKind},
+        repair::Health,
         tree::Tree,
     },
 };
@@ -26,7 +27,7 @@ impl Ledgers {
     pub fn rearrange(
         &mut self,
         layout: &Layout,
-        is_in_doubt: bool,
+        is_in_doubt: impl Fn(LedgerId) -> bool,
         is_alone: bool,
         tree: &mut Tree,
         io: &mut Io,
@@ -41,10 +42,10 @@ impl Ledgers {
         for ledger in kept {
             let mates = self.mates_in(ledger);
             if let Some(book) = self.books.get_mut(&ledger) {
-                book.change_mates(mates, is_in_doubt, tree, io);
+                book.change_mates(mates, is_in_doubt(ledger), tree, io);
                 continue;
             }
-            let mut book = Book::new(ledger, mates, io);
+            let mut book = Book::new(ledger, mates, self.tuning.retained_bytes, io);
             // A seat that comes back starts from what is still on the disk, as an old disk would.
             if let Some(GivenUp { book: old, .. }) = self.given_up.remove(&ledger) {
                 book.inherit(old);
@@ -122,6 +123,25 @@ impl Ledgers {
             _ => LedgerCopy::Empty,
         };
         self.books.values().map(|book| (book.id, copy(book))).collect()
+    }
+
+    /// Says in `health` what each book is worth to a repair.
+    pub fn describe_books(&self, health: &mut Health) {
+        let copied = self.books.values().filter(|book| book.may_fold());
+        health.copied = copied.clone().map(|book| book.id).collect();
+        health.sound = copied.filter(|it| it.awaited.is_empty()).map(|book| book.id).collect();
+        let whole = self.copies().into_iter().filter(|&(_, copy)| copy == LedgerCopy::Whole);
+        health.whole = whole.map(|(ledger, _)| ledger).collect();
+    }
+
+    /// Has each book of three keepers that awaits only `mate`, which has never run, do without it.
+    pub fn stop_awaiting(&mut self, mate: EdgeId, tree: &mut Tree, io: &mut Io) {
+        for book in self.books.values_mut().filter(|it| it.mates.len() == 2 && it.may_fold()) {
+            if book.awaited.len() == 1 && book.awaited.remove(&mate) {
+                io.note("unstarted_keepers_left_out");
+                book.checkpoint(&mut tree.cells, io.disk);
+            }
+        }
     }
 
     /// For a retired edge: notes that `keeper` has a batch, and names the next keeper to give it to.

@@ -4,7 +4,7 @@
 //! So if this keeper is given up for dead, its partner loses its disk, and the others fold on
 //! without what those two had, it can still hand them these.
 //!
-//! Cost: nothing while no mate is behind. Then up to [`RETAINED_BYTES`] of disk, and no memory.
+//! Cost: nothing while no mate is behind. Then up to 16 MB of disk, and no memory.
 
 use crate::{
     LedgerId, Storage,
@@ -14,8 +14,6 @@ use crate::{
     stored,
 };
 
-/// A keeper that is gone must fill no disk, so later batches are not kept.
-const RETAINED_BYTES: usize = 16 << 20;
 /// What a batch weighs beside its size, so that there are at most 65,536.
 const OVERHEAD_BYTES: usize = 256;
 
@@ -41,7 +39,7 @@ impl Book {
         let weight = record.and_then(|it| require(stored::decode(&it).ok(), "reserve", disk));
         let mut weight_bytes: usize = weight.unwrap_or(0);
         for &id in folded {
-            if weight_bytes < RETAINED_BYTES
+            if weight_bytes < self.retained_bytes
                 && let Some(batch) = PendingLog::load(id, disk)
             {
                 let place = [BATCHES, &(weight_bytes as u64).to_be_bytes()].concat();

@@ -1,0 +1,96 @@
+//! A successor of a layout that is made one seat at a time.
+//!
+//! An operator's [changes](super::changes) place every ledger afresh, and wait for every keeper. A
+//! cluster that repairs itself has silent edges, so it touches only the ledgers that it may.
+
+use std::collections::BTreeSet;
+
+use super::{EdgeId, Layout, LedgerId, Stage, placement};
+
+/// The next layout, so far.
+pub(crate) struct Draft(Layout);
+
+impl Layout {
+    /// Whether `edge` has been replaced for its silence, and has not rejoined.
+    pub fn is_away(&self, edge: EdgeId) -> bool {
+        self.stage(edge) == Some(Stage::Away)
+    }
+
+    /// The edges that others wait for: all that have neither retired nor been replaced for their silence.
+    pub fn present(&self) -> impl Iterator<Item = EdgeId> {
+        self.edges().filter(|&edge| !self.is_away(edge))
+    }
+
+    /// Whether `edge` has been given `ledger` in a move that has not been settled.
+    pub(crate) fn is_arriving(&self, ledger: LedgerId, edge: EdgeId) -> bool {
+        self.arriving.contains(&(ledger, edge))
+    }
+
+    /// The ledgers that would be better off with other keepers, and those keepers.
+    pub(crate) fn better_places(&self) -> Vec<(LedgerId, Vec<EdgeId>)> {
+        let differs = |(ledger, wanted): &(LedgerId, Vec<EdgeId>)| {
+            BTreeSet::from_iter(self.staying(*ledger)) != wanted.iter().copied().collect()
+        };
+        self.ledgers().zip(placement::place(self)).filter(differs).collect()
+    }
+
+    pub(crate) fn draft(&self) -> Draft {
+        Draft(self.clone())
+    }
+}
+
+impl Draft {
+    pub fn layout(&self) -> &Layout {
+        &self.0
+    }
+
+    /// The successor of `before`, unless nothing has changed.
+    pub fn finish(self, before: &Layout) -> Option<Layout> {
+        let version = before.version.saturating_add(1);
+        (self.0 != *before && self.0.check().is_ok()).then_some(Layout { version, ..self.0 })
+    }
+
+    /// Has `keeper` leave `ledger`, and gives its seat to the best of `candidates`. Says whether there was one.
+    pub fn relieve(&mut self, ledger: LedgerId, keeper: EdgeId, candidates: &[EdgeId]) -> bool {
+        let mates = Vec::from_iter(self.0.staying(ledger).filter(|&it| it != keeper));
+        // One that was about to leave has the ledger already.
+        let is_leaving = |&edge: &EdgeId| self.0.leaving.contains(&(ledger, edge));
+        let successor = candidates.iter().copied().find(is_leaving);
+        let successor = successor.or_else(|| placement::best_of(&self.0, candidates, &mates));
+        if let Some(successor) = successor {
+            self.move_to(ledger, &[mates, vec![successor]].concat());
+        }
+        successor.is_some()
+    }
+
+    /// Starts the moves after which `wanted` keep `ledger`.
+    pub fn move_to(&mut self, ledger: LedgerId, wanted: &[EdgeId]) {
+        self.0.start_moves(ledger, wanted);
+    }
+
+    /// Takes a keeper that is leaving off its ledger, so that the others wait for it no longer.
+    pub fn remove(&mut self, ledger: LedgerId, keeper: EdgeId) {
+        self.0.keepers[usize::from(ledger.0)].retain(|&it| it != keeper);
+        self.0.arriving.remove(&(ledger, keeper));
+        self.0.leaving.remove(&(ledger, keeper));
+    }
+
+    /// Ends the moves of one ledger. Only for when each of its keepers has it whole.
+    pub fn settle(&mut self, ledger: LedgerId) {
+        self.0.keepers[usize::from(ledger.0)] = self.0.staying(ledger).collect();
+        self.0.arriving.retain(|&(it, _)| it != ledger);
+        self.0.leaving.retain(|&(it, _)| it != ledger);
+    }
+
+    /// Has nobody wait for `edge`, if it serves and keeps no ledger.
+    pub fn mark_away(&mut self, edge: EdgeId) {
+        if self.0.stage(edge) == Some(Stage::Serving) && self.0.ledgers_of(edge).next().is_none() {
+            self.0.members[usize::from(edge.0)].stage = Stage::Away;
+        }
+    }
+
+    /// Takes back an edge that was away.
+    pub fn readmit(&mut self, edge: EdgeId) {
+        self.0.advance(edge, Stage::Serving);
+    }
+}

@@ -1,0 +1,169 @@
+//! A cluster that replaces silent edges by itself.
+
+use driftwood_protocol::RepairWait;
+
+use super::*;
+use crate::healing::Silence;
+
+const D: EdgeId = EdgeId(3);
+const E: EdgeId = EdgeId(4);
+const F: EdgeId = EdgeId(5);
+/// Kept by D, E and F, none of which is an elector.
+const SECOND: LedgerId = LedgerId(1);
+const ASTRAY: &str = "the script has gone astray";
+
+/// A cluster whose `replace-after` is 10 s. Its pairs fold at once, and retain no folded batch.
+fn healing(edges: u16) -> Result<World> {
+    let tuning =
+        Tuning { unfolded_bytes: 0, retained_updates: 0, retained_bytes: 0, ..Tuning::default() };
+    let mut world = World::new(1, Mix { tuning, replace_after_s: Some(10), ..Mix::quiet(edges) });
+    world.install_phones()?;
+    world.run_for(6000)?;
+    Ok(world)
+}
+
+fn add_at(world: &mut World, edges: &[EdgeId]) -> Result<()> {
+    for &edge in edges {
+        world.write_over_http(edge, "impressions", TallyOp::Add(1))?;
+    }
+    world.run_for(3000)
+}
+
+fn kill_for_long(world: &mut World, edges: impl IntoIterator<Item = EdgeId>) -> Result<()> {
+    edges.into_iter().try_for_each(|edge| world.inject(Fault::Kill, edge, 0, 1_000_000))
+}
+
+#[test]
+fn fixed_seeds_heal_amid_faults_and_keep_every_promise() {
+    let mix = |seed| Mix::draw(seed).with_healing(seed);
+    let histories = (0..40).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    for silence in Silence::VARIANTS {
+        assert!(summary.faults.contains_key(<&str>::from(silence)), "{silence:?} never struck");
+    }
+    for path in ["repairs_chosen", "deaths_outlasted", "ledgers_given_up", "batches_folded_at_two"]
+    {
+        assert!(summary.paths.contains_key(path), "no history reached {path}");
+    }
+}
+
+#[test]
+fn a_ledger_outlives_all_three_of_its_keepers_with_no_operator() -> Result<()> {
+    let mut world = healing(6)?;
+    add_at(&mut world, &[A, B, C])?;
+    assert_eq!(world.outlast_deaths(LedgerId(0))?, [A, B, C]);
+    assert_eq!(world.layout.keepers(LedgerId(0)), [D, E, F]);
+    assert_eq!(world.status(D).ledgers[0].writers, 3);
+    [A, B, C].into_iter().for_each(|edge| world.undo(Undo::Resume(edge)));
+    world.heal_and_judge()?;
+    assert!(world.layout.edges().all(|edge| world.layout.ledgers_of(edge).count() == 1));
+    Ok(())
+}
+
+#[test]
+fn an_edge_is_not_replaced_for_many_short_silences() -> Result<()> {
+    let mut world = healing(6)?;
+    for _ in 0..5 {
+        world.inject(Fault::Pause, D, 0, 9000)?;
+        world.run_for(11_000)?;
+    }
+    assert_eq!(world.layout.version(), 0);
+    Ok(())
+}
+
+#[test]
+fn one_keeper_has_its_book_copied_and_folds_nothing_while_two_fold_beyond_a_split() -> Result<()> {
+    let mut world = healing(9)?;
+    add_at(&mut world, &[D, E, F])?;
+    let routes = world.cut_off(&[D, E]);
+    world.run_for(25_000)?;
+    add_at(&mut world, &[D, E, F])?;
+    world.run_for(30_000)?;
+    assert_eq!(world.status(D).ledgers[0].behind, [F], "{ASTRAY}");
+    assert_eq!(world.status(F).ledgers[0].unfolded_batches, 1, "both sides fold");
+    assert_eq!(world.status(A).repairs_await, [RepairWait::SecondKeeper(SECOND)]);
+    assert_eq!(world.layout.keepers(SECOND), [D, E, F, A, B]);
+    for edge in [A, B] {
+        assert_eq!(world.status(edge).ledgers[1].writers, 3, "edge {edge} has no copy");
+    }
+
+    // One of the two is enough, though it has missed layouts.
+    kill_for_long(&mut world, [E, EdgeId(8)])?;
+    world.run_for(20_000)?;
+    assert!(world.layout.version() > 1, "{ASTRAY}");
+    world.network.mend(&routes);
+    world.run_for(30_000)?;
+    assert!(world.layout.is_away(E));
+    assert_eq!(world.status(F).ledgers[0].unfolded_batches, 0);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn an_edge_that_was_only_cut_off_hands_over_and_rejoins() -> Result<()> {
+    let mut world = healing(6)?;
+    let routes = world.isolate(D);
+    world.run_for(40_000)?;
+    add_at(&mut world, &[D, E, F])?;
+    assert_eq!(world.status(A).away, [D], "{ASTRAY}");
+    world.network.mend(&routes);
+    world.run_for(8000)?;
+    assert_eq!(world.status(A).away, []);
+    assert_eq!(world.read_level(A, "impressions")?, 3);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_side_with_the_electors_but_no_majority_replaces_nobody() -> Result<()> {
+    let mut world = healing(8)?;
+    world.cut_off(&[A, B, D, E]);
+    world.run_for(40_000)?;
+    assert_eq!(world.layout.version(), 0);
+    assert_eq!(world.status(A).repairs_await, [RepairWait::Majority { answering: 4, needed: 5 }]);
+    Ok(())
+}
+
+#[test]
+fn a_repair_that_cannot_be_made_says_what_it_waits_for() -> Result<()> {
+    for (edges, dead, wait) in [
+        (9, vec![D, E, F], RepairWait::AnyKeeper(SECOND)),
+        (9, vec![B, C], RepairWait::Electors(vec![A, B, C])),
+        (3, vec![C], RepairWait::SpareEdge(LedgerId(0))),
+    ] {
+        let mut world = healing(edges)?;
+        kill_for_long(&mut world, dead)?;
+        world.run_for(30_000)?;
+        assert!(world.status(A).repairs_await.contains(&wait), "{:?}", world.status(A));
+        assert_eq!(world.layout.version(), 0);
+        world.undo_everything();
+        world.run_for(15_000)?;
+        assert_eq!(world.status(A).repairs_await, []);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wiped_edge_stops_waiting_for_one_that_has_been_replaced() -> Result<()> {
+    let mut world = healing(9)?;
+    kill_for_long(&mut world, [EdgeId(8)])?;
+    world.wipe(D);
+    world.run_for(9000)?;
+    assert_eq!(world.status(D).waits_for, [EdgeId(8)], "{ASTRAY}");
+    world.run_for(15_000)?;
+    assert!(!world.status(D).catching_up);
+    Ok(())
+}
+
+#[test]
+fn two_wiped_edges_wait_for_none_of_seventeen_that_died_one_by_one() -> Result<()> {
+    let mut world = healing(30)?;
+    for dead in (13..30).map(EdgeId) {
+        kill_for_long(&mut world, [dead])?;
+        world.run_for(20_000)?;
+    }
+    assert_eq!(world.status(A).away.len(), 17);
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.run_for(20_000)?;
+    assert!(!world.status(A).catching_up && !world.status(B).catching_up);
+    Ok(())
+}

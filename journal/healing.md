@@ -1,0 +1,55 @@
+# A cluster that heals itself
+
+**Overturns** "we left that to the operator" in [dead-keepers](dead-keepers.md). All figures are ours.
+
+## The problem
+
+A dead keeper left its ledger on two disks until a person acted, beside healthy edges, and three deaths in a row destroyed it. Among hundreds of machines that is routine.
+What makes it hard is that a silent keeper may be alive. Two of them may be folding under a pact, and totals of two different sets of updates cannot be merged.
+
+## Who decides
+
+We weighed these on paper, and built the last.
+
+| Option | Verdict |
+|---|---|
+| A watchdog that runs `retire --gone` | It needs the CA's key on a running machine, and is one more thing to keep alive. |
+| The two mates choose a third by themselves | No poll, but every pair in a dead rack would outbid the others, and nobody could order them or bound their rate. |
+| Count the hearsay of silences that hellos carry | Free, but one stolen edge can start such a rumour, and it lists only 16. |
+| The first live elector polls every edge, and takes the usual vote | One question to each edge for each repair, and none while all is well. It stores nothing. |
+
+## What a repair changes
+
+`retire --gone` was the obvious step to reuse, and is wrong in three ways. It takes the edge off all its ledgers, though one of them may have lost a second keeper. It places every ledger afresh,
+perhaps on other silent edges. And a retired seat never comes back. So a repair edits one seat at a time (`layout/draft.rs`), with the same moves.
+
+- **Two sound keepers:** the silent one is swapped for a live edge in one layout. No pair can fold without one of those two. A new keeper is sound only once it has covered all its mates, so this holds through a chain of repairs.
+- **One:** two keepers are added, and the silent two are only marked as leaving. "Copy, but fold nothing" then needs no new rule, since a fold takes every keeper, and a pact needs exactly three.
+- **One, beside a wiped mate:** nothing. A fourth keeper would end the pact by which the first vouches for the second.
+- **No edge to spare:** nothing. Two keepers can make no pact, so they would be worse off than two of three.
+
+An edge that is left with no ledger is *away*. We first meant that as a kind of retirement, but it would then have refused its clients from the moment it heard until it had rejoined.
+It is instead like an edge that is joining, but that nobody waits for it. So it gives no verdict from a roll call, which may have ended without it.
+
+That nobody waits is a trade. If a safe edit's other disk is lost while its edge is away, a wiped edge answers without the edit, and a phone may be reset, until that edge returns.
+To keep waiting would need an operator after every death. Counts give up nothing: a ledger's last two keepers are never given up.
+
+Rejoining moves no ledger. Moves start only once the layout has stood for a while, so an edge that flaps is not handed ledgers each time.
+
+## A stolen edge
+
+Its report is one of two keepers' and one of a majority, and the victim's own answer overrules all. The setting travels in the CA's endorsement.
+It can still forge a whole layout, as it could before. To stop that, each report would need its edge's signature, and every edge would check a majority of them. We did not build that.
+
+## What the checks found
+
+- **A returning keeper was always in doubt.** An edge that had missed a layout awaited all its mates again, in case it had lost its seat and got it back. Repairs make several layouts,
+  so a second keeper that returned would have been no witness. We saw that on paper. Only a seat that is still arriving can have come back, so only that is now in doubt.
+- **A returning keeper erased the third copy.** It dropped its book once two keepers had it, while its successor had none. That is allowed after `retire --gone`, which counts as a lost disk.
+  8 of the first 200 histories of `sim --healing` failed by it. An edge that has not retired now waits for every keeper.
+
+## Three known issues
+
+- **A keeper that never started.** After 30 s, two first keepers stop awaiting a third of which no edge knows any disk. They can then make a pact, or have it replaced.
+- **A gone edge that knows nobody.** Three keepers greet each edge that is away or was given up, every 5 s. We had thought that this needed a new part of the charter.
+- **The seventeenth dead edge.** Edges that are away are not waited for, however many they are. It stays open for 17 that cannot be replaced. Its test kills 17 of 30 at once, which leaves no majority.
