@@ -226,6 +226,7 @@ impl Session {
 impl Device {
     /// Begins a sync.
     pub fn begin_sync(&mut self) -> Session {
+        self.subscriptions.begin_sync();
         let outbox = &self.record.outbox;
         let unfolded = outbox.streams().iter().filter(|stream| !stream.is_folded());
         let delivery = |it: &Stream| Delivery {

@@ -56,6 +56,11 @@ impl Request {
         !self.has_values && self.wanted.0.is_empty()
     }
 
+    /// The same from `resume` and without large values, for an edge that has another edition.
+    pub(super) fn for_removals(&self, resume: Resume) -> Self {
+        Self { resume, has_values: true, wanted: Wanted::default(), ..self.clone() }
+    }
+
     /// The first request of a round.
     pub(super) fn first(
         Edition { relation, form }: Edition,

@@ -5,6 +5,7 @@
 //! the phone was sent or made, and those of the edge that has just served it.
 
 mod beyond_the_bound;
+mod known_issues;
 
 use std::{
     sync::{Arc, LazyLock},
@@ -138,7 +139,7 @@ fn a_phone_carries_a_file_that_changes_its_view_though_no_edit_goes_with_it() {
     scene.write(0, Write::Table(insert("items", [2.into(), 0.into(), 1.into(), "".into()])));
     scene.cluster.run(30_000);
     scene.split();
-    apply(&mut scene, &SHOP.source().replace("o.active AND", "o.active AND i.cap > 1 AND"));
+    apply(&mut scene, &beyond_the_bound::narrower_sql());
     assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
     assert_eq!((visitor.listed(), visitor.carried().len()), (vec![0, 1], 1));
 
@@ -588,7 +589,7 @@ struct Scene {
     cluster: Cluster,
     sides: u16,
     /// All that anyone has added to each item's count.
-    written: [u64; ITEMS as usize],
+    written: Vec<u64>,
     /// To explain a wrong answer.
     story: Vec<String>,
 }
@@ -596,7 +597,7 @@ struct Scene {
 impl Scene {
     fn new(sides: u16, tuning: Tuning) -> Self {
         let cluster = Cluster::running(SHOP.clone(), 2 * sides, tuning);
-        Self { cluster, sides, written: Default::default(), story: Vec::new() }
+        Self { cluster, sides, written: vec![0; ITEMS as usize], story: Vec::new() }
     }
 
     fn split(&mut self) {
@@ -647,6 +648,8 @@ struct Visitor {
     applied: Vec<Catalog>,
     /// Its last sync was not current, so it may have shown removals whose edits are not among `met`.
     has_strayed: bool,
+    /// The edits of every edge that it has synced with, current or not.
+    visited: DotSet,
     /// How often it is killed in its next sync, each time after one more request than before.
     kills: usize,
     /// It has added to a count since it was last safe and current.
@@ -658,7 +661,16 @@ impl Visitor {
         let mut phone = Phone::built_with(SHOP.clone(), &format!("phone {number}"), "phone");
         held.iter().for_each(|name| phone.device.subscribe(&mut phone.disk, id(name)).unwrap());
         let (met, applied) = (Catalog::default(), vec![Catalog::default(); held.len()]);
-        Self { phone, held, met, applied, has_strayed: false, kills: 0, has_counted: false }
+        Self {
+            phone,
+            held,
+            met,
+            applied,
+            has_strayed: false,
+            visited: DotSet::new(),
+            kills: 0,
+            has_counted: false,
+        }
     }
 
     fn rows(&self) -> Vec<Vec<Row>> {
@@ -753,10 +765,16 @@ impl Visitor {
         let with_relayed = scene.cluster.edge(seat).replica().catalog();
         let mut merge = Replica::new(SHOP.clone());
         if is_current {
-            self.met.merge(if self.has_strayed { with_relayed } else { &edits });
+            self.met.merge(&edits);
+            if self.has_strayed {
+                let brought = with_relayed.seen().difference(self.met.seen());
+                assert!(self.visited.covers(&brought), "{}", scene.story.join("\n"));
+                self.met.merge(with_relayed);
+            }
             self.applied.fill(self.met.clone());
         }
         self.has_strayed = !is_current;
+        self.visited.merge(edits.seen());
         merge.merge(&self.met);
         for (at_edge, tally, key) in counts {
             let level = self.phone.device.holder().level(tally, &key);
@@ -766,11 +784,11 @@ impl Visitor {
             merge.raise(tally, &key, level);
             merge.raise(tally, &key, at_edge);
         }
+        merge.step();
         if !is_current {
-            self.check_removals(&before, with_relayed, &scene.story.join("\n"));
+            self.check_removals(&before, with_relayed, &merge, &scene.story.join("\n"));
             return false;
         }
-        merge.step();
         for (name, rows) in self.held.iter().zip(self.rows()) {
             let merged = Vec::from_iter(merge.read(id(name)).iter());
             assert_eq!(rows, merged, "{name} is not the merge\n{}", scene.story.join("\n"));

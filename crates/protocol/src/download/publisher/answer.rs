@@ -56,7 +56,6 @@ pub(super) fn answer(
         Some(dot) => Some(Resume::RemovedDots(dot)),
         None => needs.write(&mut writer, first_step, room_bytes).map(Resume::Records),
     };
-    let resume = resume.filter(|_| !matches!(told, Some(Seen::OtherEdition(_))));
     let header = Header {
         relation: request.relation,
         seen: told.unwrap_or_else(|| tell(seen, needs.frontier.dots)),

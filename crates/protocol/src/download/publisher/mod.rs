@@ -28,7 +28,7 @@ use self::{
 use super::{
     PackId, PackSizes, Request,
     format::{Divergence, Seen},
-    request::{Resume, Told, Wanted},
+    request::{Resume, Told},
 };
 use crate::Storage;
 
@@ -232,22 +232,22 @@ impl Publisher {
     /// The first piece of a round, for a device that has `shown` edits which are lacking here, besides
     /// any in its cursor. `None` if the usual answer will do.
     pub fn answer_diverged(&mut self, request: &Request, shown: &DotSet) -> Option<Vec<Bytes>> {
-        let divergence = (request.resume == Resume::Start).then(|| self.divergence(request, shown));
-        let divergence = divergence.filter(|it| !it.updated_rows.is_empty())?;
-        Some(self.answer_telling(request, Some(Seen::Diverged(divergence))))
+        let divergence = self.divergence(request, shown);
+        let has_updates = !divergence.updated_rows.is_empty();
+        has_updates.then(|| self.answer_telling(request, Some(Seen::Diverged(divergence))))
     }
 
-    /// One piece of a relation that exists and may be read, but not in the edition that is asked for.
+    /// A piece of a relation that exists and may be read, but not in the edition that is asked for.
     /// The device can take only removals and counts from it.
     pub fn answer_in_other_edition(&mut self, request: &Request, shown: &DotSet) -> Vec<Bytes> {
-        let mut first = request.clone();
-        (first.resume, first.wanted, first.has_values) = (Resume::Start, Wanted::default(), true);
-        self.answer_telling(&first, Some(Seen::OtherEdition(self.divergence(request, shown))))
+        let told = Seen::OtherEdition(self.divergence(request, shown));
+        self.answer_telling(&request.for_removals(request.resume), Some(told))
     }
 
     fn divergence(&self, request: &Request, shown: &DotSet) -> Divergence {
         let shape = ViewShape::of(self.replica.app(), request.relation).expect("it exists");
         let updated_rows = match &request.cursor.frontier {
+            _ if request.resume != Resume::Start => DotSet::new(),
             // The device is fetching the relation afresh, so its cursor does not tell what it holds.
             Told::Whole(told) if told.is_empty() => shape.updated_rows(self.catalog(), shown),
             Told::Whole(told) => shape.updated_rows(self.catalog(), told),

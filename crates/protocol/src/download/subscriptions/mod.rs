@@ -131,6 +131,11 @@ impl Subscriptions {
         source::forget_levels(disk, relation);
     }
 
+    /// Has an edge of another edition asked for its removals from the first, since it may have made more.
+    pub fn begin_sync(&mut self) {
+        self.each.values_mut().for_each(Subscription::begin_sync);
+    }
+
     /// Every edit whose effect some relation has shown.
     pub fn shown_frontier(&self) -> DotSet {
         DotSet::join_all(self.each.values().map(Subscription::shown_frontier))

@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     Storage,
-    download::{Cursor, DownloadError, DownloadState, Next, Piece, Request},
+    download::{Cursor, DownloadError, DownloadState, Next, Piece, Request, request::Resume},
     migration::old_overlay::OldOverlay,
 };
 
@@ -46,6 +46,9 @@ pub(super) struct Subscription {
     names: Names,
     staged: Survey,
     withdrawn: Option<Withdrawn>,
+    /// What to ask next of an edge that has another edition. It is kept apart from the download,
+    /// which must skip none of its own pieces, and lasts only for one sync.
+    removals_request: Option<Request>,
 }
 
 impl Subscription {
@@ -72,6 +75,7 @@ impl Subscription {
             names,
             staged,
             withdrawn,
+            removals_request: None,
         }
     }
 
@@ -131,6 +135,7 @@ impl Subscription {
             names,
             staged,
             withdrawn,
+            removals_request: None,
         };
         if let Some(overlay) = OldOverlay::load(disk, relation)? {
             subscription.show_old_overlay(disk, holder, &overlay)?;
@@ -217,7 +222,11 @@ impl Subscription {
     }
 
     pub fn request(&self) -> &Request {
-        self.download_state.request()
+        self.removals_request.as_ref().unwrap_or(self.download_state.request())
+    }
+
+    pub fn begin_sync(&mut self) {
+        self.removals_request = None;
     }
 
     pub fn set_piece_bytes(&mut self, disk: &mut dyn Storage, piece_bytes: u32) {
@@ -241,7 +250,15 @@ impl Subscription {
                 return Ok(Progress::More);
             }
             self.withdraw(disk, holder, edits, &piece)?;
-            return Ok(Progress::Behind);
+            // A download that is under way has asked for a piece from the middle.
+            let has_skipped = self.removals_request.is_none() && request.resume != Resume::Start;
+            let resume = if has_skipped { Some(Resume::Start) } else { piece.resume() };
+            self.removals_request = resume.map(|resume| request.for_removals(resume));
+            return Ok(if resume.is_some() { Progress::More } else { Progress::Behind });
+        }
+        if self.removals_request.take().is_some() {
+            // The edge now has the edition, so the download goes on from where it was.
+            return Ok(Progress::More);
         }
         let shape = ViewShape::of(&self.source, request.relation).expect("it is held");
         let dead = removed_dots_kept(&self.archive, holder);
@@ -439,6 +456,7 @@ impl Subscription {
 
     pub fn start_over(&mut self, disk: &mut dyn Storage) {
         self.download_state.start_over();
+        self.removals_request = None;
         self.unstage(disk);
         self.archive.save(disk, &self.download_state);
     }

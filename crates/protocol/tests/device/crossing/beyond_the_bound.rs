@@ -2,13 +2,31 @@
 
 use std::collections::BTreeSet;
 
+use driftwood_flow::{Holder, ViewShape};
+
 use super::*;
 
-fn carrying_nothing() -> (Scene, Visitor) {
+pub(super) fn carrying_nothing() -> (Scene, Visitor) {
     apart(Tuning { relay_bytes: 0, ..Tuning::default() })
 }
 
-fn item(id: i64, owner: i64, cap: i64) -> Edit {
+/// It leaves items with a cap of 1 out of `gated`.
+pub(super) fn narrower_sql() -> String {
+    SHOP.source().replace("o.active AND", "o.active AND i.cap > 1 AND")
+}
+
+/// Two sides with the same `items`, and a phone that follows a file which only the first side has.
+pub(super) fn without_the_file(items: i64) -> (Scene, Visitor) {
+    let (mut scene, mut visitor) = carrying_nothing();
+    (2..items).for_each(|id| scene.write(0, Write::Table(item(id, 0, 9))));
+    scene.heal();
+    scene.split();
+    apply(&mut scene, &narrower_sql());
+    assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+    (scene, visitor)
+}
+
+pub(super) fn item(id: i64, owner: i64, cap: i64) -> Edit {
     insert("items", [id.into(), owner.into(), cap.into(), "".into()])
 }
 
@@ -38,9 +56,9 @@ fn a_phone_takes_no_new_row_and_is_not_current_until_the_sides_meet() {
     assert_eq!((closed.1, open.1), (vec![0], vec![0, 2]));
 }
 
-/// Stop 7 again: the phone is not told the owner of item 2, and its edge has never heard of that item.
+/// The cause of a known issue: the phone is not told the owner of item 2, and its edge has never heard of that item.
 #[test]
-fn nobody_can_tell_that_an_insert_beats_one_which_the_phone_does_not_carry() {
+fn a_phone_is_not_told_enough_to_see_that_an_insert_beats_one_which_it_does_not_carry() {
     // Which insert wins depends on the actors, so each side is the phone's first in turn.
     let lists = [(0, 2), (2, 0)].map(|(first, second)| {
         let [rival, other] = [1, 2].map(|id: i64| {
@@ -161,11 +179,7 @@ fn a_removal_reaches_a_view_that_the_phone_computes_from_its_tables() {
 fn removals_and_caps_reach_a_phone_that_does_not_carry_the_file_of_its_view() {
     let capped = Write::Tally(id("hits"), 1.into(), TallyOp::Add(9));
     for removal in [Write::Table(delete("items", 1)), capped] {
-        let (mut scene, mut visitor) = carrying_nothing();
-        scene.heal();
-        scene.split();
-        apply(&mut scene, &SHOP.source().replace("o.active AND", "o.active AND i.cap > 1 AND"));
-        assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+        let (mut scene, mut visitor) = without_the_file(2);
         scene.write(2, removal);
         scene.cluster.run(2_000);
         assert!(!visitor.phone.sync(&mut scene.cluster, 2).current);
@@ -174,6 +188,39 @@ fn removals_and_caps_reach_a_phone_that_does_not_carry_the_file_of_its_view() {
         scene.heal();
         assert!(visitor.phone.sync(&mut scene.cluster, 2).current);
         assert_eq!(visitor.listed(), [0]);
+    }
+}
+
+#[test]
+fn they_all_reach_it_though_they_fill_many_pieces_and_a_sync_has_broken_off() {
+    for requests in 0..8 {
+        let (mut scene, mut visitor) = without_the_file(60);
+        visitor.phone.device.set_piece_bytes(&mut visitor.phone.disk, id("gated"), 8);
+        scene.written.resize(60, 0);
+        let break_off = |scene: &mut Scene, visitor: &mut Visitor| {
+            let mut session = visitor.phone.device.begin_sync();
+            (0..requests)
+                .for_each(|_| _ = visitor.phone.exchange(&mut scene.cluster, 2, &mut session));
+            session
+        };
+        for item in (3..60).step_by(3) {
+            scene.write(2, Write::Table(delete("items", item)));
+            scene.write(2, Write::Tally(id("hits"), (item + 1).into(), TallyOp::Add(9)));
+        }
+        scene.cluster.run(2_000);
+        break_off(&mut scene, &mut visitor);
+        (0..2).for_each(|item| scene.write(2, Write::Table(delete("items", item))));
+        assert!(!visitor.phone.sync(&mut scene.cluster, 2).current);
+        let rest = Vec::from_iter((2..60).step_by(3));
+        assert_eq!(visitor.listed(), rest, "after {requests}");
+
+        // The edge gets the file in the middle of a sync, whose download must then skip nothing.
+        let mut session = break_off(&mut scene, &mut visitor);
+        scene.heal();
+        while session.outcome().is_none() {
+            visitor.phone.exchange(&mut scene.cluster, 2, &mut session);
+        }
+        assert_eq!((session.outcome().unwrap().current, visitor.listed()), (true, rest));
     }
 }
 
@@ -212,7 +259,14 @@ impl Visitor {
     }
 
     /// Checks a sync that was not current, at an edge with `edits`. The phone's states were `before`.
-    pub(super) fn check_removals(&mut self, before: &[ViewState], edits: &Catalog, story: &str) {
+    /// `counts` has the phone's counts joined with that edge's.
+    pub(super) fn check_removals(
+        &mut self,
+        before: &[ViewState],
+        edits: &Catalog,
+        counts: &Replica,
+        story: &str,
+    ) {
         let mut edge = self.replica_of(edits);
         let derivations =
             |state: &ViewState| BTreeSet::from_iter(state.carriers().flatten().cloned());
@@ -242,12 +296,43 @@ impl Visitor {
             let keys_of = |state: &ViewState, keep: &dyn Fn(&Derivation) -> bool| {
                 keys(derivations(state).into_iter().filter(keep).map(|it| it.row))
             };
+            // Its rows are exactly those of the derivations that are left, under the edge's counts.
+            let mut holder = Holder::new(SHOP.clone());
+            holder.hold_as(id(name), &SHOP);
+            holder.merge(id(name), after);
+            for tally in ["hits", "votes"].map(id) {
+                for key in (0..ITEMS).map(Key::from) {
+                    holder.raise(tally, &key, counts.level(tally, &key));
+                }
+            }
+            holder.step();
+            let published = edge.publish(id(name));
+            // An edge sends counts only as its own rows and caps need them, which is a known issue.
+            let sent = BTreeSet::from_iter(derivations(&published).into_iter().map(|it| it.row));
+            let unsent = keys_of(after, &|it| !sent.contains(&it.row));
+            let compared = |holder: &Holder| {
+                let is_compared = |row: &Row| !unsent.contains(&row[0].as_int().unwrap());
+                Vec::from_iter(holder.read(id(name)).unwrap().iter().filter(is_compared))
+            };
+            let shown = compared(self.phone.device.holder());
+            assert_eq!(shown, compared(&holder), "{name} lacks a count\n{story}");
+
+            // It keeps each derivation that no edit of the edge has touched.
+            let updated = ViewShape::of(&SHOP, id(name))
+                .unwrap()
+                .updated_rows(edits, self.applied[place].seen());
+            for gone in derivations(&before[place]).difference(&derivations(after)) {
+                let is_contested = gone.support.iter().any(|dot| updated.contains(dot))
+                    && gone.support.iter().any(|dot| !edits.seen().contains(dot));
+                let is_touched = is_contested || !is_alive(gone) || is_shadowed(gone, &published);
+                assert!(is_touched, "{name} loses {gone:?}, which nobody has touched\n{story}");
+            }
             if name == "totals" {
                 assert!(listed.is_subset(&keys(old)), "{name} has a new group\n{story}");
                 continue;
             }
             // It is no removal if the edge hides a row for a contest of inserts that the phone has seen ended.
-            let (published, ended) = (edge.publish(id(name)), after.dead());
+            let ended = after.dead();
             let stale = published
                 .shadows()
                 .iter()
