@@ -12,7 +12,10 @@ We had called that a limit. An independent check found that our proof showed onl
 An edge now gives its files to carry whether or not it has edits to give, and asks for them whenever a request's version is above its own. It does not tell such a phone that its files are settled.
 
 That alone left the bug wherever the phone lacks the sealed file: a reply that is cut after its head has the version and not the file, a file may exceed 256 KB, and a key may have been dropped.
-So an edge that still lacks the edition answers with one piece of its own edition, of which the phone takes the removals and counts as below.
+So an edge that still lacks the edition answers with pieces of its own edition, of which the phone takes the removals and counts as below.
+
+At first that was one piece, and what did not fit never arrived: with tiny pieces, a phone kept all 40 removed or capped rows of 60. One piece of any size would have been simpler, but might never cross a poor link.
+So the phone pages, with a request that it keeps in memory, apart from its download. Were it the download's own, an edge that got the file meanwhile would go on from the middle. Each sync begins at the first page, which has the new removals.
 
 ## Options for removals
 
@@ -44,13 +47,8 @@ This is not the overlay again. That guessed at the merge, added rows, and called
 ## Costs
 
 - A phone that has withdrawn a row is not current on its first side either, if it cannot carry the second side's edits there.
-- It may lack a row that the merge has, until an edge has both sides. We prefer that to showing an ad that was removed. We have not shown that each such row must be missing.
+- It may lack a row that the merge has, until an edge has both sides. We prefer that to showing an ad that was removed. It is [a known issue](#what-is-still-wrong).
 - The cursor cannot move, so each such sync fetches again the removed dots, the bounds, and the rows that are new on that side. The edge also passes over the view's tables once. No other sync pays anything.
-
-## What no design can do
-
-An insert can beat a concurrent insert whose key the phone was never told: [stop 7](../docs/promises.md#where-the-promises-stop) has the two histories, and a test compares their bytes.
-A design could give the phone those keys, sealed. But the first side may insert any number of rows, with any keys, so for any bound two such histories leave the phone with the same bytes, and differ in a key. The other side inserts that key.
 
 ## Found on the way
 
@@ -58,3 +56,33 @@ Edges used to refuse a cursor that had diverged from them, and that also kept a 
 
 The random histories corrected two guesses. *A shadow that the phone knows hides the edge's row too:* not if the edge lacks the winner, and the phone dropped a row that all listed (seed 91).
 *A row that the edge does not list has been removed there:* it may be hidden by an old contest of inserts that the phone has seen ended. The phone rightly kept it, and our check was wrong (seed 92).
+
+## An independent check
+
+| Test | Verdict |
+|---|---|
+| `a_phone_goes_back_to_an_earlier_version…` | As strict. One branch has every old assertion, with a file that cannot be handed over. The other is new. |
+| The old test of stop 7 | As strict: the same histories, equal bytes and exact lists. Only the deleted row is now expected to go. |
+| `download/histories.rs` | As strict for every applied download and every partial one. An answer that cannot be applied may only take away derivations that an answering edge has removed. |
+| Syncs that are not current, in `crossing.rs` | **Weaker.** An exact comparison had become two bounds, and the lower held only for rows that the edge had renewed. Nothing there required an untouched row to stay, or a count to arrive, or an aggregate to have the right value. The first two are now required. So are exact rows for the derivations that are left, under each key for which the edge derives the same. |
+| The next current sync, there | **Weaker.** It took whatever its edge then had as the truth. It now requires that every such edit came from an edge which the phone has visited. |
+| The new check's excuse for an ended contest of inserts | Sound. The merge does not hide the row for that contest either. |
+| Its excuse for a derivation with no dead dot | Needed for a second derivation, but it also excuses a lost contest of inserts, and an update that beats a concurrent one. The first is a known issue. Directed tests guard the second. |
+| Its lower bound only for renewed rows | Sound, and enough beside the new rule for untouched rows. |
+
+**The proof of a new limit did not hold.** We had written that no design lets an insert which beats a concurrent one reach the phone: two histories leave it the same bytes, and it cannot carry the key of every inserted row.
+The bytes are the same only in this design. And the phone needs only the keys of the rows that its own list rests on. It holds a dot for each of those already, and an encrypted key and rank beside each dot would grow with the list, not with the edits.
+So that is a cost, and has left stop 7. The older proof there, that such a phone cannot be current, holds: its campaign is in no list, so nothing bounds how many there are.
+
+## What is still wrong
+
+None of these has a proof, so each is [a known issue](../docs/known-issues.md), with a test in `crossing/known_issues.rs`.
+
+| Fault | What a fix needs |
+|---|---|
+| It keeps a row whose insert has lost to the edge's | The key and rank of each supporting row, as above. Every download would pay for that, or at least each during a partition. |
+| It keeps a row that only the edge's SQL leaves out | The same keys. Two editions may have other carriers and supports, so their derivations cannot be compared. |
+| It keeps a row that the edge has counted up to the phone's cap. The stricter check found it (seed 181), and now leaves out such keys. | Exact counts for the phone's keys. An edge rounds a count down to a quarter of its *own* cap, and sends none for a row that it does not derive. |
+| It drops a row for an update that loses | The rank of each supporting write. This does break "reads never go backward": the row leaves for a write that is lower than one already shown, and returns with no write at all. |
+| It drops every edited row of another edition | A comparison of editions, as above. |
+| It is current on neither side | To apply the first side's downloads under the withdrawals. But that side may edit a withdrawn row, whose new derivation has another digest, so withdrawals would have to name keys. |
