@@ -67,8 +67,11 @@ The random histories corrected two guesses. *A shadow that the phone knows hides
 | Syncs that are not current, in `crossing.rs` | **Weaker.** An exact comparison had become two bounds, and the lower held only for rows that the edge had renewed. Nothing there required an untouched row to stay, or a count to arrive, or an aggregate to have the right value. The first two are now required. So are exact rows for the derivations that are left, under each key for which the edge derives the same. |
 | The next current sync, there | **Weaker.** It took whatever its edge then had as the truth. It now requires that every such edit came from an edge which the phone has visited. |
 | The new check's excuse for an ended contest of inserts | Sound. The merge does not hide the row for that contest either. |
-| Its excuse for a derivation with no dead dot | Needed for a second derivation, but it also excuses a lost contest of inserts, and an update that beats a concurrent one. The first is a known issue. Directed tests guard the second. |
+| Its excuse for a derivation with no dead dot | Needed for a second derivation, but it also excuses a lost contest of inserts, and an update that beats a concurrent one. The first is a known issue. A directed test guards the second. |
 | Its lower bound only for renewed rows | Sound, and enough beside the new rule for untouched rows. |
+
+Of ten planted bugs, one survived. No test needed the rule for a concurrent update, since in the shared scene the second side also renews the contract, which overtakes every row.
+Nor did the random histories miss the rule that starts a download again between diverged rounds. Each now has a test of its own, and all 15 planted bugs are caught.
 
 **The proof of a new limit did not hold.** We had written that no design lets an insert which beats a concurrent one reach the phone: two histories leave it the same bytes, and it cannot carry the key of every inserted row.
 The bytes are the same only in this design. And the phone needs only the keys of the rows that its own list rests on. It holds a dot for each of those already, and an encrypted key and rank beside each dot would grow with the list, not with the edits.

@@ -47,6 +47,33 @@ fn so_does_a_phone_that_keeps_the_start_of_each_piece_that_is_cut() {
     play_histories(true);
 }
 
+#[test]
+fn a_download_does_not_mix_the_rounds_of_edges_that_have_diverged() {
+    let app = Arc::new(App::from_sql(APP).unwrap());
+    let [items, scored, votes] = ["items", "scored", "votes"].map(|name| app.find(name).unwrap());
+    // The phone moves after each piece in turn, so once between two rounds.
+    for pieces in 1.. {
+        let mut history = History::new(&app, scored, 0);
+        history.phone = Phone::new(&app, scored).in_pieces_of(60);
+        for id in 0..40_i64 {
+            let row = [id.into(), 0.into(), 1.into(), Value::from(&b""[..]), Value::Null];
+            let (edge, author) = &mut history.edges[id as usize % 2];
+            let delta = edge.replica.prepare(author, &[insert(items, row)]).unwrap();
+            edge.merge(&delta);
+            edge.raise(votes, id.into(), Level { up: 1, down: 0 });
+        }
+        assert_eq!(history.ask(), Progress::More);
+        // A count that changes during the first round makes a second follow.
+        history.edges[0].0.raise(votes, 0.into(), Level { up: 2, down: 0 });
+        if (0..pieces).any(|_| history.ask() == Progress::Done) {
+            break;
+        }
+        history.at = 1;
+        assert!((0..1000).any(|_| history.ask() == Progress::Done));
+        assert_eq!(history.phone.rows(), history.edges[1].0.rows(scored), "after {pieces}");
+    }
+}
+
 fn play_histories(has_cuts: bool) {
     let app = Arc::new(App::from_sql(APP).unwrap());
     let seeds = std::env::var("HISTORIES").map_or(600, |count| count.parse().unwrap());

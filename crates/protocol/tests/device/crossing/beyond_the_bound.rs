@@ -141,6 +141,21 @@ fn a_row_returns_if_the_update_that_removed_it_has_lost() {
 }
 
 #[test]
+fn an_update_removes_a_row_though_it_kills_no_dot_that_the_phone_holds() {
+    let (mut scene, mut visitor) = carrying_nothing();
+    // Otherwise the second side's new owner would overtake every row.
+    scene.heal();
+    scene.split();
+    scene.write(0, Write::Table(update("items", 0, 2, 40.into())));
+    (0..2).for_each(|_| scene.write(2, Write::Table(update("items", 0, 2, 0.into()))));
+    assert!(visitor.sync(&mut scene, 0) && !visitor.sync(&mut scene, 2));
+    assert_eq!(visitor.listed(), [1]);
+    scene.heal();
+    assert!(visitor.sync(&mut scene, 0));
+    assert_eq!(visitor.listed(), [1]);
+}
+
+#[test]
 fn a_row_returns_in_a_reset_if_its_removal_is_lost() {
     let (mut scene, mut visitor) = carrying_nothing();
     scene.write(2, Write::Table(delete("items", 1)));
@@ -193,14 +208,15 @@ fn removals_and_caps_reach_a_phone_that_does_not_carry_the_file_of_its_view() {
 
 #[test]
 fn they_all_reach_it_though_they_fill_many_pieces_and_a_sync_has_broken_off() {
-    for requests in 0..8 {
+    // The smaller pieces make it tell its cursor by a digest.
+    for (piece_bytes, requests) in (0..8).map(|it| (8, it)).chain([(40, 1)]) {
         let (mut scene, mut visitor) = without_the_file(60);
-        visitor.phone.device.set_piece_bytes(&mut visitor.phone.disk, id("gated"), 8);
+        visitor.phone.device.set_piece_bytes(&mut visitor.phone.disk, id("gated"), piece_bytes);
         scene.written.resize(60, 0);
         let break_off = |scene: &mut Scene, visitor: &mut Visitor| {
             let mut session = visitor.phone.device.begin_sync();
-            (0..requests)
-                .for_each(|_| _ = visitor.phone.exchange(&mut scene.cluster, 2, &mut session));
+            (0..requests).for_each(|_| visitor.phone.exchange(&mut scene.cluster, 2, &mut session));
+            assert!(session.outcome().is_none(), "{requests} pieces of {piece_bytes} are all");
             session
         };
         for item in (3..60).step_by(3) {
