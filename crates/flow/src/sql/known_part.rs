@@ -38,8 +38,7 @@ impl App {
             let (mut draft, mut known) = declare(candidates(&texts), own);
             for grant in texts.iter().flat_map(Text::single_grants) {
                 let mut grants = |sql: &String| {
-                    let mut statement = split(sql).first()?.statement("GRANT")?;
-                    Grant::parse(&mut statement).ok()?.apply(&mut draft).ok()
+                    split(sql).first()?.parse("GRANT", Grant::parse)?.apply(&mut draft).ok()
                 };
                 known.extend(grant.into_iter().find(|sql| grants(sql).is_some()));
             }
@@ -78,7 +77,7 @@ fn candidates(texts: &[Text]) -> Vec<Candidate> {
     };
     let mut all = Vec::from_iter(texts.iter().filter_map(parse).take(TooLarge::RELATIONS.limit));
     for text in texts {
-        if let Some(Ok(key)) = text.statement("ALTER TABLE").as_mut().map(AddedKey::parse)
+        if let Some(key) = text.parse("ALTER TABLE", AddedKey::parse)
             && let Some(table) = all.iter_mut().find(|it| it.name() == name_of(&key.table))
             && add_key(key, std::slice::from_mut(&mut table.declaration)).is_ok()
         {
@@ -117,10 +116,11 @@ impl Candidate {
 }
 
 impl Text {
-    /// What follows `start`, if it starts so.
-    fn statement(&self, start: &str) -> Option<Statement> {
+    /// What follows `start`, if it starts so and `read` understands all the rest.
+    fn parse<T, E>(&self, start: &str, read: fn(&mut Statement) -> Result<T, E>) -> Option<T> {
         let mut statement = Statement::new(self.tokens.clone()).ok()?;
-        statement.eat(start).then_some(statement)
+        let parsed = statement.eat(start).then(|| read(&mut statement))?.ok()?;
+        statement.expect_end().is_ok().then_some(parsed)
     }
 
     /// Whether it is a `CREATE`, of whatever kind, with `name` before its columns or its query.
