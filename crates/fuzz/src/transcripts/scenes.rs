@@ -1,14 +1,14 @@
 //! What happens in each transcript. A released transcript is played through its scene again, so once a
 //! scene is frozen it never changes. Add another instead.
 
-use driftwood_flow::{Edit, Value};
-use driftwood_protocol::{Coverage, MemoryStorage, Verdict};
+use driftwood_flow::{App, Edit, Value};
+use driftwood_protocol::{Charter, Coverage, MemoryStorage, RelayKeys, Request, Verdict};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Exchange;
 use crate::{
     cluster::Cluster,
-    library::{id, revise, stock},
+    library::{SQL, id, revise, stock},
 };
 
 pub struct Scene {
@@ -37,7 +37,7 @@ pub struct Link {
 const PLAIN: Link = Link { seat: 0, takes_packs: false, reply_bytes_max: usize::MAX };
 const PACKS: Link = Link { takes_packs: true, ..PLAIN };
 
-pub const SCENES: [Scene; 5] = [
+pub const SCENES: [Scene; 8] = [
     Scene {
         name: "install-and-return",
         steps: &install_and_return(PLAIN),
@@ -77,7 +77,38 @@ pub const SCENES: [Scene; 5] = [
             !it.request().relay.edits.is_empty() && it.reply().relay.coverage == Coverage::Whole
         },
     },
+    Scene {
+        name: "relay-of-a-file",
+        steps: &[
+            Step::Edges(apply_without_edge_3),
+            Step::Sync(PLAIN),
+            Step::Sync(Link { seat: 3, ..PLAIN }),
+        ],
+        reaches: |it| !it.request().relay.edits.is_empty() && it.request().version.number == 2,
+    },
+    Scene {
+        name: "removal-by-an-edge-that-lacks-edits",
+        steps: &removal_apart(edit_without_edge_3),
+        reaches: is_answered_though_lacking,
+    },
+    Scene {
+        name: "removal-by-an-edge-that-lacks-the-file",
+        steps: &removal_apart(apply_without_edge_3),
+        reaches: is_answered_though_lacking,
+    },
 ];
+
+const fn removal_apart(split: fn(&mut Cluster)) -> [Step; 4] {
+    let remove = Step::Edges(remove_at_edge_3_which_takes_no_relay);
+    [Step::Edges(split), Step::Sync(PLAIN), remove, Step::Sync(Link { seat: 3, ..PLAIN })]
+}
+
+fn is_answered_though_lacking(exchange: &Exchange) -> bool {
+    let reply = exchange.reply();
+    reply.relay.coverage == Coverage::Lacking
+        && !reply.pieces.is_empty()
+        && reply.pieces.iter().all(|piece| !piece.is_empty())
+}
 
 const fn install_and_return(link: Link) -> [Step; 5] {
     [Step::Borrow(1), Step::Sync(link), Step::Edges(edit), Step::Borrow(2), Step::Sync(link)]
@@ -105,4 +136,19 @@ fn edit_without_edge_3(cluster: &mut Cluster) {
     cluster.run(6000);
     cluster.cut_off = Some(3);
     edit(cluster);
+}
+
+fn apply_without_edge_3(cluster: &mut Cluster) {
+    edit_without_edge_3(cluster);
+    let app = App::from_sql(&SQL.replace("s.open AND", "s.open AND b.copies > 1 AND")).unwrap();
+    let versions = &cluster.edges[&0].0.charter().versions;
+    let versions = versions.propose(app.into(), &versions.current().unwrap()).unwrap().versions;
+    cluster.ask(0, Request::Amend(Charter { versions, ..Charter::default() }.into())).unwrap();
+    cluster.run(6000);
+}
+
+fn remove_at_edge_3_which_takes_no_relay(cluster: &mut Cluster) {
+    cluster.edges.get_mut(&3).unwrap().0.set_relay_keys(&RelayKeys::new(["another secret"]));
+    assert!(cluster.edit(3, vec![Edit::Delete { table: id("books"), key: 1.into() }]));
+    cluster.run(6000);
 }
