@@ -6,7 +6,12 @@ An independent check held the documents against the promises. Each of these was 
 
 A table was added on one side of a partition. An add to an old counter was prepared there, and the cut-off edge answered its commit with `behind`.
 A stamp names the whole SQL file, and `OpenWrite::start` refuses one that the edge lacks. It should name only the declarations that it uses.
-An edit of a new column would still have to wait, or be stored unread. *Test:* `known_issue_a_cut_off_edge_refuses_any_stamp_from_under_a_later_file`.
+An edit of a new column would still have to wait, or be stored unread.
+
+**Since narrowed.** A stamp now has a 64-bit digest of each variable that it writes, at about 10 bytes each, and an edge whose files have them all takes it.
+Trusting the 32-bit ids, as devices' batches do, would have needed no new field, but would mix the data of [files that clash](clashing-ids.md).
+The digest covers a whole table, so a delete from a table that has gained a column still waits.
+*Tests:* `a_cut_off_edge_takes_an_add_that_was_stamped_under_a_later_file`, and for the rest `known_issue_a_cut_off_edge_refuses_a_stamp_for_a_variable_that_it_lacks`.
 
 ## Doubts under an old disk's totals
 

@@ -18,6 +18,11 @@ impl Relation {
         RelationId(self.identity() as u32)
     }
 
+    /// A hash of a variable's whole declaration, which is the same in every file that has it.
+    pub fn declaration_digest(&self) -> u64 {
+        digest(self)
+    }
+
     /// The hash of which the id is half.
     pub(crate) fn identity(&self) -> u64 {
         match &self.definition {

@@ -1,6 +1,6 @@
 //! What an edge's shell may ask of it, and what it gets back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftwood_flow::{Changes, Edit, Key, RelationId, TallyOp};
@@ -111,6 +111,10 @@ pub struct Stamp {
     /// What an edge that cannot reach the batch's ledger may add the batch to.
     #[serde(skip)]
     pub(crate) priors: Priors,
+    /// The digests of the declarations of the variables that it writes. An edge that has them all can
+    /// do without the file. Stamps of storage version 7 or earlier name none.
+    #[serde(skip)]
+    pub(crate) declarations: BTreeSet<u64>,
 }
 
 impl Stamp {
@@ -125,7 +129,8 @@ impl Stamp {
             + self.batch.as_deref().map_or(0, Batch::padding);
         let padding = vec![0; padding].into();
         let (rests_on, priors) = (stored::encode(&self.rests_on), stored::encode(&self.priors));
-        [stored::encode(self), rests_on, priors, padding].concat().into()
+        let declarations = stored::encode(&self.declarations);
+        [stored::encode(self), rests_on, priors, declarations, padding].concat().into()
     }
 
     /// Reads what [`Self::encode`] wrote.
@@ -136,9 +141,13 @@ impl Stamp {
             return Ok(Self { rests_on: stamp.seen.clone(), ..stamp });
         }
         let (rests_on, rest) = stored::decode_front(rest)?;
-        let has_none = rest.iter().all(|&byte| byte == 0);
-        let priors = if has_none { Priors::default() } else { stored::decode_padded(rest)? };
-        Ok(Self { rests_on, priors, ..stamp })
+        // Later releases each added a part before the padding.
+        let is_padding = |rest: &[u8]| rest.iter().all(|&byte| byte == 0);
+        let (priors, rest) =
+            if is_padding(rest) { (Priors::default(), rest) } else { stored::decode_front(rest)? };
+        let declarations =
+            if is_padding(rest) { BTreeSet::new() } else { stored::decode_padded(rest)? };
+        Ok(Self { rests_on, priors, declarations, ..stamp })
     }
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use driftwood_flow::{App, Edit, Row, TallyOp, Value};
 use driftwood_lattice::{Lattice, laws};
 use driftwood_protocol::{
-    Caller, Charter, Durability, Refusal, RelayKeys, Request, Response, SyncRequest, Versions,
-    Write,
+    Caller, Charter, Durability, Refusal, RelayKeys, Request, Response, Stamp, SyncRequest,
+    Versions, Write,
     device::{DeviceError, Outcome, Stage},
 };
 
@@ -383,8 +383,7 @@ fn known_issue_a_game_that_is_ahead_of_the_cluster_holds_back_its_later_writes()
 }
 
 #[test]
-#[should_panic(expected = "an add is refused for want of a network: BehindStamp")]
-fn known_issue_a_cut_off_edge_refuses_any_stamp_from_under_a_later_file() {
+fn a_cut_off_edge_takes_an_add_that_was_stamped_under_a_later_file() {
     let mut cluster = Cluster::with_campaigns();
     let commit_at_the_cut_off_edge = |cluster: &mut Cluster| {
         let add = Write::Tally(id("impressions"), 1.into(), TallyOp::Add(1));
@@ -399,6 +398,71 @@ fn known_issue_a_cut_off_edge_refuses_any_stamp_from_under_a_later_file() {
     commit_at_the_cut_off_edge(&mut cluster).expect("the script has gone astray");
     cluster.apply(0, file("-- Pinecrest", "--", CLICKS));
     commit_at_the_cut_off_edge(&mut cluster).expect("an add is refused for want of a network");
+}
+
+/// The request that commits `writes`, as edge 0 has prepared them.
+fn prepared(cluster: &mut Cluster, writes: Vec<Write>) -> Request {
+    match cluster.try_ask(0, Request::Prepare(operator(), writes)) {
+        Ok(Response::Prepared(stamp)) => {
+            Request::Commit(Stamp::decode(&stamp.encode()).unwrap(), Durability::Saved)
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_stamp_from_under_a_later_file_outlives_a_restart_and_counts_once() {
+    for seats in [&[2][..], &[2, 0, 2]] {
+        let mut cluster = Cluster::with_campaigns();
+        cluster.cut_off.insert(2);
+        let app = file(
+            "-- Pinecrest",
+            "--",
+            "CREATE TABLE t (id BIGINT PRIMARY KEY); GRANT ALL ON t TO operator;",
+        );
+        cluster.apply(0, app.clone());
+        let table = app.find("t").unwrap();
+        cluster.write(0, Write::Table(Edit::Insert { table, row: Row::new([1.into()]) }));
+        cluster.write(0, Write::Table(Edit::Delete { table, key: 1.into() }));
+        let add = Write::Tally(id("impressions"), 1.into(), TallyOp::Add(3));
+        let delete = Write::Table(Edit::Delete { table: id("campaigns"), key: 1.into() });
+        let commit = prepared(&mut cluster, vec![add, delete]);
+        seats.iter().for_each(|&seat| _ = cluster.try_ask(seat, commit.clone()).unwrap());
+        cluster.restart(2);
+        cluster.run(3_000);
+        assert_eq!(cluster.first_row(2, "campaigns")[0], 2.into());
+        cluster.heal();
+        for seat in 0..3 {
+            assert_eq!(cluster.first_row(seat, "campaigns")[0], 2.into());
+            assert_eq!(cluster.edge(seat).replica().level(id("impressions"), &1.into()).up, 3);
+        }
+    }
+}
+
+#[test]
+fn a_stamp_is_not_taken_for_another_variable_with_the_same_id() {
+    let mut cluster = Cluster::with_campaigns();
+    cluster.cut_off.insert(2);
+    let [set, twin] = [(0, "s57591"), (2, "s100880")].map(|(seat, name)| {
+        let sql = format!("CREATE SET {name} (id BIGINT); GRANT ALL ON {name} TO operator;");
+        let app = file("-- Pinecrest", "--", &sql);
+        cluster.apply(seat, app.clone());
+        app.find(name).unwrap()
+    });
+    assert_eq!(set, twin);
+    let commit = prepared(&mut cluster, vec![Write::Tally(set, 1.into(), TallyOp::Insert)]);
+    assert_eq!(cluster.try_ask(2, commit).err(), Some(Refusal::BehindStamp));
+}
+
+#[test]
+#[should_panic(expected = "an add is refused for want of a network: BehindStamp")]
+fn known_issue_a_cut_off_edge_refuses_a_stamp_for_a_variable_that_it_lacks() {
+    let (mut cluster, app) = (Cluster::with_campaigns(), file("-- Pinecrest", "--", CLICKS));
+    cluster.cut_off.insert(2);
+    cluster.apply(0, app.clone());
+    let add = Write::Tally(app.find("clicks").unwrap(), 1.into(), TallyOp::Add(1));
+    let commit = prepared(&mut cluster, vec![add]);
+    cluster.try_ask(2, commit).expect("an add is refused for want of a network");
 }
 
 /// The two sets of `files_that_give_one_id_two_meanings_are_not_merged`.

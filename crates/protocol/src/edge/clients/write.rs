@@ -4,7 +4,7 @@
 //! writer's sequence. From then on it is a delta like any other, which any edge may merge any
 //! number of times. A client that wants to retry has it stamped beforehand.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::{Catalog, Edit, Key, RelationId, TallyKind, TallyOp};
 use driftwood_lattice::{DotSet, Lane, Lattice, Level};
@@ -77,8 +77,9 @@ pub(super) fn stamp(
     let mut author = identity.author.clone();
     let app = state.edits.latest.app().digest();
     let (seen, rests_on) = (state.edits.seen().clone(), DotSet::default());
+    let (priors, declarations) = Default::default();
     let mut stamp =
-        Stamp { app, edit: None, batch: None, seen, rests_on, levels, priors: Priors::default() };
+        Stamp { app, edit: None, batch: None, seen, rests_on, levels, priors, declarations };
     if !edits.is_empty() {
         let may_travel = commit == Commit::PerhapsLater || !updates.is_empty();
         let prepared = state.edits.prepare(&mut author, &edits, may_travel)?;
@@ -112,10 +113,25 @@ pub(super) fn stamp(
     }
     if commit == Commit::PerhapsLater {
         stamp.seen = abridge(stamp.seen, Stamp::SEEN_BYTES_MAX).joined(&stamp.rests_on);
+        let written = edits.iter().map(Edit::table).chain(updates.iter().map(|it| it.cell.tally));
+        let digest = |id| state.edits.latest.app()[id].declaration_digest();
+        stamp.declarations = BTreeSet::from_iter(written).into_iter().map(digest).collect();
     }
     identity.author = author;
     identity.save(io.disk);
     Ok(stamp)
+}
+
+/// Whether this edge's files declare all that `stamp` writes just as the stamp's own file does.
+fn can_do_without_file(stamp: &Stamp, state: &State) -> bool {
+    let mut declared = BTreeSet::new();
+    for version in state.amendments.charter.versions.standing() {
+        let variables = version.app.relations().filter(|(_, relation)| !relation.is_view());
+        declared.extend(variables.map(|(_, variable)| variable.declaration_digest()));
+    }
+    // An edit that cannot be read without the file is to be tried again, and not called malformed.
+    let is_readable = stamp.edit.as_ref().is_none_or(|edit| state.edits.decode(edit).is_ok());
+    !stamp.declarations.is_empty() && stamp.declarations.is_subset(&declared) && is_readable
 }
 
 /// The epoch in which a stamp's priors hold.
@@ -204,7 +220,8 @@ impl OpenWrite {
         state: &mut State,
         io: &mut Io,
     ) -> Result<Self, Refusal> {
-        if !state.amendments.charter.versions.has(stamp.app) {
+        if !state.amendments.charter.versions.has(stamp.app) && !can_do_without_file(&stamp, state)
+        {
             return Err(Refusal::BehindStamp);
         }
         if let Some(batch) = stamp.batch.as_ref().filter(|it| state.ledgers.is_sealed(it.id.ledger))
