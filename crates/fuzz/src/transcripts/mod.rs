@@ -40,8 +40,8 @@ struct Exchange {
     /// The chunks that the phone has of a reply that was cut.
     names: Vec<u8>,
     request: Bytes,
-    /// The reply as it arrived, without those chunks.
-    sent: Bytes,
+    /// What arrived of the reply, if it was cut or there were such chunks.
+    sent: Option<Bytes>,
     is_cut: bool,
     /// The reply as the edge built it.
     reply: Bytes,
@@ -52,6 +52,10 @@ struct Exchange {
 impl Exchange {
     fn request(&self) -> SyncRequest {
         SyncRequest::decode(&self.request).unwrap()
+    }
+
+    fn has_holes(&self) -> bool {
+        !self.is_cut && self.sent.as_ref().is_some_and(|sent| sent.len() < self.reply.len())
     }
 
     fn reply(&self) -> SyncReply {
@@ -165,8 +169,7 @@ fn play_to_phone(scene: &Scene, released: &[RecordedSync]) {
 /// Messages may gain fields, so they are compared once decoded. Bulk data is compared byte for byte.
 fn assert_same_answer(now: &Exchange, then: &Exchange) {
     const CHANGED: &str = "an encoding has changed without a feature";
-    let has_holes = |it: &Exchange| it.sent.len() < it.reply.len();
-    assert_eq!(has_holes(now), has_holes(then), "chunks are cut or named otherwise");
+    assert_eq!(now.has_holes(), then.has_holes(), "chunks are cut or named otherwise");
     assert_eq!(now.parts, then.parts, "{CHANGED}");
     let mut parts = then.parts.iter();
     let (now, then) = (now.reply(), then.reply());
@@ -211,9 +214,10 @@ fn serve(cluster: &mut Cluster, link: Link, names: Vec<u8>, request: Bytes) -> E
     if !exchange.names.is_empty() {
         chunks = Remnant::leave_out(&exchange.names, exchange.request().sdk.features, chunks);
     }
-    exchange.sent = chunks.concat().into();
-    exchange.is_cut = exchange.sent.len() > link.reply_bytes_max;
-    exchange.sent.truncate(link.reply_bytes_max);
+    let mut sent = Bytes::from(chunks.concat());
+    exchange.is_cut = sent.len() > link.reply_bytes_max;
+    sent.truncate(link.reply_bytes_max);
+    exchange.sent = Some(sent).filter(|sent| *sent != exchange.reply);
     for mut fetch in exchange.reply().pieces.iter().filter_map(|it| Fetch::parse(it).unwrap()) {
         while let Some(bytes) = fetch.part_bytes() {
             let start = fetch.range().start as usize;
@@ -245,8 +249,9 @@ impl Game {
                 break format!("safe: {}, current: {}", outcome.safe, outcome.current);
             }
             let (asked, names) = (device.request(disk, &session).unwrap(), self.remnant.names());
-            let Exchange { names, mut sent, is_cut, parts, .. } =
+            let Exchange { names, sent, is_cut, reply, parts, .. } =
                 send(names, asked.request.encode());
+            let mut sent = sent.unwrap_or(reply);
             if !names.is_empty() {
                 sent = self.remnant.fill_in(sent, u64::MAX).unwrap();
             }

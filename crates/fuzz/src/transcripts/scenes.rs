@@ -56,7 +56,7 @@ pub const SCENES: [Scene; 8] = [
             Step::Sync(Link { reply_bytes_max: 60_000, ..PLAIN }),
             Step::Sync(Link { seat: 1, ..PLAIN }),
         ],
-        reaches: |it| !it.is_cut && it.sent.len() + 4000 < it.reply.len(),
+        reaches: Exchange::has_holes,
     },
     Scene {
         name: "check-in-a-new-epoch",
