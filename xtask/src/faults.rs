@@ -9,8 +9,11 @@ use crate::{
     tools,
 };
 
+/// What cargo is told, to build what the cases run.
+pub const BUILD: &str = "build --release --workspace";
+
 /// Each program that the cases run, and the Debian package that has it.
-const PROGRAMS: &[(&str, &str)] = &[
+pub const PROGRAMS: &[(&str, &str)] = &[
     ("python3", "python3"),
     ("faketime", "faketime"),
     ("mkfs.ext4", "e2fsprogs"),
@@ -22,7 +25,7 @@ const PROGRAMS: &[(&str, &str)] = &[
 pub fn run(words: &[String]) -> Result<()> {
     check_machine().context("the fault cases were not run")?;
     tools::install_programs(PROGRAMS)?;
-    shell::run(&mut cargo("build --release --workspace"))?;
+    shell::run(&mut cargo(BUILD))?;
     let mut cases = Command::new("python3");
     cases.arg(shell::root().join("faults/run")).arg("--bin").arg(shell::target()?.join("release"));
     shell::run(cases.args(words))
@@ -30,8 +33,8 @@ pub fn run(words: &[String]) -> Result<()> {
 
 /// Says what this machine lacks, of what cannot be installed.
 pub fn check_machine() -> Result<()> {
-    let unshared = Command::new("unshare").args(["--mount", "--net", "true"]).output();
-    ensure!(unshared.is_ok_and(|it| it.status.success()), "they need root, to make namespaces");
+    let can_unshare = shell::succeeds(Command::new("unshare").args(["--mount", "--net", "true"]));
+    ensure!(can_unshare, "they need root, to make namespaces");
     ensure!(Path::new("/dev/loop-control").exists(), "they need loop devices");
     Ok(())
 }

@@ -11,6 +11,9 @@ use crate::{
     tools,
 };
 
+/// Each program that the checks run, and the Debian package that has it.
+pub const PROGRAMS: &[(&str, &str)] = &[("node", "nodejs"), ("npm", "npm")];
+
 /// Each file in the console's `vendor`, and where npm has it.
 const VENDORED: [(&str, &str); 4] = [
     ("dagre.js", "@dagrejs/dagre/dist/dagre.esm.js"),
@@ -40,7 +43,7 @@ pub fn check() -> Result<()> {
 }
 
 fn install(home: &Path) -> Result<()> {
-    tools::install_programs(&[("node", "nodejs"), ("npm", "npm")])?;
+    tools::install_programs(PROGRAMS)?;
     fs::create_dir_all(home)?;
     for file in fs::read_dir(root().join("xtask/javascript"))? {
         let file = file?;

@@ -47,6 +47,9 @@ enum Chore {
     },
     /// Write the golden files in fuzz/seeds afresh, after a change of format that was meant.
     Golden,
+    /// Install Debian's packages, as a step of `test`.
+    #[command(hide = true)]
+    Install { packages: Vec<String> },
     /// Lint the Python and JavaScript files, and check their types.
     LintScripts,
     /// Plant bugs in a scratch copy, one at a time, and show which checks catch each.
@@ -71,6 +74,9 @@ fn main() -> ExitCode {
         Chore::FuzzApi(options) => api::run(&options),
         Chore::Freeze { release } => fuzz::freeze(&release),
         Chore::Golden => fuzz::rewrite_seeds(),
+        Chore::Install { packages } => {
+            packages.iter().try_for_each(|it| driftwood_packages::install(it))
+        }
         Chore::LintScripts => check::lint_scripts(),
         Chore::Mutants { check: true, .. } => mutants::check_types(),
         Chore::Mutants { names, .. } => mutants::run(&names),

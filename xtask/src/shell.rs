@@ -2,6 +2,7 @@
 
 use std::{
     env,
+    ffi::OsStr,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -21,11 +22,17 @@ pub fn target() -> Result<PathBuf> {
 
 /// The cargo that started this program, with `arguments` split at spaces.
 pub fn cargo(arguments: &str) -> Command {
-    let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    let mut command = outside_cargo(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
     command.args(arguments.split(' '));
     command.current_dir(root());
-    // `cargo run` describes this package in these. Some build scripts watch them, so passing them
-    // on would rebuild dependencies whenever one moves between `cargo xtask` and plain `cargo`.
+    command
+}
+
+/// `program`, without the variables in which `cargo run` describes this package.
+pub fn outside_cargo(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new(program);
+    // Some build scripts watch them, so passing them on would rebuild dependencies whenever
+    // one moves between `cargo xtask` and plain `cargo`.
     for (name, _) in env::vars_os() {
         let text = name.to_string_lossy();
         if text.starts_with("CARGO_PKG_") || text.starts_with("CARGO_MANIFEST_") {
@@ -42,4 +49,9 @@ pub fn run(command: &mut Command) -> Result<()> {
     let status = command.status().with_context(|| format!("could not start `{line}`"))?;
     ensure!(status.success(), "`{line}` ended with {status}");
     Ok(())
+}
+
+/// Whether `command` can be started and succeeds. Its output is dropped.
+pub fn succeeds(command: &mut Command) -> bool {
+    command.output().is_ok_and(|output| output.status.success())
 }

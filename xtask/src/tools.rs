@@ -1,4 +1,4 @@
-//! The programs that the tests run. What a machine lacks is installed, so that no test is skipped.
+//! Finding the programs that chores run, and installing those that a machine lacks.
 
 use std::{env, process::Command};
 
@@ -6,33 +6,17 @@ use anyhow::{Context, Result, ensure};
 
 use crate::shell::{self, cargo};
 
-/// Each program, and the Debian package that has it.
-const PROGRAMS: &[(&str, &str)] = &[
-    // For the console.
-    ("chromium", "chromium"),
-    ("chromedriver", "chromium-driver"),
-    // For the files in deploy/.
-    ("promtool", "prometheus"),
-    ("systemd-analyze", "systemd"),
-    // For the SDKs. Maven fetches Kotlin itself.
-    ("python3", "python3"),
-    ("java", "default-jdk-headless"),
-    ("mvn", "maven"),
-    ("mcs", "mono-mcs"),
-    ("mono", "mono-runtime"),
-];
-
 /// Each of cargo's subcommands, and the component of the toolchain that has it.
 const COMPONENTS: &[(&str, &str)] = &[("fmt", "rustfmt"), ("clippy", "clippy")];
 
-pub fn install_missing() -> Result<()> {
+pub fn install_components() -> Result<()> {
     for (subcommand, component) in COMPONENTS.iter().filter(|(it, _)| !has_subcommand(it)) {
         eprintln!("Installing {component}, for cargo {subcommand}.");
         shell::run(Command::new("rustup").args(["component", "add", component])).with_context(
             || format!("install {component} the way you installed Rust, then try again"),
         )?;
     }
-    install_programs(PROGRAMS)
+    Ok(())
 }
 
 /// Installs the package of each program that is not on the PATH.
@@ -45,10 +29,11 @@ pub fn install_programs(programs: &[(&str, &str)]) -> Result<()> {
 }
 
 fn has_subcommand(subcommand: &str) -> bool {
-    cargo(subcommand).arg("--version").output().is_ok_and(|output| output.status.success())
+    shell::succeeds(cargo(subcommand).arg("--version"))
 }
 
-fn is_on_path(program: &str) -> bool {
+/// `program` may also be an absolute path.
+pub fn is_on_path(program: &str) -> bool {
     let path = env::var_os("PATH").unwrap_or_default();
     env::split_paths(&path).any(|folder| folder.join(program).is_file())
 }

@@ -42,9 +42,18 @@ pub fn python_program(environment: &Path, name: &str, version: &str) -> Result<P
     Ok(program)
 }
 
+/// Whether [`install`] can work here without asking for a password.
+pub fn can_install() -> bool {
+    let can_be_root = is_root() || run(Command::new("sudo").args(["-n", "true"])).is_ok();
+    can_be_root && run(Command::new("apt-get").arg("--version")).is_ok()
+}
+
+fn is_root() -> bool {
+    Command::new("id").arg("-u").output().is_ok_and(|output| output.stdout == b"0\n")
+}
+
 fn as_root(words: &[&str]) -> Result<()> {
-    let is_root = Command::new("id").arg("-u").output()?.stdout == b"0\n";
-    let mut command = Command::new(if is_root { "env" } else { "sudo" });
+    let mut command = Command::new(if is_root() { "env" } else { "sudo" });
     run(command.arg("DEBIAN_FRONTEND=noninteractive").args(words))
 }
 

@@ -1,0 +1,224 @@
+//! What some tests need of a machine, and so what a run installs and what it skips.
+
+use std::{cell::LazyCell, fmt, fs, path::Path, process::Command};
+
+use anyhow::Result;
+
+use super::{FAULT_CASES, SCRIPTS_LINTS};
+use crate::{faults, javascript, shell, tools};
+
+const CLI: &str = "crates/cli/tests/cli/main.rs";
+const LAB: &str = "crates/lab/tests/lab/main.rs";
+const SDK: &str = "sdk/tests/main.rs";
+const SERVERS: &str = "crates/compare/tests/servers.rs";
+const TIMED: &str = "crates/lab/tests/timed/main.rs";
+
+/// Those tests of a step whose names contain one of `filters`. With no filter, the whole step.
+#[derive(Clone, Copy)]
+struct Tests {
+    step: &'static str,
+    filters: &'static [&'static str],
+}
+
+const fn tests(step: &'static str, filters: &'static [&'static str]) -> Tests {
+    Tests { step, filters }
+}
+
+#[derive(Clone, Copy)]
+enum Need {
+    /// Each program, and the Debian package that has it.
+    Programs(&'static [(&'static str, &'static str)]),
+    PythonEnvironments,
+    TargetOnDisk,
+    VarTmpOnDisk,
+    NamespacesAndLoopDevices,
+}
+
+const NEEDS: &[(Tests, Need)] = &[
+    (tests(SCRIPTS_LINTS, &[]), Need::Programs(javascript::PROGRAMS)),
+    (tests(SCRIPTS_LINTS, &[]), Need::PythonEnvironments),
+    (
+        tests(CLI, &["console::"]),
+        Need::Programs(&[("chromium", "chromium"), ("chromedriver", "chromium-driver")]),
+    ),
+    (
+        tests(CLI, &["deploy::prometheus_finds", "deploy::the_alerts_fire"]),
+        Need::Programs(&[("promtool", "prometheus")]),
+    ),
+    (tests(CLI, &["deploy::the_systemd_unit"]), Need::Programs(&[("systemd-analyze", "systemd")])),
+    (tests(CLI, &["deploy::the_statefulset"]), Need::PythonEnvironments),
+    (tests(SDK, &["a_python_game"]), Need::Programs(&[("python3", "python3")])),
+    (
+        tests(SDK, &["a_kotlin_game"]),
+        Need::Programs(&[("java", "default-jdk-headless"), ("mvn", "maven")]),
+    ),
+    (
+        tests(SDK, &["a_c_sharp_game"]),
+        Need::Programs(&[("mcs", "mono-mcs"), ("mono", "mono-runtime")]),
+    ),
+    (
+        tests(SERVERS, &["the_rivals"]),
+        Need::Programs(&[
+            ("pg_ctlcluster", "postgresql"),
+            ("/usr/sbin/pgbouncer", "pgbouncer"),
+            ("/usr/bin/redis-server", "redis-server"),
+        ]),
+    ),
+    (tests(SERVERS, &[]), Need::VarTmpOnDisk),
+    (tests(LAB, &["audit::", "cluster_faults::"]), Need::TargetOnDisk),
+    (tests(LAB, &["phone::"]), Need::VarTmpOnDisk),
+    (tests(TIMED, &["load::behind_nginx"]), Need::Programs(&[("/usr/sbin/nginx", "nginx")])),
+    (tests(TIMED, &[]), Need::TargetOnDisk),
+    (tests(FAULT_CASES, &[]), Need::NamespacesAndLoopDevices),
+    (tests(FAULT_CASES, &[]), Need::Programs(faults::PROGRAMS)),
+];
+
+/// How a machine falls short of a need.
+enum Lack {
+    Packages(Vec<&'static str>),
+    /// What no package can mend.
+    Other(String),
+}
+
+impl Need {
+    fn lack(self) -> Result<Option<Lack>> {
+        Ok(match self {
+            Self::Programs(programs) => {
+                let missing = programs.iter().filter(|(program, _)| !tools::is_on_path(program));
+                let packages = Vec::from_iter(missing.map(|(_, package)| *package));
+                (!packages.is_empty()).then_some(Lack::Packages(packages))
+            }
+            Self::PythonEnvironments => {
+                let works =
+                    shell::succeeds(Command::new("python3").args(["-c", "import ensurepip"]));
+                (!works).then(|| Lack::Packages(vec!["python3-venv"]))
+            }
+            Self::TargetOnDisk => lack_of_disk(&shell::target()?.join("tmp"))?,
+            Self::VarTmpOnDisk => lack_of_disk(Path::new("/var/tmp"))?,
+            Self::NamespacesAndLoopDevices => {
+                faults::check_machine().err().map(|why| Lack::Other(why.to_string()))
+            }
+        })
+    }
+}
+
+fn lack_of_disk(folder: &Path) -> Result<Option<Lack>> {
+    fs::create_dir_all(folder)?;
+    let kind = Command::new("stat").args(["-f", "-c", "%T"]).arg(folder).output()?.stdout;
+    let why = format!("they need a real disk, and {} is a tmpfs", folder.display());
+    Ok((kind == b"tmpfs\n").then_some(Lack::Other(why)))
+}
+
+/// What a run on this machine installs and skips.
+#[derive(Default)]
+pub struct Plan {
+    /// Debian's packages.
+    pub packages: Vec<&'static str>,
+    pub skips: Vec<Skip>,
+}
+
+/// Tests that are not run, and why.
+pub struct Skip {
+    tests: Tests,
+    why: String,
+}
+
+impl Plan {
+    /// Installs nothing yet. CI skips nothing: there, what is lacking fails a test.
+    pub fn for_this_machine(is_ci: bool) -> Result<Self> {
+        let mut lacks = Vec::new();
+        for (tests, need) in NEEDS {
+            lacks.extend(need.lack()?.map(|lack| (*tests, lack)));
+        }
+        Ok(Self::new(lacks, is_ci, driftwood_packages::can_install))
+    }
+
+    fn new(mut lacks: Vec<(Tests, Lack)>, is_ci: bool, can_install: fn() -> bool) -> Self {
+        let (mut plan, can_install) = (Self::default(), LazyCell::new(can_install));
+        // Packages come last, so that none is installed for a step that is skipped anyway.
+        lacks.sort_by_key(|(_, lack)| matches!(lack, Lack::Packages(_)));
+        for (tests, lack) in lacks {
+            match lack {
+                _ if !plan.runs(tests.step) => {}
+                Lack::Packages(names) if is_ci || *can_install => plan.packages.extend(names),
+                Lack::Packages(names) => {
+                    let names = names.join(", ");
+                    let why =
+                        format!("they need {names}; installing takes apt-get, and root or sudo");
+                    plan.skips.push(Skip { tests, why });
+                }
+                Lack::Other(_) if is_ci => {}
+                Lack::Other(why) => plan.skips.push(Skip { tests, why }),
+            }
+        }
+        plan
+    }
+
+    /// Whether any of `step` is run.
+    pub fn runs(&self, step: &str) -> bool {
+        self.skipped_in(step).all(|tests| !tests.filters.is_empty())
+    }
+
+    /// What the test program `step` is told, to leave out the tests that are skipped.
+    pub fn arguments(&self, step: &str) -> Vec<&'static str> {
+        let filters = self.skipped_in(step).flat_map(|tests| tests.filters);
+        filters.flat_map(|filter| ["--skip", filter]).collect()
+    }
+
+    fn skipped_in(&self, step: &str) -> impl Iterator<Item = Tests> {
+        self.skips.iter().map(|skip| skip.tests).filter(move |tests| tests.step == step)
+    }
+}
+
+impl fmt::Display for Skip {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.tests {
+            Tests { step, filters: [] } => write!(out, "{step}: {}", self.why),
+            Tests { step, filters } => {
+                write!(out, "{}* in {step}: {}", filters.join("*, "), self.why)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lacks() -> Vec<(Tests, Lack)> {
+        vec![
+            (tests(CLI, &["console::"]), Lack::Packages(vec!["chromium"])),
+            (tests(TIMED, &["nginx"]), Lack::Packages(vec!["nginx"])),
+            (tests(TIMED, &[]), Lack::Other("no disk".into())),
+        ]
+    }
+
+    #[test]
+    fn ci_skips_nothing_whatever_it_lacks() {
+        let plan = Plan::new(lacks(), true, || false);
+        assert!(plan.skips.is_empty());
+        assert_eq!(plan.packages, ["chromium", "nginx"]);
+    }
+
+    #[test]
+    fn a_user_who_cannot_install_skips_only_the_tests_that_need_a_package() {
+        let plan = Plan::new(lacks(), false, || false);
+        assert!(plan.packages.is_empty() && plan.runs(CLI) && plan.arguments(SDK).is_empty());
+        assert_eq!(plan.arguments(CLI), ["--skip", "console::"]);
+    }
+
+    #[test]
+    fn nothing_is_installed_for_a_step_that_is_skipped() {
+        let plan = Plan::new(lacks(), false, || true);
+        assert!(!plan.runs(TIMED) && plan.arguments(CLI).is_empty());
+        assert_eq!(plan.packages, ["chromium"]);
+    }
+
+    #[test]
+    fn every_need_names_a_step() {
+        for (Tests { step, .. }, _) in NEEDS {
+            let is_program = shell::root().join(step).is_file();
+            assert!(is_program || [FAULT_CASES, SCRIPTS_LINTS].contains(step), "{step}");
+        }
+    }
+}
