@@ -70,6 +70,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [exact-counts-test-review](exact-counts-test-review.md): whether the tests that the counting redesign changed are as strict as before
 - [exact-counts-check](exact-counts-check.md): the promises about counts, checked on real processes by someone who wrote none of it
 - [crates](crates.md): the simulator, the comparisons and the HTTP types apart, and one test kit
+- [ci](ci.md): which steps share the machine, where the minutes go, and what a small machine skips
 - [only-the-product](only-the-product.md): what was removed as unused, what stays, and where migrations live
 - [words](words.md): inner names before and after they took the field's words, for reading older entries
 - [stories](stories.md): fault histories that gave wrong answers, as tests of real processes

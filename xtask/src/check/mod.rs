@@ -40,6 +40,8 @@ pub fn run() -> Result<()> {
     tools::install_components()?;
     let steps = Steps::new(shell::target()?.join("steps"))?;
     if let Some(programs) = run_untimed(&steps, &plan)? {
+        // Otherwise the first tests' syncs would wait behind gigabytes that the builds wrote.
+        shell::run(Command::new("sync").arg("-f").arg(shell::target()?))?;
         for program in programs.alone.iter().filter(|it| plan.runs(&it.source)) {
             let name = &program.source;
             steps.run_alone(name, program.command().args(plan.arguments(name)));
