@@ -32,7 +32,7 @@ The rule was that a flaky run is worse than a slow one, so nothing that judges b
 ## What was not done
 
 - **One nextest queue** was not tried. It gives each test a process, so the locks by which `timed` and the comparisons take turns would silently stop working, and the order of tests on real processes would change.
-- **Disjoint cores in place of those locks.** The second phase alone is 12 minutes, so the aim needs this. Eleven tests of `timed` take turns, at about 20 s each; four at a time would save about 150 s.
+- **Disjoint cores in place of those locks.** The second phase alone is 12 minutes, so the aim needs this. Ten tests of `timed` take turns, at about 20 s each; four at a time would save about 150 s.
   They would share one disk, though, and its syncs count against the 5 s that they judge. It needs many runs on a quiet machine first.
 - **More fault cases at once, or the longest first.** They sum to 1,634 s, so no order of eight at a time beats 204 s, against 223. Sixteen at a time would save 110 s, and halve each one's cores.
 

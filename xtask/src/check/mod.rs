@@ -75,7 +75,7 @@ fn list_skips(heading: &str, plan: &Plan) {
     }
 }
 
-/// The first phase. Gives no programs if a step other than a test has failed.
+/// The first phase. Gives no programs if they do not build.
 fn run_untimed(steps: &Steps, plan: &Plan) -> Result<Option<Programs>> {
     // Cargo locks a folder while it builds there, so the lints have their own.
     let lints = shell::target()?.join("lints");
@@ -84,7 +84,7 @@ fn run_untimed(steps: &Steps, plan: &Plan) -> Result<Option<Programs>> {
         command.env("CARGO_TARGET_DIR", &lints).env("RUSTDOCFLAGS", "-D warnings");
         command
     };
-    // The steps of one chain run in order.
+    // The steps of one chain run in order, until one fails.
     let mut chains = vec![
         vec![
             ("format", lint("fmt --all --check")),
@@ -104,20 +104,20 @@ fn run_untimed(steps: &Steps, plan: &Plan) -> Result<Option<Programs>> {
 
     let width = thread::available_parallelism()?.get().div_ceil(CORES_PER_STEP);
     let run_chain = |chain: Vec<(&str, Command)>| {
-        chain
+        _ = chain
             .into_iter()
-            .all(|(name, mut command)| !plan.runs(name) || steps.run_beside(name, &mut command))
+            .all(|(name, mut command)| !plan.runs(name) || steps.run_beside(name, &mut command));
     };
     thread::scope(|scope| {
-        let others = scope.spawn(|| side_by_side(width, chains, run_chain));
+        scope.spawn(|| side_by_side(width, chains, run_chain));
         if !steps.run_beside("test build", &mut cargo(programs::BUILD)) {
             return Ok(None);
         }
         let programs = Programs::list()?;
         side_by_side(width, Vec::from_iter(&programs.untimed), |program| {
-            steps.run_beside(&program.source, &mut program.command())
+            steps.run_beside(&program.source, &mut program.command());
         });
-        Ok(others.join().expect("running a step does not panic").then_some(programs))
+        Ok(Some(programs))
     })
 }
 

@@ -5,7 +5,6 @@ use std::{
     fs::{self, File},
     path::PathBuf,
     process::Command,
-    sync::atomic::{AtomicBool, Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -91,20 +90,19 @@ impl Steps {
     }
 }
 
-/// Does `work` on every item, in order and `width` at a time. Says whether all of it passed.
-pub fn side_by_side<T: Send>(width: usize, items: Vec<T>, work: impl Fn(T) -> bool + Sync) -> bool {
-    let (queue, passed) = (Mutex::new(items.into_iter()), AtomicBool::new(true));
+/// Does `work` on every item, in order and `width` at a time.
+pub fn side_by_side<T: Send>(width: usize, items: Vec<T>, work: impl Fn(T) + Sync) {
+    let queue = Mutex::new(items.into_iter());
     let next = || queue.lock().next();
     thread::scope(|scope| {
         for _ in 0..width {
             scope.spawn(|| {
                 while let Some(item) = next() {
-                    passed.fetch_and(work(item), Ordering::Relaxed);
+                    work(item);
                 }
             });
         }
     });
-    passed.into_inner()
 }
 
 #[cfg(test)]
@@ -117,8 +115,8 @@ mod tests {
             for run in [Steps::run_alone, Steps::run_beside] {
                 let logs = tempfile::tempdir()?;
                 let steps = Steps::new(logs.path().into())?;
-                let work = |name: &str| run(&steps, name, &mut Command::new(name));
-                assert_eq!(side_by_side(2, vec![program, "true", "true"], work), passes);
+                let work = |name: &str| _ = run(&steps, name, &mut Command::new(name));
+                side_by_side(2, vec![program, "true", "true"], work);
                 assert_eq!(steps.ended.lock().len(), 3);
                 assert_eq!(steps.verdict().is_ok(), passes);
             }
