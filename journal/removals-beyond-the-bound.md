@@ -2,6 +2,8 @@
 
 **Overturns** two leftovers of [crossing-a-partition](crossing-a-partition.md).
 
+**Its guesses were taken out again:** see [the last section](#only-certain-removals).
+
 ## The problem
 
 A phone is current only at an edge that has every edit which it has shown, and it carries 256 KB of them. At any other edge it kept its whole list, with ads that the edge had deleted or capped.
@@ -89,3 +91,19 @@ None of these has a proof, so each is [a known issue](../docs/known-issues.md), 
 | It drops a row for an update that loses | The rank of each supporting write. This does break "reads never go backward": the row leaves for a write that is lower than one already shown, and returns with no write at all. |
 | It drops every edited row of another edition | A comparison of editions, as above. |
 | It is current on neither side | To apply the first side's downloads under the withdrawals. But that side may edit a withdrawn row, whose new derivation has another digest, so withdrawals would have to name keys. |
+
+## Only certain removals
+
+Two of those faults were new, and broke a promise that the old behaviour kept. The brief lets a removal lag, and never lets a read go backward. So both guesses are gone.
+
+| Option | |
+|---|---|
+| Take the whole design out | Never backward, but no deleted or capped ad leaves such a phone. |
+| Keep a row only if the edge has updated it and lacks one of its dots | Delivers more deletes. But an insert that loses to the phone's, beside any other edit of a joined row, still drops it. |
+| **Withdraw only derivations whose every dot the edge has, and none of another edition** | Chosen. The edge's writes are then later than the phone's, not concurrent. The list of updated rows, and the pass over the tables that made it, are deleted. |
+
+The cost is that a row which both sides have touched stays until they meet, as every row did before. The random checks excuse exactly those, and now forbid dropping one.
+Tests of the deleted guesses became tests of the known issue, or their opposite. The test of many pieces now caps the rows that it deleted.
+
+A whole fix, not built: the phone carries, encrypted, the unsettled table rows that its list rests on, which grow with the list and not with the edits.
+An edge joins them with its tables in a scratch replica, and says which of the phone's rows that leaves out, by exact counts. While an edge is silent, that can double a download.

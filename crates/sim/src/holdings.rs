@@ -118,7 +118,7 @@ impl World {
     }
 
     /// Even a phone that is not current has dropped each key that its edge does not list, unless it has
-    /// a derivation of that key in which the edge knows no dot to be dead.
+    /// a derivation of that key in which the edge knows no dot to be dead, or lacks a dot. The latter is a known issue.
     pub fn check_removals_have_arrived(
         &mut self,
         number: usize,
@@ -128,12 +128,16 @@ impl World {
         let (device, catalog) = (&self.phones[number].device, replica.catalog());
         let tables = ["contracts", "campaigns", "tracers"].map(|it| catalog.table(relation(it)));
         let dead = DotSet::join_all(tables.map(|table| table.dead()));
+        let seen = catalog.seen().clone();
         // In these, a row and its derivations begin with the same key.
         let keyed = ["campaigns", "tracers", "live", "ads"].map(relation);
         for id in device.subscribed().filter(|id| keyed.contains(id)) {
             let (published, ended) = (replica.publish(id), device.holder().state(id).dead());
             let derivations = device.holder().state(id).carriers().flatten();
-            let alive = derivations.filter(|it| !it.support.iter().any(|dot| dead.contains(dot)));
+            let alive = derivations.filter(|it| {
+                !it.support.iter().any(|dot| dead.contains(dot))
+                    || it.support.iter().any(|dot| !seen.contains(dot))
+            });
             // It is no removal if the edge hides a row for a contest of inserts that the phone has seen ended.
             let stale = published
                 .shadows()

@@ -1,9 +1,7 @@
 //! What a state of one view may hold, so that one can be checked before it is built.
 
-use driftwood_lattice::DotSet;
-
 use super::cut::Cut;
-use crate::{App, Catalog, Key, Plan, Relation, RelationId, Type, Value, plan::Keys};
+use crate::{App, Key, Plan, RelationId, Type, Value, plan::Keys};
 
 /// The carriers and tallies of one view.
 pub struct ViewShape<'a> {
@@ -36,23 +34,6 @@ impl<'a> ViewShape<'a> {
     /// For each carrier, the columns that identify its rows. If none are known to, that is all of them.
     pub fn keys(&self) -> Vec<Vec<usize>> {
         self.cut.carriers.iter().map(|plan| key_of(self.app, plan)).collect()
-    }
-
-    /// The presence dots, among the `known` edits, of the rows in which the view reads a cell that is
-    /// not among those. A holder that has such a row may have a concurrent write of that cell.
-    ///
-    /// Cost: a pass over the view's tables.
-    pub fn updated_rows(&self, catalog: &Catalog, known: &DotSet) -> DotSet {
-        let (news, mut updated) = (catalog.seen().difference(known), Vec::new());
-        for (table, columns) in self.cut.columns_read(self.app) {
-            let Relation { key_len, heading, .. } = &self.app[table];
-            let ids = columns.range(key_len..).map(|column| heading.columns()[column - key_len]);
-            for (presence, row) in catalog.table(table).incarnations() {
-                let is_updated = ids.clone().any(|id| news.contains(row.dot_of(presence, id)));
-                updated.extend((is_updated && known.contains(presence)).then_some(presence));
-            }
-        }
-        updated.into_iter().collect()
     }
 
     /// Whether `carrier` exists, and may hold this row.

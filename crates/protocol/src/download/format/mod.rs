@@ -27,7 +27,7 @@ pub use bundle::{Bundle, Part};
 use codebook::Numbers;
 pub(super) use codebook::{Codebook, EncodedRecord, string};
 pub use piece::Piece;
-pub(super) use piece::{Divergence, Header, Seen};
+pub(super) use piece::{Header, Seen};
 pub use record::{Field, Item};
 pub(super) use removed_dots::encode as encode_removed_dots;
 pub(super) use writer::Writer;

@@ -59,18 +59,8 @@ pub enum Seen {
     Packed,
     /// As `Also`, but the piece is older than the answer that named it, so another round must follow.
     FromPack(DotSet),
-    /// As `Only`, from an edge that lacks some of the device's edits, and has updated some of its rows.
-    Diverged(Divergence),
-    /// The edge has another edition. The piece is no step of a round, and its rows are of no use.
-    OtherEdition(Divergence),
-}
-
-/// What an edge says of its edits to a device that cannot take its state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Divergence {
-    pub seen: DotSet,
-    /// See [`driftwood_flow::ViewShape::updated_rows`].
-    pub updated_rows: DotSet,
+    /// As `Only`, from an edge with another edition. The piece is no step of a round, and only its counts are of use.
+    OtherEdition(DotSet),
 }
 
 impl Header {
@@ -95,14 +85,7 @@ impl<'a> Piece<'a> {
 
     /// The edits that its edge had seen, if that edge has another edition than was asked for.
     pub(in crate::download) fn edits_of_other_edition(&self) -> Option<&DotSet> {
-        if let Seen::OtherEdition(edge) = &self.header.seen { Some(&edge.seen) } else { None }
-    }
-
-    pub(in crate::download) fn updated_rows(&self) -> Option<&DotSet> {
-        let (Seen::Diverged(edge) | Seen::OtherEdition(edge)) = &self.header.seen else {
-            return None;
-        };
-        Some(&edge.updated_rows)
+        if let Seen::OtherEdition(seen) = &self.header.seen { Some(seen) } else { None }
     }
 
     /// Reads the header of the answer to `request`. [`Self::visit`] reads and checks the rest.
@@ -136,7 +119,7 @@ impl<'a> Piece<'a> {
     pub fn shorten(bytes: &[u8]) -> Option<Vec<u8>> {
         let mut bytes = Reader(bytes);
         let (mut header, lengths): (Header, [u64; 4]) = bytes.postcard().ok()?;
-        if !matches!(header.seen, Seen::Also(_) | Seen::Only(_) | Seen::Diverged(_)) {
+        if !matches!(header.seen, Seen::Also(_) | Seen::Only(_)) {
             return None;
         }
         let (shapes, removed_dots) = (bytes.take(lengths[0]).ok()?, bytes.take(lengths[1]).ok()?);
@@ -242,7 +225,7 @@ impl<'a> Piece<'a> {
     pub(in crate::download) fn reached(&self, from: &DotSet) -> Option<Cursor> {
         let frontier = match &self.header.seen {
             Seen::Also(more) | Seen::FromPack(more) => from.clone().joined(more),
-            Seen::Only(seen) | Seen::Diverged(Divergence { seen, .. }) => seen.clone(),
+            Seen::Only(seen) => seen.clone(),
             Seen::Unplaced | Seen::Packed | Seen::OtherEdition(_) => return None,
         };
         Some(Cursor { frontier, position: self.header.position, bounds: self.header.bounds })

@@ -17,7 +17,7 @@ mod values;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Catalog, Key, LargeJoin, RelationId, Replica, Step, ViewShape};
+use driftwood_flow::{App, Catalog, Key, LargeJoin, RelationId, Replica, Step};
 use driftwood_lattice::{DotSet, Lattice, Level};
 
 use self::{
@@ -25,11 +25,7 @@ use self::{
     feed::Feed,
     packs::{Packer, Packs, Source},
 };
-use super::{
-    PackId, PackSizes, Request,
-    format::{Divergence, Seen},
-    request::{Resume, Told},
-};
+use super::{PackId, PackSizes, Request, format::Seen, request::Told};
 use crate::Storage;
 
 /// Answers devices' requests. Feed it only edits that are safe: a device is no copy of one.
@@ -229,31 +225,11 @@ impl Publisher {
         self.answer_telling(request, None)
     }
 
-    /// The first piece of a round, for a device that has `shown` edits which are lacking here, besides
-    /// any in its cursor. `None` if the usual answer will do.
-    pub fn answer_diverged(&mut self, request: &Request, shown: &DotSet) -> Option<Vec<Bytes>> {
-        let divergence = self.divergence(request, shown);
-        let has_updates = !divergence.updated_rows.is_empty();
-        has_updates.then(|| self.answer_telling(request, Some(Seen::Diverged(divergence))))
-    }
-
     /// A piece of a relation that exists and may be read, but not in the edition that is asked for.
-    /// The device can take only removals and counts from it.
-    pub fn answer_in_other_edition(&mut self, request: &Request, shown: &DotSet) -> Vec<Bytes> {
-        let told = Seen::OtherEdition(self.divergence(request, shown));
+    /// The device can take only counts from it.
+    pub fn answer_in_other_edition(&mut self, request: &Request) -> Vec<Bytes> {
+        let told = Seen::OtherEdition(self.catalog().seen().clone());
         self.answer_telling(&request.for_removals(request.resume), Some(told))
-    }
-
-    fn divergence(&self, request: &Request, shown: &DotSet) -> Divergence {
-        let shape = ViewShape::of(self.replica.app(), request.relation).expect("it exists");
-        let updated_rows = match &request.cursor.frontier {
-            _ if request.resume != Resume::Start => DotSet::new(),
-            // The device is fetching the relation afresh, so its cursor does not tell what it holds.
-            Told::Whole(told) if told.is_empty() => shape.updated_rows(self.catalog(), shown),
-            Told::Whole(told) => shape.updated_rows(self.catalog(), told),
-            Told::Digest(_) => DotSet::new(),
-        };
-        Divergence { seen: self.catalog().seen().clone(), updated_rows }
     }
 
     fn answer_telling(&mut self, request: &Request, told: Option<Seen>) -> Vec<Bytes> {

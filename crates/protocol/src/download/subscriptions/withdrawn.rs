@@ -1,7 +1,7 @@
 //! Removals from an edge whose state the device cannot take, since it lacks edits that the device has shown.
 //!
 //! The device takes no row from such an edge, as any may be older than its own. It takes the counts, and
-//! *withdraws* each derivation that an edit there has overtaken, unless the edge has derived one
+//! *withdraws* each derivation that the edge knows whole and has overtaken, unless it has derived one
 //! [like it](driftwood_flow::Likeness) in its place. The removed dots themselves are not merged: that would
 //! drop every row that was only edited, and show any that a dead one had shadowed.
 //!
@@ -45,8 +45,6 @@ type Digest = [u8; 16];
 pub(super) struct Removals {
     pub levels: BTreeMap<(RelationId, Key), Level>,
     dead: DotSet,
-    /// See [`ViewShape::updated_rows`].
-    updated: DotSet,
     shadows: BTreeSet<(Dot, Dot)>,
     successors: BTreeSet<Successor>,
     values: HashMap<Dot, Value>,
@@ -94,31 +92,34 @@ impl Withdrawn {
 
 impl Removals {
     /// Adds what `piece` says of a relation that is held in `shape`. The rows of a piece of another
-    /// edition cannot be compared with those that are held, but its removed dots and counts are true of any.
+    /// edition cannot be compared with those that are held, so an edit would look like a removal.
+    /// Only its counts are taken.
     pub fn read(
         &mut self,
         piece: &Piece<'_>,
         shape: &ViewShape,
         is_same_edition: bool,
     ) -> Result<(), DownloadError> {
-        self.dead.merge(&piece.removed_dots()?);
-        piece.updated_rows().inspect(|rows| _ = self.updated.merge(rows));
+        if is_same_edition {
+            self.dead.merge(&piece.removed_dots()?);
+        }
         piece.visit(|item| match item {
-            Item::Shadow { loser, winner } => _ = self.shadows.insert((loser, winner)),
             Item::Bound { tally, key, level } => {
                 if let Some(key) = bound_key(shape, tally, key) {
                     self.levels.entry((tally, key)).or_default().merge(&level);
                 }
             }
-            Item::Value { name, value } if is_same_edition => {
+            _ if !is_same_edition => {}
+            Item::Shadow { loser, winner } => _ = self.shadows.insert((loser, winner)),
+            Item::Value { name, value } => {
                 self.values.extend(value.to_value().map(|value| (name, value)));
             }
-            Item::Derivation { carrier, row, support } if is_same_edition => {
+            Item::Derivation { carrier, row, support } => {
                 let row = row.iter().map(|field| field.to_value()).collect();
                 let support = support.iter().copied().collect();
                 self.successors.insert(Successor { carrier, support, row });
             }
-            Item::RemovedDots(_) | Item::Value { .. } | Item::Derivation { .. } => {}
+            Item::RemovedDots(_) => {}
         })
     }
 
@@ -162,10 +163,9 @@ impl Removals {
 
         let is_overtaken = |support: &Support| {
             let has_lost = |dot| losers.contains(&dot) && !hidden.contains(&dot);
-            // The edge cannot know that its update beats one which it lacks. It is taken to.
-            let is_contested = support.iter().any(|dot| self.updated.contains(dot))
-                && support.iter().any(|dot| lacking.contains(dot));
-            is_contested || support.iter().any(|dot| self.dead.contains(dot) || has_lost(dot))
+            // The edge has judged the row without a write that it lacks, which may beat its own.
+            let is_known_there = !support.iter().any(|dot| lacking.contains(dot));
+            is_known_there && support.iter().any(|dot| self.dead.contains(dot) || has_lost(dot))
         };
         let mut withdrawn = BTreeSet::new();
         for (carrier, derivation) in held {

@@ -233,8 +233,7 @@ impl OpenSync {
         };
         let downloads = self.downloads.iter().filter(|_| has_lists);
         let (app, lacks_file) = (version.app.clone(), self.version > version.id());
-        let (takes_removals, shown) = (self.relay.takes_part(), &self.relay.shown);
-        let lacks_edits = reply.relay.coverage == Coverage::Lacking;
+        let takes_removals = self.relay.takes_part();
         let answer = |download: &download::Request| {
             let safe = &mut state.edits.safe;
             let is_served = self.features.has(Feature::PiecesV1)
@@ -244,14 +243,9 @@ impl OpenSync {
                 && (takes_removals || !safe.has_diverged(download));
             let piece = match app.has_edition(download.edition()) {
                 _ if !is_served => return Vec::new(),
-                true if lacks_edits && let Some(piece) = safe.answer_diverged(download, shown) => {
-                    piece
-                }
                 true if self.takes_packs => safe.answer_with_pack(download),
                 true => safe.answer(download),
-                false if lacks_file && takes_removals => {
-                    safe.answer_in_other_edition(download, shown)
-                }
+                false if lacks_file && takes_removals => safe.answer_in_other_edition(download),
                 false => return Vec::new(),
             };
             if piece.is_empty() && state.edits.safe.large_join(download.relation).is_some() {

@@ -3,19 +3,9 @@
 //! Each test first checks the list that the phone has once the sides have met.
 
 use super::{
-    beyond_the_bound::{carrying_nothing, item, narrower_sql, without_the_file},
+    beyond_the_bound::{apart_and_healed, carrying_nothing, item, narrower_sql, without_the_file},
     *,
 };
-
-/// The phone's list after a sync at `seat` that is not current, and then after the sides have met.
-fn apart_and_healed(mut scene: Scene, mut visitor: Visitor, seat: u16) -> (Vec<i64>, Vec<i64>) {
-    scene.cluster.run(2_000);
-    assert!(!visitor.phone.sync(&mut scene.cluster, seat).current);
-    let apart = visitor.listed();
-    scene.heal();
-    assert!(visitor.phone.sync(&mut scene.cluster, seat).current);
-    (apart, visitor.listed())
-}
 
 #[test]
 #[should_panic(expected = "the removal has not arrived")]
@@ -64,25 +54,24 @@ fn known_issue_a_phone_keeps_a_row_that_its_edge_has_counted_up_to_a_cap_which_i
 }
 
 #[test]
-#[should_panic(expected = "a row is missing")]
-fn known_issue_a_phone_drops_a_row_for_an_update_that_loses_to_one_it_has_shown() {
-    let (mut scene, mut visitor) = carrying_nothing();
-    (0..2).for_each(|_| scene.write(0, Write::Table(update("items", 0, 2, 40.into()))));
-    scene.write(2, Write::Table(update("items", 0, 2, 0.into())));
-    assert!(visitor.sync(&mut scene, 0));
+#[should_panic(expected = "the removal has not arrived")]
+fn known_issue_a_phone_keeps_a_removed_row_that_its_earlier_side_has_edited() {
+    // The first side has changed the cap of item 0.
+    let (mut scene, visitor) = carrying_nothing();
+    scene.write(2, Write::Table(delete("items", 0)));
     let (apart, healed) = apart_and_healed(scene, visitor, 2);
-    assert_eq!(healed, [0, 1]);
-    assert_eq!(apart, healed, "a row is missing");
+    assert_eq!(healed, [1]);
+    assert_eq!(apart, healed, "the removal has not arrived");
 }
 
 #[test]
-#[should_panic(expected = "a row is missing")]
-fn known_issue_a_phone_drops_a_row_that_an_edge_without_its_file_has_only_edited() {
+#[should_panic(expected = "the removal has not arrived")]
+fn known_issue_a_phone_keeps_a_removed_row_if_it_does_not_carry_the_file_of_its_view() {
     let (mut scene, visitor) = without_the_file(2);
-    scene.write(2, Write::Table(update("items", 1, 3, body(5))));
+    scene.write(2, Write::Table(delete("items", 1)));
     let (apart, healed) = apart_and_healed(scene, visitor, 2);
-    assert_eq!(healed, [0, 1]);
-    assert_eq!(apart, healed, "a row is missing");
+    assert_eq!(healed, [0]);
+    assert_eq!(apart, healed, "the removal has not arrived");
 }
 
 #[test]
