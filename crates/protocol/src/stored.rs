@@ -24,10 +24,12 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> 
     }
 }
 
-/// As [`decode`], but zeros may follow the value.
+/// As [`decode`], but zeros may follow the value. So may further values, which are ignored: what a client
+/// takes from one edge to another grows by those, and may reach an edge of an earlier release.
 pub(crate) fn decode_padded<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
-    let (value, padding) = decode_front(bytes)?;
-    if padding.iter().all(|&byte| byte == 0) { Ok(value) } else { Err(WireError::Malformed) }
+    let (value, rest) = decode_front(bytes)?;
+    let is_sound = rest.starts_with(&[TAG]) || rest.iter().all(|&byte| byte == 0);
+    if is_sound { Ok(value) } else { Err(WireError::Malformed) }
 }
 
 /// How many bytes these numbers take less than the largest would. Sealing does not hide a length, so

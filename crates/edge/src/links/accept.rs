@@ -14,12 +14,7 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{
-    HEARTBEAT, Links, PATIENCE, REPLACED,
-    directory::{self, Peer},
-    frame::Header,
-    hello::require,
-};
+use super::{HEARTBEAT, Links, PATIENCE, REPLACED, directory::Peer, frame::Header, hello::require};
 use crate::{
     budget::Share,
     connection_limit::ConnectionLimit,
@@ -81,8 +76,7 @@ async fn serve(
 async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Socket>, Peer)> {
     let acceptor = links.keyring.keys().tls.accept_links.clone();
     let mut stream = acceptor.accept(links.socket(network::stream(stream)?)).await?;
-    let seat = links.hello.exchange(&mut stream).await?;
-    let member = directory::hear_introduction(&mut stream).await?;
+    let (seat, member) = links.hello.exchange(&links.directory.own, &mut stream).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let is_proven =
         certificate.is_some_and(|certificate| tls::vouches_for(certificate, seat, member.tenure));

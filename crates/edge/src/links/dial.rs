@@ -142,8 +142,7 @@ impl Dialler {
         // The handshake proves the seat: it is the name that the certificate must have.
         let mut stream =
             connector.connect(tls::server_name(self.to, member.tenure), socket).await?;
-        links.hello.exchange(&mut stream).await?;
-        links.directory.introduce(&mut stream).await?;
+        links.hello.exchange(&links.directory.own, &mut stream).await?;
         Ok(stream)
     }
 

@@ -12,17 +12,14 @@ use std::{
 };
 
 use driftwood_protocol::{Charter, EdgeId, MemberRecord, Roster};
-use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    sync::watch,
-};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::hello::require;
 
 /// The charter's roster, and what other edges have said of themselves beyond it.
 pub(crate) struct Directory {
-    own: MemberRecord,
+    pub(super) own: MemberRecord,
     charter: watch::Receiver<Arc<Charter>>,
     introduced: Mutex<Roster>,
     was_replaced: AtomicBool,
@@ -88,20 +85,4 @@ impl Directory {
     pub fn was_replaced(&self) -> bool {
         self.was_replaced.load(Relaxed)
     }
-
-    pub(super) async fn introduce(&self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        let MemberRecord { tenure, peer, .. } = &self.own;
-        let length = u8::try_from(peer.len()).map_err(io::Error::other)?;
-        stream.write_all(&[&tenure.to_be_bytes()[..], &[length], peer.as_bytes()].concat()).await
-    }
-}
-
-pub(super) async fn hear_introduction(
-    stream: &mut (impl AsyncRead + Unpin),
-) -> io::Result<MemberRecord> {
-    let tenure = stream.read_u64().await?;
-    let mut peer = vec![0; stream.read_u8().await?.into()];
-    stream.read_exact(&mut peer).await?;
-    let peer = String::from_utf8(peer).map_err(io::Error::other)?;
-    Ok(MemberRecord { tenure, peer, ..MemberRecord::default() })
 }

@@ -1,8 +1,10 @@
-//! The first thing that each end of a link says. Edges that differ in any of it must not talk.
+//! The first thing that each end of a link says: the protocol's version, a length, and a [`Greeting`].
 
 use std::io;
 
-use driftwood_protocol::{EdgeId, PROTOCOL_VERSION};
+use driftwood_protocol::{EdgeId, MemberRecord, PROTOCOL_VERSION};
+use driftwood_wire::edge::Greeting;
+use prost::Message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::cluster::ClusterFile;
@@ -19,21 +21,27 @@ impl Hello {
         Self { seat, cluster: file.id }
     }
 
-    /// Says hello, hears the other end's, and returns the seat that it claims.
+    /// Says hello and where this edge is, hears the other end's, and returns what that claims.
     pub(super) async fn exchange(
         &self,
+        own: &MemberRecord,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> io::Result<EdgeId> {
-        let cluster = self.cluster.to_be_bytes();
-        let ours = [&[PROTOCOL_VERSION][..], &self.seat.0.to_be_bytes(), &cluster].concat();
-        stream.write_all(&ours).await?;
+    ) -> io::Result<(EdgeId, MemberRecord)> {
+        let (seat, tenure, address) = (self.seat.0.into(), own.tenure, own.peer.clone());
+        let ours = Greeting { cluster: self.cluster, seat, tenure, address }.encode_to_vec();
+        let length = u16::try_from(ours.len()).map_err(io::Error::other)?;
+        stream.write_all(&[&[PROTOCOL_VERSION][..], &length.to_be_bytes(), &ours].concat()).await?;
         stream.flush().await?;
 
         let version = stream.read_u8().await?;
         require(version == PROTOCOL_VERSION, "it runs another version of Driftwood")?;
-        let seat = EdgeId(stream.read_u16().await?);
-        require(stream.read_u64().await? == self.cluster, "it belongs to another cluster")?;
-        Ok(seat)
+        let mut theirs = vec![0; stream.read_u16().await?.into()];
+        stream.read_exact(&mut theirs).await?;
+        let Greeting { cluster, seat, tenure, address } =
+            Greeting::decode(&*theirs).map_err(io::Error::other)?;
+        require(cluster == self.cluster, "it belongs to another cluster")?;
+        let seat = EdgeId(seat.try_into().map_err(io::Error::other)?);
+        Ok((seat, MemberRecord { tenure, peer: address, ..MemberRecord::default() }))
     }
 }
 

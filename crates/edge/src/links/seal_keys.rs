@@ -50,8 +50,7 @@ async fn fetch(links: Arc<Links>, from: EdgeId) -> io::Result<()> {
     let name = tls::server_name(from, member.tenure);
     let mut stream =
         connector.with_alpn(vec![tls::SEAL_KEYS_ALPN.into()]).connect(name, socket).await?;
-    links.hello.exchange(&mut stream).await?;
-    links.directory.introduce(&mut stream).await?;
+    links.hello.exchange(&links.directory.own, &mut stream).await?;
     stream.flush().await?;
     let mut keys = String::new();
     stream.take(KEYS_BYTES_MAX).read_to_string(&mut keys).await?;

@@ -11,6 +11,8 @@ use std::{
 };
 
 use driftwood_edge::{ServeOptions, cluster::Addresses};
+use driftwood_wire::edge::Greeting;
+use prost::Message;
 use rustls::{
     ClientConfig, ClientConnection, ConfigBuilder, NamedGroup, RootCertStore, StreamOwned,
     client::WantsClientCert,
@@ -21,8 +23,8 @@ use crate::harness::*;
 
 /// Where the fields of a hello start.
 const VERSION: usize = 0;
-const SEAT_LOW_BYTE: usize = 2;
-const CLUSTER: usize = 3;
+const SEAT_LOW_BYTE: usize = 13;
+const CLUSTER: usize = 4;
 
 pub fn trusting(cluster: &Cluster) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let mut roots = RootCertStore::empty();
@@ -64,11 +66,14 @@ fn link(
     let mut stream =
         StreamOwned::new(tls, TcpStream::connect(&cluster.folder.file().edges[0].peer)?);
 
-    let mut hello = vec![0; 11];
-    stream.read_exact(&mut hello)?;
-    hello[SEAT_LOW_BYTE] = 1;
+    let mut head = [0; 3];
+    stream.read_exact(&mut head)?;
+    let mut theirs = vec![0; head[2].into()];
+    stream.read_exact(&mut theirs)?;
+    let cluster = Greeting::decode(&*theirs).unwrap().cluster;
     // The first tenure, and no address.
-    hello.extend([0; 9]);
+    let ours = Greeting { cluster, seat: 1, ..Greeting::default() }.encode_to_vec();
+    let mut hello = [&[head[VERSION], 0, ours.len() as u8], &*ours].concat();
     tamper(&mut hello);
     stream.write_all(&hello)?;
     stream.read_exact(&mut [0])

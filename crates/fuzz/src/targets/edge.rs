@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use driftwood_protocol::{Durability, ReadToken, Request, Stamp, SyncRequest};
+use driftwood_protocol::{Durability, PROTOCOL_VERSION, ReadToken, Request, Stamp, SyncRequest};
+use driftwood_wire::edge::Envelope;
+use prost::Message;
 
 use super::{Samples, named};
 use crate::{
@@ -13,9 +15,6 @@ use crate::{
     phone::Phone,
     story::{EDGES, STORY},
 };
-
-/// Where a message says what kind it is: after the version, and the sender's run and era.
-const KIND_OFFSET: usize = 17;
 
 /// Requests from one hostile phone. Afterwards the edges must agree, and serve an honest one.
 pub fn sync(input: &[u8]) -> Option<()> {
@@ -60,16 +59,24 @@ pub fn message(input: &[u8]) -> Option<()> {
 
 /// The longest message of each kind, after the shortest hello.
 pub fn messages() -> Samples {
-    let mut traffic = Vec::from_iter(STORY.traffic.iter().map(|(_, _, bytes)| &bytes[..]));
-    traffic.sort_by_key(|bytes| bytes.len());
-    let hello = traffic.iter().find(|bytes| bytes[KIND_OFFSET] == 0).unwrap();
-    let longest = BTreeMap::from_iter(traffic.iter().map(|bytes| (bytes[KIND_OFFSET], bytes)));
-    let sample = |(kind, message): (u8, &&[u8])| {
+    let decode = |(_, _, bytes): &(_, _, Bytes)| Envelope::decode(&bytes[1..]).unwrap();
+    let mut traffic = Vec::from_iter(STORY.traffic.iter().map(decode));
+    traffic.sort_by_key(Envelope::encoded_len);
+    let hello = traffic.iter().find(|it| kind(it) == "hello").unwrap();
+    let longest = BTreeMap::from_iter(traffic.iter().map(|it| (kind(it), it)));
+    let sample = |(kind, message): (String, &Envelope)| {
         // As if from the run that sent the message, so that the edge is not told of a restart.
-        let hello = [&[1], &message[..KIND_OFFSET], &hello[KIND_OFFSET..]].concat();
-        (format!("kind-{kind:02}"), frames::join([hello, [&[1], *message].concat()]))
+        let hello = Envelope { run: message.run, era: message.era, ..hello.clone() };
+        let frame = |it: &Envelope| [vec![1, PROTOCOL_VERSION], it.encode_to_vec()].concat();
+        (kind, frames::join([frame(&hello), frame(message)]))
     };
     longest.into_iter().map(sample).collect()
+}
+
+/// The name of the variant that an envelope holds.
+fn kind(envelope: &Envelope) -> String {
+    let message = format!("{:?}", envelope.message.as_ref().unwrap());
+    message[..message.find('(').unwrap()].to_lowercase()
 }
 
 pub fn stamp(input: &[u8]) -> Option<()> {

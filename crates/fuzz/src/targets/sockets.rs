@@ -84,13 +84,16 @@ pub fn requests() -> Samples {
     ])
 }
 
-const HELLO_BYTES: usize = 11;
+/// The version, the greeting's length, and its first field, which names the cluster.
+const HELLO_BYTES: usize = 12;
 
 /// How the hello differs from the edge's own, as a mask; then frames. The link must end with them.
 pub fn link(input: &[u8]) -> Option<()> {
     let (mask, frames) = input.split_first_chunk::<HELLO_BYTES>()?;
     let (mut stream, mut hello) = (PAIRED.dial(), [0; HELLO_BYTES]);
     stream.read_exact(&mut hello).expect("the edge greets whoever has a certificate");
+    // The rest of the edge's own greeting has an address of any length. The input gives ours.
+    hello[1..3].fill(0);
     hello.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
     stream.write_all(&[&hello, frames].concat()).ok()?;
     stream.sock.shutdown(Shutdown::Write).ok()?;
@@ -100,10 +103,9 @@ pub fn link(input: &[u8]) -> Option<()> {
 
 pub fn links() -> Samples {
     let mut bytes = vec![0; HELLO_BYTES];
-    // The low byte of the seat.
-    bytes[2] = 1;
-    // An introduction: the first tenure, and no address.
-    bytes.extend([0; 9]);
+    // The greeting's length, and then its second field: seat 1.
+    bytes[2] = 11;
+    bytes.extend([0x10, 1]);
     let heartbeat = &[][..];
     for message in [&STORY.traffic[0].2, heartbeat] {
         bytes.extend((message.len() as u32).to_be_bytes());

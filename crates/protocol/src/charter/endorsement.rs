@@ -199,7 +199,8 @@ impl Trust {
             (trust.issuers, rest) = stored::decode_front(rest).ok()?;
         }
         if !rest.is_empty() {
-            trust.settings = stored::decode(rest).ok()?;
+            // A later release may endorse more. The signature is on the subject as it was sent.
+            trust.settings = stored::decode_padded(rest).ok()?;
         }
         Some(trust)
     }

@@ -5,7 +5,7 @@
 //! that: its versions are chosen by an [`election`], which a [`Coordinator`] conducts.
 //!
 //! To add a part, add a field that is a [`Lattice`], a line to `merge`, and a record to `load`
-//! and `save`. It travels as postcard between edges and as JSON over HTTP.
+//! and `save`. Give it a field in `edge.proto` too. Over HTTP it travels as JSON.
 
 mod coordinator;
 mod election;

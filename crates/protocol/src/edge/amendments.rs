@@ -13,7 +13,7 @@ use super::{
     Edge, Io, Millis, State,
     handover::Recipients,
     links::Neighbours,
-    message::{Envelope, Message, Topic},
+    message::{Envelope, Message, SentCharter, Topic},
     tree::{Reports, Shape},
     tuning::DETOUR_MS,
 };
@@ -37,6 +37,8 @@ pub(super) struct Amendments {
     subsumed_eras: VecDeque<u64>,
     /// The digest of the last charter that was of another application.
     foreign: Option<u64>,
+    /// The digest of the last charter with a SQL file that only a later release can compile.
+    pub unreadable: Option<u64>,
     covered: VecDeque<u64>,
     fetch_at: Millis,
     is_endorsed: Box<dyn Fn(&Endorsement) -> bool + Send + Sync>,
@@ -80,6 +82,7 @@ impl Amendments {
             safe_version,
             subsumed_eras,
             foreign,
+            unreadable: None,
             covered,
             fetch_at: 0,
             is_endorsed: Box::new(|_| false),
@@ -87,15 +90,20 @@ impl Amendments {
     }
 
     /// The charter, for an edge whose own has another digest.
-    pub fn unless(&self, digest: u64) -> Option<Box<Charter>> {
-        (digest != self.digest).then(|| Box::new(Charter::clone(&self.charter)))
+    pub fn unless(&self, digest: u64) -> Option<Box<SentCharter>> {
+        (digest != self.digest).then(|| self.to_send())
+    }
+
+    pub fn to_send(&self) -> Box<SentCharter> {
+        let charter = Charter::clone(&self.charter);
+        Box::new(SentCharter { charter, digest: self.digest, has_unreadable_sql: false })
     }
 
     /// Fetches a charter that may have news. Says whether it is known to lack some instead.
     pub fn on_digest(&mut self, from: EdgeId, digest: u64, io: &mut Io) -> bool {
         let is_behind = digest != self.digest && self.covered.contains(&digest);
         let is_free = self.fetch_at <= io.now && !io.links.is_receiving(from, Topic::Charter);
-        if digest != self.digest && !is_behind && is_free {
+        if digest != self.digest && !is_behind && is_free && self.unreadable != Some(digest) {
             self.fetch_at = io.now + DETOUR_MS;
             io.send(from, Message::WantCharter);
         }
@@ -149,20 +157,27 @@ impl Edge {
 
     /// Takes another edge's charter, unless it is from before the last restore. That one may have the
     /// very SQL file or seal which the restore was meant to undo. Its keys count only if endorsed.
-    pub(super) fn hear_charter(&mut self, other: &Charter, now: Millis, disk: &mut dyn Storage) {
+    ///
+    /// Parts from a later release were left out when it was decoded. Its digest counts as covered all the
+    /// same, so edges of two releases fetch each other's charter once for each change, and not for ever.
+    pub(super) fn hear_charter(&mut self, sent: &SentCharter, now: Millis, disk: &mut dyn Storage) {
+        let SentCharter { charter: other, digest, has_unreadable_sql } = sent;
         if other.restoration < self.charter().restoration {
-            self.state.amendments.note_covered(other.digest());
+            self.state.amendments.note_covered(*digest);
             return;
         }
         let vetted = self.charter().vet(other, &self.state.amendments.is_endorsed);
         self.amend(&vetted, now, disk);
-        if vetted != *other {
-            // Its sender's hellos name the charter as it was sent.
-            let amendments = &mut self.state.amendments;
-            match amendments.foreign == Some(vetted.digest()) {
-                true => amendments.foreign = Some(other.digest()),
-                false => amendments.note_covered(other.digest()),
-            }
+        let amendments = &mut self.state.amendments;
+        if *has_unreadable_sql {
+            // The rest is taken, so that keys are still revoked here. The eras stay apart, as in a split.
+            *self.counts.events.entry("charters_with_unreadable_sql").or_default() += 1;
+            amendments.unreadable = Some(*digest);
+            amendments.fetch_at = now + DETOUR_MS;
+        } else if amendments.foreign.is_some_and(|foreign| foreign == vetted.digest()) {
+            amendments.foreign = Some(*digest);
+        } else {
+            amendments.note_covered(*digest);
         }
     }
 

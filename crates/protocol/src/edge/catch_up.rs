@@ -13,8 +13,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
 use super::{
     Edge, Io, State,
     edits::{Page, Portion},
@@ -41,13 +39,13 @@ const WHOLE: u8 = u8::MAX;
 const REPLIES: [Topic; 2] = [Topic::Page, Topic::Answer];
 
 /// What the state of an edge that answers is worth.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Credit {
     /// It has the state of every edge within this many hops: 1 once all its members have answered,
     /// 2 once all of theirs had answered them, and so on. Or else [`WHOLE`].
-    hops: u8,
+    pub hops: u8,
     /// It is the first edge in its seat, and has yet to catch up.
-    is_founding: bool,
+    pub is_founding: bool,
 }
 
 #[derive(Default)]

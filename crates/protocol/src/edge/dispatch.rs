@@ -5,8 +5,9 @@ use bytes::Bytes;
 use super::{
     Edge, Io, Millis, State, catch_up, clients,
     message::{Answer, Envelope, Message, Topic},
+    wire::Decoded,
 };
-use crate::{Charter, EdgeId, Storage, WireError, wire};
+use crate::{EdgeId, Storage, WireError};
 
 impl Edge {
     /// Takes a message from another edge, which the shell has authenticated.
@@ -20,7 +21,7 @@ impl Edge {
         if self.is_replaced() {
             return;
         }
-        let handled = wire::decode(&message).and_then(|envelope: Envelope| {
+        let handled = self.decode(message.clone()).and_then(|envelope| {
             *match envelope.message.is_batches() {
                 true => &mut self.counts.batch_bytes_in,
                 false => &mut self.counts.gossip_bytes_in,
@@ -44,6 +45,17 @@ impl Edge {
         if handled.and(self.commit_enclosed_edits(now, disk)).is_err() {
             *self.counts.events.entry("messages_malformed").or_default() += 1;
         }
+    }
+
+    /// Decodes a message, and counts it if some or all of it is from a later release.
+    fn decode(&mut self, message: Bytes) -> Result<Envelope, WireError> {
+        let Decoded { envelope, has_unknown_fields } = Envelope::decode(message)?;
+        if let Message::Unknown = envelope.message {
+            *self.counts.events.entry("messages_unknown").or_default() += 1;
+        } else if has_unknown_fields {
+            *self.counts.events.entry("messages_with_unknown_fields").or_default() += 1;
+        }
+        Ok(envelope)
     }
 
     /// Commits the edits of the batches that a message has brought, in the transaction that stores those.
@@ -159,9 +171,7 @@ impl Edge {
                     self.say_hello(from, self.neighbours.needed().contains(&from), now);
                 }
             }
-            Message::WantCharter => {
-                io.send(from, Message::Charter(Charter::clone(&amendments.charter).into()))
-            }
+            Message::WantCharter => io.send(from, Message::Charter(amendments.to_send())),
             Message::News(dots) => {
                 self.lag.note_news(from, &dots, now);
                 edits.on_news(from, &dots, io);
@@ -253,7 +263,7 @@ impl Edge {
             Message::Growth(message) => self.clients.on_growth_message(from, message, io),
             Message::Lookup(lookup) => self.clients.on_lookup(from, lookup, &mut self.state, io),
             Message::Repair(message) => self.on_repair_message(from, message, now, disk),
-            Message::WantHello | Message::Charter(_) => {}
+            Message::WantHello | Message::Charter(_) | Message::Unknown => {}
             Message::Challenge(session) => io.send(from, Message::Echo(session)),
             Message::Echo(session) => io.links.hear_echo(from, session),
             Message::Answer(answer) => {
@@ -270,9 +280,10 @@ impl Edge {
             Message::Piece(piece) => {
                 if let Some(whole) = io.links.on_piece(from, piece, now) {
                     io.note("parcels_received");
-                    let envelope: Envelope = wire::decode(&whole)?;
-                    let is_offer = matches!(envelope.message, Message::Offer(..));
-                    if envelope.message.topic().is_none() && !is_offer {
+                    let envelope = self.decode(whole)?;
+                    let may_be_long =
+                        matches!(envelope.message, Message::Offer(..) | Message::Unknown);
+                    if envelope.message.topic().is_none() && !may_be_long {
                         return Err(WireError::Malformed);
                     }
                     self.dispatch(now, disk, from, envelope)?;

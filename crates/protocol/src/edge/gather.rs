@@ -12,20 +12,18 @@
 use std::collections::BTreeSet;
 
 use driftwood_lattice::{DotSet, Lattice};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{EdgeId, Epoch, stored};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Gathered {
-    disks: Epoch,
-    edges: BTreeSet<EdgeId>,
+    pub disks: Epoch,
+    pub edges: BTreeSet<EdgeId>,
     /// The holder's edits when `edges` last grew. Not the latest, or under load a peer might never
     /// have them all.
-    edits: DotSet,
-    #[serde(skip)]
-    digest: Option<u64>,
+    pub edits: DotSet,
+    pub digest: Option<u64>,
 }
 
 impl Gathered {

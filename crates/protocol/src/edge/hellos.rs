@@ -21,7 +21,7 @@ impl Edge {
             counts_on_you: self.neighbours.members.contains(&to),
             charter_digest: self.state.amendments.digest,
             edits_digest: self.state.edits.digest(),
-            totals_digest: self.reports.digest(to, tree, now).map(u64::to_le_bytes),
+            totals_digest: self.reports.digest(to, tree, now),
             roll_call: self.state.roll_call.stage(),
             watches: nodes
                 .into_iter()

@@ -17,7 +17,7 @@ const RECENT_MAX: usize = 16;
 
 /// The last revision of each disk incarnation that has run on a disk, the latest last.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Forebears(Vec<Revision>);
+pub(super) struct Forebears(pub Vec<Revision>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Revision {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use driftwood_lattice::{Dot, DotSet};
-use serde::{Deserialize, Serialize};
+use driftwood_wire::Features;
 
 use super::{
     catch_up::Credit,
@@ -28,30 +28,29 @@ use crate::{
     batch::{Batch, BatchId},
 };
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(super) struct Envelope {
     /// Changes whenever the sender starts, and with it whatever the sender was known to hold.
-    #[serde(with = "postcard::fixint::le")]
     pub run: u64,
     /// The [`era`](Charter::era) of the sender's charter.
-    #[serde(with = "postcard::fixint::le")]
     pub era: u64,
+    /// What the sender understands.
+    pub features: Features,
     pub message: Message,
     pub places: Places,
     pub resting: Option<Resting>,
 }
 
 /// Says that a message's totals count batches which are not known to be on three disks, but are on the receiver's.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(super) struct Resting {
     /// The receiver's run that has them.
-    #[serde(with = "postcard::fixint::le")]
     pub run: u64,
     /// Those that it may not have yet.
     pub enclosed: Vec<Batch>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(super) enum Message {
     Hello(Hello),
 
@@ -98,7 +97,7 @@ pub(super) enum Message {
 
     /// "Your charter is not one that I know."
     WantCharter,
-    Charter(Box<Charter>),
+    Charter(Box<SentCharter>),
 
     /// "Our epochs differ. These are the disk incarnations that I know."
     DiskIncarnations {
@@ -166,24 +165,35 @@ pub(super) enum Message {
 
     /// About giving a silent edge's ledgers to others.
     Repair(RepairMessage),
+
+    /// From a later release. It is counted and ignored, as if it had been lost.
+    Unknown,
+}
+
+/// A charter on its way to another edge, which may be of a release that knows other parts.
+#[derive(Debug)]
+pub(super) struct SentCharter {
+    /// At the receiver, the parts that it knows.
+    pub charter: Charter,
+    /// What the sender's hellos call the whole.
+    pub digest: u64,
+    /// The receiver cannot compile its SQL files, so `charter` has none.
+    pub has_unreadable_sql: bool,
 }
 
 /// The heartbeat of a link.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(super) struct Hello {
     /// The sender needs this link, so the receiver should say hello on it too.
     pub needs_you: bool,
     pub hears_you: bool,
     /// The receiver is in the sender's [quorum](super::quorum).
     pub counts_on_you: bool,
-    #[serde(with = "postcard::fixint::le")]
     pub charter_digest: u64,
     /// Of the edits that the sender has.
-    #[serde(with = "postcard::fixint::le")]
     pub edits_digest: u64,
-    /// Of the totals that both hold, if the sender's have stopped changing. As a varint it would
-    /// take up to ten bytes.
-    pub totals_digest: Option<[u8; 8]>,
+    /// Of the totals that both hold, if the sender's have stopped changing.
+    pub totals_digest: Option<u64>,
     pub watches: Vec<Watch>,
     pub roll_call: CallStage,
     pub progress: Progress,
@@ -194,7 +204,7 @@ pub(super) struct Hello {
     pub calm: u8,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(super) struct Ask {
     pub nonce: u64,
     pub charter_digest: u64,
@@ -211,14 +221,14 @@ pub(super) struct Ask {
     pub wants_all_forebears: bool,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(super) struct Answer {
     pub nonce: u64,
     pub disk_incarnation: u64,
     pub forebears: Forebears,
     pub has_more_forebears: bool,
     /// If it is not the asker's.
-    pub charter: Option<Box<Charter>>,
+    pub charter: Option<Box<SentCharter>>,
     pub edits: Missing,
     pub totals: Vec<(Node, Entries)>,
     /// What the sender's reads see beyond those.
@@ -242,7 +252,7 @@ pub(super) struct Answer {
     pub summaries: Vec<(LedgerId, Summary)>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(super) struct Piece {
     pub topic: Topic,
     pub parcel: u64,
@@ -253,7 +263,7 @@ pub(super) struct Piece {
 }
 
 /// How much of a parcel has come.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(super) struct Arrived {
     pub topic: Topic,
     pub parcel: u64,
@@ -268,7 +278,7 @@ pub(super) struct Arrived {
 /// A second is dropped. So two messages that are each repeated once a round must not share a topic:
 /// the one that comes first in the round would shut the other out for good. That goes for two of one
 /// kind as well, if they are about different nodes or ledgers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Topic {
     Edits,
     Report(Node),
@@ -291,6 +301,11 @@ pub(super) enum Topic {
     OrphanedTotals(LedgerId),
     Evidence(LedgerId),
     Lookup,
+    /// From a later release.
+    Unknown {
+        kind: i32,
+        subject: u64,
+    },
 }
 
 impl Message {
@@ -348,5 +363,3 @@ impl Message {
             || matches!(self, Self::Piece(Piece { topic: Topic::Offer(_), .. }))
     }
 }
-
-impl crate::wire::Message for Envelope {}

@@ -36,6 +36,7 @@ mod tree;
 mod tuning;
 mod turn;
 mod views;
+mod wire;
 
 use std::{collections::BTreeMap, sync::Arc};
 

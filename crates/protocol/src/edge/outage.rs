@@ -6,8 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use super::{
     Edge, Io, Millis, Output, State,
     clients::Freshness,
@@ -21,12 +19,12 @@ use crate::{EdgeId, Storage};
 const SILENT_MS: Millis = 2 * ROUND_MS;
 
 /// How much an edge has merged.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Progress {
     /// The number of its dots.
-    edits: u64,
+    pub edits: u64,
     /// The sum of its totals.
-    totals: u128,
+    pub totals: u128,
 }
 
 impl Progress {

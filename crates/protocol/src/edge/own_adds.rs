@@ -41,11 +41,11 @@ pub(crate) struct Priors(Option<(Epoch, Vec<PriorsAt>)>);
 type PriorsAt = (Node, Vec<[u8; 8]>);
 
 /// Some of an overlay, for another edge's. They are totals, and leave only as any others may.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub(super) struct Bounds {
-    totals: Vec<(Scope, Entries)>,
+    pub totals: Vec<(Scope, Entries)>,
     /// The highest ledger whose adds they may count, if the layout does not have it yet.
-    future_ledger: Option<LedgerId>,
+    pub future_ledger: Option<LedgerId>,
 }
 
 /// For each scope above a ledger, the narrowest first: a total for each cell of a batch.

@@ -35,7 +35,7 @@ const VERSION_GAP: u64 = 1 << 16;
 /// The edges that one edge has left out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Absences {
-    version: u64,
+    pub version: u64,
     pub left_out: BTreeSet<EdgeId>,
 }
 

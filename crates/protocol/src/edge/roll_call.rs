@@ -60,18 +60,18 @@ pub(super) struct RollCall {
 }
 
 /// How far an edge has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct CallStage {
-    epoch: Epoch,
+    pub epoch: Epoch,
     /// The latest call that it has heard of.
-    called: u64,
+    pub called: u64,
     /// The latest that it has completed.
-    completed: u64,
+    pub completed: u64,
     /// In the latest call: 1 once its batches are passed on, 2 once it has gathered its ledgers, and
     /// one more for each level of the tree above them.
-    depth: u8,
+    pub depth: u8,
     /// A digest of the promotions that it has heard of, by which its peers notice that they differ.
-    promotions: u64,
+    pub promotions: u64,
 }
 
 /// What outlives a restart. An edge that forgot a call could give a ticket for one that is over.

@@ -1,13 +1,14 @@
-//! Messages: postcard, behind the protocol's version. What is kept is [`stored`](crate::stored).
+//! Messages: Protocol Buffers, behind the protocol's version. What is kept is [`stored`](crate::stored).
 
 mod common;
 mod convert;
 mod device;
+pub(crate) mod fields;
 
-use bytes::Bytes;
 pub(crate) use convert::{Wire, or_default, required, unless_default};
 pub(crate) use device::{decode_delimited, encode_delimited};
-use serde::{Serialize, de::DeserializeOwned};
+pub(crate) use fields::fields;
+use serde::Serialize;
 
 /// The first byte of every message. Messages grow by fields and features, so it is not meant to
 /// change: a new one would lock out every shipped game.
@@ -29,18 +30,8 @@ pub enum WireError {
     Unknown,
 }
 
-/// A whole message. Only these carry the protocol's version, which so never reaches a disk or a digest.
-pub(crate) trait Message: Serialize {}
-
-pub(crate) fn encode(value: &impl Message) -> Bytes {
-    postcard::to_extend(value, vec![PROTOCOL_VERSION]).expect("wire types serialize").into()
-}
-
-pub(crate) fn decode<T: Message + DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
-    decode_rest(body(bytes)?)
-}
-
-fn body(message: &[u8]) -> Result<&[u8], WireError> {
+/// What follows the protocol's version in `message`.
+pub(crate) fn body(message: &[u8]) -> Result<&[u8], WireError> {
     match message {
         [PROTOCOL_VERSION, body @ ..] => Ok(body),
         [version, ..] => Err(WireError::Version(*version)),
@@ -48,14 +39,7 @@ fn body(message: &[u8]) -> Result<&[u8], WireError> {
     }
 }
 
-fn decode_rest<T: DeserializeOwned>(rest: &[u8]) -> Result<T, WireError> {
-    match postcard::take_from_bytes(rest) {
-        Ok((value, [])) => Ok(value),
-        _ => Err(WireError::Malformed),
-    }
-}
-
-/// How many bytes `value` takes inside a message.
+/// How many bytes `value` takes as postcard: when it is stored, or in an opaque field.
 pub(crate) fn size(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("wire types serialize")

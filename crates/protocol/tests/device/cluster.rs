@@ -11,6 +11,8 @@ use driftwood_protocol::{
     Caller, Durability, Edge, EdgeId, Layout, MemoryStorage, Output, Refusal, RelayKeys, Request,
     RequestId, Response, Start, SyncReply, SyncRequest, Tuning, Write,
 };
+use driftwood_wire::edge::{Envelope, envelope};
+use prost::Message;
 
 pub static APP: LazyLock<Arc<App>> = LazyLock::new(|| {
     let more = "
@@ -30,6 +32,14 @@ pub fn id(name: &str) -> RelationId {
     APP.find(name).unwrap()
 }
 
+fn may_bring_edits(message: &[u8]) -> bool {
+    use envelope::Message::{Answer, Edits, Page, Piece};
+    matches!(
+        Envelope::decode(&message[1..]).unwrap().message,
+        Some(Edits(_) | Answer(_) | Page(_) | Piece(_))
+    )
+}
+
 #[derive(Default)]
 pub struct Cluster {
     pub now_ms: u64,
@@ -43,6 +53,10 @@ pub struct Cluster {
     pub paused: BTreeSet<u16>,
     /// This edge gets no message that is longer than this.
     pub choked: Option<(u16, usize)>,
+    /// This edge gets no message that could bring it an edit.
+    pub gets_no_edits: Option<u16>,
+    /// What becomes of each message that these edges send.
+    pub rewriters: BTreeMap<u16, fn(Bytes) -> Vec<Bytes>>,
     edges: Vec<(Edge, MemoryStorage)>,
     tuning: Tuning,
     starts: u128,
@@ -143,10 +157,18 @@ impl Cluster {
                     Output::Send { to, message, .. }
                         if self.choked.is_some_and(|it| it.0 == to.0 && it.1 < message.len()) => {}
                     Output::Send { to, message, .. }
+                        if self.gets_no_edits == Some(to.0) && may_bring_edits(&message) => {}
+                    Output::Send { to, message, .. }
                         if !self.cut_off.contains(&seat) && !self.cut_off.contains(&to.0) =>
                     {
                         let (edge, disk) = &mut self.edges[usize::from(to.0)];
-                        edge.handle_message(self.now_ms, disk, EdgeId(seat), message);
+                        let messages = match self.rewriters.get(&seat) {
+                            Some(rewrite) => rewrite(message),
+                            None => vec![message],
+                        };
+                        for message in messages {
+                            edge.handle_message(self.now_ms, disk, EdgeId(seat), message);
+                        }
                         due.push_back(to.0);
                     }
                     _ => {}

@@ -14,6 +14,7 @@ mod limits;
 mod losses;
 mod phone;
 mod reading;
+mod releases;
 mod resumed;
 mod sealed;
 mod upgrades;

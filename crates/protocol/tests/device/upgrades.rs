@@ -22,7 +22,7 @@ fn file(from: &str, to: &str, more: &str) -> Arc<App> {
     Arc::new(App::from_sql(&(APP.source().replace(from, to) + more)).unwrap())
 }
 
-fn only_above(cap: i64) -> Arc<App> {
+pub fn only_above(cap: i64) -> Arc<App> {
     file("k.active AND", &format!("k.active AND c.cap > {cap} AND"), "")
 }
 
@@ -54,7 +54,7 @@ impl Cluster {
         &self.edge(seat).charter().versions
     }
 
-    fn apply(&mut self, seat: u16, app: Arc<App>) {
+    pub fn apply(&mut self, seat: u16, app: Arc<App>) {
         let versions = self.versions(seat);
         let versions = versions.propose(app, &versions.current().unwrap()).unwrap().versions;
         let charter = Charter { versions, ..Charter::default() };

@@ -1,19 +1,21 @@
 //! Whom an edge waits for after it has lost its disk. [`World::check_caught_up`] judges each step.
 
 use driftwood_protocol::{Charter, Goal};
+use driftwood_wire::edge::{Envelope, envelope::Message};
+use prost::Message as _;
 
 use super::{changes::more, *};
 use crate::{dice::Source, disk::Disk, upgrades::Shape};
 
 const D: EdgeId = EdgeId(3);
-/// An envelope has a version, a run and an era, and then the kind of its message.
-const KIND: usize = 17;
-const WANT: u8 = 2;
-const REPORT: u8 = 8;
-const TOTALS: u8 = 10;
-const ASK: u8 = 11;
-const ANSWER: u8 = 12;
-const NOTED: u8 = 21;
+/// Whether a message is of some kind.
+type IsKind = fn(&Message) -> bool;
+const WANT: IsKind = |it| matches!(it, Message::Want(_));
+const REPORT: IsKind = |it| matches!(it, Message::Report(_));
+const TOTALS: IsKind = |it| matches!(it, Message::Totals(_));
+const ASK: IsKind = |it| matches!(it, Message::Ask(_));
+const ANSWER: IsKind = |it| matches!(it, Message::Answer(_));
+const NOTED: IsKind = |it| matches!(it, Message::Noted(_));
 
 impl World {
     /// Ends any split, and cuts `side` off from all the other edges.
@@ -23,13 +25,16 @@ impl World {
     }
 
     /// Runs for ten seconds, in which these `kinds` of message are lost on these `routes`.
-    fn run_losing(&mut self, kinds: &[u8], routes: &[Route]) -> Result<()> {
+    fn run_losing(&mut self, kinds: &[IsKind], routes: &[Route]) -> Result<()> {
         for _ in 0..1000 {
             routes.iter().for_each(|&route| self.hold(route));
             self.run_for(10)?;
             for &route in routes {
                 let said = self.stop_holding(route).into_iter();
-                let passed = said.filter(|message| !kinds.contains(&message[KIND]));
+                let passed = said.filter(|bytes| {
+                    let message = Envelope::decode(&bytes[1..]).unwrap().message.unwrap();
+                    !kinds.iter().any(|is_kind| is_kind(&message))
+                });
                 passed.for_each(|message| self.transmit(route, &message));
             }
         }

@@ -30,7 +30,7 @@ pub fn text(survey: &ClusterStatus, shows_all: bool) -> String {
     let sections = [
         Some(survey.summary.clone()),
         abridged(
-            &["edge", "address", "up for", "links", "not yet safe", "rows", "state"],
+            &["edge", "address", "build", "up for", "links", "not yet safe", "rows", "state"],
             edges,
             shows_all,
         ),
@@ -75,8 +75,9 @@ fn edge_line(edge: &EdgeReport) -> Line {
         (edge.trouble.clone(), Vec::from_iter(edge.differs_in.iter().cloned()));
     let is_troubled = trouble.is_some() || !differences.is_empty();
     let figures = match &edge.status {
-        None => ["-"; 4].map(String::from),
+        None => ["-"; 5].map(String::from),
         Some(status) => [
+            status.version.clone(),
             format!("{:#}", HumanDuration(Duration::from_secs(status.uptime_s))),
             format!("{}/{}", status.linked.len(), status.linked.len() + status.silent.len()),
             (status.unsafe_batches + status.unsafe_edits).to_string(),

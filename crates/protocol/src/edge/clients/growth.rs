@@ -9,8 +9,6 @@
 //! Invariant: nothing is refused for want of a network. If no keeper answers in time, only the
 //! edge's own [pace](super::pace) applies.
 
-use serde::{Deserialize, Serialize};
-
 use super::{
     debts::{Account, AccountId, Debts},
     pace::{CREDIT_MS, excess_ms},
@@ -24,7 +22,7 @@ use crate::{
 const APPROVAL_MS: Millis = 1000;
 
 /// What edges say about a subject's growth. A lost or repeated message changes only a price.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(in crate::edge) enum GrowthMessage {
     /// "May this subject add what costs this much?"
     Ask { account: AccountId, price_ms: Millis, nonce: u64 },

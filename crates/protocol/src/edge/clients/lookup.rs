@@ -4,8 +4,6 @@
 //!
 //! Invariant: a lookup succeeds only once a keeper that has counted those updates has shown the cells.
 
-use serde::{Deserialize, Serialize};
-
 use super::{
     debts::{Account, AccountId, Debts},
     pace::excess_ms,
@@ -28,7 +26,7 @@ use crate::{
 /// totals travel, and a hundredth for named cells.
 const ALL_CELLS_MS: Millis = 10_000;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) enum LookupMessage {
     Ask {
         nonce: u64,
@@ -42,13 +40,13 @@ pub(in crate::edge) enum LookupMessage {
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(in crate::edge) struct Query {
-    ledger: LedgerId,
+    pub(super) ledger: LedgerId,
     /// The updates that the keeper must have counted.
-    prefixes: Vec<BatchId>,
+    pub(super) prefixes: Vec<BatchId>,
     /// `None` for all of them.
-    cells: Option<CellList>,
+    pub(super) cells: Option<CellList>,
 }
 
 pub(super) struct Lookup {

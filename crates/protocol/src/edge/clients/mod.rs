@@ -11,6 +11,7 @@ mod lookup;
 mod pace;
 pub(super) mod reach;
 mod sync;
+mod wire;
 mod write;
 
 use std::collections::BTreeSet;

@@ -138,6 +138,7 @@ impl Files {
         let files = EncryptedEdit::split(encrypted).filter(|(it, _)| !among(&it.dots).is_empty());
         let opened = files.filter_map(|(it, _)| keys.open(restoration, &it));
         let new = opened.filter(|plain| self.taken.insert(name(plain)));
-        new.filter_map(|plain| stored::decode(plain.strip_prefix(&[IS_FILES])?).ok()).collect()
+        new.filter_map(|plain| stored::decode_padded(plain.strip_prefix(&[IS_FILES])?).ok())
+            .collect()
     }
 }

@@ -23,6 +23,7 @@ mod removals;
 mod snapshots;
 mod transfer;
 mod unsettled;
+mod wire;
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -25,32 +25,32 @@ use crate::{EdgeId, OpenError, Storage, WireError, edge::Io, storage::require, s
 /// How far an unfinished transfer has come.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::edge) struct Transfer {
-    step: Step,
+    pub(super) step: Step,
     /// The edits that finished passes have brought.
-    passed: DotSet,
+    pub(super) passed: DotSet,
     /// The edits that the peer had when this pass began.
-    pass: DotSet,
-    next: PageStart,
+    pub(super) pass: DotSet,
+    pub(super) next: PageStart,
     /// The edits that the peer had at the last page.
-    reached: DotSet,
+    pub(super) reached: DotSet,
 }
 
 /// Names what is staged. An answer echoes it, since the asker may have gone on meanwhile.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::edge) struct Step {
-    transfer: u64,
-    pages: u32,
+    pub(super) transfer: u64,
+    pub(super) pages: u32,
 }
 
 /// What an asker says of its edits.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) struct Holdings {
-    seen: DotSet,
-    transfer: Option<Transfer>,
+    pub(super) seen: DotSet,
+    pub(super) transfer: Option<Transfer>,
 }
 
 /// The last of the edits that an asker lacks. It is part of an answer.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) enum Missing {
     /// One by one, as they were made.
     Logged(Vec<Bytes>),
@@ -60,7 +60,7 @@ pub(in crate::edge) enum Missing {
 }
 
 /// Some of the edits that an asker lacks. It comes in place of an answer.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) enum Page {
     Logged(Vec<Bytes>),
     /// `next` is `None` at the end of a pass. `seen` is what the sender had.

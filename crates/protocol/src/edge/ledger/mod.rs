@@ -14,6 +14,7 @@ mod loss;
 mod recovery;
 mod replication;
 mod visibility;
+mod wire;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},

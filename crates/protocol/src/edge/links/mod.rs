@@ -14,9 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use confirmations::Confirmations;
 pub(super) use confirmations::Written;
+use driftwood_wire::{Features, edge::Feature};
 pub(super) use neighbours::Neighbours;
 use parcels::Parcels;
-use serde::{Deserialize, Serialize};
 pub(super) use silences::{Silences, Silent};
 pub(super) use window::Places;
 use window::Window;
@@ -24,8 +24,9 @@ use window::Window;
 use super::{
     message::{Arrived, Envelope, Hello, Message, Piece, Resting, Topic},
     tuning::{REQUEST_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
+    wire,
 };
-use crate::{EdgeId, Millis, Output, batch::Batch, wire};
+use crate::{EdgeId, Millis, Output, batch::Batch};
 
 /// Offers of up to this many pieces go whole, and so never wait for room.
 const WHOLE_OFFER_PIECES: usize = 8;
@@ -41,8 +42,8 @@ const PATIENCE_MAX_MS: Millis = 16_000;
 ///
 /// An answer that echoes the current session comes from the peer as it is now. One that was
 /// delayed past a restart of either end, and perhaps the loss of a disk, does not.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Session(#[serde(with = "postcard::fixint::le")] u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Session(pub u64);
 
 pub(super) struct Links {
     run: u64,
@@ -63,6 +64,8 @@ pub(super) struct Links {
 struct Peer {
     run: Option<u64>,
     session: Session,
+    /// Those of the run that was last heard.
+    features: Features,
     /// The run has followed another, and has not yet echoed the session.
     may_be_dead: bool,
     heard_until: Millis,
@@ -177,13 +180,22 @@ impl Links {
         is_new
     }
 
-    /// Notes how far a message of `bytes` shows both directions of its link to have come.
+    /// Notes how far a message of `bytes` shows both directions of its link to have come, and its sender's features.
     pub fn hear_places(&mut self, from: EdgeId, envelope: &Envelope, bytes: usize, now: Millis) {
         let peer = self.peers.entry(from).or_default();
         if peer.run.is_some_and(|run| run != envelope.run) {
             peer.window.on_new_session();
         }
         peer.window.note_received(envelope.places, bytes, now);
+        peer.features = envelope.features;
+    }
+
+    /// Whether `edge` announced `feature` in its last message. One that has not been heard has none.
+    ///
+    /// It may be rolled back before the next message reaches it, and then ignores what it does not know.
+    #[allow(dead_code, reason = "no feature has been added to this protocol yet")]
+    pub fn has_feature(&self, edge: EdgeId, feature: Feature) -> bool {
+        self.peers.get(&edge).is_some_and(|peer| peer.features.has(feature))
     }
 
     /// Whether the run last heard from `edge` may be older than one that was heard before it.
@@ -276,8 +288,8 @@ impl Links {
         let is_batches = message.is_batches() || resting.iter().any(|it| !it.enclosed.is_empty());
         let window = &mut self.peers.entry(to).or_default().window;
         let places = window.places();
-        let bytes =
-            wire::encode(&Envelope { run: self.run, era: self.era, places, message, resting });
+        let (run, era, features) = (self.run, self.era, wire::features());
+        let bytes = Envelope { run, era, features, places, message, resting }.encode();
         match topic {
             Some(topic) if bytes.len() > whole_bytes => self.parcels.park(to, topic, bytes),
             _ => {
@@ -432,7 +444,7 @@ mod tests {
 
     fn topics_of_pieces(outputs: Vec<Output>) -> std::collections::BTreeSet<Topic> {
         let topic = |output| match output {
-            Output::Send { message, .. } => match wire::decode(&message) {
+            Output::Send { message, .. } => match Envelope::decode(message).map(|it| it.envelope) {
                 Ok(Envelope { message: Message::Piece(piece), .. }) => Some(piece.topic),
                 _ => None,
             },

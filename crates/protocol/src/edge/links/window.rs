@@ -7,8 +7,6 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     Millis,
     edge::tuning::{RETRY_MS, SILENCE_MS},
@@ -25,12 +23,12 @@ const SENDINGS_MAX: usize = 128;
 const SENDING_MS: u64 = 100;
 
 /// Places in the two directions of a link, in bytes since each end started.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(in crate::edge) struct Places {
     /// Where this message begins.
-    sent: u64,
+    pub sent: u64,
     /// Where the furthest message that has come from the other end ended.
-    received: u64,
+    pub received: u64,
 }
 
 #[derive(Default)]

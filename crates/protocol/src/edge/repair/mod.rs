@@ -14,7 +14,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) use plan::Health;
 pub use plan::RepairWait;
-use serde::{Deserialize, Serialize};
 use watch::Watch;
 
 use super::{
@@ -38,7 +37,7 @@ const UNSTARTED_MS: u64 = 30_000;
 /// Between calls to an edge that has left the layout, and may not know whom to ask.
 const CALL_MS: u64 = 5000;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(super) enum RepairMessage {
     /// To the electors: "A neighbour is overdue, or I am back."
     Alert,

@@ -16,8 +16,6 @@ use std::{
     fmt,
 };
 
-use serde::{Deserialize, Serialize};
-
 use crate::{EdgeId, Layout, LedgerId, Stage, layout::Draft};
 
 /// So many books may be copied at once in any cluster, and one more for each [`EDGES_PER_COPY`].
@@ -25,7 +23,7 @@ const COPIES_MIN: usize = 2;
 const EDGES_PER_COPY: usize = 20;
 
 /// What an edge says of itself and its links.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(in crate::edge) struct Health {
     pub disk_incarnation: u64,
     pub may_vote: bool,

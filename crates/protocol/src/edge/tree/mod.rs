@@ -19,6 +19,7 @@ mod saving;
 mod shape;
 mod totals;
 mod vector;
+mod wire;
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -7,8 +7,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use super::{Buckets, Entries, Node, Tree, ages::Ages};
 use crate::{
     EdgeId, Millis,
@@ -29,33 +27,33 @@ const COMPARISONS_PER_ROUND: u32 = 1;
 /// A watcher that is so many rounds behind gets one report in that many, and its queues stay short.
 const WINDOW: u32 = 3;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) struct Watch {
-    node: Node,
-    session: Session,
-    has: Has,
+    pub(super) node: Node,
+    pub(super) session: Session,
+    pub(super) has: Has,
     /// On the watcher's clock.
-    sent_at: Millis,
+    pub(super) sent_at: Millis,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-enum Has {
+#[derive(Debug)]
+pub(super) enum Has {
     /// Every change up to this tick of the reporter's.
     UpTo(u32),
     /// Nothing from this reporter yet, but totals with these digests.
     Totals(Buckets),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) struct Report {
     pub node: Node,
-    session: Session,
+    pub(super) session: Session,
     /// The entries are those that changed after this tick; 0 if they answer digests.
-    after: u32,
-    up_to: u32,
+    pub(super) after: u32,
+    pub(super) up_to: u32,
     /// On the watcher's clock: the totals are [no older](super::ages) than this.
-    as_of: Millis,
-    entries: Entries,
+    pub(super) as_of: Millis,
+    pub(super) entries: Entries,
 }
 
 #[derive(Default)]
@@ -111,7 +109,7 @@ impl Reports {
 
     /// Asks for the totals of a hello's sender, if both edges are at rest and their digests differ.
     pub fn compare(&mut self, from: EdgeId, hello: &Hello, tree: &mut Tree, io: &mut Io) {
-        if let Some(theirs) = hello.totals_digest.map(u64::from_le_bytes)
+        if let Some(theirs) = hello.totals_digest
             && self.comparisons < COMPARISONS_PER_ROUND
             && !io.links.is_receiving(from, Topic::Totals)
             && self.digest(from, tree, io.now).is_some_and(|mine| mine != theirs)

@@ -13,8 +13,8 @@ use crate::{EdgeId, Layout, LedgerId};
 /// A subtree. Level 0 is a single ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Node {
-    level: u8,
-    index: u16,
+    pub(super) level: u8,
+    pub(super) index: u16,
 }
 
 impl From<LedgerId> for Node {

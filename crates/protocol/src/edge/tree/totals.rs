@@ -1,7 +1,5 @@
 //! One node's vector of totals, with its digests and the times of its changes.
 
-use serde::{Deserialize, Serialize};
-
 use super::{Cells, Entries, Slot, Vector, vector::Counts};
 use crate::cell::mix;
 
@@ -23,8 +21,8 @@ pub(super) struct Totals {
 }
 
 /// Digests of a vector's parts, with which two edges find where they differ.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(in crate::edge) struct Buckets(Vec<u64>);
+#[derive(Clone, Debug)]
+pub(in crate::edge) struct Buckets(pub(super) Vec<u64>);
 
 impl Buckets {
     const COUNT: usize = 128;

@@ -112,9 +112,9 @@ enum Search {
 /// Some totals at one node, and a keeper's [`Evidence`] for each.
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::edge) struct Account {
-    totals: Entries,
-    before: Entries,
-    recovered: Entries,
+    pub(in crate::edge::ledger) totals: Entries,
+    pub(in crate::edge::ledger) before: Entries,
+    pub(in crate::edge::ledger) recovered: Entries,
 }
 
 /// A book's orphaned totals on disk: those at each node that are lost, or else still open.

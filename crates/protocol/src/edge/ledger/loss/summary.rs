@@ -51,10 +51,10 @@ impl Default for Writers {
 }
 
 /// "Send your summary of this ledger, if it covers more updates than this."
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) struct SummaryAsk {
-    ledger: LedgerId,
-    updates: u128,
+    pub(in crate::edge::ledger) ledger: LedgerId,
+    pub(in crate::edge::ledger) updates: u128,
 }
 
 fn bucketed_key(ledger: LedgerId) -> Vec<u8> {

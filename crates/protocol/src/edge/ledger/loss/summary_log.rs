@@ -38,25 +38,25 @@ const SPAN_BYTES: usize = 25;
 /// A holder has a copy for each keeper's place in the layout, and in this one a summary that came whole.
 const WHOLE_COPY: u8 = 3;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub(in crate::edge) struct SummaryPage {
-    position: Position,
+    pub(in crate::edge::ledger) position: Position,
     /// The number of the last page that was acknowledged, or 0. This one has all changes since.
-    follows: u64,
+    pub(in crate::edge::ledger) follows: u64,
     /// Encoded spans, which the holder need not read.
-    marks: Bytes,
+    pub(in crate::edge::ledger) marks: Bytes,
     /// How many updates the book has counted, and their totals.
-    totals: Option<(u128, Entries)>,
+    pub(in crate::edge::ledger) totals: Option<(u128, Entries)>,
 }
 
 /// Names a page.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(in crate::edge) struct Position {
-    log: u64,
+    pub(in crate::edge::ledger) log: u64,
     /// Counts from 1. A page that is lost is not sent again, so a holder's numbers have gaps.
-    number: u64,
+    pub(in crate::edge::ledger) number: u64,
     /// How many buckets of marks the log has listed with it.
-    buckets: usize,
+    pub(in crate::edge::ledger) buckets: usize,
 }
 
 /// How far a book has come with sending its summary.

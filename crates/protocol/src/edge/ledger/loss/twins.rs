@@ -11,8 +11,6 @@
 //!
 //! Cost: a hash of each device's batch. Writes are compared only where admitted batches overlap.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     EdgeId, Run, Storage, Update, Updates,
     batch::{Batch, BatchId},
@@ -28,10 +26,10 @@ use crate::{
 };
 
 /// What a keeper has admitted under the stamps of one batch.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq)]
 pub(in crate::edge::ledger) struct Admissions {
-    of_batch: Runs,
-    of_others: Vec<(BatchId, Runs)>,
+    pub of_batch: Runs,
+    pub of_others: Vec<(BatchId, Runs)>,
 }
 
 /// A batch's updates, to be compared write by write.

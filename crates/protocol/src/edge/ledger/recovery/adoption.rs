@@ -18,8 +18,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
 use super::pact::{Pact, Pledge};
 use crate::{
     EdgeId, LedgerId, Millis, Run, Span, WriterId,
@@ -44,37 +42,37 @@ pub(in crate::edge::ledger) struct Closing {
     expires: Millis,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) struct FoldedAsk {
     pub(in crate::edge::ledger) ledger: LedgerId,
-    generation: u64,
-    ticket: u64,
-    digests: Vec<u64>,
-    at_least: Marks,
+    pub(in crate::edge::ledger) generation: u64,
+    pub(in crate::edge::ledger) ticket: u64,
+    pub(in crate::edge::ledger) digests: Vec<u64>,
+    pub(in crate::edge::ledger) at_least: Marks,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) struct FoldedAnswer {
     pub(in crate::edge::ledger) ledger: LedgerId,
     /// Of the asker's state, to which the buckets are relative.
-    generation: u64,
-    ticket: u64,
-    pledge: Option<Pledge>,
+    pub(in crate::edge::ledger) generation: u64,
+    pub(in crate::edge::ledger) ticket: u64,
+    pub(in crate::edge::ledger) pledge: Option<Pledge>,
     /// The keepers that may lack some of it.
-    behind: BTreeSet<EdgeId>,
-    differs: Vec<bool>,
+    pub(in crate::edge::ledger) behind: BTreeSet<EdgeId>,
+    pub(in crate::edge::ledger) differs: Vec<bool>,
     /// All the marks in the buckets that differ.
     pub(in crate::edge::ledger) marks: Marks,
     pub(in crate::edge::ledger) totals: Entries,
-    doubts: Entries,
-    lost_totals: Entries,
+    pub(in crate::edge::ledger) doubts: Entries,
+    pub(in crate::edge::ledger) lost_totals: Entries,
     /// For the writers of `marks`.
-    doubts_by_writer: BTreeMap<WriterId, u64>,
+    pub(in crate::edge::ledger) doubts_by_writer: BTreeMap<WriterId, u64>,
     /// The spans with some update that is not folded.
-    applied: Marks,
+    pub(in crate::edge::ledger) applied: Marks,
     /// The mate awaits others itself.
-    is_in_doubt: bool,
-    past: Past,
+    pub(in crate::edge::ledger) is_in_doubt: bool,
+    pub(in crate::edge::ledger) past: Past,
 }
 
 impl Book {

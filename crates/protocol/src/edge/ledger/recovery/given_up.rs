@@ -11,8 +11,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     EdgeId, LedgerId, Millis, Run, WriterId,
     edge::{
@@ -48,7 +46,7 @@ pub(in crate::edge::ledger) struct Check {
 }
 
 /// What a former keeper and a keeper say to each other.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) enum MarksMessage {
     /// "Have you counted each of these runs?"
     Ask { nonce: u64, marks: Vec<(WriterId, Run)> },

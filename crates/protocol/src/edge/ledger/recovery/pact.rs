@@ -44,14 +44,14 @@ pub(in crate::edge::ledger) enum Pact {
 }
 
 /// What an answer promises its asker.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::edge::ledger) enum Pledge {
     Pledged,
     Bound,
 }
 
 /// What mates say about a pact. Each is repeated until it has had its effect.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(in crate::edge) enum PactMessage {
     /// "I cannot reach the third keeper. Can you?"
     Wish,

@@ -3,8 +3,6 @@
 //! Mates, carriers and stand-ins all have it. Every answer is sent after a commit, so it speaks
 //! for the disk.
 
-use serde::{Deserialize, Serialize};
-
 use super::retry_queue::RetryKind;
 use crate::{
     EdgeId, LedgerId, Millis, Run, Standing, Storage,
@@ -29,7 +27,7 @@ const MESSAGE_BYTES: usize = 64 << 10;
 const WAITS_MAX: u8 = 5;
 const PROBE_WAITS_MAX: u8 = 2;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) enum Offered {
     /// Only its name.
     Id(BatchId),
@@ -44,25 +42,25 @@ pub(in crate::edge) enum Offered {
     Durable(BatchId),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(in crate::edge) struct Holding {
-    id: BatchId,
-    on_disk: bool,
+    pub(in crate::edge::ledger) id: BatchId,
+    pub(in crate::edge::ledger) on_disk: bool,
     /// From a keeper.
-    standing: Option<Standing>,
+    pub(in crate::edge::ledger) standing: Option<Standing>,
     /// What the asker may take to be folded, at the batch. A device may be told less.
-    folded: Run,
+    pub(in crate::edge::ledger) folded: Run,
     /// The asker may fold on the strength of this answer.
-    is_evidence: bool,
-    admissions: Admissions,
-    is_destroyed: bool,
+    pub(in crate::edge::ledger) is_evidence: bool,
+    pub(in crate::edge::ledger) admissions: Admissions,
+    pub(in crate::edge::ledger) is_destroyed: bool,
     /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
-    is_unpublished: bool,
-    may_be_hidden: bool,
+    pub(in crate::edge::ledger) is_unpublished: bool,
+    pub(in crate::edge::ledger) may_be_hidden: bool,
     /// For an inquiry: the updates that a sealed ledger has in doubt.
-    in_doubt: Runs,
+    pub(in crate::edge::ledger) in_doubt: Runs,
     /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
-    totals: Option<Entries>,
+    pub(in crate::edge::ledger) totals: Option<Entries>,
 }
 
 impl Offered {

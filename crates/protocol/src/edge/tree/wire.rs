@@ -1,0 +1,72 @@
+//! How the tree's types travel.
+
+use driftwood_wire::edge::{self as proto, watch};
+
+use super::{Buckets, Entries, Node, Report, Scope, Watch, reports::Has};
+use crate::{
+    WireError,
+    wire::{Wire, fields},
+};
+
+fields!(Report => proto::Report { node, session, after, up_to, as_of, entries: opaque });
+fields!(Watch => proto::Watch { node, session, sent_at, has });
+fields!((Node, Entries) => proto::NodeTotals { node, totals: opaque });
+fields!((Node, Buckets) => proto::NodeDigests { node, digests: needed });
+fields!((Scope, Entries) => proto::ScopeTotals { node, totals: opaque });
+
+impl Wire for Node {
+    type Proto = u32;
+
+    fn to_wire(&self) -> u32 {
+        u32::from(self.index) << 8 | u32::from(self.level)
+    }
+
+    fn from_wire(node: u32) -> Result<Self, WireError> {
+        Ok(Self { level: node as u8, index: (node >> 8).try_into().or(Err(WireError::Malformed))? })
+    }
+}
+
+impl Wire for Scope {
+    type Proto = Option<u32>;
+
+    fn to_wire(&self) -> Self::Proto {
+        match self {
+            Self::Under(node) => Some(node.to_wire()),
+            Self::All => None,
+        }
+    }
+
+    fn from_wire(node: Self::Proto) -> Result<Self, WireError> {
+        Ok(Option::from_wire(node)?.map_or(Self::All, Self::Under))
+    }
+}
+
+impl Wire for Buckets {
+    type Proto = proto::Digests;
+
+    fn to_wire(&self) -> Self::Proto {
+        proto::Digests { buckets: self.0.clone() }
+    }
+
+    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
+        Ok(Self(proto.buckets))
+    }
+}
+
+impl Wire for Has {
+    type Proto = Option<watch::Has>;
+
+    fn to_wire(&self) -> Self::Proto {
+        Some(match self {
+            Self::UpTo(tick) => watch::Has::UpTo(*tick),
+            Self::Totals(digests) => watch::Has::Totals(digests.to_wire()),
+        })
+    }
+
+    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
+        match proto.ok_or(WireError::Unknown)? {
+            watch::Has::UpTo(tick) => Ok(Self::UpTo(tick)),
+            watch::Has::Totals(digests) => Buckets::from_wire(digests).map(Self::Totals),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! An [`Envelope`] as bytes: the protocol's version, and then `edge.proto`'s `Envelope`.
+//!
+//! The tree, the ledgers, the edits and the clients each convert their own types, in a `wire.rs`.
+//!
+//! Invariant: what a later release adds is never an error here. An unknown field is skipped. A message
+//! of an unknown kind, or with an unknown variant anywhere in it, is ignored whole, as if it had been lost.
+
+mod charter;
+mod kinds;
+mod parts;
+mod pieces;
+
+use bytes::Bytes;
+use driftwood_wire::{
+    Features,
+    edge::{self as proto, Feature},
+};
+use prost::Message as _;
+
+use super::{
+    links::Places,
+    message::{Envelope, Message},
+};
+use crate::{
+    PROTOCOL_VERSION, WireError,
+    wire::fields::{read, write},
+};
+
+/// What this release announces in every message.
+const FEATURES: &[Feature] = &[];
+
+pub(super) struct Decoded {
+    pub envelope: Envelope,
+    pub has_unknown_fields: bool,
+}
+
+pub(super) fn features() -> Features {
+    FEATURES.iter().copied().collect()
+}
+
+impl Envelope {
+    pub fn encode(&self) -> Bytes {
+        let proto = proto::Envelope {
+            run: self.run,
+            era: self.era,
+            sent: self.places.sent,
+            received: self.places.received,
+            features: self.features.0,
+            resting: write(&self.resting),
+            message: write(&self.message),
+        };
+        let mut bytes = Vec::with_capacity(1 + proto.encoded_len());
+        bytes.push(PROTOCOL_VERSION);
+        proto.encode(&mut bytes).expect("a vector has room");
+        bytes.into()
+    }
+
+    pub fn decode(bytes: Bytes) -> Result<Decoded, WireError> {
+        let body = bytes.slice_ref(crate::wire::body(&bytes)?);
+        let body_bytes = body.len();
+        let proto = proto::Envelope::decode(body).or(Err(WireError::Malformed))?;
+        // prost skips unknown fields without a word, and what is left is then shorter.
+        let has_unknown_fields = proto.encoded_len() < body_bytes;
+        let proto::Envelope { run, era, sent, received, features, resting, message } = proto;
+        let message = match read(message) {
+            Err(WireError::Unknown) => Message::Unknown,
+            known => known?,
+        };
+        let (places, features) = (Places { sent, received }, Features(features));
+        let envelope = Self { run, era, features, message, places, resting: read(resting)? };
+        Ok(Decoded { envelope, has_unknown_fields })
+    }
+}

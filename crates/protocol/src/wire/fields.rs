@@ -1,0 +1,143 @@
+//! Short ways to write a conversion: field by field, or as opaque bytes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+
+use super::{Wire, WireError};
+
+/// Implements [`Wire`] for a struct, or a tuple, whose fields each go to the wire field of that name.
+///
+/// A field may name a module here, which says how it travels: `id: needed`, `totals: opaque`.
+macro_rules! fields {
+    (($($member:ty),+) => $proto:path { $($field:ident $(: $how:ident)?),+ $(,)? }) => {
+        $crate::wire::fields!(@impl ($($member),+), $proto, [($($field),+)], $($field $($how)?),+);
+    };
+    ($type:ty => $proto:path { $($field:ident $(: $how:ident)?),+ $(,)? }) => {
+        $crate::wire::fields!(@impl $type, $proto, [Self { $($field),+ }], $($field $($how)?),+);
+    };
+    (@impl $type:ty, $proto:path, [$($whole:tt)+], $($field:ident $($how:ident)?),+) => {
+        impl $crate::wire::Wire for $type {
+            type Proto = $proto;
+
+            fn to_wire(&self) -> Self::Proto {
+                let $($whole)+ = self;
+                Self::Proto { $($field: $crate::wire::fields$(::$how)?::write($field)),+ }
+            }
+
+            fn from_wire(proto: Self::Proto) -> Result<Self, $crate::WireError> {
+                $(let $field = $crate::wire::fields$(::$how)?::read(proto.$field)?;)+
+                Ok($($whole)+)
+            }
+        }
+    };
+}
+pub(crate) use fields;
+
+pub(crate) fn write<T: Wire>(value: &T) -> T::Proto {
+    value.to_wire()
+}
+
+pub(crate) fn read<T: Wire>(proto: T::Proto) -> Result<T, WireError> {
+    T::from_wire(proto)
+}
+
+/// A nested message that must be there.
+pub(crate) mod needed {
+    pub(crate) use crate::wire::required as read;
+
+    pub(crate) fn write<T: super::Wire>(value: &T) -> Option<T::Proto> {
+        Some(value.to_wire())
+    }
+}
+
+/// A nested message that is left out when it is the default.
+pub(crate) mod defaulted {
+    pub(crate) use crate::wire::{or_default as read, unless_default as write};
+}
+
+/// Bulk data, in the postcard form that is also stored or hashed.
+pub(crate) mod opaque {
+    use super::{Bytes, WireError};
+
+    pub(crate) fn write(value: &impl serde::Serialize) -> Bytes {
+        postcard::to_stdvec(value).expect("stored types serialize").into()
+    }
+
+    pub(crate) fn read<T: serde::de::DeserializeOwned>(bytes: Bytes) -> Result<T, WireError> {
+        match postcard::take_from_bytes(&bytes) {
+            Ok((value, [])) => Ok(value),
+            _ => Err(WireError::Malformed),
+        }
+    }
+}
+
+/// The same, if there is any.
+pub(crate) mod maybe_opaque {
+    use super::{Bytes, WireError, opaque};
+
+    pub(crate) fn write(value: &Option<impl serde::Serialize>) -> Option<Bytes> {
+        value.as_ref().map(opaque::write)
+    }
+
+    pub(crate) fn read<T: serde::de::DeserializeOwned>(
+        bytes: Option<Bytes>,
+    ) -> Result<Option<T>, WireError> {
+        bytes.map(opaque::read).transpose()
+    }
+}
+
+/// Numbers and flags. One that its internal type has no room for is malformed.
+macro_rules! scalars {
+    ($($type:ty => $proto:ty),+) => {$(
+        impl Wire for $type {
+            type Proto = $proto;
+
+            fn to_wire(&self) -> $proto {
+                *self as $proto
+            }
+
+            fn from_wire(proto: $proto) -> Result<Self, WireError> {
+                proto.try_into().or(Err(WireError::Malformed))
+            }
+        }
+    )+};
+}
+scalars!(bool => bool, u8 => u32, u32 => u32, u64 => u64, usize => u64);
+
+impl Wire for Bytes {
+    type Proto = Self;
+
+    fn to_wire(&self) -> Self {
+        self.clone()
+    }
+
+    /// A copy, since a slice that is kept would keep its whole message in memory.
+    fn from_wire(proto: Self) -> Result<Self, WireError> {
+        Ok(Self::copy_from_slice(&proto))
+    }
+}
+
+impl<T: Wire + Ord> Wire for BTreeSet<T> {
+    type Proto = Vec<T::Proto>;
+
+    fn to_wire(&self) -> Self::Proto {
+        self.iter().map(write).collect()
+    }
+
+    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
+        proto.into_iter().map(read).collect()
+    }
+}
+
+impl<K: Wire<Proto: Ord> + Ord, V: Wire> Wire for BTreeMap<K, V> {
+    type Proto = BTreeMap<K::Proto, V::Proto>;
+
+    fn to_wire(&self) -> Self::Proto {
+        self.iter().map(|(key, value)| (write(key), write(value))).collect()
+    }
+
+    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
+        proto.into_iter().map(|(key, value)| Ok((read(key)?, read(value)?))).collect()
+    }
+}
