@@ -72,6 +72,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [crates](crates.md): the simulator, the comparisons and the HTTP types apart, and one test kit
 - [ci](ci.md): which steps share the machine, where the minutes go, and what a small machine skips
 - [only-the-product](only-the-product.md): what was removed as unused, what stays, and where migrations live
+- [edge-messages](edge-messages.md): messages between edges that can grow, and a rolling upgrade under load
 - [words](words.md): inner names before and after they took the field's words, for reading older entries
 - [stories](stories.md): fault histories that gave wrong answers, as tests of real processes
 - [last-check](last-check.md): everything again, after the last fix

@@ -13,6 +13,7 @@ mod python;
 mod sdk;
 mod shell;
 mod tools;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -64,6 +65,8 @@ enum Chore {
     Sdk,
     /// Check format, lints, tests, doc examples and documentation, and then play the fault cases.
     Test,
+    /// Upgrade edges one by one under load, to a build with other messages, and roll them back.
+    Upgrade(upgrade::Options),
 }
 
 fn main() -> ExitCode {
@@ -82,6 +85,7 @@ fn main() -> ExitCode {
         Chore::Mutants { names, .. } => mutants::run(&names),
         Chore::Sdk => sdk::run(),
         Chore::Test => check::run(),
+        Chore::Upgrade(options) => upgrade::run(&options),
     };
     // Returning the error would print a backtrace of this program under the real failure.
     outcome

@@ -105,7 +105,7 @@ fn plant(mutants: &[Mutant]) -> Result<BTreeMap<PathBuf, String>> {
 }
 
 /// Leaves unchanged files alone, so that the next build is quick.
-fn write_copy(copy: &Path, planted: BTreeMap<PathBuf, String>) -> Result<()> {
+pub fn write_copy(copy: &Path, planted: BTreeMap<PathBuf, String>) -> Result<()> {
     let mut git = Command::new("git");
     git.args(["ls-files", "--cached", "--others", "--exclude-standard", "-z"]);
     let listing = String::from_utf8(git.current_dir(shell::root()).output()?.stdout)?;
@@ -119,7 +119,10 @@ fn write_copy(copy: &Path, planted: BTreeMap<PathBuf, String>) -> Result<()> {
     let paths = listing.split_terminator('\0').map(Path::new);
     for path in paths.filter(|path| shell::root().join(path).is_file()) {
         let bytes = match planted.get(path) {
-            Some(text) => format!("#![allow(unused)]\n{text}").into_bytes(),
+            Some(text) if path.extension() == Some("rs".as_ref()) => {
+                format!("#![allow(unused)]\n{text}").into_bytes()
+            }
+            Some(text) => text.clone().into_bytes(),
             None => fs::read(shell::root().join(path))?,
         };
         let to = copy.join(path);

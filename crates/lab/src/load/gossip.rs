@@ -60,6 +60,7 @@ impl Gossip {
         let status = run.operator.get::<EdgeStatus>(edge, "/v1/status").await;
         let mut meter = self.edges[edge].lock();
         if let Ok(status) = status {
+            run.cluster.builds.lock().note(&status);
             meter.note(&status, self.start.elapsed().as_secs() as usize);
         }
         meter.total_bytes

@@ -82,6 +82,10 @@ pub struct Options {
     #[arg(long)]
     cache: bool,
 
+    /// Other builds of `driftwood-lab`. An edge's first restart runs the first, and so on.
+    #[arg(long, value_name = "PROGRAM", num_args = 1..)]
+    restart_with: Vec<PathBuf>,
+
     /// Ends the output with one line of JSON.
     #[arg(long)]
     json: bool,
@@ -132,8 +136,11 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         if let Some(after) = options.replace_after {
             tokio::task::block_in_place(|| repairs::set(run.cluster.folder(), after))?;
         }
+        run.cluster.builds.lock().programs.clone_from(&options.restart_with);
         tokio::select! {
-            report = phases(&run, blank, idle, cache.as_deref()) => report,
+            report = phases(&run, blank, idle, cache.as_deref()) => {
+                report.and_then(|report| run.cluster.builds.lock().check().map(|()| report))
+            }
             error = run.keep_time() => Err(error),
             _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
             _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),

@@ -3,6 +3,7 @@
 //! Invariant: nothing outlives the run. Dropping the cluster kills its processes, each of which
 //! also exits by itself if the tool dies; dropping the [`Scratch`] removes every file.
 
+mod builds;
 mod cores;
 mod faults;
 mod process;
@@ -49,6 +50,8 @@ pub struct Cluster {
     /// First, so that the processes end before their folders go.
     seats: Vec<Mutex<Seat>>,
     in_force: Mutex<Vec<Arc<InForce>>>,
+    /// The builds that edges change to when they restart.
+    pub(super) builds: Mutex<builds::Builds>,
     setup: Setup,
     folder: ClusterFolder,
     scratch: Arc<Scratch>,
@@ -109,8 +112,15 @@ impl Cluster {
         domains.resize(setup.edges, String::new());
         let layout = driftwood_protocol::Layout::for_domains(domains)?;
         let folder = ClusterFolder::create_with(&scratch.disk("cluster"), addresses, layout)?;
-        let mut cluster =
-            Self { seats: Vec::new(), in_force: Mutex::default(), setup, folder, scratch, cores };
+        let mut cluster = Self {
+            seats: Vec::new(),
+            in_force: Mutex::default(),
+            builds: Mutex::default(),
+            setup,
+            folder,
+            scratch,
+            cores,
+        };
         // Every machine comes first, since an edge looks at the faults of those that it dials.
         (0..cluster.setup.edges).try_for_each(|_| cluster.add_seat())?;
         let wave = WAVE_PER_CORE * cluster.cores.for_edges();
@@ -175,7 +185,15 @@ impl Cluster {
     /// A cluster that somebody else runs, so none of its processes is ours.
     pub fn attach(folder: ClusterFolder, scratch: Arc<Scratch>, cores: Cores) -> Self {
         let setup = Setup::new(0, APP_SQL);
-        Self { seats: Vec::new(), in_force: Mutex::default(), setup, folder, scratch, cores }
+        Self {
+            seats: Vec::new(),
+            in_force: Mutex::default(),
+            builds: Mutex::default(),
+            setup,
+            folder,
+            scratch,
+            cores,
+        }
     }
 
     /// The edges that no fault has stopped.

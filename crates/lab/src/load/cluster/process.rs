@@ -45,7 +45,8 @@ pub fn serve(options: &EdgeOptions) -> anyhow::Result<()> {
 impl Cluster {
     /// Starts an edge on whatever its disk holds.
     pub(super) fn launch(&self, edge: usize, seat: &mut Seat) -> anyhow::Result<()> {
-        let mut command = Command::new(&self.setup.program);
+        let program = self.builds.lock().on_start(edge);
+        let mut command = Command::new(program.as_ref().unwrap_or(&self.setup.program));
         command.arg0("driftwood-lab").arg("edge").arg(self.scratch.disk("app.sql"));
         command.args(["--edge", &edge.to_string()]);
         command.args(self.cores.allowed(edge).iter().map(|core| format!("--core={core}")));
