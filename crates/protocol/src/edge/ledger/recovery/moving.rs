@@ -144,13 +144,16 @@ impl Ledgers {
         }
     }
 
-    /// For a retired edge: notes that `keeper` has a batch, and names the next keeper to give it to.
+    /// For a retired edge or a former keeper: notes that `keeper` has a batch, and names
+    /// the next keeper to give it to.
     pub(in crate::edge::ledger) fn hand_over(
         &mut self,
         id: BatchId,
         keeper: EdgeId,
     ) -> Option<EdgeId> {
-        let held = self.pending.get_mut(id).filter(|_| self.layout.is_retired(self.me))?;
+        // A batch that it admitted as a keeper may have been folded with this disk as the third.
+        let is_retired = self.layout.is_retired(self.me);
+        let held = self.pending.get_mut(id).filter(|it| is_retired || !it.admitted.is_empty())?;
         if !held.counted_by.contains(&keeper) {
             held.counted_by.push(keeper);
         }
