@@ -43,3 +43,9 @@ The guess was that two cores would fail many. They failed none: `cli` passed in 
 What failed was the lab, which refuses a folder where a sync is free: all of `timed`, both comparisons of servers, and twelve tests of `lab`. Those are now skipped there, by name and with the reason.
 Letting them run on a tmpfs was the other option, but they would pass while testing less than their names say. The Kotlin test failed too, because Maven needs a home folder and `nobody` has none.
 On a disk, as root, those same tests passed on two cores: `timed` in 598 s, the comparisons in 50 s, and those of `lab` in 86 s. So nothing is skipped for want of cores.
+
+## What was run
+
+The new command was run twice, as root without namespaces and with those two folders on a tmpfs, so without the release build, `timed` or the fault cases. At a load of 100 to 250 its first phase
+had not ended after nine minutes, and was stopped with 303 of the simulator's 325 tests passed. Its second phase, run apart at a load of about 100, passed in 262 s; the same programs took 230 s before, on a quieter machine.
+Neither says anything about a fresh machine. The whole command has not been run as a user who is not root, nor where a package was missing.
