@@ -33,3 +33,33 @@ The frame header is unchanged. Backups do not use these types.
 `cargo xtask upgrade` builds a copy of the source with the edits in `xtask/next-release.toml`. A cargo feature would have left its branches in shipped code,
 and could not change the `.proto` files. The copy adds fields, two kinds of message, a charter part and features. One of the kinds replaces the offer for peers that announce it, so
 no write becomes safe if features are wrong. CI builds nothing twice: `protocol/tests/device/releases.rs` rewrites one edge's messages in flight.
+
+Three runs of `workloads/upgrade.toml`, all on its one seed: five edges, 46,433 syncs in 90 s, each edge killed twice. They used debug builds on a machine with a load
+average over 60, and the load tool was the limit, so the times say little.
+
+| Games | Syncs finished | Wrong, lost or doubled | Malformed messages | p99 and longest wait of an online phone | Edits unanswered, of 945 |
+|---|---|---|---|---|---|
+| Old | all | 0 | 0 | 0.8 s, 3.0 s | 53 |
+| New | all | 0 | 0 | 1.0 s, 2.9 s | 69 |
+| New | all | 0 | 0 | 1.3 s, 4.3 s | 58 |
+
+Both builds have one storage version. A rollback across a migration has not been played.
+
+## What it costs
+
+`driftwood-lab gossip --edges 9 --campaigns 4000 --seconds 4`, once each. Bytes are the same in every run. CPU time was not measured well enough to compare, and nor were the bytes of offers and their answers.
+
+| Gossip to an edge, bytes a second | postcard | Protocol Buffers |
+|---|---|---|
+| Idle | 1,157 | 1,302 |
+| Edits | 2,226 | 2,468 |
+| Peak | 66,364 | 66,691 |
+| Storm | 103,322 | 103,704 |
+
+## What went wrong
+
+- Lists of digests were first `fixed64`, as suits hashes. But an empty bucket's digest is 0, which postcard wrote in one byte. A question from a wiped keeper grew to 20 KB, and on
+  slow links seeds 64 and 66 no longer agreed within 30 s. The first guess, the nested fields of `Holding`, was wrong: bytes by kind of message showed the cause. As varints they agree
+  in 20 and 26 s, against 22 and 18 s before.
+- Other sizes gave the simulator other histories. Healing seed 33 then showed a replaced keeper dropping a batch of which it had the third copy, which was no fault of the format.
+- One test starved an edge of edits by dropping messages of over 72 bytes. It now drops them by kind.
