@@ -46,7 +46,9 @@ It can still forge a whole layout, as it could before. To stop that, each report
 - **A returning keeper was always in doubt.** An edge that had missed a layout awaited all its mates again, in case it had lost its seat and got it back. Repairs make several layouts,
   so a second keeper that returned would have been no witness. We saw that on paper. Only a seat that is still arriving can have come back, so only that is now in doubt.
 - **A returning keeper erased the third copy.** It dropped its book once two keepers had it, while its successor had none. That is allowed after `retire --gone`, which counts as a lost disk.
-  8 of the first 200 histories of `sim --healing` failed by it. An edge that has not retired now waits for every keeper.
+  8 of the first 200 histories of `sim --healing` failed by it. An edge that has not retired now waits for every keeper. That left 7 in 1,000, in which it dropped a batch that its mates had folded on its word. It now offers those to every keeper too.
+- **An unfinished vote lay in wait.** A coordinator died after its motion was accepted, and the silent edges came back. A minute later another edge died, and Paxos made that repair choose the old motion, which gave ledgers to the dead edge.
+  Nothing was lost, but one ledger then needed an operator. That was 4 in 1,000. The coordinator now finishes any vote that has been left open for a while.
 
 ## Three known issues
 

@@ -43,8 +43,8 @@ pub fn run(options: &Options) -> Result<()> {
         {
             has_advised = true;
             change.say(&format!(
-                "Edge {edge} runs, but does not take the present layout. If every edge that it \
-                 knew has retired, give it cluster.toml from {}, and restart it.",
+                "Edge {edge} runs, but does not take the present layout. If the others cannot \
+                 reach it at its old address, give it cluster.toml from {}, and restart it.",
                 change.folder.path().display()
             ));
         }

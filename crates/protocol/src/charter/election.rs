@@ -68,6 +68,11 @@ impl Election {
         &keepers[..keepers.len().min(Layout::KEEPERS.into())]
     }
 
+    /// The layout of a vote that has not been finished. Whoever votes next must choose it.
+    pub fn pending(&self) -> Option<&Layout> {
+        self.moved.as_ref().map(|(_, motion)| &motion.layout)
+    }
+
     /// Merges, and forgets the votes that came before `layout`.
     pub(super) fn merge_after(&mut self, layout: &Layout, other: &Self) -> bool {
         let is_open = |ballot: &Ballot| ballot.version >= layout.version();

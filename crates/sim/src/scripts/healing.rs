@@ -1,6 +1,6 @@
 //! A cluster that replaces silent edges by itself.
 
-use driftwood_protocol::RepairWait;
+use driftwood_protocol::{Edge, RepairWait};
 
 use super::*;
 use crate::healing::Silence;
@@ -13,9 +13,15 @@ const SECOND: LedgerId = LedgerId(1);
 const ASTRAY: &str = "the script has gone astray";
 
 /// A cluster whose `replace-after` is 10 s. Its pairs fold at once, and retain no folded batch.
+/// Its phones keep no copy of anything that is safe.
 fn healing(edges: u16) -> Result<World> {
-    let tuning =
-        Tuning { unfolded_bytes: 0, retained_updates: 0, retained_bytes: 0, ..Tuning::default() };
+    let tuning = Tuning {
+        unfolded_bytes: 0,
+        retained_updates: 0,
+        retained_bytes: 0,
+        relay_bytes: 0,
+        ..Tuning::default()
+    };
     let mut world = World::new(1, Mix { tuning, replace_after_s: Some(10), ..Mix::quiet(edges) });
     world.install_phones()?;
     world.run_for(6000)?;
@@ -165,5 +171,81 @@ fn two_wiped_edges_wait_for_none_of_seventeen_that_died_one_by_one() -> Result<(
     [A, B].into_iter().for_each(|edge| world.wipe(edge));
     world.run_for(20_000)?;
     assert!(!world.status(A).catching_up && !world.status(B).catching_up);
+    Ok(())
+}
+
+#[test]
+fn a_wiped_elector_has_no_vote_on_a_repair() -> Result<()> {
+    let mut world = healing(9)?;
+    kill_for_long(&mut world, [C, D])?;
+    world.wipe(B);
+    world.run_for(30_000)?;
+    assert!(world.status(A).repairs_await.contains(&RepairWait::Electors(vec![A, B, C])));
+    assert_eq!(world.layout.version(), 0);
+    Ok(())
+}
+
+#[test]
+fn a_phones_reset_stops_waiting_for_an_edge_that_has_been_replaced() -> Result<()> {
+    let (mut world, wiped) = (healing(9)?, EdgeId(6));
+    let apart = world.cut_off(&[D, wiped]);
+    assert_eq!(world.insert_safely(D)?, Told::Safe);
+    world.sync(0, D)?;
+    world.run_for(1000)?;
+    kill_for_long(&mut world, [D])?;
+    [D, wiped].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&apart);
+    while !world.layout.is_away(D) {
+        assert!(world.phones[0].folder.reading.has_tracer(1), "it does not wait");
+        world.sync(0, E)?;
+        world.run_for(500)?;
+    }
+    for _ in 0..10 {
+        world.sync(0, E)?;
+        world.run_for(2000)?;
+    }
+    assert!(!world.phones[0].folder.reading.has_tracer(1));
+    Ok(())
+}
+
+#[test]
+fn a_replaced_keeper_holds_its_copy_until_its_successor_has_one() -> Result<()> {
+    for has_folded in [true, false] {
+        let mut world = healing(6)?;
+        // Its mates fold on its word. It folds too, unless it misses that of one of them.
+        let missed = if has_folded { vec![] } else { vec![(F, D)] };
+        world.network.cut(&missed);
+        add_at(&mut world, &[E])?;
+        let routes = world.isolate(D);
+        assert_eq!(world.status(E).ledgers[0].writers, 1, "{ASTRAY}");
+        assert_eq!(world.status(D).ledgers[0].writers, usize::from(has_folded), "{ASTRAY}");
+        while world.status(E).away != [D] {
+            world.run_for(1)?;
+        }
+        assert_eq!(world.layout.keepers(SECOND), [E, F, A], "{ASTRAY}");
+        world.inject(Fault::Pause, A, 0, 8000)?;
+        world.network.mend(&[routes, missed].concat());
+        world.run_for(7000)?;
+        assert_eq!(world.status(D).ledgers.len(), 0, "{ASTRAY}");
+        assert_eq!(world.record.claims[0].spread.holders.get(&D), Some(&D));
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_vote_whose_proposer_died_is_finished_before_a_repair_needs_another() -> Result<()> {
+    let mut world = healing(6)?;
+    let routes = world.isolate(D);
+    let has_motion = |it: &Edge| it.charter().election.pending().is_some();
+    while !world.edge(B).is_some_and(has_motion) {
+        world.run_for(1)?;
+    }
+    world.kill(A);
+    world.network.mend(&routes);
+    world.run_for(5000)?;
+    assert_eq!(world.layout.version(), 0, "{ASTRAY}");
+    world.run_for(60_000)?;
+    assert!(!world.edge(B).is_some_and(has_motion) && !world.layout.is_away(D));
     Ok(())
 }

@@ -61,6 +61,8 @@ struct Coordination {
     is_alerted: bool,
     /// Whether the layout has moves to end or to start. It is worked out once, when it has stood long enough.
     is_untidy: Option<bool>,
+    /// Since when a vote has been left unfinished, as by a proposer that died.
+    pending_since: Option<Millis>,
     poll_at: Millis,
     pause_ms: u64,
     round: Option<Round>,
@@ -74,6 +76,13 @@ struct Round {
     vote: Option<Vote>,
     unheard: BTreeSet<EdgeId>,
     heard: BTreeMap<EdgeId, Health>,
+}
+
+impl Coordination {
+    /// The next repair would otherwise enact that vote's layout, however much has changed by then.
+    fn must_finish_vote(&self, calm_ms: u64, now: Millis) -> bool {
+        self.pending_since.is_some_and(|since| since + calm_ms <= now)
+    }
 }
 
 impl Repairs {
@@ -112,7 +121,9 @@ impl Edge {
         let (charter, me) = (self.charter().clone(), self.identity.seat);
         let electors = Election::electors(&charter.layout);
         let is_back = charter.layout.is_away(me) && !self.identity.catching_up;
-        if is_back || !self.overdue(now).is_empty() {
+        // One round later, so that the poll finds the other neighbours' counts run out too.
+        let alert_after_ms = self.replace_after_ms().saturating_add(ROUND_MS);
+        if is_back || !self.repairs.watch.silent_for(alert_after_ms, &self.links, now).is_empty() {
             self.repairs.coordination.is_alerted = true;
             for &elector in electors.iter().filter(|&&it| it != me) {
                 self.links.send(elector, Message::Repair(RepairMessage::Alert), now);
@@ -155,8 +166,9 @@ impl Edge {
     }
 
     fn coordinate(&mut self, layout: &Layout, now: Millis, disk: &mut dyn Storage) {
-        let calm_ms = self.calm_ms();
+        let (calm_ms, is_pending) = (self.calm_ms(), self.charter().election.pending().is_some());
         let it = &mut self.repairs.coordination;
+        it.pending_since = is_pending.then(|| it.pending_since.unwrap_or(now));
         match &it.round {
             Some(round) if round.ends_at <= now => self.end_round(now, disk),
             Some(_) => self.ask_unheard(now),
@@ -167,7 +179,10 @@ impl Edge {
                     || !layout.unsettled().is_empty() || !layout.better_places().is_empty();
                 let may_tidy = layout.version() > 0 && it.began_at + calm_ms <= now;
                 let wants_tidying = may_tidy && *it.is_untidy.get_or_insert_with(is_untidy);
-                if std::mem::take(&mut it.is_alerted) || wants_tidying {
+                if std::mem::take(&mut it.is_alerted)
+                    || wants_tidying
+                    || it.must_finish_vote(calm_ms, now)
+                {
                     *self.counts.events.entry("repair_polls").or_default() += 1;
                     self.begin_repair_round(layout.edges().collect(), None, now);
                 } else {
@@ -305,6 +320,9 @@ impl Edge {
         let calm_ms = self.calm_ms();
         let it = &mut self.repairs.coordination;
         let mut plan = plan::plan(&charter.layout, heard, it.began_at + calm_ms <= now);
+        if plan.next.is_none() && it.must_finish_vote(calm_ms, now) {
+            plan.next = charter.election.pending().cloned();
+        }
         // A ballot that cannot win would still spread to every edge, and outbid an operator's.
         let electors = Election::electors(&charter.layout);
         let voters = electors.iter().filter(|it| heard.get(it).is_some_and(|it| it.may_vote));

@@ -54,8 +54,8 @@ pub(in crate::edge::ledger) struct Held {
     pub admitted: Runs,
     /// Those of them that are counted from this batch, and not yet folded.
     pub counted: Runs,
-    /// The mates that have counted it, in their current sessions. At a retired edge, the keepers
-    /// that have it.
+    /// The mates that have counted it, in their current sessions. At a retired edge or a former
+    /// keeper, the keepers that have it.
     pub counted_by: Vec<EdgeId>,
     /// For a carried batch, the keeper that is being asked about it.
     pub asking: Option<EdgeId>,
