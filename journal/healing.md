@@ -49,6 +49,18 @@ It can still forge a whole layout, as it could before. To stop that, each report
   8 of the first 200 histories of `sim --healing` failed by it. An edge that has not retired now waits for every keeper. That left 7 in 1,000, in which it dropped a batch that its mates had folded on its word. It now offers those to every keeper too.
 - **An unfinished vote lay in wait.** A coordinator died after its motion was accepted, and the silent edges came back. A minute later another edge died, and Paxos made that repair choose the old motion, which gave ledgers to the dead edge.
   Nothing was lost, but one ledger then needed an operator. That was 4 in 1,000. The coordinator now finishes any vote that has been left open for a while.
+- **Phones stopped carrying edits** once the far side of a split was away, since edits then counted as being on every edge. An edge that is away now keeps them unsettled, as a silent one does.
+- **Two cases still need an operator,** and an independent check met both. If two of the three electors die together, no ledger is repaired. And a keeper that loses its witness as its mate dies cannot be told
+  from an old disk that has forgotten a pact with that mate, so it is no second witness.
+
+## Under load
+
+Six edges at 300 returns a second, with `--replace-after 10s`. These were debug builds, on a machine whose 32 cores had a load of 50 to 150.
+
+- `three-deaths.toml`, once: three copies again 7.5, 5.1 and 5.3 s after the set silence. No answer was wrong, and nothing was lost or doubled.
+- `long-split.toml`, twice: nothing was lost or doubled. The far pair folded 3,050 batches in the first, twice what it retains. **That run failed:** 18 reads of a counter at edge 0 were stale, from about 20 s after the split had healed.
+  Edge 0 is the busiest, and had been given a copy of the second ledger. It fell 11,000 batches behind. The second run passed, as did one with `never`, but both were far behind their load, so they settle nothing.
+  A repair weighs edges by their ledgers, and not by their traffic.
 
 ## Three known issues
 

@@ -56,9 +56,12 @@ type Accounts<'a> = BTreeMap<u16, &'a LedgerStatus>;
 
 pub(super) fn ledgers(edges: &[EdgeReport], layout: &Layout) -> BTreeMap<u16, LedgerReport> {
     let mut ledgers = BTreeMap::<u16, (BTreeSet<u16>, Accounts)>::new();
+    let answering = BTreeSet::from_iter(edges.iter().flat_map(|it| &it.status).map(|it| it.edge));
     for ledger in layout.ledgers() {
+        // An edge that answered speaks for itself. The layout may have changed since then.
         let keepers = layout.keepers(ledger).iter().map(|edge| edge.0);
-        ledgers.entry(ledger.0).or_default().0.extend(keepers);
+        let keepers = keepers.filter(|seat| !answering.contains(seat));
+        keepers.for_each(|seat| _ = ledgers.entry(ledger.0).or_default().0.insert(seat));
     }
     for status in edges.iter().filter_map(|edge| edge.status.as_ref()) {
         for kept in &status.ledgers {

@@ -72,6 +72,9 @@ pub struct EdgeStatus {
     /// Silent edges that may have what some device was shown. The device is not reset until they answer.
     #[serde(default)]
     pub resets_await: Vec<u16>,
+    /// The setting `replace-after`, in seconds. Null for never.
+    #[serde(default)]
+    pub replace_after_s: Option<u32>,
     /// Its neighbours that have been silent for the whole of `replace-after`.
     #[serde(default)]
     pub overdue: Vec<u16>,

@@ -20,14 +20,16 @@ pub enum Severity {
     Notice,
     /// Something is wrong. The shortfall says what.
     Warning,
-    /// An edge does not answer or cannot write, or a ledger has lost all its disks.
+    /// An edge that is not away does not answer or cannot write, or a ledger has lost all its disks.
     Critical,
 }
 
 impl Severity {
     /// `has_trouble` is whether there is a shortfall other than rows that differ.
     pub(super) fn of(survey: &ClusterStatus, has_trouble: bool) -> Self {
-        let mut statuses = survey.edges.iter().map(|edge| edge.status.as_ref());
+        let away = away(survey);
+        let needed = survey.edges.iter().filter(|it| !away.contains(&it.edge));
+        let mut statuses = needed.map(|edge| edge.status.as_ref());
         let ledgers = || survey.ledgers.values();
         if statuses.any(|status| status.is_none_or(|it| it.disk_error.is_some()))
             || ledgers().any(|ledger| !ledger.destroyed.is_empty())
@@ -46,7 +48,7 @@ impl Severity {
 }
 
 pub(super) fn notes(survey: &ClusterStatus) -> Vec<String> {
-    [edges_away, waiting_repairs, strays, unapplied_files, delayed_resets]
+    [coming_repairs, edges_away, waiting_repairs, strays, unapplied_files, delayed_resets]
         .iter()
         .filter_map(|note| note(survey))
         .collect()
@@ -105,9 +107,23 @@ fn unapplied_files(survey: &ClusterStatus) -> Option<String> {
     })
 }
 
+fn away(survey: &ClusterStatus) -> BTreeSet<&u16> {
+    survey.edges.iter().flat_map(|edge| &edge.status).flat_map(|it| &it.away).collect()
+}
+
+fn coming_repairs(survey: &ClusterStatus) -> Option<String> {
+    let statuses = || survey.edges.iter().flat_map(|edge| &edge.status);
+    let is_coming = survey.ledgers.values().any(|it| !it.silent.is_empty())
+        && statuses().count() >= 3
+        && statuses().all(|it| it.overdue.is_empty());
+    let after_s = statuses().next()?.replace_after_s.filter(|_| is_coming)?;
+    Some(format!(
+        "If a keeper stays silent for {after_s} s (replace-after), its ledgers go to other edges."
+    ))
+}
+
 fn edges_away(survey: &ClusterStatus) -> Option<String> {
-    let statuses = survey.edges.iter().flat_map(|edge| &edge.status);
-    let away = BTreeSet::from_iter(statuses.flat_map(|it| &it.away));
+    let away = away(survey);
     (!away.is_empty()).then(|| {
         format!(
             "Edges that are away: {}. They were silent for too long, and their ledgers have gone to \

@@ -178,6 +178,7 @@ impl Service {
             ledgers: ledgers.collect(),
             carried_batches: core.carried_batches,
             resets_await: core.resets_await.iter().map(|edge| edge.0).collect(),
+            replace_after_s: self.charter.borrow().settings.replace_after_s(),
             overdue: seats(&core.overdue),
             away: seats(&core.away),
             repairs_await: core.repairs_await.iter().map(ToString::to_string).collect(),

@@ -84,6 +84,15 @@ impl Cluster {
         self.edges[usize::from(seat)] = self.empty_edge(self.size(), seat, app);
     }
 
+    /// Has the others wait for a silent edge, however long that takes.
+    pub fn never_replace(&mut self) {
+        let mut charter = driftwood_protocol::Charter::default();
+        charter.settings.set_replace_after_s(None);
+        for seat in 0..self.size() {
+            self.try_ask(seat, Request::Amend(charter.clone().into())).unwrap();
+        }
+    }
+
     pub fn size(&self) -> u16 {
         self.edges.len() as u16
     }

@@ -105,6 +105,7 @@ fn a_device_with_no_writer_yet_takes_its_first_edges_ledger() {
 #[test]
 fn a_device_leaves_a_ledger_that_has_long_failed_to_fold() {
     let (mut cluster, mut phone) = (Cluster::new(6), Phone::new("a"));
+    cluster.never_replace();
     cluster.cut_off.insert(2);
     phone.show(1, 10);
     phone.sync(&mut cluster, 0);

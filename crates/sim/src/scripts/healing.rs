@@ -249,3 +249,21 @@ fn a_vote_whose_proposer_died_is_finished_before_a_repair_needs_another() -> Res
     assert!(!world.edge(B).is_some_and(has_motion) && !world.layout.is_away(D));
     Ok(())
 }
+
+#[test]
+fn a_phone_carries_edits_to_an_edge_that_is_away() -> Result<()> {
+    let mut world = World::new(1, Mix { replace_after_s: Some(10), ..Mix::quiet(6) });
+    world.install_phones()?;
+    world.run_for(6000)?;
+    world.isolate(D);
+    world.run_for(20_000)?;
+    assert!(world.layout.is_away(D), "{ASTRAY}");
+    assert_eq!(world.insert_safely(A)?, Told::Safe);
+    world.run_for(60_000)?;
+    for edge in [A, D] {
+        world.sync(0, edge)?;
+        world.run_for(3000)?;
+    }
+    assert!(world.read_edge(D)?.has_tracer(1));
+    Ok(())
+}

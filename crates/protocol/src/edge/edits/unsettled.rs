@@ -180,7 +180,9 @@ impl Unsettled {
             let is_well = has_all && io.links.is_alive(*link, io.now);
             self.calm_of_links.get(link).filter(|_| is_well).map_or(0, |it| it.saturating_add(1))
         };
-        let links = neighbours.members.iter().chain(&neighbours.guests);
+        // An edge that is away may be alive beyond a split, and devices may go there.
+        let away = neighbours.departed.iter().filter(|&&it| amendments.charter.layout.is_away(it));
+        let links = neighbours.members.iter().chain(&neighbours.guests).chain(away);
         self.calm = links.map(calm_at).fold(self.calm.saturating_add(1), u8::min);
 
         // At each hop an edit may take all the patience, and word of trouble a round to come back.

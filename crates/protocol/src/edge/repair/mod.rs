@@ -327,6 +327,7 @@ impl Edge {
         let electors = Election::electors(&charter.layout);
         let voters = electors.iter().filter(|it| heard.get(it).is_some_and(|it| it.may_vote));
         if 2 * voters.count() <= electors.len() && plan.next.take().is_some() {
+            plan.waits.retain(|wait| !matches!(wait, RepairWait::Turn(_)));
             plan.waits.insert(RepairWait::Electors(electors.to_vec()));
         }
         it.pause_ms = (2 * it.pause_ms).clamp(PAUSE_MIN_MS, calm_ms / 4);

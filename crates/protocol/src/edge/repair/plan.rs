@@ -226,8 +226,8 @@ impl fmt::Display for RepairWait {
             Self::AnyKeeper(ledger) => write!(f, "any keeper that has ledger {ledger} to return"),
             Self::SecondKeeper(ledger) => write!(
                 f,
-                "a second keeper of ledger {ledger}, which folds nothing until then; `cluster \
-                 retire --gone` those that will not return"
+                "a second keeper of ledger {ledger} that has lost neither its disk nor its witness. \
+                 Nothing folds until then, so `cluster replace` each silent one that will not return"
             ),
             Self::SpareEdge(ledger) => {
                 write!(f, "another edge to keep ledger {ledger}; add one with `cluster grow`")
