@@ -29,10 +29,11 @@ perhaps on other silent edges. And a retired seat never comes back. So a repair 
 - **No edge to spare:** nothing. Two keepers can make no pact, so they would be worse off than two of three.
 
 An edge that is left with no ledger is *away*. We first meant that as a kind of retirement, but it would then have refused its clients from the moment it heard until it had rejoined.
-It is instead like an edge that is joining, but that nobody waits for it. So it gives no verdict from a roll call, which may have ended without it.
+It is instead like an edge that is joining, and every running edge leaves it out of its quorum.
 
-That nobody waits is a trade. If a safe edit's other disk is lost while its edge is away, a wiped edge answers without the edit, and a phone may be reset, until that edge returns.
-To keep waiting would need an operator after every death. Counts give up nothing: a ledger's last two keepers are never given up.
+**A wrong guess.** We first had nobody wait for it, as after `retire --gone`, and gave the simulator that excuse. We thought that this cost something only if a disk was lost too.
+An independent check showed otherwise. Two edges beyond a split make writes safe between them, and both go away. A phone that then crossed over was reset, with no disk lost.
+Roll calls now wait for an edge that is away, and so does a wiped edge that had not left it out. The excuse is gone. So a reset after a death still needs an operator's word.
 
 Rejoining moves no ledger. Moves start only once the layout has stood for a while, so an edge that flaps is not handed ledgers each time.
 
@@ -66,4 +67,4 @@ Six edges at 300 returns a second, with `--replace-after 10s`. These were debug 
 
 - **A keeper that never started.** After 30 s, two first keepers stop awaiting a third of which no edge knows any disk. They can then make a pact, or have it replaced.
 - **A gone edge that knows nobody.** Three keepers greet each edge that is away or was given up, every 5 s. We had thought that this needed a new part of the charter.
-- **The seventeenth dead edge.** Edges that are away are not waited for, however many they are. It stays open for 17 that cannot be replaced. Its test kills 17 of 30 at once, which leaves no majority.
+- **The seventeenth dead edge.** Edges that are away are left out, however many they are. It stays open for 17 that cannot be replaced. Its test kills 17 of 30 at once, which leaves no majority.

@@ -293,11 +293,6 @@ impl World {
         processes.map(|process| format!("\n{:?}", process.edge.status(self.now))).collect()
     }
 
-    /// Whether nobody waits for `edge`, by an administrator's word or for its long silence.
-    pub fn is_given_up(layout: &Layout, edge: EdgeId) -> bool {
-        matches!(layout.stage(edge), Some(Stage::Retired | Stage::Away))
-    }
-
     pub fn note_path(&mut self, path: &'static str) {
         *self.paths.entry(path).or_default() += 1;
     }

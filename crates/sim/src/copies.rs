@@ -9,8 +9,8 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 use anyhow::{Result, bail, ensure};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
-    EdgeId, LedgerId, Storage, StoredForm, StoredRun, Update, Updates, WriterId, stored_edits,
-    stored_runs,
+    EdgeId, LedgerId, Stage, Storage, StoredForm, StoredRun, Update, Updates, WriterId,
+    stored_edits, stored_runs,
 };
 
 use super::{
@@ -225,7 +225,7 @@ impl World {
     pub fn note_out_of_reach(&mut self) {
         self.note_outlived();
         for number in 0..self.record.claims.len() {
-            let is_given_up = |edge| Self::is_given_up(&self.layout, edge);
+            let is_given_up = |edge| self.layout.stage(edge) == Some(Stage::Retired);
             let holders = Vec::from_iter(self.holders(&self.record.claims[number]));
             let copies = &mut self.record.claims[number].copies;
             copies.was_out_of_reach |= copies.has_been_safe()

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use driftwood_lattice::{Lane, Level};
-use driftwood_protocol::{Cell, Edge, EdgeId};
+use driftwood_protocol::{Cell, Edge, EdgeId, Stage};
 
 use super::{
     edges::{EdgeNode, Process},
@@ -103,7 +103,7 @@ impl World {
 
     /// Notes the updates that are left on no disk, or only on those that nobody waits for.
     pub fn note_outlived(&mut self) {
-        let is_given_up = |&edge: &EdgeId| Self::is_given_up(&self.layout, edge);
+        let is_given_up = |&edge: &EdgeId| self.layout.stage(edge) == Some(Stage::Retired);
         for Claim { spread, .. } in &mut self.record.claims {
             spread.may_be_outlived |=
                 spread.holders.iter().all(is_given_up) && spread.may_be_published();

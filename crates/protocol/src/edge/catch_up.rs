@@ -6,7 +6,7 @@
 //! page in its place, and is asked again. Cost: the difference, found by digests.
 //!
 //! An edge has caught up once every member of its [quorum](super::quorum) has answered, but for
-//! those that are left out. Only a new layout ends it. Members that are in doubt themselves answer
+//! those that are left out. No timer ends that wait. Members that are in doubt themselves answer
 //! too, or nobody would recover from a total power cut. But they do not vouch for each other: the
 //! answers must go back to an edge that is not in doubt, or else to every keeper in the cluster.
 //! And if a member has lost its disk too, the edge needs the edits of every edge that is not left out.

@@ -193,9 +193,9 @@ impl Quorum {
         // has just spoken: one cut ends an edge's links at slightly different times.
         let is_witness = |&mate: &EdgeId| io.links.is_fresh(mate, io.now) && self.counts_on(mate);
         let has_mate = neighbours.mates.iter().any(is_witness);
+        let is_missed = |edge: &EdgeId| silences.has(*edge) || neighbours.away.contains(edge);
         let silent = self.members.iter().copied().filter(|&it| !io.links.is_alive(it, io.now));
-        let silent =
-            silent.chain(neighbours.outsiders.iter().copied().filter(|&it| silences.has(it)));
+        let silent = silent.chain(neighbours.outsiders.iter().copied().filter(is_missed));
         let mut left_out = BTreeSet::from_iter(silent);
         // A mate holds a note back until it has the edits. For batches, this edge holds it back.
         let is_awaited = |peer| io.links.is_alive(peer, io.now) && self.counts_on(peer);

@@ -55,8 +55,6 @@ pub(super) struct RollCall {
     /// When the calls so far will have been paid for.
     paid_at: Millis,
     swap_at: Millis,
-    /// Calls do not wait for this edge, so one that it names in a ticket may be over already.
-    is_away: bool,
 }
 
 /// How far an edge has come.
@@ -127,7 +125,6 @@ impl RollCall {
             drained_for: None,
             paid_at: 0,
             swap_at: 0,
-            is_away: false,
         };
         roll_call.set_seating(seating, disk);
         Ok(roll_call)
@@ -170,7 +167,7 @@ impl RollCall {
     }
 
     pub fn has_reached(&self, ticket: Ticket) -> bool {
-        !self.is_away && ticket.call <= self.stage.completed
+        ticket.call <= self.stage.completed
     }
 
     /// Begins another epoch, if the seating or the disk incarnations have changed.
@@ -252,7 +249,6 @@ impl RollCall {
         catch_up: &mut CatchUp,
         io: &mut Io,
     ) {
-        self.is_away = neighbours.is_away;
         self.peers.retain(|&peer, _| io.links.is_heard(peer, io.now));
         self.swap_disk_incarnations(io);
         let pace_ms =
@@ -266,7 +262,9 @@ impl RollCall {
             self.join(called + 1, io.disk);
         }
         // A retired edge answers no call. What it holds is gathered once others have taken it over.
-        if self.is_open() && !catching_up && neighbours.handing_over.is_empty() {
+        // Nor does one that is away, and it may be alive with all that a device was shown.
+        let can_run = self.is_open() && neighbours.away.is_empty();
+        if can_run && !catching_up && neighbours.handing_over.is_empty() {
             let call = Some((self.stage.epoch, self.stage.called));
             if std::mem::replace(&mut self.drained_for, call) != call {
                 io.note("roll_calls");
@@ -353,7 +351,7 @@ impl RollCall {
         }
         let silent =
             self.unheard(neighbours).into_iter().filter(|&peer| !links.is_alive(peer, now));
-        silent.chain(neighbours.handing_over.iter().copied()).collect()
+        silent.chain(neighbours.handing_over.iter().chain(&neighbours.away).copied()).collect()
     }
 
     pub fn has_deadlines(&self) -> bool {

@@ -16,7 +16,7 @@ impl Layout {
         self.stage(edge) == Some(Stage::Away)
     }
 
-    /// The edges that others wait for: all that have neither retired nor been replaced for their silence.
+    /// The edges that have neither retired nor been replaced for their silence.
     pub fn present(&self) -> impl Iterator<Item = EdgeId> {
         self.edges().filter(|&edge| !self.is_away(edge))
     }
@@ -82,7 +82,7 @@ impl Draft {
         self.0.leaving.retain(|&(it, _)| it != ledger);
     }
 
-    /// Has nobody wait for `edge`, if it serves and keeps no ledger.
+    /// Notes that `edge` is away, if it serves and keeps no ledger.
     pub fn mark_away(&mut self, edge: EdgeId) {
         if self.0.stage(edge) == Some(Stage::Serving) && self.0.ledgers_of(edge).next().is_none() {
             self.0.members[usize::from(edge.0)].stage = Stage::Away;

@@ -61,7 +61,7 @@ pub enum Stage {
     Retired = 5,
     /// It keeps nothing and serves nobody, but may still have the last copy of something.
     HandingOver = 4,
-    /// It was silent for so long that its ledgers went to others. Nobody waits for it until it returns.
+    /// It was silent for so long that its ledgers went to others. It is in no quorum until it returns.
     Away = 0,
 }
 

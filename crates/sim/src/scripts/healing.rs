@@ -149,15 +149,18 @@ fn a_repair_that_cannot_be_made_says_what_it_waits_for() -> Result<()> {
 }
 
 #[test]
-fn a_wiped_edge_stops_waiting_for_one_that_has_been_replaced() -> Result<()> {
-    let mut world = healing(9)?;
-    kill_for_long(&mut world, [EdgeId(8)])?;
+fn a_wiped_edge_waits_for_an_away_one_that_has_its_safe_edit() -> Result<()> {
+    let (mut world, far) = (healing(9)?, EdgeId(8));
+    let apart = world.cut_off(&[D, far]);
+    assert_eq!(world.insert_safely(D)?, Told::Safe);
+    let routes = world.isolate(far);
     world.wipe(D);
-    world.run_for(9000)?;
-    assert_eq!(world.status(D).waits_for, [EdgeId(8)], "{ASTRAY}");
-    world.run_for(15_000)?;
-    assert!(!world.status(D).catching_up);
-    Ok(())
+    world.network.mend(&apart);
+    world.run_for(40_000)?;
+    assert!(world.layout.is_away(far), "{ASTRAY}");
+    assert_eq!(world.status(D).waits_for, [far]);
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
 }
 
 #[test]
@@ -186,26 +189,21 @@ fn a_wiped_elector_has_no_vote_on_a_repair() -> Result<()> {
 }
 
 #[test]
-fn a_phones_reset_stops_waiting_for_an_edge_that_has_been_replaced() -> Result<()> {
-    let (mut world, wiped) = (healing(9)?, EdgeId(6));
-    let apart = world.cut_off(&[D, wiped]);
-    assert_eq!(world.insert_safely(D)?, Told::Safe);
-    world.sync(0, D)?;
-    world.run_for(1000)?;
-    kill_for_long(&mut world, [D])?;
-    [D, wiped].into_iter().for_each(|edge| world.wipe(edge));
-    world.network.mend(&apart);
-    while !world.layout.is_away(D) {
-        assert!(world.phones[0].folder.reading.has_tracer(1), "it does not wait");
-        world.sync(0, E)?;
-        world.run_for(500)?;
-    }
+fn a_phone_keeps_what_only_edges_that_are_away_have() -> Result<()> {
+    let mut world = healing(6)?;
+    let routes = world.cut_off(&[C, F]);
+    assert_eq!(world.insert_safely(C)?, Told::Safe);
+    world.sync(0, C)?;
+    world.run_for(25_000)?;
+    assert_eq!(world.status(A).away, [C, F], "{ASTRAY}");
     for _ in 0..10 {
-        world.sync(0, E)?;
+        world.sync(0, A)?;
         world.run_for(2000)?;
     }
-    assert!(!world.phones[0].folder.reading.has_tracer(1));
-    Ok(())
+    assert!(world.phones[0].folder.reading.has_tracer(1));
+    assert_eq!(world.status(A).resets_await, [C, F]);
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
 }
 
 #[test]

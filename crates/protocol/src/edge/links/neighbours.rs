@@ -29,13 +29,13 @@ pub(in crate::edge) struct Neighbours {
     pub handing_over: Vec<EdgeId>,
     /// The edges that are away or have retired, and would take this one for a mate.
     pub departed: Vec<EdgeId>,
-    /// This edge is away itself, so no other waits for it.
-    pub is_away: bool,
+    /// The edges that are away, perhaps this one too. They may be alive, with writes that no other has.
+    pub away: Vec<EdgeId>,
     pub siblings: Vec<Sibling>,
     /// Of its [quorum](crate::edge::quorum): its mates, each sibling's preferred edge, and in a
     /// small cluster the keepers in the seats after its own.
     pub members: BTreeSet<EdgeId>,
-    /// All the other edges, but for those that are away.
+    /// All the other edges.
     pub outsiders: Vec<EdgeId>,
     /// Every keeper is within this many hops from one edge to a member of its own.
     pub hops: u8,
@@ -91,14 +91,14 @@ impl Neighbours {
         // One hop to a keeper, one for each level of the tree, and one within the last ledger.
         let has_all = others.all(|edge| members.contains(edge));
         let hops = if has_all { 1 } else { shape.root().level() + 2 };
-        let outsiders = layout.present().filter(|it| *it != me && !members.contains(it)).collect();
+        let outsiders = layout.edges().filter(|it| *it != me && !members.contains(it)).collect();
         Self {
             mates,
             keeps_a_ledger,
             guests,
             handing_over: layout.handing_over().filter(|&edge| edge != me).collect(),
             departed,
-            is_away: layout.is_away(me),
+            away: layout.edges().filter(|&edge| layout.is_away(edge)).collect(),
             siblings,
             members,
             outsiders,

@@ -506,7 +506,7 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        let has_retired = self.layout.present().count() < self.layout.edge_count().into();
+        let has_retired = self.layout.edges().count() < self.layout.edge_count().into();
         // A roll call would have brought this edge every total that was lost before it.
         let has_lost_disks = has_retired || roll_call.disk_incarnations().has_changed();
         let is_trusting = !has_lost_disks || roll_call.stage().has_completed_any();
