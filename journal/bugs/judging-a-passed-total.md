@@ -17,13 +17,14 @@ In the script an add of 3 under a lost 5 was called folded, and the count stayed
 | Keep the total in the overlay | The same. |
 | **Withhold only "folded"** | Chosen. Nobody waits. The phone keeps the add, and takes "safe" back if the total is lost. A return that meets such a total costs one small record more. |
 
-So the first answer is still "safe", and a client over HTTP gets no second one. [The promises](../../docs/promises.md#where-the-promises-stop) show that no design avoids that without the wait. That argument has not been checked independently.
+So a device's first answer is still "safe". [The promises](../../docs/promises.md#where-the-promises-stop) show that no design avoids that without the wait.
+An independent check found that a client over HTTP, which gets no second answer, could be made to wait: no promise forbids the 3 s. It now does, and a carrier repeats its inquiry meanwhile.
 
 ## Doubt within the guarantee
 
 A and B lose their disks, and the stand-in with the third copy returns after the count has passed the total. Its batch should explain the total. It did not, in five ways:
 
-| History | Cause | Now (`loss/unproven.rs`) |
+| History | Cause | First fix, since replaced by [late copies](#late-copies) |
 |---|---|---|
 | A new add has passed the total | Only a batch that was held back could be credited | Any that is counted while the total is open |
 | The phone then sends the missing write again | The same | The same |
@@ -33,9 +34,9 @@ A and B lose their disks, and the stand-in with the third copy returns after the
 
 Each of these makes a keeper readier to call a total explained, beyond the guarantee too. We took that side, since the count is then exact either way.
 
-## What is open
+## Adds that explained their own total
 
-Three scripts still end with "safe" for an add of 7 that has passed a lost 5: its own copy comes back from a stand-in, a wiped mate counts it before hearing the total, or the total is of several ledgers.
+Three scripts still ended with "safe" for an add of 7 that has passed a lost 5: its own copy comes back from a stand-in, a wiped mate counts it before hearing the total, or the total is of several ledgers.
 Where *another* write passes for the lost one, the promises give two histories that no survivor can tell apart. That does not cover these three. Designs that we worked through on paper:
 
 | Design | Why not |
@@ -47,10 +48,44 @@ Where *another* write passes for the lost one, the promises give two histories t
 | Totals name their writes, or number them by the edge that took them | Exact, but every total and every batch pays for it. |
 | Compare the book with its summary's marks | Misses the last second before a loss, and says nothing of a total above the ledger. |
 | A global snapshot when a total is heard | A stored copy of the totals for each hearing, and a sum over ledgers. |
-| **Each copy of a batch carries the open totals under which a keeper took it,** and explains none of those | The best that we found. It changes stored batches and messages, and about doubles each batch at a keeper that is behind, where load is worst. It needs several totals for a cell, and does nothing for another ledger's adds. Not built. |
+| **Each copy of a batch carries the open totals under which a keeper took it,** and explains none of those | The best that we found. It changes stored batches and messages, and about doubles each batch at a keeper that is behind, where load is worst. It needs several totals for a cell, and does nothing for another ledger's adds. [Built later](#late-copies). |
 | Take any passed total as explained | Deletes the evidence, two messages and `unproven.rs`, and can never doubt wrongly. "Safe" would then mean that the count is the exact sum of the surviving writes. But it gives up doubt that is reported today. |
 
 Any design that says "only saved" in these three also says so where the two edges are only cut off. So it adds a wait within the guarantee, unless it takes "safe" back afterwards, as above.
+
+A second independent check ruled that all three are wrong answers, though the counts are right and no data is lost. They breach "A sync never calls safe what is in doubt". A narrower promise is no fix, and the two stated
+limits do not extend to them, since the keeper knew the total long before the add existed. "Only saved" is allowed in the twins, which are merely partitions.
+
+## Late copies
+
+A keeper that is short of a total writes that total into each batch that a client brings for the cell (`Batch::under`). It is stored with the batch and goes with every copy, by whatever path. Such a copy explains only higher totals.
+
+| Hole | What closes it |
+|---|---|
+| The add's copy at a stand-in | The stand-in sends a late copy whole, where it would send only the name. A copy that it had already stays as it was. |
+| At a mate | The mate hears the totals in the batch before it counts it. The tree hears them once a turn, so a batch costs only its own cells. |
+| At the carrier that took it | The answer to its inquiry has the totals. It stores them only if it has told no other edge of the batch, since that edge's total might count on this copy. |
+| In folded state that a wiped mate adopts | The unproven updates and their holds go with that state, up to 500,000 of them. |
+| A total of several ledgers | It is judged as one at the leaf is, by its sum less this ledger's unproven adds. |
+| A restart let one batch vouch for all | The list is on disk. |
+| A third copy vouched for a longer batch | The list is by stamp. |
+| Two keepers each credited one batch | Evidence is no longer summed. Keepers pass on which copies they were shown, each takes those off its own list, and the best count wins. A search asks its mates twice for that. |
+| A higher total replaced an unexplained one | A cell keeps one sum for each total that is still unexplained. |
+
+We first wrote every unproven update to the list as it was counted. `scripts::backlogs` refused that: 3.3 MB written for a backlog of 0.86 MB. A record now points into the pending log, and is filled in only if its batch folds while still unproven.
+We also thought of not folding unproven batches, which would need no list. But one dead edge holds up the search, and the ledger's disks would fill. The list itself grows meanwhile, though only by the updates of the cells with open totals.
+
+A folder of storage version 7 has no list. If it is upgraded during a search, what it had counted by then is taken as proved, as a restart could already have it.
+
+## What is open
+
+Another ledger's adds still explain a total of several ledgers. A's add of 7 passes a lost 5, and A holds it back. But A's report takes F's sum past the total, so F drops it and calls its own add of 7 safe. F's report then explains the total at A.
+Both keepers knew the total, so no proof covers this. Neither of these designs is built:
+
+| Design | Cost |
+|---|---|
+| Ask the keepers of every ledger under the node | Messages grow as the square of the ledgers, after a split too. F must not drop the total, or must keep its list, until they have all answered, even with no fault. |
+| Reports carry the unproven sums, up the tree | Nothing without a fault, and the likelier fix. But those sums fall as well as rise, so they cannot merge by max as all else in a report does. |
 
 ## Checks
 

@@ -403,7 +403,6 @@ impl CatchUp {
         state.roll_call.on_answer(from, answer.roll_call, io.disk);
         for batch in &answer.carried {
             state.ledgers.take(batch, &batch.updates()?, Some(from), &mut state.tree, io);
-            state.ledgers.note_carried_by(from, batch.id, false, &mut state.tree);
             if answer.has_third_copies {
                 state.ledgers.note_durable(batch.id);
             }

@@ -212,10 +212,8 @@ impl Edge {
             Message::Marks(ledger, message) => {
                 ledgers.on_marks_message(from, ledger, message, tree, io)
             }
-            Message::OrphanedTotals(ledger, totals) => {
-                ledgers.on_orphans(from, ledger, &totals, tree, io)
-            }
-            Message::Evidence(ledger, account) => ledgers.on_evidence(from, ledger, &account, tree),
+            Message::OrphanedTotals(question) => ledgers.on_orphans(from, &question, tree, io),
+            Message::Evidence(answer) => ledgers.on_evidence(from, &answer, tree, io),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),
             Message::Compare(_) if io.links.is_sending(from, Topic::Totals) => {}
             Message::Compare(theirs) => {

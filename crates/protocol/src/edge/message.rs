@@ -12,7 +12,7 @@ use super::{
     gather::Gathered,
     incarnation_history::Forebears,
     ledger::{
-        Account, FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position,
+        Accounts, FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position,
         Summary, SummaryAsk, SummaryPage,
     },
     links::{Places, Session, Silent},
@@ -159,9 +159,9 @@ pub(super) enum Message {
     StampsKept(Vec<Dot>),
 
     /// "I was short of these totals of our ledger. Were you?"
-    OrphanedTotals(LedgerId, Entries),
+    OrphanedTotals(Accounts),
     /// The answer.
-    Evidence(LedgerId, Account),
+    Evidence(Accounts),
 
     /// About giving a silent edge's ledgers to others.
     Repair(RepairMessage),
@@ -319,8 +319,8 @@ impl Message {
             Self::Lookup(message) => message.topic(),
             Self::Answer(_) => Some(Topic::Answer),
             Self::Stamps(_) => Some(Topic::Stamps),
-            Self::OrphanedTotals(ledger, _) => Some(Topic::OrphanedTotals(*ledger)),
-            Self::Evidence(ledger, _) => Some(Topic::Evidence(*ledger)),
+            Self::OrphanedTotals(question) => Some(Topic::OrphanedTotals(question.ledger)),
+            Self::Evidence(answer) => Some(Topic::Evidence(answer.ledger)),
             Self::Page { .. } => Some(Topic::Page),
             Self::Charter(_) => Some(Topic::Charter),
             Self::News(_) => Some(Topic::News),

@@ -11,7 +11,7 @@
 //! A view's edition and an application's digest are stored too, so the plans that they hash must stay.
 //!
 //! Folders that versions 2, 3, 6 and 7 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
-//! and the disks of versions 3 to 7 in `crates/fuzz/tests`. Versions 5 and 8 only add records, which an earlier
+//! and the disks of versions 3 to 7 in `crates/fuzz/tests`. Version 5 only adds records, which an earlier
 //! release would leave stale.
 
 pub(crate) mod old_overlay;
@@ -19,6 +19,7 @@ pub(crate) mod old_summary;
 mod to_version_4;
 mod to_version_6;
 mod to_version_7;
+mod to_version_8;
 
 use std::ops::RangeInclusive;
 
@@ -47,6 +48,9 @@ pub fn migrate(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
     if version < 7 {
         to_version_7::carried_sums(disk)?;
         to_version_7::pending_log(disk)?;
+    }
+    if version < 8 {
+        to_version_8::orphaned_totals(disk)?;
     }
     Ok(())
 }

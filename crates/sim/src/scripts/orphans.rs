@@ -105,7 +105,7 @@ impl Loss {
 }
 
 /// A total of 5 has lost its disks, and a search for its batch would wait for F. Returns F's routes.
-fn while_the_search_waits(loss: Loss) -> Result<(World, Vec<Route>)> {
+pub(super) fn while_the_search_waits(loss: Loss) -> Result<(World, Vec<Route>)> {
     let mut world = loss.cluster(6)?;
     let away = world.isolate(F);
     let routes = world.spread_a_total_of(5, &[C])?;

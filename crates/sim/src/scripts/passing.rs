@@ -151,7 +151,31 @@ fn a_third_copy_explains_a_total_though_a_client_brings_it_to_that_stand_in() ->
     Ok(())
 }
 
-/// Stop 2 of the promises. Either way the count is the exact sum of the writes that survive.
+/// The two histories in stop 2 of the promises: P's add arrives from D, or Q's from F.
+#[test]
+fn a_surviving_write_passes_for_a_lost_one_that_no_survivor_has_heard_of() -> Result<()> {
+    for (arrives_from, stays_at) in [(D, F), (F, D)] {
+        let mut world = Loss::Pact.cluster(6)?;
+        let deaf = world.isolate(C);
+        world.run_for(15_000)?;
+        // A gets one add, and its answers are lost.
+        let (arriving, staying) = (world.isolate(arrives_from), world.isolate(stays_at));
+        world.network.mend(&[(arrives_from, A)]);
+        for (phone, carrier) in [(1, D), (0, F)] {
+            world.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(5)))?;
+            world.sync(phone, carrier)?;
+        }
+        world.run_for(10_000)?;
+        assert_eq!(world.read_level(E, "impressions")?, 5, "the script has gone astray");
+        [A, B, D].into_iter().for_each(|edge| world.wipe(edge));
+        let arriving = Vec::from_iter(arriving.into_iter().filter(|&it| it != (arrives_from, A)));
+        world.network.mend(&[deaf, arriving, staying].concat());
+        assert_eq!((world.visit(&[C; 8])?, world.impressions()?), (Stage::Folded, vec![5; 6]));
+    }
+    Ok(())
+}
+
+/// The same limit, for a later add. Either way the count is the exact sum of the writes that survive.
 #[test]
 fn another_write_in_a_carriers_backlog_passes_for_the_third_copy() -> Result<()> {
     let mut world = Loss::Pact.cluster(6)?;
@@ -170,50 +194,199 @@ fn another_write_in_a_carriers_backlog_passes_for_the_third_copy() -> Result<()>
     Ok(())
 }
 
-/// C has heard a total of 5 from a pact whose two edges have lost their disks. Gives their routes.
-fn while_both_of_a_pact_are_gone() -> Result<(World, Vec<Route>)> {
-    let mut world = Loss::Pact.cluster(6)?;
+/// C has heard a total of 5 from A and B, which are now cut off and have lost their disks. Any stand-in
+/// with the third copy is cut off too. Gives the routes to them all.
+fn while_both_mates_are_gone(loss: Loss) -> Result<(World, Vec<Route>)> {
+    let mut world = loss.cluster(6)?;
     let routes = world.spread_a_total_of(5, &[C])?;
     world.network.mend(&routes);
-    let away = world.cut_off(&[A, B]);
-    world.lose_its_disks(Loss::Pact);
+    let stand_ins = world.carriers();
+    let away = [world.cut_off(&[A, B]), world.cut_off(&stand_ins)].concat();
+    world.lose_its_disks(loss);
     world.run_for(12_000)?;
     assert_eq!(world.status(C).ledgers[0].uncounted, 5, "the script has gone astray");
     Ok((world, away))
 }
 
+/// A loss beyond the guarantee, and its twin within it.
+const TWINS: [Loss; 2] = [Loss::Pact, Loss::Two];
+
 #[test]
-#[should_panic(expected = "the add explains the total")]
-fn known_issue_an_adds_own_copy_at_a_stand_in_passes_for_the_lost_write() {
-    let story = || while_both_of_a_pact_are_gone()?.0.add_and_visit(7, &[C, C]);
-    assert!(story().unwrap() < Stage::Safe, "the add explains the total");
+fn an_adds_own_copy_at_a_stand_in_does_not_pass_for_the_lost_write() -> Result<()> {
+    for loss in TWINS {
+        for restarted in [&[][..], &[C], &[C, D, E, F]] {
+            let (mut world, away) = while_both_mates_are_gone(loss)?;
+            assert_eq!(world.add_and_visit(7, &[C, C])?, Stage::Saved, "{loss:?}");
+            restarted.iter().for_each(|&edge| world.kill(edge));
+            world.run_for(8000)?;
+            assert_eq!(world.visit(&[C, C])?, Stage::Saved, "{loss:?}, {restarted:?}");
+            world.network.mend(&away);
+            world.assert_exact_or_in_doubt(loss, 12)?;
+        }
+    }
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "the add explains the total")]
-fn known_issue_an_adds_own_copy_at_a_mate_passes_for_the_lost_write() {
-    let story = || {
-        let (mut world, away) = while_both_of_a_pact_are_gone()?;
+fn late_copies_of_an_add_that_is_sent_again_do_not_outweigh_its_third_copy() -> Result<()> {
+    for edges in [&[C, C][..], &[A, B, C], &[D, E, F, C]] {
+        let (mut world, away) = while_the_third_copy_is_away(true)?;
+        // Each keeper takes the add by itself, and C gives it to a stand-in.
+        let apart = [world.isolate(A), world.isolate(B)].concat();
+        world.run_for(8000)?;
+        world.add_and_visit(7, edges)?;
+        world.network.mend(&[apart, away].concat());
+        world.assert_exact_or_in_doubt(Loss::Two, 12)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_adds_own_copy_at_a_mate_does_not_pass_for_the_lost_write() -> Result<()> {
+    for loss in TWINS {
+        let (mut world, away) = while_both_mates_are_gone(loss)?;
         let alone = world.isolate(C);
         world.add_and_visit(7, &[C])?;
-        // The mates get the add from C before they hear the total of 5.
+        // The mates get the add from C before anyone tells them the total of 5.
         world.network.mend(&[away, alone].concat());
         let apart = world.cut_off(&[A, B, C]);
         world.run_for(8000)?;
+        assert_eq!(world.visit(&[C, A, B])?, Stage::Saved, "{loss:?}");
         world.network.mend(&apart);
-        world.visit(&[C; 5])
-    };
-    assert!(story().unwrap() < Stage::Safe, "the add explains the total");
+        world.assert_exact_or_in_doubt(loss, 12)?;
+    }
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "the add explains the total")]
-fn known_issue_an_add_that_passes_a_lost_total_of_several_ledgers_is_called_safe() {
+fn an_adds_own_copy_at_the_carrier_that_took_it_does_not_pass_for_the_lost_write() -> Result<()> {
+    for loss in TWINS {
+        let (mut world, away) = while_both_mates_are_gone(loss)?;
+        let stand_ins = world.carriers();
+        let carriers = Vec::from_iter([D, E, F].into_iter().filter(|it| !stand_ins.contains(it)));
+        // A carrier that still tried A or B could not tell that they had not counted the add.
+        world.write_on_phone(1, (relation("impressions"), 1, TallyOp::Add(1)))?;
+        for &edge in &carriers {
+            world.sync(1, edge)?;
+            world.run_for(4000)?;
+        }
+        assert_eq!(world.add_and_visit(7, &carriers)?, Stage::Saved, "{loss:?}");
+        world.kill(C);
+        world.run_for(8000)?;
+        assert_eq!(world.visit(&[C, C])?, Stage::Saved, "{loss:?}");
+        world.network.mend(&away);
+        world.assert_exact_or_in_doubt(loss, 12)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_add_that_a_wiped_mate_adopts_does_not_pass_for_the_lost_write() -> Result<()> {
+    let (mut world, away) = super::orphans::while_the_search_waits(Loss::Pact)?;
+    assert_eq!(world.add_and_visit(7, &[C, C])?, Stage::Saved);
+    assert_eq!(world.status(C).ledgers[0].unfolded_batches, 0, "the script has gone astray");
+    world.wipe(A);
+    world.run_for(12_000)?;
+    assert_eq!(world.visit(&[C, A])?, Stage::Saved);
+    world.network.mend(&away);
+    world.assert_exact_or_in_doubt(Loss::Pact, 12)
+}
+
+#[test]
+fn an_add_that_passes_a_total_of_several_ledgers_is_in_doubt_if_that_is_lost() -> Result<()> {
+    for (lost_disks, restarts) in [(3, false), (3, true), (2, false), (2, true)] {
+        let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
+        holders[..lost_disks].iter().for_each(|&edge| world.wipe(edge));
+        world.run_for(12_000)?;
+        assert_eq!(world.add_and_visit(7, &[A, A])?, Stage::Saved);
+        [A, B, C].into_iter().filter(|_| restarts).for_each(|edge| world.kill(edge));
+        world.run_for(8000)?;
+        assert_eq!(world.visit(&[A, B])?, Stage::Saved);
+        world.network.mend(&away);
+        let (stage, count) = if lost_disks > 2 { (Stage::InDoubt, 7) } else { (Stage::Folded, 12) };
+        assert_eq!((world.visit(&[A; 6])?, world.impressions()?), (stage, vec![count; 9]));
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_add_that_passes_a_total_which_seemed_only_early_ends_in_doubt_if_that_is_lost() -> Result<()>
+{
+    for restarts in [false, true] {
+        let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
+        world.add_and_sync_briefly(7, A, 3)?;
+        if restarts {
+            world.kill(A);
+        }
+        holders.iter().for_each(|&edge| world.wipe(edge));
+        world.network.mend(&away);
+        assert_eq!((world.visit(&[A; 6])?, world.impressions()?), (Stage::InDoubt, vec![7; 9]));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_client_over_http_waits_for_the_report_of_an_early_total() -> Result<()> {
+    for (edge, is_lost) in [(A, false), (A, true), (F, false), (F, true)] {
+        let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
+        let stamp = world.prepare_add(A, 3)?;
+        let commit = Request::Commit(stamp.stamp, Durability::Safe);
+        world.call(edge, commit, Call::Operator(Job::Write(vec![stamp.claim])));
+        world.run_for(300)?;
+        assert_eq!(world.record.claims[stamp.claim].told, Told::Nothing, "at {edge:?}");
+        holders.iter().filter(|_| is_lost).for_each(|&edge| world.wipe(edge));
+        world.network.mend(&away);
+        world.run_for(20_000)?;
+        assert_eq!(world.record.claims[stamp.claim].told == Told::Safe, !is_lost, "at {edge:?}");
+    }
+    Ok(())
+}
+
+/// Of a total of 10, an add of 5 survives on its phone and on a stand-in, and the other 5 are lost.
+#[test]
+fn a_third_copy_explains_only_its_own_updates_and_only_once() -> Result<()> {
+    for restarts in [false, true] {
+        let mut world = settled(6)?;
+        let routes = world.cut_off(&[C]);
+        world.run_for(5000)?;
+        world.add_and_visit(5, &[A])?;
+        world.run_for(4000)?;
+        let survivors = world.carriers();
+        let away = world.cut_off(&survivors);
+        world.run_for(12_000)?;
+        assert_eq!(world.add_and_wait(A, 5)?, Told::Safe);
+        world.run_for(4000)?;
+        let stand_ins = world.carriers().into_iter().filter(|it| !survivors.contains(it));
+        [A, B].into_iter().chain(stand_ins).for_each(|edge| world.wipe(edge));
+        world.network.mend(&[routes, away].concat());
+        let away = world.cut_off(&survivors);
+        world.run_for(12_000)?;
+        assert_eq!(world.status(C).ledgers[0].uncounted, 10, "the script has gone astray");
+        // The phone sends the 5 again, in one batch with a new 7.
+        assert_eq!(world.add_and_visit(7, &[C, C])?, Stage::Saved);
+        [A, B, C].into_iter().filter(|_| restarts).for_each(|edge| world.kill(edge));
+        world.run_for(8000)?;
+        world.network.mend(&away);
+        assert_eq!((world.visit(&[C; 6])?, world.impressions()?), (Stage::InDoubt, vec![12; 6]));
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "each add explains the total for the other")]
+fn known_issue_adds_in_two_ledgers_explain_a_lost_total_for_each_other() {
     let story = || {
         let (mut world, holders, _) = with_a_total_ahead_of_its_report()?;
         holders.iter().for_each(|&edge| world.wipe(edge));
+        let token = world.token_of_a_read(A)?;
+        world.request(F, Request::Reach(token))?;
         world.run_for(12_000)?;
-        world.add_and_visit(7, &[A, A])
+        assert_eq!(world.add_and_visit(7, &[A])?, Stage::Saved);
+        let told = world.add_and_wait(F, 7)?;
+        anyhow::Ok((told, world.visit(&[A, A])?, world.read_level(A, "impressions")?))
     };
-    assert!(story().unwrap() < Stage::Safe, "the add explains the total");
+    let (told, stage, count) = story().unwrap();
+    assert_eq!(count, 14, "the script has gone astray");
+    assert!(told != Told::Safe || stage < Stage::Safe, "each add explains the total for the other");
 }

@@ -10,8 +10,8 @@ use super::*;
 const D: EdgeId = EdgeId(3);
 
 pub(super) struct Prepared {
-    stamp: Stamp,
-    claim: usize,
+    pub stamp: Stamp,
+    pub claim: usize,
 }
 
 impl World {

@@ -31,6 +31,11 @@ pub(super) struct Delivery {
     totals: Option<KeepersTotals>,
     /// That keeper has said that a total may hide it.
     is_held_back: bool,
+    /// It has said that the batch lies under a total which is undecided.
+    is_undecided: bool,
+    /// Whether its client is answered only once, and so must wait for that decision.
+    awaits_decision: bool,
+    recheck: Option<Recheck>,
     /// The last mark that a mate has given, of those above this keeper's.
     further: Option<Mark>,
     /// As of the last poll: whether this edge [would recover](would_recover) it.
@@ -47,6 +52,13 @@ struct KeepersTotals {
     /// When to send them to a member next, and how many have been tried.
     send_at: Millis,
     tries: usize,
+}
+
+/// The inquiry to repeat, while the keeper that has answered has not decided on a total.
+struct Recheck {
+    batch: Batch,
+    keeper: EdgeId,
+    at: Millis,
 }
 
 struct Inquiry {
@@ -103,6 +115,9 @@ impl Delivery {
             answer,
             totals: None,
             is_held_back,
+            is_undecided: false,
+            awaits_decision: matches!(reflection, Reflection::Counts),
+            recheck: None,
             further,
             is_confirmed,
             seek_at,
@@ -127,20 +142,33 @@ impl Delivery {
         }
         let further = answers.further.iter().find(|(id, _)| *id == self.id);
         self.further = further.map(|&(_, mark)| mark).or(self.further);
-        let Some(inquiry) = &mut self.inquiry else { return };
-        self.answer = answers.standings.iter().find(|(id, _)| *id == self.id).map(|it| it.1);
-        if self.answer.is_some() {
+        if self.inquiry.is_none() && self.recheck.is_none() {
+            return;
+        }
+        if let Some(&(_, standing)) = answers.standings.iter().find(|(id, _)| *id == self.id) {
+            self.answer = Some(standing);
             let in_doubt = answers.in_doubt.iter().find(|(id, _)| *id == self.id);
             self.in_doubt = in_doubt.map(|(_, runs)| runs.clone()).unwrap_or_default();
             self.is_held_back = answers.held_back.contains(&self.id);
-            self.inquiry = None;
-        } else if inquiry.asked.is_none_or(|(_, until)| until <= io.now) {
+            self.is_undecided = answers.undecided.contains(&self.id);
+            if let Some(Inquiry { batch, asked: Some((keeper, _)), .. }) = self.inquiry.take() {
+                self.recheck = Some(Recheck { batch, keeper, at: io.now + DETOUR_MS });
+            }
+            self.recheck.take_if(|_| !(self.is_undecided && self.awaits_decision));
+        } else if let Some(recheck) = self.recheck.as_mut().filter(|it| it.at <= io.now) {
+            recheck.at = io.now + DETOUR_MS;
+            if !io.links.is_clogged(recheck.keeper, io.now) {
+                ledgers.inquire(recheck.keeper, recheck.batch.clone(), io.disk);
+            }
+        } else if let Some(inquiry) = &mut self.inquiry
+            && inquiry.asked.is_none_or(|(_, until)| until <= io.now)
+        {
             inquiry.asked.inspect(|&(keeper, _)| io.links.suspect(keeper, io.now));
             match inquiry.untried.pop() {
                 Some(keeper) => {
                     inquiry.asked = Some((keeper, io.now + DETOUR_MS));
                     if !io.links.is_clogged(keeper, io.now) {
-                        ledgers.inquire(keeper, inquiry.batch.clone());
+                        ledgers.inquire(keeper, inquiry.batch.clone(), io.disk);
                     }
                 }
                 None => self.inquiry = None,
@@ -182,7 +210,9 @@ impl Delivery {
     pub fn is_safe_alone(&self, ledgers: &Ledgers) -> bool {
         let Receipt { safe, standing, .. } = self.receipt(ledgers);
         // A device is told that such updates are in doubt. For other clients there is only "saved".
-        safe && standing.is_none_or(|it| it.skipped <= self.id.after)
+        // Nor can they be told later, so they wait even for a total that seems only early.
+        let is_undecided = self.is_undecided || ledgers.is_undecided(self.id);
+        safe && !is_undecided && standing.is_none_or(|it| it.skipped <= self.id.after)
     }
 
     /// The receipt for a device.

@@ -41,7 +41,8 @@ impl Edits {
         let Some(Adds { stamps, chain, body, rests_on }) = split_adds(edit)?.0 else {
             return Ok(None);
         };
-        let batch = Batch { id: stamps.into(), chain, body, edits: enclose(edit, &rests_on) };
+        let batch =
+            Batch { edits: enclose(edit, &rests_on), ..Batch::new(stamps.into(), chain, body) };
         let updates = batch.updates()?;
         match updates.cells().groups().iter().all(|it| self.vocabulary.get(it.tally).is_some()) {
             true => Ok(Some((batch, updates))),

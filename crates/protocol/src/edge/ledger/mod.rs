@@ -27,7 +27,7 @@ use book::pending_log::PendingLog;
 pub(crate) use book::pending_log::parse_key as parse_batch_key;
 pub(super) use book::pending_log::{store_if_new, stored_batches};
 pub use loss::doubts::{CellInDoubt, Doubts};
-pub(super) use loss::orphans::Account;
+pub(super) use loss::orphans::Accounts;
 use loss::past::Past;
 use loss::sealing::Seal;
 pub(super) use loss::summary::{Summary, SummaryAsk};
@@ -109,6 +109,8 @@ pub(super) struct Answers {
     pub totals: Vec<(BatchId, Node, Entries)>,
     /// Those of their batches that a total [may hide](loss::orphans).
     pub held_back: Vec<BatchId>,
+    /// Those under any total that is undecided, even one that seems only early.
+    pub undecided: Vec<BatchId>,
     /// The updates in those batches that a sealed ledger has in doubt.
     pub in_doubt: Vec<(BatchId, Runs)>,
     /// Mates' marks that are above this keeper's.
@@ -240,6 +242,9 @@ impl Ledgers {
         io: &mut Io,
     ) -> bool {
         let id = batch.id;
+        if let Some(book) = self.books.get_mut(&id.ledger).filter(|_| from.is_some()) {
+            book.prove(id, &batch.under, &mut tree.cells, io.disk);
+        }
         let book = self.books.get(&id.ledger);
         let is_folded = book.is_some_and(|book| book.has_folded(id.writer, id.run()));
         let is_new = !id.run().is_empty() && !is_folded && !self.holds(id);
@@ -256,6 +261,9 @@ impl Ledgers {
         let is_alone =
             book.is_some_and(|it| it.mates.iter().all(|&m| !io.links.is_alive(m, io.now)));
         let stand_in_at = is_lone.then_some(io.now + if is_alone { 0 } else { DETOUR_MS });
+        let under = from.is_none().then(|| self.late_for(id.ledger, updates, tree));
+        let late = under.filter(|it| !it.is_empty()).map(|under| Batch { under, ..batch.clone() });
+        let batch = late.as_ref().unwrap_or(batch);
         self.pending.insert(batch, admitted.unwrap_or_default(), stand_in_at, io.disk);
         if from.is_some() && !batch.edits.is_empty() {
             self.enclosed_edits.push(batch.edits.clone());
@@ -266,11 +274,12 @@ impl Ledgers {
             return false;
         };
         book.notice_orphans(tree);
+        book.hear_under(batch, tree);
         let counted = book.count(batch, updates, &mut self.pending, tree, io.disk);
         if book.applied_below(id.writer, id.last).start.seq == id.after && id.after > 0 {
             io.note("batches_counted_early");
         }
-        self.note_counted(id, updates, counted, tree, io);
+        self.note_counted(batch, updates, counted, tree, io);
         self.pass_on(batch, from, io);
         self.fold(id, tree, io);
         forked

@@ -126,14 +126,8 @@ impl Wire for Message {
             }
             Self::Stamps(stamps) => Kind::Stamps(proto::Stamps { stamps: write(stamps) }),
             Self::StampsKept(names) => Kind::StampsKept(proto::StampsKept { names: write(names) }),
-            Self::OrphanedTotals(ledger, totals) => Kind::OrphanedTotals(proto::OrphanedTotals {
-                ledger: write(ledger),
-                totals: opaque::write(totals),
-            }),
-            Self::Evidence(ledger, account) => Kind::Evidence(proto::Evidence {
-                ledger: write(ledger),
-                account: needed::write(account),
-            }),
+            Self::OrphanedTotals(it) => Kind::OrphanedTotals(write(it)),
+            Self::Evidence(it) => Kind::Evidence(write(it)),
             Self::Repair(RepairMessage::Alert) => Kind::RepairAlert(proto::Empty {}),
             Self::Repair(RepairMessage::Ask { nonce, election }) => {
                 Kind::RepairAsk(proto::RepairAsk {
@@ -227,9 +221,7 @@ impl Wire for Message {
             }),
             Kind::Stamps(it) => Self::Stamps(read(it.stamps)?),
             Kind::StampsKept(it) => Self::StampsKept(read(it.names)?),
-            Kind::OrphanedTotals(it) => {
-                Self::OrphanedTotals(read(it.ledger)?, opaque::read(it.totals)?)
-            }
+            Kind::OrphanedTotals(it) => Self::OrphanedTotals(read(it)?),
             Kind::RepairAlert(_) => Self::Repair(RepairMessage::Alert),
             Kind::RepairAsk(it) => Self::Repair(RepairMessage::Ask {
                 nonce: read(it.nonce)?,
@@ -240,7 +232,7 @@ impl Wire for Message {
                 election: maybe_opaque::read(it.election)?,
                 health: needed::read(it.health)?,
             }),
-            Kind::Evidence(it) => Self::Evidence(read(it.ledger)?, needed::read(it.account)?),
+            Kind::Evidence(it) => Self::Evidence(read(it)?),
         })
     }
 }

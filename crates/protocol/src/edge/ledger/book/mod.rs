@@ -27,6 +27,7 @@ use super::{
     loss::sealing::Seal,
     loss::summary::Summary,
     loss::summary_log::Sending,
+    loss::unproven::Unproven,
     recovery::adoption::Closing,
     recovery::pact::{Pact, Talks},
     visibility::showing::Unshown,
@@ -97,6 +98,7 @@ pub(super) struct Book {
     pub unshown: Unshown,
     pub orphans: OrphanedTotals,
     pub held_back: HeldBack,
+    pub unproven: Unproven,
     pub comparison: Comparison,
     recent: RecentSlices,
     /// Batches with nothing more to fold, which stay until others that they overlap are folded.
@@ -241,6 +243,7 @@ impl Book {
             unshown: Unshown::default(),
             orphans: OrphanedTotals::default(),
             held_back: HeldBack::default(),
+            unproven: Unproven::default(),
             comparison: Comparison::default(),
             recent: RecentSlices::default(),
             lingering: BTreeSet::new(),
@@ -615,6 +618,7 @@ impl Book {
             }
         }
         self.update_retained(&batches, disk);
+        self.keep_unproven(&batches, cells, disk);
         batches.into_iter().for_each(|id| PendingLog::erase(id, disk));
     }
 }

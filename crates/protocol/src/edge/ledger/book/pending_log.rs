@@ -65,12 +65,24 @@ pub(in crate::edge::ledger) struct Held {
     pub is_probe: bool,
     /// It was sent here again while it was held.
     pub has_come_again: bool,
+    /// Whether this copy is [late](crate::edge::ledger::loss::unproven) for some total.
+    pub is_late: bool,
+    /// For a carried batch from a client: the keeper that it was sent to, while no other edge has been told of it.
+    pub sole_keeper: Option<EdgeId>,
+    /// Whether any edge has been told of a carried batch.
+    is_told: bool,
     /// Whether it encloses edits of tables.
     pub has_edits: bool,
     weight_bytes: usize,
 }
 
 impl Held {
+    /// `edge` is sent a carried batch or its name, and may count on this copy from now on.
+    pub fn note_told(&mut self, edge: EdgeId) {
+        let is_first = !std::mem::replace(&mut self.is_told, true);
+        self.sole_keeper = Some(edge).filter(|_| is_first || self.sole_keeper == Some(edge));
+    }
+
     pub fn body_bytes(&self) -> usize {
         self.weight_bytes - OVERHEAD_BYTES
     }
@@ -80,13 +92,15 @@ impl Held {
 #[derive(Serialize, Deserialize)]
 pub(in crate::edge::ledger) struct Header {
     chain: u32,
-    /// [`IS_COPY`].
+    /// [`IS_COPY`] and [`IS_LATE`].
     flags: u8,
     admitted: Runs,
 }
 
 /// The batch came from another edge's disk.
 const IS_COPY: u8 = 1;
+/// [`Batch::under`] follows the updates.
+const IS_LATE: u8 = 2;
 
 impl PendingLog {
     pub fn open(disk: &mut dyn Storage, now: Millis) -> Result<Self, OpenError> {
@@ -134,11 +148,25 @@ impl PendingLog {
     fn store(&self, batch: &Batch, disk: &mut dyn Storage) {
         let admitted = self.get(batch.id).map(|held| held.admitted.clone()).unwrap_or_default();
         let flags = if self.is_lone(batch.id) { 0 } else { IS_COPY };
+        let (flags, under) = match batch.under.is_empty() {
+            true => (flags, Bytes::new()),
+            false => (flags | IS_LATE, stored::encode(&batch.under)),
+        };
         let header = Header { chain: batch.chain, flags, admitted };
         disk.put(
             &key(batch.id),
-            &[stored::encode(&(header, &batch.body)), batch.edits.clone()].concat(),
+            &[stored::encode(&(header, &batch.body)), under, batch.edits.clone()].concat(),
         );
+    }
+
+    /// Stores the totals that its copy of a batch is late for.
+    pub fn set_under(&mut self, id: BatchId, under: Bytes, disk: &mut dyn Storage) {
+        if let Some(held) = self.held.get_mut(&id)
+            && let Some(batch) = Self::load(id, disk)
+        {
+            held.is_late = true;
+            self.store(&Batch { under, ..batch }, disk);
+        }
     }
 
     fn index(&mut self, batch: &Batch, bytes: usize, admitted: Runs, stand_in_at: Option<Millis>) {
@@ -152,7 +180,9 @@ impl PendingLog {
         *self.weights_bytes.entry(id.ledger).or_default() += weight_bytes;
         let arrival = self.arrivals;
         self.arrivals += 1;
-        let held = Held { place, arrival, admitted, has_edits, weight_bytes, ..Held::default() };
+        let is_late = !batch.under.is_empty();
+        let held =
+            Held { place, arrival, admitted, is_late, has_edits, weight_bytes, ..Held::default() };
         self.held.insert(id, held);
     }
 
@@ -167,6 +197,11 @@ impl PendingLog {
         let batch = Self::load(id, disk)?;
         let updates = require(batch.updates().ok(), "batch", disk)?;
         Some((batch, updates))
+    }
+
+    /// The same, for a batch that may have been erased.
+    pub fn find(id: BatchId, disk: &mut dyn Storage) -> Option<(Batch, Updates)> {
+        disk.get(&key(id)).and_then(|_| Self::load_updates(id, disk))
     }
 
     /// Lets go of a folded batch. It stays on disk until [`Self::erase`].
@@ -364,14 +399,20 @@ pub(in crate::edge) fn stored_batches(disk: &mut dyn Storage) -> Result<Vec<Batc
 /// Puts a batch on the disk of an edge that is not running, as a client's that no book has counted.
 pub(in crate::edge) fn store_if_new(batch: &Batch, disk: &mut dyn Storage) {
     if disk.get(&key(batch.id)).is_none() {
-        PendingLog::default().insert(batch, Runs::default(), Some(0), disk);
+        // The totals that it was late for are gone.
+        let batch = Batch { under: Bytes::new(), ..batch.clone() };
+        PendingLog::default().insert(&batch, Runs::default(), Some(0), disk);
     }
 }
 
 fn decode(id: BatchId, record: &[u8]) -> Option<(Header, Batch)> {
-    let ((header, body), edits): ((Header, Bytes), _) = stored::decode_front(record).ok()?;
-    let batch =
-        Batch { edits: Bytes::copy_from_slice(edits), ..Batch::new(id, header.chain, body) };
+    let ((header, body), rest): ((Header, Bytes), _) = stored::decode_front(record).ok()?;
+    let (under, edits) = match header.flags & IS_LATE {
+        0 => (Bytes::new(), rest),
+        _ => stored::decode_front(rest).ok()?,
+    };
+    let edits = Bytes::copy_from_slice(edits);
+    let batch = Batch { edits, under, ..Batch::new(id, header.chain, body) };
     Some((header, batch))
 }
 

@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::orphans::Suspicion;
 use crate::{
-    EdgeId, LedgerId, OpenError, Run, Storage, Updates, WriterId,
-    batch::BatchId,
+    LedgerId, OpenError, Run, Storage, Updates, WriterId,
+    batch::{Batch, BatchId},
     edge::{
         Io,
         ledger::{Ledgers, book::Book, book::slice::Slice},
@@ -40,11 +40,13 @@ enum Withholding {
     /// Both "safe" and "folded".
     Safe,
     /// Only "folded", under a total that [seemed to be early](Suspicion::Overtaking). That happens
-    /// without any fault, so no client waits. The device keeps the updates, and can still hear of doubt.
+    /// without any fault, so a device does not wait: it keeps the updates, and can still hear of doubt.
+    /// A client over HTTP is answered only once, and so it does wait.
     Folded,
 }
 
 /// One writer's updates that are held back.
+#[derive(Clone)]
 struct Hold {
     /// How many of its updates come before the first of them.
     after: u64,
@@ -54,7 +56,7 @@ struct Hold {
 
 /// A [`Hold`] on disk.
 #[derive(Serialize, Deserialize)]
-struct StoredHold {
+pub(super) struct StoredHold {
     after: u64,
     under: Vec<(Node, Entries)>,
 }
@@ -71,10 +73,15 @@ impl HeldBack {
         let holds = self.holds.range((writer, Withholding::Safe)..=(writer, Withholding::Folded));
         holds.map(|(_, hold)| hold.after).min()
     }
+
+    /// What keeps "safe" from a writer, for a mate that adopts its updates.
+    pub(super) fn of(&self, writer: WriterId, cells: &mut Cells) -> Option<StoredHold> {
+        Some(self.holds.get(&(writer, Withholding::Safe))?.clone().pack(cells))
+    }
 }
 
 impl Hold {
-    fn save(&mut self, key: &[u8], cells: &mut Cells, disk: &mut dyn Storage) {
+    fn pack(&mut self, cells: &mut Cells) -> StoredHold {
         let under = Vec::from_iter(self.under.iter_mut().map(|(&node, lasts)| {
             // Of several batches under one orphaned total, only the last matters.
             lasts.sort_by_key(|&(slot, last)| (slot, Reverse(last)));
@@ -82,9 +89,22 @@ impl Hold {
             let offsets = lasts.iter().map(|&(slot, last)| (slot, last - self.after));
             (node, cells.entries_of(offsets.collect()))
         }));
-        match under.is_empty() {
+        StoredHold { after: self.after, under }
+    }
+
+    fn add(&mut self, stored: &StoredHold, cells: &mut Cells) {
+        self.after = self.after.min(stored.after);
+        for (node, lasts) in &stored.under {
+            let lasts =
+                cells.resolve(lasts).map(|(slot, it)| (slot, stored.after.saturating_add(it)));
+            self.under.entry(*node).or_default().extend(lasts);
+        }
+    }
+
+    fn save(&mut self, key: &[u8], cells: &mut Cells, disk: &mut dyn Storage) {
+        match self.under.is_empty() {
             true => disk.delete(key),
-            false => disk.put(key, &stored::encode(&StoredHold { after: self.after, under })),
+            false => disk.put(key, &stored::encode(&self.pack(cells))),
         }
     }
 }
@@ -130,21 +150,28 @@ impl Book {
         let mut result = Ok(());
         for withholding in [Withholding::Safe, Withholding::Folded] {
             disk.scan(&key(self.id, withholding, &[]), &mut |key, record| {
-                let (Some(&writer), Ok(StoredHold { after, under })) =
-                    (key.last_chunk(), stored::decode(record))
+                let (Some(&writer), Ok(stored)) =
+                    (key.last_chunk(), stored::decode::<StoredHold>(record))
                 else {
                     return result = Err(OpenError::Damaged("updates held back"));
                 };
-                let mut hold = Hold { after, under: BTreeMap::new() };
-                for (node, lasts) in under {
-                    let lasts = cells.resolve(&lasts);
-                    let lasts = lasts.map(|(slot, it)| (slot, after.saturating_add(it)));
-                    hold.under.insert(node, lasts.collect());
-                }
+                let mut hold = Hold { after: stored.after, under: BTreeMap::new() };
+                hold.add(&stored, cells);
                 self.held_back.holds.insert((WriterId(writer), withholding), hold);
             });
         }
         result
+    }
+
+    pub(super) fn inherit_hold(
+        &mut self,
+        writer: WriterId,
+        stored: &StoredHold,
+        cells: &mut Cells,
+    ) {
+        let hold = self.held_back.holds.entry((writer, Withholding::Safe));
+        hold.or_insert(Hold { after: stored.after, under: BTreeMap::new() }).add(stored, cells);
+        self.held_back.unsaved.insert((writer, Withholding::Safe));
     }
 
     /// Judges what it has just counted of a batch. Gives the place up to which a lost total hides that.
@@ -236,34 +263,19 @@ impl Ledgers {
     /// Judges what a book has just counted of a batch.
     pub(in crate::edge::ledger) fn note_counted(
         &mut self,
-        id: BatchId,
+        batch: &Batch,
         updates: &Updates,
         slice: Option<Arc<Slice>>,
         tree: &mut Tree,
         io: &mut Io,
     ) {
+        let id = batch.id;
         let book = self.books.get_mut(&id.ledger).filter(|it| !it.orphans.is_empty());
         let Some((book, slice)) = book.zip(slice) else { return };
         let last = book.hold_back(id, updates, &slice);
-        book.orphans.note_unproven(id, &slice);
+        book.note_unproven(batch, &slice, &mut tree.cells, io.disk);
         let hidden = last.map(|last| Hidden { ledger: id.ledger, writer: id.writer, last });
         self.put_in_doubt(hidden, tree, io);
-    }
-
-    /// A `carrier` has offered a batch. Unless a client has just given it that, the batch may well be
-    /// one that an orphaned total lacked, even if its writer has sent it here again meanwhile.
-    pub fn note_carried_by(
-        &mut self,
-        carrier: EdgeId,
-        id: BatchId,
-        is_for_client: bool,
-        tree: &mut Tree,
-    ) {
-        let book = self.books.get_mut(&id.ledger).filter(|it| !it.mates.contains(&carrier));
-        if let Some(book) = book.filter(|it| !it.orphans.is_empty()) {
-            book.notice_orphans(tree);
-            book.orphans.note_carried_by(carrier, id, is_for_client);
-        }
     }
 
     pub(super) fn put_in_doubt(
@@ -282,6 +294,12 @@ impl Ledgers {
     /// Whether updates may have been hidden since the last call.
     pub fn take_has_hidden(&mut self) -> bool {
         std::mem::take(&mut self.has_hidden)
+    }
+
+    /// Whether some of the batch lies under a total that is undecided, even one that seems only early.
+    pub fn is_undecided(&self, id: BatchId) -> bool {
+        let held = self.books.get(&id.ledger).and_then(|it| it.held_back.above(id.writer));
+        held.is_some_and(|after| after < id.last)
     }
 
     /// Whether the batch may not yet be called safe, because a total may hide some of it.

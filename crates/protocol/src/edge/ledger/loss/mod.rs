@@ -10,4 +10,4 @@ pub(super) mod sealing;
 pub(super) mod summary;
 pub(super) mod summary_log;
 pub(super) mod twins;
-mod unproven;
+pub(super) mod unproven;

@@ -10,9 +10,10 @@
 //! [roll call](crate::edge::roll_call), which brings in all that any edge has, its batches are lost.
 //! The updates under it are then counted as ever, and [noted](super::notes) as in doubt.
 //!
-//! New updates may take the count past the total meanwhile, just as the missing ones would. The keepers
-//! then compare their [`Evidence`]: whichever of them published the total has had that much ever
-//! since, unless it has lost its disk.
+//! New updates may take the count past the total meanwhile, just as the missing ones would. So a total is
+//! explained only once the count reaches it without the [unproven](super::unproven) updates. Each keeper's
+//! count without those is its *evidence*, and the keepers take the best: whichever of them published the
+//! total has had that much ever since, unless it has lost its disk.
 //!
 //! Invariant: no update is put in doubt unless a disk that had counted the total is gone.
 //! Cost: a pass over the totals whenever another edge has raised one of this edge's own nodes, and one
@@ -24,13 +25,12 @@ use std::collections::BTreeMap;
 use driftwood_flow::Combine;
 use serde::{Deserialize, Serialize};
 
-use super::unproven::{Credit, Unproven};
+use super::unproven::{Proof, by_node};
 use crate::{
     EdgeId, LedgerId, Millis, OpenError, Storage, Ticket, Updates,
-    batch::BatchId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book, book::slice::Slice},
+        ledger::{Ledgers, book::Book},
         message::{Message, Topic},
         roll_call::RollCall,
         tree::{Cells, Entries, Node, Slot, SlotSet, Tree, Vector},
@@ -51,8 +51,10 @@ pub(in crate::edge::ledger) type Place = (Slot, Node);
 #[derive(Default)]
 pub(in crate::edge::ledger) struct OrphanedTotals {
     all: BTreeMap<Place, OrphanedTotal>,
-    /// The lost totals at the leaf that the count has passed, for a mate that still asks about them.
-    passed: BTreeMap<Slot, (u64, Evidence)>,
+    /// The lost totals that the count has passed, for a mate that still asks about them.
+    passed: BTreeMap<Place, OrphanedTotal>,
+    /// The totals that came with batches in this turn. The tree hears them together, at its end.
+    unheard: BTreeMap<Place, u64>,
     /// How often the tree's own nodes had been raised by others, when it last looked for orphaned
     /// totals.
     measured_at: Option<u64>,
@@ -62,10 +64,10 @@ pub(in crate::edge::ledger) struct OrphanedTotals {
     review_at: Millis,
     /// The passes over all the totals in this turn, for metrics.
     passes: usize,
-    /// No disk was known to be lost at the last turn, and no totals have been compared since.
+    /// At the last turn no disk was known to be lost, or a roll call had brought this edge the totals
+    /// of those that were. No totals have been compared since.
     is_trusting: bool,
     search: Option<Search>,
-    unproven: Unproven,
     /// The mates have yet to be told of an orphaned total, or asked about one that the count has
     /// passed.
     has_news: bool,
@@ -77,8 +79,18 @@ pub(in crate::edge::ledger) struct OrphanedTotal {
     /// How much more it would hide.
     pub left: u64,
     pub suspicion: Suspicion,
-    own: Evidence,
-    of_mates: Vec<(EdgeId, Evidence)>,
+    /// In order of their totals. This one may have replaced lower totals that are still unexplained.
+    unproven: Vec<UnprovenSum>,
+    /// The best evidence on record: its count when it heard the total, or a mate's answer.
+    vouched: u64,
+    /// The mates that have answered about it.
+    answered: Vec<EdgeId>,
+}
+
+/// What the updates add up to that are late for `total`, and for no higher one.
+struct UnprovenSum {
+    total: u64,
+    amount: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,13 +103,11 @@ pub(in crate::edge::ledger) enum Suspicion {
     Lost,
 }
 
-/// What one keeper has counted towards a total, without any update that may be newer.
-#[derive(Clone, Copy, Default)]
-struct Evidence {
-    /// Its count when it heard the total.
-    before: u64,
-    /// What carriers have brought it since, from their backlogs.
-    recovered: u64,
+impl Suspicion {
+    /// For a higher total that takes the place of one with this suspicion.
+    fn renewed(self) -> Self {
+        if matches!(self, Self::Overtaking(_)) { self } else { Self::Suspected }
+    }
 }
 
 /// How far the search for the batches under the orphaned totals has come.
@@ -107,20 +117,30 @@ enum Search {
     /// The roll call is over. Mates may have folded the batches without this keeper, in a pact, or
     /// have counted other bodies under the same stamps.
     CoveringMates,
+    /// It has every mate's proofs, and asks once more, so that each mate has the other's too.
+    SharingProofs,
 }
 
-/// Some totals at one node, and a keeper's [`Evidence`] for each.
+/// Some totals at one node, and a keeper's evidence for each.
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::edge) struct Account {
+    pub(in crate::edge::ledger) node: Node,
     pub(in crate::edge::ledger) totals: Entries,
-    pub(in crate::edge::ledger) before: Entries,
-    pub(in crate::edge::ledger) recovered: Entries,
+    /// Empty in a question.
+    pub(in crate::edge::ledger) evidence: Entries,
+}
+
+/// A keeper's question about the totals that it is short of, or a mate's answer.
+#[derive(Debug)]
+pub(in crate::edge) struct Accounts {
+    pub(in crate::edge) ledger: LedgerId,
+    pub(in crate::edge::ledger) accounts: Vec<Account>,
+    pub(in crate::edge::ledger) proofs: Vec<Proof>,
 }
 
 /// A book's orphaned totals on disk: those at each node that are lost, or else still open.
 #[derive(Serialize, Deserialize)]
 struct StoredOrphans {
-    node: Node,
     is_lost: bool,
     account: Account,
 }
@@ -129,50 +149,76 @@ fn key(ledger: LedgerId) -> Vec<u8> {
     Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"x"])
 }
 
+/// A total, and the evidence for it.
+#[derive(Clone, Copy)]
+struct Item {
+    slot: Slot,
+    total: u64,
+    evidence: u64,
+}
+
 impl Account {
-    fn new(all: &[(Slot, u64, Evidence)], cells: &mut Cells) -> Self {
-        let mut column = |number: fn(&(Slot, u64, Evidence)) -> u64| {
-            cells.entries_of(all.iter().map(|it| (it.0, number(it))).collect())
+    fn new(node: Node, items: &[Item], cells: &mut Cells) -> Self {
+        let mut column = |number: fn(&Item) -> u64| {
+            cells.entries_of(items.iter().map(|it| (it.slot, number(it))).collect())
         };
-        let (before, recovered) = (column(|it| it.2.before), column(|it| it.2.recovered));
-        Self { totals: column(|it| it.1), before, recovered }
+        Self { node, totals: column(|it| it.total), evidence: column(|it| it.evidence) }
     }
 
-    /// Each slot, its total and the evidence for that.
-    fn resolve(&self, cells: &mut Cells) -> Vec<(Slot, u64, Evidence)> {
-        let [before, recovered] =
-            [&self.before, &self.recovered].map(|it| BTreeMap::from_iter(cells.resolve(it)));
-        let evidence = |slot| {
-            let [before, recovered] = [&before, &recovered].map(|it| *it.get(&slot).unwrap_or(&0));
-            Evidence { before, recovered }
-        };
-        cells.resolve(&self.totals).map(|(slot, total)| (slot, total, evidence(slot))).collect()
+    fn resolve(&self, cells: &mut Cells) -> Vec<Item> {
+        let evidence = BTreeMap::from_iter(cells.resolve(&self.evidence));
+        let item =
+            |(slot, total)| Item { slot, total, evidence: *evidence.get(&slot).unwrap_or(&0) };
+        cells.resolve(&self.totals).map(item).collect()
     }
 }
 
 impl OrphanedTotal {
+    fn new(total: u64, left: u64, suspicion: Suspicion) -> Self {
+        Self { total, left, suspicion, unproven: Vec::new(), vouched: 0, answered: Vec::new() }
+    }
+
     fn is_open(&self) -> bool {
         matches!(self.suspicion, Suspicion::Suspected | Suspicion::Sought)
     }
 
-    /// How much this keeper has counted towards the total, and has no evidence for.
-    fn uncredited(&self) -> u64 {
-        (self.total - self.left).saturating_sub(self.own.before).saturating_sub(self.own.recovered)
+    /// One that only seems early is found again after a restart, unless late updates have passed it.
+    fn is_stored(&self) -> bool {
+        !matches!(self.suspicion, Suspicion::Overtaking(_)) || !self.unproven.is_empty()
     }
 
-    /// Whether the keepers have reached its total without the updates that came from clients since.
-    fn is_explained(&self) -> bool {
-        let all = || self.of_mates.iter().map(|it| it.1).chain([self.own]);
-        let before = all().map(|it| it.before).max().unwrap_or(0);
-        all().map(|it| it.recovered).fold(before, u64::saturating_add) >= self.total
+    /// The lowest total that is still to be explained. Evidence for it holds for the higher ones too.
+    fn lowest(&self) -> u64 {
+        self.unproven.first().map_or(self.total, |it| it.total.min(self.total))
     }
+
+    /// How much of the ledger's `count` may be in `total`.
+    fn evidence(&self, total: u64, count: u64) -> u64 {
+        if self.suspicion == Suspicion::Lost && total <= self.total {
+            return self.vouched;
+        }
+        let late = self.unproven.iter().filter(|it| total <= it.total);
+        late.fold(count, |rest, it| rest.saturating_sub(it.amount))
+    }
+
+    /// Whether `counts` reach `total` without the updates that are unproven at every keeper.
+    fn is_explained(&self, total: u64, counts: Counts) -> bool {
+        let best = self.evidence(total, counts.of_ledger).max(self.vouched);
+        counts.of_node.saturating_sub(counts.of_ledger.saturating_sub(best)) >= total
+    }
+}
+
+/// What is known to be under the node of an orphaned total, and this ledger's part of that.
+#[derive(Clone, Copy)]
+struct Counts {
+    of_node: u64,
+    of_ledger: u64,
 }
 
 impl OrphanedTotals {
     /// The book has counted its pending log again, and may have come to less.
     pub fn note_recounted(&mut self) {
         self.measured_at = None;
-        self.unproven.is_incomplete = self.has_open();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -202,34 +248,43 @@ impl OrphanedTotals {
         covers
     }
 
-    /// Notes what a batch has just added to the cells of the open orphaned totals at its leaf, whether
-    /// it lies under them or above.
-    pub fn note_unproven(&mut self, id: BatchId, slice: &Slice) {
-        let is_open = |slot| self.get((slot, id.ledger.into())).is_some_and(OrphanedTotal::is_open);
-        let amounts = slice.slots.iter().copied().zip(slice.amounts().iter().copied());
-        let amounts = amounts.filter(|&(slot, _)| is_open(slot)).collect();
-        self.unproven.note_counted(id, amounts);
+    /// The orphaned totals at `slot`.
+    pub fn totals_at(&self, slot: Slot) -> impl Iterator<Item = (Place, u64)> {
+        let orphans = self.all.range((slot, LedgerId(0).into())..);
+        orphans.take_while(move |(place, _)| place.0 == slot).map(|(&place, it)| (place, it.total))
     }
 
-    /// Adds to this keeper's evidence what a carrier's batch explains.
-    pub fn note_carried_by(&mut self, carrier: EdgeId, id: BatchId, is_for_client: bool) {
-        if is_for_client {
-            return self.unproven.note_fresh_at(carrier, id);
+    /// Whether there is an orphaned total at `place` that may yet be explained.
+    pub fn is_undecided(&self, place: Place) -> bool {
+        self.get(place).is_some_and(|it| it.suspicion != Suspicion::Lost)
+    }
+
+    /// Whether the updates that are late for `total` still matter.
+    pub fn has_unproven(&self, place: Place, total: u64) -> bool {
+        self.get(place).is_some_and(|it| it.unproven.iter().any(|sum| sum.total == total))
+    }
+
+    /// An `amount` has been counted that is late for `total`.
+    pub fn add_unproven(&mut self, place: Place, total: u64, amount: u64) {
+        let orphan = self.all.get_mut(&place).filter(|it| it.suspicion != Suspicion::Lost);
+        let Some(orphan) = orphan else { return };
+        if !orphan.is_stored() {
+            (self.is_unsaved, self.review_at) = (true, 0);
         }
-        let leaf = id.ledger.into();
-        let amounts = match self.unproven.take_credit(carrier, id) {
-            Credit::Amounts(amounts) => amounts,
-            Credit::AllCounted => {
-                let at_leaf = self.all.iter().filter(|(place, _)| place.1 == leaf);
-                at_leaf.map(|(place, it)| (place.0, it.uncredited())).collect()
-            }
-        };
-        for (slot, amount) in amounts {
-            if let Some(orphan) = self.all.get_mut(&(slot, leaf)).filter(|it| it.is_open()) {
-                orphan.own.recovered = orphan.own.recovered.saturating_add(amount);
-                self.is_unsaved = true;
-                self.unmeasured.insert(slot);
-            }
+        let sums = &mut orphan.unproven;
+        match sums.binary_search_by_key(&total, |it| it.total) {
+            Ok(at) => sums[at].amount = sums[at].amount.saturating_add(amount),
+            Err(at) => sums.insert(at, UnprovenSum { total, amount }),
+        }
+    }
+
+    /// Such an `amount` has been proved.
+    pub fn remove_unproven(&mut self, place: Place, total: u64, amount: u64) {
+        let sums = self.all.get_mut(&place).into_iter().flat_map(|it| &mut it.unproven);
+        for sum in sums.filter(|it| it.total == total) {
+            sum.amount = sum.amount.saturating_sub(amount);
+            self.unmeasured.insert(place.0);
+            self.has_news = true;
         }
     }
 
@@ -248,25 +303,39 @@ impl OrphanedTotals {
         lost.map(|it| it.left).fold(0, u64::saturating_add)
     }
 
-    /// Brings the orphaned total at `place` up to what is `counted` under it, and drops it if that
-    /// settles it.
-    fn drop_if_over(&mut self, place: Place, is_leaf: bool, counted: u64) {
+    /// Brings the orphaned total at `place` up to the `counts`, and drops it if they settle it.
+    fn drop_if_over(&mut self, place: Place, counts: Counts) {
         let Some(orphan) = self.all.get_mut(&place) else { return };
-        let left = orphan.total.saturating_sub(counted);
+        let (left, was_stored) = (orphan.total.saturating_sub(counts.of_node), orphan.is_stored());
         self.has_news |= std::mem::replace(&mut orphan.left, left) > 0 && left == 0;
-        // Above the leaf, a late report looks just like a new one.
-        if left == 0 && (!is_leaf || !orphan.is_open() || orphan.is_explained()) {
-            if is_leaf && !orphan.is_open() {
-                self.passed.insert(place.0, (orphan.total, orphan.own));
+        while orphan.unproven.first().is_some_and(|it| orphan.is_explained(it.total, counts)) {
+            orphan.unproven.remove(0);
+            self.is_unsaved = true;
+            orphan.answered.clear();
+        }
+        if left > 0 {
+            return;
+        }
+        match orphan.unproven.first().map(|it| it.total) {
+            None => {
+                self.is_unsaved |= was_stored;
+                let lost = self.all.remove(&place).filter(|it| it.suspicion == Suspicion::Lost);
+                self.passed.extend(lost.map(|it| (place, it)));
             }
-            self.is_unsaved |= !matches!(orphan.suspicion, Suspicion::Overtaking(_));
-            self.all.remove(&place);
+            // A batch has brought a higher total, which takes a search of its own.
+            Some(total) if orphan.total < total => {
+                (orphan.total, orphan.left) = (total, total.saturating_sub(counts.of_node));
+                (orphan.suspicion, self.is_unsaved) = (orphan.suspicion.renewed(), true);
+            }
+            Some(_) => {}
         }
     }
 
-    /// The `total` at `place` is above what is `counted` under it.
-    fn note_short(&mut self, place: Place, is_leaf: bool, counted: u64, total: u64) {
-        let is_lower = |it: &OrphanedTotal| is_leaf && it.left > 0 && it.total < total;
+    /// The `total` at `place` is above what is counted under it.
+    fn note_short(&mut self, place: Place, is_leaf: bool, counts: Counts, total: u64) {
+        let counted = counts.of_node;
+        // Above the leaf totals rise too often to begin the search again each time.
+        let is_lower = |it: &OrphanedTotal| it.total < total && (is_leaf || it.total <= counted);
         if !self.all.get(&place).is_none_or(is_lower) {
             return;
         }
@@ -274,31 +343,24 @@ impl OrphanedTotals {
         let suspicion = if self.is_trusting && !is_leaf {
             Suspicion::Overtaking(OVERTAKING_ROUNDS)
         } else {
-            // It must be stored in the same commit as the first update that it holds back.
-            (self.is_unsaved, self.review_at) = (true, 0);
             Suspicion::Suspected
         };
-        let (left, own) = (total - counted, Evidence { before: counted, recovered: 0 });
-        self.all.insert(place, OrphanedTotal { total, left, suspicion, own, of_mates: Vec::new() });
+        // All that it has counted so far may be in the total.
+        let new =
+            OrphanedTotal { vouched: counts.of_ledger, ..OrphanedTotal::new(0, 0, suspicion) };
+        let orphan = self.all.entry(place).or_insert(new);
+        (orphan.total, orphan.left) = (total, total - counted);
+        orphan.suspicion = orphan.suspicion.renewed();
+        orphan.answered.clear();
+        if orphan.is_stored() {
+            // It must be stored in the same commit as the first update that it holds back.
+            (self.is_unsaved, self.review_at) = (true, 0);
+        }
         self.has_news |= is_leaf;
-    }
-
-    fn has_open(&self) -> bool {
-        self.all.values().any(OrphanedTotal::is_open)
     }
 
     fn has(&self, suspicion: Suspicion) -> bool {
         self.all.values().any(|it| it.suspicion == suspicion)
-    }
-
-    /// Those at `node` that `are_wanted`, with this keeper's evidence.
-    fn at(
-        &self,
-        node: Node,
-        are_wanted: impl Fn(&OrphanedTotal) -> bool,
-    ) -> Vec<(Slot, u64, Evidence)> {
-        let wanted = self.all.iter().filter(|(place, it)| place.1 == node && are_wanted(it));
-        wanted.map(|(place, it)| (place.0, it.total, it.own)).collect()
     }
 }
 
@@ -311,34 +373,42 @@ impl Book {
     ) -> Result<(), OpenError> {
         let records = disk.get(&key(self.id)).map(|it| stored::decode::<Vec<_>>(&it)).transpose();
         let records = records.map_err(|_| OpenError::Damaged("lost totals"))?.unwrap_or_default();
-        for StoredOrphans { node, is_lost, account } in records {
+        for StoredOrphans { is_lost, account } in records {
+            let node = account.node;
             let suspicion = if is_lost { Suspicion::Lost } else { Suspicion::Suspected };
-            for (slot, total, own) in account.resolve(&mut tree.cells) {
+            for Item { slot, total, evidence: vouched } in account.resolve(&mut tree.cells) {
                 // A restored disk has the book, and none of the totals that were only heard.
                 if tree.shape.above(self.id).any(|it| it == node)
                     && total <= tree.total_of(node, slot)
                 {
                     let left = total.saturating_sub(self.under(node, slot, tree));
                     let orphan =
-                        OrphanedTotal { total, left, suspicion, own, of_mates: Vec::new() };
+                        OrphanedTotal { vouched, ..OrphanedTotal::new(total, left, suspicion) };
                     self.orphans.all.insert((slot, node), orphan);
                 }
             }
         }
-        self.orphans.unproven.is_incomplete = self.orphans.has_open();
+        self.load_unproven(&mut tree.cells, disk)?;
         self.load_held_back(&mut tree.cells, disk)
     }
 
     fn save_orphans(&mut self, tree: &mut Tree, disk: &mut dyn Storage) {
         let mut records = Vec::new();
         for node in Vec::from_iter(tree.shape.above(self.id)) {
-            let lost = self.orphans.at(node, |it| it.suspicion == Suspicion::Lost);
-            for (is_lost, all) in
-                [(true, lost), (false, self.orphans.at(node, OrphanedTotal::is_open))]
-            {
-                if !all.is_empty() {
-                    let account = Account::new(&all, &mut tree.cells);
-                    records.push(StoredOrphans { node, is_lost, account });
+            for is_lost in [true, false] {
+                let stored = self.orphans.all.iter().filter(|(place, it)| {
+                    place.1 == node
+                        && it.is_stored()
+                        && (it.suspicion == Suspicion::Lost) == is_lost
+                });
+                let items = Vec::from_iter(stored.map(|(&(slot, _), it)| Item {
+                    slot,
+                    total: it.total,
+                    evidence: it.vouched,
+                }));
+                if !items.is_empty() {
+                    let account = Account::new(node, &items, &mut tree.cells);
+                    records.push(StoredOrphans { is_lost, account });
                 }
             }
         }
@@ -358,6 +428,13 @@ impl Book {
         self.shown_sum(slot).max(seal.map_or(0, |seal| seal.published.get(slot)))
     }
 
+    fn counts(&self, (slot, node): Place, tree: &Tree) -> Counts {
+        Counts {
+            of_node: self.under(node, slot, tree),
+            of_ledger: self.under(self.id.into(), slot, tree),
+        }
+    }
+
     /// Must come before it counts a batch, which a total that it has just heard may hide.
     pub(in crate::edge::ledger) fn notice_orphans(&mut self, tree: &mut Tree) {
         if !self.may_fold() {
@@ -368,6 +445,32 @@ impl Book {
         } else if self.orphans.unmeasured.len() > 0 {
             let slots = self.orphans.unmeasured.take();
             self.measure_at(&slots, tree);
+        }
+    }
+
+    /// Takes in `totals` that came with a batch, at the cost of only their own cells.
+    pub(super) fn hear_orphans(
+        &mut self,
+        totals: impl Iterator<Item = (Place, u64)>,
+        tree: &mut Tree,
+    ) {
+        self.show_all(tree);
+        let nodes = Vec::from_iter(tree.shape.above(self.id));
+        for (place @ (slot, node), total) in totals {
+            if !nodes.contains(&node) || tree.cells.combine(slot) != Combine::Sum {
+                continue;
+            }
+            let counted = self.under(node, slot, tree);
+            let is_unheard = tree.total_of(node, slot) < total;
+            // A seal has settled which of the earlier totals survive.
+            if counted < total && !(is_unheard && self.seal.is_some()) {
+                let counts = self.counts(place, tree);
+                self.orphans.note_short(place, node == self.id.into(), counts, total);
+                if is_unheard {
+                    let unheard = self.orphans.unheard.entry(place).or_default();
+                    *unheard = total.max(*unheard);
+                }
+            }
         }
     }
 
@@ -388,9 +491,13 @@ impl Book {
             let is_leaf = node == self.id.into();
             for (&slot, total) in slots.iter().zip(tree.totals_of(node, slots)) {
                 let counted = self.under(node, slot, tree);
-                self.orphans.drop_if_over((slot, node), is_leaf, counted);
+                if counted >= total && self.orphans.get((slot, node)).is_none() {
+                    continue;
+                }
+                let counts = self.counts((slot, node), tree);
+                self.orphans.drop_if_over((slot, node), counts);
                 if counted < total {
-                    self.orphans.note_short((slot, node), is_leaf, counted, total);
+                    self.orphans.note_short((slot, node), is_leaf, counts, total);
                 }
             }
         }
@@ -411,15 +518,21 @@ impl Book {
 
     /// Tells the mates the totals that it is short of, or has passed. Each answers with its evidence.
     fn ask_mates(&mut self, tree: &mut Tree, io: &mut Io) {
-        let open = self.orphans.at(self.id.into(), OrphanedTotal::is_open);
+        let open = self.orphans.all.iter().filter(|(_, it)| it.is_open());
+        let open = Vec::from_iter(open.map(|(&place, it)| (place, it.lowest())));
         // A keeper in doubt is about to get most of them from those mates.
-        if !open.is_empty() && self.awaited.is_empty() {
-            let totals = tree.cells.entries_of(open.iter().map(|it| (it.0, it.1)).collect());
-            for &mate in &self.mates {
-                let is_sending = io.links.is_sending(mate, Topic::OrphanedTotals(self.id));
-                if io.links.is_alive(mate, io.now) && !is_sending {
-                    io.links.send_totals(mate, Message::OrphanedTotals(self.id, totals.clone()));
-                }
+        if open.is_empty() || !self.awaited.is_empty() {
+            return;
+        }
+        let totals = by_node(open, &mut tree.cells);
+        for &mate in &self.mates {
+            let is_sending = io.links.is_sending(mate, Topic::OrphanedTotals(self.id));
+            if io.links.is_alive(mate, io.now) && !is_sending {
+                let account =
+                    |(node, totals)| Account { node, totals, evidence: Entries::default() };
+                let accounts = totals.iter().cloned().map(account).collect();
+                let question = Accounts { ledger: self.id, accounts, proofs: self.proofs() };
+                io.links.send_totals(mate, Message::OrphanedTotals(question));
             }
         }
     }
@@ -451,7 +564,7 @@ impl Book {
                 if roll_call.has_reached(ticket) && has_mates {
                     (*search, *has_news) = (Some(Search::CoveringMates), true);
                     // Answers from before the roll call's end do not count.
-                    all.values_mut().for_each(|it| it.of_mates.clear());
+                    all.values_mut().for_each(|it| it.answered.clear());
                     self.closing.clear();
                     self.void_answers();
                     self.talks.pursued.extend(&self.mates);
@@ -459,15 +572,19 @@ impl Book {
                 }
             }
             // A silent mate is no longer pursued.
-            Some(Search::CoveringMates) if !has_mates => {
-                *search = Some(Search::Calling(roll_call.renew(None)))
-            }
-            Some(Search::CoveringMates) => {
-                let is_sought = |it: &OrphanedTotal| it.suspicion == Suspicion::Sought;
-                let mut asked = all.iter().filter(|(place, it)| place.1 == leaf && is_sought(it));
-                return self.awaited.is_empty()
+            Some(_) if !has_mates => *search = Some(Search::Calling(roll_call.renew(None))),
+            Some(stage) => {
+                let sought = all.iter().filter(|(_, it)| it.suspicion == Suspicion::Sought);
+                let mut asked =
+                    sought.filter(|(place, it)| place.1 == leaf || !it.unproven.is_empty());
+                let is_answered = self.awaited.is_empty()
                     && self.talks.pursued.is_empty()
-                    && asked.all(|(_, it)| it.of_mates.len() >= self.mates.len());
+                    && asked.all(|(_, it)| it.answered.len() >= self.mates.len());
+                if !is_answered || matches!(stage, Search::SharingProofs) {
+                    return is_answered;
+                }
+                (*search, *has_news) = (Some(Search::SharingProofs), true);
+                all.values_mut().for_each(|it| it.answered.clear());
             }
         }
         false
@@ -478,15 +595,20 @@ impl Book {
         self.measure(tree);
         let OrphanedTotals { all, search, is_unsaved, .. } = &mut self.orphans;
         let mut lost = Vec::new();
-        for (&place, orphan) in all.iter_mut().filter(|it| it.1.suspicion == Suspicion::Sought) {
+        for (&place, orphan) in all.iter().filter(|it| it.1.suspicion == Suspicion::Sought) {
             io.note("totals_found_without_batches");
             lost.push((place, orphan.total, orphan.left));
-            (orphan.suspicion, *is_unsaved) = (Suspicion::Lost, true);
+            *is_unsaved = true;
         }
         *search = None;
         let leaf = self.id.into();
         for ((slot, node), total, left) in lost {
-            let reach = self.under(leaf, slot, tree).saturating_add(left);
+            let count = self.under(leaf, slot, tree);
+            self.orphans.all.entry((slot, node)).and_modify(|it| {
+                it.vouched = it.evidence(it.lowest(), count).max(it.vouched);
+                (it.suspicion, it.unproven) = (Suspicion::Lost, Vec::new());
+            });
+            let reach = count.saturating_add(left);
             self.note_lost_total(slot, if node == leaf { total } else { reach }, io);
         }
     }
@@ -511,7 +633,19 @@ impl Ledgers {
         let has_lost_disks = has_retired || roll_call.disk_incarnations().has_changed();
         let is_trusting = !has_lost_disks || roll_call.stage().has_completed_any();
         let mut hidden = Vec::new();
-        for book in self.books.values_mut().filter(|book| book.may_fold()) {
+        for book in self.books.values_mut().filter(|book| !book.orphans.unheard.is_empty()) {
+            let unheard = by_node(std::mem::take(&mut book.orphans.unheard), &mut tree.cells);
+            tree.hear(&unheard, io.disk);
+        }
+        for book in self.books.values_mut() {
+            if !book.may_fold() {
+                // It judges nothing before it has its past, but must not forget what batches have brought.
+                if std::mem::take(&mut book.orphans.is_unsaved) {
+                    book.save_orphans(tree, io.disk);
+                }
+                book.save_held_back(&mut tree.cells, io.disk);
+                continue;
+            }
             let was_searching = book.orphans.search.is_some();
             let is_stale = book.orphans.measured_at != Some(tree.own_hearings);
             let has_changed = book.orphans.has_news || book.orphans.is_unsaved;
@@ -527,8 +661,8 @@ impl Ledgers {
                 if !book.orphans.has(Suspicion::Sought) {
                     book.orphans.search = None;
                 }
-                if !book.orphans.has_open() {
-                    book.orphans.unproven = Unproven::default();
+                if book.orphans.all.values().all(|it| it.suspicion == Suspicion::Lost) {
+                    book.forget_unproven(io.disk);
                 }
             }
             book.orphans.is_trusting = is_trusting;
@@ -559,46 +693,49 @@ impl Ledgers {
         self.put_in_doubt(hidden, tree, io);
     }
 
-    /// A mate is short of these `totals` of a ledger, or was.
-    pub fn on_orphans(
-        &mut self,
-        mate: EdgeId,
-        ledger: LedgerId,
-        totals: &Entries,
-        tree: &mut Tree,
-        io: &mut Io,
-    ) {
+    /// A mate is short of some totals, or was.
+    pub fn on_orphans(&mut self, mate: EdgeId, question: &Accounts, tree: &mut Tree, io: &mut Io) {
+        let ledger = question.ledger;
         let Some(book) = self.books.get_mut(&ledger).filter(|it| it.may_fold()) else { return };
-        let leaf = ledger.into();
-        tree.hear(&[(leaf, totals.clone())], io.disk);
+        let totals = question.accounts.iter().map(|it| (it.node, it.totals.clone()));
+        tree.hear(&Vec::from_iter(totals), io.disk);
+        for proof in &question.proofs {
+            book.prove(proof.id, &proof.under, &mut tree.cells, io.disk);
+        }
         book.measure(tree);
-        let all = Vec::from_iter(tree.cells.resolve(totals).map(|(slot, total)| {
-            let present = book.orphans.get((slot, leaf)).map(|it| (it.total, it.own));
-            let mut known = book.orphans.passed.get(&slot).copied().into_iter().chain(present);
-            let now = Evidence { before: book.under(leaf, slot, tree), recovered: 0 };
-            (slot, total, known.find(|it| total <= it.0).map_or(now, |it| it.1))
-        }));
-        io.send(mate, Message::Evidence(ledger, Account::new(&all, &mut tree.cells)));
+        let mut accounts = Vec::new();
+        for account in &question.accounts {
+            let mut items = account.resolve(&mut tree.cells);
+            for Item { slot, total, evidence } in &mut items {
+                let (place, count) =
+                    ((*slot, account.node), book.under(ledger.into(), *slot, tree));
+                let passed = book.orphans.passed.get(&place).filter(|it| *total <= it.total);
+                let orphan = passed.or(book.orphans.get(place));
+                *evidence = orphan.map_or(count, |it| it.evidence(*total, count));
+            }
+            accounts.push(Account::new(account.node, &items, &mut tree.cells));
+        }
+        io.send(mate, Message::Evidence(Accounts { ledger, accounts, proofs: book.proofs() }));
     }
 
     /// The answer to that.
-    pub fn on_evidence(
-        &mut self,
-        mate: EdgeId,
-        ledger: LedgerId,
-        theirs: &Account,
-        tree: &mut Tree,
-    ) {
-        let Some(book) = self.books.get_mut(&ledger).filter(|it| it.mates.contains(&mate)) else {
-            return;
-        };
-        for (slot, total, evidence) in theirs.resolve(&mut tree.cells) {
-            let orphan = book.orphans.all.get_mut(&(slot, ledger.into()));
-            if let Some(orphan) = orphan.filter(|it| it.total == total) {
-                orphan.of_mates.retain(|it| it.0 != mate && book.mates.contains(&it.0));
-                orphan.of_mates.push((mate, evidence));
-                if orphan.left == 0 && orphan.is_explained() {
-                    book.orphans.is_unsaved = true;
+    pub fn on_evidence(&mut self, mate: EdgeId, answer: &Accounts, tree: &mut Tree, io: &mut Io) {
+        let book = self.books.get_mut(&answer.ledger);
+        let Some(book) = book.filter(|it| it.mates.contains(&mate)) else { return };
+        for proof in &answer.proofs {
+            book.prove(proof.id, &proof.under, &mut tree.cells, io.disk);
+        }
+        for account in &answer.accounts {
+            for Item { slot, total, evidence } in account.resolve(&mut tree.cells) {
+                let orphan = book.orphans.all.get_mut(&(slot, account.node));
+                let Some(orphan) = orphan.filter(|it| it.lowest() == total && it.is_open()) else {
+                    continue;
+                };
+                orphan.answered.retain(|it| *it != mate && book.mates.contains(it));
+                orphan.answered.push(mate);
+                if orphan.vouched < evidence {
+                    orphan.vouched = evidence;
+                    book.orphans.is_unsaved |= orphan.left == 0;
                     book.orphans.unmeasured.insert(slot);
                 }
             }

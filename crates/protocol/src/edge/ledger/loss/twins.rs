@@ -192,7 +192,7 @@ impl Ledgers {
         {
             io.note("twins_counted");
             self.expose_kept(io);
-            self.note_counted(id, &updates, counted, tree, io);
+            self.note_counted(&batch, &updates, counted, tree, io);
             // One hash cannot tell each clone which of its writes count.
             self.note_skipped(id, id.last, tree, io);
         }

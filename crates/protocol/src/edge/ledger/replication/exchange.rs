@@ -3,6 +3,8 @@
 //! Mates, carriers and stand-ins all have it. Every answer is sent after a commit, so it speaks
 //! for the disk.
 
+use bytes::Bytes;
+
 use super::retry_queue::RetryKind;
 use crate::{
     EdgeId, LedgerId, Millis, Run, Standing, Storage,
@@ -57,6 +59,9 @@ pub(in crate::edge) struct Holding {
     /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
     pub(in crate::edge::ledger) is_unpublished: bool,
     pub(in crate::edge::ledger) may_be_hidden: bool,
+    pub(in crate::edge::ledger) is_undecided: bool,
+    /// For an inquiry: the [`Batch::under`] for a copy that a client has only just brought.
+    pub(in crate::edge::ledger) under: Bytes,
     /// For an inquiry: the updates that a sealed ledger has in doubt.
     pub(in crate::edge::ledger) in_doubt: Runs,
     /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
@@ -76,11 +81,14 @@ impl Offered {
 
 impl Ledgers {
     /// Sends a carried batch to a keeper. The answer turns up in [`Self::take_answers`].
-    pub fn inquire(&mut self, keeper: EdgeId, batch: Batch) {
+    pub fn inquire(&mut self, keeper: EdgeId, batch: Batch, disk: &mut dyn Storage) {
         let offers = self.offers.entry(keeper).or_default();
-        // The keeper takes an inquiry's batch to be new here. An older copy may explain a total.
-        if self.pending.get(batch.id).is_some_and(|held| held.has_come_again) {
-            offers.push(Offered::Batch(batch.clone()));
+        if let Some(held) = self.pending.get_mut(batch.id) {
+            held.note_told(keeper);
+            // The keeper takes an inquiry's batch to be new here. An older copy may explain a total.
+            if held.has_come_again {
+                offers.extend(PendingLog::load(batch.id, disk).map(Offered::Batch));
+            }
         }
         offers.push(Offered::Inquiry(batch));
     }
@@ -123,9 +131,12 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Option<Holding> {
-        let mut in_doubt = Runs::default();
+        let (mut in_doubt, mut under) = (Runs::default(), Bytes::new());
         let (id, forked, totals) = match offer {
-            Offered::Id(id) => (*id, false, None),
+            &Offered::Id(id) => {
+                self.note_named_by(from, id, &mut tree.cells, io.disk);
+                (id, false, None)
+            }
             &Offered::Held(id) => {
                 self.note_holder(from, id, io);
                 return None;
@@ -136,6 +147,12 @@ impl Ledgers {
             }
             Offered::Batch(batch) | Offered::Admitted(batch, _) | Offered::Inquiry(batch) => {
                 let updates = batch.updates().ok()?;
+                if matches!(offer, Offered::Inquiry(_)) {
+                    under = self.late_for(batch.id.ledger, &updates, tree);
+                }
+                let late =
+                    (!under.is_empty()).then(|| Batch { under: under.clone(), ..batch.clone() });
+                let batch = late.as_ref().unwrap_or(batch);
                 let forked = self.take(batch, &updates, Some(from), tree, io);
                 if let Offered::Admitted(_, runs) = offer {
                     self.admit(from, batch.id, runs, tree, io);
@@ -152,7 +169,6 @@ impl Ledgers {
                 (batch.id, forked, totals)
             }
         };
-        self.note_carried_by(from, id, matches!(offer, Offered::Inquiry(_)), tree);
         let standing = self.standing(id, forked);
         let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
         // A clone may have sent another body under the stamps of a device's batch.
@@ -181,6 +197,8 @@ impl Ledgers {
             is_destroyed,
             is_unpublished,
             may_be_hidden,
+            is_undecided: self.is_undecided(id),
+            under,
             in_doubt,
             totals,
         })
@@ -197,6 +215,9 @@ impl Ledgers {
         self.merging.note_answer();
         for holding in holdings {
             let Holding { id, on_disk, standing, is_destroyed, ref totals, .. } = holding;
+            if !holding.under.is_empty() {
+                self.on_late(from, id, &holding.under, io.disk);
+            }
             if on_disk {
                 self.note_holder(from, id, io);
                 self.note_copy(id, tree, io.disk);
@@ -210,6 +231,7 @@ impl Ledgers {
                 self.answers.standings.push((id, standing));
                 self.answers.in_doubt.push((id, holding.in_doubt.clone()));
                 self.answers.held_back.extend(holding.may_be_hidden.then_some(id));
+                self.answers.undecided.extend(holding.is_undecided.then_some(id));
             }
             if let Some(totals) = totals {
                 let node = tree.shape.nearest(self.me, id.ledger);
@@ -231,6 +253,39 @@ impl Ledgers {
         }
     }
 
+    /// A `keeper` was short of the totals in `under` when an inquiry came, and took its batch to be new.
+    fn on_late(&mut self, keeper: EdgeId, id: BatchId, under: &Bytes, disk: &mut dyn Storage) {
+        let held = self.pending.get(id).filter(|it| !it.is_late && !self.keeps(id.ledger));
+        let Some(held) = held else { return };
+        // A keeper that has started since the batch came may have fetched it in a page.
+        let is_paged = |it| self.arrivals_before_run.get(it).is_some_and(|&it| held.arrival < it);
+        let is_new = self.pending.is_lone(id) && !held.has_come_again;
+        let is_known_elsewhere = held.sole_keeper != Some(keeper)
+            || self.is_overlaid(id)
+            || self.layout.keepers(id.ledger).iter().filter(|&&it| it != keeper).any(is_paged);
+        if is_new && !is_known_elsewhere {
+            self.pending.set_under(id, under.clone(), disk);
+        }
+    }
+
+    /// The question whether `peer` has a batch. A carrier sends a late copy whole, since its name alone
+    /// would [prove](crate::edge::ledger::loss::unproven) it.
+    fn question(
+        &mut self,
+        peer: EdgeId,
+        id: BatchId,
+        retry: RetryKind,
+        disk: &mut dyn Storage,
+    ) -> Offered {
+        let is_carried = !self.keeps(id.ledger);
+        // It may have been folded since the retry was planned.
+        let Some(held) = self.pending.get_mut(id) else { return Offered::Id(id) };
+        held.note_told(peer);
+        let is_whole = retry == RetryKind::Deliver || is_carried && held.is_late;
+        let batch = is_whole.then(|| PendingLog::load(id, disk)).flatten();
+        batch.map_or(Offered::Id(id), |batch| self.offer_to(peer, batch))
+    }
+
     pub(in crate::edge::ledger) fn note_copy(
         &mut self,
         id: BatchId,
@@ -243,6 +298,10 @@ impl Ledgers {
 
     fn on_keepers_holding(&mut self, keeper: EdgeId, holding: &Holding, io: &mut Io) {
         let &Holding { id, on_disk, folded, .. } = holding;
+        if !holding.under.is_empty() && self.pending.get(id).is_some_and(|held| !held.is_late) {
+            // The keeper took this copy to be new, but a total may count on it. It must be shown again.
+            return self.ask_keeper(id, keeper, RetryKind::Ask, io.now);
+        }
         if on_disk {
             self.undrained.remove(&id);
         }
@@ -375,7 +434,8 @@ impl Ledgers {
             let mut room_bytes = io.links.room_bytes(peer, io.now);
             if room_bytes == 0 && io.links.is_stalled(peer, io.now) {
                 // What is on its way may be lost. One question finds out, and the rest count as lost.
-                let first = retry_queue.next(io.now).map(|(id, _)| Offered::Id(id));
+                let first = retry_queue.next(io.now);
+                let first = first.map(|(id, _)| self.question(peer, id, RetryKind::Ask, io.disk));
                 self.offers.entry(peer).or_default().extend(first);
                 while let Some((id, _)) = retry_queue.next(io.now) {
                     retry_queue.note_sent(id, 0, io.now);
@@ -384,10 +444,7 @@ impl Ledgers {
             while room_bytes > 0
                 && let Some((id, retry)) = retry_queue.next(io.now)
             {
-                // It may have been folded since the retry was planned.
-                let is_delivered = retry == RetryKind::Deliver && self.pending.get(id).is_some();
-                let batch = is_delivered.then(|| PendingLog::load(id, io.disk)).flatten();
-                let offer = batch.map_or(Offered::Id(id), |batch| self.offer_to(peer, batch));
+                let offer = self.question(peer, id, retry, io.disk);
                 retry_queue.note_sent(id, offer.bytes(), io.now);
                 room_bytes = room_bytes.saturating_sub(offer.bytes());
                 self.offers.entry(peer).or_default().push(offer);

@@ -165,7 +165,6 @@ impl Ledgers {
         io.note("totals_resting_here");
         for batch in enclosed {
             self.take(batch, &batch.updates()?, Some(from), tree, io);
-            self.note_carried_by(from, batch.id, false, tree);
         }
         self.mark_carried(true, io.disk);
         let carried = self.barrier.carried_since.replace(Vec::new());
