@@ -6,6 +6,7 @@ judged against the bound from when its call began, and against all that was sent
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from functools import cache, partial
 from itertools import count as numbers, product
 
 from losses import NEVER, Losses
@@ -135,7 +136,7 @@ def lasting(history, now, but_for_twins=False):
         return (
             is_taken
             and losses.may_take_two_copies(sent_at[number], entry["end"])
-            and losses.were_parted(entry["start"], entry["end"])
+            and not losses.reached_a_kept_disk(entry, sent_at[number])
         )
 
     return {
@@ -218,7 +219,7 @@ class Judge:
         self.history, self.broken, self.judged = history, [], Counter()
         losses, self.called_safe = Losses(history), set()
         self.double_losses, self.three_disks_lost_at = losses.spells(2), losses.three_disks_lost_at()
-        self.lasting = lasting(history, NEVER) if self.double_losses else {}
+        self.lasting_at = cache(partial(lasting, history))
         self.has = defaultdict(Bound)  # By (node, life).
         self.safe = defaultdict(Bound)  # What an edge has called safe, by (node, life).
         self.agreed, self.sent, self.cut = Bound(), Counter(), set()
@@ -458,18 +459,28 @@ class Judge:
         versions = self.sent_versions(table, key, entry)
         deletes = [n for n in versions if self.updates[n]["kind"] == "delete"]
         inserts = [n for n in versions if n in had.edits and self.updates[n]["kind"] == "insert"]
+        standing = [
+            n
+            for n in inserts
+            if not any(self.made_by[d] > self.began[n] and d not in self.replaces[n] for d in deletes)
+        ]
         if entry.get("phone") and self.has_lost_two_disks(entry["end"]):  # It may have been reset.
-            inserts = [n for n in inserts if n in self.lasting]
-            if not inserts:
-                return True
+            return not any(self.outlasts_losses(n, entry["end"]) for n in standing)
         if not inserts and any(
             self.updates[n]["kind"] == "update" for n in had.edits & {*versions}
         ):
             return bool(deletes)
-        return all(
-            any(self.made_by[d] > self.began[n] and d not in self.replaces[n] for d in deletes)
-            for n in inserts
-        )
+        return not standing
+
+    def outlasts_losses(self, number, time):
+        """Whether an edit had a copy throughout the round in which, by `time`, two disks were lost.
+
+        A stamp that is committed again comes back, but that does not show that it never left.
+        """
+        since, until = next(span for span in self.double_losses if span[0] <= time <= span[1])
+        commits = (e for e in self.history if e["op"] == "commit" and e["update"]["id"] == number)
+        again = [e["start"] for e in commits if self.began[number] < since < e["start"]]
+        return number in self.lasting_at(min([until, *again]))
 
     def check_row(self, table, key, row, had, entry, check):
         if row is None:

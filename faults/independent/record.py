@@ -89,6 +89,7 @@ class Faults:
         self.delay_s = delay_s
         yield
         self.delay_s = 0
+        self.world.note("fault", kind="slow", delay_s=0)
 
     def skew(self, edge, offset_s):
         edge.set_clock(offset_s)
