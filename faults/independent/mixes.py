@@ -11,7 +11,7 @@ COMMAND_S = 120
 class Mix:
     """The plain mix adds nothing."""
 
-    twins = ()
+    twins, rounds, round_s, sizes = (), 3, 25, range(3, 8)
 
     def __init__(self, faults, load):
         self.faults, self.load = faults, load
@@ -21,8 +21,15 @@ class Mix:
         """Calls `add(at, length_s, fault, *needs)` for each fault. Returns how many lose a disk."""
         return 0
 
+    def before_rounds(self):
+        pass
+
     def after_round(self):
         pass
+
+    def is_whole(self):
+        """Whether all else holds that this mix asks of an agreement."""
+        return True
 
 
 class Starved(Mix):
@@ -43,6 +50,8 @@ class Starved(Mix):
 
 class Wide(Mix):
     """Among more than nine edges, one loses its disk as soon as it has called a write safe."""
+
+    sizes = range(10, 13)
 
     def plan(self, add, round_s):
         random, edges = self.random, self.world.edges
@@ -199,6 +208,3 @@ class Admin(Mix):
         shutil.rmtree(edge.config / keys)
         shutil.copytree(self.world.cluster / keys, edge.config / keys)
         shutil.copy(self.world.cluster / "cluster.toml", edge.config)
-
-
-MIXES = {"plain": Mix, "starved": Starved, "wide": Wide, "phones": Phones, "admin": Admin}

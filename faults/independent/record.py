@@ -8,12 +8,21 @@ from pathlib import Path
 from random import Random
 
 from clients import Load
+from healing import Heal
 from judge import VARIABLES, missing_adds, same_state
-from mixes import MIXES
+from mixes import Admin, Mix, Phones, Starved, Wide
 from nodes import Phone
 from world import World, faketime_library
 
-ROUNDS, ROUND_S, CLIENTS, AGREE_S, HOLD_S = 3, 25, 5, 60, 4
+CLIENTS, AGREE_S, HOLD_S = 5, 60, 4
+MIXES = {
+    "plain": Mix,
+    "starved": Starved,
+    "wide": Wide,
+    "phones": Phones,
+    "admin": Admin,
+    "heal": Heal,
+}
 
 
 class Faults:
@@ -116,12 +125,12 @@ class Faults:
             steps.extend([(at, fault), (at + length_s, fault)])
             return True
 
-        disks = self.disks - mix.plan(add, ROUND_S)
+        disks = self.disks - mix.plan(add, mix.round_s)
         if disks > 1 and len(edges) > disks and random.random() < 0.7:
             disks -= self.aim(add, random.sample(edges, disks))
-        at, losses = 0, sorted(random.uniform(3, ROUND_S - 5) for _ in range(disks))
-        while (at := at + random.uniform(0.3, 2)) < ROUND_S:
-            length_s = min(random.choice((0.3, 2, 5, 8, 14)), ROUND_S - at)
+        at, losses = 0, sorted(random.uniform(3, mix.round_s - 5) for _ in range(disks))
+        while (at := at + random.uniform(0.3, 2)) < mix.round_s:
+            length_s = min(random.choice((0.3, 2, 5, 8, 14)), mix.round_s - at)
             node = random.choice(edges if random.random() < 0.6 else self.world.phones)
             choice = random.random()
             if losses and at > losses[0]:
@@ -133,7 +142,7 @@ class Faults:
                 cuts = sorted(random.sample(range(1, len(names)), random.choice((1, 1, 2))))
                 sides = [names[a:b] for a, b in zip([0, *cuts], [*cuts, None])]
                 split = self.split(sides, random.random() < 0.25, random.random() < 0.5)
-                add(at, min(length_s + 4, ROUND_S - at), split, "links")
+                add(at, min(length_s + 4, mix.round_s - at), split, "links")
             elif choice < 0.37:
                 add(at, length_s, self.slow(random.choice((0.05, 0.2, 0.6))), "delay")
             elif choice < 0.45:
@@ -166,11 +175,11 @@ def cluster_status(world):
     ).stdout
 
 
-def agree(world, load):
+def agree(world, load, mix):
     """Waits until all show the same for some seconds. Phones sync at each edge in turn."""
     began, since, last, turn = world.now(), None, None, 0
     while True:
-        turn, finished = turn + 1, True
+        turn, finished = turn + 1, mix.is_whole()
         for seat, phone in enumerate(world.phones, turn):
             sync = phone.sync(world.edges[seat % len(world.edges)])[0]
             # No sync is safe while the latest writes are in doubt. `no_doubt` judges that doubt.
@@ -195,7 +204,8 @@ def agree(world, load):
 
 def record(args, seed):
     random = Random(seed)
-    size = 10 + seed % 3 if args.mix == "wide" else 3 + seed % 5
+    sizes = MIXES[args.mix].sizes
+    size = sizes[seed % len(sizes)]
     names, skews = "ABCDEFGHIJKL"[:size], random.random() < 0.3
     sql, faketime = Path(__file__).with_name("app.sql"), faketime_library() if skews else None
     with World(args, f"seed-{seed}", names, faketime, sql) as world:
@@ -210,8 +220,9 @@ def record(args, seed):
             role = "tablet" if name == "t" else "phone"
             phone.token = world.mint(name, role, random.randrange(len(names) // 3))
             world._launch(phone, world.phones)
-        for _ in range(ROUNDS):
-            if not agree(world, load):
+        mix.before_rounds()
+        for _ in range(mix.rounds):
+            if not agree(world, load, mix):
                 return
             faults.copies = faults.copies or {n: n.snapshot() for n in world.nodes.values()}
             work = [(load.serve, Random(random.random())) for _ in range(CLIENTS)]
@@ -227,4 +238,4 @@ def record(args, seed):
             for thread in threads:
                 thread.join()
             mix.after_round()
-        agree(world, load)
+        agree(world, load, mix)
