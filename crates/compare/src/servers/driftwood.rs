@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use driftwood_lab::{
-    load::{history, play, run::Run, settle::settle, watch::Watch},
+    load::{cluster::Setup, history, play, run::Run, settle::settle, watch::Watch},
     workload::Plan,
 };
 
@@ -14,13 +14,21 @@ use super::{
 };
 
 /// Plays a plan that was shortened and scaled from `whole`.
-pub fn play(stage: &Stage, plan: Plan, whole: &Plan) -> anyhow::Result<Point> {
+pub fn play(
+    stage: &Stage,
+    plan: Plan,
+    whole: &Plan,
+    witness_on_disk: bool,
+) -> anyhow::Result<Point> {
     // A real phone's wait includes its own merge. A hundred in a short run would be the slowest 1%.
     let share = (f64::from(plan.phone_count()) / f64::from(whole.phone_count())).min(1.0);
     let real_phones = (history::REAL_PHONES as f64 * share).ceil() as usize;
-    let scratch = Arc::new(stage.scratch()?);
+    let mut scratch = stage.scratch()?;
+    scratch.has_lasting_witnesses = witness_on_disk;
+    let scratch = Arc::new(scratch);
+    let setup = Setup::for_plan(&plan);
     stage.run(async {
-        let run = Arc::new(Run::start(plan, scratch.clone(), stage.cores.clone(), None, None)?);
+        let run = Arc::new(Run::start(plan, scratch.clone(), stage.cores.clone(), None, setup)?);
         tokio::select! {
             point = phases(stage, &run, real_phones) => point,
             error = run.keep_time() => Err(error),

@@ -35,7 +35,7 @@ pub struct Reading {
 
 /// Runs `work`, and measures it.
 pub async fn measure<T>(stage: &Stage, work: impl Future<Output = T>) -> (T, Reading) {
-    let cores = BTreeSet::from_iter(stage.edge_cores.iter().copied());
+    let cores = stage.server_cores();
     let (before, mut lags) = (Sample::take(&cores), Waits::default());
     let done = tokio::select! {
         // So that the probe starts after whatever `work` does before it first waits.

@@ -20,7 +20,10 @@ mod stage;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use driftwood_lab::workload::{Overrides, Plan, Workload};
+use driftwood_lab::{
+    load::cluster::Cores,
+    workload::{Overrides, Plan, Workload},
+};
 use serde::Serialize;
 
 pub use self::floor::{FloorOptions, serve_floor};
@@ -61,6 +64,14 @@ pub struct Options {
     /// The size of the floor's reply, in place of Driftwood's mean in this run.
     #[arg(long, value_name = "BYTES")]
     reply_bytes: Option<usize>,
+
+    /// The number of cores that all the servers share, in place of one for each edge.
+    #[arg(long, value_name = "N")]
+    edge_cores: Option<usize>,
+
+    /// Keeps the witnesses of Driftwood's edges on the disk, as a real cluster does.
+    #[arg(long)]
+    witness_on_disk: bool,
 
     /// Draws wait against load, as SVG.
     #[arg(long, value_name = "FILE")]
@@ -142,22 +153,31 @@ impl<'a> Comparison<'a> {
             knows_reply || !options.includes(System::Floor),
             "the floor's reply is of Driftwood's size: add driftwood to --only, or give --reply-bytes"
         );
+        anyhow::ensure!(
+            options.edge_cores.is_none()
+                || ![System::Redis, System::Postgres].iter().any(|&it| options.includes(it)),
+            "--edge-cores is for Driftwood and the floor: name those with --only"
+        );
         let workload = Workload::read(&options.file);
         let workload = workload.with_context(|| format!("in {}", options.file.display()))?;
         let whole = Plan::new(&workload, Overrides { seed: options.seed, ..Overrides::default() })?;
         let syncs = whole.phones().map(|phone| phone.syncs.len() as f64).sum();
         let window_s = options.window.min(whole.duration_s());
         anyhow::ensure!(syncs * window_s > 0.0, "the workload has no rate of syncs to scale");
-        let stage = Stage::new(whole.edges(), &options.dir)?;
+        let cores = match options.edge_cores {
+            Some(count) => Cores::shared(count)?,
+            None => Cores::split(whole.edges())?,
+        };
+        let stage = Stage::new(whole.edges(), cores, &options.dir)?;
         Ok(Self { options, short: workload.shortened_to(window_s), whole, syncs, window_s, stage })
     }
 
     fn measure(&self, system: System, so_far: &Report) -> anyhow::Result<Vec<Point>> {
         let (stage, file_rate) = (&self.stage, self.syncs / self.whole.duration_s());
         match system {
-            System::Driftwood => {
-                self.search(system, file_rate, |plan| driftwood::play(stage, plan, &self.whole))
-            }
+            System::Driftwood => self.search(system, file_rate, |plan| {
+                driftwood::play(stage, plan, &self.whole, self.options.witness_on_disk)
+            }),
             System::Floor => {
                 let driftwood = so_far.curve(System::Driftwood);
                 let mean = || driftwood.bytes_down_mean().map(floor::without_tls);

@@ -40,7 +40,12 @@ impl Report {
     pub fn new(plan: &Plan, stage: &Stage) -> Self {
         let systems = <System as strum::VariantArray>::VARIANTS.iter();
         let curves = systems.map(|&system| (system, Curve::default())).collect();
-        Self { passed: true, seed: plan.seed(), cores: stage.edge_cores.clone(), curves }
+        Self {
+            passed: true,
+            seed: plan.seed(),
+            cores: Vec::from_iter(stage.server_cores()),
+            curves,
+        }
     }
 
     pub fn add(&mut self, system: System, curve: Curve) {

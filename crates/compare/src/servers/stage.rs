@@ -1,6 +1,7 @@
 //! What every system is measured on: the same cores and disk.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     thread,
 };
@@ -27,9 +28,8 @@ pub struct Stage {
 
 impl Stage {
     /// Moves this thread off the servers' cores.
-    pub fn new(edges: usize, dir: &Path) -> anyhow::Result<Self> {
+    pub fn new(edges: usize, cores: Cores, dir: &Path) -> anyhow::Result<Self> {
         raise_file_limit()?;
-        let cores = Cores::split(edges)?;
         cores.pin_tool()?;
         let edge_cores = (0..edges).map(|edge| cores.of_edge(edge)).collect();
         Ok(Self {
@@ -38,6 +38,11 @@ impl Stage {
             dir: std::path::absolute(dir)?,
             interrupted: catch_signals()?,
         })
+    }
+
+    /// Every core that some server may use.
+    pub fn server_cores(&self) -> BTreeSet<usize> {
+        (0..self.edge_cores.len()).flat_map(|edge| self.cores.allowed(edge)).copied().collect()
     }
 
     /// A new folder, which goes when it is dropped.

@@ -29,7 +29,7 @@ struct Reading {
 /// One phase, over the edges that ran at its end. Memory and disk are as they were then.
 #[derive(Serialize)]
 pub struct Phase {
-    seconds: f64,
+    pub seconds: f64,
     pub tool_cpu_s: f64,
     /// Milliseconds of CPU time in each second.
     cpu_ms_per_s: Spread,

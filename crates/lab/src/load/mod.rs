@@ -17,6 +17,7 @@ pub mod model;
 mod operator;
 pub mod phone;
 pub mod play;
+mod recovery;
 mod repairs;
 pub mod report;
 pub mod run;
@@ -34,7 +35,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::{
     cache::Cache,
     census::Census,
-    cluster::{Cores, Scratch},
+    cluster::{Cores, Scratch, Setup},
     run::Run,
     sabotage::Sabotage,
 };
@@ -73,6 +74,14 @@ pub struct Options {
     /// Keeps the edges' witnesses on the disk, as a real cluster does, and not in memory.
     #[arg(long)]
     witness_on_disk: bool,
+
+    /// Runs the edges of another build: its `driftwood-lab`. It must speak this build's device protocol.
+    #[arg(long, value_name = "FILE")]
+    edge_program: Option<PathBuf>,
+
+    /// How many phones are real. Each costs the tool as much as a hundred light ones.
+    #[arg(long, value_name = "N", default_value_t = history::REAL_PHONES)]
+    real_phones: usize,
 
     /// How long to measure the edges at rest, after they have settled.
     #[arg(long, value_name = "SECONDS", default_value = "10")]
@@ -115,6 +124,11 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let plan = Plan::new(&workload, overrides)?.stretched(options.stretch)?;
     let cache = options.cache.then(Cache::prepare).transpose()?;
     raise_file_limit()?;
+    let mut setup = Setup { cache: cache.clone(), ..Setup::for_plan(&plan) };
+    if let Some(program) = &options.edge_program {
+        setup.program =
+            program.canonicalize().with_context(|| format!("cannot find {}", program.display()))?;
+    }
     let cores = match options.edge_cores {
         Some(count) => Cores::shared(count)?,
         None => Cores::split_keeping(plan.edges(), options.tool_cores)?,
@@ -131,14 +145,13 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let (blank, idle) = (Census::blank(), Duration::from_secs(options.idle));
-        let run =
-            Arc::new(Run::start(plan, scratch.clone(), cores, options.sabotage, cache.clone())?);
+        let run = Arc::new(Run::start(plan, scratch.clone(), cores, options.sabotage, setup)?);
         if let Some(after) = options.replace_after {
             tokio::task::block_in_place(|| repairs::set(run.cluster.folder(), after))?;
         }
         run.cluster.builds.lock().programs.clone_from(&options.restart_with);
         tokio::select! {
-            report = phases(&run, blank, idle, cache.as_deref()) => {
+            report = phases(&run, options.real_phones, blank, idle, cache.as_deref()) => {
                 report.and_then(|report| run.cluster.builds.lock().check().map(|()| report))
             }
             error = run.keep_time() => Err(error),
@@ -157,11 +170,12 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
 
 async fn phases(
     run: &Arc<Run>,
+    real_phones: usize,
     blank: Census,
     idle: Duration,
     cache: Option<&str>,
 ) -> anyhow::Result<report::Report> {
-    let phones = history::play(run, history::REAL_PHONES).await?;
+    let phones = history::play(run, real_phones).await?;
     // It starts only now, so that the history cannot have warmed it.
     let mut cache = match cache {
         Some(address) => Some(Cache::start(run, address).await?),

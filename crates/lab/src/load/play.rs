@@ -176,6 +176,9 @@ async fn take_turn(
     };
     let (wait, totals) = (at - due_at, &mut *run.score.totals());
     totals.recent_waits.record(wait);
+    totals
+        .slow_syncs
+        .record(due_at - start.at, wait.saturating_sub(link.own_time().unwrap_or_default()));
     let score = &mut totals.cohorts[planned.cohort];
     score.finish(wait, &link.meter);
     if let Some(own_time) = link.own_time() {

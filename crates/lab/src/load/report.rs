@@ -71,6 +71,8 @@ pub struct Report {
     agree_s: Option<f64>,
     /// From the last fault's end, even if syncs went on after it.
     agree_after_faults_s: Option<f64>,
+    /// From the last fault's end until waits were back to normal, for good.
+    waits_recovered_s: Option<f64>,
     edge_rss_max_mb: Option<f64>,
     /// During the load: resident, plus the kernel's memory for its sockets.
     edge_memory_max_mb: Option<f64>,
@@ -95,6 +97,9 @@ pub struct Report {
 struct ToolReport {
     /// All its CPU time during the load, real phones and watching included.
     cpu_ms_per_sync: Option<f64>,
+    cores: usize,
+    /// How full those were during the load.
+    busy_share: Option<f64>,
     rss_max_mb: f64,
     held_back_p99_ms: Option<f64>,
     was_the_limit: bool,
@@ -178,6 +183,9 @@ impl Report {
                 .agreed_at
                 .zip(healed_at)
                 .map(|(end, start)| (end - start).as_secs_f64()),
+            waits_recovered_s: healed_at
+                .and_then(|at| totals.slow_syncs.recovery_after(at - start.at))
+                .map(|time| time.as_secs_f64()),
             edge_rss_max_mb: rss_bytes.map(|bytes| bytes as f64 / 1e6),
             edge_memory_max_mb: totals.sizes.map(|sizes| sizes.edge_memory_mb),
             edge_packs_max_mb: totals.sizes.map(|sizes| sizes.edge_packs_mb),
@@ -191,7 +199,7 @@ impl Report {
             edits_unanswered: totals.edits.unanswered,
             edit_wait_p99_ms: totals.edits.waits.quantile_ms(0.99),
             cohorts: cohorts.map(|((name, _), score)| (name, CohortReport::new(score))).collect(),
-            tool: ToolReport::new(&totals, phases.get("load")),
+            tool: ToolReport::new(&totals, phases.get("load"), run.cores.for_tool()),
             phases,
             timeline: totals.timeline.clone(),
             findings: totals.findings.clone(),
@@ -200,10 +208,12 @@ impl Report {
 }
 
 impl ToolReport {
-    fn new(totals: &Totals, load: Option<&Phase>) -> Self {
+    fn new(totals: &Totals, load: Option<&Phase>, cores: usize) -> Self {
         let cpu_ms = load.map(|load| (1000.0 * load.tool_cpu_s) as u64);
         Self {
             cpu_ms_per_sync: cpu_ms.and_then(|ms| ratio(ms, totals.syncs_finished() as f64)),
+            cores,
+            busy_share: load.map(|load| load.tool_cpu_s / load.seconds / cores as f64),
             rss_max_mb: Usage::of(std::process::id()).rss_peak_bytes as f64 / 1e6,
             held_back_p99_ms: totals.held_back.quantile_ms(0.99),
             was_the_limit: totals.tool_is_the_limit(),
@@ -298,7 +308,9 @@ impl fmt::Display for Report {
 impl fmt::Display for ToolReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (cpu_ms, held_ms) = (shown(self.cpu_ms_per_sync, 2), shown(self.held_back_p99_ms, 0));
-        write!(f, "{cpu_ms} ms of CPU a sync, {:.0} MB, p99 {held_ms} ms late", self.rss_max_mb)?;
+        let percent = shown(self.busy_share.map(|share| 100.0 * share), 0);
+        write!(f, "{cpu_ms} ms of CPU a sync, {percent}% of {} cores, ", self.cores)?;
+        write!(f, "{:.0} MB, p99 {held_ms} ms late", self.rss_max_mb)?;
         if self.was_the_limit {
             write!(f, ". IT WAS THE LIMIT: use --tool-cores or --stretch")?;
         }
@@ -416,6 +428,9 @@ impl Report {
             None => "a destroyed edge was not replaced".into(),
         }));
         lines.extend(self.agree_after_faults_s.map(|s| format!("agreed {s:.1} s after the last")));
+        lines.extend(
+            self.waits_recovered_s.map(|s| format!("waits were back {s:.1} s after the last")),
+        );
         lines.join(&format!("\n{:20}", ""))
     }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
 use driftwood_edge::cluster::{ClusterFolder, OPERATOR_ROLE, TokenSigner};
-use driftwood_flow::{App, RelationId};
+use driftwood_flow::{App, Limits, RelationId};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
@@ -56,19 +56,19 @@ pub struct Pinecrest {
     pub version: driftwood_protocol::VersionId,
     pub ads: RelationId,
     pub impressions: RelationId,
+    /// What one batch of a phone's may add to those.
+    pub limits: Limits,
 }
 
 impl Run {
-    /// Starts the edges. They name the `cache` at that address to phones, if there is one.
+    /// Starts the edges.
     pub fn start(
         plan: Plan,
         scratch: Arc<Scratch>,
         cores: Cores,
         sabotage: Option<Sabotage>,
-        cache: Option<String>,
+        setup: Setup,
     ) -> anyhow::Result<Self> {
-        let faults = plan.faults().iter().map(|fault| fault.kind).collect();
-        let setup = Setup { faults, cache, ..Setup::new(plan.edges(), APP_SQL) };
         let cluster = Cluster::start(setup, scratch.clone(), cores.clone())?;
         Self::on(cluster, plan, scratch, cores, sabotage)
     }
@@ -156,6 +156,14 @@ impl Pinecrest {
         let app = Arc::new(App::from_sql(APP_SQL)?);
         let find = |name| app.find(name).with_context(|| format!("Pinecrest has no `{name}`"));
         let (ads, impressions) = (find("ads")?, find("impressions")?);
-        Ok(Self { version: driftwood_protocol::VersionId::first(&app), ads, impressions, app })
+        let limits =
+            app.may_write("phone", impressions).context("phones may not write impressions")?;
+        Ok(Self {
+            limits,
+            version: driftwood_protocol::VersionId::first(&app),
+            ads,
+            impressions,
+            app,
+        })
     }
 }

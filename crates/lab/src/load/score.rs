@@ -7,6 +7,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::{
     link::Meter,
+    recovery::SlowSyncs,
     report::ratio,
     timeline::{Period, Sizes},
 };
@@ -29,6 +30,7 @@ pub struct Totals {
     /// How long the tool itself made each attempt of a light phone wait, during the load.
     pub held_back: Waits,
     pub faults: FaultScore,
+    pub(super) slow_syncs: SlowSyncs,
     pub wrong_answers: u64,
     pub backward_reads: u64,
     /// Attempts that failed and were tried again, by cause.

@@ -14,7 +14,7 @@ use std::{path::PathBuf, sync::Arc};
 pub use self::handset::serve as serve_handset;
 use crate::{
     load::{
-        cluster::{Cores, Scratch},
+        cluster::{Cores, Scratch, Setup},
         run::Run,
     },
     workload::{Overrides, Plan, Workload},
@@ -54,7 +54,8 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let scratch = Arc::new(Scratch::create(&options.dir)?);
     let runtime = tokio::runtime::Runtime::new()?;
     let samples = runtime.block_on(async {
-        let run = Arc::new(Run::start(plan, scratch.clone(), cores, None, None)?);
+        let setup = Setup::for_plan(&plan);
+        let run = Arc::new(Run::start(plan, scratch.clone(), cores, None, setup)?);
         tokio::select! {
             samples = journey::play(&run, &options.away) => samples,
             never = run.gate.keep_turning() => match never {},

@@ -123,6 +123,24 @@ fn faults_do_not_excuse_a_lost_impression() {
 }
 
 #[test]
+fn light_phones_split_a_backlog_of_more_keys_than_a_batch_may_have() {
+    let _turn = crate::alone();
+    let report = play("many-keys.toml", &["--real-phones", "0"]);
+    assert_eq!(report["passed"], true, "{report}");
+    assert!(report["real_phones"].as_u64() < report["phones"].as_u64(), "{report}");
+}
+
+#[test]
+fn edges_of_a_named_program_can_share_a_core_with_their_witnesses_on_disk() {
+    let _turn = crate::alone();
+    let program = env!("CARGO_BIN_EXE_driftwood-lab");
+    let report =
+        load(&["--edge-program", program, "--edge-cores=1", "--witness-on-disk", "--scale=0.2"]);
+    assert_eq!(report["passed"], true, "{report}");
+    assert!(report["edge_cores"] == 1 && report["witnesses_on_disk"] == true, "{report}");
+}
+
+#[test]
 fn one_edge_alone_passes() {
     let _turn = crate::alone();
     assert_eq!(load(&["--edges", "1", "--scale", "1/2"])["passed"], true);

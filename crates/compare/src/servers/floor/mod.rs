@@ -52,8 +52,8 @@ impl Floor {
         let mut servers = Servers::new(stage)?;
         // This path stays good if the program is rebuilt during the run.
         let program = format!("/proc/{}/exe", std::process::id());
-        for (edge, &core) in stage.edge_cores.iter().enumerate() {
-            let mut command = servers.command(&program, &[core]);
+        for edge in 0..stage.edge_cores.len() {
+            let mut command = servers.command(&program, stage.cores.allowed(edge));
             command.arg("floor").arg(servers.keys.path()).arg(servers.path(&format!("log-{edge}")));
             command.args([edge, reply_bytes].map(|number| number.to_string()));
             servers.start(&mut command, Signal::KILL)?;

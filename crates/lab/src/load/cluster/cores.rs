@@ -4,7 +4,7 @@ use std::io;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-/// A split of the machine. Each edge is pinned to one core. With too few, edges share them all.
+/// A split of the machine. Each edge is pinned to one core. With too few, or if asked to, edges share theirs.
 #[derive(Clone, Debug)]
 pub struct Cores {
     edges: Vec<usize>,
@@ -40,6 +40,11 @@ impl Cores {
         Ok(Self { edges: tool.drain(..count).collect(), are_shared: true, tool })
     }
 
+    /// How many cores the tool has.
+    pub fn for_tool(&self) -> usize {
+        self.tool.len()
+    }
+
     /// How many cores the edges have between them.
     pub fn for_edges(&self) -> usize {
         self.edges.len()
@@ -51,7 +56,7 @@ impl Cores {
     }
 
     /// Where an edge may run. Forty edges pinned to one core would queue there while others idle.
-    pub(super) fn allowed(&self, edge: usize) -> &[usize] {
+    pub fn allowed(&self, edge: usize) -> &[usize] {
         if self.are_shared { &self.edges } else { &self.edges[edge..=edge] }
     }
 

@@ -1,4 +1,4 @@
-//! The edges of a run: real processes, each with one core, a folder on disk and a witness.
+//! The edges of a run: real processes, each with its cores, a folder on disk and a witness.
 //!
 //! Invariant: nothing outlives the run. Dropping the cluster kills its processes, each of which
 //! also exits by itself if the tool dies; dropping the [`Scratch`] removes every file.
@@ -29,7 +29,7 @@ pub use self::{
 use super::timeline::Sizes;
 use crate::{
     fault::{Machine, State},
-    workload::FaultKind,
+    workload::{FaultKind, Plan},
 };
 
 /// The application that every run plays.
@@ -83,6 +83,12 @@ struct Seat {
 }
 
 impl Setup {
+    /// For a cluster that plays `plan`, ready for its faults only.
+    pub fn for_plan(plan: &Plan) -> Self {
+        let faults = plan.faults().iter().map(|fault| fault.kind).collect();
+        Self { faults, ..Self::new(plan.edges(), APP_SQL) }
+    }
+
     /// For a cluster that `driftwood-lab` itself starts, ready for every kind of fault.
     pub fn new(edges: usize, app_sql: &str) -> Self {
         // This path stays good if the program is rebuilt during the run.

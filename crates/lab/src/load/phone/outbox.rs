@@ -3,10 +3,12 @@
 //! Invariant: for each writer, `folded <= safe <= head`, and only a receipt moves the first two.
 //! Cost: a batch is kept as the sync that drew it, and drawn again when it must be sent again.
 
+use driftwood_flow::Limits;
 use driftwood_lattice::Lane;
 use driftwood_protocol::{Cell, LedgerId, Mark, Receipt, SafePrefix, Update, Updates, Upload};
 use serde::{Deserialize, Serialize};
 
+use super::bits::Bits;
 use crate::{
     load::{model::Wrong, run::Run},
     workload::{CampaignId, PlannedSync},
@@ -111,7 +113,7 @@ impl Outbox {
         });
         let mut updates =
             Vec::with_capacity(Updates::COUNT_MAX.min((writer.head - base.seq) as usize));
-        campaigns.take(Updates::COUNT_MAX).for_each(|id| updates.push(impression(run, id)));
+        one_batch(campaigns, run.app.limits).for_each(|id| updates.push(impression(run, id)));
         let updates = Updates::pack(&updates);
         delivery.end = updates.end(base);
         Upload { ledger, nonce: writer.nonce, base, updates: updates.encode() }
@@ -144,6 +146,19 @@ impl Outbox {
         }
         Ok(delivery.next.seq < writer.head)
     }
+}
+
+/// The first impressions, as far as an edge takes them in one batch. The library splits a backlog likewise.
+fn one_batch(
+    campaigns: impl Iterator<Item = CampaignId>,
+    limits: Limits,
+) -> impl Iterator<Item = CampaignId> {
+    let (mut seen, mut keys) = (Bits::default(), 0);
+    campaigns.take(limits.amount.min(Updates::COUNT_MAX as u64) as usize).take_while(move |&id| {
+        keys += u64::from(!seen.contains(id));
+        seen.insert(id);
+        keys <= limits.keys
+    })
 }
 
 pub(super) fn impression(run: &Run, id: CampaignId) -> Update {
