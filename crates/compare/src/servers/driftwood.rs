@@ -37,7 +37,7 @@ pub fn play(
 }
 
 async fn phases(stage: &Stage, run: &Arc<Run>, real_phones: usize) -> anyhow::Result<Point> {
-    let phones = history::play(run, real_phones).await?;
+    let phones = history::play(run, real_phones, history::STEPS_MAX).await?;
     let watch = Watch::start(run).await?;
     let load = async {
         tokio::select! {

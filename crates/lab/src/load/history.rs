@@ -37,7 +37,7 @@ const EARLIER_STOP_GAP_S: f64 = 4.0 * 3600.0;
 /// Between stops, edits are made in one *step* for so many phones. Each step costs a write and a
 /// sync at every edge, so there are at most so many steps, and so many of those syncs, in a history.
 const PHONES_PER_STEP: usize = 4;
-const STEPS_MAX: usize = 5000;
+pub const STEPS_MAX: usize = 5000;
 const STEP_SYNCS_MAX: usize = 25_000;
 /// Where steps take longer than this, as on a slow disk or with several editing edges, some are joined.
 const STEP_TIME: Duration = Duration::from_millis(5);
@@ -54,14 +54,18 @@ const SPREAD_MAX: Duration = Duration::from_secs(60);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 /// Plays the history, and gives every phone as it is when the load starts.
-pub async fn play(run: &Arc<Run>, real_phones: usize) -> anyhow::Result<Vec<Phone>> {
+pub async fn play(
+    run: &Arc<Run>,
+    real_phones: usize,
+    steps_max: usize,
+) -> anyhow::Result<Vec<Phone>> {
     let began = Instant::now();
     await_edges(run).await?;
     let mut editor = Editor::load_catalog(run).await?;
     let (mut stops, mut phones) = enrol(run, real_phones)?;
     phones.reserve_exact(stops.values().map(Vec::len).sum());
     let at_once = run.gate.width().min(VISITS_PER_EDGE * run.plan.edges());
-    let steps_max = STEPS_MAX.min(STEP_SYNCS_MAX / run.plan.edges());
+    let steps_max = steps_max.min(STEP_SYNCS_MAX / run.plan.edges()).max(1);
     let per_step = PHONES_PER_STEP.max((run.plan.phone_count() as usize).div_ceil(steps_max));
     let (mut scouts, mut report_at) = (BTreeMap::new(), began);
     while let Some((offline_s, visitors)) = stops.pop_last() {

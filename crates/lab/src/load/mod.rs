@@ -83,6 +83,10 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = history::REAL_PHONES)]
     real_phones: usize,
 
+    /// The most steps in which the history's edits are made. With fewer it is shorter, and more phones return from the same frontier.
+    #[arg(long, value_name = "N", default_value_t = history::STEPS_MAX)]
+    history_steps: usize,
+
     /// How long to measure the edges at rest, after they have settled.
     #[arg(long, value_name = "SECONDS", default_value = "10")]
     idle: u64,
@@ -151,7 +155,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         }
         run.cluster.builds.lock().programs.clone_from(&options.restart_with);
         tokio::select! {
-            report = phases(&run, options.real_phones, blank, idle, cache.as_deref()) => {
+            report = phases(&run, options, blank, idle, cache.as_deref()) => {
                 report.and_then(|report| run.cluster.builds.lock().check().map(|()| report))
             }
             error = run.keep_time() => Err(error),
@@ -170,12 +174,12 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
 
 async fn phases(
     run: &Arc<Run>,
-    real_phones: usize,
+    options: &Options,
     blank: Census,
     idle: Duration,
     cache: Option<&str>,
 ) -> anyhow::Result<report::Report> {
-    let phones = history::play(run, real_phones).await?;
+    let phones = history::play(run, options.real_phones, options.history_steps).await?;
     // It starts only now, so that the history cannot have warmed it.
     let mut cache = match cache {
         Some(address) => Some(Cache::start(run, address).await?),

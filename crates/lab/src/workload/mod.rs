@@ -2,6 +2,7 @@
 //!
 //! Nothing here knows how Driftwood works, so the same plan can be played against any system.
 
+mod alias;
 pub(crate) mod draws;
 mod edits;
 mod faults;

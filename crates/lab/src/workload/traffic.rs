@@ -3,9 +3,11 @@
 //! Cost: one table of ranks for each shift; a constant time for each impression drawn.
 
 use rand::{RngExt, seq::IndexedRandom};
-use rand_distr::{Distribution, weighted::WeightedAliasIndex};
 
-use super::{CampaignId, draws::Draws};
+use super::{CampaignId, alias::AliasTable, draws::Draws};
+
+/// So many stay in a core's first cache.
+const DRAWS_AT_ONCE: usize = 512;
 
 /// The campaigns that have traffic, by rank, at every time.
 #[derive(Clone, Debug)]
@@ -23,7 +25,7 @@ pub(super) struct Traffic {
     ranks: Ranks,
     weights: Vec<f64>,
     /// `None` if no campaign ever has traffic.
-    by_weight: Option<WeightedAliasIndex<f64>>,
+    by_weight: Option<AliasTable>,
 }
 
 impl Ranks {
@@ -66,7 +68,7 @@ impl Traffic {
     pub fn new(ranks: Ranks, skew: f64) -> Self {
         let weights: Vec<_> =
             (1..=ranks.latest().len()).map(|rank| (rank as f64).powf(-skew)).collect();
-        Self { by_weight: WeightedAliasIndex::new(weights.clone()).ok(), weights, ranks }
+        Self { by_weight: AliasTable::new(&weights), weights, ranks }
     }
 
     /// The campaign of each of `count` impressions, in the order shown.
@@ -82,12 +84,16 @@ impl Traffic {
         let Some(by_weight) = self.by_weight.as_ref().filter(|_| filled > 0) else {
             return Vec::new();
         };
+        let wanted = if distinct == 0 { count } else { distinct };
+        let mut chosen = Vec::with_capacity(wanted);
         // A rank that is not filled yet is drawn again.
-        let by_skew = by_weight.sample_iter(&mut *draws).filter_map(|rank| ranked.get(rank));
-        if distinct == 0 {
-            return by_skew.take(count).copied().collect();
+        while chosen.len() < wanted {
+            let ranks = by_weight.draw(draws, DRAWS_AT_ONCE.min(wanted - chosen.len()));
+            chosen.extend(ranks.iter().filter_map(|&rank| ranked.get(rank as usize)));
         }
-        let chosen: Vec<_> = by_skew.take(distinct).copied().collect();
+        if distinct == 0 {
+            return chosen;
+        }
         (0..count).filter_map(|_| chosen.choose(draws)).copied().collect()
     }
 

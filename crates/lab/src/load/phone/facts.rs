@@ -44,10 +44,19 @@ pub(super) struct Known {
     by_campaign: Index,
     /// The payload that each dot names, if one has arrived.
     values: Vec<Option<PayloadId>>,
-    /// Each bound's campaign and level.
-    pub bounds: Vec<(CampaignId, u64)>,
-    /// By campaign, its bounds' levels and numbers.
+    pub bounds: Vec<Bound>,
+    /// The place in `levels` of each campaign that has had a bound. Few have.
+    slots: HashMap<CampaignId, u32>,
+    /// By slot, a campaign's bounds' levels and numbers, in order of level.
     levels: Vec<SmallVec<[(u64, u32); 3]>>,
+}
+
+/// A campaign's count is at least `level`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Bound {
+    pub campaign: CampaignId,
+    pub level: u64,
+    slot: u32,
 }
 
 /// Derivations' numbers, in ascending order, under a small key.
@@ -124,19 +133,20 @@ impl Known {
     pub fn only_highest(&self, bounds: &Bits) -> Bits {
         let mut highest = vec![0; self.levels.len()];
         let held = || bounds.iter().map(|number| (number, self.bounds[number as usize]));
-        for (_, (campaign, level)) in held() {
-            highest[campaign as usize] = level.max(highest[campaign as usize]);
+        for (_, Bound { slot, level, .. }) in held() {
+            highest[slot as usize] = level.max(highest[slot as usize]);
         }
-        let kept = held().filter(|&(_, (campaign, level))| level == highest[campaign as usize]);
+        let kept = held().filter(|(_, bound)| bound.level == highest[bound.slot as usize]);
         kept.map(|(number, _)| number).collect()
     }
 
     fn levels(&self, campaign: CampaignId) -> &[(u64, u32)] {
-        self.levels.get(campaign as usize).map_or(&[], |levels| levels)
+        self.slots.get(&campaign).map_or(&[], |&slot| &self.levels[slot as usize])
     }
 
     fn bound(&self, campaign: CampaignId, level: u64) -> Option<u32> {
-        self.levels(campaign).iter().rfind(|bound| bound.0 == level).map(|bound| bound.1)
+        let levels = self.levels(campaign);
+        levels.binary_search_by_key(&level, |bound| bound.0).ok().map(|place| levels[place].1)
     }
 
     pub fn payload(&self, payload: Payload) -> Option<PayloadId> {
@@ -225,9 +235,11 @@ impl Numberer<'_> {
     pub fn bound(&mut self, campaign: CampaignId, level: u64) -> u32 {
         let add = |known: &mut Known| {
             let number = known.bounds.len() as u32;
-            known.bounds.push((campaign, level));
-            known.levels.resize(known.levels.len().max(campaign as usize + 1), SmallVec::new());
-            known.levels[campaign as usize].push((level, number));
+            let slot = *known.slots.entry(campaign).or_insert(known.levels.len() as u32);
+            known.bounds.push(Bound { campaign, level, slot });
+            known.levels.resize(known.slots.len(), SmallVec::new());
+            let levels = &mut known.levels[slot as usize];
+            levels.insert(levels.partition_point(|bound| bound.0 < level), (level, number));
             number
         };
         let find_or_add =

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use super::{
     bits::{Bits, digest},
-    facts::{DotNumber, Known, Payload},
+    facts::{Bound, DotNumber, Known, Payload},
     memo::{Memo, Weigh},
     merging::{Bundles, OpenedPart, Received},
 };
@@ -118,7 +118,9 @@ impl Shelf {
         });
         *self.last_listing.lock() = Some(listing.clone());
         let mut list = listing.list.clone();
-        for (campaign, level) in bounds.iter().map(|number| known.bounds[number as usize]) {
+        for Bound { campaign, level, .. } in
+            bounds.iter().map(|number| known.bounds[number as usize])
+        {
             if level >= listing.caps[campaign as usize] {
                 list.set(campaign, None);
             }

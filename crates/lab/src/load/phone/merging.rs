@@ -67,11 +67,16 @@ pub(super) fn open_part(
         Err(DownloadError::WrongPart) => return Ok(None),
         piece => piece?,
     };
+    // So the last part is remembered by what it decrypts to, which follows the piece's header.
+    let name = if is_last { digest((name, &piece[piece.len() - part.len()..])) } else { name };
+    if is_last && let Some(opened) = memo.get(name) {
+        return Ok(Some((piece, opened)));
+    }
     let mut said = Received::default();
     Reader::new(run, sabotage).merge(&Piece::decode(request, &piece)?, &mut said)?;
     let encrypted = if is_last { Box::default() } else { part.into() };
     let opened = Arc::new(OpenedPart { encrypted, said: said.sparse() });
-    Ok(Some((piece, if is_last { opened } else { memo.keep(name, opened) })))
+    Ok(Some((piece, memo.keep(name, opened))))
 }
 
 impl<'a> Reader<'a> {
