@@ -5,7 +5,11 @@ mod flow;
 mod servers;
 
 use clap::Parser;
+use driftwood_lab::allocator::Allocator;
 use driftwood_lab::{fault, load::cluster};
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 /// Measures Driftwood beside other systems. Exits non-zero on a wrong answer, never a slow one.
 #[derive(Parser)]

@@ -1,5 +1,6 @@
 //! Benchmarks, load and checks.
 
+pub mod allocator;
 pub mod audit;
 pub mod crowd;
 pub mod fault;

@@ -4,6 +4,10 @@ use std::{env, ffi::OsString, os::unix::process::CommandExt, process};
 
 use anyhow::Context;
 use clap::{Args, Parser, Subcommand};
+use driftwood_lab::allocator::Allocator;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 /// Benchmarks, load and checks for Driftwood. Exits non-zero on a wrong answer, never a slow one.
 #[derive(Parser)]

@@ -21,7 +21,11 @@ use rustix::fs::FileType;
 use super::{dials::Dials, unsynced::Unsynced};
 
 /// How a machine tells its process where its folders are.
-pub(super) const DATA_VARIABLE: &str = "DRIFTWOOD_LAB_DATA";
+pub(super) const DATA_VARIABLE: &str = match DATA_VARIABLE_C.to_str() {
+    Ok(name) => name,
+    Err(_) => unreachable!(),
+};
+const DATA_VARIABLE_C: &CStr = c"DRIFTWOOD_LAB_DATA";
 pub(super) const MEMORY_VARIABLE: &str = "DRIFTWOOD_LAB_MEMORY";
 /// The witness's folder stands for a second disk, which loses power but never fills.
 pub(super) const WITNESS_VARIABLE: &str = "DRIFTWOOD_WITNESS_DIR";
@@ -47,6 +51,12 @@ pub fn enter() -> io::Result<()> {
         INSIDE.get_or_init(|| Inside { data, witness, dials, unsynced: unsynced.into() });
     }
     Ok(())
+}
+
+/// Whether a machine started this process. It does not allocate, so an allocator may ask.
+pub(crate) fn is_on_a_machine() -> bool {
+    // SAFETY: the lab never changes its own environment.
+    !unsafe { libc::getenv(DATA_VARIABLE_C.as_ptr()) }.is_null()
 }
 
 impl Inside {
