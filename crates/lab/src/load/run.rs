@@ -13,7 +13,7 @@ use super::{
     https::{Https, Spares},
     model::Model,
     operator::Operator,
-    phone::{Facts, Shelf},
+    phone::{Facts, Packer, Shelf},
     sabotage::Sabotage,
     score::Score,
 };
@@ -43,6 +43,7 @@ pub struct Run {
     pub operator: Operator,
     pub signer: TokenSigner,
     pub app: Pinecrest,
+    pub packer: Packer,
     pub facts: Facts,
     pub shelf: Shelf,
     pub sabotage: Option<Sabotage>,
@@ -96,13 +97,15 @@ impl Run {
         let https = Arc::new(Https::new(cluster.folder())?);
         let signer = cluster.folder().signer()?;
         let token = signer.mint("operator", OPERATOR_ROLE, 0, TOKEN_LIFETIME);
+        let app = Pinecrest::compile()?;
         Ok(Self {
             model: Model::new(plan.clone()),
             score: Score::new(&plan),
             operator: Operator::new(https.clone(), token, plan.edges()),
             spares: Spares::new(plan.edges(), SPARES_MAX.div_ceil(plan.edges())),
             gate: Gate::new(&plan),
-            app: Pinecrest::compile()?,
+            packer: Packer::new(app.impressions, plan.campaign_count()),
+            app,
             facts: Facts::default(),
             shelf: Shelf::default(),
             give_up: CancellationToken::new(),

@@ -77,6 +77,39 @@ pub fn by_id<T: Clone>(
     Ok(table)
 }
 
+/// The campaigns of a batch. A bit for each sorts them, and the bits before one give its place.
+pub(crate) struct Distinct {
+    /// In order.
+    pub campaigns: Vec<CampaignId>,
+    words: Vec<u64>,
+    /// For each word, the place of its first campaign.
+    places: Vec<u32>,
+}
+
+impl Distinct {
+    pub fn of(batch: &[CampaignId]) -> Self {
+        let mut words =
+            vec![0_u64; batch.iter().copied().max().map_or(0, |last| last as usize / 64 + 1)];
+        batch.iter().for_each(|&id| words[id as usize / 64] |= 1 << (id % 64));
+        let (mut campaigns, mut places) =
+            (Vec::with_capacity(batch.len()), Vec::with_capacity(words.len()));
+        for (first, mut word) in (0..).step_by(64).zip(words.iter().copied()) {
+            places.push(campaigns.len() as u32);
+            while word != 0 {
+                campaigns.push(first + word.trailing_zeros());
+                word &= word - 1;
+            }
+        }
+        Self { campaigns, words, places }
+    }
+
+    /// The place of one of them.
+    pub fn place(&self, id: CampaignId) -> usize {
+        let before = self.words[id as usize / 64] & ((1 << (id % 64)) - 1);
+        (self.places[id as usize / 64] + before.count_ones()) as usize
+    }
+}
+
 /// A batch of impressions, summed by campaign.
 #[derive(Clone, Debug, Default)]
 pub struct Impressions(Vec<(CampaignId, u32)>);
@@ -84,21 +117,9 @@ pub struct Impressions(Vec<(CampaignId, u32)>);
 impl Impressions {
     /// Sums a batch.
     pub fn of(batch: &[CampaignId]) -> Self {
-        // A bit for each campaign sorts them, and the bits before one give its place.
-        let mut words = vec![0_u64; batch.iter().max().map_or(0, |&last| last as usize / 64 + 1)];
-        batch.iter().for_each(|&id| words[id as usize / 64] |= 1 << (id % 64));
-        let (mut sums, mut places) = (Vec::new(), Vec::with_capacity(words.len()));
-        for (first, mut word) in (0..).step_by(64).zip(words.iter().copied()) {
-            places.push(sums.len());
-            while word != 0 {
-                sums.push((first + word.trailing_zeros(), 0));
-                word &= word - 1;
-            }
-        }
-        for &id in batch {
-            let before = words[id as usize / 64] & ((1 << (id % 64)) - 1);
-            sums[places[id as usize / 64] + before.count_ones() as usize].1 += 1;
-        }
+        let distinct = Distinct::of(batch);
+        let mut sums = Vec::from_iter(distinct.campaigns.iter().map(|&id| (id, 0)));
+        batch.iter().for_each(|&id| sums[distinct.place(id)].1 += 1);
         Self(sums)
     }
 

@@ -27,6 +27,7 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 
+pub(crate) use self::list::Distinct;
 pub use self::{
     cap_lag::CapLags,
     clock::replay_at,

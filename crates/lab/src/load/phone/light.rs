@@ -16,7 +16,8 @@ use super::{
     bits::digest,
     holding::Holding,
     merging::{Reader, Received, open_part},
-    outbox::{Delivery, Outbox, impression},
+    outbox::{Delivery, Outbox},
+    packing::impression,
     token,
     transfer::Transfer,
 };
@@ -224,7 +225,7 @@ impl OpenSync {
     fn unreflected(&self, run: &Run, home: LedgerId, outbox: &Outbox) -> Option<Unreflected> {
         let safe = &self.batch[..self.batch.len().saturating_sub(outbox.unsafe_count())];
         let mut unreflected = Unreflected::new(home);
-        unreflected.extend(safe.iter().map(|&id| impression(run, id)));
+        unreflected.extend(safe.iter().map(|&id| impression(run.app.impressions, id)));
         unreflected.unfolded = outbox.unfolded();
         let is_forgotten = run.sabotage == Some(Sabotage::ForgetUnreflected);
         Some(unreflected).filter(|it| !it.is_empty() && !is_forgotten)

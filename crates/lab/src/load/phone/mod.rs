@@ -11,6 +11,7 @@ mod light;
 mod memo;
 mod merging;
 mod outbox;
+mod packing;
 mod process;
 mod real;
 mod transfer;
@@ -29,6 +30,7 @@ pub use self::{
     holding::Shelf,
     lasting::{Installed, Synced},
     light::SavedView,
+    packing::Packer,
     process::serve as serve_process,
 };
 use self::{light::Light, process::Process, real::Real};

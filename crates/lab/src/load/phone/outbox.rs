@@ -4,8 +4,7 @@
 //! Cost: a batch is kept as the sync that drew it, and drawn again when it must be sent again.
 
 use driftwood_flow::Limits;
-use driftwood_lattice::Lane;
-use driftwood_protocol::{Cell, LedgerId, Mark, Receipt, SafePrefix, Update, Updates, Upload};
+use driftwood_protocol::{LedgerId, Mark, Receipt, SafePrefix, Updates, Upload};
 use serde::{Deserialize, Serialize};
 
 use super::bits::Bits;
@@ -106,17 +105,14 @@ impl Outbox {
     ) -> Upload {
         let (writer, base) = (&self.writers[delivery.writer], delivery.next);
         let unsent = writer.batches.iter().filter(|(end, _)| *end > base.seq);
-        let campaigns = unsent.flat_map(|(end, sync)| {
+        let mut campaigns = Vec::new();
+        for (end, sync) in unsent {
             let batch = batch_of(sync);
-            let sent = batch.len().saturating_sub((end - base.seq) as usize);
-            batch.into_iter().skip(sent)
-        });
-        let mut updates =
-            Vec::with_capacity(Updates::COUNT_MAX.min((writer.head - base.seq) as usize));
-        one_batch(campaigns, run.app.limits).for_each(|id| updates.push(impression(run, id)));
-        let updates = Updates::pack(&updates);
-        delivery.end = updates.end(base);
-        Upload { ledger, nonce: writer.nonce, base, updates: updates.encode() }
+            campaigns.extend(&batch[batch.len().saturating_sub((end - base.seq) as usize)..]);
+        }
+        campaigns.truncate(fitting(&campaigns, run.app.limits));
+        delivery.end = run.packer.end(base, &campaigns);
+        Upload { ledger, nonce: writer.nonce, base, updates: run.packer.encode(&campaigns) }
     }
 
     /// Whether the upload in flight is the delivery's last.
@@ -148,22 +144,19 @@ impl Outbox {
     }
 }
 
-/// The first impressions, as far as an edge takes them in one batch. The library splits a backlog likewise.
-fn one_batch(
-    campaigns: impl Iterator<Item = CampaignId>,
-    limits: Limits,
-) -> impl Iterator<Item = CampaignId> {
+/// How many of the first impressions an edge takes in one batch. The library splits a backlog likewise.
+fn fitting(campaigns: &[CampaignId], limits: Limits) -> usize {
+    let count = limits.amount.min(campaigns.len().min(Updates::COUNT_MAX) as u64);
+    if count <= limits.keys {
+        return count as usize;
+    }
     let (mut seen, mut keys) = (Bits::default(), 0);
-    campaigns.take(limits.amount.min(Updates::COUNT_MAX as u64) as usize).take_while(move |&id| {
+    let fits = |&&id: &&CampaignId| {
         keys += u64::from(!seen.contains(id));
         seen.insert(id);
         keys <= limits.keys
-    })
-}
-
-pub(super) fn impression(run: &Run, id: CampaignId) -> Update {
-    let cell = Cell { tally: run.app.impressions, lane: Lane::Up, key: i64::from(id).into() };
-    Update { cell, amount: 1 }
+    };
+    campaigns[..count as usize].iter().take_while(fits).count()
 }
 
 impl Writer {
