@@ -11,10 +11,10 @@ use tempfile::TempDir;
 static MACHINE: Mutex<()> = Mutex::new(());
 
 /// The report of a comparison that passes, at one low rate.
-fn compare(arguments: &[&str]) -> Json {
+fn compare(workload: &str, arguments: &[&str]) -> Json {
     // PostgreSQL runs as its own user, who may not be let into the build's folders.
     let dir = TempDir::new_in("/var/tmp").unwrap();
-    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../lab/tests/lab/small.toml");
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../lab/tests/lab").join(workload);
     let mut command = Command::new(env!("CARGO_BIN_EXE_driftwood-compare"));
     command.arg("compare").arg(file).args(["--json", "--rates", "60", "--dir"]).arg(dir.path());
     let output = command.args(arguments).output().unwrap();
@@ -28,7 +28,10 @@ fn compare(arguments: &[&str]) -> Json {
 fn the_floor_plays_the_same_syncs_as_driftwood_with_replies_of_the_same_size() {
     let _turn = MACHINE.lock();
     let plot = tempfile::NamedTempFile::new().unwrap();
-    let report = compare(&["--only", "driftwood,floor", "--plot", plot.path().to_str().unwrap()]);
+    let report = compare(
+        "small.toml",
+        &["--only", "driftwood,floor", "--plot", plot.path().to_str().unwrap()],
+    );
     let (ours, floor) = (&report["driftwood"]["points"][0], &report["floor"]["points"][0]);
     assert_eq!(ours["syncs_due"], floor["syncs_due"]);
     let down = |point: &Json| point["bytes_down_mean"].as_f64().unwrap();
@@ -40,12 +43,24 @@ fn the_floor_plays_the_same_syncs_as_driftwood_with_replies_of_the_same_size() {
     assert!(fs::read_to_string(plot.path()).unwrap().contains("Driftwood"));
 }
 
+#[test]
+fn the_floor_sends_as_many_packs_as_driftwood_and_as_large() {
+    let _turn = MACHINE.lock();
+    let report = compare("pack-each.toml", &["--only", "driftwood,floor"]);
+    let figure = |system: &str, key: &str| report[system]["points"][0][key].as_f64().unwrap();
+    assert!(figure("floor", "pack_share") > 0.1, "{report}");
+    for (key, slack) in [("pack_share", 0.01), ("pack_bytes_mean", 1.0), ("bytes_down_mean", 200.0)]
+    {
+        assert!((figure("driftwood", key) - figure("floor", key)).abs() < slack, "{key}: {report}");
+    }
+}
+
 /// `compare` installs a rival that is missing.
 #[test]
 fn the_rivals_count_each_impression_once_and_give_right_lists() {
     let _turn = MACHINE.lock();
     for name in ["redis", "postgres"] {
-        let point = &compare(&["--only", name])[name]["points"][0];
+        let point = &compare("small.toml", &["--only", name])[name]["points"][0];
         assert!(point["syncs_finished"].as_u64() > Some(0), "{point}");
         for zero in ["wrong_answers", "lost", "doubled"] {
             assert_eq!(point[zero], 0, "{point}");

@@ -28,7 +28,7 @@ use serde::Serialize;
 
 pub use self::floor::{FloorOptions, serve_floor};
 use self::{
-    floor::Floor,
+    floor::{Floor, Sizes},
     point::Point,
     report::{Curve, Report},
     rival::{Postgres, Redis, Rival},
@@ -64,6 +64,10 @@ pub struct Options {
     /// The size of the floor's reply, in place of Driftwood's mean in this run.
     #[arg(long, value_name = "BYTES")]
     reply_bytes: Option<usize>,
+
+    /// With --reply-bytes: the size of a pack that each of the floor's phones then fetches without TLS.
+    #[arg(long, value_name = "BYTES", requires = "reply_bytes", default_value_t = 0)]
+    pack_bytes: usize,
 
     /// The number of cores that all the servers share, in place of one for each edge.
     #[arg(long, value_name = "N")]
@@ -180,9 +184,13 @@ impl<'a> Comparison<'a> {
             }),
             System::Floor => {
                 let driftwood = so_far.curve(System::Driftwood);
-                let mean = || driftwood.bytes_down_mean().map(floor::without_tls);
-                let reply_bytes = self.options.reply_bytes.or_else(mean);
-                let floor = Floor::start(stage, reply_bytes.context("Driftwood gave no reply")?)?;
+                let given = |reply_bytes| Sizes::given(reply_bytes, self.options.pack_bytes);
+                let sizes = self
+                    .options
+                    .reply_bytes
+                    .map(given)
+                    .or_else(|| Sizes::like(driftwood.typical_point()?));
+                let floor = Floor::start(stage, sizes.context("Driftwood gave no reply")?)?;
                 let first_rate = driftwood.top_rate.unwrap_or(file_rate);
                 self.search(system, first_rate, |plan| floor.play(stage, plan))
             }

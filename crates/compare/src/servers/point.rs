@@ -36,6 +36,9 @@ pub struct Point {
     pub syncs_per_cpu_s: Option<f64>,
     pub bytes_down_mean: Option<f64>,
     pub bytes_up_mean: Option<f64>,
+    /// The share of the finished syncs that fetched a pack without TLS, and its mean size.
+    pub pack_share: Option<f64>,
+    pub pack_bytes_mean: Option<f64>,
     #[serde(flatten)]
     pub reading: Reading,
     pub verdict: Verdict,
@@ -72,6 +75,8 @@ impl Point {
             waits.add(&cohort.waits);
             (down_bytes, up_bytes) = (down_bytes + cohort.down_bytes, up_bytes + cohort.up_bytes);
         }
+        let pack_syncs = totals.cohorts.iter().map(|cohort| cohort.pack_syncs).sum();
+        let pack_bytes = totals.cohorts.iter().map(|cohort| cohort.pack_bytes).sum();
         // A sync that never finished is slower than all that did.
         let wait_ms = |quantile: f64| {
             let of_finished = quantile * due as f64 / finished as f64;
@@ -88,6 +93,8 @@ impl Point {
             syncs_per_cpu_s: ratio(finished, reading.cpu_s),
             bytes_down_mean: ratio(down_bytes, finished as f64),
             bytes_up_mean: ratio(up_bytes, finished as f64),
+            pack_share: ratio(pack_syncs, finished as f64),
+            pack_bytes_mean: ratio(pack_bytes, pack_syncs as f64),
             reading,
             verdict: Verdict::default(),
             wrong_answers: totals.wrong_answers + totals.backward_reads,

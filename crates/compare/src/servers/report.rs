@@ -77,8 +77,8 @@ impl Curve {
     }
 
     /// At the top rate, or else at the lowest, where the fewest syncs were tried twice.
-    pub fn bytes_down_mean(&self) -> Option<f64> {
-        bounds(&self.points).0.or(self.points.first())?.bytes_down_mean
+    pub fn typical_point(&self) -> Option<&Point> {
+        bounds(&self.points).0.or(self.points.first())
     }
 }
 

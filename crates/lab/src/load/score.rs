@@ -56,6 +56,9 @@ pub struct CohortScore {
     pub down_bytes: u64,
     pub up_bytes: u64,
     cached_bytes: u64,
+    /// How many light phones' syncs fetched a pack without TLS, and the bytes of those packs.
+    pub pack_syncs: u64,
+    pub pack_bytes: u64,
     /// Each wait over its link's own time, as that many seconds.
     pub over_link: Waits,
 }
@@ -165,6 +168,8 @@ impl CohortScore {
         self.waits.record(wait);
         self.down_bytes += meter.down.load(Relaxed);
         self.cached_bytes += meter.cached.load(Relaxed);
+        self.pack_bytes += meter.packs.load(Relaxed);
+        self.pack_syncs += u64::from(meter.packs.load(Relaxed) > 0);
         self.up_bytes += meter.up.load(Relaxed);
     }
 }

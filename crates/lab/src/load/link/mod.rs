@@ -59,6 +59,8 @@ pub struct Meter {
     pub up: AtomicU64,
     /// Of those received, the bytes of packs that a cache served without asking an edge.
     pub cached: AtomicU64,
+    /// Of those received, the bytes of packs that came without TLS.
+    pub packs: AtomicU64,
 }
 
 /// The phone's end of a connection.

@@ -144,6 +144,9 @@ impl<'a, Take: FnMut(&mut Fetch, &[u8]) -> Result<bool, Wrong>> Transfer<'a, Tak
             if self.sender.replace(source) != Some(source) {
                 held.clear();
             }
+            if source != Source::Tls {
+                attempt.link.meter.packs.fetch_add(chunk.len() as u64, Relaxed);
+            }
             if is_hit {
                 attempt.link.meter.cached.fetch_add(chunk.len() as u64, Relaxed);
             }
