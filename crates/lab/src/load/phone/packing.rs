@@ -52,7 +52,7 @@ impl Packer {
         Mark { seq: start.seq + batch.len() as u64, chain: batch.iter().fold(start.chain, next) }
     }
 
-    /// The bytes of `batch`, which must have at most `Updates::COUNT_MAX` impressions.
+    /// The bytes of `batch`, which must fit in one: `Updates::COUNT_MAX` impressions of 20,000 campaigns.
     pub fn encode(&self, batch: &[CampaignId]) -> Bytes {
         let (distinct, mut previous) = (Distinct::of(batch), 0);
         let gaps = Vec::from_iter(
@@ -99,8 +99,9 @@ mod tests {
         let (tally, rng) = (RelationId(0xdead_beef), &mut StdRng::seed_from_u64(1));
         let packer = Packer::new(tally, 60_000);
         for count in [0, 1, 2, 3, 9, 300, 5000, Updates::COUNT_MAX] {
-            for campaigns in [1, 2, 64, 257, 60_000] {
-                let batch = Vec::from_iter((0..count).map(|_| rng.random_range(0..campaigns)));
+            for (campaigns, gap) in [(1, 1), (2, 1), (64, 1), (257, 200), (20_000, 3)] {
+                let batch =
+                    Vec::from_iter((0..count).map(|_| gap * rng.random_range(0..campaigns)));
                 let packed =
                     Updates::pack(&Vec::from_iter(batch.iter().map(|&id| impression(tally, id))));
                 let start = Mark { seq: 7, chain: rng.random() };
