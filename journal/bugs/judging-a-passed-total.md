@@ -91,3 +91,11 @@ Both keepers knew the total, so no proof covers this. Neither of these designs i
 
 Two sweeps of 4,400 histories each had no failure, the second with the last fix: 1,200 of `--double-losses`, and 400 each of `--seals`, `--aimed 3`, `--aimed 2`, `--absences`, `--changes`, `--double-losses --slow-links`, `--calm` and the plain kind.
 They began at seeds 88010000 and 89010000, and 10,000 higher for each further kind. One run of `storm-with-faults.toml --edges 5 --scale 0.3 --seed 88001` passed, in the development build. `edge/ledger/` grew by 114 lines.
+
+With late copies, 7,000 histories had no failure, as the code settled: 2,000 from seed 91010000, 4,000 from 92010000 and 1,000 from 93010000. A fifth were of `--double-losses`, and a tenth each of `--aimed 3`, `--aimed 2`, `--seals`,
+`--absences`, `--changes`, `--restores`, `--double-losses --slow-links` and the plain kind. `storm-with-faults.toml --edges 5 --scale 0.3 --seed 93001` passed, in the development build. We did not time a return.
+
+Three planted bugs survived at first. One changed nothing, one script sent two batches where it meant one, and one showed that a carrier sent a batch twice for no reason.
+
+Seed 880740 of `--double-losses` ended in a doubt for no reason at `08db9b75`, before [those five fixes](#doubt-within-the-guarantee). It passes in later builds, with and without late copies.
+We did not trace it, so it may only play another history now.

@@ -151,6 +151,24 @@ fn a_third_copy_explains_a_total_though_a_client_brings_it_to_that_stand_in() ->
     Ok(())
 }
 
+#[test]
+fn a_stand_in_shows_its_third_copy_before_an_inquiry_lets_go_of_it() -> Result<()> {
+    for pause_ms in (0..3000).step_by(600) {
+        let mut world = settled(6)?;
+        let stamp = world.prepare_add(A, 5)?;
+        let away = world.lose_two_copies(|world| world.commit(A, &stamp).map(drop))?;
+        let stand_in = world.carriers()[0];
+        world.add_and_visit(3, &[C])?;
+        // So the keepers have folded it when the stand-in inquires.
+        world.commit(C, &stamp)?;
+        world.run_for(pause_ms)?;
+        world.network.mend(&away);
+        world.commit(stand_in, &stamp)?;
+        world.assert_exact_or_in_doubt(Loss::Two, 8)?;
+    }
+    Ok(())
+}
+
 /// The two histories in stop 2 of the promises: P's add arrives from D, or Q's from F.
 #[test]
 fn a_surviving_write_passes_for_a_lost_one_that_no_survivor_has_heard_of() -> Result<()> {
@@ -350,8 +368,12 @@ fn a_third_copy_explains_only_its_own_updates_and_only_once() -> Result<()> {
         let mut world = settled(6)?;
         let routes = world.cut_off(&[C]);
         world.run_for(5000)?;
-        world.add_and_visit(5, &[A])?;
-        world.run_for(4000)?;
+        // The phone is not told "safe", so it sends this add with its next.
+        let alone = Vec::from_iter([B, D, E, F].into_iter().flat_map(|it| [(A, it), (it, A)]));
+        world.network.cut(&alone);
+        assert_eq!(world.add_and_visit(5, &[A])?, Stage::Saved);
+        world.network.mend(&alone);
+        world.run_for(12_000)?;
         let survivors = world.carriers();
         let away = world.cut_off(&survivors);
         world.run_for(12_000)?;

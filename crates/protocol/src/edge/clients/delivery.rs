@@ -158,7 +158,7 @@ impl Delivery {
         } else if let Some(recheck) = self.recheck.as_mut().filter(|it| it.at <= io.now) {
             recheck.at = io.now + DETOUR_MS;
             if !io.links.is_clogged(recheck.keeper, io.now) {
-                ledgers.inquire(recheck.keeper, recheck.batch.clone(), io.disk);
+                ledgers.inquire(recheck.keeper, recheck.batch.clone());
             }
         } else if let Some(inquiry) = &mut self.inquiry
             && inquiry.asked.is_none_or(|(_, until)| until <= io.now)
@@ -168,7 +168,7 @@ impl Delivery {
                 Some(keeper) => {
                     inquiry.asked = Some((keeper, io.now + DETOUR_MS));
                     if !io.links.is_clogged(keeper, io.now) {
-                        ledgers.inquire(keeper, inquiry.batch.clone(), io.disk);
+                        ledgers.inquire(keeper, inquiry.batch.clone());
                     }
                 }
                 None => self.inquiry = None,

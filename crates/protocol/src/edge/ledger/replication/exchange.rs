@@ -81,16 +81,9 @@ impl Offered {
 
 impl Ledgers {
     /// Sends a carried batch to a keeper. The answer turns up in [`Self::take_answers`].
-    pub fn inquire(&mut self, keeper: EdgeId, batch: Batch, disk: &mut dyn Storage) {
-        let offers = self.offers.entry(keeper).or_default();
-        if let Some(held) = self.pending.get_mut(batch.id) {
-            held.note_told(keeper);
-            // The keeper takes an inquiry's batch to be new here. An older copy may explain a total.
-            if held.has_come_again {
-                offers.extend(PendingLog::load(batch.id, disk).map(Offered::Batch));
-            }
-        }
-        offers.push(Offered::Inquiry(batch));
+    pub fn inquire(&mut self, keeper: EdgeId, batch: Batch) {
+        self.pending.get_mut(batch.id).into_iter().for_each(|held| held.note_told(keeper));
+        self.offers.entry(keeper).or_default().push(Offered::Inquiry(batch));
     }
 
     /// Whether any offer only names a batch of this edge's ledgers that has not reached it.
