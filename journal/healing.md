@@ -54,13 +54,16 @@ It can still forge a whole layout, as it could before. To stop that, each report
 - **Two cases still need an operator,** and an independent check met both. If two of the three electors die together, no ledger is repaired. And a keeper that loses its witness as its mate dies cannot be told
   from an old disk that has forgotten a pact with that mate, so it is no second witness.
 
+After these, 1,000 histories of `--healing` had no failure, nor had 150 with `--changes` and 150 with `--double-losses`. Four more pairs of kinds passed 200 each before roll calls were made to wait.
+
 ## Under load
 
 Six edges at 300 returns a second, with `--replace-after 10s`. These were debug builds, on a machine whose 32 cores had a load of 50 to 150.
 
-- `three-deaths.toml`, once: three copies again 7.5, 5.1 and 5.3 s after the set silence. No answer was wrong, and nothing was lost or doubled.
-- `long-split.toml`, twice: nothing was lost or doubled. The far pair folded 3,050 batches in the first, twice what it retains. **That run failed:** 18 reads of a counter at edge 0 were stale, from about 20 s after the split had healed.
+- `three-deaths.toml`, twice: three copies again 7.5, 5.1 and 5.3 s after the set silence, and then 5.7, 5.4 and 5.9 s. No answer was wrong, and nothing was lost or doubled.
+- `long-split.toml`, three times: nothing was lost or doubled. The far pair folded 3,050 batches in the first, twice what it retains. **That run failed:** 18 reads of a counter at edge 0 were stale, from about 20 s after the split had healed.
   Edge 0 is the busiest, and had been given a copy of the second ledger. It fell 11,000 batches behind. The second run passed, as did one with `never`, but both were far behind their load, so they settle nothing.
+  **The third failed too,** with 17 such reads and a p99 wait of 39 s. With `never`, at a like load of the machine, it passed with 3.2 s. So the copies are the likely cause, and this is open.
   A repair weighs edges by their ledgers, and not by their traffic.
 
 ## Three known issues
