@@ -214,6 +214,38 @@ def double_an_add_for_a_moment(history):
     next(e for e in reads if e["before"]["impressions"])["before"]["impressions"][-1]["count"] *= 2
 
 
+def _after_two_lost_disks(history, *steps):
+    """Adds a round in which the tablet shows a member that A saved, and A and B lose their disks."""
+    reads = {read["node"]: read for read in _last(history, op="quiet")["reads"]}
+    number, time = 10**9, max(entry["start"] for entry in history)
+    update = {"id": number, "kind": "insert", "table": "members", "key": number, "row": {}}
+    for step in ("C prepares", "A saves", "t shows", "A wipe", "B wipe", *steps):
+        node, verb = step.split()
+        entry = {"node": node, "life": reads[node]["life"]}
+        if verb in ("shows", "lacks"):
+            entry = copy.deepcopy(reads[node])
+            shown(entry)["members"].extend([{"id": number}] * (verb == "shows"))
+        elif verb == "wipe":
+            entry |= {"op": "fault", "kind": "wipe", "kept_until": 0}
+        else:
+            op = "prepare" if verb == "prepares" else "commit"
+            entry |= {"op": op, "update": update, "ok": verb != "refuses", "safe": False}
+        time += 1
+        history.append(entry | {"start": time, "end": time + 0.1})
+
+
+def vanish_behind_a_refused_commit(history):
+    _after_two_lost_disks(history, "t lacks", "C refuses", "C shows")
+
+
+def vanish_after_a_second_commit(history):
+    _after_two_lost_disks(history, "C saves", "t shows", "t lacks")
+
+
+def reset_before_a_second_commit(history):
+    _after_two_lost_disks(history, "t lacks", "C saves", "C shows")
+
+
 def fail_a_command(history):
     failure = {"kind": "command", "status": 1, "is_last": True, "said": ""}
     history.append({"op": "fault", **failure, "start": 0, "end": 0})
@@ -246,7 +278,11 @@ LIES = {
     "nothing_invented": (invent_a_row, invent_a_count),
     "never_backward": (lower_a_count,),
     "nothing_comes_back": (bring_a_row_back,),
-    "nothing_vanishes": (drop_the_rows,),
+    "nothing_vanishes": (
+        drop_the_rows,
+        vanish_behind_a_refused_commit,
+        vanish_after_a_second_commit,
+    ),
     "views_follow": (
         drop_an_ad,
         list_a_stopped_ad,
@@ -285,6 +321,7 @@ def doctor(history):
         for lie in lies:
             right.append(check in alarms(lie))
             print("caught" if right[-1] else "MISSED", lie.__name__, "by", check, flush=True)
-    right.append(not alarms(pass_a_row_once))
-    print("allowed" if right[-1] else "FALSE ALARM", pass_a_row_once.__name__, flush=True)
+    for truth in (pass_a_row_once, reset_before_a_second_commit):
+        right.append(not alarms(truth))
+        print("allowed" if right[-1] else "FALSE ALARM", truth.__name__, flush=True)
     return all(right)

@@ -220,6 +220,8 @@ class Judge:
         losses, self.called_safe = Losses(history), set()
         self.double_losses, self.three_disks_lost_at = losses.spells(2), losses.three_disks_lost_at()
         self.lasting_at = cache(partial(lasting, history))
+        self.commits = defaultdict(list)  # Those of each stamp that were not refused.
+        self.shown_at = {}  # When a phone last showed an edit, by (node, life, number).
         self.has = defaultdict(Bound)  # By (node, life).
         self.safe = defaultdict(Bound)  # What an edge has called safe, by (node, life).
         self.agreed, self.sent, self.cut = Bound(), Counter(), set()
@@ -240,6 +242,8 @@ class Judge:
         )  # A phone's bound: until its next read, and for good.
         for entry in history:
             update = entry.get("update")
+            if entry["op"] == "commit" and entry["ok"] is not False:
+                self.commits[update["id"]].append(entry)
             if entry["op"] in ("write", "prepare", "record") and entry["ok"] is not False:
                 self.made_by[update["id"]] = entry["end"] if entry["ok"] else NEVER
             if (
@@ -465,21 +469,26 @@ class Judge:
             if not any(self.made_by[d] > self.began[n] and d not in self.replaces[n] for d in deletes)
         ]
         if entry.get("phone") and self.has_lost_two_disks(entry["end"]):  # It may have been reset.
-            return not any(self.outlasts_losses(n, entry["end"]) for n in standing)
+            return not any(self.outlasts_losses(n, entry) for n in standing)
         if not inserts and any(
             self.updates[n]["kind"] == "update" for n in had.edits & {*versions}
         ):
             return bool(deletes)
         return not standing
 
-    def outlasts_losses(self, number, time):
-        """Whether an edit had a copy throughout the round in which, by `time`, two disks were lost.
+    def outlasts_losses(self, number, read):
+        """Whether, though two disks were lost, an edit has had a copy since a phone last showed it.
 
-        A stamp that is committed again comes back, but that does not show that it never left.
+        A stamp that is committed again comes back, but that does not show that it never left. So
+        only the record up to then counts, unless the phone still showed the edit after that commit.
         """
-        since, until = next(span for span in self.double_losses if span[0] <= time <= span[1])
-        commits = (e for e in self.history if e["op"] == "commit" and e["update"]["id"] == number)
-        again = [e["start"] for e in commits if self.began[number] < since < e["start"]]
+        since, until = next(s for s in self.double_losses if s[0] <= read["end"] <= s[1])
+        shown_at = self.shown_at.get((read["node"], read["life"], number), 0)
+        again = [
+            commit["start"]
+            for commit in self.commits[number]
+            if self.began[number] < since < commit["end"] and shown_at < commit["end"]
+        ]
         return number in self.lasting_at(min([until, *again]))
 
     def check_row(self, table, key, row, had, entry, check):
@@ -489,6 +498,8 @@ class Judge:
                 gone, check or "nothing_vanishes", entry, f"{table} {key} is missing"
             )
         number, versions = tag(row), self.sent_versions(table, key, entry)
+        if entry.get("phone"):
+            self.shown_at[entry["node"], entry["life"], number] = entry["start"]
         written = number in versions and all(
             any(self.updates[n]["row"].get(column) == value for n in versions)
             for column, value in row.items()
