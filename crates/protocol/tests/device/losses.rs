@@ -106,7 +106,6 @@ fn one_lost_disk_costs_a_phone_one_request_and_the_edges_no_roll_call() {
 #[test]
 fn a_dead_edge_delays_a_reset_and_is_named_and_the_phone_is_served_meanwhile() {
     let (mut cluster, mut phone) = Cluster::ahead_at_two_of(6);
-    cluster.never_replace();
     cluster.lose_both();
     cluster.paused.insert(5);
     cluster.set_campaign(4, 10);

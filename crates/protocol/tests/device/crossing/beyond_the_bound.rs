@@ -314,6 +314,15 @@ impl Visitor {
             let mut holder = Holder::new(SHOP.clone());
             holder.hold_as(id(name), &SHOP);
             holder.merge(id(name), after);
+            let own = self.phone.device.holder();
+            for tally in ["hits", "votes"].map(id) {
+                for key in (0..ITEMS).map(Key::from) {
+                    holder.raise(tally, &key, own.level(tally, &key));
+                }
+            }
+            holder.step();
+            let all = |holder: &Holder| Vec::from_iter(holder.read(id(name)).unwrap().iter());
+            assert_eq!(all(own), all(&holder), "{name} is wrong under its own counts\n{story}");
             for tally in ["hits", "votes"].map(id) {
                 for key in (0..ITEMS).map(Key::from) {
                     holder.raise(tally, &key, counts.level(tally, &key));
