@@ -172,14 +172,16 @@ impl RollCall {
 
     /// Begins another epoch, if the seating or the disk incarnations have changed.
     pub fn set_seating(&mut self, seating: u64, disk: &mut dyn Storage) {
-        self.seating = seating;
+        // A repair ends the call, but not the device's wait for it, which `status` must go on showing.
+        let is_reseated = std::mem::replace(&mut self.seating, seating) != seating;
+        let wanted = u64::from(is_reseated && self.wanted > self.stage.completed);
         self.disk_incarnations.insist_on(self.seat, self.disk_incarnation);
         self.disks = self.disk_incarnations.disks(seating);
         let (epoch, promotions) =
             (self.disk_incarnations.epoch(seating), self.disk_incarnations.promotions());
         if epoch != self.stage.epoch {
             (self.stage, self.wanted) =
-                (CallStage { epoch, promotions, ..CallStage::default() }, 0);
+                (CallStage { epoch, promotions, ..CallStage::default() }, wanted);
             self.join(0, disk);
         } else if std::mem::replace(&mut self.stage.promotions, promotions) != promotions {
             self.save(disk);
