@@ -23,11 +23,14 @@ pub struct Options {
     change: change::Options,
 }
 
+/// About two seconds of polls. A healthy edge may refuse a few, until its peers have told it.
+const REFUSALS_BEFORE_ADVICE: u32 = 10;
+
 pub fn run(options: &Options) -> Result<()> {
     let (mut change, edge) = (Change::open(&options.change)?, EdgeId(options.edge));
     // It is shut out only once it has handed over, so then there is nothing left to wait for.
     let may_be_gone = options.gone || change.charter.keys.expelled.contains(&edge);
-    let (mut generation_given, mut has_advised) = (0, false);
+    let (mut generation_given, mut refusals) = (0, 0);
     change.pursue(Goal::Retire { edge, may_be_gone }, |change, progress| {
         let keys = &change.charter.keys;
         if let Progress::Handover(_) = progress
@@ -38,10 +41,13 @@ pub fn run(options: &Options) -> Result<()> {
             generation_given = keys.generation;
         }
         if let Progress::Handover(_) = progress
-            && !has_advised
+            && refusals < REFUSALS_BEFORE_ADVICE
             && refuses_the_layout(change, edge)?
         {
-            has_advised = true;
+            refusals += 1;
+            if refusals < REFUSALS_BEFORE_ADVICE {
+                return Ok(());
+            }
             change.say(&format!(
                 "Edge {edge} runs, but does not take the present layout. If the others cannot \
                  reach it at its old address, give it cluster.toml from {}, and restart it.",

@@ -91,7 +91,8 @@ impl Desk {
 
     #[track_caller]
     pub fn json(&self, line: &str) -> Json {
-        serde_json::from_str(&self.run(&format!("{line} --json"))).unwrap()
+        let text = self.run(&format!("{line} --json"));
+        serde_json::from_str(&text).unwrap_or_else(|error| panic!("{error}: {text}"))
     }
 
     #[track_caller]
