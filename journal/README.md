@@ -76,3 +76,4 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [words](words.md): inner names before and after they took the field's words, for reading older entries
 - [stories](stories.md): fault histories that gave wrong answers, as tests of real processes
 - [last-check](last-check.md): everything again, after the last fix
+- [checking-the-healing](checking-the-healing.md): an independent check of healing, crossing and upgrades, with every run
