@@ -66,6 +66,33 @@ Six edges at 300 returns a second, with `--replace-after 10s`. These were debug 
   **The third failed too,** with 17 such reads and a p99 wait of 39 s. With `never`, at a like load of the machine, it passed with 3.2 s. So the copies are the likely cause, and this is open.
   A repair weighs edges by their ledgers, and not by their traffic.
 
+### The long split in a release build
+
+We suspected that five keepers exchange the backlog wastefully, or that something is quadratic in it, as in [an earlier collapse](a-backlog-that-outran-its-keeper.md).
+So we ran `long-split.toml` unchanged, with `--idle 0`, under `10s` and `never` in turn, and profiled edge 0. Other builds and tests shared the machine.
+All six runs passed, with nothing wrong, lost or doubled. A seventh, on two cores, was stopped before its load began, to free the machine.
+
+| Run | `--replace-after` | Machine's load | Wait p50, p99, max (ms) | Refused as overloaded | All edges' CPU (s) | Edge 0's CPU, 15 to 60 s (s) | Its share of a core, 45 to 50 s | Gossip, mean (KB/s) |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `10s` | 50 to 120 | 108, **41,517**, 49,938 | 19,014 | 184 | 17.1 | 53% | 113 |
+| 2 | `never` | 75 to 88 | 90, 2,273, 4,074 | 0 | 117 | 13.0 | 30% | 95 |
+| 3 | `10s` | 55 to 82 | 90, 2,964, 9,273 | 233 | 122 | 16.4 | 60% | 121 |
+| 4 | `never` | 40 to 84 | 86, 2,249, 2,687 | 0 | 111 | 12.8 | 28% | 96 |
+| 5 | `10s` | 27 to 32 | 82, 2,241, 14,828 | 0 | 118 | 15.6 | 47% | 114 |
+| 6 | `never` | 24 to 29 | 86, 2,277, 3,400 | 0 | 115 | 13.1 | 37% | 95 |
+
+- **The copies have a cost, and it comes in a burst.** Edge 0 usually takes about 30% of a core. A repair adds 20 to 30% to its work, and up to doubles it as the split heals.
+  An edge with less than half of its core to spare would fall behind then. That fits the debug runs, but we profiled none of them.
+- **We found nothing quadratic.** In the 8 s around the healing no function of ours had over 3.1% of edge 0's samples. All of `ledger/loss/` had 0.1 to 3.1%. We tried only this size of backlog, and did not count how often a batch is sent.
+- **Run 1 stalled, and we do not know why.** It had recovered from the split, with a p99 of 187 ms from 55 to 60 s. Then edge 2 was paused, and from 75 to 90 s only 16 syncs finished.
+  The machine's load doubled meanwhile, the tool fell behind too, and edge 0 used under a quarter of a core from 70 to 85 s. So it was waiting or starved, and not computing.
+  Run 3 dipped during the same pause, as the machine's I/O pressure rose from 2 to 12%. Run 5 did not, and a probe's fsync took at most 14 ms in it.
+  That points to the shared machine. But no control met such a surge, and none dipped, so repairs are not cleared.
+- **The longest wait was longer in every run with repairs,** even on the quieter machine. We did not trace it.
+
+We changed no code, and the known issue stays: passing with CPU to spare says nothing about an edge that has none. Next, profile a run that fails, with `--edge-cores 2` or a debug build,
+and find why an edge that is 11,000 batches behind still answers reads of a counter. Placement that weighs traffic would only make that rarer.
+
 ## Three known issues
 
 - **A keeper that never started.** After 30 s, two first keepers stop awaiting a third of which no edge knows any disk. They can then make a pact, or have it replaced.
