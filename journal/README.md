@@ -77,3 +77,4 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [stories](stories.md): fault histories that gave wrong answers, as tests of real processes
 - [last-check](last-check.md): everything again, after the last fix
 - [checking-the-healing](checking-the-healing.md): an independent check of healing, crossing and upgrades, with every run
+- [costs-of-healing-and-tags](costs-of-healing-and-tags.md): what a return costs after healing and tagged messages, and storms with faults on a crowded machine
