@@ -69,3 +69,5 @@ and the test of many pieces has caps in place of deletes. Two `known_issue_` tes
 | `a7bb4a78` | Faults 2 and 3, by hand | | Both still show |
 | `178e703f` | default; `--disks 2`; `--mix phones` | 950101-2; 950201-2; 950301-2 | 6 passed |
 | `178e703f` | `crossing` | 930504-11, 930530 | 2 passed; **3 failed** by fault 4, and **4** by fault 5 |
+| `178e703f` | `--mix heal` | 950401-2 | 2 passed |
+| `178e703f` | `--doctor` | 950102 | All 31 lies were caught, and both truths allowed |
