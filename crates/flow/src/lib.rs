@@ -1,6 +1,7 @@
 //! What is derived: convergent, incremental dataflow.
 
 mod app;
+mod claims;
 mod expr;
 mod graph;
 mod holder;
@@ -23,6 +24,7 @@ pub use app::{
     App, AppError, ByRelation, Column, Concurrent, Definition, Draft, Grant, Limits, Merge,
     Relation, RelationId, Right,
 };
+pub use claims::Claims;
 pub use expr::{BinaryOp, Expr, Function, TypeError, UnaryOp};
 pub use graph::DenseMap;
 pub use holder::{Holder, Withheld};

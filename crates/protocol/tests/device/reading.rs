@@ -12,9 +12,9 @@ fn a_phone_stops_at_a_cap_offline_and_a_higher_cap_brings_the_campaign_back() {
     phone.show(1, 99);
     assert_eq!(phone.ids("ads"), [1]);
     phone.show(1, 1);
-    assert_eq!(phone.ids("ads"), []);
+    assert_eq!(phone.ids("ads"), [0i64; 0]);
     phone.restart();
-    assert_eq!(phone.ids("ads"), []);
+    assert_eq!(phone.ids("ads"), [0i64; 0]);
 
     cluster.set_campaign(1, 101);
     phone.sync(&mut cluster, 1);
