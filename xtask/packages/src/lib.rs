@@ -1,5 +1,7 @@
 //! Installing Debian's and Python's packages, for `cargo xtask test` and for the lab's comparisons.
 
+pub mod postgres;
+
 use std::{
     path::{Path, PathBuf},
     process::{Command, Stdio},

@@ -9,6 +9,7 @@ use crate::{faults, javascript, shell, tools};
 
 const CLI: &str = "crates/cli/tests/cli/main.rs";
 const LAB: &str = "crates/lab/tests/lab/main.rs";
+const POSTGRES: &str = "crates/postgres/tests/connect.rs";
 const SDK: &str = "sdk/tests/main.rs";
 const SERVERS: &str = "crates/compare/tests/servers.rs";
 const TIMED: &str = "crates/lab/tests/timed/main.rs";
@@ -33,6 +34,8 @@ enum Need {
     VarTmpOnDisk,
     NamespacesAndLoopDevices,
 }
+
+const POSTGRESQL: Need = Need::Programs(&[("pg_ctlcluster", "postgresql")]);
 
 const NEEDS: &[(Tests, Need)] = &[
     (tests(SCRIPTS_LINTS, &[]), Need::Programs(javascript::PROGRAMS)),
@@ -59,11 +62,12 @@ const NEEDS: &[(Tests, Need)] = &[
     (
         tests(SERVERS, &["the_rivals"]),
         Need::Programs(&[
-            ("pg_ctlcluster", "postgresql"),
             ("/usr/sbin/pgbouncer", "pgbouncer"),
             ("/usr/bin/redis-server", "redis-server"),
         ]),
     ),
+    (tests(SERVERS, &["the_rivals"]), POSTGRESQL),
+    (tests(POSTGRES, &[]), POSTGRESQL),
     (tests(SERVERS, &[]), Need::VarTmpOnDisk),
     (tests(LAB, &["audit::", "cluster_faults::"]), Need::TargetOnDisk),
     (tests(LAB, &["phone::"]), Need::VarTmpOnDisk),

@@ -1,16 +1,12 @@
 //! PostgreSQL: a primary and a synchronous standby, behind one PgBouncer for each edge. The logic
 //! is `pinecrest.sql`.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use bytes::Bytes;
 use driftwood_lab::load::link::Meter;
+use driftwood_packages::postgres::{INITDB_OPTIONS, USER, programs};
 use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_postgres::{
@@ -28,7 +24,6 @@ use crate::servers::{
 };
 
 const PGBOUNCER: &str = "/usr/sbin/pgbouncer";
-const USER: &str = "postgres";
 /// Otherwise a backend gives each reply's memory back to the kernel, and faults it in for the next.
 const KEEP_MEMORY: [(&str, &str); 3] = [
     ("MALLOC_TOP_PAD_", "33554432"),
@@ -48,15 +43,13 @@ impl Rival for Postgres {
     const ROLL_UP_EVERY: Duration = Duration::from_secs(2);
 
     fn deploy(stage: &Stage) -> anyhow::Result<Servers> {
-        if newest_programs().is_err() {
-            driftwood_packages::install("postgresql")?;
-        }
+        let programs = programs()?;
         if !Path::new(PGBOUNCER).exists() {
             driftwood_packages::install("pgbouncer")?;
         }
         let mut servers = Servers::new(stage)?;
         servers.leave_root_for(USER)?;
-        start_databases(&mut servers, &stage.edge_cores)?;
+        start_databases(&mut servers, &programs, &stage.edge_cores)?;
         fs::write(
             servers.path("users.txt"),
             format!("\"{USER}\" \"{}\"", servers.dialer.password),
@@ -152,11 +145,9 @@ impl Postgres {
 }
 
 /// Each listens only on a socket in its own folder.
-fn start_databases(servers: &mut Servers, cores: &[usize]) -> anyhow::Result<()> {
-    let programs = newest_programs()?;
+fn start_databases(servers: &mut Servers, programs: &Path, cores: &[usize]) -> anyhow::Result<()> {
     let mut initdb = servers.command(programs.join("initdb"), cores);
-    initdb.args(["primary", "--username", USER, "--auth=trust", "--no-locale", "--encoding=UTF8"]);
-    run_to_end(initdb.arg("--no-sync"))?;
+    run_to_end(initdb.arg("primary").args(INITDB_OPTIONS))?;
     fs::write(servers.path("primary/postgresql.conf"), include_str!("postgresql.conf"))?;
     run_to_end(servers.command("cp", cores).args(["--archive", "primary", "standby"]))?;
     fs::write(servers.path("standby/standby.signal"), "")?;
@@ -184,11 +175,4 @@ fn start_bouncer(servers: &mut Servers, edge: u16, core: usize) -> anyhow::Resul
     let path = servers.path(&format!("pgbouncer-{edge}.ini"));
     fs::write(&path, settings)?;
     servers.start(servers.command(PGBOUNCER, &[core]).arg(path), Signal::KILL)
-}
-
-fn newest_programs() -> anyhow::Result<PathBuf> {
-    let versions = fs::read_dir("/usr/lib/postgresql")?.flatten();
-    let programs = versions.map(|version| version.path().join("bin"));
-    let is_server = |programs: &PathBuf| programs.join("postgres").exists();
-    programs.filter(is_server).max().context("no PostgreSQL server is in /usr/lib/postgresql")
 }
