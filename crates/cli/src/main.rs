@@ -2,6 +2,7 @@
 
 mod answer;
 mod check;
+mod claims;
 mod cluster;
 mod device;
 mod explain;

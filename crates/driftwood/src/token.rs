@@ -1,9 +1,10 @@
 //! What a device reads from its own token. Only edges check the signature and the expiry.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use driftwood_flow::Claims;
 use driftwood_protocol::{Issuers, device::Identity};
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use crate::{App, Error, LedgerId};
 
@@ -15,7 +16,7 @@ pub(crate) struct Token {
 }
 
 #[derive(Deserialize)]
-struct Claims {
+struct Registered {
     sub: String,
     role: Option<String>,
     #[serde(default)]
@@ -31,12 +32,17 @@ impl Token {
     pub(crate) fn parse(text: &str, role: Option<&str>) -> Result<Self, Error> {
         let text = text.trim_start_matches('\u{feff}').trim();
         let json = text.split('.').nth(1).and_then(|part| BASE64_URL_SAFE_NO_PAD.decode(part).ok());
-        let claims: Option<Claims> = json.and_then(|it| serde_json::from_slice(&it).ok());
+        let payload: Option<Map<String, Value>> =
+            json.and_then(|it| serde_json::from_slice(&it).ok());
         let wrong = |advice: &str| Error::Config(advice.into());
+        if text.len() > Claims::TOKEN_BYTES_MAX {
+            return Err(wrong("the token is over 16 KB; give it fewer or shorter claims"));
+        }
         let not_a_token = || {
             wrong("the token is not a JWT with the claims sub and role; get one from the cluster")
         };
-        let claims = claims.ok_or_else(not_a_token)?;
+        let payload = payload.ok_or_else(not_a_token)?;
+        let claims = Registered::deserialize(&payload).map_err(|_| not_a_token())?;
         // Edges tell the two kinds apart in the same way, and both must come to the same subject.
         let has_audience = !claims.aud.is_null() && claims.aud != Value::Array(Vec::new());
         let (subject, role) = match claims.iss.as_str().filter(|_| has_audience) {
@@ -49,7 +55,8 @@ impl Token {
             }
         };
         let home = LedgerId(u16::deserialize(claims.home).unwrap_or(0));
-        Ok(Self { text: text.into(), identity: Identity { subject, role, home } })
+        let claims = Claims::from_json(&subject, payload);
+        Ok(Self { text: text.into(), identity: Identity { claims, role, home } })
     }
 }
 

@@ -17,6 +17,9 @@ impl Claims {
     /// Fields of a token that are not claims. Most change with each renewal, and `GRANT` tests the role.
     pub const RESERVED: [&str; 6] = ["role", "home", "exp", "iat", "nbf", "jti"];
 
+    /// The longest token, with all its claims, in bytes.
+    pub const TOKEN_BYTES_MAX: usize = 16 << 10;
+
     /// A subject without named claims.
     pub fn new(subject: &str) -> Self {
         Self { subject: subject.into(), named: None }

@@ -32,7 +32,7 @@ pub struct Cluster {
 }
 
 pub fn caller(role: &str) -> Caller {
-    Caller { subject: format!("{role}-1"), role: role.into() }
+    Caller::new(&format!("{role}-1"), role)
 }
 
 impl Cluster {

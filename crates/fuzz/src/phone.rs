@@ -27,8 +27,7 @@ pub enum Need {
 
 impl Phone {
     pub fn open(mut disk: MemoryStorage) -> Result<Self, OpenError> {
-        let identity =
-            Identity { subject: "phone-1".into(), role: "phone".into(), home: LedgerId(0) };
+        let identity = Identity::new("phone-1", "phone", LedgerId(0));
         let start = Start { vouched: true, entropy: 7 };
         Ok(Self { device: Device::open(APP.clone(), &identity, start, &mut disk)?, disk })
     }

@@ -72,7 +72,7 @@ impl World {
                         version.number == 1 || self.record.safe_versions.contains(&version);
                     ensure!(is_safe, "edge {edge} sends version {version}, which only it has had");
                 }
-                let subject = &self.phones[sync.attempt.phone].identity.subject;
+                let subject = self.phones[sync.attempt.phone].identity.subject();
                 let (mut own, mut safe) = (Vec::new(), Vec::new());
                 for (upload, receipt) in sync.exchange.request.uploads.iter().zip(&reply.receipts) {
                     let updates = Updates::decode(&upload.updates)?.unpack();

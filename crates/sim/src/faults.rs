@@ -150,7 +150,7 @@ impl World {
                 let identity = phone.identity.clone();
                 if fault == Fault::PhoneForked {
                     folder.disk.vouched = true;
-                    self.record.forked.insert(identity.subject.clone());
+                    self.record.forked.insert(identity.subject().into());
                 }
                 let edge = self.any_edge();
                 return self.add_phone(identity, edge, folder);

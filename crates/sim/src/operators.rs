@@ -157,7 +157,7 @@ impl World {
         let verb = if is_retried { "prepares" } else { "takes" };
         self.tell_story(format!("edge {edge} {verb} {writes:?}"));
         let claims = Vec::from_iter(self.record.claim_together(&effects, OPERATOR));
-        let caller = Caller { subject: OPERATOR.into(), role: OPERATOR.into() };
+        let caller = Caller::new(OPERATOR, OPERATOR);
         let (request, job) = match is_retried {
             true => (Request::Prepare(caller, writes), Job::Prepare(claims)),
             false => (Request::Write(caller, writes, self.any_durability()), Job::Write(claims)),

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use driftwood_flow::{App, Catalog, RelationId, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{
-    Caller, Coverage, Edge, EdgeId, Refusal, Request, RequestId, Response, Start, SyncReply,
-    SyncRequest, VersionId,
+    Coverage, Edge, EdgeId, Refusal, Request, RequestId, Response, Start, SyncReply, SyncRequest,
+    VersionId,
     device::{Device, Exchange, Identity, Session, Stage, WriteId},
 };
 use rand::RngExt;
@@ -123,8 +123,7 @@ impl World {
             let keeper = if self.mix.is_scripted() { EdgeId(self.mix.edges - 1) } else { any_edge };
             let home =
                 self.layout.ledgers_of(keeper).next().context("every edge keeps a ledger")?;
-            let identity =
-                Identity { subject: format!("phone {number}"), role: "phone".into(), home };
+            let identity = Identity::new(&format!("phone {number}"), "phone", home);
             self.add_phone(identity, edge, Folder::default())?;
             for id in self.subscriptions(number) {
                 let Phone { device, folder, .. } = &mut self.phones[number];
@@ -281,7 +280,7 @@ impl World {
             return self.relaunch(number);
         }
         if write.0 > before {
-            let claims = self.record.claim_together(&effects, &identity.subject);
+            let claims = self.record.claim_together(&effects, identity.subject());
             for (claim, update) in claims.zip(before + 1..=write.0) {
                 let (ledger, writer, seq) =
                     device.stamp(WriteId(update)).context("the write has no stamp")?;
@@ -342,7 +341,7 @@ impl World {
         let Phone { device, folder, identity, .. } = &mut self.phones[attempt.phone];
         let exchange = device.request(&mut folder.disk, &attempt.session)?;
         folder.versions.insert(exchange.request.version);
-        let caller = Caller { subject: identity.subject.clone(), role: identity.role.clone() };
+        let caller = identity.caller();
         let body = exchange.request.encode();
         self.digest.add(&body);
         let request = Request::Sync(caller, SyncRequest::decode(&body)?);

@@ -87,7 +87,12 @@ impl Edges {
 
     /// A token that is good for an hour.
     pub fn token_as(&self, subject: &str, role: &str) -> String {
-        self.folder.signer().unwrap().mint(subject, role, 0, Duration::from_secs(3600))
+        self.token_with(&driftwood_flow::Claims::new(subject), role)
+    }
+
+    /// The same, with named claims.
+    pub fn token_with(&self, claims: &driftwood_flow::Claims, role: &str) -> String {
+        self.folder.signer().unwrap().mint_with(claims, role, 0, Duration::from_secs(3600))
     }
 
     /// A phone's token that ran out in 1970.

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use driftwood::flow::{App, closest};
+use driftwood::flow::{App, Claims, closest};
 use driftwood_client::Client;
 use driftwood_edge::cluster::{
     ADMINISTRATOR_ROLE, ClusterFolder, MONITOR_ROLE, OPERATOR_ROLE, Profile,
@@ -17,7 +17,7 @@ use driftwood_protocol::LedgerId;
 use rand::seq::IteratorRandom;
 use serde_json::json;
 
-use crate::{answer::Answer, text::counted};
+use crate::{answer::Answer, claims::ClaimOption, text::counted};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// The roles that need no grant.
@@ -35,6 +35,9 @@ pub struct TokenOptions {
     /// The role, as GRANT names it.
     #[arg(long)]
     role: String,
+    /// A claim, for `auth.jwt()`: game=chess, or in JSON a list such as teams='["red","blue"]'.
+    #[arg(long = "claim", value_name = "NAME=VALUE")]
+    claims: Vec<ClaimOption>,
     /// Do not check the role: it is in a SQL file that is still to be applied.
     #[arg(long)]
     force: bool,
@@ -57,7 +60,8 @@ pub struct TokenOptions {
 
 impl TokenOptions {
     pub fn run(self) -> Result<()> {
-        let Self { subject, role, force, days, home, save, cluster, json } = self;
+        let Self { subject, role, claims, force, days, home, save, cluster, json } = self;
+        let claims = ClaimOption::gather(&subject, claims)?;
         let folder = super::open_folder(cluster.as_deref())?;
 
         let ledgers = folder.file().ledgers.ledgers().len() as u16;
@@ -73,7 +77,11 @@ impl TokenOptions {
         if !force {
             check_role(&folder, &role)?;
         }
-        let token = signer.mint(&subject, &role, home, DAY * days);
+        let token = signer.mint_with(&claims, &role, home, DAY * days);
+        anyhow::ensure!(
+            token.len() <= Claims::TOKEN_BYTES_MAX,
+            "the token would be over 16 KB; give it fewer or shorter claims"
+        );
         let Some(file) = save else {
             return Answer::new(&token, json!({ "token": token })).print(json);
         };

@@ -8,6 +8,7 @@ use base64::{
     Engine,
     prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD},
 };
+use driftwood_flow as flow;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use serde::{Deserialize, Serialize};
 
@@ -74,12 +75,31 @@ impl TokenSigner {
 
     /// A token for `subject`, good for `lifetime` from now.
     pub fn mint(&self, subject: &str, role: &str, home: u16, lifetime: Duration) -> String {
+        self.mint_with(&flow::Claims::new(subject), role, home, lifetime)
+    }
+
+    /// The same, with named claims.
+    pub fn mint_with(
+        &self,
+        claims: &flow::Claims,
+        role: &str,
+        home: u16,
+        lifetime: Duration,
+    ) -> String {
+        #[derive(Serialize)]
+        struct Payload<'a> {
+            #[serde(flatten)]
+            registered: Claims,
+            #[serde(flatten)]
+            named: Option<&'a serde_json::Map<String, serde_json::Value>>,
+        }
         let exp = jsonwebtoken::get_current_timestamp().saturating_add(lifetime.as_secs());
-        self.sign(&Claims { sub: subject.to_owned(), role: role.to_owned(), home, exp })
+        let registered = Claims { sub: claims.subject().into(), role: role.into(), home, exp };
+        self.sign(&Payload { registered, named: claims.named() })
     }
 
     /// A token with exactly these claims.
-    pub fn sign(&self, claims: &Claims) -> String {
+    pub fn sign(&self, claims: &impl Serialize) -> String {
         jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), claims, &self.0)
             .expect("the key was checked when it was loaded")
     }

@@ -122,7 +122,7 @@ pub(super) async fn credentials(
         }
         _ => Failure::invalid(error.to_string()),
     })?;
-    tracing::info!(by = caller.subject, "took new keys");
+    tracing::info!(by = caller.subject(), "took new keys");
     Ok(Json(Health { ok: true }))
 }
 
@@ -139,7 +139,7 @@ pub(super) async fn stop(
     Extension(caller): Extension<Caller>,
 ) -> Result<Json<Health>, Failure> {
     require_administrator(&caller)?;
-    tracing::info!(by = caller.subject, "asked to stop");
+    tracing::info!(by = caller.subject(), "asked to stop");
     service.was_asked_to_stop.store(true, Relaxed);
     service.stopping.cancel();
     Ok(Json(Health { ok: true }))
@@ -159,7 +159,7 @@ pub(super) async fn stop_waiting(
 ) -> Result<Json<Health>, Failure> {
     require_administrator(&caller)?;
     service.inbox.request(Request::StopWaiting).await?;
-    tracing::info!(by = caller.subject, "told to stop waiting");
+    tracing::info!(by = caller.subject(), "told to stop waiting");
     Ok(Json(Health { ok: true }))
 }
 

@@ -52,8 +52,7 @@ pub(super) async fn require_token(
     if !ROUTES_WITHOUT_SEAL.contains(&request.uri().path()) {
         service.check_seal_key()?;
     }
-    let caller = Caller { subject: claims.sub.clone(), role: claims.role.clone() };
-    request.extensions_mut().insert(caller);
+    request.extensions_mut().insert(pass.caller());
     request.extensions_mut().insert(pass);
     Ok(charges.apply_to(next.run(request)).await)
 }

@@ -83,7 +83,7 @@ pub(super) async fn backup(
     let bytes = bytes.ok_or_else(|| {
         Failure::new(ErrorCode::Invalid, "offset is beyond the end of the snapshot")
     })?;
-    tracing::info!(by = caller.subject, bytes, "sending a snapshot");
+    tracing::info!(by = caller.subject(), bytes, "sending a snapshot");
     let chunks = stream::try_unfold((snapshot, query.offset), async |(snapshot, offset)| {
         let read = move || {
             let mut chunk = vec![0; CHUNK_BYTES.min(snapshot.bytes - offset) as usize];

@@ -83,5 +83,5 @@ fn derive(secret: &hmac::Key, salt: &[u8]) -> (LessSafeKey, Nonce) {
 }
 
 fn stamp_purpose(caller: &Caller) -> Vec<u8> {
-    postcard::to_stdvec(&("stamp", &caller.subject, &caller.role)).expect("text serializes")
+    postcard::to_stdvec(&("stamp", caller.subject(), &caller.role)).expect("text serializes")
 }

@@ -60,7 +60,7 @@ pub(super) fn routes() -> Router<Arc<Service>> {
 )]
 pub(super) async fn whoami(
     State(service): Shared,
-    Extension(Caller { subject, role }): Extension<Caller>,
+    Extension(Caller { claims, role }): Extension<Caller>,
 ) -> Json<Whoami> {
     let (charter, version) = (service.charter.borrow().clone(), service.version());
     let app = &version.app;
@@ -76,7 +76,7 @@ pub(super) async fn whoami(
         edge: service.seat.0,
         url: member.map(|(_, member)| format!("https://{}", member.client)),
         application: version.id().to_string(),
-        subject,
+        subject: claims.subject().into(),
         role,
     })
 }

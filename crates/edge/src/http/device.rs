@@ -108,7 +108,7 @@ async fn answer(
     let (names, request) =
         body.split_at_checked(names_bytes).ok_or(Refusal::from(WireError::Malformed))?;
     let mut request = SyncRequest::decode(&body.slice_ref(request)).map_err(Refusal::from)?;
-    service.metrics.sdks.count(request.sdk.version, &caller.subject);
+    service.metrics.sdks.count(request.sdk.version, caller.subject());
     let (wants_lists, features) = (!request.downloads.is_empty(), request.sdk.features);
     // With packs the reply is small as a rule, and needs no room.
     if wants_lists && !request.takes_packs && !service.inbox.replies().has_room() {

@@ -46,7 +46,7 @@ pub(super) async fn seal(
     let Response::Amended(testimony) = service.inbox.request(request).await? else {
         unreachable!("a seal is answered by Amended");
     };
-    tracing::warn!(by = caller.subject, ledger, anyway, "sealed a ledger");
+    tracing::warn!(by = caller.subject(), ledger, anyway, "sealed a ledger");
     Ok(Json(testimony))
 }
 

@@ -20,6 +20,9 @@ pub enum TokenError {
         "the token is not a JWT: three parts in base64url, of which two are JSON objects that name nothing twice"
     )]
     Malformed,
+    /// It is over the limit.
+    #[error("the token is over 16 KB; give it fewer or shorter claims")]
+    TooLong,
     /// It lacks a claim.
     #[error("the token has no {0}, which it needs")]
     Missing(&'static str),

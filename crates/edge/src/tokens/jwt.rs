@@ -3,9 +3,10 @@
 //! The library checks signatures. Its check of claims would parse them twice, and name no claim.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use driftwood_flow as flow;
 use jsonwebtoken::{Algorithm, DecodingKey};
 use serde::{Deserialize, de::DeserializeOwned};
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use super::TokenError;
 use crate::cluster::{Claims, LEEWAY_S};
@@ -38,10 +39,15 @@ pub(super) struct Body {
     jti: Option<Value>,
     role: Option<Value>,
     home: Option<Value>,
+    #[serde(flatten)]
+    others: Map<String, Value>,
 }
 
 impl<'a> Jwt<'a> {
     pub fn parse(token: &'a str) -> Result<Self, TokenError> {
+        if token.len() > flow::Claims::TOKEN_BYTES_MAX {
+            return Err(TokenError::TooLong);
+        }
         let parts = || {
             let (message, signature) = token.rsplit_once('.')?;
             let (header, body) = message.split_once('.')?;
@@ -86,6 +92,17 @@ impl Body {
     pub fn home(&self) -> Result<u16, TokenError> {
         let home = self.home.as_ref().map_or(Some(0), |it| it.as_u64()?.try_into().ok());
         home.ok_or(TokenError::Mistyped { claim: "home", expected: "a ledger's number" })
+    }
+
+    /// What SQL can read of the token. `subject` is the cluster's name for its bearer.
+    pub fn for_sql(&self, subject: &str) -> flow::Claims {
+        let mut named = self.others.clone();
+        let sub = self.sub.as_ref().filter(|sub| *sub != subject);
+        for (name, value) in [("iss", self.iss.as_ref()), ("aud", self.aud.as_ref()), ("sub", sub)]
+        {
+            named.extend(value.map(|value| (name.to_owned(), value.clone())));
+        }
+        flow::Claims::from_json(subject, named)
     }
 
     /// Checks the types of the registered claims, and that the token is good now.

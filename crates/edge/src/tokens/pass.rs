@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use driftwood_protocol::{Charter, Issuer, Issuers};
+use driftwood_protocol::{Caller, Charter, Issuer, Issuers};
 use jsonwebtoken::{Algorithm, DecodingKey};
 
 use super::{
@@ -18,6 +18,7 @@ use crate::cluster::{ADMINISTRATOR_ROLE, Claims};
 pub(crate) struct Pass {
     /// With the subject and the role as the cluster knows them.
     pub claims: Claims,
+    for_sql: driftwood_flow::Claims,
     signer: Signer,
 }
 
@@ -44,6 +45,10 @@ impl Pass {
         }
     }
 
+    pub fn caller(&self) -> Caller {
+        Caller { role: self.claims.role.clone(), claims: self.for_sql.clone() }
+    }
+
     /// The `iss` that `token` claims, unchecked.
     pub fn claimed_issuer(token: &str) -> Option<String> {
         Some(Jwt::parse(token).ok()?.body.issuer().ok()??.to_owned())
@@ -53,7 +58,8 @@ impl Pass {
     fn own(jwt: &Jwt, charter: &Charter) -> Result<Self, TokenError> {
         let verify = |key: &str| {
             let claims = TokenVerifier::new(key).ok_or(TokenError::Foreign)?.check(jwt)?;
-            Ok(Self { claims, signer: Signer::Cluster(key.to_owned()) })
+            let for_sql = jwt.body.for_sql(&claims.sub);
+            Ok(Self { claims, for_sql, signer: Signer::Cluster(key.to_owned()) })
         };
         let mut outcomes = charter.keys.token_keys().map(verify);
         let outcome = outcomes.find(|it| !matches!(it, Err(TokenError::Foreign)));
@@ -83,7 +89,7 @@ impl Pass {
         claims.sub = Issuers::subject(iss, &claims.sub);
         let signer =
             Signer::Outside { iss: iss.to_owned(), audience: issuer.audience.clone(), key };
-        Ok(Self { claims, signer })
+        Ok(Self { for_sql: jwt.body.for_sql(&claims.sub), claims, signer })
     }
 
     /// Whether it is good now.

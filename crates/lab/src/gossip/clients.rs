@@ -178,7 +178,7 @@ impl Clients {
             takes_packs: false,
             relay: Default::default(),
         };
-        let caller = Caller { subject: nonce.to_string(), role: role.into() };
+        let caller = Caller::new(&nonce.to_string(), role);
         cluster.ask(at, Request::Sync(caller, request));
     }
 
@@ -189,7 +189,7 @@ impl Clients {
         };
         let writes = (self.row_count..self.row_count + count).map(insert).collect();
         self.row_count += count;
-        let caller = Caller { subject: "operator".into(), role: "operator".into() };
+        let caller = Caller::new("operator", "operator");
         cluster.ask(at, Request::Write(caller, writes, Durability::Safe));
     }
 }

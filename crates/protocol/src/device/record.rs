@@ -34,7 +34,7 @@ impl DeviceRecord {
         Self {
             variables: (app.relations().filter(|(_, it)| !it.is_view()).map(|(id, _)| id))
                 .collect(),
-            subject: identity.subject.clone(),
+            subject: identity.subject().into(),
             outbox: Outbox::default(),
             subscription_mark: 0,
             unused: Unused::default(),

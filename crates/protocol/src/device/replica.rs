@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_flow::{App, Changes, Holder, Key, Limits, RelationId, TallyKind, TallyOp};
+use driftwood_flow::{App, Changes, Claims, Holder, Key, Limits, RelationId, TallyKind, TallyOp};
 use driftwood_lattice::{Lattice, Level};
 
 use super::{
@@ -10,7 +10,9 @@ use super::{
     record::DeviceRecord, salvage::note_subscription, unreflected::UnreflectedLedgers,
     writes::Writes,
 };
-use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, download::Subscriptions};
+use crate::{
+    Caller, Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, download::Subscriptions,
+};
 
 /// A device's state.
 ///
@@ -18,7 +20,7 @@ use crate::{Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, downloa
 /// anything is shown or sent. If the commit fails, drop the device and open it again.
 pub struct Device {
     pub(super) app: Arc<App>,
-    pub(super) role: String,
+    pub(super) identity: Identity,
     pub(super) record: DeviceRecord,
     pub(super) subscriptions: Subscriptions,
     pub(super) losses: Losses,
@@ -30,12 +32,29 @@ pub struct Device {
 /// What a device's token says of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
-    /// The device's name. A folder belongs to one subject for good.
-    pub subject: String,
+    /// The device's name and its claims. A folder belongs to one subject for good.
+    pub claims: Claims,
     /// The role, as `GRANT` names it.
     pub role: String,
     /// The ledger to write to until the device has met an edge.
     pub home: LedgerId,
+}
+
+impl Identity {
+    /// A device whose token has no named claims.
+    pub fn new(subject: &str, role: &str, home: LedgerId) -> Self {
+        Self { claims: Claims::new(subject), role: role.into(), home }
+    }
+
+    /// The device's name.
+    pub fn subject(&self) -> &str {
+        self.claims.subject()
+    }
+
+    /// Whom an edge takes the device for.
+    pub fn caller(&self) -> Caller {
+        Caller { role: self.role.clone(), claims: self.claims.clone() }
+    }
 }
 
 impl Device {
@@ -50,7 +69,7 @@ impl Device {
         start: Start,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
-        let stored = DeviceRecord::load(disk, &app, &identity.subject)?;
+        let stored = DeviceRecord::load(disk, &app, identity.subject())?;
         let mut subscriptions = Subscriptions::open(app.clone(), disk)?;
         OwnLevel::restore(disk, &app, subscriptions.holder_mut())?;
         subscriptions.holder_mut().step();
@@ -61,15 +80,14 @@ impl Device {
             record.outbox.close();
             record.save(disk);
         }
-        let (role, entropy) = (identity.role.clone(), start.entropy);
         let mut device = Self {
             app,
-            role,
+            identity: identity.clone(),
             record,
             subscriptions,
             losses: Losses::load(disk)?,
             unreflected: UnreflectedLedgers::load(disk)?,
-            entropy,
+            entropy: start.entropy,
             changes: Vec::new(),
         };
         device.pass_obstacles(disk)?;
@@ -107,7 +125,7 @@ impl Device {
         }
         if !updates.is_empty() {
             let apps = [&*self.app, self.subscriptions.followed()];
-            let writes = Writes::of_call(updates, apps, &self.role);
+            let writes = Writes::of_call(updates, apps, &self.identity.role);
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
             for ((tally, key), level) in levels {
                 OwnLevel::new(level).save(disk, tally, &key);
@@ -126,7 +144,7 @@ impl Device {
     ) -> Result<(), DeviceError> {
         if ![&self.app, self.subscriptions.followed()]
             .iter()
-            .any(|app| app.may_read(&self.role, relation))
+            .any(|app| app.may_read(&self.identity.role, relation))
         {
             return Err(DeviceError::MayNotRead(self.app[relation].name.clone()));
         }
@@ -168,6 +186,11 @@ impl Device {
     /// What the device has subscribed to.
     pub fn subscribed(&self) -> impl Iterator<Item = RelationId> {
         self.subscriptions.relations()
+    }
+
+    /// The subject and the claims of the device's present token.
+    pub fn claims(&self) -> &Claims {
+        &self.identity.claims
     }
 
     /// The rows and levels that the device holds.
@@ -230,8 +253,8 @@ impl Device {
         let relation = &self.app[tally];
         let name = || relation.name.clone();
         let kind = relation.tally_kind().ok_or_else(|| DeviceError::NotATally(name()))?;
-        let limits = self.subscriptions.followed().may_write(&self.role, tally);
-        let limits = limits.or_else(|| self.app.may_write(&self.role, tally));
+        let limits = self.subscriptions.followed().may_write(&self.identity.role, tally);
+        let limits = limits.or_else(|| self.app.may_write(&self.identity.role, tally));
         let limits = limits.ok_or_else(|| DeviceError::MayNotWrite(name()))?;
         if relation.accepts_key(key) {
             Ok((kind, limits))

@@ -22,10 +22,12 @@ impl Device {
     pub fn identify(
         &mut self,
         disk: &mut dyn Storage,
-        Identity { subject, role, .. }: &Identity,
+        identity: &Identity,
     ) -> Result<(), DeviceError> {
-        self.record.check_subject(subject)?;
-        if *role == self.role {
+        self.record.check_subject(identity.subject())?;
+        let role = &identity.role;
+        if *role == self.identity.role {
+            self.identity.clone_from(identity);
             return Ok(());
         }
         for stream in self.record.outbox.streams() {
@@ -34,7 +36,7 @@ impl Device {
                 return Err(DeviceError::WouldStrand(self.app[tally].name.clone()));
             }
         }
-        self.role.clone_from(role);
+        self.identity.clone_from(identity);
         Ok(self.pass_obstacles(disk)?)
     }
 
@@ -42,8 +44,8 @@ impl Device {
     pub(super) fn pass_obstacles(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
         let mut tallies = self.app.relations().filter(|(_, it)| it.tally_kind().is_some());
         if let Some(stream) = self.record.outbox.streams().last().filter(|stream| stream.open)
-            && tallies.any(|(tally, _)| self.forbids(&self.role, tally))
-            && self.obstacle(disk, &self.role, stream, stream.folded)?.is_some()
+            && tallies.any(|(tally, _)| self.forbids(&self.identity.role, tally))
+            && self.obstacle(disk, &self.identity.role, stream, stream.folded)?.is_some()
         {
             self.record.outbox.close();
             self.record.save(disk);

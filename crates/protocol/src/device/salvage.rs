@@ -93,7 +93,7 @@ impl Device {
         if may_be_old {
             held.extend(strays.keys().filter_map(|key| Subscriptions::owner_of(key)));
         }
-        let record = DeviceRecord::load(&mut disk, &app, &identity.subject)?;
+        let record = DeviceRecord::load(&mut disk, &app, identity.subject())?;
         let mut record = record.ok_or(OpenError::Damaged("record of the device"))?;
         if may_be_old {
             record.outbox.catch_up(&mut disk, strays);

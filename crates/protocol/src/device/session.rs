@@ -276,12 +276,12 @@ impl Device {
     /// A right that a new token or a new version has lost must not get the rest refused too.
     pub(super) fn readable(&self) -> Vec<RelationId> {
         let app = self.subscriptions.followed();
-        self.subscribed().filter(|&relation| app.may_read(&self.role, relation)).collect()
+        self.subscribed().filter(|&relation| app.may_read(&self.identity.role, relation)).collect()
     }
 
     /// What keeps this device from being current at any edge with the version that it follows.
     pub fn denial(&self) -> Option<Denial> {
-        let (followed, role) = (self.subscriptions.followed(), self.role.clone());
+        let (followed, role) = (self.subscriptions.followed(), self.identity.role.clone());
         if !followed.roles().contains(role.as_str()) {
             return Some(Denial::UnknownRole(role));
         }
@@ -290,7 +290,7 @@ impl Device {
     }
 
     fn is_allowed(&self, update: &Update) -> bool {
-        self.subscriptions.followed().may_write(&self.role, update.cell.tally).is_some()
+        self.subscriptions.followed().may_write(&self.identity.role, update.cell.tally).is_some()
     }
 
     /// The first of `writes`, as many as go in one batch, and whether the cluster's version allows them.
@@ -299,8 +299,12 @@ impl Device {
         let updates = &writes.updates;
         let allowed = writes.whole(updates.iter().take_while(|it| self.is_allowed(it)).count());
         let count = match allowed {
-            0 => allowance::fitting(&self.app, &self.role, updates),
-            _ => allowance::fitting(self.subscriptions.followed(), &self.role, &updates[..allowed]),
+            0 => allowance::fitting(&self.app, &self.identity.role, updates),
+            _ => allowance::fitting(
+                self.subscriptions.followed(),
+                &self.identity.role,
+                &updates[..allowed],
+            ),
         };
         let count = if is_small { writes::small_len(&updates[..count]) } else { count };
         (writes.pack(count), allowed > 0 || updates.is_empty())

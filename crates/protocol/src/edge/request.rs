@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use driftwood_flow::{Changes, Edit, Key, RelationId, TallyOp};
+use driftwood_flow::{Changes, Claims, Edit, Key, RelationId, TallyOp};
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
@@ -20,10 +20,22 @@ pub struct RequestId(pub u64);
 /// Who is asking, as the shell has established from a token.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Caller {
-    /// The device or the user.
-    pub subject: String,
     /// The role, as `GRANT` names it.
     pub role: String,
+    /// The device or the user, and what its token says of it.
+    pub claims: Claims,
+}
+
+impl Caller {
+    /// A caller whose token has no named claims.
+    pub fn new(subject: &str, role: &str) -> Self {
+        Self { role: role.into(), claims: Claims::new(subject) }
+    }
+
+    /// The device or the user.
+    pub fn subject(&self) -> &str {
+        self.claims.subject()
+    }
 }
 
 /// Something that a client wants. The edge checks the caller's rights.

@@ -9,7 +9,7 @@ use crate::{
 };
 
 fn operator() -> Caller {
-    Caller { subject: "ops".into(), role: "operator".into() }
+    Caller::new("ops", "operator")
 }
 
 /// One write, which adds to two campaigns.

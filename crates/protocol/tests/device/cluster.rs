@@ -229,7 +229,7 @@ impl Cluster {
             insert("contracts", Row::new([campaign.into(), true.into()])),
             insert("campaigns", Row::new([campaign.into(), campaign.into(), cap.into(), payload])),
         ];
-        let operator = Caller { subject: "ops".into(), role: "operator".into() };
+        let operator = Caller::new("ops", "operator");
         self.ask(0, Request::Write(operator, writes, Durability::Safe));
         self.run(2_000);
     }

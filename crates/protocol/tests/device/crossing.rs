@@ -434,7 +434,7 @@ fn a_return_pays_almost_nothing_while_all_edges_are_well_and_a_bounded_price_if_
     };
     let measure = |scene: &mut Scene, when: &str| {
         let mut request = Visitor::new(0, vec!["gated"]).next_request();
-        let caller = Caller { subject: "phone".into(), role: "phone".into() };
+        let caller = Caller::new("phone", "phone");
         let given = scene.cluster.sync(0, caller.clone(), &request).relay.edits.len();
         let [with, without] = [request.relay.room_bytes, 0].map(|room_bytes| {
             request.relay.room_bytes = room_bytes;
@@ -488,7 +488,7 @@ fn apart(tuning: Tuning) -> (Scene, Visitor) {
 }
 
 fn operator() -> Caller {
-    Caller { subject: "ops".into(), role: "operator".into() }
+    Caller::new("ops", "operator")
 }
 
 fn play_all(sides: u16, tuning: Tuning) -> Crossings {
@@ -679,7 +679,7 @@ impl Visitor {
     }
 
     fn count(&mut self, scene: &mut Scene, item: i64, amount: i64) {
-        scene.story.push(format!("{} adds {amount} to {item}", self.phone.identity.subject));
+        scene.story.push(format!("{} adds {amount} to {item}", self.phone.identity.subject()));
         scene.written[item as usize] += amount as u64;
         self.has_counted = true;
         let Phone { device, disk, .. } = &mut self.phone;
@@ -711,7 +711,7 @@ impl Visitor {
     fn hand_over(&mut self, scene: &mut Scene, seat: u16, edits: Bytes) {
         let mut request = self.next_request();
         request.relay.edits = edits;
-        let caller = Caller { subject: self.phone.identity.subject.clone(), role: "phone".into() };
+        let caller = self.phone.identity.caller();
         scene.cluster.sync(seat, caller, &request);
     }
 
@@ -759,7 +759,7 @@ impl Visitor {
         self.has_counted &= !(is_current && safe);
         // A side with no keeper of its ledger cannot show its own counts, and must give all the rest.
         let is_current = is_current || lacks_own && has_edits;
-        let name = &self.phone.identity.subject;
+        let name = self.phone.identity.subject();
         scene.story.push(format!("{name} syncs at {seat}, and is current: {is_current}"));
 
         let with_relayed = scene.cluster.edge(seat).replica().catalog();

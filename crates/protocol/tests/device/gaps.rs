@@ -70,7 +70,7 @@ fn a_phone_with_a_cursor_of_over_a_megabyte_roams_and_is_current_only_where_all_
 fn a_stamp_stays_short_enough_to_commit_however_many_gaps_there_are() {
     let mut cluster = Cluster::new(1);
     commit(&mut cluster, (1..150_000).map(|it| it * GAP));
-    let caller = Caller { subject: "a".into(), role: "phone".into() };
+    let caller = Caller::new("a", "phone");
     let add = Write::Tally(id("impressions"), 1.into(), TallyOp::Add(1));
     let prepared = cluster.try_ask(0, Request::Prepare(caller, vec![add]));
     let Ok(Response::Prepared(stamp)) = prepared else { panic!("no stamp") };

@@ -19,7 +19,7 @@ const AMOUNT_MAX: u64 = 10_000_000;
 const SEATS: [u16; 2] = [0, 3];
 
 fn mallory() -> Caller {
-    Caller { subject: "mallory".into(), role: "phone".into() }
+    Caller::new("mallory", "phone")
 }
 
 /// Updates of one tally, after `seq` others of the writer `nonce`.

@@ -125,7 +125,7 @@ fn a_device_leaves_a_ledger_that_has_long_failed_to_fold() {
 fn a_disk_belongs_to_one_subject_and_one_application() {
     let mut phone = Phone::new("a");
     let start = Start { vouched: true, entropy: 1 };
-    let other = Identity { subject: "b".into(), ..phone.identity.clone() };
+    let other = Identity::new("b", "phone", phone.identity.home);
     assert_eq!(
         phone.device.identify(&mut phone.disk, &other),
         Err(OpenError::Foreign("device").into())
@@ -146,7 +146,7 @@ fn a_later_writer_that_is_safe_does_not_vouch_for_an_earlier_one() {
     let second = phone.show(1, 1);
     let mut session = phone.device.begin_sync();
     let exchange = phone.device.request(&mut phone.disk, &session).unwrap();
-    let caller = Caller { subject: "a".into(), role: "phone".into() };
+    let caller = Caller::new("a", "phone");
     let mut reply = cluster.sync(0, caller, &exchange.request);
     reply.receipts[0] = Receipt::default();
     phone.device.receive(0, &mut phone.disk, &mut session, &exchange, &reply).unwrap();

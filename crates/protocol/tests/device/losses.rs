@@ -39,7 +39,7 @@ impl Cluster {
     }
 
     fn add_safely(&mut self, campaign: i64, amount: i64) {
-        let operator = Caller { subject: "ops".into(), role: "operator".into() };
+        let operator = Caller::new("ops", "operator");
         let add = Write::Tally(id("impressions"), campaign.into(), TallyOp::Add(amount));
         self.try_ask(0, Request::Write(operator, vec![add], Durability::Safe)).unwrap();
     }
@@ -71,7 +71,7 @@ impl Cluster {
             takes_packs: false,
             relay: Default::default(),
         };
-        let caller = Caller { subject: "mallory".into(), role: "phone".into() };
+        let caller = Caller::new("mallory", "phone");
         self.sync(0, caller, &request).verdict.unwrap()
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use driftwood_flow::{App, Key, TallyOp};
 use driftwood_protocol::{
-    Caller, LedgerId, MemoryStorage, Refusal, Request, Response, Start, SyncReply,
+    LedgerId, MemoryStorage, Refusal, Request, Response, Start, SyncReply,
     device::{Device, DeviceError, Exchange, Identity, Outcome, Session, WriteId},
 };
 
@@ -30,7 +30,7 @@ impl Phone {
     }
 
     pub fn built_with(app: Arc<App>, subject: &str, role: &str) -> Self {
-        let identity = Identity { subject: subject.into(), role: role.into(), home: LedgerId(0) };
+        let identity = Identity::new(subject, role, LedgerId(0));
         Self::open(app, identity, MemoryStorage::default(), Start { vouched: false, entropy: 0 })
     }
 
@@ -139,8 +139,7 @@ impl Phone {
         session: &mut Session,
     ) -> Result<(), Refusal> {
         let exchange = self.device.request(&mut self.disk, session).unwrap();
-        let Identity { subject, role, .. } = self.identity.clone();
-        let request = Request::Sync(Caller { subject, role }, exchange.request.clone());
+        let request = Request::Sync(self.identity.caller(), exchange.request.clone());
         let Response::Synced(chunks) = cluster.try_ask(seat, request)? else { unreachable!() };
         let reply = SyncReply::decode(&chunks.concat().into()).unwrap();
         self.device.receive(cluster.now_ms, &mut self.disk, session, &exchange, &reply).unwrap();
@@ -156,8 +155,7 @@ impl Phone {
     ) -> (Exchange, SyncReply) {
         self.requests += 1;
         let exchange = self.device.request(&mut self.disk, session).unwrap();
-        let Identity { subject, role, .. } = self.identity.clone();
-        let reply = cluster.sync(seat, Caller { subject, role }, &exchange.request);
+        let reply = cluster.sync(seat, self.identity.caller(), &exchange.request);
         (exchange, reply)
     }
 

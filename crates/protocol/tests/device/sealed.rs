@@ -32,7 +32,7 @@ fn try_upload(
     let request =
         SyncRequest { version: VersionId::first(&APP), uploads, downloads: vec![], ..model };
     let sync = |subject: &usize| {
-        let caller = Caller { subject: subject.to_string(), role: "phone".into() };
+        let caller = Caller::new(&subject.to_string(), "phone");
         (seat, Request::Sync(caller, request.clone()))
     };
     let mut replies = Vec::new();

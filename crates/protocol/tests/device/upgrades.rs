@@ -31,7 +31,7 @@ fn with_column(column: &str, more: &str) -> Arc<App> {
 }
 
 fn operator() -> Caller {
-    Caller { subject: "ops".into(), role: "operator".into() }
+    Caller::new("ops", "operator")
 }
 
 fn is_whole(outcome: Outcome) -> bool {
@@ -161,7 +161,7 @@ fn a_game_that_is_ahead_of_its_edge_delivers_all_before_its_first_new_write_and_
     let mut session = game.device.begin_sync();
     game.exchange(&mut cluster, 0, &mut session);
     let request = game.device.request(&mut game.disk, &session).unwrap().request;
-    let caller = Caller { subject: "a".into(), role: "phone".into() };
+    let caller = Caller::new("a", "phone");
     assert_eq!(
         cluster.try_ask(0, Request::Sync(caller, request)).err(),
         Some(Refusal::BehindVersion)
@@ -543,7 +543,7 @@ fn a_game_is_sent_no_encoding_that_it_has_not_announced_and_its_writes_count() {
     phone.show(1, 1);
     let session = phone.device.begin_sync();
     let mut request = phone.device.request(&mut phone.disk, &session).unwrap().request;
-    let caller = Caller { subject: "a".into(), role: "phone".into() };
+    let caller = Caller::new("a", "phone");
     assert!(!cluster.sync(0, caller.clone(), &request).pieces[0].is_empty());
     request.sdk.features = Default::default();
     let reply = cluster.sync(0, caller, &request);

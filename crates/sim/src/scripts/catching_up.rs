@@ -71,7 +71,7 @@ fn a_wiped_edge_waits_for_whichever_edge_has_the_second_copy() -> Result<()> {
 #[test]
 fn an_edge_that_is_catching_up_stamps_only_writes_that_need_no_past() -> Result<()> {
     let mut world = settled(3)?;
-    let caller = Caller { subject: "me".into(), role: "operator".into() };
+    let caller = Caller::new("me", "operator");
     let routes = world.isolate(A);
     world.wipe(A);
     world.run_for(1000)?;
@@ -380,7 +380,7 @@ fn an_edge_in_doubt_believes_no_layout_in_which_it_is_alone() -> Result<()> {
 
         world.hand_over_a_probe(1, B)?;
         world.hand_over_a_probe(0, C)?;
-        let caller = Caller { subject: "me".into(), role: "operator".into() };
+        let caller = Caller::new("me", "operator");
         let prepare = Request::Prepare(caller, vec![world.insert_tracer().0]);
         let Response::Prepared(stamp) = world.ask(C, prepare)?? else { bail!("no stamp") };
         let written = world.ask(B, Request::Commit(stamp, Durability::Safe))??;

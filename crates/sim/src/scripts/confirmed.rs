@@ -8,7 +8,7 @@ const KEY: i64 = 1;
 const D: EdgeId = EdgeId(3);
 
 fn operator() -> Caller {
-    Caller { subject: "me".into(), role: "operator".into() }
+    Caller::new("me", "operator")
 }
 
 fn insert(value: i64) -> Edit {

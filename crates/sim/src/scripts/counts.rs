@@ -1,7 +1,7 @@
 //! Which counts a phone is sent, and what becomes of the batches that an edge only carries.
 
 use driftwood_lattice::Lane;
-use driftwood_protocol::{Cell, LedgerId, Mark, Update, Updates, Upload};
+use driftwood_protocol::{Cell, LedgerId, Mark, Update, Updates, Upload, device::Identity};
 
 use super::*;
 
@@ -54,8 +54,7 @@ impl World {
     /// Installs a phone of the first ledger, which subscribes to one relation.
     fn install_phone(&mut self, name: &str) -> Result<usize> {
         let number = self.phones.len();
-        let mut identity = self.phones[0].identity.clone();
-        (identity.subject, identity.home) = (format!("phone {number}"), LedgerId(0));
+        let identity = Identity::new(&format!("phone {number}"), "phone", LedgerId(0));
         self.add_phone(identity, A, Default::default())?;
         let Phone { device, folder, .. } = &mut self.phones[number];
         device.subscribe(&mut folder.disk, relation(name))?;
@@ -351,7 +350,7 @@ fn a_batch_that_only_a_stand_in_has_counts_though_the_one_before_it_is_lost() ->
         let Phone { device, folder, .. } = &mut world.phones[0];
         let mut request = device.request(&mut folder.disk, &device.begin_download())?.request;
         request.uploads = vec![Upload { ledger, nonce: 1, base, updates }];
-        let caller = Caller { subject: "another phone".into(), role: "phone".into() };
+        let caller = Caller::new("another phone", "phone");
         // Only the second gets through to a stand-in, in between the retries of the first.
         world.network.drops_batches = true;
         world.call(D, Request::Sync(caller, request), Call::Operator(Job::Script(script.clone())));

@@ -198,7 +198,7 @@ impl World {
     /// Sends a write that waits for "safe", and returns its claim.
     fn write_safely_at(&mut self, edge: EdgeId, write: (Write, Option<Effect>)) -> Result<usize> {
         let claim = self.record.claim(write.1.context("no effect")?, "me");
-        let caller = Caller { subject: "me".into(), role: "operator".into() };
+        let caller = Caller::new("me", "operator");
         let request = Request::Write(caller, vec![write.0], Durability::Safe);
         self.call(edge, request, Call::Operator(Job::Write(vec![claim])));
         Ok(claim)
@@ -734,7 +734,7 @@ fn a_row_that_both_sides_of_a_partition_changed_stays_on_a_phone_that_visits_bot
 fn the_token_of_a_write_covers_it_though_its_edge_was_cut_off_and_only_carried_it() -> Result<()> {
     for is_edit in [false, true] {
         let mut world = settled(6)?;
-        let (far, operator) = (EdgeId(5), Caller { subject: "me".into(), role: "operator".into() });
+        let (far, operator) = (EdgeId(5), Caller::new("me", "operator"));
         let routes = world.isolate(far);
         let write = if is_edit {
             let insert = world.insert_tracer();

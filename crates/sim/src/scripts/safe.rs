@@ -26,7 +26,7 @@ impl World {
         op: TallyOp,
     ) -> Result<Prepared> {
         let (write, effect) = self.tally_write((relation(tally), 0, op));
-        let caller = Caller { subject: "me".into(), role: "operator".into() };
+        let caller = Caller::new("me", "operator");
         let response = self.ask(edge, Request::Prepare(caller, vec![write]))??;
         let Response::Prepared(stamp) = response else { bail!("{response:?}") };
         Ok(Prepared { stamp, claim: self.record.claim(effect.unwrap_or(Effect::Other), "me") })

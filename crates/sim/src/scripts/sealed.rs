@@ -84,7 +84,7 @@ impl World {
             uploads: vec![Upload { ledger: LEDGER, nonce, base, updates }],
             ..device.request(&mut folder.disk, &device.begin_download())?.request
         };
-        let caller = Caller { subject: "stranger".into(), role: "phone".into() };
+        let caller = Caller::new("stranger", "phone");
         match self.ask(edge, Request::Sync(caller, request))?? {
             Response::Synced(chunks) => Ok(SyncReply::decode(&chunks.concat().into())?),
             other => bail!("{other:?}"),
@@ -121,7 +121,7 @@ fn a_clone_is_not_told_safe_of_stamps_under_which_a_sealed_ledger_has_its_origin
             let Phone { identity, folder, .. } = &world.phones[0];
             let (identity, mut folder) = (identity.clone(), folder.clone());
             folder.disk.vouched = true;
-            world.record.forked.insert(identity.subject.clone());
+            world.record.forked.insert(identity.subject().into());
             world.add_phone(identity, A, folder)?;
             let clone = world.phones.len() - 1;
             (0..2).try_for_each(|_| world.add_on_phone(0, 10).map(drop))?;
@@ -337,7 +337,7 @@ fn a_safe_add_that_a_stand_in_holds_is_counted_after_the_seal() -> Result<()> {
     let mut world = settled(6)?;
     let add = |world: &mut World, amount| {
         let (write, _) = world.tally_write((relation("impressions"), KEY, TallyOp::Add(amount)));
-        let caller = Caller { subject: "me".into(), role: "operator".into() };
+        let caller = Caller::new("me", "operator");
         let response =
             world.call_and_wait(A, Request::Write(caller, vec![write], Durability::Safe))?;
         assert!(matches!(response, Some(Ok(Response::Written(Durability::Safe, _)))));

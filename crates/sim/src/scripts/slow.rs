@@ -71,7 +71,7 @@ impl World {
 }
 
 pub(super) fn operator() -> Caller {
-    Caller { subject: "me".into(), role: "operator".into() }
+    Caller::new("me", "operator")
 }
 
 /// A cluster with Pinecrest's 9 MB of campaigns.

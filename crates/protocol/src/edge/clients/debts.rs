@@ -37,7 +37,7 @@ pub(in crate::edge) struct AccountId(pub(super) WriterId);
 
 impl AccountId {
     pub(super) fn of(caller: &Caller, account: Account) -> Self {
-        Self(WriterId::of_device(&caller.subject, account as u64))
+        Self(WriterId::of_device(caller.subject(), account as u64))
     }
 
     fn key(self) -> Vec<u8> {
@@ -136,10 +136,7 @@ mod tests {
     use crate::MemoryStorage;
 
     fn account(subject: impl ToString) -> AccountId {
-        AccountId::of(
-            &Caller { subject: subject.to_string(), role: "phone".into() },
-            Account::Writes,
-        )
+        AccountId::of(&Caller::new(&subject.to_string(), "phone"), Account::Writes)
     }
 
     #[test]

@@ -88,7 +88,7 @@ impl Lookup {
             }
             let prefixes = it.unfolded.iter().map(|prefix| BatchId {
                 ledger: it.ledger,
-                writer: WriterId::of_device(&caller.subject, prefix.nonce),
+                writer: WriterId::of_device(caller.subject(), prefix.nonce),
                 after: prefix.after,
                 last: prefix.last,
                 digest: None,

@@ -285,6 +285,6 @@ fn stamp(upload: Upload, caller: &Caller, state: &State) -> Result<(Batch, Updat
         return Err(Refusal::BehindVersion);
     }
     updates.check(app, &caller.role)?;
-    let writer = WriterId::of_device(&caller.subject, nonce);
+    let writer = WriterId::of_device(caller.subject(), nonce);
     Ok((Batch::stamp(ledger, writer, base, &updates, body)?.with_digest(), updates))
 }

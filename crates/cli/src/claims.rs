@@ -1,0 +1,48 @@
+//! The option `--claim NAME=VALUE`.
+
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result, ensure};
+use driftwood::flow::Claims;
+use serde_json::{Map, Value};
+
+/// One claim. Its value is text, unless it starts as a JSON list, object or string does.
+#[derive(Clone)]
+pub struct ClaimOption {
+    name: String,
+    value: Value,
+}
+
+impl FromStr for ClaimOption {
+    type Err = Error;
+
+    fn from_str(option: &str) -> Result<Self> {
+        let (name, value) = (option.split_once('=').filter(|(name, _)| !name.is_empty()))
+            .context("write NAME=VALUE, such as game=chess")?;
+        ensure!(
+            !Claims::RESERVED.contains(&name) && !["sub", "iss", "aud"].contains(&name),
+            "`{name}` has a meaning of its own in a token; give the claim another name"
+        );
+        let value = match value.starts_with(['[', '{', '"']) {
+            true => serde_json::from_str(value).with_context(|| {
+                format!(r#"the value is not JSON; write a list as {name}='["red","blue"]'"#)
+            })?,
+            false => value.into(),
+        };
+        Ok(Self { name: name.into(), value })
+    }
+}
+
+impl ClaimOption {
+    /// The claims of `subject` that `options` give.
+    pub fn gather(subject: &str, options: Vec<Self>) -> Result<Claims> {
+        let mut named = Map::new();
+        for Self { name, value } in options {
+            ensure!(
+                named.insert(name.clone(), value).is_none(),
+                r#"the claim `{name}` is given twice; write a list as {name}='["red","blue"]'"#
+            );
+        }
+        Ok(Claims::from_json(subject, named))
+    }
+}
