@@ -19,7 +19,7 @@ pub use self::{
     error::AppError,
     identity::{ByRelation, RelationId},
 };
-use crate::{Edition, Plan, TallyKind, Type, Value, view::edition};
+use crate::{Claim, Edition, Plan, TallyKind, Type, Value, view::edition};
 
 /// A checked application. Immutable.
 #[derive(Clone, Debug, Default)]
@@ -56,6 +56,9 @@ pub struct Relation {
     /// The form of its [`Edition`](crate::Edition).
     #[serde(skip)]
     pub(crate) form: u32,
+    /// The claims that its plan reads.
+    #[serde(skip)]
+    pub(crate) claims: Vec<Claim>,
 }
 
 /// Where a relation's rows come from.
@@ -291,7 +294,8 @@ impl Relation {
         definition: Definition,
     ) -> Self {
         let heading = columns.iter().skip(key_len).map(Column::id).collect();
-        Self { name: name.into(), columns, key_len, definition, heading, form: 0 }
+        let claims = if let Definition::View(plan) = &definition { plan.claims() } else { vec![] };
+        Self { name: name.into(), columns, key_len, definition, heading, form: 0, claims }
     }
 
     /// The position of the column with this name.

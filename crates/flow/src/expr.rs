@@ -2,19 +2,20 @@
 //!
 //! Invariant: evaluation is total and deterministic. What has no answer is null.
 
+mod claim;
 mod display;
 mod function;
 mod like;
 mod text;
 mod typing;
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, sync::Arc};
 
 use serde::Serialize;
 
-pub(crate) use self::typing::Domain;
-pub use self::{function::Function, typing::TypeError};
-use crate::{Key, Row, Value};
+pub use self::{claim::Claim, function::Function, typing::TypeError};
+pub(crate) use self::{function::split, typing::Domain};
+use crate::{Key, Plan, Row, Value};
 
 /// A computation on the columns of one row, with SQL's three-valued logic.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -29,6 +30,11 @@ pub enum Expr {
     Binary(BinaryOp, Box<Expr>, Box<Expr>),
     /// A function of its arguments.
     Call(Function, Vec<Expr>),
+    /// What the reader's token says. It is null until [its value is put in](Self::with_claims).
+    Claim(Claim),
+    /// Whether these values are a row of the plan, and none is null. In a view, the optimiser makes
+    /// it a join, or else the index of slices answers it. By itself it is null.
+    InQuery(Vec<Expr>, Arc<Plan>),
 }
 
 /// Operators with one operand.
@@ -82,6 +88,7 @@ impl Expr {
             },
             Self::Binary(op, left, right) => op.apply(&left.eval(row), &right.eval(row)),
             Self::Call(function, arguments) => function.apply(arguments, row),
+            Self::Claim(_) | Self::InQuery(..) => Value::Null,
         }
     }
 
@@ -116,7 +123,10 @@ impl Expr {
     /// The expression with its outermost parts for which `replacement` has an answer replaced.
     pub(crate) fn replace(&self, replacement: &mut impl FnMut(&Self) -> Option<Self>) -> Self {
         replacement(self).unwrap_or_else(|| match self {
-            Self::Column(_) | Self::Literal(_) => self.clone(),
+            Self::Column(_) | Self::Literal(_) | Self::Claim(_) => self.clone(),
+            Self::InQuery(key, query) => {
+                Self::InQuery(key.iter().map(|it| it.replace(replacement)).collect(), query.clone())
+            }
             Self::Unary(op, operand) => Self::unary(*op, operand.replace(replacement)),
             Self::Binary(op, left, right) => {
                 Self::binary(*op, left.replace(replacement), right.replace(replacement))
@@ -144,12 +154,18 @@ impl Expr {
     /// The expressions directly inside this one.
     pub(crate) fn operands(&self) -> impl Iterator<Item = &Self> {
         let (first, rest): (Option<&Self>, &[Self]) = match self {
-            Self::Column(_) | Self::Literal(_) => (None, &[]),
+            Self::Column(_) | Self::Literal(_) | Self::Claim(_) => (None, &[]),
             Self::Unary(_, operand) => (Some(operand), &[]),
             Self::Binary(_, left, right) => (Some(left), std::slice::from_ref(right)),
-            Self::Call(_, arguments) => (None, arguments),
+            Self::Call(_, arguments) | Self::InQuery(arguments, _) => (None, arguments),
         };
         first.into_iter().chain(rest)
+    }
+
+    /// The plans of its subqueries, but not of those inside them.
+    pub(crate) fn subqueries(&self) -> Vec<&Arc<Plan>> {
+        let own = if let Self::InQuery(_, query) = self { Some(query) } else { None };
+        self.operands().flat_map(Self::subqueries).chain(own).collect()
     }
 
     /// The operands of the outermost `AND`s.

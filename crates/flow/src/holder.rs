@@ -12,7 +12,8 @@ use std::{
 use driftwood_lattice::Level;
 
 use crate::{
-    App, Definition, Key, LargeJoin, Likeness, Relation, RelationId, Row, Rows, Step, ViewState,
+    App, Claims, Definition, Key, LargeJoin, Likeness, Relation, RelationId, Row, Rows, Step,
+    ViewState,
     graph::{Batch, PASS_CHANGES_MAX, Purpose, Sign},
     inputs::tallies::Tallies,
     read::{Form, Watches},
@@ -59,6 +60,7 @@ pub struct Holder {
     /// The views that are not held or are awaited, but whose variables are all held.
     computed: Vec<Maintained>,
     watches: Watches,
+    claims: Claims,
 }
 
 /// Why a holder cannot show a relation that it holds or computes.
@@ -91,12 +93,28 @@ impl Holder {
             awaited: BTreeSet::new(),
             computed: Vec::new(),
             watches: Watches::default(),
+            claims: Claims::default(),
         }
     }
 
     /// The application.
     pub fn app(&self) -> &Arc<App> {
         &self.app
+    }
+
+    /// Says whose slices it holds. The edge chooses the rows of tables, but levels are shared by all
+    /// views and by the holder's own writes. So where claims choose among a tally's keys, it filters too.
+    pub fn set_claims(&mut self, claims: &Claims) {
+        if std::mem::replace(&mut self.claims, claims.clone()) == *claims {
+            return;
+        }
+        let filtered = self.held.iter().filter_map(|(&relation, held)| {
+            Some((relation, held.filtered_as.clone()?, held.state.clone()))
+        });
+        for (relation, source, state) in Vec::from_iter(filtered) {
+            self.hold_as(relation, &source);
+            self.merge(relation, &state);
+        }
     }
 
     /// Starts to hold `relation`, with an empty state. A view that was being computed from held
@@ -144,7 +162,8 @@ impl Holder {
         self.tallies.declare(source);
         // A column that this program has added may need nothing that is not held.
         let source = if self.app.only_adds_columns(source, relation) { &self.app } else { source };
-        let held = Held::new(source, relation, &self.app[relation], &mut self.tallies);
+        let held =
+            Held::new(source, relation, &self.app[relation], &self.claims, &mut self.tallies);
         self.held.insert(relation, held);
         self.tell_watchers(relation, Sign::Added);
         self.compute_more_views();
@@ -256,7 +275,8 @@ impl Holder {
     fn compute_more_views(&mut self) {
         let is_ready = |&(id, relation): &(_, &Relation)| match &relation.definition {
             Definition::View(plan) => {
-                self.computed_view(id).is_none()
+                !self.app.is_sliced(id)
+                    && self.computed_view(id).is_none()
                     && (!self.held.contains_key(&id) || self.awaited.contains(&id))
                     && plan.variables().iter().all(|id| self.held.contains_key(id))
             }

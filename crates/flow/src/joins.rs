@@ -168,7 +168,9 @@ impl JoinCheck {
     pub(crate) fn new(app: Arc<App>, old: &App, catalog: &Arc<Catalog>, levels: &Tallies) -> Self {
         let mut trials = Vec::new();
         for (view, _) in app.relations().filter(|&(id, _)| is_bounded(&app, id)) {
-            trials.push(Trial { view, is_published: false, is_new: !app.reads_alike(old, view) });
+            // A sliced view is read through a publication too.
+            let is_published = app.is_sliced(view);
+            trials.push(Trial { view, is_published, is_new: !app.reads_alike(old, view) });
             let is_new = !(old.has_edition(app.edition(view)) && old.is_for_devices(view));
             trials.extend(app.is_for_devices(view).then_some(Trial {
                 view,
@@ -231,7 +233,7 @@ impl JoinCheck {
 fn parts_of(app: &App, view: RelationId) -> Vec<Arc<Plan>> {
     let (mut waiting, mut parts) = (Factors::of(app, view).plans, Vec::new());
     while let Some(plan) = waiting.pop() {
-        waiting.extend(plan.inputs().into_iter().cloned());
+        waiting.extend(plan.inputs().into_iter().chain(plan.subqueries()).cloned());
         parts.push(plan);
     }
     parts

@@ -12,6 +12,7 @@ mod optimise;
 mod plan;
 mod read;
 mod replica;
+mod slice;
 mod sql;
 mod tally_kind;
 pub mod typed;
@@ -25,7 +26,7 @@ pub use app::{
     Relation, RelationId, Right,
 };
 pub use claims::Claims;
-pub use expr::{BinaryOp, Expr, Function, TypeError, UnaryOp};
+pub use expr::{BinaryOp, Claim, Expr, Function, TypeError, UnaryOp};
 pub use graph::DenseMap;
 pub use holder::{Holder, Withheld};
 pub use inputs::{Author, Catalog, Edit, EditError, PageStart};
@@ -33,6 +34,7 @@ pub use joins::{JoinCheck, JoinName, LargeJoin};
 pub use plan::{Aggregate, Outline, OutlineNode, Plan, TooLarge};
 pub use read::{Bookmark, Changes, Rows, Step};
 pub use replica::Replica;
+pub use slice::{Born, Member, SliceDelta, Slices};
 pub use sql::{SqlError, closest};
 pub use tally_kind::{Combine, TallyKind, TallyOp, TallyOpError};
 pub use upgrade::{Change, Clash, ViewSignature};

@@ -10,6 +10,7 @@
 mod assemble;
 mod block;
 mod factor;
+mod slicing;
 mod source;
 
 use std::sync::Arc;
@@ -19,6 +20,13 @@ pub(crate) use self::factor::find_keys;
 use crate::{App, Plan};
 
 /// A better plan for the same rows. `plan` must be well typed, and scan only variables.
-pub(crate) fn optimise(plan: &Arc<Plan>, app: &App) -> Arc<Plan> {
+pub(crate) fn optimise_view(plan: &Arc<Plan>, app: &App) -> Arc<Plan> {
+    let plan = optimise(&slicing::optimise_subqueries(plan, app), app);
+    // Other views get their keys later, for the sake of their hashes: see `factor.rs`.
+    plan.reads_claims().then(|| factor::with_more_keys(&plan, app)).flatten().unwrap_or(plan)
+}
+
+/// The same, for a plan whose subqueries have been optimised.
+fn optimise(plan: &Arc<Plan>, app: &App) -> Arc<Plan> {
     assemble::assemble(Block::flatten(plan, app), app)
 }

@@ -121,7 +121,26 @@ impl Plan {
             Self::Scan(variable) | Self::Lookup { tally: variable, .. } => Some(*variable),
             _ => None,
         };
-        self.inputs().into_iter().flat_map(|input| input.variables()).chain(own).collect()
+        let below = self.inputs().into_iter().chain(self.subqueries());
+        below.flat_map(|plan| plan.variables()).chain(own).collect()
+    }
+
+    /// The subqueries in the expressions of this operator alone.
+    pub(crate) fn subqueries(&self) -> Vec<&Arc<Self>> {
+        self.expressions().into_iter().flat_map(Expr::subqueries).collect()
+    }
+
+    /// If this is a filter, the same with what `replace` makes of the key and plan of each subquery.
+    pub(crate) fn with_subqueries(
+        self: Arc<Self>,
+        replace: impl Fn(&[Expr], &Arc<Self>) -> Expr,
+    ) -> Arc<Self> {
+        let Self::Filter { input, condition } = &*self else { return self };
+        let condition = condition.replace(&mut |part| match part {
+            Expr::InQuery(key, query) => Some(replace(key, query)),
+            _ => None,
+        });
+        Arc::new(Self::Filter { input: input.clone(), condition })
     }
 
     /// This operator over other inputs.
@@ -142,7 +161,7 @@ impl Plan {
     }
 
     /// The expressions of this operator alone.
-    fn expressions(&self) -> Vec<&Expr> {
+    pub(crate) fn expressions(&self) -> Vec<&Expr> {
         match self {
             Self::Map { columns: list, .. } | Self::Lookup { key: list, .. } => {
                 list.iter().collect()

@@ -9,7 +9,7 @@ use driftwood_lattice::{DotSet, Level, table::Transition};
 
 use crate::{
     App, Author, Catalog, Definition, Edit, EditError, JoinCheck, Key, LargeJoin, Plan, RelationId,
-    Row, Rows, Step, TallyKind, ViewState,
+    Row, Rows, SliceDelta, Slices, Step, TallyKind, ViewState,
     graph::{Batch, PASS_CHANGES_MAX, Purpose, SharedRoom},
     inputs::{
         Observer,
@@ -193,8 +193,10 @@ impl Replica {
         self.derived.watches = watches;
         let mut step = Step { changes, ..Step::default() };
         for (&id, publication) in &mut self.derived.publications {
+            let slice_delta = publication.take_slice_delta();
             match (publication.take_interruption(), publication.take_delta()) {
                 (true, _) => step.interrupted.push(id),
+                _ if let Some(delta) = slice_delta => step.slice_deltas.push((id, delta)),
                 (false, delta) => step.deltas.extend((!delta.is_empty()).then_some((id, delta))),
             }
         }
@@ -203,7 +205,8 @@ impl Replica {
 
     /// The rows of a variable or a view. Read only after a step.
     ///
-    /// A view with a [large join](Self::large_join) is [withheld](Rows::are_withheld).
+    /// A view with a [large join](Self::large_join) is [withheld](Rows::are_withheld). So is a
+    /// sliced view, which has no rows but for given claims.
     ///
     /// # Panics
     /// If it is a view that this replica does not maintain.
@@ -211,6 +214,9 @@ impl Replica {
         match self.derived.tallies.get(relation) {
             Some(tally) => {
                 Rows::of_variable(Sorted::Tally(tally), self.app()[relation].columns.len())
+            }
+            None if self.app().is_sliced(relation) => {
+                Rows::withheld(self.app()[relation].columns.len())
             }
             None if self.app()[relation].is_view() => {
                 self.derived.read_view(relation).expect("a view is watched before it is read")
@@ -250,6 +256,9 @@ impl Replica {
     /// Includes `relation` in [`Step::changes`] from now on, and maintains it if it is a view.
     pub fn watch(&mut self, relation: RelationId) {
         self.derived.pass_on_rises();
+        if self.app().is_sliced(relation) {
+            return;
+        }
         if self.app()[relation].is_view() && self.derived.read_view(relation).is_none() {
             self.maintain(&[relation]);
         }
@@ -268,8 +277,11 @@ impl Replica {
     }
 
     /// The state of a view or a variable, for a [`Holder`](crate::Holder), derived afresh.
-    /// From now on [`Step::deltas`] includes it.
+    /// From now on [`Step::deltas`] includes it. A sliced view has no state for all, and gives the bottom.
     pub fn publish(&mut self, relation: RelationId) -> ViewState {
+        if self.app().is_sliced(relation) {
+            return ViewState::new();
+        }
         self.derived.pass_on_rises();
         let Derived { app, tallies, publications, room, .. } = &mut self.derived;
         // A second one only gives its state, which must be whole if the first is not suspended.
@@ -282,6 +294,22 @@ impl Replica {
         // An earlier publication may have a delta waiting, which its holders still need.
         publications.entry(relation).or_insert(publication);
         state
+    }
+
+    /// Derives and indexes a [sliced](App::is_sliced) view afresh, and returns all its derivations.
+    /// From now on [`Step::slice_deltas`] includes it. Ids from before this call mean nothing.
+    pub fn publish_slices(&mut self, view: RelationId) -> SliceDelta {
+        self.derived.pass_on_rises();
+        let Derived { app, tallies, publications, room, .. } = &mut self.derived;
+        publications.remove(&view);
+        let purpose = Purpose::Sharing(room.clone());
+        let publication = Publication::new(app, view, purpose, &self.catalog, tallies);
+        publications.entry(view).or_insert(publication).take_slice_delta().unwrap_or_default()
+    }
+
+    /// The index of a view whose [slices are published](Self::publish_slices). Read only after a step.
+    pub fn slices(&self, view: RelationId) -> Option<&Slices> {
+        self.derived.publications.get(&view)?.slices()
     }
 
     /// Reads as `app` says from now on. No data is rewritten or dropped, and only the views that
@@ -323,7 +351,8 @@ impl Replica {
         let is_missing = |view: &RelationId| {
             (self.maintains_all || wanted.contains(view)) && self.derived.read_view(*view).is_none()
         };
-        let missing = Vec::from_iter(views.filter(is_missing));
+        let missing = views.filter(|&view| !self.app().is_sliced(view)).filter(is_missing);
+        let missing = Vec::from_iter(missing);
         if !missing.is_empty() {
             self.maintain(&missing);
         }

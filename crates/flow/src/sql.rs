@@ -4,6 +4,7 @@
 //! word. Invariant: whatever is not understood is an error, never ignored. No file can overflow the
 //! stack or take exponential time: its length, its nesting and its plans are all bounded.
 
+mod auth;
 mod call;
 mod clauses;
 mod dump;

@@ -73,6 +73,9 @@ impl Committed<'_> {
 
     /// Fails if `relation` is a view that cannot be worked out from the present data.
     pub fn check_derived(&self, relation: RelationId) -> Result<(), Failure> {
+        if self.replica().app().is_sliced(relation) {
+            return Err(Failure::invalid("a sliced view is read only by devices"));
+        }
         let Some(join) = self.replica().large_join(relation) else { return Ok(()) };
         let advice =
             "It is suspended until rows are deleted, or a file with a better key is applied";

@@ -9,10 +9,11 @@ use super::{
     Right,
 };
 use crate::{
-    Plan, TallyKind, TooLarge, TypeError, Value,
+    Expr, Plan, TallyKind, TooLarge, TypeError, Value,
     expr::Domain,
-    optimise::{find_keys, optimise},
+    optimise::{find_keys, optimise_view},
     plan::Keys,
+    slice,
     view::edition,
 };
 
@@ -24,7 +25,7 @@ pub struct Draft {
     app: App,
     /// The size of all its plans together, which bounds the time that optimising takes.
     plans_size: usize,
-    /// The views that need not run as written.
+    /// The views that need not run as written, and whose joins may yet get more keys.
     optimised: Vec<RelationId>,
 }
 
@@ -75,8 +76,10 @@ impl Draft {
         columns: &[impl AsRef<str>],
         plan: &Arc<Plan>,
     ) -> Result<RelationId, AppError> {
-        let plan = optimise(&self.checked(plan)?, &self.app);
-        self.view_as_written(name, columns, &plan).inspect(|&view| self.optimised.push(view))
+        let plan = optimise_view(&self.checked(plan)?, &self.app);
+        let view = self.view_as_written(name, columns, &plan)?;
+        self.optimised.extend((!self.app.is_sliced(view)).then_some(view));
+        Ok(view)
     }
 
     /// Declares a view that runs exactly this plan, with any scan of a view replaced by its plan.
@@ -87,6 +90,7 @@ impl Draft {
         plan: &Arc<Plan>,
     ) -> Result<RelationId, AppError> {
         let plan = self.checked(plan)?;
+        slice::check(&plan, &self.app).map_err(|it| refuse(name, (it.problem, it.advice)))?;
         let domains = plan.domains(&self.app)?;
         if domains.len() != columns.len() {
             return Err(refuse(
@@ -161,6 +165,7 @@ impl Draft {
             return view.clone();
         }
         plan.with_inputs(|input| self.inline_views(input))
+            .with_subqueries(|key, query| Expr::InQuery(key.to_vec(), self.inline_views(query)))
     }
 
     fn add(&mut self, relation: Relation) -> Result<RelationId, AppError> {

@@ -14,6 +14,13 @@ impl Expr {
         match self {
             Self::Column(index) => names.get(*index).cloned().unwrap_or(format!("#{index}")),
             Self::Literal(value) => value.to_string(),
+            Self::Claim(claim) => claim.to_string(),
+            Self::InQuery(key, _) if key.is_empty() => "EXISTS (subquery)".into(),
+            Self::InQuery(key, _) => format!("IN({}, subquery)", Self::show_list(key, names)),
+            Self::Call(Function::InSplit, all) if let Some((sought, list)) = all.split_first() => {
+                let list = Self::show_list(list, names);
+                format!("{} = ANY(string_to_array({list}))", operand(sought))
+            }
             Self::Unary(UnaryOp::Not, inner) => format!("NOT {}", operand(inner)),
             Self::Unary(UnaryOp::IsNull, inner) => format!("{} IS NULL", operand(inner)),
             Self::Binary(op, left, right) => {
@@ -80,6 +87,7 @@ impl Function {
             Self::Length => "LENGTH",
             Self::Lower => "LOWER",
             Self::Upper => "UPPER",
+            Self::InSplit => "= ANY(string_to_array(…))",
         }
     }
 }

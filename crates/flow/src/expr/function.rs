@@ -44,6 +44,8 @@ pub enum Function {
     Lower,
     /// The text with its ASCII letters in upper case.
     Upper,
+    /// Whether the first text is one of the parts of the second, which the third separates.
+    InSplit,
 }
 
 pub(super) const CONCAT_BYTES_MAX: usize = 1 << 20;
@@ -68,6 +70,13 @@ impl Function {
             Self::Like { escape } => match (argument(0), argument(1)) {
                 (Value::Text(text), Value::Text(pattern)) if pattern.len() <= PATTERN_BYTES_MAX => {
                     Value::Bool(is_like(&text, &pattern, escape))
+                }
+                _ => Value::Null,
+            },
+            Self::InSplit => match (argument(0), argument(1), argument(2)) {
+                (_, Value::Text(list), _) if list.is_empty() => Value::Bool(false),
+                (Value::Text(sought), Value::Text(list), Value::Text(separator)) => {
+                    Value::Bool(split(&list, &separator).any(|part| part == sought))
                 }
                 _ => Value::Null,
             },
@@ -104,6 +113,12 @@ fn is_among(sought: &Value, candidates: &[Expr], row: &[Value]) -> Value {
         }
     }
     answer
+}
+
+/// As PostgreSQL's `string_to_array`: an empty text has no parts, and an empty separator cuts nothing.
+pub(crate) fn split<'a>(text: &'a str, separator: &'a str) -> impl Iterator<Item = &'a str> {
+    let parts_max = if separator.is_empty() { 1 } else { usize::MAX };
+    text.splitn(if text.is_empty() { 0 } else { parts_max }, separator)
 }
 
 fn concat(left: &Value, right: &Value) -> Value {

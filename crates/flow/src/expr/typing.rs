@@ -54,6 +54,8 @@ impl Expr {
             Self::Unary(UnaryOp::Not, _) => operands[0].require("NOT", &[Type::Bool]),
             Self::Binary(op, ..) => op.domain(&operands),
             Self::Call(function, _) => function.domain(&operands),
+            Self::Claim(_) => Ok(Domain::of(Type::Text).with_nullable(true)),
+            Self::InQuery(..) => Ok(Domain::of(Type::Bool).with_nullable(true)),
         }
     }
 }
@@ -91,7 +93,7 @@ impl Function {
             Self::NullIf => common()?.with_nullable(true),
             Self::Negate | Self::Abs => common()?.require(name, NUMBERS)?.with_nullable(true),
             Self::Concat => common()?.require(name, STRINGS)?.with_nullable(true),
-            Self::Like { .. } => {
+            Self::Like { .. } | Self::InSplit => {
                 common()?.require(name, &[Type::Text])?.with_type(Type::Bool).with_nullable(true)
             }
             Self::Length => common()?.require(name, STRINGS)?.with_type(Type::Int),
@@ -104,6 +106,7 @@ impl Function {
             Self::Coalesce | Self::Least | Self::Greatest | Self::In => arguments >= 1,
             Self::Case => arguments % 2 == 1,
             Self::IsDistinct | Self::NullIf | Self::Concat | Self::Like { .. } => arguments == 2,
+            Self::InSplit => arguments == 3,
             _ => arguments == 1,
         }
     }

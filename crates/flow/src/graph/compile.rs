@@ -8,7 +8,7 @@ use foldhash::HashMap;
 
 use super::{Batch, Bounded, BoundedJoin, Graph, Load, Node, NodeId, Operator, Purpose, Tuple};
 use crate::{
-    App, Derivation, Expr, Plan, Row,
+    App, Claims, Derivation, Expr, Plan, Row,
     inputs::tallies::Tallies,
     operators::{Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Meter, Union},
 };
@@ -18,6 +18,8 @@ pub(crate) struct Compiler<'a, T> {
     app: &'a App,
     tallies: &'a mut Tallies,
     graph: Graph<T>,
+    /// What filters read. Without them, every claim is null.
+    pub claims: Option<&'a Claims>,
 }
 
 impl<'a, T: Tuple> Compiler<'a, T> {
@@ -30,7 +32,7 @@ impl<'a, T: Tuple> Compiler<'a, T> {
             has_suspended_join: false,
             purpose,
         };
-        Self { app, tallies, graph }
+        Self { app, tallies, graph, claims: None }
     }
 
     /// Declares that the changes of `plan` will be fed from outside.
@@ -65,7 +67,10 @@ impl<'a, T: Tuple> Compiler<'a, T> {
         }
         match &**plan {
             Plan::Map { columns, .. } => self.operator(Map::new(columns), &inputs),
-            Plan::Filter { condition, .. } => self.operator(Filter::new(condition), &inputs),
+            Plan::Filter { condition, .. } => {
+                let bound = self.claims.map(|claims| condition.with_claims(claims));
+                self.operator(Filter::new(bound.as_ref().unwrap_or(condition)), &inputs)
+            }
             Plan::Product { .. } | Plan::Join { .. } | Plan::Intersect { .. } => {
                 self.bounded(Bounded::Join(Join::new(plan).into()), plan, &inputs)
             }

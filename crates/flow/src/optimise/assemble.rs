@@ -3,6 +3,7 @@
 //! Each source starts as a *part*. Parts are joined while anything links two of them, the best link
 //! first. A part made of tables alone is a *carrier*, whose rows a holder of the view receives, so
 //! it is narrowed just before anything else is put on it. Parts that nothing links end as a product.
+//! Conditions on claims wait until a carrier ends, so that all below them is the same for every reader.
 //!
 //! Invariant: every expression left in the block can be computed from what the parts still hold.
 
@@ -22,16 +23,21 @@ pub(super) fn assemble(mut block: Block, app: &App) -> Arc<Plan> {
         let (mut right, mut left) = (parts.remove(link.right), parts.remove(link.left));
         if link.is_above_cut {
             (left, right) = (left.look_up(&mut block), right.look_up(&mut block));
-            (left, right) = (left.cut(&block), right.cut(&block));
+            (left, right) = (left.cut(&mut block), right.cut(&mut block));
         }
         parts.insert(link.left, left.join(right, &mut block));
     }
-    let mut parts: Vec<_> = parts.into_iter().map(|part| part.look_up(&mut block)).collect();
+    let mut parts: Vec<_> =
+        parts.into_iter().map(|part| part.look_up(&mut block).slice(&mut block)).collect();
     if parts.len() > 1 {
         parts = parts.into_iter().map(|part| part.into_factor(&block)).collect();
     }
     let whole = parts.into_iter().reduce(|left, right| left.join(right, &mut block));
-    whole.expect("every plan ends in a scan").project(block.outputs).plan
+    let mut whole = whole.expect("every plan ends in a scan");
+    // No carrier could test these claims. They stay in the plan, which is then refused.
+    let left_over = block.conditions.iter().filter(|condition| !condition.columns().is_empty());
+    whole.plan = whole.plan.filter(left_over.map(|it| locate(it, &whole.layout)).collect());
+    whole.project(block.outputs).plan
 }
 
 /// A plan over some of the block's sources.
@@ -80,7 +86,11 @@ fn best_link(block: &Block, parts: &[Part]) -> Option<Link> {
 impl Part {
     fn new(index: usize, source: &Source, block: &mut Block, app: &App) -> Self {
         let (sources, first) = (Sources::from([index]), source.values.start);
-        let conditions = block.take_conditions(&sources);
+        let mut conditions = block.take_conditions(&sources);
+        let may_grow = |plan: &Plan| is_carrier(app, plan) && !plan.reads_claims();
+        if !may_grow(&source.plan) {
+            conditions.extend(block.take_claim_conditions(&sources));
+        }
         let conditions =
             conditions.iter().map(|c| c.substitute(&|value| Expr::Column(value - first)));
         let mut wanted = Vec::new();
@@ -91,7 +101,7 @@ impl Part {
         }
         let (plan, held) = restrict(&source.plan, conditions.collect(), wanted, app);
         let layout = held.into_iter().map(|column| Expr::Column(first + column)).collect();
-        Self { is_carrier: is_carrier(app, &plan), plan, layout, sources }
+        Self { is_carrier: may_grow(&plan), plan, layout, sources }
     }
 
     /// The two parts joined, on every condition that needs no more than both.
@@ -129,9 +139,20 @@ impl Part {
         self
     }
 
+    /// If it is a carrier, the part with its conditions on claims.
+    fn slice(mut self, block: &mut Block) -> Self {
+        if self.is_carrier {
+            let conditions = block.take_claim_conditions(&self.sources);
+            self.plan =
+                self.plan.filter(conditions.iter().map(|c| locate(c, &self.layout)).collect());
+        }
+        self
+    }
+
     /// Ends a carrier, with only what is needed above it. A tested lookup is ended too, because a
     /// count that is dropped right after its test can be sent coarsely.
-    fn cut(self, block: &Block) -> Self {
+    fn cut(mut self, block: &mut Block) -> Self {
+        self = self.slice(block);
         let is_tested_lookup = matches!(&*self.plan, Plan::Filter { input, .. }
             if matches!(**input, Plan::Lookup { .. }));
         if !self.is_carrier && !is_tested_lookup {
@@ -163,7 +184,7 @@ impl Part {
     }
 
     fn find_wanted(&self, expr: &Expr, block: &Block, wanted: &mut Vec<Expr>) {
-        if !block.is_ready(expr, &self.sources) {
+        if expr.reads_claims() || !block.is_ready(expr, &self.sources) {
             expr.operands().for_each(|operand| self.find_wanted(operand, block, wanted));
         } else if !expr.columns().is_empty() {
             push_new(wanted, expr);

@@ -5,7 +5,8 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use crate::{App, BinaryOp, Expr, Plan, RelationId, Value};
+use super::slicing::lift_out_of_union;
+use crate::{App, BinaryOp, Expr, Plan, RelationId, Value, view::cut::is_monotone};
 
 /// Of the product of `sources`, extended by `lookups`: `outputs`, where all `conditions` hold.
 #[derive(Default)]
@@ -43,7 +44,7 @@ impl Block {
         block.outputs = block.absorb(plan, app);
         block.conditions.retain(|condition| *condition != Expr::Literal(Value::Bool(true)));
         block.drop_unused_lookups();
-        block
+        block.with_a_subquery(app).map_or(block, |plan| Self::flatten(&plan, app))
     }
 
     /// Everything that is still to be computed, the outputs first.
@@ -71,10 +72,28 @@ impl Block {
         is_covered && !self.awaits_lookup(expr)
     }
 
-    /// Removes the conditions that can be tested now, on a join of these sources.
+    /// Removes the conditions without claims that can be tested now, on a join of these sources.
     pub fn take_conditions(&mut self, sources: &Sources) -> Vec<Expr> {
+        self.take_ready(sources, false)
+    }
+
+    /// The same for those with claims. One that reads no column also stays, to be tested on every
+    /// part: where it fails, no part may be sent.
+    pub fn take_claim_conditions(&mut self, sources: &Sources) -> Vec<Expr> {
+        let mut ready = Vec::new();
+        for condition in self.take_ready(sources, true) {
+            if !ready.contains(&condition) {
+                ready.push(condition);
+            }
+        }
+        self.conditions.extend(ready.iter().filter(|it| it.columns().is_empty()).cloned());
+        ready
+    }
+
+    fn take_ready(&mut self, sources: &Sources, with_claims: bool) -> Vec<Expr> {
         let conditions = std::mem::take(&mut self.conditions).into_iter();
-        let (ready, waiting) = conditions.partition(|condition| self.is_ready(condition, sources));
+        let (ready, waiting) = conditions
+            .partition(|it| it.reads_claims() == with_claims && self.is_ready(it, sources));
         self.conditions = waiting;
         ready
     }
@@ -100,8 +119,25 @@ impl Block {
             }
             Plan::Filter { input, condition } => {
                 let row = self.absorb_input(input, app);
-                self.require(&over(condition, &row));
+                for conjunct in over(condition, &row).conjuncts() {
+                    match conjunct {
+                        // Plans are sets, so a join gives no row twice.
+                        Expr::InQuery(key, query) if !query.reads_claims() => {
+                            for (part, column) in key.iter().zip(self.absorb_input(query, app)) {
+                                self.require(&Expr::binary(BinaryOp::Eq, part.clone(), column));
+                            }
+                        }
+                        _ => self.require(conjunct),
+                    }
+                }
                 row
+            }
+            Plan::Union { left, right }
+                if plan.reads_claims()
+                    && is_monotone(app, plan)
+                    && let Some(lifted) = lift_out_of_union([left, right], app) =>
+            {
+                self.absorb(&lifted, app)
             }
             Plan::Product { left, right } => {
                 [self.absorb_input(left, app), self.absorb_input(right, app)].concat()

@@ -50,7 +50,7 @@ fn within_carriers(plan: &Arc<Plan>, app: &App) -> Arc<Plan> {
     plan.with_inputs(|input| within_carriers(input, app))
 }
 
-fn with_more_keys(plan: &Arc<Plan>, app: &App) -> Option<Arc<Plan>> {
+pub(super) fn with_more_keys(plan: &Arc<Plan>, app: &App) -> Option<Arc<Plan>> {
     Some(replan(plan, app)).filter(|new| new.size().is_ok() && count_keys(new) > count_keys(plan))
 }
 

@@ -18,10 +18,12 @@ pub(super) fn restrict(
 ) -> (Arc<Plan>, Vec<usize>) {
     let mut terms = 0;
     let (inside, outside): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|condition| {
-        accepts(plan, condition) && {
+        let mut is_small = || {
             terms += condition.terms().unwrap_or(COPIED_TERMS_MAX + 1);
             terms <= COPIED_TERMS_MAX
-        }
+        };
+        // Claims can be tested only below the cut.
+        accepts(plan, condition) && (condition.reads_claims() || is_small())
     });
     for column in outside.iter().flat_map(Expr::columns) {
         if !wanted.contains(&column) {

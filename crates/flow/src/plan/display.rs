@@ -21,8 +21,13 @@ impl Plan {
     }
 
     fn draw(&self, app: Option<&App>) -> Drawing {
-        let inputs: Vec<_> = self.inputs().into_iter().map(|input| input.draw(app)).collect();
+        let mut inputs: Vec<_> = self.inputs().into_iter().map(|input| input.draw(app)).collect();
         let (line, names) = self.describe(&inputs, app);
+        for query in self.subqueries() {
+            let mut drawing = query.draw(app);
+            drawing.lines[0].insert_str(0, "subquery: ");
+            inputs.push(drawing);
+        }
         let mut lines = vec![line];
         for (index, input) in inputs.iter().enumerate() {
             let (branch, trunk) =

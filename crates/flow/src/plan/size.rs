@@ -59,7 +59,8 @@ impl Size {
         TooLarge::OPERATORS.check(self.operators)?;
         TooLarge::NESTING.check(depth)?;
         plan.expressions().into_iter().try_for_each(|expr| self.add_expr(expr, 1))?;
-        plan.inputs().into_iter().try_for_each(|input| self.add_plan(input, depth + 1))
+        let mut below = plan.inputs().into_iter().chain(plan.subqueries());
+        below.try_for_each(|plan| self.add_plan(plan, depth + 1))
     }
 
     fn add_expr(&mut self, expr: &Expr, depth: usize) -> Result<(), TooLarge> {

@@ -15,6 +15,8 @@ pub struct Step {
     pub changes: Vec<(RelationId, Changes)>,
     /// For each published relation, the delta for its holders.
     pub deltas: Vec<(RelationId, ViewState)>,
+    /// For each published view that is sliced, the delta, if any of its slices may have changed.
+    pub slice_deltas: Vec<(RelationId, crate::SliceDelta)>,
     /// The published views that have no delta, because one of their joins is or was too large.
     /// Their holders need the state afresh, once it can be published again.
     pub interrupted: Vec<RelationId>,

@@ -91,13 +91,13 @@ impl Expressions<'_> {
     }
 }
 
-struct Arguments<'a> {
+pub(super) struct Arguments<'a> {
     /// `None` is a `*`.
-    list: Vec<Option<&'a ast::Expr>>,
-    is_distinct: bool,
+    pub list: Vec<Option<&'a ast::Expr>>,
+    pub is_distinct: bool,
 }
 
-fn arguments(call: &ast::Function) -> Outcome<Arguments<'_>> {
+pub(super) fn arguments(call: &ast::Function) -> Outcome<Arguments<'_>> {
     let unsupported = || Fault::unsupported("this kind of argument", "pass plain expressions");
     let FunctionArguments::List(arguments) = &call.args else { return Err(unsupported()) };
     let list = arguments.args.iter().map(|argument| match argument {

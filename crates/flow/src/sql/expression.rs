@@ -6,7 +6,8 @@
 use sqlparser::ast::{self, BinaryOperator, CaseWhen, InTarget, UnaryOperator};
 
 use super::{
-    Fault, Outcome,
+    Fault, Outcome, auth,
+    query::Binder,
     scope::{Binding, Scope, resolve},
     variable::type_named,
 };
@@ -23,6 +24,8 @@ pub(super) struct Expressions<'a> {
     pub measures: Vec<Measure>,
     /// What is being bound, if aggregates are not allowed in it.
     pub without_aggregates: Option<&'static str>,
+    /// Binds subqueries, if they are allowed.
+    pub binder: Option<&'a Binder<'a>>,
     depth: usize,
 }
 
@@ -56,7 +59,7 @@ impl<'a> Expressions<'a> {
 
     fn over(scope: Option<&'a Scope>, without_aggregates: Option<&'static str>) -> Self {
         let row = scope.map_or(Vec::new(), |scope| scope.row.clone());
-        Self { scope, row, measures: Vec::new(), without_aggregates, depth: 0 }
+        Self { scope, row, measures: Vec::new(), without_aggregates, binder: None, depth: 0 }
     }
 
     pub fn bindings(&self) -> &'a [Binding] {
@@ -96,7 +99,13 @@ impl<'a> Expressions<'a> {
 
     fn translate(&mut self, expr: &ast::Expr) -> Outcome<Expr> {
         use ast::Expr as Sql;
+        if let Some(claim) = auth::claim(expr)? {
+            let help = "only views and policies read claims; have the writer give the value";
+            let misplaced = || Fault::new("a claim is not a constant", help);
+            return self.scope.map(|_| claim).ok_or_else(misplaced);
+        }
         match expr {
+            Sql::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => self.any(left, right),
             Sql::Identifier(name) => Ok(resolve(self.bindings(), None, name)?.value.clone()),
             Sql::CompoundIdentifier(path) if path.len() == 2 => {
                 Ok(resolve(self.bindings(), Some(&path[0]), &path[1])?.value.clone())
@@ -141,6 +150,9 @@ impl<'a> Expressions<'a> {
             Sql::IsNotDistinctFrom(a, b) => (self.call(Function::IsDistinct, [&**a, b])?, true),
             Sql::In { expr, target: InTarget::List(list), negated, global: false } => {
                 (self.call(Function::In, std::iter::once(&**expr).chain(list))?, *negated)
+            }
+            Sql::In { expr, target: InTarget::Subquery(query), negated, global: false } => {
+                (self.in_query(expr, query)?, *negated)
             }
             Sql::Between { expr, negated, low, high } => {
                 let (tested, low, high) = (self.bind(expr)?, self.bind(low)?, self.bind(high)?);
@@ -211,10 +223,11 @@ impl<'a> Expressions<'a> {
         Ok(Expr::Call(Function::Case, arms.collect()))
     }
 
-    fn widened(&self, operands: Vec<Expr>) -> Outcome<Vec<Expr>> {
+    pub fn widened(&self, operands: Vec<Expr>) -> Outcome<Vec<Expr>> {
         let typed =
             operands.into_iter().map(|expr| expr.domain(&self.row).map(|domain| (expr, domain)));
         let mut operands = typed.collect::<Result<Vec<_>, _>>()?;
+        auth::cast_claims(&mut operands);
         widen(&mut operands);
         Ok(operands.into_iter().map(|(expr, _)| expr).collect())
     }
@@ -285,12 +298,11 @@ fn escape_character(escape: &ast::Expr) -> Outcome<char> {
 fn unsupported(expr: &ast::Expr) -> Fault {
     use ast::Expr as Sql;
     match expr {
-        Sql::Subquery(_) | Sql::Exists { .. } | Sql::In { target: InTarget::Subquery(_), .. } => {
-            Fault::unsupported("a subquery in an expression", "move it to FROM, and JOIN it")
-        }
-        Sql::AnyOp { .. } | Sql::AllOp { .. } => {
-            Fault::unsupported("ANY or ALL", "write IN (…) or NOT IN (…)")
-        }
+        Sql::Subquery(_) | Sql::Exists { .. } => Fault::unsupported(
+            "a subquery in an expression",
+            "move it to FROM, and JOIN it; or write column IN (SELECT …)",
+        ),
+        Sql::AnyOp { .. } | Sql::AllOp { .. } => Fault::unsupported("ANY or ALL", auth::ANY_HELP),
         Sql::ILike { .. } => Fault::unsupported("ILIKE", "write LOWER(a) LIKE LOWER(b)"),
         Sql::Rollup(_) | Sql::Cube(_) | Sql::GroupingSets(_) => {
             Fault::unsupported("grouping in several ways at once", "write a view for each grouping")

@@ -102,8 +102,9 @@ impl Binder<'_> {
     fn select(&self, select: &Select, duplicates: Duplicates) -> Outcome<Rows> {
         self.check_select(select)?;
         let mut scope = self.sources(&select.from)?;
-        let condition =
-            select.selection.iter().map(|c| Expressions::new(&scope, "WHERE").condition(c));
+        let mut expressions = Expressions::new(&scope, "WHERE");
+        expressions.binder = Some(self);
+        let condition = select.selection.iter().map(|condition| expressions.condition(condition));
         scope.plan = scope.plan.clone().filter(condition.collect::<Outcome<_>>()?);
 
         let mut expressions = Expressions::with_aggregates(&scope);

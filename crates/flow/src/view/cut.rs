@@ -16,6 +16,7 @@ use crate::{
     App, Expr, Plan, RelationId,
     operators::{GatePlan, Limit},
     plan::conjunction,
+    slice::Selection,
 };
 
 /// What the state of one view carries.
@@ -34,7 +35,7 @@ pub(crate) struct Cut {
 }
 
 /// A lookup whose key comes from a carrier's row.
-#[derive(serde::Serialize)]
+#[derive(Clone, serde::Serialize)]
 pub(crate) struct CarrierLookup {
     pub carrier: usize,
     pub tally: RelationId,
@@ -59,6 +60,11 @@ impl Cut {
     pub fn reads_tally(&self, tally: RelationId) -> bool {
         self.whole_tallies.contains_key(&tally)
             || self.lookups.iter().any(|lookup| lookup.tally == tally)
+    }
+
+    /// Whether claims choose among the keys of a tally.
+    pub fn slices_a_tally(&self) -> bool {
+        self.whole_tallies.values().flatten().flatten().any(Expr::reads_claims)
     }
 
     /// The conditions of which a key of a whole tally must meet one. None if all its keys are sent.
@@ -169,10 +175,15 @@ impl Cut {
 
 /// Whether all of `plan` can lie below the cut.
 pub(crate) fn is_carrier(app: &App, plan: &Plan) -> bool {
+    is_monotone(app, plan) && (!plan.reads_claims() || Selection::fits(plan))
+}
+
+/// Whether `plan` has no tally and no fold, its subqueries aside.
+pub(crate) fn is_monotone(app: &App, plan: &Plan) -> bool {
     match plan {
         Plan::Scan(variable) => app[*variable].tally_kind().is_none(),
         Plan::Fold { .. } | Plan::Lookup { .. } => false,
-        _ => plan.inputs().into_iter().all(|input| is_carrier(app, input)),
+        _ => plan.inputs().into_iter().all(|input| is_monotone(app, input)),
     }
 }
 
@@ -180,6 +191,9 @@ pub(crate) fn is_carrier(app: &App, plan: &Plan) -> bool {
 fn note_columns(app: &App, plan: &Plan, wanted: BTreeSet<usize>, read: &mut ColumnsRead) {
     if let Plan::Scan(table) = plan {
         read.entry(*table).or_default().extend(&wanted);
+    }
+    for query in plan.subqueries() {
+        note_columns(app, query, (0..query.width(app)).collect(), read);
     }
     for (input, wanted) in columns_of_inputs(app, plan, wanted) {
         note_columns(app, input, wanted, read);

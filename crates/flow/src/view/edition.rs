@@ -97,7 +97,8 @@ pub(crate) fn narrow(app: &mut App, view: RelationId) {
 impl Origins {
     fn of(app: &App, plan: &Plan) -> Self {
         let inputs = Vec::from_iter(plan.inputs().into_iter().map(|input| Self::of(app, input)));
-        let below = Vec::from_iter(inputs.iter().map(|input| input.rows));
+        let subqueries = plan.subqueries().into_iter().map(|query| digest(&Self::of(app, query)));
+        let below = Vec::from_iter(inputs.iter().map(|input| input.rows).chain(subqueries));
         let columns = match &inputs[..] {
             [left, right] => {
                 let side = |is_left: bool| move |column| digest(&(is_left, column));

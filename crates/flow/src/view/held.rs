@@ -6,10 +6,13 @@
 
 use driftwood_lattice::Dot;
 
-use super::maintained::{Listener, Maintained};
+use super::{
+    cut::Cut,
+    maintained::{Listener, Maintained},
+};
 use crate::{
-    App, Derivation, LargeJoin, Relation, RelationId, Rows, ViewState, Withheld, graph::Sign,
-    inputs::tallies::Tallies,
+    App, Claims, Derivation, LargeJoin, Relation, RelationId, Rows, ViewState, Withheld,
+    graph::Sign, inputs::tallies::Tallies,
 };
 
 /// A view's state, and what it reads as.
@@ -20,13 +23,23 @@ pub(crate) struct Held {
     losers: Vec<Dot>,
     /// A column that is to be shown, and that the state has no value for.
     lacking: Option<String>,
+    /// The application that it is held as, if the holder's own claims filter a tally of it.
+    pub filtered_as: Option<App>,
 }
 
 impl Held {
-    pub fn new(app: &App, relation: RelationId, shown: &Relation, tallies: &mut Tallies) -> Self {
-        let view = Maintained::of_carriers(app, relation, shown, tallies);
+    pub fn new(
+        app: &App,
+        relation: RelationId,
+        shown: &Relation,
+        claims: &Claims,
+        tallies: &mut Tallies,
+    ) -> Self {
+        let view = Maintained::of_carriers(app, relation, shown, claims, tallies);
         let lacking = shown.column_lacking_in(&app[relation]).map(|column| column.name.clone());
-        Self { state: ViewState::default(), view, losers: Vec::new(), lacking }
+        let is_filtered = app.is_sliced(relation) && Cut::of(app, relation).slices_a_tally();
+        let filtered_as = is_filtered.then(|| app.clone());
+        Self { state: ViewState::default(), view, losers: Vec::new(), lacking, filtered_as }
     }
 
     pub fn read(&self, relation: RelationId) -> Option<Rows<'_>> {

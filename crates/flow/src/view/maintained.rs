@@ -11,7 +11,7 @@ use super::{
     output::Output,
 };
 use crate::{
-    App, Concurrent, Definition, Plan, Relation, RelationId, Row, Rows,
+    App, Claims, Concurrent, Definition, Plan, Relation, RelationId, Row, Rows,
     graph::{Batch, Compiler, Excess, Graph, NodeId, Purpose, Sign},
     inputs::tallies::{Rise, Tallies},
     read::Sorted,
@@ -52,7 +52,7 @@ impl Maintained {
         rows_of: impl Fn(RelationId) -> Rows<'a>,
     ) -> Self {
         let views = views.iter().map(|&view| (view, Factors::of(app, view), None)).collect();
-        let mut maintained = Self::compile(app, views, None, purpose, tallies);
+        let mut maintained = Self::compile(app, views, None, None, purpose, tallies);
         let scanned = maintained.scans.clone().into_iter();
         for (table, source) in scanned.filter(|(id, _)| app[*id].tally_kind().is_none()) {
             maintained.load(source, rows_of(table).iter(), tallies);
@@ -65,10 +65,11 @@ impl Maintained {
         app: &App,
         view: RelationId,
         shown: &Relation,
+        claims: &Claims,
         tallies: &mut Tallies,
     ) -> Self {
         let views = vec![(view, Factors::shown_as(app, view, shown), unique_key_len(shown))];
-        Self::compile(app, views, Some(Cut::of(app, view)), Purpose::Serving, tallies)
+        Self::compile(app, views, Some(Cut::of(app, view)), Some(claims), Purpose::Serving, tallies)
     }
 
     pub fn views(&self) -> impl Iterator<Item = RelationId> {
@@ -174,11 +175,13 @@ impl Maintained {
         app: &App,
         views: Vec<(RelationId, Factors, Option<usize>)>,
         cut: Option<Cut>,
+        claims: Option<&Claims>,
         purpose: Purpose,
         tallies: &mut Tallies,
     ) -> Self {
         let plans = || views.iter().flat_map(|(_, factors, _)| &factors.plans);
         let mut compiler = Compiler::new(app, tallies, purpose);
+        compiler.claims = claims;
         let carriers = cut.iter().flat_map(|cut| &cut.carriers);
         let carriers = carriers.map(|plan| compiler.source(plan.clone())).collect();
         let mut scans = BTreeMap::new();

@@ -20,7 +20,8 @@ use super::{
     cut::Cut,
 };
 use crate::{
-    App, Catalog, Derivation, Expr, Key, Plan, Relation, RelationId, Row, Value, ViewState,
+    App, Catalog, Derivation, Expr, Key, Plan, Relation, RelationId, Row, SliceDelta, Slices,
+    Value, ViewState,
     graph::{Compiler, Excess, Graph, NodeId, Purpose, Sign},
     inputs::tallies::{Rise, Tallies},
 };
@@ -29,7 +30,9 @@ use crate::{
 pub(crate) struct Publication {
     graph: Graph<Derivation>,
     scans: BTreeMap<RelationId, Scan>,
+    /// In a sliced view, the inputs of `slices`.
     carriers: Vec<NodeId>,
+    slices: Option<Slices>,
     bounds: Vec<Bounds>,
     /// Each with its [conditions](Cut::conditions_on).
     whole_tallies: BTreeMap<RelationId, Option<Vec<Expr>>>,
@@ -69,15 +72,17 @@ impl Publication {
             let source = compiler.source(Arc::new(Plan::Scan(table)));
             (table, Scan { source, columns, relation: app[table].clone() })
         };
+        let (slices, plans) = app.is_sliced(relation).then(|| Slices::new(app, &cut)).unzip();
+        let plans = plans.as_ref().unwrap_or(&cut.carriers);
+        // Keys that claims choose among are all in the delta, since each may be in some slice.
+        let conditions_on =
+            |tally| cut.conditions_on(tally).filter(|any| !any.iter().any(Expr::reads_claims));
         let mut publication = Self {
             scans: cut.columns_read(app).into_iter().map(scan).collect(),
-            carriers: cut.carriers.iter().map(|carrier| compiler.derivations(carrier)).collect(),
+            carriers: plans.iter().map(|plan| compiler.derivations(plan)).collect(),
+            slices,
             graph: compiler.finish(),
-            whole_tallies: cut
-                .whole_tallies
-                .keys()
-                .map(|&id| (id, cut.conditions_on(id)))
-                .collect(),
+            whole_tallies: cut.whole_tallies.keys().map(|&id| (id, conditions_on(id))).collect(),
             bounds: cut.lookups.into_iter().map(|lookup| Bounds::new(lookup, tallies)).collect(),
             delta: Delta::default(),
             was_interrupted: false,
@@ -93,7 +98,8 @@ impl Publication {
             || self.bounds.iter().any(|bounds| bounds.is_sensitive(tally, key, level, amount))
     }
 
-    /// Takes in a change of one row. Even a shadowed row is derived from, as it may show again.
+    /// Takes in a change of one row. Even a shadowed row is derived from, as it may show again. Not so
+    /// in a sliced view, where what shadows it may be in another slice.
     pub fn transition(
         &mut self,
         table: RelationId,
@@ -102,15 +108,36 @@ impl Publication {
     ) {
         let Some(scan) = self.scans.get(&table) else { return };
         let Transition { presence, before, after, .. } = *transition;
-        if let (true, None, Some(born)) = (scan.relation.picks_one(), before, after) {
+        let derive = |incarnation| scan.derive(presence, incarnation);
+        let (mut removed, mut added) = (before.map(derive), after.map(derive));
+        if self.slices.is_some() {
+            let changed = before.or(after).filter(|_| scan.relation.picks_one());
+            match changed.and_then(|it| transition.table.rivals(presence, it.row()).last()) {
+                Some((winner, _)) if winner > presence => return,
+                Some((dot, runner_up)) => {
+                    removed.get_or_insert_with(|| scan.derive(dot, runner_up));
+                    added.get_or_insert_with(|| scan.derive(dot, runner_up));
+                }
+                None => {}
+            }
+        } else if let (true, None, Some(born)) = (scan.relation.picks_one(), before, after) {
             let rivals = transition.table.rivals(presence, born.row());
             self.delta
                 .shadows
                 .extend(rivals.map(|(rival, _)| (rival.min(presence), rival.max(presence))));
         }
-        let derive = |incarnation| scan.derive(presence, incarnation);
-        let source = self.graph.source(scan.source);
-        source.replace(before.map(derive), after.map(derive));
+        self.feed(scan.source, removed, added, tallies);
+    }
+
+    fn feed(
+        &mut self,
+        source: NodeId,
+        removed: Option<Derivation>,
+        added: Option<Derivation>,
+        tallies: &mut Tallies,
+    ) {
+        let source = self.graph.source(source);
+        source.replace(removed, added);
         if source.is_full() {
             self.run(tallies);
         }
@@ -119,13 +146,18 @@ impl Publication {
     /// Finishes the merge of one table.
     pub fn table_merged(&mut self, table: RelationId, died: &DotSet, tallies: &mut Tallies) {
         if self.scans.contains_key(&table) {
-            self.delta.dead.merge(died);
+            if self.slices.is_none() {
+                self.delta.dead.merge(died);
+            }
             self.run(tallies);
         }
     }
 
     pub fn levels_rose(&mut self, rises: &[Rise], tallies: &mut Tallies) {
         for rise in rises {
+            if let Some(slices) = self.slices.as_mut().filter(|_| rise.before == Level::default()) {
+                slices.key_written(rise.tally, &rise.key);
+            }
             if self.whole_tallies.get(&rise.tally).is_some_and(|it| meets(it.as_deref(), &rise.key))
             {
                 send(&mut self.delta.bounds, rise.tally, &rise.key, rise.after);
@@ -172,19 +204,43 @@ impl Publication {
         ViewState::from_parts(carriers, dead, shadows, bounds)
     }
 
+    /// The same for a sliced view. None if no slice has changed.
+    pub fn take_slice_delta(&mut self) -> Option<SliceDelta> {
+        self.slices.as_mut()?.take_delta(take(&mut self.delta.bounds))
+    }
+
+    /// The index, if the view is sliced.
+    pub fn slices(&self) -> Option<&Slices> {
+        self.slices.as_ref()
+    }
+
     fn load(&mut self, catalog: &Catalog, tallies: &mut Tallies) {
         for (&tally, conditions) in &self.whole_tallies {
             tallies.follow(tally);
             let levels = tallies.get(tally).into_iter().flat_map(|all| all.levels_from(&[]));
             for (key, level) in levels.filter(|(key, _)| meets(conditions.as_deref(), key)) {
                 send(&mut self.delta.bounds, tally, key, level);
+                self.slices.iter_mut().for_each(|slices| slices.key_written(tally, key));
             }
         }
         for id in self.scans.keys().copied().collect::<Vec<_>>() {
             let table = catalog.table(id);
             for (presence, incarnation) in table.incarnations() {
-                let birth = Transition { table, presence, before: None, after: Some(incarnation) };
-                self.transition(id, &birth, tallies);
+                let scan = &self.scans[&id];
+                let is_shadowed = || {
+                    let mut rivals = table.rivals(presence, incarnation.row());
+                    scan.relation.picks_one() && rivals.any(|(rival, _)| rival > presence)
+                };
+                if self.slices.is_none() {
+                    let after = Some(incarnation);
+                    self.transition(
+                        id,
+                        &Transition { table, presence, before: None, after },
+                        tallies,
+                    );
+                } else if !is_shadowed() {
+                    self.feed(scan.source, None, Some(scan.derive(presence, incarnation)), tallies);
+                }
             }
             self.table_merged(id, table.dead(), tallies);
         }
@@ -194,9 +250,13 @@ impl Publication {
         self.delta.carriers.resize_with(self.carriers.len(), Vec::new);
         let interrupts =
             self.graph.run(tallies, &[], &self.carriers, |carrier, changes, tallies| {
-                let added = changes.iter().filter(|&(_, sign)| sign == Sign::Added);
-                self.delta.carriers[carrier]
-                    .extend(added.map(|(derivation, _)| derivation.clone()));
+                let sliced = self.slices.as_mut().map(|slices| slices.apply(carrier, changes));
+                if sliced.is_none() {
+                    let added = changes.iter().filter(|&(_, sign)| sign == Sign::Added);
+                    self.delta.carriers[carrier]
+                        .extend(added.map(|(derivation, _)| derivation.clone()));
+                }
+                let changes = sliced.as_ref().unwrap_or(changes);
                 for bounds in self.bounds.iter_mut().filter(|bounds| bounds.carrier() == carrier) {
                     bounds.derivations_changed(changes, tallies, &mut self.delta.bounds);
                 }

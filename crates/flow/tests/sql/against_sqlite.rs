@@ -14,7 +14,7 @@ use crate::{
     queries::{Queries, Source},
 };
 
-const SCHEMA: &str = "
+pub const SCHEMA: &str = "
     CREATE TABLE items (id BIGINT PRIMARY KEY, owner BIGINT, size BIGINT NOT NULL, tag TEXT);
     CREATE TABLE owners (id BIGINT PRIMARY KEY, active BOOLEAN, rate DOUBLE PRECISION, tag TEXT);
     CREATE TABLE links (a BIGINT, b BIGINT, PRIMARY KEY (a, b));
@@ -50,11 +50,7 @@ fn check_application(seed: u64, query: fn(&mut Queries) -> Source) -> Vec<usize>
     let variables = compile(SCHEMA);
     let data: Vec<_> = variables.relations().map(|(_, each)| random_rows(each, &mut rng)).collect();
     let sqlite = load_sqlite(&variables, &data);
-    let relations = variables.relations().map(|(_, relation)| Source {
-        sql: relation.name.clone(),
-        columns: relation.columns.iter().map(|c| (c.name.clone(), c.ty)).collect(),
-    });
-    let mut queries = Queries { rng, relations: relations.collect(), budget: 0, aliases: 0 };
+    let mut queries = Queries::new(rng, &variables);
 
     let (mut file, mut expected) = (SCHEMA.to_string(), Vec::new());
     for name in (0..VIEWS_EACH).map(|index| format!("v{index}")) {
@@ -87,7 +83,7 @@ fn check_application(seed: u64, query: fn(&mut Queries) -> Source) -> Vec<usize>
 }
 
 /// Whether the key, the types and the nulls that were worked out for a view are true of its rows.
-fn is_as_declared(view: &Relation, rows: &BTreeSet<Row>) -> bool {
+pub fn is_as_declared(view: &Relation, rows: &BTreeSet<Row>) -> bool {
     let keys: BTreeSet<_> = rows.iter().map(|row| &row[..view.key_len]).collect();
     let mut cells = rows.iter().flat_map(|row| row.iter().zip(&view.columns));
     keys.len() == rows.len()
@@ -95,7 +91,7 @@ fn is_as_declared(view: &Relation, rows: &BTreeSet<Row>) -> bool {
             .all(|(value, column)| value.type_of().map_or(column.nullable, |ty| ty == column.ty))
 }
 
-fn random_rows(variable: &Relation, rng: &mut StdRng) -> Vec<Row> {
+pub fn random_rows(variable: &Relation, rng: &mut StdRng) -> Vec<Row> {
     let mut rows: Vec<Row> = Vec::new();
     for _ in 0..*[0, 4, 6, 6, 9, 9, 9, 9, 12, 12, 12, 12].choose(rng).unwrap() {
         let values = variable.columns.iter().enumerate().map(|(index, column)| match column.ty {
@@ -115,7 +111,7 @@ fn random_rows(variable: &Relation, rng: &mut StdRng) -> Vec<Row> {
     rows
 }
 
-fn load_replica(app: &Arc<App>, data: &[Vec<Row>]) -> Replica {
+pub fn load_replica(app: &Arc<App>, data: &[Vec<Row>]) -> Replica {
     let (mut replica, mut edits) = (Replica::new(app.clone()), Vec::new());
     for ((id, variable), rows) in app.relations().zip(data) {
         for row in rows {
@@ -137,7 +133,7 @@ fn load_replica(app: &Arc<App>, data: &[Vec<Row>]) -> Replica {
     replica
 }
 
-fn load_sqlite(variables: &App, data: &[Vec<Row>]) -> Connection {
+pub fn load_sqlite(variables: &App, data: &[Vec<Row>]) -> Connection {
     let mut script = "PRAGMA case_sensitive_like = ON;".to_string();
     for ((_, Relation { name, columns, .. }), rows) in variables.relations().zip(data) {
         let columns: Vec<_> = columns.iter().map(|c| format!("{} {}", c.name, c.ty)).collect();
@@ -150,7 +146,7 @@ fn load_sqlite(variables: &App, data: &[Vec<Row>]) -> Connection {
 }
 
 /// Stores the query's distinct rows under `name`, and returns them.
-fn ask_sqlite(sqlite: &Connection, name: &str, query: &Source) -> BTreeSet<Row> {
+pub fn ask_sqlite(sqlite: &Connection, name: &str, query: &Source) -> BTreeSet<Row> {
     let create = format!("CREATE TABLE {name} AS SELECT DISTINCT * FROM ({})", query.sql);
     sqlite.execute_batch(&create).unwrap();
     let mut select = sqlite.prepare(&format!("SELECT * FROM {name}")).unwrap();

@@ -201,7 +201,7 @@ fn nothing_unsupported_is_ignored() {
         ("SELECT id FROM ads «QUALIFY» TRUE", "QUALIFY", "GROUP BY"),
         ("SELECT «COUNT(id) FILTER (WHERE id > 1)» FROM ads", "FILTER", "CASE"),
         ("SELECT «MAX(id ORDER BY id)» FROM ads", "form of call", "arguments"),
-        ("SELECT id FROM ads WHERE «id IN (SELECT id FROM contracts)»", "subquery", "JOIN"),
+        ("SELECT id FROM ads WHERE id = («SELECT id FROM contracts»)", "subquery", "JOIN"),
         ("SELECT id FROM ads GROUP BY ROLLUP («id»)", "several ways", "a view for each"),
         ("SELECT id FROM ads «GROUP» BY ALL", "GROUP BY", "list the columns"),
         ("SELECT id «INTO» t FROM ads", "INTO", "remove"),

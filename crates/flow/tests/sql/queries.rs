@@ -3,7 +3,10 @@
 //! They stay clear of where the two differ on purpose: numbers are small, a looked-up counter is
 //! read through `COALESCE`, and `UNION` and `INTERSECT` are never mixed without a subquery.
 
-use driftwood_flow::Type::{self, Bool, Int, Real, Text};
+use driftwood_flow::{
+    App,
+    Type::{self, Bool, Int, Real, Text},
+};
 use rand::{
     RngExt,
     rngs::StdRng,
@@ -23,6 +26,8 @@ pub struct Queries {
     /// How many more relations the query may multiply together.
     pub budget: usize,
     pub aliases: usize,
+    /// Whether a `WHERE` may read claims. SQLite needs their values in their place.
+    pub has_claims: bool,
 }
 
 type Columns = [(String, Type)];
@@ -30,6 +35,14 @@ type Columns = [(String, Type)];
 const TYPES: [Type; 6] = [Int, Int, Int, Bool, Text, Real];
 
 impl Queries {
+    pub fn new(rng: StdRng, variables: &App) -> Self {
+        let relations = variables.relations().map(|(_, relation)| Source {
+            sql: relation.name.clone(),
+            columns: relation.columns.iter().map(|c| (c.name.clone(), c.ty)).collect(),
+        });
+        Self { rng, relations: relations.collect(), budget: 0, aliases: 0, has_claims: false }
+    }
+
     pub fn query(&mut self) -> Source {
         let types: Vec<_> = (0..self.rng.random_range(2..=4)).map(|_| self.pick(&TYPES)).collect();
         let columns: Vec<_> = (0..).map(|index| format!("c{index}")).zip(types.clone()).collect();
@@ -122,6 +135,10 @@ impl Queries {
         if self.chance(0.35) {
             rest += &format!(" WHERE {}", self.expr(Bool, &columns, 2));
         }
+        while self.has_claims && self.chance(0.5) {
+            rest += if rest.is_empty() { " WHERE " } else { " AND " };
+            rest += &self.claim_test(&columns, 2);
+        }
         let (mut items, mut visible) = (Vec::new(), columns.clone());
         if self.chance(0.35) {
             let keys: Vec<_> =
@@ -149,6 +166,48 @@ impl Queries {
             self.pick(&["", "", "DISTINCT "]),
             items.join(", ")
         )
+    }
+
+    fn claim_test(&mut self, columns: &Columns, depth: usize) -> String {
+        match self.rng.random_range(0..10) {
+            0..3 if depth > 0 => {
+                let left = match self.chance(0.3) {
+                    true => self.expr(Bool, columns, 1),
+                    false => self.claim_test(columns, depth - 1),
+                };
+                let operator = self.pick(&["OR", "OR", "AND"]);
+                format!("({left} {operator} {})", self.claim_test(columns, depth - 1))
+            }
+            3..6 if depth > 0 => {
+                // Mostly a table, since a subquery with a tally in it cannot slice.
+                let all = self.relations.clone();
+                if self.chance(0.8) {
+                    self.relations.truncate(3);
+                }
+                let inner = self.source();
+                self.relations = all;
+                let condition = match self.chance(0.2) {
+                    true => self.expr(Bool, &inner.columns, 1),
+                    false => self.claim_test(&inner.columns, depth - 1),
+                };
+                let (sought, given) = self.pick(&[
+                    ("#i", "#i"),
+                    ("#i", "#i"),
+                    ("#i", "#i"),
+                    ("#r", "#i"),
+                    ("#t", "#t"),
+                    ("(#i, #t)", "#i, #t"),
+                    ("auth.jwt()->>'n'", "#i"),
+                ]);
+                let sought = self.fill(sought, Int, columns, 0);
+                let given = self.fill(given, Int, &inner.columns, 0);
+                format!("{sought} IN (SELECT {given} FROM {} WHERE {condition})", inner.sql)
+            }
+            _ => {
+                let form = self.pick(CLAIM_TESTS);
+                format!("({})", self.fill(form, Bool, columns, 0))
+            }
+        }
     }
 
     fn sources(&mut self) -> (String, Vec<(String, Type)>) {
@@ -219,8 +278,6 @@ impl Queries {
         }
     }
 
-    /// Fills in a form. In one, `#i`, `#b`, `#t` and `#r` stand for expressions of those types,
-    /// `#s` for one of the type asked for, and each `#x` for one of some type, the same each time.
     fn expr(&mut self, ty: Type, columns: &Columns, depth: usize) -> String {
         if depth == 0 || self.chance(0.15) {
             let fitting: Vec<_> = columns.iter().filter(|(_, other)| *other == ty).collect();
@@ -230,14 +287,21 @@ impl Queries {
             };
         }
         let forms = if self.chance(0.2) { FORMS_OF_ANY_TYPE } else { forms(ty) };
-        let (mut pieces, some) = (self.pick(forms).split('#'), self.pick(&TYPES));
+        let form = self.pick(forms);
+        format!("({})", self.fill(form, ty, columns, depth - 1))
+    }
+
+    /// Fills in a form. In one, `#i`, `#b`, `#t` and `#r` stand for expressions of those types,
+    /// `#s` for one of the type asked for, and each `#x` for one of some type, the same each time.
+    fn fill(&mut self, form: &str, ty: Type, columns: &Columns, depth: usize) -> String {
+        let (mut pieces, some) = (form.split('#'), self.pick(&TYPES));
         let mut text = pieces.next().unwrap_or_default().to_string();
         for piece in pieces {
             let (letter, rest) = piece.split_at(1);
             let ty = [Int, Bool, Text, Real, ty, some]["ibtrsx".find(letter).expect("a type")];
-            text += &(self.expr(ty, columns, depth - 1) + rest);
+            text += &(self.expr(ty, columns, depth) + rest);
         }
-        format!("({text})")
+        text
     }
 
     fn alias(&mut self) -> String {
@@ -253,6 +317,25 @@ impl Queries {
         self.rng.random_bool(probability)
     }
 }
+
+const CLAIM_TESTS: &[&str] = &[
+    "#t = auth.uid()",
+    "#i = auth.jwt()->>'n'",
+    "auth.jwt()->>'n' = #i",
+    "#r = auth.jwt()->>'n'",
+    "#b = auth.jwt()->'app'->>'on'",
+    "LOWER(#t) = LOWER(auth.uid())",
+    "#i IS NULL OR #i = auth.jwt()->>'n'",
+    "#i IN (auth.jwt()->>'n', 1, 2)",
+    "auth.jwt()->>'n' IN (#i, #i, #i)",
+    "#i = ANY(auth.jwt()->'ns')",
+    "#i = ANY(auth.jwt()->'ns')",
+    "#i = ANY(auth.jwt()->'ns') AND #i <= auth.jwt()->>'n'",
+    "#i = ANY(auth.jwt()->'ns') AND (#b OR #t <> auth.uid())",
+    "#i IN (auth.jwt()->>'n', 1, 2) AND NOT (#i = ANY(auth.jwt()->'ns'))",
+    "auth.uid() = ANY(string_to_array(#t || ',' || #t, ','))",
+    "auth.jwt()->'app'->>'on' = TRUE",
+];
 
 const FORMS_OF_ANY_TYPE: &[&str] = &[
     "COALESCE(#s, #s)",

@@ -258,6 +258,9 @@ impl Publisher {
 
     /// Says whether `relation` is published now.
     fn publish(&mut self, relation: RelationId) -> bool {
+        if self.replica.app().is_sliced(relation) {
+            return false;
+        }
         if !self.publishes(relation) {
             self.step();
             let state = self.large_join(relation).is_none().then(|| self.replica.publish(relation));

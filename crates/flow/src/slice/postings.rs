@@ -1,0 +1,83 @@
+//! An inverted index: under each term, a set of small items.
+//!
+//! It counts as [`Index`](crate::graph::Index) does, but keeps the counts aside, since nearly all
+//! are one. With millions of items of a few bytes, that halves its size.
+
+use std::{collections::hash_map::Entry, hash::Hash};
+
+use driftwood_lattice::PackedMap;
+use foldhash::HashMap;
+
+use crate::{DenseMap, Key, graph::Sign};
+
+pub(super) struct Postings<T> {
+    lists: DenseMap<Key, List<T>>,
+    /// How much more often than once an item has been added under a term.
+    repeats: HashMap<(Key, T), u64>,
+}
+
+/// Most terms have one item, which then needs no allocation.
+enum List<T> {
+    One(T),
+    Many(PackedMap<T, ()>),
+}
+
+impl<T: Ord + Hash + Clone> Postings<T> {
+    pub fn apply(&mut self, term: Key, item: T, sign: Sign) {
+        match sign {
+            Sign::Added => self.add(term, item),
+            Sign::Removed => self.remove(term, item),
+        }
+    }
+
+    /// Calls `visit` with each item under `term`, in order.
+    #[inline]
+    pub fn each(&self, term: &Key, mut visit: impl FnMut(&T)) {
+        match self.lists.get(term) {
+            Some(List::One(item)) => visit(item),
+            Some(List::Many(items)) => items.iter().for_each(|(item, ())| visit(item)),
+            None => {}
+        }
+    }
+
+    fn add(&mut self, term: Key, item: T) {
+        let Some(list) = self.lists.get_mut(&term) else {
+            return self.lists.insert_new(term, List::One(item));
+        };
+        match list {
+            List::Many(items) if items.get(&item).is_none() => _ = items.get_or_insert(item, ()),
+            List::One(first) if *first != item => {
+                let mut items = PackedMap::new();
+                items.get_or_insert(first.clone(), ());
+                items.get_or_insert(item, ());
+                *list = List::Many(items);
+            }
+            _ => *self.repeats.entry((term, item)).or_default() += 1,
+        }
+    }
+
+    fn remove(&mut self, term: Key, item: T) {
+        if !self.repeats.is_empty()
+            && let Entry::Occupied(mut repeats) = self.repeats.entry((term.clone(), item.clone()))
+        {
+            *repeats.get_mut() -= 1;
+            if *repeats.get() == 0 {
+                repeats.remove();
+            }
+            return;
+        }
+        if let List::Many(items) = self.lists.get_mut(&term).expect("removed before added") {
+            items.remove(&item);
+            if !items.is_empty() {
+                return;
+            }
+        }
+        self.lists.remove(&term);
+    }
+}
+
+impl<T> Default for Postings<T> {
+    fn default() -> Self {
+        Self { lists: DenseMap::default(), repeats: HashMap::default() }
+    }
+}

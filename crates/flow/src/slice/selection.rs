@@ -1,0 +1,124 @@
+//! Where claims may stand in an optimised plan, and what to say when they stand elsewhere.
+//!
+//! They may be in the last filter of a carrier, which the edge applies, or in a filter on the key of
+//! a tally, which both the edge and the holder do.
+
+use std::sync::Arc;
+
+use super::branch::Branch;
+use crate::{
+    App, Expr, Plan,
+    view::cut::{is_carrier, is_monotone},
+};
+
+/// A carrier or a subquery, taken apart: `columns` of the rows of `input` that meet `condition`.
+pub(crate) struct Selection {
+    /// Reads no claims.
+    pub input: Arc<Plan>,
+    pub condition: Expr,
+    pub columns: Vec<Expr>,
+}
+
+/// Why a view cannot be sliced, and what to write instead.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Unsliceable {
+    pub problem: &'static str,
+    pub advice: &'static str,
+}
+
+impl Selection {
+    /// `plan` is a [carrier](is_carrier). One without claims selects all of itself.
+    pub fn of(plan: &Arc<Plan>, app: &App) -> Self {
+        let all = || (0..plan.width(app)).map(Expr::Column).collect();
+        let (filter, columns) = match &**plan {
+            Plan::Map { input, columns } => (input, columns.clone()),
+            _ => (plan, all()),
+        };
+        match &**filter {
+            Plan::Filter { input, condition } if condition.reads_claims() => {
+                Self { input: input.clone(), condition: condition.clone(), columns }
+            }
+            _ => {
+                Self { input: plan.clone(), condition: Expr::Literal(true.into()), columns: all() }
+            }
+        }
+    }
+
+    /// Whether `plan` has claims in its last filter, and nowhere else.
+    pub fn fits(plan: &Plan) -> bool {
+        let filter = match plan {
+            Plan::Map { input, columns } if !columns.iter().any(Expr::reads_claims) => input,
+            _ => plan,
+        };
+        matches!(filter, Plan::Filter { input, .. } if !input.reads_claims())
+    }
+}
+
+/// Checks that every slice of an optimised plan can be found in an index.
+pub(crate) fn check(plan: &Arc<Plan>, app: &App) -> Result<(), Unsliceable> {
+    if plan.reads_claims() && plan.claims().is_empty() {
+        return Err(Unsliceable {
+            problem: "has IN (SELECT …) inside OR, NOT or another expression",
+            advice: "put it in WHERE by itself or after AND; for OR, write two SELECTs and a UNION",
+        });
+    }
+    check_part(plan, app)
+}
+
+fn check_part(plan: &Arc<Plan>, app: &App) -> Result<(), Unsliceable> {
+    if !plan.reads_claims() {
+        return Ok(());
+    }
+    if is_carrier(app, plan) {
+        let condition = Selection::of(plan, app).condition;
+        Branch::all_of(&condition)?;
+        return condition.subqueries().into_iter().try_for_each(|query| {
+            if !is_monotone(app, query) {
+                return Err(Unsliceable {
+                    problem: "is sliced by a subquery that has an aggregate or a tally in it",
+                    advice: "let the subquery only join and filter tables, and test the rest outside it",
+                });
+            }
+            check_part(query, app)?;
+            is_carrier(app, query).then_some(()).ok_or(Unsliceable {
+                problem: "is sliced by a subquery whose claims cannot be tested last",
+                advice: "write the subquery as one SELECT; for INTERSECT, write two subqueries and AND",
+            })
+        });
+    }
+    if plan.expressions().into_iter().any(Expr::reads_claims) {
+        check_above_cut(plan, app)?;
+    }
+    plan.inputs().into_iter().try_for_each(|input| check_part(input, app))
+}
+
+fn check_above_cut(plan: &Plan, app: &App) -> Result<(), Unsliceable> {
+    let (problem, advice) = match plan {
+        Plan::Filter { input, condition } if let Plan::Scan(tally) = **input => {
+            let is_on_key = |it: &&Expr| it.columns().iter().all(|&at| at < app[tally].key_len);
+            if !condition.subqueries().is_empty() {
+                (
+                    "slices a tally by a subquery",
+                    "select from a table that has the keys, slice that, and LEFT JOIN the tally",
+                )
+            } else if condition.conjuncts().iter().all(|it| !it.reads_claims() || is_on_key(it)) {
+                return Branch::all_of(condition).map(drop);
+            } else {
+                ("tests a claim together with a tally's value", "compare claims only with its key")
+            }
+        }
+        Plan::Lookup { .. } => (
+            "has a claim in the ON of a LEFT JOIN",
+            "give the tally's key from columns, and compare those with the claim in WHERE",
+        ),
+        Plan::Map { .. } => (
+            "computes a column from a claim or a subquery",
+            "use claims only in WHERE, and select the column that the claim is compared with",
+        ),
+        _ => (
+            "tests a claim after an aggregate, or together with a tally's value",
+            "compare claims with columns of tables, in a condition of their own in WHERE",
+        ),
+    };
+    Err(Unsliceable { problem, advice })
+}

@@ -1,0 +1,218 @@
+//! The index of one sliced view: which derivations and which tally keys are in the slice of given claims.
+//!
+//! A derivation is known here only by an id and a fingerprint. Whoever sends or shows it keeps it,
+//! in the form that they need, from its birth in one [`SliceDelta`] to its death in another.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+    sync::Arc,
+};
+
+use driftwood_lattice::{DotSet, Level};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{
+    Selection,
+    index::{ClaimIndex, Reader},
+    interner::Interner,
+    memberships::Memberships,
+};
+use crate::{
+    App, Claims, Derivation, Expr, Key, Plan, RelationId, Value,
+    graph::{Batch, Sign},
+    view::cut::{CarrierLookup, Cut},
+};
+
+/// Finds the slices of one view. See [`Replica::publish_slices`](crate::Replica::publish_slices).
+pub struct Slices {
+    carriers: Vec<Carrier>,
+    /// Each comes after those inside it.
+    subqueries: Vec<Memberships>,
+    /// For each condition under which a tally is scanned, the keys that have been written.
+    scanned: Vec<(RelationId, ClaimIndex<Key>)>,
+    lookups: Vec<CarrierLookup>,
+    /// The id of each derivation, by its fingerprint.
+    ids: Interner<[u8; 16]>,
+    born: Vec<Born>,
+    /// The ids that have lost a use since the last delta.
+    released: BTreeSet<u32>,
+    is_changed: bool,
+    scratch: Vec<u8>,
+}
+
+struct Carrier {
+    /// What holders get of a row. The rest only decides who they are.
+    columns: Vec<Expr>,
+    index: ClaimIndex<u32>,
+}
+
+/// What one step did to the slices of a view, all taken together.
+#[derive(Clone, Debug, Default)]
+pub struct SliceDelta {
+    /// The derivations that have come.
+    pub born: Vec<Born>,
+    /// The ids of those that have gone or been shadowed. A later delta may give them to others.
+    pub died: Vec<u32>,
+    /// Lower bounds of the levels that the view reads, as in a [`ViewState`](crate::ViewState).
+    pub bounds: BTreeMap<(RelationId, Key), Level>,
+}
+
+/// A new derivation of a sliced view.
+#[derive(Clone, Debug)]
+pub struct Born {
+    /// Stands for it until it dies. Ids are dense, and mean nothing on another replica.
+    pub id: u32,
+    /// The carrier that it belongs to.
+    pub carrier: usize,
+    /// What a holder gets.
+    pub derivation: Derivation,
+}
+
+/// A derivation that is in some slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Its [id](Born::id).
+    pub id: u32,
+    /// Whether it needs no membership, or some that admit it lie within the frontier that was given.
+    pub is_admitted_within: bool,
+}
+
+impl Slices {
+    /// An empty index, and the plans whose derivations it must be [fed](Self::apply). The first of
+    /// those are the carriers', in their order.
+    pub(crate) fn new(app: &App, cut: &Cut) -> (Self, Vec<Arc<Plan>>) {
+        let mut slices = Self {
+            carriers: Vec::new(),
+            subqueries: Vec::new(),
+            scanned: Vec::new(),
+            lookups: cut.lookups.clone(),
+            ids: Interner::default(),
+            born: Vec::new(),
+            released: BTreeSet::new(),
+            is_changed: false,
+            scratch: Vec::new(),
+        };
+        let selections = Vec::from_iter(cut.carriers.iter().map(|it| Selection::of(it, app)));
+        let mut inputs = Vec::from_iter(selections.iter().map(|it| it.input.clone()));
+        for Selection { condition, columns, .. } in selections {
+            slices.add_subqueries(app, &condition, &mut inputs);
+            slices
+                .carriers
+                .push(Carrier { columns, index: ClaimIndex::new(&condition, Vec::new()) });
+        }
+        let always = Expr::Literal(true.into());
+        for (&tally, conditions) in &cut.whole_tallies {
+            let index =
+                |it: &Option<Expr>| ClaimIndex::new(it.as_ref().unwrap_or(&always), Vec::new());
+            slices.scanned.extend(conditions.iter().map(|condition| (tally, index(condition))));
+        }
+        (slices, inputs)
+    }
+
+    /// The derivations in the slice of `claims`, by id, each once.
+    ///
+    /// It costs the memberships of these claims, and the rows that their equalities and lists select.
+    pub fn members(&self, claims: &Claims, frontier: &DotSet) -> Vec<Member> {
+        let mut reader = Reader { claims, answers: Vec::new() };
+        for subquery in &self.subqueries {
+            let answer = subquery.answer(&reader, frontier);
+            reader.answers.push((&subquery.query, answer));
+        }
+        let mut members = Vec::new();
+        for Carrier { index, .. } in &self.carriers {
+            index.search(&reader, |found| {
+                members.push(Member { id: *found.item, is_admitted_within: found.is_within });
+            });
+        }
+        members
+            .sort_unstable_by_key(|it| u64::from(it.id) << 1 | u64::from(!it.is_admitted_within));
+        members.dedup_by_key(|member| member.id);
+        members
+    }
+
+    /// The keys whose bounds the holder of this row of `carrier` needs.
+    pub fn looked_up(
+        &self,
+        carrier: usize,
+        row: &[Value],
+    ) -> impl Iterator<Item = (RelationId, Key)> {
+        let lookups = self.lookups.iter().filter(move |lookup| lookup.carrier == carrier);
+        lookups.map(|lookup| (lookup.tally, Expr::eval_key(&lookup.key, row)))
+    }
+
+    /// The written keys that `claims` may see, of the tallies that the view scans. In order, each once.
+    pub fn scanned_keys(&self, claims: &Claims) -> Vec<(RelationId, Key)> {
+        let (reader, mut keys) = (Reader { claims, answers: Vec::new() }, Vec::new());
+        for (tally, index) in &self.scanned {
+            index.search(&reader, |found| keys.push((*tally, found.item.clone())));
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+
+    /// Takes in changes of the plan at `input`. Returns them as holders get them, if it is a carrier's.
+    pub(crate) fn apply(&mut self, input: usize, changes: &Batch<Derivation>) -> Batch<Derivation> {
+        self.is_changed |= !changes.is_empty();
+        let mut sent = Batch::default();
+        if let Some(subquery) = input.checked_sub(self.carriers.len()) {
+            changes.iter().for_each(|(it, sign)| self.subqueries[subquery].apply(it, sign));
+            return sent;
+        }
+        for (Derivation { row, support }, sign) in changes.iter() {
+            let shown = Expr::eval_row(&self.carriers[input].columns, row);
+            let derivation = Derivation { row: shown, support: support.clone() };
+            let id = self.count(input, &derivation, sign);
+            self.carriers[input].index.apply(row, id, sign);
+            sent.push(derivation, sign);
+        }
+        sent
+    }
+
+    /// Notes the first write of a key.
+    pub(crate) fn key_written(&mut self, tally: RelationId, key: &Key) {
+        for (_, index) in self.scanned.iter_mut().filter(|(scanned, _)| *scanned == tally) {
+            index.apply(key, key.clone(), Sign::Added);
+        }
+    }
+
+    /// What has happened since this was last called, with these `bounds`. None if nothing has.
+    pub(crate) fn take_delta(
+        &mut self,
+        bounds: BTreeMap<(RelationId, Key), Level>,
+    ) -> Option<SliceDelta> {
+        let (mut born, mut died) = (take(&mut self.born), take(&mut self.released));
+        died.retain(|&id| self.ids.free_if_unused(id));
+        born.retain(|born| !died.remove(&born.id));
+        let is_changed = take(&mut self.is_changed) || !bounds.is_empty();
+        is_changed.then(|| SliceDelta { born, died: Vec::from_iter(died), bounds })
+    }
+
+    fn add_subqueries(&mut self, app: &App, condition: &Expr, inputs: &mut Vec<Arc<Plan>>) {
+        for query in condition.subqueries() {
+            if self.subqueries.iter().all(|known| known.query != *query) {
+                let selection = Selection::of(query, app);
+                self.add_subqueries(app, &selection.condition, inputs);
+                inputs.push(selection.input.clone());
+                self.subqueries.push(Memberships::new(query.clone(), selection));
+            }
+        }
+    }
+
+    /// Counts one use more or less of a derivation, and returns its id.
+    fn count(&mut self, carrier: usize, derivation: &Derivation, sign: Sign) -> u32 {
+        self.scratch.clear();
+        let whole = (carrier, &derivation.row, &*derivation.support.dots());
+        self.scratch = postcard::to_extend(&whole, take(&mut self.scratch)).expect("it serializes");
+        let fingerprint = xxh3_128(&self.scratch).to_le_bytes();
+        if sign == Sign::Removed {
+            let id = self.ids.release(&fingerprint);
+            self.released.insert(id);
+            return id;
+        }
+        let (id, is_new) = self.ids.acquire(fingerprint);
+        self.born.extend(is_new.then(|| Born { id, carrier, derivation: derivation.clone() }));
+        id
+    }
+}
