@@ -17,6 +17,10 @@ pub struct WhyRequest {
     pub key: JsonKey,
     /// A read token.
     pub token: Option<String>,
+    /// For the role `operator`: answer as for a token with these claims, whose subject is `sub`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub claims: Option<JsonRow>,
 }
 
 /// Why a view has rows under a key, or has none, at one moment.

@@ -28,6 +28,10 @@ pub struct ReadRequest {
     /// Answer even while catching up, when the rows may be older than some shown before.
     #[serde(default)]
     pub stale: bool,
+    /// For the role `operator`: answer as for a token with these claims, whose subject is `sub`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub claims: Option<JsonRow>,
 }
 
 /// Some rows, in order.
@@ -36,7 +40,7 @@ pub struct Page {
     /// The rows.
     #[schema(value_type = Vec<Object>)]
     pub rows: Vec<JsonRow>,
-    /// How many rows the whole variable or view has.
+    /// How many rows the whole variable or view has, or the whole slice of a sliced view.
     pub total: u64,
     /// If more rows follow, what to pass as `after`. It is good at any edge.
     pub next: Option<String>,

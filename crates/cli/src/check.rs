@@ -120,8 +120,21 @@ pub fn warnings(app: &App, changes: &[Change]) -> Vec<String> {
             format!("devices that hold `{view}` are sent rows of {names} that are not in the view.")
         })
     });
-    let all =
-        keyless.chain(mixed).chain(unmatched).chain(changes.iter().flat_map(Change::cautions));
+    let unsliced = app.relations().filter_map(|(view, relation)| {
+        let names = app.unsliced_inputs(view).join(" and ");
+        (!names.is_empty() && app.is_for_devices(view)).then(|| {
+            format!(
+                "`{}` is sliced, but no claim chooses among the rows of {names} in one part of it, so \
+                 every device that holds it is sent all of that part.",
+                relation.name
+            )
+        })
+    });
+    let all = keyless
+        .chain(mixed)
+        .chain(unmatched)
+        .chain(unsliced)
+        .chain(changes.iter().flat_map(Change::cautions));
     all.map(|text| format!("warning: {text}")).collect()
 }
 
@@ -162,6 +175,10 @@ fn received(app: &App, view: RelationId) -> Vec<String> {
         Content::Rows(columns) => {
             format!("rows of ({}), before any fold or test of a tally{joins}", columns.join(", "))
         }
+        Content::SlicedRows(columns, condition) => format!(
+            "rows of ({}), before any fold or test of a tally{joins}, but only its slice: where {condition}",
+            columns.join(", ")
+        ),
         Content::CoarseLevels(tally) => {
             format!("{} for those rows: rounded down, but exact at the limit", app[tally].name)
         }

@@ -46,3 +46,24 @@ impl ClaimOption {
         Ok(Claims::from_json(subject, named))
     }
 }
+
+/// Whose slice of a view is asked for.
+#[derive(clap::Args)]
+pub struct ReaderOptions {
+    /// Answer as for a token of this subject. Needs the role operator.
+    #[arg(long, value_name = "SUBJECT")]
+    subject: Option<String>,
+    /// Answer as for a token with this claim. Repeat it for more. Needs the role operator.
+    #[arg(long = "claim", value_name = "NAME=VALUE")]
+    claims: Vec<ClaimOption>,
+}
+
+impl ReaderOptions {
+    /// The `claims` of a request, if any option is given.
+    pub fn to_json(&self) -> Result<Option<Map<String, Value>>> {
+        let claims = ClaimOption::gather("", self.claims.clone())?;
+        let mut json = claims.named().cloned().unwrap_or_default();
+        json.extend(self.subject.clone().map(|subject| ("sub".into(), subject.into())));
+        Ok((!json.is_empty()).then_some(json))
+    }
+}

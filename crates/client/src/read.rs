@@ -4,7 +4,10 @@ use std::time::{Duration, Instant};
 
 use crate::{
     Client, Error,
-    api::{Condition, ErrorCode, JsonKey, Page, ReadRequest, ThresholdRequest, Why, WhyRequest},
+    api::{
+        Condition, ErrorCode, JsonKey, JsonRow, Page, ReadRequest, ThresholdRequest, Why,
+        WhyRequest,
+    },
     endpoint::SILENCE_MAX,
 };
 
@@ -38,9 +41,20 @@ impl Client {
     /// Why `view` has rows that start with `key`, or has none. The caller must be allowed to read
     /// the view's inputs too.
     pub fn why(&mut self, view: &str, key: JsonKey) -> Result<Why, Error> {
+        self.why_for(None, view, key)
+    }
+
+    /// The same, but an operator may ask as for a token with other `claims`.
+    pub fn why_for(
+        &mut self,
+        claims: Option<JsonRow>,
+        view: &str,
+        key: JsonKey,
+    ) -> Result<Why, Error> {
         self.retrying(|client| {
             let token = client.tokens.for_read(&client.endpoint)?;
-            let request = WhyRequest { view: view.into(), key: key.clone(), token };
+            let request =
+                WhyRequest { view: view.into(), key: key.clone(), token, claims: claims.clone() };
             client.endpoint.post("/v1/why", &request)
         })
     }

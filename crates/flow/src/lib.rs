@@ -34,7 +34,7 @@ pub use joins::{JoinCheck, JoinName, LargeJoin};
 pub use plan::{Aggregate, Outline, OutlineNode, Plan, TooLarge};
 pub use read::{Bookmark, Changes, Rows, Step};
 pub use replica::Replica;
-pub use slice::{Born, Member, SliceDelta, Slices};
+pub use slice::{Born, Member, SliceDelta, SliceName, SliceWatch, Slices};
 pub use sql::{SqlError, closest};
 pub use tally_kind::{Combine, TallyKind, TallyOp, TallyOpError};
 pub use upgrade::{Change, Clash, ViewSignature};

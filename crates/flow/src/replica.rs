@@ -3,6 +3,8 @@
 //! Invariant: after a step, every relation reads as its definition gives for all that has been
 //! merged and raised, in whatever order. Cost: that of what changes, not of what is held.
 
+mod slices;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use driftwood_lattice::{DotSet, Level, table::Transition};
@@ -17,6 +19,7 @@ use crate::{
         visible,
     },
     read::{Census, Form, Sorted, Watches},
+    slice::SlicedView,
     view::{
         maintained::{Listener, Maintained},
         publication::Publication,
@@ -70,6 +73,8 @@ struct Derived {
     /// Changes of the table being merged that have not yet been passed on.
     table_changes: Batch<Row>,
     maintained: Vec<Maintained>,
+    /// The maintained views that are sliced, which are not among those.
+    sliced: BTreeMap<RelationId, SlicedView>,
     publications: BTreeMap<RelationId, Publication>,
     /// Of all that is maintained or published.
     room: SharedRoom,
@@ -91,6 +96,7 @@ impl Replica {
             censuses: BTreeMap::new(),
             table_changes: Batch::default(),
             maintained: Vec::new(),
+            sliced: BTreeMap::new(),
             publications: BTreeMap::new(),
             room: SharedRoom::default(),
             watches: Watches::default(),
@@ -188,6 +194,7 @@ impl Replica {
     pub fn step(&mut self) -> Step {
         self.derived.pass_on_rises();
         self.derived.resume_joins();
+        self.derived.sliced.values_mut().for_each(SlicedView::step);
         let mut watches = std::mem::take(&mut self.derived.watches);
         let changes = watches.take(|relation| Some(self.read(relation)));
         self.derived.watches = watches;
@@ -206,7 +213,7 @@ impl Replica {
     /// The rows of a variable or a view. Read only after a step.
     ///
     /// A view with a [large join](Self::large_join) is [withheld](Rows::are_withheld). So is a
-    /// sliced view, which has no rows but for given claims.
+    /// sliced view, which has rows only [for given claims](Self::read_for).
     ///
     /// # Panics
     /// If it is a view that this replica does not maintain.
@@ -229,6 +236,8 @@ impl Replica {
     /// read until the join is small enough again, or other views have made room.
     pub fn large_join(&self, view: RelationId) -> Option<LargeJoin> {
         let excess = self.derived.maintained.iter().find_map(|views| views.suspended_join(view));
+        let excess =
+            excess.or_else(|| self.derived.sliced.get(&view)?.publication.suspended_join());
         Some(LargeJoin::new(self.app(), view, excess?))
     }
 
@@ -331,6 +340,9 @@ impl Replica {
         derived.watches.retain(|id| app.reads_alike(&old, id));
         derived.publications.retain(|&id, _| app.has_edition(old.edition(id)));
         let maintained = Vec::from_iter(derived.maintained.iter().flat_map(Maintained::views));
+        derived
+            .sliced
+            .retain(|&id, _| app.has_edition(old.edition(id)) && app.reads_alike(&old, id));
         derived.maintained.retain(|views| views.survives(&old, &app));
         self.maintain_missing(&maintained);
     }
@@ -351,8 +363,9 @@ impl Replica {
         let is_missing = |view: &RelationId| {
             (self.maintains_all || wanted.contains(view)) && self.derived.read_view(*view).is_none()
         };
-        let missing = views.filter(|&view| !self.app().is_sliced(view)).filter(is_missing);
-        let missing = Vec::from_iter(missing);
+        let (sliced, missing): (Vec<_>, Vec<_>) =
+            views.filter(is_missing).partition(|&view| self.app().is_sliced(view));
+        sliced.into_iter().for_each(|view| self.maintain_sliced(view));
         if !missing.is_empty() {
             self.maintain(&missing);
         }
@@ -381,7 +394,7 @@ impl Derived {
         for views in &mut self.maintained {
             views.run(&mut self.tallies, &rises, &mut self.watches);
         }
-        for publication in self.publications.values_mut() {
+        for publication in all_publications(&mut self.publications, &mut self.sliced) {
             publication.levels_rose(&rises, &mut self.tallies);
         }
     }
@@ -390,7 +403,7 @@ impl Derived {
         for views in &mut self.maintained {
             views.resume(&mut self.tallies, &mut self.watches);
         }
-        for publication in self.publications.values_mut() {
+        for publication in all_publications(&mut self.publications, &mut self.sliced) {
             publication.resume(&mut self.tallies);
         }
     }
@@ -413,7 +426,7 @@ impl Observer for Derived {
         if self.table_changes.is_full() {
             self.pass_on_table_changes(table);
         }
-        for publication in self.publications.values_mut() {
+        for publication in all_publications(&mut self.publications, &mut self.sliced) {
             publication.transition(table, transition, &mut self.tallies);
         }
     }
@@ -422,10 +435,17 @@ impl Observer for Derived {
         if !self.table_changes.is_empty() {
             self.pass_on_table_changes(table);
         }
-        for publication in self.publications.values_mut() {
+        for publication in all_publications(&mut self.publications, &mut self.sliced) {
             publication.table_merged(table, died, &mut self.tallies);
         }
     }
+}
+
+fn all_publications<'a>(
+    published: &'a mut BTreeMap<RelationId, Publication>,
+    sliced: &'a mut BTreeMap<RelationId, SlicedView>,
+) -> impl Iterator<Item = &'a mut Publication> {
+    published.values_mut().chain(sliced.values_mut().map(|view| &mut view.publication))
 }
 
 fn read_table<'a>(

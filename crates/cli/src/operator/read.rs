@@ -10,7 +10,7 @@ use super::{
     rows::{parse_key, rows_table},
     schema,
 };
-use crate::{answer::Answer, text::counted};
+use crate::{answer::Answer, claims::ReaderOptions, text::counted};
 
 /// About a screenful.
 const PAGE_ROWS: u32 = 20;
@@ -39,17 +39,21 @@ pub struct Options {
     #[arg(long)]
     stale: bool,
     #[command(flatten)]
+    reader: ReaderOptions,
+    #[command(flatten)]
     connection: Connection,
 }
 
 pub fn run(
-    Options { name, key, search, limit, after, all, stale, connection }: Options,
+    Options { name, key, search, limit, after, all, stale, reader, connection }: Options,
 ) -> Result<()> {
     let (mut client, as_json) = (connection.client()?, connection.access.json);
     let relation = schema::find(&mut client, &name)?;
     let key = parse_key(&relation, key.as_deref());
     let limit = Some(if all { ALL_PAGE_ROWS } else { limit });
-    let request = ReadRequest { relation: name, key, search, after, limit, token: None, stale };
+    let claims = reader.to_json()?;
+    let request =
+        ReadRequest { relation: name, key, search, after, limit, token: None, stale, claims };
     if !all {
         // A search may pass over many rows before it finds one.
         let is_passed_over = |page: &Page| page.rows.is_empty() && page.next.is_some();

@@ -5,7 +5,7 @@ use driftwood_client::api::{Trail, Why};
 use serde_json::json;
 
 use super::{Connection, rows::parse_key, schema};
-use crate::{answer::Answer, text::counted};
+use crate::{answer::Answer, claims::ReaderOptions, text::counted};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -15,13 +15,15 @@ pub struct Options {
     #[arg(allow_negative_numbers = true)]
     key: Option<String>,
     #[command(flatten)]
+    reader: ReaderOptions,
+    #[command(flatten)]
     connection: Connection,
 }
 
-pub fn run(Options { view, key, connection }: &Options) -> Result<()> {
+pub fn run(Options { view, key, reader, connection }: &Options) -> Result<()> {
     let mut client = connection.client()?;
     let relation = schema::find(&mut client, view)?;
-    let why = client.why(view, parse_key(&relation, key.as_deref()))?;
+    let why = client.why_for(reader.to_json()?, view, parse_key(&relation, key.as_deref()))?;
     let subject = key.as_ref().map_or("A row".into(), |key| format!("Row {key}"));
     let verb = if why.showing { "is" } else { "is not" };
     let text = format!("{subject} {verb} in {view} at edge {}.{}", client.seat(), reasons(&why));

@@ -1,11 +1,11 @@
 //! What a read sees: the core, just after a commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
-use driftwood_flow::{App, Key, RelationId, Replica, Value};
+use driftwood_flow::{App, Claims, Key, RelationId, Replica, SliceWatch, Value};
 use driftwood_protocol::{Edge, Millis, ReadToken, Refusal, Status};
 
-use super::{Feed, inbox::Read};
+use super::{Feed, feed::Streamed, inbox::Read};
 use crate::{api::ErrorCode, failure::Failure};
 
 /// A feed outlives its last stream by this long, so that a client that reconnects needs no snapshot.
@@ -14,7 +14,7 @@ const FEED_KEPT_MS: Millis = 5 * 60 * 1000;
 /// The core, at a moment when all that it holds is on disk.
 pub(crate) struct Committed<'a> {
     pub(super) edge: &'a mut Edge,
-    pub(super) feeds: &'a mut BTreeMap<RelationId, Feed>,
+    pub(super) feeds: &'a mut BTreeMap<Streamed, Feed>,
     pub(super) now: Millis,
     /// Why nothing can be written, if that is so.
     pub disk_failure: Option<&'a Failure>,
@@ -71,12 +71,10 @@ impl Committed<'_> {
         }
     }
 
-    /// Fails if `relation` is a view that cannot be worked out from the present data.
-    pub fn check_derived(&self, relation: RelationId) -> Result<(), Failure> {
-        if self.replica().app().is_sliced(relation) {
-            return Err(Failure::invalid("a sliced view is read only by devices"));
-        }
-        let Some(join) = self.replica().large_join(relation) else { return Ok(()) };
+    /// Makes `relation` ready to be read for `claims`. Fails if it is a view that cannot be worked out
+    /// from the present data.
+    pub fn open_for(&mut self, claims: &Claims, relation: RelationId) -> Result<(), Failure> {
+        let Err(join) = self.edge.open_for(claims, relation) else { return Ok(()) };
         let advice =
             "It is suspended until rows are deleted, or a file with a better key is applied";
         Err(Failure::new(ErrorCode::Conflict, format!("{join}. {advice}")))
@@ -97,23 +95,50 @@ impl Committed<'_> {
         self.edge.join_read_tokens(first, second)
     }
 
-    /// The relation's recent changes, which are recorded from the first call on.
-    pub fn feed(&mut self, relation: RelationId) -> &Feed {
-        let feed = self.feeds.entry(relation).or_insert_with(|| {
-            self.edge.watch(relation);
-            Feed::new()
-        });
+    /// The recent changes of what `claims` may see of `relation`, which are recorded from the first call on.
+    pub fn feed(&mut self, claims: &Claims, relation: RelationId) -> Result<&Feed, Failure> {
+        self.open_for(claims, relation)?;
+        let app = self.edge.replica().app();
+        let feed = if app.is_sliced(relation) {
+            let streamed = Streamed::Slice(relation, app.slice_name(relation, claims));
+            let feed = match self.feeds.entry(streamed) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let message = "this edge streams as many slices as it can; try another";
+                    let watch = self.edge.watch_slice(claims, relation);
+                    let watch =
+                        watch.ok_or_else(|| Failure::new(ErrorCode::Overloaded, message))?;
+                    let feed = entry.insert(Feed::new());
+                    feed.slice_watch = Some(watch);
+                    feed
+                }
+            };
+            self.edge.take_slice_changes(claims, relation).inspect(|changes| feed.record(changes));
+            feed
+        } else {
+            self.feeds.entry(Streamed::Whole(relation)).or_insert_with(|| {
+                self.edge.watch(relation);
+                Feed::new()
+            })
+        };
         feed.used_at = self.now;
-        feed
+        Ok(feed)
     }
 
     /// Runs the reads, keeps those that go on waiting, and drops the feeds that are of no more use.
     pub(super) fn serve(&mut self, reads: &mut Vec<Read>) {
         // An upgrade ends the watch of each relation that it changes. Its streams start afresh.
-        self.feeds.retain(|&relation, _| self.edge.replica().is_watched(relation));
+        self.feeds.retain(|streamed, feed| match streamed {
+            Streamed::Whole(relation) => self.edge.replica().is_watched(*relation),
+            Streamed::Slice(..) => feed.slice_watch.as_ref().is_some_and(SliceWatch::is_live),
+        });
         reads.retain_mut(|read| !read(self));
         let unused = self.feeds.extract_if(.., |_, feed| feed.used_at + FEED_KEPT_MS <= self.now);
-        unused.for_each(|(relation, _)| self.edge.unwatch(relation));
+        for (streamed, _) in unused {
+            if let Streamed::Whole(relation) = streamed {
+                self.edge.unwatch(relation);
+            }
+        }
     }
 }
 
@@ -137,13 +162,15 @@ mod tests {
         let edge = &mut Edge::open(app.into(), layout, EdgeId(0), start, disk, 0).unwrap();
         let feeds = &mut BTreeMap::new();
         let mut committed = Committed { edge, feeds, now: 0, disk_failure: None };
-        let cursor = committed.feed(table).head();
+        let cursor = committed.feed(&Claims::default(), table).unwrap().head();
 
         committed.now += 2 * FEED_KEPT_MS;
-        committed.serve(&mut vec![Box::new(move |it| it.feed(table).head() != cursor)]);
+        committed.serve(&mut vec![Box::new(move |it| {
+            it.feed(&Claims::default(), table).unwrap().head() != cursor
+        })]);
         committed.now += FEED_KEPT_MS - 1;
         committed.serve(&mut Vec::new());
-        assert_eq!(committed.feeds[&table].head(), cursor);
+        assert_eq!(committed.feeds[&Streamed::Whole(table)].head(), cursor);
 
         committed.now += 1;
         committed.serve(&mut Vec::new());

@@ -1,18 +1,29 @@
 //! The recent changes of a relation that someone streams.
 //!
 //! Invariant: a cursor is honoured only if every change after it is still here. Anything else gets
-//! a snapshot. All streams of a relation share one buffer, and a slow one does not hold it back.
+//! a snapshot. All streams of a relation, or of one slice of it, share one buffer, and a slow one does not hold it back.
 
 use std::{collections::VecDeque, fmt, str::FromStr, sync::Arc};
 
-use driftwood_flow::{Changes, Row};
+use driftwood_flow::{Changes, RelationId, Row, SliceName, SliceWatch};
 use driftwood_protocol::Millis;
 
 use super::weight_bytes;
 
 const BUFFER_BYTES: usize = 8 << 20;
+/// Thousands of slices may be streamed at once.
+const SLICE_BUFFER_BYTES: usize = 64 << 10;
+
+/// What a feed is of.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Streamed {
+    Whole(RelationId),
+    Slice(RelationId, SliceName),
+}
 
 pub(crate) struct Feed {
+    /// If it is of a slice.
+    pub(super) slice_watch: Option<SliceWatch>,
     /// After the newest step.
     head: Cursor,
     steps: VecDeque<Arc<Step>>,
@@ -40,7 +51,7 @@ pub(crate) struct Step {
 impl Feed {
     pub fn new() -> Self {
         let head = Cursor { feed: rand::random(), step: 0 };
-        Self { head, steps: VecDeque::new(), weight_bytes: 0, used_at: 0 }
+        Self { slice_watch: None, head, steps: VecDeque::new(), weight_bytes: 0, used_at: 0 }
     }
 
     pub fn head(&self) -> Cursor {
@@ -57,17 +68,19 @@ impl Feed {
 
     pub fn record(&mut self, changes: &Changes) {
         match changes.is_break() {
-            true => *self = Self::new(),
+            true => *self = Self { slice_watch: self.slice_watch.take(), ..Self::new() },
             false => self.push(changes.removed(), changes.added()),
         }
     }
 
     /// A step that outweighs the buffer is cut short, then pushed out with all before it.
     fn push(&mut self, removed: impl Iterator<Item = Row>, added: impl Iterator<Item = Row>) {
+        let buffer_bytes =
+            if self.slice_watch.is_some() { SLICE_BUFFER_BYTES } else { BUFFER_BYTES };
         let mut weight = size_of::<Step>();
         let mut fits = |row: &Row| {
             weight += weight_bytes(row);
-            weight <= BUFFER_BYTES
+            weight <= buffer_bytes
         };
         let removed = removed.take_while(&mut fits).collect();
         let added = added.take_while(&mut fits).collect();
@@ -79,7 +92,7 @@ impl Feed {
             cursor: self.head,
             weight_bytes: weight,
         }));
-        while self.weight_bytes > BUFFER_BYTES
+        while self.weight_bytes > buffer_bytes
             && let Some(oldest) = self.steps.pop_front()
         {
             self.weight_bytes -= oldest.weight_bytes;

@@ -25,7 +25,6 @@ use std::{
 use backlog::{Backlog, Queued};
 pub(crate) use committed::{Committed, weight_bytes};
 use disk::Disk;
-use driftwood_flow::RelationId;
 use driftwood_protocol::{Edge, Millis, Output, Request, RequestId};
 use driftwood_store::{Store, StoreError, Term};
 pub(crate) use feed::{Cursor, Feed, Step};
@@ -73,7 +72,7 @@ struct Shell {
     repliers: BTreeMap<RequestId, Replier>,
     next_request: RequestId,
     reads: Vec<Read>,
-    feeds: BTreeMap<RelationId, Feed>,
+    feeds: BTreeMap<feed::Streamed, Feed>,
     started: Instant,
     metrics: Arc<Metrics>,
 }
@@ -281,7 +280,9 @@ impl Shell {
                 }
                 Output::Changed(changes) => {
                     for (relation, changes) in changes {
-                        self.feeds.entry(relation).and_modify(|feed| feed.record(&changes));
+                        self.feeds
+                            .entry(feed::Streamed::Whole(relation))
+                            .and_modify(|feed| feed.record(&changes));
                     }
                 }
             }

@@ -7,12 +7,13 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use driftwood_flow::Claims;
 use driftwood_protocol::Caller;
 use tokio::time::sleep;
 
 use super::{Service, Shared, visitor::Visitor};
 use crate::{
-    api::ErrorCode,
+    api::{ErrorCode, JsonRow},
     budget::Charges,
     cluster::{ADMINISTRATOR_ROLE, OPERATOR_ROLE},
     failure::Failure,
@@ -101,6 +102,20 @@ pub(super) fn require_administrator(caller: &Caller) -> Result<(), Failure> {
     }
     let message = format!("this route needs the role `{ADMINISTRATOR_ROLE}`");
     Err(Failure::new(ErrorCode::Forbidden, message))
+}
+
+/// The claims by which a read is sliced: the caller's own, unless an operator has `given` others.
+pub(super) fn claims_asked_for(caller: &Caller, given: Option<JsonRow>) -> Result<Claims, Failure> {
+    let Some(mut given) = given else { return Ok(caller.claims.clone()) };
+    if !is_operator(&caller.role) {
+        let message = format!(
+            "`claims` needs the role `{OPERATOR_ROLE}`; leave it out to read as your own token"
+        );
+        return Err(Failure::new(ErrorCode::Forbidden, message));
+    }
+    let subject = given.remove("sub").unwrap_or_else(|| caller.subject().into());
+    let subject = subject.as_str().ok_or_else(|| Failure::invalid("`sub` must be a string"))?;
+    Ok(Claims::from_json(subject, given))
 }
 
 pub(super) fn require_operator(caller: &Caller) -> Result<(), Failure> {

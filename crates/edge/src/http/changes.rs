@@ -26,7 +26,7 @@ use super::{Service, Shared, auth, body};
 use crate::{
     api::{Change, ErrorBody, ErrorCode, row_to_json, split_event_id},
     budget::{Budget, Share},
-    driver::{Committed, Cursor, Step, weight_bytes},
+    driver::{Committed, Cursor, Feed, Step, weight_bytes},
     failure::Failure,
     tokens::Pass,
 };
@@ -62,7 +62,7 @@ struct Look {
 struct Subject {
     relation: RelationId,
     name: String,
-    role: String,
+    caller: Caller,
 }
 
 /// What a stream sends next, charged until it is sent.
@@ -90,7 +90,7 @@ pub(super) async fn changes(
 ) -> Result<impl IntoResponse, Failure> {
     let name = body::name(name)?;
     let relation = service.find_readable(&caller, &name)?;
-    let subject = Arc::new(Subject { relation, name, role: caller.role });
+    let subject = Arc::new(Subject { relation, name, caller });
     let ChangesQuery { cursor, token } = body::query(query)?;
     let last_id = headers.get("last-event-id").and_then(|value| value.to_str().ok());
     let (cursor, shown) = last_id.or(cursor.as_deref()).and_then(split_event_id).unzip();
@@ -129,15 +129,19 @@ async fn wait(service: &Service, subject: Arc<Subject>, cursor: Cursor) -> Resul
     let progress = service.inbox.wait(move |committed| {
         let has_moved = subject.check(committed).is_err()
             || committed.is_stale()
-            || committed.feed(subject.relation).head() != cursor;
+            || !subject.feed(committed).is_ok_and(|feed| feed.head() == cursor);
         has_moved.then(|| look(committed, &subject, Some(cursor), &buffers))
     });
     progress.await?
 }
 
 impl Subject {
+    fn feed<'a>(&self, committed: &'a mut Committed) -> Result<&'a Feed, Failure> {
+        committed.feed(&self.caller.claims, self.relation)
+    }
+
     fn check(&self, committed: &Committed) -> Result<(), Refusal> {
-        let may_read = committed.replica().app().may_read(&self.role, self.relation);
+        let may_read = committed.replica().app().may_read(&self.caller.role, self.relation);
         may_read.then_some(()).ok_or_else(|| Refusal::MayNotRead(self.name.clone()))
     }
 }
@@ -150,18 +154,17 @@ fn look(
 ) -> Result<Look, Failure> {
     subject.check(committed)?;
     committed.check_stale(false)?;
-    committed.check_derived(subject.relation)?;
     let (relation, app) = (subject.relation, committed.replica().app().clone());
     let charge = |bytes| body::charge_reply(buffers, bytes);
     let token = committed.read_token(None, relation, &Key::new([]));
-    let feed = committed.feed(relation);
+    let feed = subject.feed(committed)?;
     let head = feed.head();
     if let Some(steps) = cursor.and_then(|cursor| feed.after(cursor)) {
         let steps: Vec<_> = steps.cloned().collect();
         let share = charge(steps.iter().map(|step| step.weight_bytes).sum())?;
         return Ok(Look { progress: Progress::Steps(steps, share), cursor: head, token, app });
     }
-    let rows = committed.replica().read(relation);
+    let rows = committed.replica().read_for(&subject.caller.claims, relation);
     if rows.len() > SNAPSHOT_ROWS_MAX {
         let message = format!("a snapshot may have {SNAPSHOT_ROWS_MAX} rows; read this in pages");
         return Err(Failure::new(ErrorCode::TooLarge, message));

@@ -4,7 +4,11 @@ use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_flow::{App, Outline, RelationId};
 use driftwood_protocol::{Caller, Refusal};
 
-use super::{Shared, auth::require_operator, body::SMALL_BYTES};
+use super::{
+    Shared,
+    auth::{claims_asked_for, require_operator},
+    body::SMALL_BYTES,
+};
 use crate::{
     api::{Graph, Trail, Why, WhyRequest},
     failure::Failure,
@@ -24,22 +28,24 @@ pub(super) async fn why(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<Why>, Failure> {
-    let (WhyRequest { view, key, token }, _charge) =
+    let (WhyRequest { view, key, token, claims }, _charge) =
         service.receive_json(body, SMALL_BYTES).await?;
     let (view, key) = service.scope(&caller, &view, &key)?;
+    let claims = claims_asked_for(&caller, claims)?;
     service.reach(token).await?;
     let pinned = service.app.clone();
     let why = service.inbox.read(move |committed| {
         committed.check_current(&pinned, view, &caller.role)?;
         committed.check_stale(false)?;
-        let (replica, app) = (committed.replica(), committed.replica().app());
-        if let Some(hidden) = hidden_input(app, &caller.role, view) {
+        let app = committed.replica().app().clone();
+        if let Some(hidden) = hidden_input(&app, &caller.role, view) {
             return Err(Refusal::MayNotRead(app[hidden].name.clone()).into());
         }
-        committed.check_derived(view)?;
-        let why = replica.why(view, &key, TRAILS_MAX);
+        committed.open_for(&claims, view)?;
+        let replica = committed.replica();
+        let why = replica.why_for(&claims, view, &key, TRAILS_MAX);
         Ok(Why {
-            showing: replica.read(view).with_prefix(&key).next().is_some(),
+            showing: replica.read_for(&claims, view).with_prefix(&key).next().is_some(),
             trails: why.trails.into_iter().map(|it| Trail::new(it, Some(&app[view]))).collect(),
             trails_left_out: why.trails_left_out,
             cut_short: why.cut_short,

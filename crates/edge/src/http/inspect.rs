@@ -228,8 +228,10 @@ fn advise(status: &Status, is_alone: bool) -> Option<String> {
     })
 }
 
+/// A sliced view has no rows of its own, and is left out. Edges that agree on its inputs agree on it.
 fn digests_of(replica: &Replica, is_wanted: impl Fn(RelationId) -> bool) -> Vec<Digest> {
-    let relations = replica.app().relations().filter(|(id, _)| is_wanted(*id));
+    let relations =
+        replica.app().relations().filter(|(id, _)| is_wanted(*id) && !replica.app().is_sliced(*id));
     let digests = relations.map(|(id, relation)| {
         let rows = replica.read(id);
         let digest = format!("{:016x}", rows.digest());

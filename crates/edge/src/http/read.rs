@@ -9,12 +9,13 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
-use driftwood_flow::{Bookmark, Key, RelationId, Row};
+use driftwood_flow::{Bookmark, Claims, Key, RelationId, Row};
 use driftwood_protocol::{Caller, ReadToken, Request};
 use serde::Deserialize;
 
 use super::{
     Pinned, Shared,
+    auth::claims_asked_for,
     body::{self, Charged, SMALL_BYTES},
     search::Search,
 };
@@ -38,6 +39,7 @@ const PASSED_OVER_MAX: usize = 20_000;
 /// Which rows to pick.
 pub(super) struct Selection {
     pub relation: RelationId,
+    pub claims: Claims,
     pub prefix: Key,
     pub search: Search,
     pub after: Option<Bookmark>,
@@ -112,7 +114,12 @@ pub(super) async fn read_by_url(
         None => text.into(),
     };
     let key = key.into_iter().map(typed).collect();
-    service.read(&caller, ReadRequest { relation, key, search, after, limit, token, stale }).await
+    service
+        .read(
+            &caller,
+            ReadRequest { relation, key, search, after, limit, token, stale, claims: None },
+        )
+        .await
 }
 
 /// Get a read token
@@ -192,6 +199,7 @@ impl Pinned {
         reached: Option<ReadToken>,
     ) -> Result<Response, Failure> {
         let (relation, prefix) = self.scope(caller, &request.relation, &request.key)?;
+        let claims = claims_asked_for(caller, request.claims)?;
         let limit = request.limit.unwrap_or(ROWS_DEFAULT);
         if !(1..=ROWS_MAX).contains(&limit) {
             return Err(Failure::invalid(format!("limit must be from 1 to {ROWS_MAX}")));
@@ -201,12 +209,12 @@ impl Pinned {
         let search = Search::parse(&self.app[relation], &request.search.unwrap_or_default());
         let search = search.map_err(Failure::invalid)?;
         let selection =
-            Selection { relation, prefix, search, after, limit: limit as usize, reached };
+            Selection { relation, claims, prefix, search, after, limit: limit as usize, reached };
         let (app, role) = (self.app.clone(), caller.role.clone());
         let picked = self.inbox.read(move |committed| {
             committed.check_current(&app, relation, &role)?;
             committed.check_stale(request.stale)?;
-            committed.check_derived(relation)?;
+            committed.open_for(&selection.claims, relation)?;
             Ok(selection.pick(committed))
         });
         self.page(picked.await?)
@@ -251,10 +259,12 @@ impl Selection {
     /// A page ends between two keys, so the next needs only the last key: a row may be large, or
     /// change meanwhile. A product's rows are not in the order of their keys, so it needs the row.
     pub fn pick(&self, committed: &mut Committed) -> Picked {
-        let Self { relation, prefix, search, after, limit, reached } = self;
+        let Self { relation, claims, prefix, search, after, limit, reached } = self;
         let token = committed.read_token(reached.as_ref(), *relation, prefix);
-        let (all, schema) =
-            (committed.replica().read(*relation), &committed.replica().app()[*relation]);
+        let (all, schema) = (
+            committed.replica().read_for(claims, *relation),
+            &committed.replica().app()[*relation],
+        );
         let place_len = if all.is_product() { schema.columns.len() } else { schema.key_len };
         let after = after.as_ref().map(|bookmark| all.find(bookmark));
         let candidates: Box<dyn Iterator<Item = Row>> = match &after {

@@ -45,6 +45,7 @@ pub(super) async fn threshold(
     let prefix = whole_key_from_json(&service.app[relation], &key).map_err(Failure::invalid)?;
     let selection = Selection {
         relation,
+        claims: caller.claims.clone(),
         prefix,
         search: Default::default(),
         after: None,

@@ -11,5 +11,6 @@ mod operating;
 mod packs;
 mod reads;
 mod replication;
+mod slices;
 mod streams;
 mod writes;

@@ -9,7 +9,7 @@ fn ad(id: i64) -> Value {
 }
 
 /// Reads a reset and its snapshot. Gives the rows, and the cursor after them.
-fn snapshot(
+pub fn snapshot(
     events: &mut impl Iterator<Item = (String, Option<String>, Value)>,
 ) -> (Vec<Value>, String) {
     assert_eq!(events.next().unwrap().0, "reset");

@@ -16,7 +16,10 @@ impl Expr {
             Self::Literal(value) => value.to_string(),
             Self::Claim(claim) => claim.to_string(),
             Self::InQuery(key, _) if key.is_empty() => "EXISTS (subquery)".into(),
-            Self::InQuery(key, _) => format!("IN({}, subquery)", Self::show_list(key, names)),
+            Self::InQuery(key, _) if let [one] = &key[..] => {
+                format!("{} IN (subquery)", operand(one))
+            }
+            Self::InQuery(key, _) => format!("({}) IN (subquery)", Self::show_list(key, names)),
             Self::Call(Function::InSplit, all) if let Some((sought, list)) = all.split_first() => {
                 let list = Self::show_list(list, names);
                 format!("{} = ANY(string_to_array({list}))", operand(sought))

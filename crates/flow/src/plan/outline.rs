@@ -54,7 +54,8 @@ impl Outline {
         if let Some(&place) = self.places.get(plan) {
             return place;
         }
-        let mut inputs: Vec<_> = plan.inputs().into_iter().map(|it| self.add(app, it)).collect();
+        let below = plan.inputs().into_iter().chain(plan.subqueries());
+        let mut inputs: Vec<_> = below.map(|it| self.add(app, it)).collect();
         if let Plan::Lookup { tally, .. } = **plan {
             inputs.push(self.add(app, &Arc::new(Plan::Scan(tally))));
         }

@@ -5,9 +5,9 @@
 //!
 //! Cost: a change costs the row's terms. A search costs the terms of the claims, and the rows under them.
 
-use std::{hash::Hash, sync::Arc};
+use std::{cell::RefCell, hash::Hash, sync::Arc};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::{
     branch::{Branch, ListTest},
@@ -21,6 +21,8 @@ pub(super) struct ClaimIndex<T> {
     /// What makes a profile of a row. The `rest` of each branch is over profiles.
     profile: Vec<Expr>,
     profiles: Interner<Key>,
+    /// The terms under which something has changed, if anyone needs to know.
+    pub touched: Option<HashSet<Key>>,
 }
 
 /// Ordered by profile, so that each is tested once under a term.
@@ -38,6 +40,8 @@ pub(super) type Answer = HashMap<Key, bool>;
 pub(super) struct Reader<'a> {
     pub claims: &'a Claims,
     pub answers: Vec<(&'a Arc<Plan>, Answer)>,
+    /// The terms that have been looked under, if anyone needs to know.
+    pub searched: Option<&'a RefCell<HashSet<Key>>>,
 }
 
 /// A row that meets the condition.
@@ -64,7 +68,7 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
             });
         }
         let branches = branches.into_iter().map(|branch| (branch, Postings::default())).collect();
-        Self { branches, profile, profiles: Interner::default() }
+        Self { branches, profile, profiles: Interner::default(), touched: None }
     }
 
     /// Files `item` under each term of `row`, or takes it out.
@@ -78,6 +82,7 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
             let start = Key::new(branch.equalities.iter().map(|it| it.of_row.eval(row)));
             let mut file = |end: &[Value]| {
                 if let Some(term) = term(&start, end) {
+                    self.touched.iter_mut().for_each(|all| _ = all.insert(term.clone()));
                     postings.apply(term, posting.clone(), sign);
                 }
             };
@@ -102,6 +107,7 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
             let (mut tested, mut outcome) = (None, None);
             let mut look_under = |end: &[Value], is_term_within: bool| {
                 let Some(term) = term(&start, end) else { return };
+                reader.searched.inspect(|all| _ = all.borrow_mut().insert(term.clone()));
                 postings.each(&term, |Posting { profile: number, item }| {
                     let profile = self.profiles.get(*number);
                     if tested.replace(*number) != Some(*number) {

@@ -18,13 +18,13 @@ use crate::{Derivation, Key, Plan, graph::Sign};
 pub(super) struct Memberships {
     pub query: Arc<Plan>,
     key_len: usize,
-    index: ClaimIndex<PackedSupport>,
+    pub index: ClaimIndex<PackedSupport>,
     patterns: Interner<Pattern>,
 }
 
 /// The dots of a pattern, each moved along its actor's sequence by `shift`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct PackedSupport {
+pub(super) struct PackedSupport {
     pattern: u32,
     shift: u32,
 }

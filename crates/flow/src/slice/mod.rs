@@ -9,9 +9,12 @@ mod index;
 mod interner;
 mod memberships;
 mod postings;
+mod reading;
 mod selection;
 mod slices;
 
+pub(crate) use self::reading::SlicedView;
+pub use self::reading::{SliceName, SliceWatch};
 pub(crate) use self::selection::{Selection, check};
 pub use self::slices::{Born, Member, SliceDelta, Slices};
 use crate::{App, Claim, Claims, RelationId, app::digest};
@@ -30,14 +33,11 @@ impl App {
     /// A hash of what `claims` give for the claims that `relation` reads. It is the same everywhere,
     /// and claims with the same id have the same slice.
     pub fn slice_id(&self, relation: RelationId, claims: &Claims) -> u64 {
-        digest(&self.claim_values(relation, claims))
+        digest(&self.slice_name(relation, claims))
     }
 
-    pub(crate) fn claim_values(
-        &self,
-        relation: RelationId,
-        claims: &Claims,
-    ) -> Vec<Vec<crate::Value>> {
-        self.claims_read(relation).iter().map(|claim| claim.values(claims)).collect()
+    /// What that is a hash of. Use this wherever a collision would show one reader another's rows.
+    pub fn slice_name(&self, relation: RelationId, claims: &Claims) -> SliceName {
+        SliceName(self.claims_read(relation).iter().map(|claim| claim.values(claims)).collect())
     }
 }

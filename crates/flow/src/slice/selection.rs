@@ -44,6 +44,22 @@ impl Selection {
         }
     }
 
+    /// The condition as text, with its subqueries written out.
+    pub fn show_condition(&self, app: &App) -> String {
+        // A subquery is shown as the name of a further column.
+        let mut names = self.input.column_names(app);
+        let named = self.condition.replace(&mut |part| {
+            let Expr::InQuery(_, query) = part else { return None };
+            let inner = Self::of(query, app);
+            let columns = Expr::show_list(&inner.columns, &inner.input.column_names(app));
+            let query = format!("{columns} where {})", inner.show_condition(app));
+            let start = part.show(&names);
+            names.push(format!("{}{}", start.trim_end_matches("subquery)"), query.trim_start()));
+            Some(Expr::Column(names.len() - 1))
+        });
+        named.show(&names)
+    }
+
     /// Whether `plan` has claims in its last filter, and nowhere else.
     pub fn fits(plan: &Plan) -> bool {
         let filter = match plan {

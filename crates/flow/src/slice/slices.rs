@@ -4,12 +4,14 @@
 //! in the form that they need, from its birth in one [`SliceDelta`] to its death in another.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     mem::take,
     sync::Arc,
 };
 
 use driftwood_lattice::{DotSet, Level};
+use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
@@ -39,6 +41,14 @@ pub struct Slices {
     released: BTreeSet<u32>,
     is_changed: bool,
     scratch: Vec<u8>,
+}
+
+/// All that is in one slice, and the terms under which a change may change that.
+pub(super) struct SliceContents {
+    /// In order, each once.
+    pub ids: Vec<u32>,
+    pub scanned_keys: Vec<(RelationId, Key)>,
+    pub terms: HashSet<Key>,
 }
 
 struct Carrier {
@@ -114,7 +124,7 @@ impl Slices {
     ///
     /// It costs the memberships of these claims, and the rows that their equalities and lists select.
     pub fn members(&self, claims: &Claims, frontier: &DotSet) -> Vec<Member> {
-        let mut reader = Reader { claims, answers: Vec::new() };
+        let mut reader = Reader { claims, answers: Vec::new(), searched: None };
         for subquery in &self.subqueries {
             let answer = subquery.answer(&reader, frontier);
             reader.answers.push((&subquery.query, answer));
@@ -143,7 +153,8 @@ impl Slices {
 
     /// The written keys that `claims` may see, of the tallies that the view scans. In order, each once.
     pub fn scanned_keys(&self, claims: &Claims) -> Vec<(RelationId, Key)> {
-        let (reader, mut keys) = (Reader { claims, answers: Vec::new() }, Vec::new());
+        let (reader, mut keys) =
+            (Reader { claims, answers: Vec::new(), searched: None }, Vec::new());
         for (tally, index) in &self.scanned {
             index.search(&reader, |found| keys.push((*tally, found.item.clone())));
         }
@@ -187,6 +198,31 @@ impl Slices {
         born.retain(|born| !died.remove(&born.id));
         let is_changed = take(&mut self.is_changed) || !bounds.is_empty();
         is_changed.then(|| SliceDelta { born, died: Vec::from_iter(died), bounds })
+    }
+
+    pub(super) fn search(&self, claims: &Claims) -> SliceContents {
+        let (terms, mut ids, mut scanned_keys) = (RefCell::default(), Vec::new(), Vec::new());
+        let mut reader = Reader { claims, answers: Vec::new(), searched: Some(&terms) };
+        for subquery in &self.subqueries {
+            let answer = subquery.answer(&reader, &DotSet::new());
+            reader.answers.push((&subquery.query, answer));
+        }
+        self.carriers.iter().for_each(|it| it.index.search(&reader, |found| ids.push(*found.item)));
+        for (tally, index) in &self.scanned {
+            index.search(&reader, |found| scanned_keys.push((*tally, found.item.clone())));
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        SliceContents { ids, scanned_keys, terms: terms.take() }
+    }
+
+    /// The terms under which anything has changed since the last call. None are noted before the first.
+    pub(super) fn take_touched(&mut self) -> HashSet<Key> {
+        let carriers = self.carriers.iter_mut().map(|it| &mut it.index.touched);
+        let subqueries = self.subqueries.iter_mut().map(|it| &mut it.index.touched);
+        let scanned = self.scanned.iter_mut().map(|(_, index)| &mut index.touched);
+        let all = carriers.chain(subqueries).chain(scanned);
+        all.filter_map(|touched| touched.replace(HashSet::default())).flatten().collect()
     }
 
     fn add_subqueries(&mut self, app: &App, condition: &Expr, inputs: &mut Vec<Arc<Plan>>) {

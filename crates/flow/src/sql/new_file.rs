@@ -38,9 +38,10 @@ impl App {
         if hidden.is_empty() {
             return Ok(());
         }
+        let or_product = if self.is_sliced(view) { ", or a product with its slice," } else { "" };
         let message = format!(
             "`{name}` would send `{role}` rows of {} that are not in the view, because its holder \
-             does a join with a tally or an aggregate itself",
+             does a join with a tally or an aggregate{or_product} itself",
             hidden.join(" and ")
         );
         let help = format!(

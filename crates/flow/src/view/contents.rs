@@ -2,14 +2,18 @@
 //!
 //! A holder gets more than the view's columns, so whoever grants a view should see this.
 
+use std::sync::Arc;
+
 use super::cut::Cut;
-use crate::{App, RelationId};
+use crate::{App, Expr, Plan, RelationId, slice::Selection};
 
 /// One part of what travels to a replica that holds a view without its inputs.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Content {
     /// Rows with these columns, before any fold, or any condition on a tally, is applied.
     Rows(Vec<String>),
+    /// The same, but only those that meet this condition on the holder's claims.
+    SlicedRows(Vec<String>, String),
     /// A tally's count under each of those rows' keys, rounded down except at its limit.
     CoarseLevels(RelationId),
     /// A tally's exact value under each of those rows' keys.
@@ -24,7 +28,7 @@ impl App {
     /// All that a holder of `relation` receives.
     pub fn contents(&self, relation: RelationId) -> Vec<Content> {
         let cut = Cut::of(self, relation);
-        let rows = cut.carriers.iter().map(|plan| Content::Rows(plan.column_names(self)));
+        let rows = cut.carriers.iter().map(|plan| self.rows_of(plan));
         let levels = cut.lookups.iter().map(|lookup| match lookup.limits {
             Some(_) => Content::CoarseLevels(lookup.tally),
             None => Content::ExactLevels(lookup.tally),
@@ -40,8 +44,33 @@ impl App {
         rows.chain(levels).chain(tallies).collect()
     }
 
+    fn rows_of(&self, carrier: &Arc<Plan>) -> Content {
+        if !carrier.reads_claims() {
+            return Content::Rows(carrier.column_names(self));
+        }
+        Content::SlicedRows(
+            carrier.column_names(self),
+            Selection::of(carrier, self).show_condition(self),
+        )
+    }
+
+    /// The variables, by name, of which every holder of a sliced `view` receives the same rows.
+    pub fn unsliced_inputs(&self, view: RelationId) -> Vec<&str> {
+        let Cut { carriers, whole_tallies, .. } = Cut::of(self, view);
+        let of_carriers =
+            carriers.iter().filter(|it| !it.reads_claims()).flat_map(|it| it.scanned());
+        let is_sliced =
+            |condition: &Option<Expr>| condition.as_ref().is_some_and(Expr::reads_claims);
+        let tallies = whole_tallies.iter().filter(|(_, any)| !any.iter().all(is_sliced));
+        let unsliced = Vec::from_iter(of_carriers.chain(tallies.map(|(tally, _)| *tally)));
+        let variables =
+            self.relations().filter(|(id, _)| self.is_sliced(view) && unsliced.contains(id));
+        variables.map(|(_, variable)| variable.name.as_str()).collect()
+    }
+
     /// The variables, with their names, of which a holder of `view` receives rows that match nothing, and
-    /// so are not in the view. It needs them to do a join with a tally or an aggregate itself.
+    /// so are not in the view. It needs them to do a join with a tally or an aggregate itself, or
+    /// to multiply its slice by them.
     pub fn unmatched(&self, view: RelationId) -> Vec<(RelationId, &str)> {
         let unmatched = Cut::of(self, view).unmatched;
         let variables = self.relations().filter(|(id, _)| unmatched.contains(id));

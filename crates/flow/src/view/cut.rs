@@ -53,7 +53,9 @@ pub(crate) type ColumnsRead = BTreeMap<RelationId, BTreeSet<usize>>;
 impl Cut {
     pub fn of(app: &App, relation: RelationId) -> Self {
         let mut cut = Self::default();
-        Factors::of(app, relation).plans.iter().for_each(|plan| _ = cut.descend(app, plan));
+        let factors = Factors::of(app, relation).plans;
+        factors.iter().for_each(|plan| _ = cut.descend(app, plan));
+        cut.note_product(&Vec::from_iter(&factors));
         cut
     }
 
@@ -101,13 +103,29 @@ impl Cut {
                 self.whole_tallies.entry(tally).or_default().push(conjunction(on_key.collect()));
             }
             (other, _) => {
-                if matches!(other, Plan::Join { .. } | Plan::Intersect { .. }) {
-                    self.unmatched.extend(plan.scanned());
+                match other {
+                    Plan::Join { .. } | Plan::Intersect { .. } => {
+                        self.unmatched.extend(plan.scanned())
+                    }
+                    // Only claims below it can have kept such a filter above the cut.
+                    Plan::Filter { .. } if is_monotone(app, plan) => {
+                        self.unmatched.extend(plan.scanned())
+                    }
+                    Plan::Product { .. } => self.note_product(&plan.inputs()),
+                    _ => {}
                 }
                 plan.inputs().into_iter().for_each(|input| _ = self.descend(app, input));
             }
         }
         None
+    }
+
+    /// Beside a sliced side, one that is not sliced is sent even to a holder whose slice is empty.
+    fn note_product(&mut self, sides: &[&Arc<Plan>]) {
+        if sides.iter().any(|side| side.reads_claims()) {
+            let unsliced = sides.iter().filter(|side| !side.reads_claims());
+            self.unmatched.extend(unsliced.flat_map(|side| side.scanned()));
+        }
     }
 
     fn look_up(

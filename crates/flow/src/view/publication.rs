@@ -214,6 +214,11 @@ impl Publication {
         self.slices.as_ref()
     }
 
+    /// The index of a view that is known to be sliced.
+    pub fn slices_mut(&mut self) -> &mut Slices {
+        self.slices.as_mut().expect("the view is sliced")
+    }
+
     fn load(&mut self, catalog: &Catalog, tallies: &mut Tallies) {
         for (&tally, conditions) in &self.whole_tallies {
             tallies.follow(tally);

@@ -18,7 +18,7 @@ pub struct Reason {
     pub holds: bool,
     /// One sentence.
     pub text: String,
-    /// For a sum or a count: a few of the rows that are in it, and a few that nearly are.
+    /// For a sum, a count or a subquery: a few of the rows that are in it, and a few that nearly are.
     pub examples: Vec<Trail>,
 }
 
@@ -40,6 +40,17 @@ pub(super) enum Fact<'a> {
         plan: &'a Plan,
         condition: Rc<Expr>,
         row: Row,
+    },
+    /// The same for a condition that reads claims.
+    ClaimTest {
+        plan: &'a Plan,
+        condition: &'a Expr,
+        /// The condition with the values of the claims.
+        asked: Expr,
+        row: Row,
+        outcome: Value,
+        /// To the rows of its subqueries that were sought.
+        paths: Vec<Path<'a>>,
     },
     NoneGives(&'a Plan, Wanted),
     Sums {
@@ -94,12 +105,13 @@ impl Fact<'_> {
             Self::Has(..) | Self::Reads(..) | Self::Sums { .. } => true,
             Self::Lacks(..) | Self::NoneGives(..) => false,
             Self::Test { condition, row, .. } => condition.holds(row),
+            Self::ClaimTest { outcome, .. } => *outcome == Value::Bool(true),
         }
     }
 
     fn reason(&self, app: &App, levels: usize) -> Reason {
         let paths = match self {
-            Self::Sums { paths, .. } if levels > 0 => &paths[..],
+            Self::Sums { paths, .. } | Self::ClaimTest { paths, .. } if levels > 0 => &paths[..],
             _ => &[],
         };
         let some = |holds| paths.iter().filter(move |it| it.holds() == holds).take(MEMBERS_SHOWN);
@@ -127,6 +139,11 @@ impl Fact<'_> {
             }
             Self::Test { plan, condition, row } => {
                 test_text(condition, row, plan.column_names(app))
+            }
+            Self::ClaimTest { plan, condition, asked, row, outcome, .. } => {
+                let (names, values) =
+                    (plan.column_names(app), Vec::from_iter(row.iter().map(brief)));
+                format!("{} is {outcome}: {}", condition.show(&names), asked.show(&values))
             }
             Self::NoneGives(plan, wanted) => {
                 format!("no row gives {}", list(plan.column_names(app), pairs(wanted)))

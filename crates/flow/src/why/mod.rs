@@ -6,12 +6,13 @@
 //! Invariant: unless the search was cut short, the trails that hold end in exactly the view's rows
 //! under that key. Cost: the rows looked at, which a key mostly keeps to a few, and which is bounded.
 
+mod claims;
 mod fact;
 mod search;
 
 pub use self::fact::Reason;
 use self::search::Search;
-use crate::{Definition, Plan, RelationId, Replica, Row, Value};
+use crate::{Claims, Definition, Plan, RelationId, Replica, Row, Value};
 
 /// The answer to "why is this row showing, or not?".
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,12 +37,23 @@ pub struct Trail {
 impl Replica {
     /// Why `relation` has rows that start with `key`, or has none. Ask only after a step.
     pub fn why(&self, relation: RelationId, key: &[Value], trails_max: usize) -> Why {
+        self.why_for(&Claims::default(), relation, key, trails_max)
+    }
+
+    /// The same for the slice of `claims`. It shows rows of the view's inputs that are in no slice of theirs.
+    pub fn why_for(
+        &self,
+        claims: &Claims,
+        relation: RelationId,
+        key: &[Value],
+        trails_max: usize,
+    ) -> Why {
         let (app, scan) = (self.app(), Plan::Scan(relation));
         let plan = match &app[relation].definition {
             Definition::View(plan) => plan,
             _ => &scan,
         };
-        let mut search = Search::new(self);
+        let mut search = Search::new(self, claims);
         let wanted = key.iter().take(app[relation].columns.len()).cloned().enumerate().collect();
         let mut paths = search.paths(plan, &wanted);
         paths.sort_by_key(|path| !path.holds());

@@ -7,7 +7,7 @@ use std::{
 
 use super::fact::{Fact, Path};
 use crate::{
-    Aggregate, BinaryOp, Expr, Key, Plan, RelationId, Replica, Row, Value, operators::Fold,
+    Aggregate, BinaryOp, Claims, Expr, Key, Plan, RelationId, Replica, Row, Value, operators::Fold,
 };
 
 /// The rows that one question may look at: enough to scan a large table twice, in about 20 ms.
@@ -22,13 +22,21 @@ pub(super) type Wanted = BTreeMap<usize, Value>;
 
 pub(super) struct Search<'a> {
     replica: &'a Replica,
+    pub claims: &'a Claims,
+    pub is_in_subquery: bool,
     rows_left: usize,
     values_left: usize,
 }
 
 impl<'a> Search<'a> {
-    pub fn new(replica: &'a Replica) -> Self {
-        Self { replica, rows_left: ROWS_MAX, values_left: VALUES_MAX }
+    pub fn new(replica: &'a Replica, claims: &'a Claims) -> Self {
+        Self {
+            replica,
+            claims,
+            is_in_subquery: false,
+            rows_left: ROWS_MAX,
+            values_left: VALUES_MAX,
+        }
     }
 
     pub fn is_spent(&self) -> bool {
@@ -46,8 +54,20 @@ impl<'a> Search<'a> {
                 paths.map(|path| path.map(|row| Expr::eval_row(columns, row))).collect()
             }
             Plan::Filter { input, condition } => {
-                let paths = self.paths(input, wanted);
-                self.test_each(paths, plan, condition.conjuncts().into_iter().cloned(), true)
+                let paths = self.paths(input, &self.narrowed(wanted, condition));
+                let (on_claims, others): (Vec<_>, Vec<_>) =
+                    condition.conjuncts().into_iter().partition(|it| it.reads_claims());
+                let mut paths = self.test_each(paths, plan, others.into_iter().cloned(), true);
+                for condition in on_claims {
+                    let price = FACT_VALUES + 2 * condition.terms().unwrap_or_default();
+                    paths.retain_mut(|path| {
+                        if self.spend_values(price) {
+                            self.test_claims(path, plan, condition);
+                        }
+                        !self.is_spent()
+                    });
+                }
+                paths
             }
             Plan::Product { left, right } => self.join(plan, [left, right], &[], wanted),
             Plan::Join { left, right, on, condition } => {

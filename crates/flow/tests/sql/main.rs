@@ -11,6 +11,7 @@ mod new_files;
 mod plans;
 mod postgresql;
 mod queries;
+mod slices;
 mod slices_against_sqlite;
 mod typed;
 mod upgrades;

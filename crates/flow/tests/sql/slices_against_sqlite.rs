@@ -7,8 +7,8 @@ use std::{
 };
 
 use driftwood_flow::{
-    App, Author, Born, Claims, Edit, Holder, Key, RelationId, Replica, Row, SliceDelta, Value,
-    ViewState,
+    App, Author, Born, Claims, Edit, Holder, Key, RelationId, Replica, Row, SliceDelta, SliceWatch,
+    Value, ViewState,
 };
 use driftwood_lattice::{DotSet, Lattice, Level};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -45,6 +45,7 @@ fn check_application(seed: u64) -> Vec<usize> {
         feeds.entry(view).or_default().apply(replica.publish_slices(view));
     }
     let mut readers = [(); 3].map(|()| Reader::random(rng));
+    readers[0].streamed = Some(BTreeMap::new());
     let (mut authors, mut sizes) = ([Author::new(2), Author::new(3)], Vec::new());
     for round in 0..ROUNDS {
         let data =
@@ -72,6 +73,7 @@ fn check_application(seed: u64) -> Vec<usize> {
                     continue;
                 };
                 assert_eq!(reader.download(&replica, view, feed), expected, "{}", context());
+                assert_eq!(reader.read(&mut replica, view), expected, "read: {}", context());
                 sizes.push(expected.len());
             }
             reader.frontier = replica.catalog().seen().clone();
@@ -170,6 +172,8 @@ struct Reader {
     values: Vec<(&'static str, String)>,
     frontier: DotSet,
     held: BTreeMap<RelationId, ViewState>,
+    /// The rows that the changes of each watched slice add up to. Only one reader watches.
+    streamed: Option<BTreeMap<RelationId, (SliceWatch, BTreeSet<Row>)>>,
     /// A row that was shadowed may come into a slice without any new dot.
     has_met_rivals: bool,
 }
@@ -210,12 +214,29 @@ impl Reader {
             values,
             frontier: DotSet::new(),
             held: BTreeMap::new(),
+            streamed: None,
             has_met_rivals: false,
         }
     }
 
     fn write_into(&self, sql: &str) -> String {
         self.values.iter().fold(sql.into(), |sql, (name, value)| sql.replace(name, value))
+    }
+
+    /// What the replica itself reads.
+    fn read(&mut self, replica: &mut Replica, view: RelationId) -> BTreeSet<Row> {
+        replica.open_for(&self.claims, view).unwrap();
+        let rows = BTreeSet::from_iter(replica.read_for(&self.claims, view).iter());
+        if let Some(streamed) = &mut self.streamed {
+            let watch = || (replica.watch_slice(&self.claims, view).unwrap(), rows.clone());
+            let (_, sum) = streamed.entry(view).or_insert_with(watch);
+            if let Some(changes) = replica.take_slice_changes(&self.claims, view) {
+                assert!(changes.removed().all(|row| sum.remove(&row)));
+                assert!(changes.added().all(|row| sum.insert(row)));
+            }
+            assert_eq!(*sum, rows, "the changes do not add up");
+        }
+        rows
     }
 
     /// What a holder reads that is given the slice.

@@ -43,7 +43,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use amendments::Amendments;
 use catch_up::CatchUp;
 use clients::Clients;
-use driftwood_flow::{App, Definition, Key, RelationId, Replica};
+use driftwood_flow::{
+    App, Changes, Claims, Definition, Key, LargeJoin, RelationId, Replica, SliceWatch,
+};
 use driftwood_lattice::{Lane, Lattice};
 use early::Early;
 use edits::Edits;
@@ -310,6 +312,25 @@ impl Edge {
     /// Has [`Output::Changed`] include `relation` from now on.
     pub fn watch(&mut self, relation: RelationId) {
         self.state.edits.latest.watch(relation);
+    }
+
+    /// See [`Replica::open_for`].
+    pub fn open_for(
+        &mut self,
+        claims: &Claims,
+        relation: RelationId,
+    ) -> Result<(), Box<LargeJoin>> {
+        self.state.edits.latest.open_for(claims, relation)
+    }
+
+    /// See [`Replica::watch_slice`].
+    pub fn watch_slice(&mut self, claims: &Claims, view: RelationId) -> Option<SliceWatch> {
+        self.state.edits.latest.watch_slice(claims, view)
+    }
+
+    /// See [`Replica::take_slice_changes`].
+    pub fn take_slice_changes(&mut self, claims: &Claims, view: RelationId) -> Option<Changes> {
+        self.state.edits.latest.take_slice_changes(claims, view)
     }
 
     /// Undoes [`Self::watch`].
