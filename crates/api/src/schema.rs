@@ -79,9 +79,15 @@ pub struct ColumnSchema {
     /// Its name.
     pub name: String,
     /// Its type.
-    #[serde(rename = "type", with = "SqlType")]
+    #[serde(rename = "type", with = "sql_type")]
     #[schema(value_type = String, example = "BIGINT")]
     pub ty: Type,
+    /// For a `NUMERIC(precision, scale)`, how many digits it holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub precision: Option<u8>,
+    /// How many of those digits follow the point.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scale: Option<u8>,
     /// Whether it may be null.
     pub nullable: bool,
     /// What an insert that leaves it out gives it. Absent if that is null.
@@ -90,19 +96,19 @@ pub struct ColumnSchema {
 }
 
 /// Types under their SQL names.
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Type")]
-enum SqlType {
-    #[serde(rename = "BOOLEAN")]
-    Bool,
-    #[serde(rename = "BIGINT")]
-    Int,
-    #[serde(rename = "DOUBLE PRECISION")]
-    Real,
-    #[serde(rename = "TEXT")]
-    Text,
-    #[serde(rename = "BYTEA")]
-    Bytes,
+mod sql_type {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    use super::Type;
+
+    pub fn serialize<S: Serializer>(ty: &Type, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(ty)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Type, D::Error> {
+        let name = String::deserialize(deserializer)?;
+        Type::named(&name).ok_or_else(|| Error::custom(format!("this release has no type {name}")))
+    }
 }
 
 impl Schema {
@@ -127,6 +133,8 @@ impl RelationSchema {
                 .map(|c| ColumnSchema {
                     name: c.name.clone(),
                     ty: c.ty,
+                    precision: c.precision.map(|it| it.digits()),
+                    scale: c.precision.map(|it| it.scale()),
                     nullable: c.nullable,
                     default: crate::value_to_json(&c.default),
                 })

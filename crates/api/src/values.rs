@@ -19,6 +19,7 @@ pub fn value_to_json(value: &Value) -> Json {
         Value::Real(value) => value.get().into(),
         Value::Text(text) => text.as_str().into(),
         Value::Bytes(bytes) => BASE64_STANDARD.encode(&**bytes).into(),
+        logical => logical.logical_text().into(),
     }
 }
 
@@ -31,8 +32,8 @@ pub fn row_to_json(relation: &Relation, row: &[Value]) -> JsonRow {
 /// The JSON for a value that was typed without quotes, as in a URL or on a command line.
 pub fn value_from_text(ty: Type, text: &str) -> Json {
     match ty {
-        Type::Text | Type::Bytes => text.into(),
         Type::Bool | Type::Int | Type::Real => text.parse().unwrap_or_else(|_| text.into()),
+        _ => text.into(),
     }
 }
 
@@ -96,8 +97,32 @@ pub fn value_from_json(column: &Column, json: &Json) -> Result<Value, String> {
             let bytes = json.as_str().and_then(|text| BASE64_STANDARD.decode(text).ok());
             (bytes.as_deref().map(Value::from), "a string in base64")
         }
+        _ => {
+            let explain =
+                |cause| format!("column {} is {}: {cause}", column.name, column.type_name());
+            return logical_from_json(column, json).map_err(explain);
+        }
     };
     value.ok_or_else(|| format!("column {} is {}: give {expected}", column.name, column.ty))
+}
+
+fn logical_from_json(column: &Column, json: &Json) -> Result<Value, String> {
+    let parsed = match json {
+        Json::String(text) => column.ty.parse(text),
+        // A JSON number with a fraction has been through a double, which may have changed its digits.
+        Json::Number(number) if column.ty == Type::Numeric && !number.is_f64() => {
+            column.ty.parse(&number.to_string())
+        }
+        _ => return Err(format!("give a string, such as {}", value_to_json(&column.ty.example()))),
+    };
+    let value = parsed.map_err(|cause| cause.to_string())?;
+    match column.precision_exceeded_by(&value) {
+        None => Ok(value),
+        Some(precision) => {
+            let (before, after) = (precision.digits() - precision.scale(), precision.scale());
+            Err(format!("give at most {before} digits before the point, and {after} after it"))
+        }
+    }
 }
 
 /// Whether `json` is an integer that no double stands for. JavaScript writes a large double as its

@@ -40,7 +40,9 @@ mod write;
 pub use allocator::Allocator;
 pub use config::{Config, Retry};
 pub use device::Device;
-pub use driftwood_flow::{self as flow, App, Changes, Key, Row, Rows, TallyOp, Value};
+pub use driftwood_flow::{
+    self as flow, App, Changes, Date, Key, Numeric, Row, Rows, TallyOp, Timestamp, Uuid, Value,
+};
 pub use driftwood_lattice as lattice;
 pub use driftwood_protocol::device::{DeviceError, Stage, Status, WriteId};
 pub use driftwood_protocol::{LedgerId, OpenError};

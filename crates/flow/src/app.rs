@@ -19,7 +19,7 @@ pub use self::{
     error::AppError,
     identity::{ByRelation, RelationId},
 };
-use crate::{Claim, Edition, Plan, TallyKind, Type, Value, view::edition};
+use crate::{Claim, Edition, Plan, Precision, TallyKind, Type, Value, view::edition};
 
 /// A checked application. Immutable.
 #[derive(Clone, Debug, Default)]
@@ -95,6 +95,10 @@ pub struct Column {
     pub default: Value,
     /// How a table merges edits of it.
     pub merge: Merge,
+    /// The limits of a variable's `NUMERIC(digits, scale)`.
+    // Ids are hashes of columns, so a column without limits must serialize as if it had no such field.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub precision: Option<Precision>,
 }
 
 /// Something that a role may do with a relation.
@@ -143,7 +147,19 @@ impl Column {
             nullable: false,
             default: Value::Null,
             merge: Merge::default(),
+            precision: None,
         }
+    }
+
+    /// Its type as SQL writes it, with any precision.
+    pub fn type_name(&self) -> String {
+        self.precision.map_or_else(|| self.ty.to_string(), |precision| precision.to_string())
+    }
+
+    /// Its precision, if `value` is a number with more digits than that allows.
+    #[inline]
+    pub fn precision_exceeded_by(&self, value: &Value) -> Option<Precision> {
+        self.precision.filter(|it| matches!(value, Value::Numeric(number) if !it.holds(number)))
     }
 }
 
@@ -329,10 +345,9 @@ impl Relation {
         let length =
             |v: &Value| v.as_text().map(str::as_bytes).or(v.as_bytes()).map_or(0, <[_]>::len);
         key.len() == self.key_len
-            && key
-                .iter()
-                .zip(&self.columns)
-                .all(|(value, column)| value.type_of() == Some(column.ty))
+            && key.iter().zip(&self.columns).all(|(value, column)| {
+                value.type_of() == Some(column.ty) && column.precision_exceeded_by(value).is_none()
+            })
             && key.iter().map(length).sum::<usize>() <= Self::KEY_BYTES_MAX
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! Invariant: evaluation is total and deterministic. What has no answer is null.
 
+mod builtin;
+mod calendar;
 mod claim;
 mod display;
 mod function;
@@ -13,9 +15,11 @@ use std::{cmp::Ordering, sync::Arc};
 
 use serde::Serialize;
 
-pub use self::{claim::Claim, function::Function, typing::TypeError};
-pub(crate) use self::{function::split, typing::Domain};
-use crate::{Key, Plan, Row, Value};
+pub use self::{
+    builtin::Builtin, calendar::TimeField, claim::Claim, function::Function, typing::TypeError,
+};
+pub(crate) use self::{calendar::Interval, function::split, typing::Domain};
+use crate::{Key, Numeric, Plan, Row, Value};
 
 /// A computation on the columns of one row, with SQL's three-valued logic.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -187,6 +191,9 @@ impl BinaryOp {
             |int: fn(i64, i64) -> Option<i64>, real: fn(f64, f64) -> f64| match (left, right) {
                 (Int(a), Int(b)) => int(*a, *b).map_or(Null, Int),
                 (Real(a), Real(b)) => real(a.get(), b.get()).into(),
+                (Value::Numeric(a), Value::Numeric(b)) => {
+                    self.exact(a, b).map_or(Null, Value::from)
+                }
                 _ => Null,
             };
         match self {
@@ -206,6 +213,19 @@ impl BinaryOp {
             Self::Mul => computed(i64::checked_mul, |a, b| a * b),
             Self::Div => computed(i64::checked_div, |a, b| a / b),
             Self::Rem => computed(|a, b| (b != 0).then(|| a.wrapping_rem(b)), |a, b| a % b),
+        }
+    }
+
+    // Out of line, so that the other types' arithmetic stays short.
+    #[inline(never)]
+    fn exact(self, a: &Numeric, b: &Numeric) -> Option<Numeric> {
+        match self {
+            Self::Add => Numeric::from_big(&(a.big() + b.big())),
+            Self::Sub => Numeric::from_big(&(a.big() - b.big())),
+            Self::Mul => Numeric::from_big(&(a.big() * b.big())),
+            Self::Div => a.divide(b),
+            Self::Rem => a.remainder(b),
+            _ => None,
         }
     }
 }

@@ -26,7 +26,7 @@ pub use app::{
     Relation, RelationId, Right,
 };
 pub use claims::Claims;
-pub use expr::{BinaryOp, Claim, Expr, Function, TypeError, UnaryOp};
+pub use expr::{BinaryOp, Builtin, Claim, Expr, Function, TimeField, TypeError, UnaryOp};
 pub use graph::DenseMap;
 pub use holder::{Holder, Withheld};
 pub use inputs::{Author, Catalog, Edit, EditError, PageStart};
@@ -38,7 +38,10 @@ pub use slice::{Born, Member, SliceDelta, SliceName, SliceWatch, Slices};
 pub use sql::{SqlError, closest};
 pub use tally_kind::{Combine, TallyKind, TallyOp, TallyOpError};
 pub use upgrade::{Change, Clash, ViewSignature};
-pub use value::{Blob, Key, Real, Row, Type, Value};
+pub use value::{
+    Blob, Date, Key, Numeric, ParseValueError, Physical, Precision, Real, Row, Timestamp, Type,
+    Uuid, Value,
+};
 pub use view::{
     Content, Derivation, Edition, Likeness, Support, ViewShape, ViewState, ViewStateError,
 };

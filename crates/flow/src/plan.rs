@@ -56,7 +56,7 @@ pub enum Aggregate {
     Count,
     /// The number of rows in which this column is not null.
     CountOf(usize),
-    /// The exact sum of an integer column, or null if that does not fit.
+    /// The exact sum of a `BIGINT` or `NUMERIC` column, or null if that does not fit.
     Sum(usize),
     /// The least value of a column.
     Min(usize),

@@ -5,8 +5,10 @@
 //! stack or take exponential time: its length, its nesting and its plans are all bounded.
 
 mod auth;
+mod builtin;
 mod call;
 mod clauses;
+mod coercion;
 mod dump;
 mod error;
 mod expression;

@@ -192,7 +192,9 @@ fn check_relation<'a>(old: &App, was: &'a Relation, new: &'a App) -> Result<(), 
 fn column_change(was: &Column, now: &Column) -> Option<String> {
     Some(match () {
         () if was == now => return None,
-        () if was.ty != now.ty => format!("cannot change from {} to {}", was.ty, now.ty),
+        () if (was.ty, was.precision) != (now.ty, now.precision) => {
+            format!("cannot change from {} to {}", was.type_name(), now.type_name())
+        }
         () if was.merge != now.merge => "cannot change how it merges: replicas would differ".into(),
         () if was.nullable != now.nullable => "cannot change whether it may be NULL".into(),
         () => "cannot change its DEFAULT, which rows older than the column show".into(),

@@ -1,10 +1,24 @@
 //! Values, rows and keys. All are totally ordered, and cheap to clone.
 
+mod date;
+mod logical;
+mod numeric;
+mod timestamp;
+mod uuid;
+
 use std::{cmp::Ordering, fmt, hash, ops::Deref};
 
 use arcstr::ArcStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::ThinArc;
+
+pub use self::{
+    date::Date,
+    logical::{ParseValueError, Physical},
+    numeric::{Numeric, Precision},
+    timestamp::Timestamp,
+    uuid::Uuid,
+};
 
 /// What one column of one row holds. Sixteen bytes; text and bytes are shared, not copied.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,6 +38,14 @@ pub enum Value {
     Text(ArcStr),
     /// `BYTEA`.
     Bytes(Blob),
+    /// `DATE`.
+    Date(Date),
+    /// `TIMESTAMPTZ`.
+    Timestamp(Timestamp),
+    /// `NUMERIC`.
+    Numeric(Numeric),
+    /// `UUID`.
+    Uuid(Uuid),
 }
 
 /// The type of a column.
@@ -39,6 +61,34 @@ pub enum Type {
     Text,
     /// `BYTEA`.
     Bytes,
+    /// `DATE`.
+    Date,
+    /// `TIMESTAMPTZ`.
+    Timestamp,
+    /// `NUMERIC`.
+    Numeric,
+    /// `UUID`.
+    Uuid,
+}
+
+impl Type {
+    /// Every type.
+    pub fn all() -> impl Iterator<Item = Self> {
+        [Self::Int, Self::Bool, Self::Real, Self::Text, Self::Bytes]
+            .iter()
+            .chain(Self::LOGICAL)
+            .copied()
+    }
+
+    /// The type that has this name in SQL, in any case.
+    pub fn named(name: &str) -> Option<Self> {
+        Self::all().find(|ty| ty.names().iter().any(|known| known.eq_ignore_ascii_case(name)))
+    }
+
+    /// Whether it is one of [`Self::LOGICAL`].
+    pub fn is_logical(self) -> bool {
+        Self::LOGICAL.contains(&self)
+    }
 }
 
 impl Value {
@@ -48,18 +98,6 @@ impl Value {
             Self::Text(text) => Some(text.len() as u64),
             Self::Bytes(bytes) => Some(bytes.len() as u64),
             _ => None,
-        }
-    }
-
-    /// The value's type; null has none.
-    pub fn type_of(&self) -> Option<Type> {
-        match self {
-            Self::Null => None,
-            Self::Bool(_) => Some(Type::Bool),
-            Self::Int(_) => Some(Type::Int),
-            Self::Real(_) => Some(Type::Real),
-            Self::Text(_) => Some(Type::Text),
-            Self::Bytes(_) => Some(Type::Bytes),
         }
     }
 
@@ -127,19 +165,17 @@ impl fmt::Display for Value {
             Self::Real(value) => value.get().fmt(f),
             Self::Text(text) => write!(f, "'{}'", text.replace('\'', "''")),
             Self::Bytes(bytes) => write!(f, "{bytes:?}"),
+            logical => {
+                let (ty, text) = logical.type_of().zip(logical.logical_text()).ok_or(fmt::Error)?;
+                write!(f, "{ty} '{text}'")
+            }
         }
     }
 }
 
 impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Bool => "BOOLEAN",
-            Self::Int => "BIGINT",
-            Self::Real => "DOUBLE PRECISION",
-            Self::Text => "TEXT",
-            Self::Bytes => "BYTEA",
-        })
+        f.write_str(self.names()[0])
     }
 }
 

@@ -1,6 +1,6 @@
 //! The unit that is counted: one number of one key of one tally.
 
-use driftwood_flow::{App, Key, RelationId, TallyKind, Value};
+use driftwood_flow::{App, Key, Physical, RelationId, TallyKind, Value};
 use driftwood_lattice::Lane;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -26,13 +26,13 @@ impl Cell {
     /// A hash that is the same on every machine.
     pub(crate) fn fingerprint(&self) -> u64 {
         let seed = u64::from(self.tally.0) << 1 | self.lane as u64;
-        self.key.iter().fold(seed, |hash, value| match value {
-            Value::Null => mix(hash, 0),
-            Value::Bool(value) => mix(hash, (*value).into()),
-            Value::Int(value) => mix(hash, value.cast_unsigned()),
-            Value::Real(value) => mix(hash, value.get().to_bits()),
-            Value::Text(text) => xxh3_64_with_seed(text.as_bytes(), hash),
-            Value::Bytes(bytes) => xxh3_64_with_seed(bytes, hash),
+        self.key.iter().fold(seed, |hash, value| match value.physical() {
+            Physical::Null => mix(hash, 0),
+            Physical::Bool(value) => mix(hash, value.into()),
+            Physical::Int(value) => mix(hash, value.cast_unsigned()),
+            Physical::Real(value) => mix(hash, value.get().to_bits()),
+            Physical::Text(text) => xxh3_64_with_seed(text.as_bytes(), hash),
+            Physical::Bytes(bytes) => xxh3_64_with_seed(bytes, hash),
         })
     }
 }

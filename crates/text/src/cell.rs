@@ -67,6 +67,20 @@ pub fn real(text: &str, decimal: Decimal) -> Result<f64, Flaw> {
     if real.is_finite() { Ok(real) } else { Err(Flaw::Invalid) }
 }
 
+/// An exact number, as a program would write it, with all its digits.
+pub fn exact(text: &str, decimal: Decimal) -> Result<String, Flaw> {
+    let is_plain = decimal == Decimal::LikelyPoint && !text.contains(',');
+    let plain = plain(text, decimal, is_plain)?;
+    // A spreadsheet shows a long number as `1.23457E+15`, and saves what it shows.
+    let (mantissa, exponent) = plain.split_once(['e', 'E']).unwrap_or((&plain, "0"));
+    let decimals = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    match exponent.parse::<i64>() {
+        Ok(exponent) if exponent > decimals as i64 => Err(Flaw::Rounded),
+        Ok(_) => Ok(plain),
+        Err(_) => Err(Flaw::Invalid),
+    }
+}
+
 /// Checks [`Decimal::LikelyPoint`] against a file's own numbers. A German spreadsheet separates
 /// fields by commas too, and writes a thousand as `1.000` beside a `"9,5"`.
 #[derive(Default)]

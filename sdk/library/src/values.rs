@@ -1,6 +1,9 @@
 //! Values, rows and writes, as they cross to another language.
 
-use driftwood::{Key, Row, TallyOp};
+use driftwood::{
+    Date, Key, Row, TallyOp, Timestamp,
+    flow::{Physical, Type},
+};
 
 /// What one column of one row holds.
 #[derive(uniffi::Enum)]
@@ -17,6 +20,14 @@ pub enum Value {
     Text(String),
     /// `BYTEA`.
     Bytes(Vec<u8>),
+    /// `DATE`, as days since 1970-01-01.
+    Date(i64),
+    /// `TIMESTAMPTZ`, as microseconds since 1970 began in UTC.
+    Timestamp(i64),
+    /// `NUMERIC`, in decimal.
+    Numeric(String),
+    /// `UUID`, as sixteen bytes in the order in which they are written.
+    Uuid(Vec<u8>),
 }
 
 /// Some rows of a variable or view.
@@ -88,6 +99,10 @@ impl From<&driftwood::Value> for Value {
             driftwood::Value::Real(value) => Self::Real(value.get()),
             driftwood::Value::Text(text) => Self::Text(text.as_str().into()),
             driftwood::Value::Bytes(bytes) => Self::Bytes(bytes.to_vec()),
+            driftwood::Value::Date(date) => Self::Date(date.days()),
+            driftwood::Value::Timestamp(time) => Self::Timestamp(time.micros()),
+            driftwood::Value::Numeric(number) => Self::Numeric(number.to_string()),
+            driftwood::Value::Uuid(uuid) => Self::Uuid(<[u8; 16]>::from(uuid.clone()).into()),
         }
     }
 }
@@ -101,6 +116,12 @@ impl From<&Value> for driftwood::Value {
             Value::Real(value) => (*value).into(),
             Value::Text(text) => text.as_str().into(),
             Value::Bytes(bytes) => bytes.as_slice().into(),
+            Value::Date(days) => Date::from_days(*days).map_or(Self::Null, Self::Date),
+            Value::Timestamp(micros) => {
+                Timestamp::from_micros(*micros).map_or(Self::Null, Self::Timestamp)
+            }
+            Value::Numeric(text) => text.parse().map_or(Self::Null, Self::Numeric),
+            Value::Uuid(bytes) => Type::Uuid.decode(Physical::Bytes(bytes)).unwrap_or_default(),
         }
     }
 }

@@ -59,7 +59,9 @@ impl Search {
             Term::Part(part) => row.iter().any(|value| match value {
                 Value::Null | Value::Bytes(_) => false,
                 Value::Text(text) => text.to_lowercase().contains(part),
-                other => value_to_json(other).to_string().contains(part),
+                other => {
+                    value_to_json(other).to_string().trim_matches('"').to_lowercase().contains(part)
+                }
             }),
         })
     }
@@ -168,7 +170,7 @@ fn test(column: &Column, position: usize, op: BinaryOp, word: &Word) -> Result<E
     let spelled = match column.ty {
         Type::Bool => cell::boolean(text).map(Value::from),
         Type::Int => cell::integer(text, Decimal::Unknown).ok().map(Value::from),
-        Type::Real | Type::Text | Type::Bytes => None,
+        _ => None,
     };
     let value = match spelled {
         Some(value) => value,

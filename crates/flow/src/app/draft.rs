@@ -244,6 +244,10 @@ fn column_fault(relation: &Relation, index: usize) -> Option<Fault> {
         _ if column.default.type_of().is_some_and(|ty| ty != column.ty) => {
             Some(("has a default of another type", "give a default of the column's own type"))
         }
+        _ if column.precision_exceeded_by(&column.default).is_some() => Some((
+            "has a default with too many digits",
+            "give one that fits the column's precision",
+        )),
         _ => None,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{BinaryOp, Expr, Function, UnaryOp};
+use crate::{BinaryOp, Builtin, Expr, Function, UnaryOp};
 
 impl Expr {
     /// The expression as text. A column beyond `names` shows as its position, such as `#2`.
@@ -33,6 +33,10 @@ impl Expr {
                 let suffix = match function {
                     Function::Cast(to) => format!(" AS {to}"),
                     Function::Like { escape: Some(escape) } => format!(" ESCAPE '{escape}'"),
+                    Function::Builtin(Builtin::Fit(precision)) => format!(" AS {precision}"),
+                    Function::Builtin(Builtin::DateTrunc(field) | Builtin::Extract(field)) => {
+                        format!(", {field:?}").to_ascii_uppercase()
+                    }
                     _ => String::new(),
                 };
                 format!("{}({}{suffix})", function.name(), Self::show_list(arguments, names))
@@ -91,6 +95,7 @@ impl Function {
             Self::Lower => "LOWER",
             Self::Upper => "UPPER",
             Self::InSplit => "= ANY(string_to_array(…))",
+            Self::Builtin(builtin) => builtin.name(),
         }
     }
 }

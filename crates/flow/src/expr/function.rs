@@ -3,10 +3,12 @@
 //! Invariant: no result depends on the platform, its locale or its Unicode tables, and no call
 //! builds an unbounded value. The dearest is `LIKE`: a few dozen steps for each character.
 
+use bigdecimal::RoundingMode;
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use super::like::is_like;
-use crate::{Expr, Type, Value};
+use crate::{Builtin, Expr, Numeric, Timestamp, Type, Value};
 
 /// Functions. Unless it says otherwise, each is null if an argument is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -46,6 +48,8 @@ pub enum Function {
     Upper,
     /// Whether the first text is one of the parts of the second, which the third separates.
     InSplit,
+    /// A function of dates, times or exact numbers.
+    Builtin(Builtin),
 }
 
 pub(super) const CONCAT_BYTES_MAX: usize = 1 << 20;
@@ -81,6 +85,10 @@ impl Function {
                 _ => Value::Null,
             },
             Self::Cast(to) => cast(argument(0), to).unwrap_or_default(),
+            Self::Builtin(builtin) => {
+                let values: SmallVec<[_; 3]> = arguments.iter().map(|it| it.eval(row)).collect();
+                builtin.apply(&values).unwrap_or_default()
+            }
             _ => self.apply_to_one(&argument(0)).unwrap_or_default(),
         }
     }
@@ -91,6 +99,8 @@ impl Function {
             (Self::Negate, Value::Real(x)) => (-x.get()).into(),
             (Self::Abs, Value::Int(n)) => n.checked_abs()?.into(),
             (Self::Abs, Value::Real(x)) => x.get().abs().into(),
+            (Self::Negate, Value::Numeric(n)) => Numeric::from_big(&-n.big())?.into(),
+            (Self::Abs, Value::Numeric(n)) => Numeric::from_big(&n.big().abs())?.into(),
             (Self::Length, Value::Text(text)) => Value::Int(text.chars().count().try_into().ok()?),
             (Self::Length, Value::Bytes(bytes)) => Value::Int(bytes.len().try_into().ok()?),
             (Self::Lower, Value::Text(text)) => Value::Text(text.to_ascii_lowercase().into()),
@@ -150,7 +160,18 @@ fn cast(value: Value, to: Type) -> Option<Value> {
         (Value::Text(text), Type::Real) => text.trim_ascii().parse::<f64>().ok()?.into(),
         (Value::Text(text), Type::Bytes) => text.as_bytes().into(),
         (Value::Bytes(bytes), Type::Text) => str::from_utf8(bytes).ok()?.into(),
-        (_, Type::Text) => Value::Text(value.to_string().into()),
+        (Value::Int(n), Type::Numeric) => Numeric::from(*n).into(),
+        (Value::Real(x), Type::Numeric) => Numeric::from_real(x.get())?.into(),
+        (Value::Numeric(n), Type::Int) => {
+            n.round(0, RoundingMode::HalfUp)?.as_str().parse::<i64>().ok()?.into()
+        }
+        (Value::Numeric(n), Type::Real) => n.as_str().parse::<f64>().ok()?.into(),
+        (Value::Date(date), Type::Timestamp) => Timestamp::from(*date).into(),
+        (Value::Timestamp(time), Type::Date) => time.date().into(),
+        (Value::Text(text), _) => to.parse(text).ok()?,
+        (_, Type::Text) => {
+            Value::Text(value.logical_sql_text().unwrap_or_else(|| value.to_string()).into())
+        }
         _ => return None,
     })
 }

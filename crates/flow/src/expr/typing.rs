@@ -38,7 +38,7 @@ pub enum TypeError {
     SumOfReals,
 }
 
-const NUMBERS: &[Type] = &[Type::Int, Type::Real];
+const NUMBERS: &[Type] = &[Type::Int, Type::Real, Type::Numeric];
 const STRINGS: &[Type] = &[Type::Text, Type::Bytes];
 
 impl Expr {
@@ -98,6 +98,14 @@ impl Function {
             }
             Self::Length => common()?.require(name, STRINGS)?.with_type(Type::Int),
             Self::Lower | Self::Upper => common()?.require(name, &[Type::Text])?,
+            Self::Builtin(builtin) => {
+                let signature = builtin.signature();
+                let mut nullable = !signature.is_total;
+                for (argument, ty) in arguments.iter().zip(signature.arguments) {
+                    nullable |= argument.require(name, &[*ty])?.nullable;
+                }
+                Domain::of(signature.result).with_nullable(nullable)
+            }
         })
     }
 
@@ -107,6 +115,7 @@ impl Function {
             Self::Case => arguments % 2 == 1,
             Self::IsDistinct | Self::NullIf | Self::Concat | Self::Like { .. } => arguments == 2,
             Self::InSplit => arguments == 3,
+            Self::Builtin(builtin) => arguments == builtin.signature().arguments.len(),
             _ => arguments == 1,
         }
     }
@@ -121,11 +130,13 @@ fn case(arguments: &[Domain]) -> Result<Domain, TypeError> {
 }
 
 fn cast(argument: Domain, to: Type) -> Result<Domain, TypeError> {
-    use Type::{Bool, Bytes, Int, Real, Text};
+    use Type::{Bool, Bytes, Date, Int, Numeric, Real, Text, Timestamp};
     let may_fail = match (argument.ty.unwrap_or(to), to) {
         (from, _) if from == to => false,
         (Bool, Int) | (Int, Bool | Real) | (Bool | Int | Real, Text) | (Text, Bytes) => false,
-        (Real, Int) | (Text, _) | (Bytes, Text) => true,
+        (Int, Numeric) | (Numeric, Real) | (Date, Timestamp) | (Timestamp, Date) => false,
+        (from, Text) if from.is_logical() => false,
+        (Real | Numeric, Int) | (Real, Numeric) | (Text, _) | (Bytes, Text) => true,
         (from, _) => return Err(TypeError::NoCast { from, to }),
     };
     Ok(Domain { ty: Some(to), nullable: argument.nullable || may_fail })

@@ -10,7 +10,9 @@ use driftwood_lattice::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{App, Catalog, Column, Definition, Key, Relation, RelationId, Row, Type, Value};
+use crate::{
+    App, Catalog, Column, Definition, Key, Precision, Relation, RelationId, Row, Type, Value,
+};
 
 /// One write to a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +48,8 @@ pub enum EditError {
     WrongWidth { table: String, expected: usize, found: usize },
     #[error("`{table}.{column}` is {expected}: give it a value of that type, not {found}")]
     WrongType { table: String, column: String, expected: Type, found: Type },
+    #[error("`{table}.{column}` is {precision}: give it a number with no more digits than that")]
+    TooManyDigits { table: String, column: String, precision: Precision },
     #[error("`{table}.{column}` is NOT NULL: give it a value")]
     Null { table: String, column: String },
     #[error(
@@ -202,6 +206,10 @@ fn check_value(relation: &Relation, column: &Column, value: &Value) -> Result<()
         None if !column.nullable => {
             let (table, column) = names();
             Err(EditError::Null { table, column })
+        }
+        _ if let Some(precision) = column.precision_exceeded_by(value) => {
+            let (table, column) = names();
+            Err(EditError::TooManyDigits { table, column, precision })
         }
         _ => Ok(()),
     }

@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bigdecimal::BigDecimal;
 use foldhash::HashMap;
 
 use crate::{
-    Aggregate, Key, Row, Value,
+    Aggregate, Key, Numeric, Row, Value,
     graph::{Bag, Operator, Pass, Sign},
 };
 
@@ -32,6 +33,8 @@ struct Accumulator {
     count: u64,
     /// Wide enough never to overflow, so that a sum too large for a column can come back in range.
     sum: i128,
+    /// The same for a `NUMERIC` column.
+    exact_sum: Option<Box<BigDecimal>>,
     /// Only for a minimum or a maximum, which must find the next when the first is removed.
     values: Bag<Value>,
 }
@@ -109,6 +112,10 @@ impl Accumulator {
                 return;
             }
             Count | CountOf(_) => {}
+            Sum(column) if let Value::Numeric(term) = &row[column] => {
+                let term = if sign == Sign::Added { term.big() } else { -term.big() };
+                **self.exact_sum.get_or_insert_default() += term;
+            }
             Sum(column) => {
                 let term = i128::from(row[column].as_int().unwrap_or(0));
                 self.sum += if sign == Sign::Added { term } else { -term };
@@ -124,9 +131,11 @@ impl Accumulator {
             Aggregate::Count | Aggregate::CountOf(_) => {
                 i64::try_from(self.count).ok().map(Value::Int)
             }
-            Aggregate::Sum(_) => {
-                i64::try_from(self.sum).ok().filter(|_| self.count > 0).map(Value::Int)
-            }
+            Aggregate::Sum(_) if self.count == 0 => None,
+            Aggregate::Sum(_) => match &self.exact_sum {
+                Some(sum) => Numeric::from_big(sum).map(Value::Numeric),
+                None => i64::try_from(self.sum).ok().map(Value::Int),
+            },
             Aggregate::Min(_) => values.next().cloned(),
             Aggregate::Max(_) => values.next_back().cloned(),
         };

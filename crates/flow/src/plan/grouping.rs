@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use crate::{Aggregate, Expr, Function, Plan, Type, UnaryOp, Value, expr::Domain};
+use crate::{Aggregate, Expr, Function, Plan, Type, UnaryOp, expr::Domain};
 
 /// An aggregate of an expression.
 #[derive(Clone, Debug, PartialEq)]
@@ -79,21 +79,13 @@ impl Measure {
 fn null_safe_key((column, (_, domain)): (usize, &(Expr, Domain))) -> Vec<(Expr, Expr)> {
     let column = Expr::Column(column);
     let keys = if domain.nullable {
-        let filled = |ty| Expr::Call(Function::Coalesce, vec![column.clone(), any_constant(ty)]);
+        let filled = |ty: Type| {
+            Expr::Call(Function::Coalesce, vec![column.clone(), Expr::Literal(ty.example())])
+        };
         let is_null = Expr::unary(UnaryOp::IsNull, column.clone());
         domain.ty.map(filled).into_iter().chain([is_null]).collect()
     } else {
         vec![column]
     };
     keys.into_iter().map(|key| (key.clone(), key)).collect()
-}
-
-fn any_constant(ty: Type) -> Expr {
-    Expr::Literal(match ty {
-        Type::Bool => false.into(),
-        Type::Int => Value::Int(0),
-        Type::Real => 0.0.into(),
-        Type::Text => "".into(),
-        Type::Bytes => [].as_slice().into(),
-    })
 }

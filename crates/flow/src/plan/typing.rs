@@ -52,7 +52,9 @@ impl Aggregate {
         match self {
             Self::Count | Self::CountOf(_) => Ok(Domain::of(Type::Int)),
             Self::Sum(_) if input.ty == Some(Type::Real) => Err(TypeError::SumOfReals),
-            Self::Sum(_) => Ok(input.require("SUM", &[Type::Int])?.with_nullable(true)),
+            Self::Sum(_) => {
+                Ok(input.require("SUM", &[Type::Int, Type::Numeric])?.with_nullable(true))
+            }
             Self::Min(_) | Self::Max(_) => Ok(input.with_nullable(input.nullable || may_be_empty)),
         }
     }

@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Row, Value, graph::Sign};
+use crate::{Physical, Row, Value, graph::Sign};
 
 #[derive(Default)]
 pub(crate) struct Census {
@@ -44,13 +44,13 @@ impl Census {
 pub(crate) fn hash_row<'a>(values: impl IntoIterator<Item = &'a Value>) -> u64 {
     values.into_iter().fold(0, |so_far, value| {
         let mix = |tag: u64, bytes: &[u8]| xxh3_64_with_seed(bytes, so_far ^ (tag << 56));
-        match value {
-            Value::Null => mix(1, &[]),
-            Value::Bool(value) => mix(2, &[u8::from(*value)]),
-            Value::Int(value) => mix(3, &value.to_le_bytes()),
-            Value::Real(value) => mix(4, &value.get().to_le_bytes()),
-            Value::Text(text) => mix(5, text.as_bytes()),
-            Value::Bytes(bytes) => mix(6, bytes),
+        match value.physical() {
+            Physical::Null => mix(1, &[]),
+            Physical::Bool(value) => mix(2, &[u8::from(value)]),
+            Physical::Int(value) => mix(3, &value.to_le_bytes()),
+            Physical::Real(value) => mix(4, &value.get().to_le_bytes()),
+            Physical::Text(text) => mix(5, text.as_bytes()),
+            Physical::Bytes(bytes) => mix(6, bytes),
         }
     })
 }

@@ -2,7 +2,9 @@
 
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::{Fault, Outcome, clauses::check_call, expression::Expressions, from::plain_name};
+use super::{
+    Fault, Outcome, builtin, clauses::check_call, expression::Expressions, from::plain_name,
+};
 use crate::{Aggregate, Expr, Function, TypeError, plan::Measure};
 
 const FUNCTIONS: &[Function] = &[
@@ -40,12 +42,16 @@ impl Expressions<'_> {
         if let Some(aggregate) = AGGREGATES.iter().find(|aggregate| aggregate.name() == name) {
             return self.aggregate(*aggregate, arguments(call)?);
         }
-        let Some(function) = FUNCTIONS.iter().find(|function| function.name() == name) else {
+        let function = FUNCTIONS.iter().find(|function| function.name() == name);
+        let builtin = builtin::NAMES.iter().find(|known| **known == name);
+        if function.is_none() && builtin.is_none() {
             return Err(unknown(&name));
-        };
+        }
         let Arguments { list, is_distinct } = arguments(call)?;
-        match list.into_iter().collect::<Option<Vec<_>>>() {
-            Some(list) if !is_distinct => self.call(*function, list),
+        let list = list.into_iter().collect::<Option<Vec<_>>>().filter(|_| !is_distinct);
+        match (list, function, builtin) {
+            (Some(list), Some(function), _) => self.call(*function, list),
+            (Some(list), _, Some(name)) => self.builtin_named(name, &list),
             _ => Err(Fault::new(
                 format!("{name} is not an aggregate"),
                 "remove the DISTINCT or the `*`",
@@ -121,6 +127,7 @@ fn unknown(name: &str) -> Fault {
         "AVG" => Fault::unsupported(name, "write CAST(SUM(x) AS DOUBLE PRECISION) / COUNT(x)"),
         _ => {
             let functions = FUNCTIONS.iter().map(|function| function.name());
+            let functions = functions.chain(builtin::NAMES.iter().copied());
             Fault::unknown("function", name, functions.chain(AGGREGATES.iter().map(|a| a.name())))
         }
     }

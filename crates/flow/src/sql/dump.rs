@@ -113,13 +113,12 @@ pub(super) const ADVICE: &[(&str, &str)] = &[
 pub(super) fn type_advice(name: &str) -> Option<&'static str> {
     Some(match &*name.to_ascii_uppercase() {
         "SERIAL" | "BIGSERIAL" | "SMALLSERIAL" => SEQUENCE_HELP,
-        "NUMERIC" | "DECIMAL" | "MONEY" => {
-            "keep whole units such as cents in a BIGINT, or use DOUBLE PRECISION"
+        "MONEY" => "use NUMERIC, such as NUMERIC(12,2)",
+        "TIMESTAMP" | "TIMESTAMPTZ" => {
+            "write plain TIMESTAMPTZ, which keeps microseconds, and reads a time with no offset as UTC"
         }
-        "TIMESTAMP" | "TIMESTAMPTZ" | "DATE" | "TIME" | "INTERVAL" => {
-            "keep times as BIGINT, such as milliseconds"
-        }
-        "UUID" | "JSON" | "JSONB" | "CHAR" | "CHARACTER" | "XML" | "INET" => "keep it as TEXT",
+        "TIME" | "INTERVAL" => "keep it as a BIGINT, such as milliseconds",
+        "JSON" | "JSONB" | "CHAR" | "CHARACTER" | "XML" | "INET" => "keep it as TEXT",
         _ => return None,
     })
 }

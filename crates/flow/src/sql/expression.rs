@@ -1,15 +1,17 @@
 //! Expressions: names become positions, and every operator's operands are checked.
 //!
-//! Invariant: each expression returned is well typed and within bounds. The only conversion made
-//! unasked is from an integer to a real, where the two meet.
+//! Invariant: each expression returned is well typed and within bounds.
+
+use std::cell::Cell;
 
 use sqlparser::ast::{self, BinaryOperator, CaseWhen, InTarget, UnaryOperator};
 
 use super::{
     Fault, Outcome, auth,
+    builtin::INTERVAL_HELP,
+    coercion::widen_to,
     query::Binder,
     scope::{Binding, Scope, resolve},
-    variable::type_named,
 };
 use crate::{
     BinaryOp, Expr, Function, Real, TooLarge, Type, UnaryOp, Value, expr::Domain, plan::Measure,
@@ -26,6 +28,10 @@ pub(super) struct Expressions<'a> {
     pub without_aggregates: Option<&'static str>,
     /// Binds subqueries, if they are allowed.
     pub binder: Option<&'a Binder<'a>>,
+    /// Whether a constant such as `0.1` is a `NUMERIC`, and not a real.
+    pub is_exact: bool,
+    /// Whether the operator that is being bound has turned a `NUMERIC` into a real.
+    pub has_rounded: Cell<bool>,
     depth: usize,
 }
 
@@ -34,18 +40,14 @@ pub(super) fn constant(expr: &ast::Expr) -> Outcome<Value> {
     Ok(Expressions::over(None, Some("DEFAULT")).bind(expr)?.eval(&[]))
 }
 
-/// Turns integers into reals, if there are any reals among them.
-pub(super) fn widen(operands: &mut [(Expr, Domain)]) {
-    if !operands.iter().any(|(_, domain)| domain.ty == Some(Type::Real)) {
-        return;
-    }
-    for (expr, domain) in operands.iter_mut().filter(|(_, domain)| domain.ty == Some(Type::Int)) {
-        domain.ty = Some(Type::Real);
-        *expr = match expr {
-            Expr::Literal(Value::Int(n)) => Expr::Literal((*n as f64).into()),
-            _ => Expr::Call(Function::Cast(Type::Real), vec![expr.clone()]),
-        };
-    }
+/// The value of a `DEFAULT`, widened to the column's type if it can be.
+pub(super) fn default_value(expr: &ast::Expr, ty: Type) -> Outcome<Value> {
+    let mut expressions = Expressions::over(None, Some("DEFAULT"));
+    expressions.is_exact = ty == Type::Numeric;
+    let mut value = Expr::Literal(expressions.bind(expr)?.eval(&[]));
+    let mut domain = value.domain(&[])?;
+    widen_to(ty, &mut value, &mut domain)?;
+    Ok(value.eval(&[]))
 }
 
 impl<'a> Expressions<'a> {
@@ -59,7 +61,16 @@ impl<'a> Expressions<'a> {
 
     fn over(scope: Option<&'a Scope>, without_aggregates: Option<&'static str>) -> Self {
         let row = scope.map_or(Vec::new(), |scope| scope.row.clone());
-        Self { scope, row, measures: Vec::new(), without_aggregates, binder: None, depth: 0 }
+        Self {
+            scope,
+            row,
+            measures: Vec::new(),
+            without_aggregates,
+            is_exact: false,
+            has_rounded: Cell::new(false),
+            binder: None,
+            depth: 0,
+        }
     }
 
     pub fn bindings(&self) -> &'a [Binding] {
@@ -76,7 +87,9 @@ impl<'a> Expressions<'a> {
     pub fn bind(&mut self, expr: &ast::Expr) -> Outcome<Expr> {
         TooLarge::NESTING.check(self.depth)?;
         self.depth += 1;
-        let bound = self.translate(expr).and_then(|bound| self.checked(bound));
+        let bound = self
+            .exactly_if_needed(|this| this.translate(expr))
+            .and_then(|bound| self.checked(bound));
         self.depth -= 1;
         bound.map_err(Fault::within(expr))
     }
@@ -84,7 +97,7 @@ impl<'a> Expressions<'a> {
     pub fn binary(&self, op: BinaryOp, left: Expr, right: Expr) -> Outcome<Expr> {
         let mut operands = self.widened(vec![left, right])?;
         let (right, left) = (operands.remove(1), operands.remove(0));
-        self.checked(Expr::binary(op, left, right))
+        self.checked(self.operation(op, left, right)?)
     }
 
     /// A call of a function whose arguments are all of one type.
@@ -104,13 +117,19 @@ impl<'a> Expressions<'a> {
             let misplaced = || Fault::new("a claim is not a constant", help);
             return self.scope.map(|_| claim).ok_or_else(misplaced);
         }
+        if let Some(bound) = self.builtin_form(expr)? {
+            return Ok(bound);
+        }
         match expr {
             Sql::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => self.any(left, right),
             Sql::Identifier(name) => Ok(resolve(self.bindings(), None, name)?.value.clone()),
             Sql::CompoundIdentifier(path) if path.len() == 2 => {
                 Ok(resolve(self.bindings(), Some(&path[0]), &path[1])?.value.clone())
             }
-            Sql::Value(value) => literal(&value.value).map(Expr::Literal),
+            Sql::Value(value) => literal(&value.value, self.is_exact).map(Expr::Literal),
+            Sql::TypedString(typed) => {
+                self.cast(&Sql::Value(typed.value.clone()), &typed.data_type)
+            }
             Sql::Nested(inner) => self.bind(inner),
             Sql::UnaryOp { op, expr } => self.unary(*op, expr),
             Sql::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
@@ -123,9 +142,7 @@ impl<'a> Expressions<'a> {
             Sql::Case { operand, conditions, else_result, case_token: _, end_token: _ } => {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
             }
-            Sql::Cast { kind: _, expr, data_type, format: None } => {
-                self.call(Function::Cast(type_named(&data_type.to_string())?), [&**expr])
-            }
+            Sql::Cast { kind: _, expr, data_type, format: None } => self.cast(expr, data_type),
             Sql::Function(call) => self.function(call),
             _ => {
                 let (test, is_negated) = self.test(expr)?;
@@ -182,7 +199,7 @@ impl<'a> Expressions<'a> {
             (UnaryOperator::Minus | UnaryOperator::Plus, ast::Expr::Value(value))
                 if matches!(value.value, ast::Value::Number(..)) =>
             {
-                number(&format!("{op}{value}")).map(Expr::Literal)
+                number(&format!("{op}{value}"), self.is_exact).map(Expr::Literal)
             }
             // `pg_dump` writes `~~` for LIKE, which is read as `~` twice.
             (UnaryOperator::BitwiseNot, _) => {
@@ -223,15 +240,6 @@ impl<'a> Expressions<'a> {
         Ok(Expr::Call(Function::Case, arms.collect()))
     }
 
-    pub fn widened(&self, operands: Vec<Expr>) -> Outcome<Vec<Expr>> {
-        let typed =
-            operands.into_iter().map(|expr| expr.domain(&self.row).map(|domain| (expr, domain)));
-        let mut operands = typed.collect::<Result<Vec<_>, _>>()?;
-        auth::cast_claims(&mut operands);
-        widen(&mut operands);
-        Ok(operands.into_iter().map(|(expr, _)| expr).collect())
-    }
-
     fn checked(&self, expr: Expr) -> Outcome<Expr> {
         expr.terms()?;
         expr.domain(&self.row)?;
@@ -261,11 +269,11 @@ fn operator(op: &BinaryOperator) -> Outcome<BinaryOp> {
     })
 }
 
-fn literal(value: &ast::Value) -> Outcome<Value> {
+fn literal(value: &ast::Value, is_exact: bool) -> Outcome<Value> {
     match value {
         ast::Value::Null => Ok(Value::Null),
         ast::Value::Boolean(truth) => Ok((*truth).into()),
-        ast::Value::Number(..) => number(&value.to_string()),
+        ast::Value::Number(..) => number(&value.to_string(), is_exact),
         ast::Value::SingleQuotedString(text) => Ok(text.as_str().into()),
         ast::Value::HexStringLiteral(digits) => {
             let help = "write two hexadecimal digits for each byte, as in X'0aff'";
@@ -279,13 +287,16 @@ fn literal(value: &ast::Value) -> Outcome<Value> {
     }
 }
 
-fn number(text: &str) -> Outcome<Value> {
-    let value = if text.contains(['.', 'e', 'E']) {
+fn number(text: &str, is_exact: bool) -> Outcome<Value> {
+    let value = if is_exact && text.parse::<i64>().is_err() {
+        return (Type::Numeric.parse(text))
+            .map_err(|cause| Fault::new("this number is out of range", cause.to_string()));
+    } else if text.contains(['.', 'e', 'E']) {
         text.parse().ok().and_then(Real::new).map(Value::Real)
     } else {
         text.parse().ok().map(Value::Int)
     };
-    let help = "a BIGINT has 64 bits; for a DOUBLE PRECISION, write a decimal point";
+    let help = "a BIGINT has 64 bits; for a DOUBLE PRECISION, write a decimal point, and for a NUMERIC, quotes";
     value.ok_or_else(|| Fault::new("this number is out of range", help))
 }
 
@@ -307,9 +318,11 @@ fn unsupported(expr: &ast::Expr) -> Fault {
         Sql::Rollup(_) | Sql::Cube(_) | Sql::GroupingSets(_) => {
             Fault::unsupported("grouping in several ways at once", "write a view for each grouping")
         }
-        Sql::Interval(_) | Sql::TypedString(_) => {
-            Fault::unsupported("this kind of value", "keep times as BIGINT, such as milliseconds")
-        }
+        Sql::Interval(_) => Fault::unsupported("this use of INTERVAL", INTERVAL_HELP),
+        Sql::AtTimeZone { .. } => Fault::unsupported(
+            "AT TIME ZONE",
+            "all times are in UTC: add the offset as an INTERVAL",
+        ),
         _ => Fault::unsupported(
             "this kind of expression",
             "docs/building/sql.md lists those that are",

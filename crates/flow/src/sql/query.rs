@@ -15,7 +15,8 @@ use sqlparser::{
 use super::{
     Fault, Outcome,
     clauses::check_wildcard,
-    expression::{Expressions, widen},
+    coercion::{rounds_numeric, widen},
+    expression::Expressions,
     from::plain_name,
     scope::{Scope, columns_of, resolve},
     statement::name_of,
@@ -264,7 +265,10 @@ fn combine(op: SetOperator, left: Rows, right: Rows) -> Outcome<Rows> {
     for (index, heading) in right.headings.iter().enumerate() {
         let mut pair =
             [left.row[index], right.row[index]].map(|domain| (Expr::Column(index), domain));
-        widen(&mut pair);
+        // The real may be a constant that was meant to be exact, so that mix is left to be refused.
+        if !rounds_numeric(&pair) {
+            widen(&mut pair)?;
+        }
         let common = Domain::common(operator, &[pair[0].1, pair[1].1]);
         row.push(common.map_err(|error| Fault::from(error).or_at(heading.span))?);
         let [(a, _), (b, _)] = pair;

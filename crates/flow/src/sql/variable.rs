@@ -7,34 +7,11 @@ use sqlparser::{
 };
 
 use super::{
-    Fault, Outcome, dump,
-    expression::constant,
+    Fault, Outcome, coercion, dump,
+    expression::default_value,
     statement::{Statement, is_word, name_of},
 };
-use crate::{Column, Concurrent, Draft, Merge, TallyKind, Type, Value};
-
-/// Types by name. The first five are the usual spellings.
-const TYPES: &[(&str, Type)] = &[
-    ("BIGINT", Type::Int),
-    ("BOOLEAN", Type::Bool),
-    ("DOUBLE PRECISION", Type::Real),
-    ("TEXT", Type::Text),
-    ("BYTEA", Type::Bytes),
-    ("INTEGER", Type::Int),
-    ("INT", Type::Int),
-    ("BOOL", Type::Bool),
-    ("DOUBLE", Type::Real),
-    ("FLOAT", Type::Real),
-    ("REAL", Type::Real),
-    ("VARCHAR", Type::Text),
-    ("BLOB", Type::Bytes),
-    ("SMALLINT", Type::Int),
-    ("INT2", Type::Int),
-    ("INT4", Type::Int),
-    ("INT8", Type::Int),
-    ("FLOAT8", Type::Real),
-    ("CHARACTER VARYING", Type::Text),
-];
+use crate::{Column, Concurrent, Draft, Merge, Precision, TallyKind, Type};
 
 const TALLIES: &[(&str, TallyKind)] = &[
     ("COUNTER", TallyKind::Counter),
@@ -70,16 +47,15 @@ struct Field {
 
 /// The type with this name, for `CAST`.
 pub(super) fn type_named(name: &str) -> Outcome<Type> {
-    let found = TYPES.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
-    found.map(|(_, ty)| *ty).ok_or_else(|| unknown_type(name, usual_types()))
+    Type::named(name).ok_or_else(|| unknown_type(name, usual_types()))
 }
 
 /// The type whose name `tokens` start with, and how many words that has.
 pub(super) fn type_starting(tokens: &[TokenWithSpan]) -> Option<(Type, usize)> {
-    TYPES.iter().find_map(|(name, ty)| {
+    spellings().find_map(|(name, ty)| {
         let words = name.split(' ').count();
         let mut pairs = tokens.get(..words)?.iter().zip(name.split(' '));
-        pairs.all(|(token, word)| is_word(&token.token, word)).then_some((*ty, words))
+        pairs.all(|(token, word)| is_word(&token.token, word)).then_some((ty, words))
     })
 }
 
@@ -92,7 +68,11 @@ fn unknown_type<'a>(name: &str, known: impl Iterator<Item = &'a str>) -> Fault {
 }
 
 fn usual_types() -> impl Iterator<Item = &'static str> {
-    TYPES[..5].iter().map(|(name, _)| *name)
+    Type::all().map(|ty| ty.names()[0])
+}
+
+fn spellings() -> impl Iterator<Item = (&'static str, Type)> {
+    Type::all().flat_map(|ty| ty.names().iter().map(move |name| (*name, ty)))
 }
 
 impl Variable {
@@ -116,7 +96,8 @@ impl Variable {
         }
         let name = statement.name()?;
         let (ty, tally) = parse_type(statement)?;
-        let column = Column::new(&name_of(&name), ty);
+        let precision = parse_precision(statement, ty)?;
+        let column = Column { precision, ..Column::new(&name_of(&name), ty) };
         let mut field = Field { name, column, nullable: None, tally };
         let mut seen = Vec::new();
         while !matches!(statement.next(), Token::Comma | Token::RParen | Token::EOF) {
@@ -146,11 +127,9 @@ impl Variable {
             field.nullable = Some(nullable);
             Ok("NULL or NOT NULL")
         } else if statement.eat("DEFAULT") {
-            let default = parse_default(statement)?;
-            field.column.default = match constant(&default).map_err(Fault::at(&field.name))? {
-                Value::Int(n) if field.column.ty == Type::Real => (n as f64).into(),
-                value => value,
-            };
+            let default = parse_default(statement, field.column.ty)?;
+            field.column.default =
+                default_value(&default, field.column.ty).map_err(Fault::at(&field.name))?;
             Ok("DEFAULT")
         } else if statement.eat("MERGE") {
             let merge = statement.choose(&[("MAX", Merge::Max), ("MIN", Merge::Min)]);
@@ -263,14 +242,16 @@ pub(super) fn declared_name(statement: &mut Statement) -> Outcome<Ident> {
 }
 
 /// One operand, and the cast that `pg_dump` puts after it.
-fn parse_default(statement: &mut Statement) -> Outcome<ast::Expr> {
+fn parse_default(statement: &mut Statement, ty: Type) -> Outcome<ast::Expr> {
     let operand = statement.parse(Parser::parse_prefix)?;
     if !statement.eat("::") {
         return Ok(operand);
     }
     let data_type = match statement.parse(Parser::parse_data_type)? {
         // That is how it writes a negative real.
-        ast::DataType::Numeric(ast::ExactNumberInfo::None) => ast::DataType::DoublePrecision,
+        ast::DataType::Numeric(ast::ExactNumberInfo::None) if ty != Type::Numeric => {
+            ast::DataType::DoublePrecision
+        }
         other => other,
     };
     let kind = ast::CastKind::DoubleColon;
@@ -281,16 +262,27 @@ fn parse_type(statement: &mut Statement) -> Outcome<(Type, Option<TallyKind>)> {
     if let Some(kind) = statement.choose(TALLIES) {
         return Ok((if kind == TallyKind::Flag { Type::Bool } else { Type::Int }, Some(kind)));
     }
-    let Some(ty) = statement.choose(TYPES) else {
+    let Some(ty) = statement.choose(&Vec::from_iter(spellings())) else {
         let Token::Word(word) = statement.next() else { return Err(statement.expected("a type")) };
         let known = usual_types().chain(TALLIES.iter().map(|(name, _)| *name));
         return Err(unknown_type(&word.value, known).or_at(statement.span()));
     };
-    if statement.next() == &Token::LParen {
-        let fault = Fault::unsupported("a length or a precision", &format!("write plain {ty}"));
-        return Err(fault.or_at(statement.span()));
-    }
     Ok((ty, None))
+}
+
+fn parse_precision(statement: &mut Statement, ty: Type) -> Outcome<Option<Precision>> {
+    let span = statement.span();
+    if !statement.eat("(") {
+        return Ok(None);
+    }
+    if ty != Type::Numeric {
+        let fault = Fault::unsupported("a length or a precision", &format!("write plain {ty}"));
+        return Err(fault.or_at(span));
+    }
+    let digits = statement.parse(Parser::parse_literal_uint)?;
+    let scale = if statement.eat(",") { statement.parse(Parser::parse_literal_uint)? } else { 0 };
+    statement.expect(")")?;
+    coercion::precision(digits, scale.cast_signed()).map(Some).map_err(|fault| fault.or_at(span))
 }
 
 pub(super) fn refuse_constraint(statement: &mut Statement) -> Outcome<()> {

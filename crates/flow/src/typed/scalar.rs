@@ -1,6 +1,6 @@
 //! The Rust types that one column can have, and what may be done with each.
 
-use crate::{Type, Value};
+use crate::{Date, Numeric, Timestamp, Type, Uuid, Value};
 
 /// The type of one column: a [`Plain`] type, or an `Option` of one if it may be null.
 pub trait Scalar: Sized {
@@ -18,7 +18,7 @@ pub trait Scalar: Sized {
     fn from_value(value: &Value) -> Option<Self>;
 }
 
-/// `bool`, `i64`, `f64`, `String` or `Vec<u8>`.
+/// `bool`, `i64`, `f64`, `String`, `Vec<u8>`, [`Date`], [`Timestamp`], [`Numeric`] or [`Uuid`].
 pub trait Plain: Scalar<Base = Self> {
     /// The same type, as SQL has it.
     const TYPE: Type;
@@ -58,11 +58,19 @@ macro_rules! plain {
 }
 
 plain!(bool, Bool, bool::clone, bool::clone, casts to i64, String);
-plain!(i64, Int, i64::clone, i64::clone, casts to bool, f64, String);
-plain!(f64, Real, f64::clone, |real: &crate::Real| real.get(), casts to i64, String);
-plain!(String, Text, String::as_str, ToString::to_string, casts to bool, i64, f64, Vec<u8>);
+plain!(i64, Int, i64::clone, i64::clone, casts to bool, f64, String, Numeric);
+plain!(f64, Real, f64::clone, |real: &crate::Real| real.get(), casts to i64, String, Numeric);
+plain!(
+    String, Text, String::as_str, ToString::to_string,
+    casts to bool, i64, f64, Vec<u8>, Date, Timestamp, Numeric, Uuid
+);
 plain!(Vec<u8>, Bytes, Vec::as_slice, <[u8]>::to_vec, casts to String);
+plain!(Date, Date, Date::clone, Date::clone, casts to Timestamp, String);
+plain!(Timestamp, Timestamp, Timestamp::clone, Timestamp::clone, casts to Date, String);
+plain!(Numeric, Numeric, Numeric::clone, Numeric::clone, casts to i64, f64, String);
+plain!(Uuid, Uuid, Uuid::clone, Uuid::clone, casts to String);
 
+impl Number for Numeric {}
 impl Number for i64 {}
 impl Number for f64 {}
 impl Sequence for String {}

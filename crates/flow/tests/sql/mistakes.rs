@@ -122,7 +122,7 @@ fn a_wrong_type_is_named() {
         ("SELECT «payload + 1» AS x FROM ads", "+ needs BIGINT or DOUBLE PRECISION", "CAST"),
         ("SELECT «CASE WHEN TRUE THEN 1 ELSE 'a' END» AS x FROM ads", "CASE mixes", "CAST"),
         ("SELECT CAST(«payload» AS INT) FROM ads", "BYTEA cannot be cast to BIGINT", "TEXT"),
-        ("SELECT CAST(«id» AS DATE) FROM ads", "no type `DATE`", "BIGINT"),
+        ("SELECT CAST(«id» AS TIME) FROM ads", "no type `TIME`", "BIGINT"),
         ("SELECT «NULL AS x» FROM ads", "no type", "CAST(NULL AS"),
         ("SELECT «9223372036854775808» AS x FROM ads", "out of range", "64 bits"),
         ("SELECT «X'abc'» AS x FROM ads", "not bytes", "two hexadecimal digits"),

@@ -129,6 +129,13 @@ fn awkward_value(column: &Column, turn: usize) -> Value {
         Type::Real => [f64::MAX, -0.0, 0.5][turn].into(),
         Type::Text => ["é%", "", "12"][turn].into(),
         Type::Bytes => Value::from(&[0xff; 2][..turn]),
+        Type::Date | Type::Timestamp if turn < 2 => {
+            column.ty.parse(["9999-12-31", "0001-01-01"][turn]).expect("it is in range")
+        }
+        Type::Numeric if turn < 2 => {
+            column.ty.parse(["9e99", "-1e-100"][turn]).expect("it is in range")
+        }
+        other => other.example(),
     }
 }
 

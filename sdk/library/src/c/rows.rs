@@ -24,6 +24,14 @@ pub enum DriftwoodType {
     Text,
     /// `BYTEA`, in `bytes`.
     Bytes,
+    /// `DATE`, in `integer`: days since 1970-01-01.
+    Date,
+    /// `TIMESTAMPTZ`, in `integer`: microseconds since 1970 began in UTC.
+    Timestamp,
+    /// `NUMERIC`, in `bytes`: decimal text such as `-12.5`, with no zero byte at its end.
+    Numeric,
+    /// `UUID`, in `bytes`: sixteen, in the order in which they are written.
+    Uuid,
 }
 
 /// What one column of one row holds. Only the fields that its type names are read.
@@ -98,6 +106,10 @@ impl From<&Value> for DriftwoodValue {
             Value::Real(value) => (DriftwoodType::Real, 0, *value, &[]),
             Value::Text(text) => (DriftwoodType::Text, 0, 0.0, text.as_bytes()),
             Value::Bytes(bytes) => (DriftwoodType::Bytes, 0, 0.0, bytes),
+            Value::Date(days) => (DriftwoodType::Date, *days, 0.0, &[]),
+            Value::Timestamp(micros) => (DriftwoodType::Timestamp, *micros, 0.0, &[]),
+            Value::Numeric(text) => (DriftwoodType::Numeric, 0, 0.0, text.as_bytes()),
+            Value::Uuid(bytes) => (DriftwoodType::Uuid, 0, 0.0, bytes),
         };
         Self { r#type, integer, real, bytes: bytes.as_ptr(), length: bytes.len() }
     }
@@ -114,6 +126,10 @@ pub(super) unsafe fn values(first: *const DriftwoodValue, count: usize) -> Resul
             DriftwoodType::Real => Value::Real(value.real),
             DriftwoodType::Text => Value::Text(utf8(bytes()?)?.into()),
             DriftwoodType::Bytes => Value::Bytes(bytes()?.into()),
+            DriftwoodType::Date => Value::Date(value.integer),
+            DriftwoodType::Timestamp => Value::Timestamp(value.integer),
+            DriftwoodType::Numeric => Value::Numeric(utf8(bytes()?)?.into()),
+            DriftwoodType::Uuid => Value::Uuid(bytes()?.into()),
         })
     };
     unsafe { list(first, count) }?.iter().map(copy).collect()

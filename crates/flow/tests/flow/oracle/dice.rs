@@ -44,8 +44,20 @@ impl Dice {
             (Type::Int, _) => self.random_range(0..3_i64).into(),
             (Type::Bool, _) => self.random_bool(0.6).into(),
             (Type::Text, _) => self.one_of(&["", "a", "ab"]).into(),
+            (Type::Date, _) => self.parsed(ty, &["1969-12-31", "1970-01-01", "9999-12-31"]),
+            (Type::Timestamp, _) => {
+                self.parsed(ty, &["1969-12-31 23:59:59.999999", "1970-01-01", "1970-01-01 12:00"])
+            }
+            (Type::Numeric, _) => self.parsed(ty, &["-0.25", "0.5", "0.50", "2", "10.75"]),
+            (Type::Uuid, _) => {
+                self.parsed(ty, &[&"0".repeat(32), &"f".repeat(32), &"F".repeat(32)])
+            }
             (Type::Real | Type::Bytes, _) => panic!("no variable has a column of type {ty}"),
         }
+    }
+
+    fn parsed(&mut self, ty: Type, texts: &[&str]) -> Value {
+        ty.parse(self.one_of(texts)).unwrap()
     }
 
     /// A cap: large enough for a coarse bound to differ from the count, and not always a multiple of 4.

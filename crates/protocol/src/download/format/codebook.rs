@@ -1,6 +1,6 @@
 //! Writing records. A codebook numbers the actors and the shapes that it has met, and only grows.
 
-use driftwood_flow::{RelationId, Value};
+use driftwood_flow::{Physical, RelationId, Type, Value};
 use driftwood_lattice::{Actor, Dot, Level};
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -244,22 +244,28 @@ fn put_field(body: &mut Vec<u8>, value: &Value) -> Tag {
         body.extend_from_slice(bytes);
         tag
     };
-    match *value {
-        Value::Null => Tag::Null,
-        Value::Bool(false) => Tag::False,
-        Value::Bool(true) => Tag::True,
-        Value::Int(number) => {
+    let Some(ty) = value.type_of() else { return Tag::Null };
+    match value.physical() {
+        Physical::Null => Tag::Null,
+        Physical::Bool(false) => Tag::False,
+        Physical::Bool(true) => Tag::True,
+        Physical::Int(number) if ty == Type::Int => {
             let (number, tag) =
                 if number < 0 { (!number, Tag::Negative) } else { (number, Tag::Natural) };
             varint::put(body, number as u64);
             tag
         }
-        Value::Real(real) => {
+        Physical::Int(number) => {
+            varint::put(body, (number << 1 ^ number >> 63) as u64);
+            Tag::LogicalInt(ty)
+        }
+        Physical::Real(real) => {
             body.extend_from_slice(&real.get().to_le_bytes());
             Tag::Real
         }
-        Value::Text(ref text) => put_string(text.as_bytes(), Tag::Text),
-        Value::Bytes(ref bytes) => put_string(bytes, Tag::Bytes),
+        Physical::Text(text) => put_string(text.as_bytes(), Tag::Text),
+        Physical::Bytes(bytes) if ty == Type::Bytes => put_string(bytes, Tag::Bytes),
+        Physical::Bytes(bytes) => put_string(bytes, Tag::LogicalBytes(ty)),
     }
 }
 

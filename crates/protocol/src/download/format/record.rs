@@ -4,7 +4,7 @@
 //! dots it rests on, and which of them were minted together. That part is its [`Shape`], which a
 //! piece carries once. The record itself is the shape's number and a few varints.
 
-use driftwood_flow::{Real, RelationId, Value};
+use driftwood_flow::{Physical, Real, RelationId, Type, Value};
 use driftwood_lattice::{Actor, Dot, DotRun, Level};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,9 @@ pub enum Field<'piece> {
     Bytes(&'piece [u8]),
     /// A large value, which an [`Item::Value`] brings in this piece or another.
     Named(Dot),
+    /// A value of a logical type, in its [`Physical`] form. A reader gives only valid ones.
+    LogicalInt(Type, i64),
+    LogicalBytes(Type, &'piece [u8]),
 }
 
 impl Field<'_> {
@@ -53,6 +56,8 @@ impl Field<'_> {
             Self::Text(text) => text.into(),
             Self::Bytes(bytes) => bytes.into(),
             Self::Named(name) => return Err(name),
+            Self::LogicalInt(ty, value) => ty.decode(Physical::Int(value)).unwrap_or_default(),
+            Self::LogicalBytes(ty, bytes) => ty.decode(Physical::Bytes(bytes)).unwrap_or_default(),
         })
     }
 }
@@ -102,6 +107,13 @@ pub(super) enum Tag {
     Bytes,
     /// A large value, named by this dot of the support.
     Named(u32),
+    /// A logical type that is an integer underneath, with its sign in the lowest bit.
+    ///
+    /// A device asks for a view by a hash that covers the types of what it will be sent. So one
+    /// that does not know a type never meets its tag.
+    LogicalInt(Type),
+    /// A logical type that is bytes underneath.
+    LogicalBytes(Type),
 }
 
 impl Shape {
@@ -114,7 +126,10 @@ impl Shape {
     /// How many sequence numbers a record has, if it can go in a block: if all else is numbers too.
     pub fn packed_dots(&self) -> Option<usize> {
         let is_row = matches!(self.kind, Kind::Derivation { .. } | Kind::Shadow);
-        let has_bytes = self.fields.iter().any(|t| matches!(t, Tag::Real | Tag::Text | Tag::Bytes));
+        let has_bytes = self
+            .fields
+            .iter()
+            .any(|t| matches!(t, Tag::Real | Tag::Text | Tag::Bytes | Tag::LogicalBytes(_)));
         let dots = self.dots.iter().filter(|&&code| code >= NEAR).count();
         (is_row && !has_bytes && self.padding_bytes() == 0 && dots > 0).then_some(dots)
     }
@@ -198,7 +213,24 @@ fn read_field<'piece>(
             read_string(record, length, tag == Tag::Text)?
         }
         Tag::Named(index) => Field::Named(*dots.get(index as usize).ok_or(Malformed)?),
+        Tag::LogicalInt(ty) => {
+            let zigzag = record.varint()?;
+            let value = (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
+            check_logical(ty, Physical::Int(value))?;
+            Field::LogicalInt(ty, value)
+        }
+        Tag::LogicalBytes(ty) => {
+            let length = record.varint()?;
+            let bytes = record.take(length)?;
+            check_logical(ty, Physical::Bytes(bytes))?;
+            Field::LogicalBytes(ty, bytes)
+        }
     })
+}
+
+#[inline(never)]
+fn check_logical(ty: Type, physical: Physical) -> Result<(), DownloadError> {
+    ty.decode(physical).map(drop).ok_or(Malformed)
 }
 
 /// Reads an answer: twice its length, plus one for text, then its bytes. Zero means none.

@@ -117,6 +117,7 @@ fn type_of(field: Field<'_>) -> Result<Option<Type>, Dot> {
     match field {
         Field::Text(_) => Ok(Some(Type::Text)),
         Field::Bytes(_) => Ok(Some(Type::Bytes)),
+        Field::LogicalInt(ty, _) | Field::LogicalBytes(ty, _) => Ok(Some(ty)),
         small => small.to_value().map(|value| value.type_of()),
     }
 }

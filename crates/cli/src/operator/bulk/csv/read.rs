@@ -91,7 +91,9 @@ impl Reader<'_> {
             return Ok(());
         }
         for (field, column) in record.fields().zip(&self.header.columns) {
-            let Some(column) = column.filter(|it| matches!(it.ty, Type::Int | Type::Real)) else {
+            let Some(column) =
+                column.filter(|it| matches!(it.ty, Type::Int | Type::Real | Type::Numeric))
+            else {
                 continue;
             };
             let text = str::from_utf8(field.bytes)?.trim();
@@ -181,6 +183,8 @@ impl Reader<'_> {
                 Some(integer) => Ok(integer.into()),
                 None => cell::real(text.trim(), self.decimal).map(Json::from),
             },
+            Type::Numeric => cell::exact(text.trim(), self.decimal).map(Json::from),
+            _ => Ok(text.into()),
         };
         value.map(Some).map_err(|flaw| explain(flaw, column, text))
     }
