@@ -65,6 +65,14 @@ typedef enum DriftwoodType {
   DRIFTWOOD_TYPE_TEXT,
   // `BYTEA`, in `bytes`.
   DRIFTWOOD_TYPE_BYTES,
+  // `DATE`, in `integer`: days since 1970-01-01.
+  DRIFTWOOD_TYPE_DATE,
+  // `TIMESTAMPTZ`, in `integer`: microseconds since 1970 began in UTC.
+  DRIFTWOOD_TYPE_TIMESTAMP,
+  // `NUMERIC`, in `bytes`: decimal text such as `-12.5`, with no zero byte at its end.
+  DRIFTWOOD_TYPE_NUMERIC,
+  // `UUID`, in `bytes`: sixteen, in the order in which they are written.
+  DRIFTWOOD_TYPE_UUID,
 } DriftwoodType;
 
 // A replica in a folder. Any thread may use it.

@@ -14,7 +14,8 @@ pub const EDGES: usize = 3;
 /// Pinecrest's application, and a variable for each type and operation that it does not use.
 const SQL: &str = concat!(
     include_str!("../../examples/pinecrest/app.sql"),
-    "CREATE SET tags (a BOOLEAN, b BIGINT, c DOUBLE PRECISION, d TEXT, e BYTEA);
+    "CREATE SET tags (a BOOLEAN, b BIGINT, c DOUBLE PRECISION, d TEXT, e BYTEA,
+                      f DATE, g TIMESTAMPTZ, h NUMERIC(6,2), i NUMERIC, j UUID);
      CREATE SET online (player BIGINT);
      CREATE TABLE best (player BIGINT PRIMARY KEY, score MAXIMUM);
      CREATE TABLE refunds (campaign BIGINT PRIMARY KEY, count COUNTER);

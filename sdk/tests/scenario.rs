@@ -122,7 +122,12 @@ impl Story<'_> {
         assert_eq!(game.ask(&format!("token {}", self.cluster.token("another"))), "Invalid");
         game.order("kinds");
         assert_eq!(game.sync(), "done");
-        let tag = json!({ "a": true, "b": -(1_i64 << 62), "c": 1.5, "d": "é🎮", "e": "AP8=" });
+        let tag = json!({
+            "a": true, "b": -(1_i64 << 62), "c": 1.5, "d": "é🎮", "e": "AP8=",
+            "f": "1969-12-31", "g": "2027-01-31T08:30:00.000001Z", "h": "-12.5",
+            "i": "0.1234567890123456789012345678901234567891",
+            "j": "00112233-4455-6677-8899-aabbccddeeff",
+        });
         self.cluster.expect_rows("tags", &[tag]);
         self.cluster.expect_rows("online", &[json!({ "player": 2 })]);
         self.cluster.expect_rows("best", &[json!({ "player": 1, "score": 42 })]);

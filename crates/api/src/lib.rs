@@ -1,7 +1,7 @@
 //! The JSON that the HTTP API takes and gives. `docs/building/http.md` shows it in use.
 //!
 //! A row is an object with a member for each column. A key is an array of the key's columns, in
-//! order. `BYTEA` is standard base64.
+//! order. `BYTEA` is standard base64. `DATE`, `TIMESTAMPTZ`, `NUMERIC` and `UUID` are strings.
 
 mod amend;
 mod cluster;

@@ -95,6 +95,16 @@ pub struct ColumnSchema {
     pub default: serde_json::Value,
 }
 
+impl ColumnSchema {
+    /// Its type as SQL writes it, with any precision.
+    pub fn type_name(&self) -> String {
+        match self.precision.zip(self.scale) {
+            Some((precision, scale)) => format!("{}({precision},{scale})", self.ty),
+            None => self.ty.to_string(),
+        }
+    }
+}
+
 /// Types under their SQL names.
 mod sql_type {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};

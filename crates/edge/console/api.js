@@ -101,7 +101,7 @@ export function toJson(value) {
  * @returns {Value}
  */
 export function typed(column, text) {
-  if (column.type === "TEXT" || column.type === "BYTEA") return text;
+  if (!["BOOLEAN", "BIGINT", "DOUBLE PRECISION"].includes(column.type)) return text;
   try {
     return fromJson(text);
   } catch {

@@ -141,7 +141,7 @@ export class DataPage {
     /** @type {Column<KeyedRow>[]} */
     const columns = this.#relation.columns.map(({ name, type }) => ({
       heading: name,
-      style: type === "BIGINT" || type === "DOUBLE PRECISION" ? "number" : undefined,
+      style: ["BIGINT", "DOUBLE PRECISION", "NUMERIC"].includes(type) ? "number" : undefined,
       cell: ({ key, row: { [name]: value } }) => {
         const isFresh = earlier && earlier.get(key)?.[name] !== value;
         // A new value is a new element, so that it flashes again.

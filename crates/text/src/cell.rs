@@ -223,6 +223,21 @@ mod tests {
     }
 
     #[test]
+    fn an_exact_number_keeps_every_digit() {
+        for (text, decimal, expected) in [
+            ("12345678901234567890.125", LikelyPoint, Ok("12345678901234567890.125")),
+            ("1.234", LikelyPoint, Ok("1.234")),
+            ("-1.234,50", Unknown, Ok("-1234.50")),
+            ("1E-7", Unknown, Ok("1E-7")),
+            ("1,234", LikelyPoint, Err(Ambiguous)),
+            ("1.23457E+15", LikelyPoint, Err(Rounded)),
+            ("NaN", Point, Err(Invalid)),
+        ] {
+            assert_eq!(exact(text, decimal), expected.map(String::from), "{text}");
+        }
+    }
+
+    #[test]
     fn bytes_are_read_as_postgresql_and_pandas_write_them() {
         assert_eq!(bytes(r"\x0aFF"), Some(vec![10, 255]));
         assert_eq!(bytes(r#"b'\n\xff\\\'"a'"#), Some(b"\n\xff\\'\"a".into()));

@@ -4,6 +4,7 @@
 
 pub mod cell;
 pub mod csv;
+pub mod date;
 mod lines;
 
 use std::{

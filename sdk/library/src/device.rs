@@ -67,7 +67,8 @@ impl Device {
 
     /// Saves all of `writes` in one commit, or none. Returns how many the device has ever saved.
     pub fn write(&self, writes: &[Write]) -> Result<u64> {
-        Ok(self.device.write(&Vec::from_iter(writes.iter().map(Into::into)))?.0)
+        let writes = writes.iter().map(TryInto::try_into).collect::<Result<Vec<_>>>()?;
+        Ok(self.device.write(&writes)?.0)
     }
 
     /// The rows of `name` that start with `key`, in order: up to `limit` of them, from the first
@@ -80,8 +81,8 @@ impl Device {
         after: Option<Vec<Value>>,
         limit: Option<u32>,
     ) -> Result<Rows> {
-        let (key, limit) = (values::key(key), limit.map_or(usize::MAX, |limit| limit as usize));
-        let after = after.map(|row| values::key(&row));
+        let (key, limit) = (values::key(key)?, limit.map_or(usize::MAX, |limit| limit as usize));
+        let after = after.map(|row| values::key(&row)).transpose()?;
         let rows = self.device.select(name, &key, after.as_deref(), limit)?;
         Ok(Rows::new(&self.columns(name), rows))
     }
@@ -93,7 +94,7 @@ impl Device {
 
     /// What this device knows of one key of a variable that it may write, subscribed or not.
     pub fn value(&self, variable: &str, key: &[Value]) -> Result<Value> {
-        Ok(Value::from(&self.device.value(variable, values::key(key))?))
+        Ok(Value::from(&self.device.value(variable, values::key(key)?)?))
     }
 
     /// The changes of `name`. The first is a reset.

@@ -1,9 +1,8 @@
 //! Values, rows and writes, as they cross to another language.
 
-use driftwood::{
-    Date, Key, Row, TallyOp, Timestamp,
-    flow::{Physical, Type},
-};
+use driftwood::{Date, Key, Row, TallyOp, Timestamp, flow::ParseValueError};
+
+use crate::error::{DriftwoodError, Result};
 
 /// What one column of one row holds.
 #[derive(uniffi::Enum)]
@@ -74,19 +73,25 @@ impl Rows {
     }
 }
 
-pub(crate) fn key(values: &[Value]) -> Key {
-    Key::new(values.iter().map(driftwood::Value::from))
+pub(crate) fn key(values: &[Value]) -> Result<Key> {
+    let mut failure = None;
+    let convert =
+        |value: &Value| value.try_into().map_err(|it| failure = Some(it)).unwrap_or_default();
+    let key = Key::new(values.iter().map(convert));
+    failure.map_or(Ok(key), Err)
 }
 
-impl<'a> From<&'a Write> for driftwood::Write<'a> {
-    fn from(write: &'a Write) -> Self {
+impl<'a> TryFrom<&'a Write> for driftwood::Write<'a> {
+    type Error = DriftwoodError;
+
+    fn try_from(write: &'a Write) -> Result<Self> {
         let operation = match write.operation {
             Operation::Add => TallyOp::Add(write.number),
             Operation::Insert => TallyOp::Insert,
             Operation::Remove => TallyOp::Remove,
             Operation::Offer => TallyOp::Offer(write.number),
         };
-        Self::new(&write.variable, key(&write.key), operation)
+        Ok(Self::new(&write.variable, key(&write.key)?, operation))
     }
 }
 
@@ -107,21 +112,25 @@ impl From<&driftwood::Value> for Value {
     }
 }
 
-impl From<&Value> for driftwood::Value {
-    fn from(value: &Value) -> Self {
-        match value {
+impl TryFrom<&Value> for driftwood::Value {
+    type Error = DriftwoodError;
+
+    fn try_from(value: &Value) -> Result<Self> {
+        let invalid = |cause: ParseValueError| DriftwoodError::Invalid(cause.to_string());
+        Ok(match value {
             Value::Null => Self::Null,
             Value::Bool(value) => (*value).into(),
             Value::Integer(value) => (*value).into(),
             Value::Real(value) => (*value).into(),
             Value::Text(text) => text.as_str().into(),
             Value::Bytes(bytes) => bytes.as_slice().into(),
-            Value::Date(days) => Date::from_days(*days).map_or(Self::Null, Self::Date),
-            Value::Timestamp(micros) => {
-                Timestamp::from_micros(*micros).map_or(Self::Null, Self::Timestamp)
-            }
-            Value::Numeric(text) => text.parse().map_or(Self::Null, Self::Numeric),
-            Value::Uuid(bytes) => Type::Uuid.decode(Physical::Bytes(bytes)).unwrap_or_default(),
-        }
+            Value::Date(days) => Date::try_from(*days).map_err(invalid)?.into(),
+            Value::Timestamp(micros) => Timestamp::try_from(*micros).map_err(invalid)?.into(),
+            Value::Numeric(text) => Self::Numeric(text.parse().map_err(invalid)?),
+            Value::Uuid(bytes) => match <[u8; 16]>::try_from(bytes.as_slice()) {
+                Ok(bytes) => Self::Uuid(bytes.into()),
+                Err(_) => return Err(DriftwoodError::Invalid("a UUID has 16 bytes".into())),
+            },
+        })
     }
 }

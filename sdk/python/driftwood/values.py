@@ -1,18 +1,42 @@
 """Python's own values, to the library's and back."""
 
 from collections import namedtuple
+from datetime import date, datetime, timedelta, timezone
+from decimal import Decimal
 from functools import lru_cache
+from uuid import UUID
 
 from .driftwood_sdk import Value
 
-# A bool is an int too, so it comes first.
+_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+_MICROSECOND = timedelta(microseconds=1)
+
+
+def _micros(time: datetime) -> int:
+    if time.utcoffset() is None:
+        raise ValueError(f"{time!r} has no time zone; give it one, such as timezone.utc")
+    return (time - _EPOCH) // _MICROSECOND
+
+
+# A bool is an int too, and a datetime is a date, so each comes first.
 _TYPES = [
     (bool, Value.BOOL),
     (int, Value.INTEGER),
     (float, Value.REAL),
     (str, Value.TEXT),
     (bytes, Value.BYTES),
+    (datetime, lambda time: Value.TIMESTAMP(_micros(time))),
+    (date, lambda day: Value.DATE((day - _EPOCH.date()).days)),
+    (Decimal, lambda number: Value.NUMERIC(str(number))),
+    (UUID, lambda uuid: Value.UUID(uuid.bytes)),
 ]
+
+_FROM_NATIVE = {
+    Value.DATE: lambda days: _EPOCH.date() + timedelta(days),
+    Value.TIMESTAMP: lambda micros: _EPOCH + micros * _MICROSECOND,
+    Value.NUMERIC: Decimal,
+    Value.UUID: lambda sixteen: UUID(bytes=sixteen),
+}
 
 
 def to_key(key):
@@ -26,10 +50,12 @@ def to_value(value):
     for own, native in _TYPES:
         if isinstance(value, own):
             return native(value)
-    raise TypeError(f"{value!r} is not a bool, int, float, str or bytes")
+    raise TypeError(f"{value!r} is not a bool, int, float, str, bytes, date, datetime, Decimal or UUID")
 
 
 def from_value(value):
+    if convert := _FROM_NATIVE.get(type(value)):
+        return convert(value[0])
     return None if value.is_null() else value[0]
 
 

@@ -10,7 +10,11 @@ using Driftwood;
 
 static class Player
 {
-    static readonly object[] Tag = { true, -(1L << 62), 1.5, "é🎮", new byte[] { 0, 255 } };
+    static readonly object[] Tag =
+    {
+        true, -(1L << 62), 1.5, "é🎮", new byte[] { 0, 255 }, new DateTime(1969, 12, 31), DateTimeOffset.Parse("2027-01-31T09:30:00.000001+01:00"),
+        -12.50m, new LongNumeric("0.1234567890123456789012345678901234567891"), new Guid("00112233-4455-6677-8899-aabbccddeeff"),
+    };
     static readonly HashSet<Row> mirror = new HashSet<Row>();
     static Options options;
     static Device device;
@@ -91,7 +95,7 @@ static class Player
         device.Remove("online", 1);
         device.Offer("best", 1, 42);
         var tag = device.Rows("tags", true).Single();
-        Require(Enumerable.Range(0, 4).All(place => Tag[place].Equals(tag[place])) && ((byte[])tag[4]).SequenceEqual((byte[])Tag[4]));
+        Require(Enumerable.Range(0, Tag.Length).All(place => place == 4 || Tag[place].Equals(tag[place])) && ((byte[])tag[4]).SequenceEqual((byte[])Tag[4]));
         Require(device.Rows("tags", false).Length == 0 && 42L.Equals(device.Value("best", 1)) && device.Value("best", 2) == null);
         device.Unsubscribe("tags");
     }

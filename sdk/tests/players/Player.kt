@@ -2,9 +2,14 @@
 
 import driftwood.*
 import java.io.File
+import java.time.*
+import java.util.UUID
 import kotlinx.coroutines.*
 
-private val TAG = listOf(true, -(1L shl 62), 1.5, "é🎮", byteArrayOf(0, -1))
+private val TAG = listOf(
+    true, -(1L shl 62), 1.5, "é🎮", byteArrayOf(0, -1), LocalDate.of(1969, 12, 31), Instant.parse("2027-01-31T08:30:00.000001Z"),
+    "-12.5".toBigDecimal(), "0.1234567890123456789012345678901234567891".toBigDecimal(), UUID.fromString("00112233-4455-6677-8899-aabbccddeeff"),
+)
 
 private fun show(rows: Collection<Row>) =
     rows.joinToString(" ") { "${it.long("id")}:${it.bytes("payload").toHexString()}" }

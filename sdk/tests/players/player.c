@@ -113,9 +113,14 @@ static void use_every_kind(void) {
       {.type = DRIFTWOOD_TYPE_REAL, .real = 1.5},
       {.type = DRIFTWOOD_TYPE_TEXT, .bytes = (const uint8_t *)"é🎮", .length = 6},
       {.type = DRIFTWOOD_TYPE_BYTES, .bytes = (const uint8_t *)"\0\xff", .length = 2},
+      {.type = DRIFTWOOD_TYPE_DATE, .integer = -1},
+      {.type = DRIFTWOOD_TYPE_TIMESTAMP, .integer = INT64_C(1801384200000001)},
+      {.type = DRIFTWOOD_TYPE_NUMERIC, .bytes = (const uint8_t *)"-12.5", .length = 5},
+      {.type = DRIFTWOOD_TYPE_NUMERIC, .bytes = (const uint8_t *)"0.1234567890123456789012345678901234567891", .length = 42},
+      {.type = DRIFTWOOD_TYPE_UUID, .bytes = (const uint8_t *)"\x00\x11\x22\x33\x44\x55\x66\x77\x88\x99\xaa\xbb\xcc\xdd\xee\xff", .length = 16},
   };
   DriftwoodWrite writes[] = {
-      {DRIFTWOOD_OPERATION_INSERT, "tags", tag, 5, 0},
+      {DRIFTWOOD_OPERATION_INSERT, "tags", tag, 10, 0},
       {DRIFTWOOD_OPERATION_INSERT, "online", INTEGER(1), 1, 0},
       {DRIFTWOOD_OPERATION_INSERT, "online", INTEGER(2), 1, 0},
       {DRIFTWOOD_OPERATION_REMOVE, "online", INTEGER(1), 1, 0},
@@ -125,8 +130,8 @@ static void use_every_kind(void) {
   OK(driftwood_subscribe(device, "tags"));
   OK(driftwood_write(device, writes, 5, NULL));
   OK(driftwood_rows(device, "tags", &(DriftwoodQuery){.key = tag, .key_length = 1}, &rows));
-  assert(rows.count == 1 && rows.width == 5);
-  for (int place = 0; place < 5; place++) {
+  assert(rows.count == 1 && rows.width == 10);
+  for (int place = 0; place < 10; place++) {
     DriftwoodValue got = rows.values[place], want = tag[place];
     assert(got.type == want.type && got.integer == want.integer && got.real == want.real && got.length == want.length);
     assert(got.length == 0 || memcmp(got.bytes, want.bytes, got.length) == 0);

@@ -1,11 +1,18 @@
 """Carries out the commands that player.rs lists."""
 
 import sys
+from datetime import date, datetime
+from decimal import Decimal
 from pathlib import Path
+from uuid import UUID
 
 from driftwood import Device, DriftwoodError, Write
 
-TAG = (True, -(2**62), 1.5, "é🎮", b"\x00\xff")
+TAG = (
+    True, -(2**62), 1.5, "é🎮", b"\x00\xff", date(1969, 12, 31),
+    datetime.fromisoformat("2027-01-31T09:30:00.000001+01:00"), Decimal("-12.50"),
+    Decimal("0.1234567890123456789012345678901234567891"), UUID("00112233-4455-6677-8899-aabbccddeeff"),
+)
 
 
 def open_device():

@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using System.Globalization;
 using System.Runtime.InteropServices;
 using System.Text;
 
@@ -8,6 +9,9 @@ namespace Driftwood
     /// <summary>Pins the arguments of one call until it is disposed, and copies what the library gives.</summary>
     internal sealed class Marshalling : IDisposable
     {
+        const long TicksPerMicrosecond = 10;
+        static readonly DateTime Epoch = new DateTime(1970, 1, 1);
+
         readonly List<GCHandle> pins = new List<GCHandle>();
 
         internal IntPtr Pin(Array items)
@@ -63,6 +67,10 @@ namespace Driftwood
                 case Native.Type.Real: return value.Real;
                 case Native.Type.Text: return Encoding.UTF8.GetString(Bytes(value.Bytes, (int)value.Length));
                 case Native.Type.Bytes: return Bytes(value.Bytes, (int)value.Length);
+                case Native.Type.Date: return Epoch.AddTicks(value.Integer * TimeSpan.TicksPerDay);
+                case Native.Type.Timestamp: return new DateTimeOffset(Epoch.AddTicks(value.Integer * TicksPerMicrosecond), TimeSpan.Zero);
+                case Native.Type.Numeric: return Number(Encoding.UTF8.GetString(Bytes(value.Bytes, (int)value.Length)));
+                case Native.Type.Uuid: return new Guid(SwapGuidOrder(Bytes(value.Bytes, (int)value.Length)));
                 default: return null;
             }
         }
@@ -73,10 +81,42 @@ namespace Driftwood
             if (value is bool) return new Native.Value { Type = Native.Type.Bool, Integer = (bool)value ? 1 : 0 };
             if (value is int || value is long) return new Native.Value { Type = Native.Type.Integer, Integer = Convert.ToInt64(value) };
             if (value is double) return new Native.Value { Type = Native.Type.Real, Real = (double)value };
-            var bytes = value is string ? Encoding.UTF8.GetBytes((string)value) : value as byte[];
-            if (bytes == null) throw new ArgumentException($"A {value.GetType()} cannot be part of a key.");
-            var type = value is string ? Native.Type.Text : Native.Type.Bytes;
-            return new Native.Value { Type = type, Bytes = Pin(bytes), Length = (IntPtr)bytes.Length };
+            if (value is string) return PinBytes(Native.Type.Text, Encoding.UTF8.GetBytes((string)value));
+            if (value is byte[]) return PinBytes(Native.Type.Bytes, (byte[])value);
+            if (value is DateTime) return new Native.Value { Type = Native.Type.Date, Integer = Days((DateTime)value) };
+            if (value is DateTimeOffset) return new Native.Value { Type = Native.Type.Timestamp, Integer = Microseconds((DateTimeOffset)value) };
+            if (value is decimal || value is LongNumeric)
+                return PinBytes(Native.Type.Numeric, Encoding.UTF8.GetBytes(Convert.ToString(value, CultureInfo.InvariantCulture)));
+            if (value is Guid) return PinBytes(Native.Type.Uuid, SwapGuidOrder(((Guid)value).ToByteArray()));
+            throw new ArgumentException($"A {value.GetType()} cannot be part of a key.");
+        }
+
+        Native.Value PinBytes(Native.Type type, byte[] bytes) => new Native.Value { Type = type, Bytes = Pin(bytes), Length = (IntPtr)bytes.Length };
+
+        static long Days(DateTime date)
+        {
+            if (date != date.Date) throw new ArgumentException("A DateTime stands for a DATE: pass its Date, or a DateTimeOffset for a TIMESTAMPTZ.");
+            return (date - Epoch).Days;
+        }
+
+        static long Microseconds(DateTimeOffset time) => (long)Math.Round((decimal)(time.UtcTicks - Epoch.Ticks) / TicksPerMicrosecond);
+
+        static object Number(string text)
+        {
+            // Parsing rounds away the digits that do not fit, and does not say so.
+            decimal number;
+            var isExact = decimal.TryParse(text, NumberStyles.Float, CultureInfo.InvariantCulture, out number)
+                && number.ToString(CultureInfo.InvariantCulture) == text;
+            return isExact ? (object)number : new LongNumeric(text);
+        }
+
+        /// <summary>A Guid keeps its first three groups with the lowest byte first.</summary>
+        static byte[] SwapGuidOrder(byte[] bytes)
+        {
+            Array.Reverse(bytes, 0, 4);
+            Array.Reverse(bytes, 4, 2);
+            Array.Reverse(bytes, 6, 2);
+            return bytes;
         }
 
         static byte[] Bytes(IntPtr start, int length)

@@ -25,7 +25,7 @@ namespace Driftwood
 
         internal enum Operation { Add, Insert, Remove, Offer }
 
-        internal enum Type { Null, Bool, Integer, Real, Text, Bytes }
+        internal enum Type { Null, Bool, Integer, Real, Text, Bytes, Date, Timestamp, Numeric, Uuid }
 
 #pragma warning disable 649 // The library assigns these fields.
         internal struct Options

@@ -31,7 +31,17 @@ namespace Driftwood
         public string Role;
     }
 
-    /// <summary>One row. Its values are bool, long, double, string, byte[] or null.</summary>
+    /// <summary>A NUMERIC with more digits than a decimal holds, which is never rounded to fit one.</summary>
+    public struct LongNumeric
+    {
+        readonly string text;
+
+        public LongNumeric(string text) { this.text = text; }
+
+        public override string ToString() => text ?? "0";
+    }
+
+    /// <summary>One row. Its values are bool, long, double, string, byte[], DateTime for a DATE, DateTimeOffset, decimal or LongNumeric, Guid or null.</summary>
     public sealed class Row : IEquatable<Row>
     {
         readonly string[] columns;

@@ -30,7 +30,8 @@ pub fn run(connection: &Connection) -> Result<()> {
 /// A relation, as one row of a table.
 pub fn cells(relation: &RelationSchema) -> [String; 4] {
     let list = |columns: &[ColumnSchema]| {
-        Vec::from_iter(columns.iter().map(|it| format!("{} {}", it.name, it.ty))).join(", ")
+        Vec::from_iter(columns.iter().map(|it| format!("{} {}", it.name, it.type_name())))
+            .join(", ")
     };
     let (key, rest) = relation.columns.split_at(relation.key_len.min(relation.columns.len()));
     let kind = json!(relation.kind).as_str().unwrap_or_default().replace('_', " ");

@@ -174,7 +174,11 @@ fn test(column: &Column, position: usize, op: BinaryOp, word: &Word) -> Result<E
     };
     let value = match spelled {
         Some(value) => value,
-        None => value_from_json(column, &value_from_text(column.ty, text))?,
+        // A bound may have more digits than the column holds.
+        None => value_from_json(
+            &Column { precision: None, ..column.clone() },
+            &value_from_text(column.ty, text),
+        )?,
     };
     Ok(Expr::binary(op, Expr::Column(position), Expr::Literal(value)))
 }

@@ -1,10 +1,12 @@
 //! `driftwood import`: rows, into a variable of any kind.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use driftwood::flow::Type;
 use driftwood_client::api::{Durability, JsonRow, Operation, RelationKind, RelationSchema};
 use driftwood_text::cell;
-use serde_json::json;
+use serde_json::{json, value::RawValue};
 
 use super::{
     Format, batches, csv,
@@ -16,6 +18,8 @@ use crate::{
     operator::{Connection, schema, write::report},
     text::counted,
 };
+
+const JSON_ROW: &str = "a row (for CSV, give --format csv)";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -51,8 +55,12 @@ pub fn run(options: &Options) -> Result<()> {
     let rows: Box<dyn Iterator<Item = _>> = match Format::choose(*format, input.file.as_deref()) {
         Format::Csv => Box::new(csv::rows(file, b',', &variable, spelling)?),
         Format::Tsv => Box::new(csv::rows(file, b'\t', &variable, spelling)?),
+        Format::Jsonl if variable.columns.iter().any(|column| column.ty == Type::Numeric) => {
+            let rows = json_lines(file, JSON_ROW);
+            Box::new(rows.map(|line| Ok(line?.and_then(|row| with_exact_numbers(&variable, row)))))
+        }
         Format::Jsonl => {
-            let rows = json_lines(file, "a row (for CSV, give --format csv)");
+            let rows = json_lines(file, JSON_ROW);
             Box::new(rows.map(|line| Ok(line?.and_then(|row| Ok(respelled(&variable, row))))))
         }
     };
@@ -79,6 +87,20 @@ pub fn run(options: &Options) -> Result<()> {
         answer.json["unchanged"] = unchanged.into();
     }
     answer.print(connection.access.json)
+}
+
+/// PostgreSQL writes a `NUMERIC` as a JSON number. Its digits become a string here, and never a double.
+fn with_exact_numbers(
+    schema: &RelationSchema,
+    written: BTreeMap<String, Box<RawValue>>,
+) -> Result<JsonRow> {
+    let mut row = JsonRow::new();
+    for (name, value) in written {
+        let is_exact = value.get().starts_with(|it: char| it == '-' || it.is_ascii_digit())
+            && schema.columns.iter().any(|it| it.ty == Type::Numeric && it.name == name);
+        row.insert(name, if is_exact { value.get().into() } else { value.get().parse()? });
+    }
+    Ok(respelled(schema, row))
 }
 
 /// `row`, with pandas' `7.0` for an integer and PostgreSQL's `\x0aff` as the edge takes them.

@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use driftwood::flow::Type;
 use driftwood_client::{
     Client,
-    api::{ColumnSchema, JsonRow, ReadRequest, RelationKind, RelationSchema, is_rounded},
+    api::{
+        ColumnSchema, JsonRow, ReadRequest, RelationKind, RelationSchema, is_rounded, value_to_json,
+    },
 };
 use serde_json::Value as Json;
 use xxhash_rust::xxh3::xxh3_128;
@@ -59,7 +61,9 @@ fn hash(columns: &[ColumnSchema], row: &JsonRow) -> u128 {
         let real = value.as_f64().filter(|_| column.ty == Type::Real && !is_rounded(value));
         // Adding zero turns −0 into 0, as the edge does.
         let real = real.map(|real| Json::from(real + 0.0));
-        serde_json::to_writer(&mut bytes, real.as_ref().unwrap_or(value)).expect("it is JSON");
+        let logical = value.as_str().and_then(|text| column.ty.parse(text).ok());
+        let stored = real.or(logical.as_ref().map(value_to_json));
+        serde_json::to_writer(&mut bytes, stored.as_ref().unwrap_or(value)).expect("it is JSON");
         bytes.push(b',');
     }
     xxh3_128(&bytes)

@@ -63,16 +63,18 @@ impl Writer<'_> {
             Json::String(text) if self.has_backslash_n && looks_like_backslash_n(text) => {
                 output.extend(format!(r"\{text}").as_bytes());
             }
+            Json::String(number) if column.ty == Type::Numeric => self.write_number(output, number),
             Json::String(text) => write_field(output, text, self.separator),
-            Json::Number(real) if real.is_f64() && self.separator != b',' => {
-                let text = real.to_string();
-                // Where commas do not separate, `1.234` could be thousands. `1.2340` cannot.
-                let is_ambiguous = cell::real(&text, Decimal::Unknown).is_err();
-                output.extend(text.bytes().chain(is_ambiguous.then_some(b'0')));
-            }
+            Json::Number(real) if real.is_f64() => self.write_number(output, &real.to_string()),
             other => serde_json::to_writer(output, other)?,
         }
         Ok(())
+    }
+
+    fn write_number(&self, output: &mut Vec<u8>, text: &str) {
+        // Where commas do not separate, `1.234` could be thousands. `1.2340` cannot.
+        let is_ambiguous = self.separator != b',' && cell::real(text, Decimal::Unknown).is_err();
+        output.extend(text.bytes().chain(is_ambiguous.then_some(b'0')));
     }
 }
 

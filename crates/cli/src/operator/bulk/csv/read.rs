@@ -9,6 +9,7 @@ use driftwood_text::{
     Lines, NOT_UTF8,
     cell::{self, Decimal, Flaw, Marks},
     csv::{Field, Record},
+    date::{self, Ambiguity, Order},
 };
 use serde_json::{Number, Value as Json};
 
@@ -25,6 +26,9 @@ pub struct Spelling {
     /// What comes before a number's fraction in CSV. Needed only if a number could be read both ways.
     #[arg(long, value_name = "MARK", value_parser = [".", ","])]
     decimal: Option<String>,
+    /// Whether the day or the month comes first in CSV. Needed only if a date could be read both ways.
+    #[arg(long, value_name = "ORDER", value_parser = ["dmy", "mdy"])]
+    date_order: Option<String>,
 }
 
 /// The rows of a file whose header names some of `relation`'s columns, in any order.
@@ -41,7 +45,12 @@ pub fn rows<'a>(
         None if header.dialect.separator == b',' => Decimal::LikelyPoint,
         None => Decimal::Unknown,
     };
-    let reader = Reader { relation, header, null: spelling.null.as_deref(), decimal };
+    let date_order = match spelling.date_order.as_deref() {
+        Some("dmy") => Order::DayFirst,
+        Some(_) => Order::MonthFirst,
+        None => Order::Unknown,
+    };
+    let reader = Reader { relation, header, null: spelling.null.as_deref(), decimal, date_order };
     reader.check_title()?;
     let (mut record, mut marks) = (Record::default(), Marks::default());
     Ok(iter::from_fn(move || {
@@ -66,6 +75,7 @@ struct Reader<'a> {
     header: Header<'a>,
     null: Option<&'a str>,
     decimal: Decimal,
+    date_order: Order,
 }
 
 impl Reader<'_> {
@@ -184,6 +194,10 @@ impl Reader<'_> {
                 None => cell::real(text.trim(), self.decimal).map(Json::from),
             },
             Type::Numeric => cell::exact(text.trim(), self.decimal).map(Json::from),
+            Type::Date | Type::Timestamp => {
+                let iso = date::to_iso(text.trim(), self.date_order);
+                Ok(iso.map_err(|ambiguity| explain_date(ambiguity, column, text))?.into())
+            }
             _ => Ok(text.into()),
         };
         value.map(Some).map_err(|flaw| explain(flaw, column, text))
@@ -193,6 +207,18 @@ impl Reader<'_> {
 /// Bytes that are spelled otherwise than in base64, as the edge takes them.
 pub fn bytes(text: &str) -> Option<Json> {
     cell::bytes(text).map(|bytes| value_to_json(&bytes.as_slice().into()))
+}
+
+fn explain_date(ambiguity: Ambiguity, column: &ColumnSchema, text: &str) -> anyhow::Error {
+    let text = String::from_iter(text.chars().take(60));
+    let advice = match ambiguity {
+        Ambiguity::Order => {
+            "could have its day or its month first; say which, with --date-order dmy or --date-order mdy"
+        }
+        Ambiguity::Century => "has no century; save the column with years of four digits",
+        Ambiguity::Serial => "looks like a spreadsheet's count of days; format the column as dates",
+    };
+    anyhow!("column {} is {}: {text:?} {advice}", column.name, column.ty)
 }
 
 fn explain(flaw: Flaw, ColumnSchema { name, ty, .. }: &ColumnSchema, text: &str) -> anyhow::Error {

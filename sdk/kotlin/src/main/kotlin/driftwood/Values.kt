@@ -1,6 +1,16 @@
 package driftwood
 
-/** One row. Its values are `Boolean`, `Long`, `Double`, `String`, `ByteArray` or null. */
+import java.math.BigDecimal
+import java.nio.ByteBuffer
+import java.time.Instant
+import java.time.LocalDate
+import java.time.temporal.ChronoUnit
+import java.util.UUID
+
+/**
+ * One row. Its values are `Boolean`, `Long`, `Double`, `String`, `ByteArray`, `LocalDate`, `Instant`,
+ * `BigDecimal`, `UUID` or null.
+ */
 class Row internal constructor(val columns: List<String>, internal val values: List<NativeValue>) {
     operator fun get(place: Int): Any? = values[place].toPlain()
 
@@ -18,6 +28,14 @@ class Row internal constructor(val columns: List<String>, internal val values: L
     fun string(column: String) = get(column) as String
 
     fun bytes(column: String) = get(column) as ByteArray
+
+    fun date(column: String) = get(column) as LocalDate
+
+    fun instant(column: String) = get(column) as Instant
+
+    fun decimal(column: String) = get(column) as BigDecimal
+
+    fun uuid(column: String) = get(column) as UUID
 
     override fun equals(other: Any?) = other is Row && toArray().contentDeepEquals(other.toArray())
 
@@ -60,6 +78,10 @@ internal fun NativeValue.toPlain(): Any? =
         is NativeValue.Real -> v1
         is NativeValue.Text -> v1
         is NativeValue.Bytes -> v1
+        is NativeValue.Date -> LocalDate.ofEpochDay(v1)
+        is NativeValue.Timestamp -> Instant.EPOCH.plus(v1, ChronoUnit.MICROS)
+        is NativeValue.Numeric -> BigDecimal(v1)
+        is NativeValue.Uuid -> ByteBuffer.wrap(v1).let { UUID(it.getLong(0), it.getLong(8)) }
     }
 
 private fun toNative(value: Any?): NativeValue =
@@ -70,5 +92,9 @@ private fun toNative(value: Any?): NativeValue =
         is Double -> NativeValue.Real(value)
         is String -> NativeValue.Text(value)
         is ByteArray -> NativeValue.Bytes(value)
+        is BigDecimal -> NativeValue.Numeric(value.toString())
+        is UUID -> NativeValue.Uuid(ByteBuffer.allocate(16).putLong(value.mostSignificantBits).putLong(value.leastSignificantBits).array())
+        is LocalDate -> NativeValue.Date(value.toEpochDay())
+        is Instant -> NativeValue.Timestamp(Math.multiplyExact(value.epochSecond, 1_000_000L) + Math.rint(value.nano / 1000.0).toLong())
         else -> throw IllegalArgumentException("$value cannot be part of a key")
     }
