@@ -4,7 +4,8 @@
     git worktree add /tmp/old f6d1824 && (cd /tmp/old && cargo build --release)
     python3 make.py /tmp/old/target/release/driftwood 2
 
-Version 3 was made in the same way by 33c14bf, version 6 by 9cbd458, and version 7 by 64657575.
+Version 3 was made in the same way by 33c14bf, version 6 by 9cbd458, version 7 by 64657575,
+and version 8 by 359c24dc.
 
 Do not run it again to make a test pass: the point of the folders is that they never change.
 """

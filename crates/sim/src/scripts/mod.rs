@@ -128,6 +128,7 @@ fn without_faults_a_sync_reflects_its_own_batch_and_all_that_is_five_seconds_old
     assert!(summary.paths.contains_key("fresh_totals_checked"));
     assert_eq!(summary.paths.get("syncs_while_behind"), None, "a sync was sent elsewhere");
     assert_eq!(summary.paths.get("syncs_perhaps_stale"), None, "a list was not called current");
+    assert_eq!(summary.paths.get("batches_held_back"), None, "a return waited for a total");
 }
 
 #[test]

@@ -40,11 +40,12 @@ fn with_a_total_ahead_of_its_report() -> Result<(World, Vec<EdgeId>, Vec<Route>)
 }
 
 #[test]
-fn an_add_under_a_total_that_seemed_only_early_ends_in_doubt_if_that_is_lost() -> Result<()> {
+fn an_add_under_a_total_that_seems_only_early_is_not_safe_until_that_is_explained() -> Result<()> {
     for (is_lost, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
-        let write = world.add_and_sync_briefly(3, A, 3)?;
-        assert!(world.phones[0].device.stage(write) >= Stage::Safe, "it waits for a report");
+        let write = world.add_and_sync_briefly(3, A, 1)?;
+        world.run_for(1500)?;
+        assert_eq!(world.phones[0].device.stage(write), Stage::Saved);
         if restarts {
             world.kill(A);
         }
@@ -58,14 +59,36 @@ fn an_add_under_a_total_that_seemed_only_early_ends_in_doubt_if_that_is_lost() -
 }
 
 #[test]
-fn an_add_that_was_called_safe_under_an_early_total_holds_up_no_later_one() -> Result<()> {
+fn a_phone_waits_within_its_sync_for_the_report_of_an_early_total() -> Result<()> {
+    for edge in [A, F] {
+        let (mut world, _, away) = with_a_total_ahead_of_its_report()?;
+        let reach = |world: &mut World, issuer| {
+            let token = world.token_of_a_read(issuer)?;
+            let request = |keeper| world.request(keeper, Request::Reach(token.clone())).map(drop);
+            [A, B, C].into_iter().try_for_each(request)
+        };
+        // F may ask any keeper.
+        reach(&mut world, A)?;
+        let write = world.add_and_sync_briefly(3, edge, 1)?;
+        assert_eq!(world.phones[0].device.stage(write), Stage::Saved, "at {edge:?}");
+        world.network.mend(&away);
+        // This brings the other ledger's total sooner than a link that has long been down would.
+        reach(&mut world, D)?;
+        world.run_for(1200)?;
+        assert!(world.phones[0].device.stage(write) >= Stage::Safe, "at {edge:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_early_total_holds_up_no_add_to_another_key() -> Result<()> {
     let (mut world, ..) = with_a_total_ahead_of_its_report()?;
     world.add_and_sync_briefly(3, A, 1)?;
-    // By then A suspects the total.
-    world.run_for(8000)?;
-    world.write_on_phone(0, (relation("impressions"), 1, TallyOp::Add(1)))?;
-    assert!(world.visit(&[A])? >= Stage::Safe);
-    assert_eq!(world.add_and_visit(1, &[A])?, Stage::Saved);
+    world.write_on_phone(1, (relation("impressions"), 1, TallyOp::Add(1)))?;
+    world.sync(1, A)?;
+    world.run_for(200)?;
+    let device = &world.phones[1].device;
+    assert!(device.stage(WriteId(device.status().saved)) >= Stage::Safe);
     Ok(())
 }
 

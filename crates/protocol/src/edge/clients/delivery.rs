@@ -31,10 +31,6 @@ pub(super) struct Delivery {
     totals: Option<KeepersTotals>,
     /// That keeper has said that a total may hide it.
     is_held_back: bool,
-    /// It has said that the batch lies under a total which is undecided.
-    is_undecided: bool,
-    /// Whether its client is answered only once, and so must wait for that decision.
-    awaits_decision: bool,
     recheck: Option<Recheck>,
     /// The last mark that a mate has given, of those above this keeper's.
     further: Option<Mark>,
@@ -115,8 +111,6 @@ impl Delivery {
             answer,
             totals: None,
             is_held_back,
-            is_undecided: false,
-            awaits_decision: matches!(reflection, Reflection::Counts),
             recheck: None,
             further,
             is_confirmed,
@@ -150,11 +144,10 @@ impl Delivery {
             let in_doubt = answers.in_doubt.iter().find(|(id, _)| *id == self.id);
             self.in_doubt = in_doubt.map(|(_, runs)| runs.clone()).unwrap_or_default();
             self.is_held_back = answers.held_back.contains(&self.id);
-            self.is_undecided = answers.undecided.contains(&self.id);
             if let Some(Inquiry { batch, asked: Some((keeper, _)), .. }) = self.inquiry.take() {
                 self.recheck = Some(Recheck { batch, keeper, at: io.now + DETOUR_MS });
             }
-            self.recheck.take_if(|_| !(self.is_undecided && self.awaits_decision));
+            self.recheck.take_if(|_| !self.is_held_back);
         } else if let Some(recheck) = self.recheck.as_mut().filter(|it| it.at <= io.now) {
             recheck.at = io.now + DETOUR_MS;
             if !io.links.is_clogged(recheck.keeper, io.now) {
@@ -210,9 +203,7 @@ impl Delivery {
     pub fn is_safe_alone(&self, ledgers: &Ledgers) -> bool {
         let Receipt { safe, standing, .. } = self.receipt(ledgers);
         // A device is told that such updates are in doubt. For other clients there is only "saved".
-        // Nor can they be told later, so they wait even for a total that seems only early.
-        let is_undecided = self.is_undecided || ledgers.is_undecided(self.id);
-        safe && !is_undecided && standing.is_none_or(|it| it.skipped <= self.id.after)
+        safe && standing.is_none_or(|it| it.skipped <= self.id.after)
     }
 
     /// The receipt for a device.

@@ -109,8 +109,6 @@ pub(super) struct Answers {
     pub totals: Vec<(BatchId, Node, Entries)>,
     /// Those of their batches that a total [may hide](loss::orphans).
     pub held_back: Vec<BatchId>,
-    /// Those under any total that is undecided, even one that seems only early.
-    pub undecided: Vec<BatchId>,
     /// The updates in those batches that a sealed ledger has in doubt.
     pub in_doubt: Vec<(BatchId, Runs)>,
     /// Mates' marks that are above this keeper's.

@@ -52,6 +52,20 @@ impl Entries {
         self.0.push((names, Numbers::pack(values)));
     }
 
+    /// The same cells, with `amount` added to each number.
+    pub fn raised_by(&self, amount: u64) -> Self {
+        let raised = |(names, numbers): &(Names, Numbers)| {
+            let count = match names {
+                Names::Listed(group) => group.len(),
+                Names::Marked { bits, .. } => bits.iter().map(|it| it.count_ones() as usize).sum(),
+            };
+            let numbers =
+                Vec::from_iter(numbers.iter().take(count).map(|it| it.saturating_add(amount)));
+            (names.clone(), Numbers::pack(&numbers))
+        };
+        Self(self.0.iter().map(raised).collect())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -1,8 +1,7 @@
 //! The updates that an [orphaned total](super::orphans) may hide, while it is open whether its
 //! batches are lost.
 //!
-//! They are counted as ever, but nobody is told that they are folded, nor as a rule that they are
-//! safe. That outlives a restart.
+//! They are counted as ever, but nobody is told that they are safe or folded. That outlives a restart.
 //!
 //! Cost: a keeper that is behind holds back its whole backlog, which may have millions of cells.
 
@@ -29,20 +28,9 @@ use crate::{
 
 #[derive(Default)]
 pub(in crate::edge::ledger) struct HeldBack {
-    holds: BTreeMap<(WriterId, Withholding), Hold>,
+    holds: BTreeMap<WriterId, Hold>,
     /// The holds that have grown in this turn.
-    unsaved: BTreeSet<(WriterId, Withholding)>,
-}
-
-/// What a [`Hold`] keeps from its writer.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Withholding {
-    /// Both "safe" and "folded".
-    Safe,
-    /// Only "folded", under a total that [seemed to be early](Suspicion::Overtaking). That happens
-    /// without any fault, so a device does not wait: it keeps the updates, and can still hear of doubt.
-    /// A client over HTTP is answered only once, and so it does wait.
-    Folded,
+    unsaved: BTreeSet<WriterId>,
 }
 
 /// One writer's updates that are held back.
@@ -62,21 +50,19 @@ pub(super) struct StoredHold {
 }
 
 /// `writer` is empty for the prefix of them all.
-fn key(ledger: LedgerId, withholding: Withholding, writer: &[u8]) -> Vec<u8> {
-    let tag = if withholding == Withholding::Safe { b"h" } else { b"f" };
-    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), tag, writer])
+fn key(ledger: LedgerId, writer: &[u8]) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"h", writer])
 }
 
 impl HeldBack {
-    /// Where the updates begin that may not yet be called folded, if the writer has any.
+    /// Where the updates begin that may not yet be called safe, if the writer has any.
     pub fn above(&self, writer: WriterId) -> Option<u64> {
-        let holds = self.holds.range((writer, Withholding::Safe)..=(writer, Withholding::Folded));
-        holds.map(|(_, hold)| hold.after).min()
+        self.holds.get(&writer).map(|hold| hold.after)
     }
 
     /// What keeps "safe" from a writer, for a mate that adopts its updates.
     pub(super) fn of(&self, writer: WriterId, cells: &mut Cells) -> Option<StoredHold> {
-        Some(self.holds.get(&(writer, Withholding::Safe))?.clone().pack(cells))
+        Some(self.holds.get(&writer)?.clone().pack(cells))
     }
 }
 
@@ -148,18 +134,16 @@ impl Book {
         disk: &mut dyn Storage,
     ) -> Result<(), OpenError> {
         let mut result = Ok(());
-        for withholding in [Withholding::Safe, Withholding::Folded] {
-            disk.scan(&key(self.id, withholding, &[]), &mut |key, record| {
-                let (Some(&writer), Ok(stored)) =
-                    (key.last_chunk(), stored::decode::<StoredHold>(record))
-                else {
-                    return result = Err(OpenError::Damaged("updates held back"));
-                };
-                let mut hold = Hold { after: stored.after, under: BTreeMap::new() };
-                hold.add(&stored, cells);
-                self.held_back.holds.insert((WriterId(writer), withholding), hold);
-            });
-        }
+        disk.scan(&key(self.id, &[]), &mut |key, record| {
+            let (Some(&writer), Ok(stored)) =
+                (key.last_chunk(), stored::decode::<StoredHold>(record))
+            else {
+                return result = Err(OpenError::Damaged("updates held back"));
+            };
+            let mut hold = Hold { after: stored.after, under: BTreeMap::new() };
+            hold.add(&stored, cells);
+            self.held_back.holds.insert(WriterId(writer), hold);
+        });
         result
     }
 
@@ -169,9 +153,9 @@ impl Book {
         stored: &StoredHold,
         cells: &mut Cells,
     ) {
-        let hold = self.held_back.holds.entry((writer, Withholding::Safe));
+        let hold = self.held_back.holds.entry(writer);
         hold.or_insert(Hold { after: stored.after, under: BTreeMap::new() }).add(stored, cells);
-        self.held_back.unsaved.insert((writer, Withholding::Safe));
+        self.held_back.unsaved.insert(writer);
     }
 
     /// Judges what it has just counted of a batch. Gives the place up to which a lost total hides that.
@@ -185,23 +169,21 @@ impl Book {
         }
         let mut last_lost = None;
         for (node, above) in above_by_node {
-            let (mut suspected, mut early) = (Vec::new(), Vec::new());
+            let mut lasts = Vec::new();
             for (slot, last) in last_writes_under(id, updates, slice, above) {
                 match self.orphans.get((slot, node)).map(|it| it.suspicion) {
                     Some(Suspicion::Lost) => last_lost = last_lost.max(Some(last)),
-                    Some(Suspicion::Overtaking(_)) => early.push((slot, last)),
-                    _ => suspected.push((slot, last)),
+                    _ => lasts.push((slot, last)),
                 }
             }
-            let held = [(Withholding::Safe, suspected), (Withholding::Folded, early)];
-            for (withholding, lasts) in held.into_iter().filter(|(_, lasts)| !lasts.is_empty()) {
+            if !lasts.is_empty() {
                 let after = slice.spans[0].start.seq;
-                let hold = self.held_back.holds.entry((id.writer, withholding));
+                let hold = self.held_back.holds.entry(id.writer);
                 let hold = hold.or_insert(Hold { after, under: BTreeMap::new() });
                 // A writer's batches count in any order.
                 hold.after = hold.after.min(after);
                 hold.under.entry(node).or_default().extend(lasts);
-                self.held_back.unsaved.insert((id.writer, withholding));
+                self.held_back.unsaved.insert(id.writer);
             }
         }
         last_lost
@@ -209,9 +191,9 @@ impl Book {
 
     /// Must end each turn.
     pub(super) fn save_held_back(&mut self, cells: &mut Cells, disk: &mut dyn Storage) {
-        for (writer, withholding) in std::mem::take(&mut self.held_back.unsaved) {
-            if let Some(hold) = self.held_back.holds.get_mut(&(writer, withholding)) {
-                hold.save(&key(self.id, withholding, &writer.0), cells, disk);
+        for writer in std::mem::take(&mut self.held_back.unsaved) {
+            if let Some(hold) = self.held_back.holds.get_mut(&writer) {
+                hold.save(&key(self.id, &writer.0), cells, disk);
             }
         }
     }
@@ -225,7 +207,7 @@ impl Book {
     ) -> (bool, Vec<Hidden>) {
         let (mut has_let_go, mut hidden) = (false, Vec::new());
         let suspicions = self.orphans.suspicions();
-        self.held_back.holds.retain(|&(writer, withholding), hold| {
+        self.held_back.holds.retain(|&writer, hold| {
             let mut last_lost = None;
             hold.under.retain(|node, lasts| {
                 let at_node = suspicions.get(node);
@@ -244,7 +226,7 @@ impl Book {
             // A stored hold may go on naming orphaned totals that are explained. A restart drops
             // them again.
             if hold.under.is_empty() || last_lost.is_some() {
-                hold.save(&key(self.id, withholding, &writer.0), cells, disk);
+                hold.save(&key(self.id, &writer.0), cells, disk);
             }
             !hold.under.is_empty()
         });
@@ -276,6 +258,9 @@ impl Ledgers {
         book.note_unproven(batch, &slice, &mut tree.cells, io.disk);
         let hidden = last.map(|last| Hidden { ledger: id.ledger, writer: id.writer, last });
         self.put_in_doubt(hidden, tree, io);
+        if self.may_be_hidden(id) {
+            io.note("batches_held_back");
+        }
     }
 
     pub(super) fn put_in_doubt(
@@ -296,16 +281,9 @@ impl Ledgers {
         std::mem::take(&mut self.has_hidden)
     }
 
-    /// Whether some of the batch lies under a total that is undecided, even one that seems only early.
-    pub fn is_undecided(&self, id: BatchId) -> bool {
-        let held = self.books.get(&id.ledger).and_then(|it| it.held_back.above(id.writer));
-        held.is_some_and(|after| after < id.last)
-    }
-
     /// Whether the batch may not yet be called safe, because a total may hide some of it.
     pub fn may_be_hidden(&self, id: BatchId) -> bool {
-        let book = self.books.get(&id.ledger);
-        let hold = book.and_then(|it| it.held_back.holds.get(&(id.writer, Withholding::Safe)));
-        hold.is_some_and(|it| it.after < id.last)
+        let held = self.books.get(&id.ledger).and_then(|it| it.held_back.above(id.writer));
+        held.is_some_and(|after| after < id.last)
     }
 }

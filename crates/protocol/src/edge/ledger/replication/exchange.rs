@@ -59,6 +59,7 @@ pub(in crate::edge) struct Holding {
     /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
     pub(in crate::edge::ledger) is_unpublished: bool,
     pub(in crate::edge::ledger) may_be_hidden: bool,
+    /// The same. Release 0.1.0 sets only this under a total that seems early, and asks again only for this.
     pub(in crate::edge::ledger) is_undecided: bool,
     /// For an inquiry: the [`Batch::under`] for a copy that a client has only just brought.
     pub(in crate::edge::ledger) under: Bytes,
@@ -190,7 +191,7 @@ impl Ledgers {
             is_destroyed,
             is_unpublished,
             may_be_hidden,
-            is_undecided: self.is_undecided(id),
+            is_undecided: may_be_hidden,
             under,
             in_doubt,
             totals,
@@ -223,8 +224,8 @@ impl Ledgers {
             if totals.is_some() {
                 self.answers.standings.push((id, standing));
                 self.answers.in_doubt.push((id, holding.in_doubt.clone()));
-                self.answers.held_back.extend(holding.may_be_hidden.then_some(id));
-                self.answers.undecided.extend(holding.is_undecided.then_some(id));
+                let is_held_back = holding.may_be_hidden || holding.is_undecided;
+                self.answers.held_back.extend(is_held_back.then_some(id));
             }
             if let Some(totals) = totals {
                 let node = tree.shape.nearest(self.me, id.ledger);
