@@ -48,6 +48,9 @@ pub struct Page {
     pub token: String,
     /// Whether the edge was catching up.
     pub stale: bool,
+    /// Whether the edge can tell that it shows every write that is five seconds old, but for those across a partition.
+    #[serde(default)]
+    pub current: bool,
 }
 
 /// Waits until a key meets a condition that, once true, stays true. The answer is a page with

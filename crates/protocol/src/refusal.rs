@@ -55,8 +55,10 @@ pub enum Refusal {
     /// The edge cannot yet be sure that its data is current.
     #[error("this edge is catching up; try another edge, or try again shortly")]
     CatchingUp,
-    /// The edge has missed writes that it could not save.
-    #[error("this edge is behind the others, because its disk failed or was full; try another")]
+    /// The edge has missed writes that it could not save, or cannot keep up with.
+    #[error(
+        "this edge is behind the others, because its disk failed or was full, or it is overloaded; try another"
+    )]
     Behind,
     /// An edge that has heard from nobody may trust a key that was dropped because it leaked.
     #[error("no other edge has answered this one; start one, or replace one, and try again")]

@@ -35,7 +35,15 @@ impl Committed<'_> {
 
     /// Whether the rows may be older than some that it has shown before, or are known to be old.
     pub fn is_stale(&self) -> bool {
-        self.edge.is_catching_up() || self.edge.is_retired() || self.edge.is_behind()
+        self.edge.is_catching_up()
+            || self.edge.is_retired()
+            || self.edge.is_behind()
+            || self.edge.lacks_old_writes(self.now)
+    }
+
+    /// Whether the rows have all that is five seconds old, as far as the edge can tell.
+    pub fn is_current(&self) -> bool {
+        !self.is_stale() && !self.edge.may_be_stale(self.now)
     }
 
     /// [`Self::is_stale`], but an error if it is and the reader did not allow that.

@@ -201,8 +201,8 @@ impl Service {
 
 fn advise(status: &Status, is_alone: bool) -> Option<String> {
     if !status.catching_up {
-        let advice =
-            "It missed writes while its disk had failed. It fetches them once it has room.";
+        let advice = "It lacks writes that other edges have, because its disk had failed or it cannot keep up. \
+             It fetches them once it has room on its disk, CPU and links.";
         return status.is_behind.then(|| advice.into());
     }
     let stop = format!("`driftwood cluster stop-waiting {}`", status.id);

@@ -56,6 +56,7 @@ pub(super) struct Picked {
     next: Option<Bookmark>,
     token: ReadToken,
     is_stale: bool,
+    is_current: bool,
 }
 
 /// Read a key or a page
@@ -230,6 +231,7 @@ impl Pinned {
             }),
             token: self.keyring.keys().cipher.read_token(&picked.token),
             stale: picked.is_stale,
+            current: picked.is_current,
         };
         let json = serde_json::to_vec(&page).expect("a page is plain data");
         let share = body::charge_reply(&self.buffers, json.len())?;
@@ -297,6 +299,7 @@ impl Selection {
             next,
             token,
             is_stale: committed.is_stale(),
+            is_current: committed.is_current(),
         }
     }
 }

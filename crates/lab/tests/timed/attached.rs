@@ -307,7 +307,13 @@ fn a_machine_that_crashes_resumes_and_one_that_is_destroyed_hides_no_error() {
     world.cluster.heal(paused).unwrap();
     players.insert(1, world.play(1, &[]));
 
-    until(|| count(&world.events(4), |event| matches!(event, Event::Finished { .. })) > 10);
+    let finished = || count(&world.events(4), |event| matches!(event, Event::Finished { .. }));
+    until(|| finished() > 0);
+    // An install finishes too, but has no batch to be in doubt.
+    let plan = History::load(&world.path(4, "history")).unwrap().header.terms.plan().unwrap();
+    let syncs = plan.phones().filter(|phone| phone.home == 4).flat_map(|phone| phone.syncs);
+    let installs = syncs.filter(|sync| sync.impressions == 0).count();
+    until(|| finished() > 10 + installs);
     let destroyed_s = now_s();
     drop(players.pop());
     let _destroyed = inject(FaultKind::Destroy, 4);

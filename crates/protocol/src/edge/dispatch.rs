@@ -145,6 +145,10 @@ impl Edge {
             Message::Hello(hello) => {
                 let is_first = io.links.hear_hello(from, &hello, now);
                 self.lag.note_hello(hello.progress, now);
+                // A mate that does not hear this edge is half cut off, unless this edge is only slow.
+                let is_linked = hello.hears_you || io.links.patience_ms() > 0;
+                let age_ms = if is_linked { hello.backlog_age_ms } else { 0 };
+                self.lag.note_backlog(from, age_ms, hello.progress, tree.sum(), now);
                 amendments.on_digest(from, hello.charter_digest, io);
                 if !may_be_dead {
                     edits.on_hello(from, hello.edits_digest, is_first, io);

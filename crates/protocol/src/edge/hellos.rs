@@ -32,6 +32,8 @@ impl Edge {
             gathered_digest: self.catch_up.gathered.digest(),
             silent: self.silences.report(),
             calm: self.state.edits.unsettled.calm(),
+            backlog_age_ms: self.state.ledgers.backlog_age_ms(to, &self.links, now),
+            is_backlogged: self.lag.lacks_old_writes(now),
         };
         self.links.send(to, Message::Hello(hello), now);
     }

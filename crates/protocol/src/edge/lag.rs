@@ -1,15 +1,15 @@
-//! Whether this edge can tell that it is behind the others, and so has no current list to give.
+//! Whether this edge can tell that it is behind the others, and so has no current list or read to give.
 //!
 //! Silence is never evidence, so an edge that is cut off serves what it has. Nor is a neighbour's
 //! slowness, unless that neighbour has announced something that this edge still lacks.
 //!
-//! Invariant: it only ever sends devices elsewhere, and ends within seconds of its last evidence.
+//! Invariant: it only ever sends clients elsewhere, and ends within seconds of its last evidence.
 
 use std::collections::BTreeMap;
 
 use driftwood_lattice::{DotSet, Lattice};
 
-use super::{links::Links, outage::Progress};
+use super::{links::Links, outage::Progress, tuning::ROUND_MS};
 use crate::{EdgeId, Millis};
 
 /// The part of a list's five seconds that one edge may use up by running late.
@@ -20,6 +20,8 @@ const RECOVERY_MS: u64 = 3000;
 const FETCH_MAX_MS: u64 = 2000;
 /// A peer that has been silent for longer may have died with what it announced.
 const HEARD_MS: u64 = 1500;
+/// A read must show what is five seconds old, and a backlog's age is known only to within a round.
+const BACKLOG_AGE_MAX_MS: u64 = 4000;
 /// For so long after a start or a delay, a batch that this keeper lacks is taken for an old one.
 const WARY_MS: u64 = 10_000;
 /// The batches of a backlog come at least this often.
@@ -45,6 +47,21 @@ pub(super) struct Lag {
     wary_until: Millis,
     silent_rounds: u32,
     announced: BTreeMap<EdgeId, Announced>,
+    backlogs: BTreeMap<EdgeId, Backlog>,
+}
+
+/// Batches that one mate has, and says that this keeper lacks.
+struct Backlog {
+    heard_at: Millis,
+    /// Since when each of the mate's hellos has said so.
+    told_since: Millis,
+    /// When the oldest came to the mate, or when the link did if that was later.
+    since: Millis,
+    /// The sum of the mate's totals in each of its last two hellos.
+    sums: [u128; 2],
+    /// This edge has less than the mate had two rounds ago. Without that, the mate may be the slow
+    /// one, and only behind with this edge's answers. One slow edge must not stop its mates' reads.
+    is_proved: bool,
 }
 
 /// Edits that one peer has spoken of.
@@ -70,6 +87,7 @@ impl Lag {
             wary_until: now + WARY_MS,
             silent_rounds,
             announced,
+            backlogs: BTreeMap::new(),
         }
     }
 
@@ -96,8 +114,31 @@ impl Lag {
         self.silent_rounds = 0;
         if is_new_session {
             self.announced.remove(&from);
+            self.backlogs.remove(&from);
         }
         self.announced.entry(from).and_modify(|announced| announced.heard_at = now);
+        self.backlogs.entry(from).and_modify(|backlog| backlog.heard_at = now);
+    }
+
+    /// A mate's hello gives the age of the oldest batch that this keeper lacks, or 0.
+    pub fn note_backlog(
+        &mut self,
+        mate: EdgeId,
+        age_ms: Millis,
+        theirs: Progress,
+        own_sum: u128,
+        now: Millis,
+    ) {
+        let before = self.backlogs.remove(&mate);
+        if age_ms == 0 {
+            return;
+        }
+        let (told_since, [older, newer]) =
+            before.map_or((now, [0; 2]), |it| (it.told_since, it.sums));
+        // Time in a partition does not count, or every edge would refuse reads as it heals.
+        let since = now.saturating_sub(age_ms).max(told_since.saturating_sub(ROUND_MS));
+        let (sums, is_proved) = ([newer, theirs.totals], own_sum < older);
+        self.backlogs.insert(mate, Backlog { heard_at: now, told_since, since, sums, is_proved });
     }
 
     pub fn note_news(&mut self, from: EdgeId, dots: &DotSet, now: Millis) {
@@ -124,9 +165,25 @@ impl Lag {
         self.start_target.is_some() || !self.is_greeted && now < self.greeting_until
     }
 
-    /// Since when it has been running late, or has lacked edits that a peer still offers.
+    /// Since when it has been running late, or has lacked writes that a peer still offers.
     pub fn late_since(&self, now: Millis) -> Option<Millis> {
-        self.offered(now).chain((now < self.behind_until).then_some(self.late_since)).min()
+        self.lacked(now).chain((now < self.behind_until).then_some(self.late_since)).min()
+    }
+
+    /// Whether a peer that still speaks has had, for longer than a read may lag, a write that this edge lacks.
+    pub fn lacks_old_writes(&self, now: Millis) -> bool {
+        self.lacked(now).any(|since| since + BACKLOG_AGE_MAX_MS <= now)
+    }
+
+    /// Since when it has lacked the edits, and the batches, of each peer that still speaks.
+    fn lacked(&self, now: Millis) -> impl Iterator<Item = Millis> {
+        let backlogs = self.backlogs.values().filter(move |it| self.still_speaks(it.heard_at, now));
+        self.offered(now).chain(backlogs.filter(|it| it.is_proved).map(|it| it.since))
+    }
+
+    /// An edge that is running late may only not have read the peer's messages yet.
+    fn still_speaks(&self, heard_at: Millis, now: Millis) -> bool {
+        now < heard_at + HEARD_MS || now < self.behind_until
     }
 
     /// When each peer that still speaks announced the oldest edits that this edge lacks.
@@ -149,6 +206,7 @@ impl Lag {
             }
             links.is_alive(peer, now)
         });
+        self.backlogs.retain(|&mate, _| links.is_heard(mate, now));
     }
 
     pub fn is_behind(&self, now: Millis) -> bool {

@@ -202,6 +202,10 @@ pub(super) struct Hello {
     pub silent: Silent,
     /// Rounds since the sender heard of an edge that was silent, or slow to get an edit.
     pub calm: u8,
+    /// For how long the sender has had some batch of a ledger that both keep, which the receiver lacks.
+    pub backlog_age_ms: u64,
+    /// The sender [lacks old writes](super::lag), so others should report its totals.
+    pub is_backlogged: bool,
 }
 
 #[derive(Debug)]

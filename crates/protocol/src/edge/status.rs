@@ -16,7 +16,7 @@ pub struct Status {
     pub catching_up: bool,
     /// Those that it has to hear from, and has not.
     pub waits_for: Vec<EdgeId>,
-    /// Whether it knows that it missed writes while its disk had failed.
+    /// Whether it knows that it missed writes while its disk had failed, or cannot keep up.
     pub is_behind: bool,
     /// The edges that it gossips with, and whether each answers.
     pub links: Vec<(EdgeId, bool)>,
@@ -134,7 +134,7 @@ impl Edge {
                 true => self.catch_up.waits_for(&self.neighbours, &self.state.ledgers),
                 false => Vec::new(),
             },
-            is_behind: self.is_behind(),
+            is_behind: self.is_behind() || self.lacks_old_writes(now),
             links: links.into_iter().map(|edge| (edge, self.links.is_alive(edge, now))).collect(),
             carried_batches: batches - ledgers.iter().map(|l| l.unfolded_batches).sum::<usize>(),
             large_joins: self.state.edits.large_joins(),

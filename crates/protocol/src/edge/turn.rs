@@ -53,6 +53,18 @@ impl Edge {
         self.next_timer
     }
 
+    /// Whether it has for seconds lacked writes that a peer is still sending it, as when it is short
+    /// of CPU. Its shell must then refuse reads, since that peer can give fresh ones.
+    pub fn lacks_old_writes(&self, now: Millis) -> bool {
+        self.lag.lacks_old_writes(now)
+    }
+
+    /// Whether what it shows may lack writes that are five seconds old, here or beyond a slow edge.
+    pub fn may_be_stale(&self, now: Millis) -> bool {
+        let is_too_old = self.reports.ages.is_too_old(&self.state.tree.shape, now);
+        is_too_old && !self.is_cut_off(now) || self.lag.is_behind(now) || self.lacks_old_writes(now)
+    }
+
     /// Greets its neighbours, and acts on what it knows of its own place in the cluster.
     fn keep_membership(&mut self, &mut Turn { now, ref mut disk, is_new_round }: &mut Turn) {
         if is_new_round {
@@ -60,6 +72,7 @@ impl Edge {
             let io = &mut Io { now, disk: *disk, links: &mut self.links, counts: &mut self.counts };
             let State { edits, amendments, roll_call, .. } = &mut self.state;
             edits.on_round(amendments, &self.neighbours, roll_call, io);
+            self.state.ledgers.date_arrivals(now);
             self.say_hellos(now);
             self.hand_over_stamps(now, *disk);
             self.mind_repairs(now, *disk);
@@ -178,16 +191,16 @@ impl Edge {
     /// Answers the requests that are ready, or out of time.
     fn reply(&mut self, has_missed_writes: bool, turn: &mut Turn) -> Vec<Output> {
         let (now, is_cut_off) = (turn.now, self.is_cut_off(turn.now));
+        let may_be_stale = self.may_be_stale(now);
         let Self { identity, state, neighbours, catch_up, clients, .. } = self;
         let is_behind = has_missed_writes || self.lag.is_behind(now);
         let is_starting =
             !neighbours.members.is_empty() && self.lag.is_starting(|| Progress::of(state), now);
-        let is_too_old = !is_cut_off && self.reports.ages.is_too_old(&state.tree.shape, now);
         let freshness = Freshness {
             is_cut_off,
             is_behind,
             is_starting,
-            may_be_stale: is_starting || is_too_old,
+            may_be_stale: is_starting || may_be_stale,
         };
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         clients.answer(freshness, identity, catch_up, state, io)

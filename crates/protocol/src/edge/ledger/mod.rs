@@ -37,6 +37,7 @@ use recovery::given_up::GivenUp;
 pub(super) use recovery::given_up::MarksMessage;
 use recovery::pact::Pact;
 pub(super) use recovery::pact::PactMessage;
+use replication::backlog_age::ArrivalsByRound;
 use replication::copying::Recopy;
 pub(super) use replication::exchange::{Holding, Offered};
 use replication::merging::Merging;
@@ -98,6 +99,7 @@ pub(super) struct Ledgers {
     undrained: BTreeSet<BatchId>,
     /// For each peer, how many batches had come here when its present run was first heard.
     arrivals_before_run: BTreeMap<EdgeId, u64>,
+    arrivals_by_round: ArrivalsByRound,
 }
 
 /// What other edges have just said about batches, for the clients that wait on them.
@@ -172,6 +174,7 @@ impl Ledgers {
             answers: Answers::default(),
             undrained: BTreeSet::new(),
             arrivals_before_run: BTreeMap::new(),
+            arrivals_by_round: ArrivalsByRound::default(),
         };
         ledgers.load_former(tree, io.disk);
         ledgers.open_barrier(io);

@@ -216,7 +216,7 @@ impl Links {
     pub fn hear_hello(&mut self, from: EdgeId, hello: &Hello, now: Millis) -> bool {
         let was_alive = self.is_alive(from, now);
         let peer = self.peers.entry(from).or_default();
-        peer.is_caught_up = hello.is_caught_up;
+        peer.is_caught_up = hello.is_caught_up && !hello.is_backlogged;
         if hello.needs_you {
             peer.needs_us_until = now + SILENCE_MS + self.patience_ms;
         }
@@ -240,7 +240,7 @@ impl Links {
         self.peers.get(&edge).is_some_and(|peer| now < peer.alive_until)
     }
 
-    /// Whether the link is alive, and `edge` is not catching up.
+    /// Whether the link is alive, and `edge` is neither catching up nor far behind.
     pub fn is_serving(&self, edge: EdgeId, now: Millis) -> bool {
         self.is_alive(edge, now) && self.peers[&edge].is_caught_up
     }

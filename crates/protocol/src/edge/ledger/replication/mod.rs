@@ -1,5 +1,6 @@
 //! Getting each batch to its keepers and onto other disks: the exchange, its retries, and hinted handoff.
 
+pub(super) mod backlog_age;
 pub(super) mod carried;
 pub(super) mod copying;
 pub(super) mod draining;
