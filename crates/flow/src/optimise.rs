@@ -10,6 +10,7 @@
 mod assemble;
 mod block;
 mod factor;
+mod lift;
 mod slicing;
 mod source;
 

@@ -76,7 +76,10 @@ impl Draft {
         columns: &[impl AsRef<str>],
         plan: &Arc<Plan>,
     ) -> Result<RelationId, AppError> {
-        let plan = optimise_view(&self.checked(plan)?, &self.app);
+        let plan = self.checked(plan)?;
+        slice::check_as_written(&plan, &self.app)
+            .map_err(|it| refuse(name, (it.problem, it.advice)))?;
+        let plan = optimise_view(&plan, &self.app);
         let view = self.view_as_written(name, columns, &plan)?;
         self.optimised.extend((!self.app.is_sliced(view)).then_some(view));
         Ok(view)

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use super::slicing::lift_out_of_union;
+use super::lift::lift_out_of_union;
 use crate::{App, BinaryOp, Expr, Plan, RelationId, Value, view::cut::is_monotone};
 
 /// Of the product of `sources`, extended by `lookups`: `outputs`, where all `conditions` hold.

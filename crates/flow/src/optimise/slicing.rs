@@ -1,8 +1,8 @@
 //! What the optimiser does for claims, so that a view can be derived once for all who ask.
 //!
-//! The aim is that each carrier is a [`Selection`]: a plan without claims, then one filter with all
-//! of them, then a map. Assembly holds those conditions back until a carrier ends. Here is the rest:
-//! a join that only filters becomes a subquery, and conditions are lifted out of unions.
+//! The aim is that each carrier is a [`Selection`](crate::slice::Selection): a plan without claims, then one filter with all
+//! of them, then a map. Assembly holds those conditions back until a carrier ends. `lift.rs` takes them
+//! out of unions. Here, a join that only filters becomes a subquery.
 
 use std::sync::Arc;
 
@@ -10,12 +10,7 @@ use super::{
     block::{Block, Source, Sources},
     optimise,
 };
-use crate::{
-    App, BinaryOp, Expr, Plan, Value,
-    plan::conjunction,
-    slice::Selection,
-    view::cut::{is_carrier, is_monotone},
-};
+use crate::{App, BinaryOp, Expr, Plan, plan::conjunction, view::cut::is_monotone};
 
 /// `plan` with each subquery optimised. The parts of its key that no column decides move into it.
 pub(super) fn optimise_subqueries(plan: &Arc<Plan>, app: &App) -> Arc<Plan> {
@@ -29,39 +24,6 @@ pub(super) fn optimise_subqueries(plan: &Arc<Plan>, app: &App) -> Arc<Plan> {
         let key = kept.iter().map(|&part| key[part].clone()).collect();
         Expr::InQuery(key, optimise(&query.pick(&kept), app))
     })
-}
-
-/// A union of two selections, as one selection from a union.
-///
-/// Each row of the new union has the old columns, then which side it is from, then the columns that
-/// the left condition tests, then those that the right one does. Those of the other side are null.
-pub(super) fn lift_out_of_union(sides: [&Arc<Plan>; 2], app: &App) -> Option<Arc<Plan>> {
-    let sides = sides.map(|side| optimise(side, app));
-    if !sides.iter().all(|side| is_carrier(app, side)) {
-        return None;
-    }
-    let sides = sides.each_ref().map(|side| Selection::of(side, app));
-    let tested = sides.each_ref().map(|side| side.condition.columns());
-    let width = sides[0].columns.len();
-    let [left, right] = [0, 1].map(|side| {
-        let mut columns = sides[side].columns.clone();
-        columns.push(Expr::Literal((side == 0).into()));
-        for (owner, tested) in tested.iter().enumerate() {
-            let column =
-                |&at| if owner == side { Expr::Column(at) } else { Expr::Literal(Value::Null) };
-            columns.extend(tested.iter().map(column));
-        }
-        sides[side].input.clone().map(columns)
-    });
-    let [on_left, on_right] = [0, 1].map(|side| {
-        let first = width + 1 + side * tested[0].len();
-        let moved = |at| Expr::Column(first + tested[side].partition_point(|&other| other < at));
-        let is_side =
-            Expr::binary(BinaryOp::Eq, Expr::Column(width), Expr::Literal((side == 0).into()));
-        Expr::binary(BinaryOp::And, is_side, sides[side].condition.substitute(&moved))
-    });
-    let either = Expr::binary(BinaryOp::Or, on_left, on_right);
-    Some(Arc::new(Plan::Union { left, right }).filter(vec![either]).pick(&Vec::from_iter(0..width)))
 }
 
 impl Block {

@@ -11,6 +11,7 @@ use crate::{BinaryOp, Claims, Expr, Function, Plan, Value, expr::split};
 
 /// The most branches that an `AND` of `OR`s is multiplied out to. Further `OR`s are tested row by row.
 const PRODUCT_MAX: usize = 16;
+const BRANCHES_MAX: usize = 64;
 
 /// One way for a row to be in a slice. All of it must hold.
 #[derive(Default)]
@@ -47,7 +48,11 @@ pub(super) enum List {
 impl Branch {
     /// The branches of `condition`, of which a row must meet one.
     pub fn all_of(condition: &Expr) -> Result<Vec<Self>, Unsliceable> {
-        alternatives(condition).iter().map(|tests| Self::new(tests).checked()).collect()
+        let alternatives = alternatives(condition).ok_or(Unsliceable {
+            problem: "tests claims in more than 64 alternatives",
+            advice: "write IN (…) for many equalities, or keep the alternatives in a table",
+        })?;
+        alternatives.iter().map(|tests| Self::new(tests).checked()).collect()
     }
 
     fn new(tests: &[&Expr]) -> Self {
@@ -91,30 +96,34 @@ impl Branch {
     }
 }
 
-/// `condition` as an `OR` of `AND`s of tests.
-fn alternatives(condition: &Expr) -> Vec<Vec<&Expr>> {
+/// `condition` as an `OR` of `AND`s of tests. None if that has too many sides.
+fn alternatives(condition: &Expr) -> Option<Vec<Vec<&Expr>>> {
     match condition {
-        _ if !condition.reads_claims() => vec![vec![condition]],
+        _ if !condition.reads_claims() => Some(vec![vec![condition]]),
         Expr::Binary(BinaryOp::Or, left, right) => {
-            [alternatives(left), alternatives(right)].concat()
+            let either = [alternatives(left)?, alternatives(right)?].concat();
+            (either.len() <= BRANCHES_MAX).then_some(either)
         }
         Expr::Binary(BinaryOp::And, ..) => {
-            let mut conjuncts = condition.conjuncts();
+            let (mut conjuncts, mut product) = (condition.conjuncts(), vec![Vec::new()]);
             // An `OR` with a subquery in it must be multiplied out, so it goes while there is room.
-            conjuncts.sort_by_key(|conjunct| conjunct.subqueries().is_empty());
-            conjuncts.into_iter().fold(vec![Vec::new()], |product, conjunct| {
-                let mut factor = alternatives(conjunct);
+            conjuncts.sort_by_cached_key(|conjunct| conjunct.subqueries().is_empty());
+            for conjunct in conjuncts {
+                let factor = alternatives(conjunct)?;
                 let gains = !conjunct.subqueries().is_empty()
                     || factor.iter().all(|tests| Branch::new(tests).checked().is_ok());
                 let fits = product.len() == 1 || product.len() * factor.len() <= PRODUCT_MAX;
-                if !(gains && fits) {
-                    factor = vec![vec![conjunct]];
+                if factor.len() > 1 && gains && fits {
+                    let pairs =
+                        product.iter().flat_map(|a| factor.iter().map(move |b| [&a[..], b]));
+                    product = pairs.map(|pair| pair.concat()).collect();
+                } else {
+                    product.iter_mut().for_each(|tests| tests.push(conjunct));
                 }
-                let pairs = product.iter().flat_map(|a| factor.iter().map(move |b| [&a[..], b]));
-                pairs.map(|pair| pair.concat()).collect()
-            })
+            }
+            Some(product)
         }
-        _ => vec![vec![condition]],
+        _ => Some(vec![vec![condition]]),
     }
 }
 

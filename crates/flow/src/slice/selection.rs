@@ -26,6 +26,11 @@ pub(crate) struct Unsliceable {
     pub advice: &'static str,
 }
 
+const COMPUTED: Unsliceable = Unsliceable {
+    problem: "computes a column from a claim",
+    advice: "use claims only in WHERE, and select the column that the claim is compared with",
+};
+
 impl Selection {
     /// `plan` is a [carrier](is_carrier). One without claims selects all of itself.
     pub fn of(plan: &Arc<Plan>, app: &App) -> Self {
@@ -70,6 +75,26 @@ impl Selection {
     }
 }
 
+/// Refuses what the optimiser could not lift claims out of. It would try again at each union above.
+pub(crate) fn check_as_written(plan: &Plan, app: &App) -> Result<(), Unsliceable> {
+    let mut below = plan.inputs().into_iter().chain(plan.subqueries());
+    below.try_for_each(|plan| check_as_written(plan, app))?;
+    match plan {
+        Plan::Map { .. } | Plan::Lookup { .. }
+            if plan.expressions().into_iter().any(Expr::reads_claims) =>
+        {
+            check_above_cut(plan, app)
+        }
+        Plan::Intersect { .. } if plan.reads_claims() && is_monotone(app, plan) => {
+            Err(Unsliceable {
+                problem: "has a claim or a subquery inside INTERSECT",
+                advice: "write the first side, and test its columns with IN (the second side)",
+            })
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Checks that every slice of an optimised plan can be found in an index.
 pub(crate) fn check(plan: &Arc<Plan>, app: &App) -> Result<(), Unsliceable> {
     if plan.reads_claims() && plan.claims().is_empty() {
@@ -98,7 +123,7 @@ fn check_part(plan: &Arc<Plan>, app: &App) -> Result<(), Unsliceable> {
             check_part(query, app)?;
             is_carrier(app, query).then_some(()).ok_or(Unsliceable {
                 problem: "is sliced by a subquery whose claims cannot be tested last",
-                advice: "write the subquery as one SELECT; for INTERSECT, write two subqueries and AND",
+                advice: "tie its tables together with equalities, or write a subquery for each and AND them",
             })
         });
     }
@@ -127,10 +152,7 @@ fn check_above_cut(plan: &Plan, app: &App) -> Result<(), Unsliceable> {
             "has a claim in the ON of a LEFT JOIN",
             "give the tally's key from columns, and compare those with the claim in WHERE",
         ),
-        Plan::Map { .. } => (
-            "computes a column from a claim or a subquery",
-            "use claims only in WHERE, and select the column that the claim is compared with",
-        ),
+        Plan::Map { .. } => return Err(COMPUTED),
         _ => (
             "tests a claim after an aggregate, or together with a tally's value",
             "compare claims with columns of tables, in a condition of their own in WHERE",

@@ -76,6 +76,31 @@ fn an_expression_that_would_double_at_each_step_is_not_copied() {
 }
 
 #[test]
+fn claims_in_nested_unions_subqueries_and_alternatives_do_not_blow_up() {
+    let nesting = [
+        "SELECT x FROM $ UNION SELECT x FROM v0 WHERE x = auth.uid()",
+        "SELECT a.x + b.x AS x FROM $ a, v0 b WHERE b.x = auth.uid() UNION SELECT x FROM v0",
+        "SELECT x FROM v0 WHERE x IN (SELECT x + 1 FROM $ WHERE x = auth.uid())",
+        "SELECT a.x FROM v0 a JOIN $ b ON a.x = b.x + 1 WHERE b.x = auth.uid() UNION SELECT x FROM v0",
+        "SELECT a.x FROM $ a JOIN v0 b ON a.x = b.x + 1 WHERE b.x = auth.uid() UNION SELECT x FROM v0",
+    ];
+    for query in nesting {
+        compile_on_small_stack(&chain(5, query).concat()).unwrap();
+        let error = compile_on_small_stack(&chain(200, query).concat()).unwrap_err();
+        assert!(error.message.contains("more than"), "{query}: {error}");
+        let nested =
+            (0..8).fold("v0".to_string(), |it, _| format!("({})", query.replace('$', &it)));
+        compile_on_small_stack(&format!("CREATE VIEW v AS {nested}")).unwrap();
+    }
+    let test = "(x = auth.uid() OR x + 1 = auth.uid())";
+    let view = |tests: String| {
+        compile_on_small_stack(&format!("CREATE VIEW v AS SELECT x FROM v0 WHERE {tests}"))
+    };
+    view([test; 100].join(" AND ")).unwrap();
+    assert!(view([test; 100].join(" OR ")).unwrap_err().message.contains("64 alternatives"));
+}
+
+#[test]
 fn many_copies_of_a_large_view_are_refused() {
     let large = format!("CREATE VIEW v AS SELECT x FROM v0 WHERE x IN (0{});", ", 1".repeat(4_000));
     let error =

@@ -204,6 +204,48 @@ fn an_edit_leaves_the_slices_that_it_does_not_touch_ready_to_read() {
 }
 
 #[test]
+fn a_row_that_is_derived_twice_leaves_its_slice_once() {
+    let both = "SELECT * FROM targets UNION SELECT * FROM targets WHERE campaign > 0";
+    let app = compile(&file(&format!("SELECT campaign FROM ({both}) WHERE game = $game")));
+    let (view, table) = (app.find("v").unwrap(), app.find("targets").unwrap());
+    let (mut replica, author) = (Replica::new(app.into()), &mut Author::new(1));
+    insert(&mut replica, author, "targets", &["go".into(), 1.into()]);
+    assert_eq!(replica.publish_slices(view).born.len(), 1);
+    let delete = Edit::Delete { table, key: Key::new(["go".into(), 1.into()]) };
+    replica.merge(&replica.prepare(author, &[delete]).unwrap());
+    assert_eq!(replica.step().slice_deltas[0].1.died.len(), 1);
+}
+
+#[test]
+fn a_claim_is_cast_to_the_type_of_its_column() {
+    let cases = [
+        ("UUID", "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11"),
+        ("DATE", "2027-01-08"),
+        ("NUMERIC", "12.50"),
+        ("BIGINT", "007"),
+    ];
+    for (ty, text) in cases {
+        for test in
+            ["x = auth.uid()", "x = ANY(auth.jwt()->'xs')", "auth.uid() IN (SELECT x FROM t)"]
+        {
+            let app = compile(&format!(
+                "CREATE TABLE t (id BIGINT PRIMARY KEY, x {ty} DEFAULT CAST('{text}' AS {ty}));
+                 CREATE VIEW v AS SELECT id FROM t WHERE {test}"
+            ));
+            let (view, value) =
+                (app.find("v").unwrap(), crate::relation(&app, "t").columns[1].default.clone());
+            let mut replica = Replica::new(app.into());
+            insert(&mut replica, &mut Author::new(1), "t", &[1.into(), value]);
+            for (claim, rows) in [(text, 1), ("nonsense", 0)] {
+                let claims = Claims::new(claim).with("xs", ["other", claim]);
+                replica.open_for(&claims, view).unwrap();
+                assert_eq!(replica.read_for(&claims, view).len(), rows, "{ty}: {test}");
+            }
+        }
+    }
+}
+
+#[test]
 fn why_names_the_membership_that_is_there_or_missing() {
     let app =
         compile(&file("SELECT id FROM campaigns JOIN targets ON campaign = id WHERE game = $game"));

@@ -140,7 +140,11 @@ fn awkward_value(column: &Column, turn: usize) -> Value {
 }
 
 pub fn sql_files() -> Samples {
-    named([("library.sql", library::SQL), ("expressions.sql", include_str!("expressions.sql"))])
+    named([
+        ("library.sql", library::SQL),
+        ("expressions.sql", include_str!("expressions.sql")),
+        ("slices.sql", include_str!("../../../../examples/targeted-ads/app.sql")),
+    ])
 }
 
 /// An SQL file of a later release, as a game reads it. The part that the game keeps must compile.

@@ -1,0 +1,41 @@
+-- Pinecrest's ads, but each game is sent only the campaigns that target it and its country.
+
+CREATE TABLE contracts (
+    id     BIGINT PRIMARY KEY,
+    active BOOLEAN NOT NULL DEFAULT TRUE
+);
+
+CREATE TABLE campaigns (
+    id       BIGINT PRIMARY KEY,
+    contract BIGINT NOT NULL,
+    cap      BIGINT NOT NULL,
+    country  TEXT,  -- NULL: everywhere
+    payload  TEXT NOT NULL
+);
+
+CREATE TABLE targets (game TEXT, campaign BIGINT, PRIMARY KEY (game, campaign));
+
+CREATE TABLE impressions (campaign BIGINT PRIMARY KEY, count COUNTER);
+CREATE TABLE plays (game TEXT, campaign BIGINT, count COUNTER, PRIMARY KEY (game, campaign));
+
+-- A phone's token has the claims `game` and `country`.
+CREATE VIEW ads AS
+SELECT c.id, c.payload
+FROM campaigns c
+JOIN contracts k ON k.id = c.contract
+LEFT JOIN impressions i ON i.campaign = c.id
+WHERE k.active AND i.count < c.cap
+  AND c.id IN (SELECT campaign FROM targets WHERE game = auth.jwt()->>'game')
+  AND (c.country IS NULL OR c.country = auth.jwt()->>'country');
+
+-- A studio's token has the list `games`.
+CREATE VIEW plays_by_game AS
+SELECT game, SUM(count) AS plays
+FROM plays
+WHERE game = ANY(auth.jwt()->'games')
+GROUP BY game;
+
+GRANT SELECT ON ads TO phone;
+GRANT INSERT ON impressions, plays TO phone;
+GRANT SELECT ON plays_by_game TO studio;
+GRANT ALL ON contracts, campaigns, targets, impressions, plays, ads, plays_by_game TO operator;
