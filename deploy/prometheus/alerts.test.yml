@@ -18,6 +18,8 @@ tests:
       - { series: 'driftwood_edits_seen{instance="b"}', values: 5x20 }
       - { series: 'driftwood_suspended_views{instance="a"}', values: 0x20 }
       - { series: 'driftwood_suspended_views{instance="b"}', values: 1x20 }
+      - { series: 'driftwood_export_waited_seconds{instance="a"}', values: 2x20 }
+      - { series: 'driftwood_export_waited_seconds{instance="b"}', values: 0+60x20 }
       - { series: 'driftwood_memory_bytes{instance="a"}', values: 700x20 }
       - { series: 'driftwood_memory_bytes{instance="b"}', values: 900x20 }
       - { series: 'driftwood_memory_limit_bytes{instance="a"}', values: 1000x20 }
@@ -65,6 +67,7 @@ tests:
           - { value: 1, labels: '{alertname="DriftwoodEdgeOverloaded", instance="b"}' }
           - { value: 1, labels: '{alertname="DriftwoodDeviceCloned"}' }
           - { value: 1, labels: '{alertname="DriftwoodViewSuspended", instance="b"}' }
+          - { value: 1, labels: '{alertname="DriftwoodExportStalled", instance="b"}' }
           - { value: 1, labels: '{alertname="DriftwoodMemoryHigh", instance="b"}' }
 
   - name: edges that differ once writes have stopped disagree

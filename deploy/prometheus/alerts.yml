@@ -123,6 +123,15 @@ groups:
           summary: "{{ $labels.instance }} has suspended a view, so its devices keep their old rows."
           runbook: docs/operating/runbooks.md#driftwoodviewsuspended
 
+      - alert: DriftwoodExportStalled
+        expr: >-
+          driftwood_export_waited_seconds > 60
+        for: 4m
+        labels: { severity: warning }
+        annotations:
+          summary: "Updates wait for the exporter on {{ $labels.instance }}, and will fill its disk."
+          runbook: docs/operating/runbooks.md#driftwoodexportstalled
+
       - alert: DriftwoodMemoryHigh
         expr: >-
           driftwood_memory_bytes / driftwood_memory_limit_bytes > 0.8

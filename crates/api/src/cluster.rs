@@ -11,7 +11,7 @@ use driftwood_protocol::Layout;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Digest, EdgeStatus, LedgerReport, Severity, copies, verdict};
+use crate::{Digest, EdgeStatus, LedgerReport, Severity, copies, export, verdict};
 
 const DIFFERENCE: &str =
     "the edges differ, as they do while writes spread; they agree within a minute of the last";
@@ -140,6 +140,9 @@ impl ClusterStatus {
             ));
         } else if BTreeSet::from_iter(statuses().map(|status| &status.application)).len() > 1 {
             "the edges have different versions of the application, as they do while one spreads"
+        } else if export::is_overdue(self) {
+            "updates have waited over 5 minutes to be exported, and will fill the disks; run \
+             `driftwood export --to`, or see why it has stalled"
         } else if self.digests.is_empty() {
             "this role may read nothing, so there is nothing to compare; GRANT it SELECT"
         } else {

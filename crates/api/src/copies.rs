@@ -83,7 +83,7 @@ impl LedgerReport {
         let down = Vec::from_iter(keepers.iter().copied().filter(|it| !accounts.contains_key(it)));
         let mut report = Self {
             silent: all().flat_map(|it| &it.silent).chain(&down).copied().collect(),
-            recovering: seats_where(|it| !it.awaited.is_empty()),
+            recovering: seats_where(|it| !it.awaited.is_empty() || it.copying_export),
             behind: all().flat_map(|it| &it.behind).copied().collect(),
             destroyed: seats_where(|it| it.destroyed),
             folding: all().any(|it| it.folding),
@@ -100,7 +100,7 @@ impl LedgerReport {
         let short = &(&report.recovering | &report.behind) | &report.destroyed;
         report.copies = accounts.keys().filter(|seat| !short.contains(seat)).count();
         report.trouble = report.describe_trouble();
-        report.advice = report.advise(id, &down);
+        report.advice = report.advise(id, &down, all().any(|it| it.copying_export));
         report.whole = report.trouble.is_none() && !report.is_short();
         report.state = match &report.trouble {
             Some(trouble) => trouble.clone(),
@@ -129,7 +129,7 @@ impl LedgerReport {
         texts.reduce(|all, next| format!("{all}; {next}"))
     }
 
-    fn advise(&self, id: u16, down: &[u16]) -> Option<String> {
+    fn advise(&self, id: u16, down: &[u16], is_copying_export: bool) -> Option<String> {
         let start = match down {
             [seat] => {
                 format!("Start edge {seat}, or if it is gone, `driftwood cluster replace {seat}`.")
@@ -157,6 +157,9 @@ impl LedgerReport {
             format!("It does not fold, so batches pile up. {start}")
         } else if !self.silent.is_empty() {
             "Its keepers run, but do not all reach each other. Check the network between them."
+                .into()
+        } else if is_copying_export {
+            "A keeper is copying what is not yet exported. That ends sooner if the exporter runs."
                 .into()
         } else if self.trouble.is_some() {
             format!(

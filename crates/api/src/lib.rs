@@ -10,6 +10,7 @@ mod credentials;
 mod device_count;
 mod error;
 mod explain;
+mod export;
 pub mod files;
 mod profile;
 mod read;
@@ -28,6 +29,7 @@ pub use device_count::DeviceCount;
 pub use driftwood_protocol::{Charter, Testimony};
 pub use error::{ErrorBody, ErrorCode, ErrorDetail};
 pub use explain::{Graph, GraphNode, Reason, Trail, Why, WhyRequest};
+pub use export::{ExportBacklog, ExportSource};
 pub use profile::Profile;
 pub use read::{
     Change, Condition, Digest, Digests, Page, ReadRequest, ReadScope, ReadTokenReply,

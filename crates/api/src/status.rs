@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::device_count::{DeviceCount, DeviceEstimate};
+use crate::{
+    ExportBacklog,
+    device_count::{DeviceCount, DeviceEstimate},
+};
 
 /// The answer to a probe of health or readiness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -92,6 +95,9 @@ pub struct EdgeStatus {
     pub unsafe_batches: usize,
     /// Edits that are on no other edge's disk yet.
     pub unsafe_edits: usize,
+    /// What waits here for `driftwood export --to`.
+    #[serde(default)]
+    pub export: ExportBacklog,
     /// How much it has merged, to compare with other edges.
     pub progress: Progress,
     /// The devices' syncs that it has answered.
@@ -147,6 +153,9 @@ pub struct LedgerStatus {
     pub sealed: bool,
     /// All its keepers' disks were lost. Its totals survive, but nothing written to it is safe.
     pub destroyed: bool,
+    /// This keeper is fetching from its mates what is not yet exported.
+    #[serde(default)]
+    pub copying_export: bool,
 }
 
 /// Totals that only grow, since the cluster began. An edge that has lower ones than another lags.

@@ -6,7 +6,7 @@ use driftwood_text::counted;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ClusterStatus, list};
+use crate::{ClusterStatus, export, list};
 
 /// How much a cluster needs an operator, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -48,10 +48,18 @@ impl Severity {
 }
 
 pub(super) fn notes(survey: &ClusterStatus) -> Vec<String> {
-    [coming_repairs, edges_away, waiting_repairs, strays, unapplied_files, delayed_resets]
-        .iter()
-        .filter_map(|note| note(survey))
-        .collect()
+    [
+        coming_repairs,
+        edges_away,
+        waiting_repairs,
+        strays,
+        unapplied_files,
+        delayed_resets,
+        export::note,
+    ]
+    .iter()
+    .filter_map(|note| note(survey))
+    .collect()
 }
 
 pub(super) fn summary(survey: &ClusterStatus) -> String {

@@ -6,6 +6,7 @@ mod claims;
 mod cluster;
 mod device;
 mod explain;
+mod exporter;
 mod operator;
 mod recovery;
 mod table;

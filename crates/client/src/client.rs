@@ -13,8 +13,8 @@ use rand::seq::IteratorRandom;
 use crate::{
     Error, Profile,
     api::{
-        AmendQuery, Charter, Digests, Doubts, EdgeStatus, ErrorCode, Health, Schema, SealRequest,
-        Testimony,
+        AmendQuery, Charter, Digests, Doubts, EdgeStatus, ErrorCode, ExportSource, Health, Schema,
+        SealRequest, Testimony,
     },
     endpoint::Endpoint,
     tokens::Tokens,
@@ -142,6 +142,17 @@ impl Client {
             doubts.next = page.next;
         }
         Ok(doubts)
+    }
+
+    /// The edges that an exporter must drain, and their SQL files. Needs the right to export.
+    pub fn export_source(&mut self) -> Result<ExportSource, Error> {
+        self.retrying(|client| client.endpoint.get("/v1/export"))
+    }
+
+    /// Sends an encoded `DrainRequest` to the edge that is asked next, and returns its encoded `Page`.
+    /// Needs the right to export.
+    pub fn drain(&mut self, request: &[u8]) -> Result<Vec<u8>, Error> {
+        self.endpoint.post_bytes("/v1/export", request)
     }
 
     /// A snapshot of the database of the edge that is asked next. Needs the role `administrator`.

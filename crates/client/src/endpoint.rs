@@ -84,6 +84,13 @@ impl Endpoint {
         self.parse(self.accept(request.send(body))?)
     }
 
+    /// A request and a reply that are not JSON.
+    pub fn post_bytes(&self, path: &str, body: &[u8]) -> Result<Vec<u8>, Error> {
+        let request = self.agent.post(format!("{}{path}", self.url));
+        let request = request.header(AUTHORIZATION, &self.authorization);
+        self.read(self.accept(request.content_type("application/octet-stream").send(body))?)
+    }
+
     /// A reply that has no end.
     pub fn stream(
         &self,
@@ -124,9 +131,12 @@ impl Endpoint {
     }
 
     fn parse<Reply: DeserializeOwned>(&self, body: Body) -> Result<Reply, Error> {
+        serde_json::from_slice(&self.read(body)?).map_err(|cause| self.unreachable(cause))
+    }
+
+    fn read(&self, body: Body) -> Result<Vec<u8>, Error> {
         let bytes = body.into_with_config().limit(REPLY_BYTES_MAX).read_to_vec();
-        let bytes = bytes.map_err(|cause| self.unreachable(cause))?;
-        serde_json::from_slice(&bytes).map_err(|cause| self.unreachable(cause))
+        bytes.map_err(|cause| self.unreachable(cause))
     }
 }
 

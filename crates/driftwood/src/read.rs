@@ -56,6 +56,7 @@ impl Device {
     /// edge tells anything, and this is only what the device has written since its last reset.
     pub fn value(&self, tally: &str, key: impl Into<Key>) -> Result<Value, Error> {
         let id = self.relation(tally)?;
+        DeviceError::unless_live(&self.app()[id])?;
         let kind =
             self.app()[id].tally_kind().ok_or_else(|| DeviceError::NotATally(tally.into()))?;
         let key = key.into();
@@ -91,6 +92,7 @@ impl Device {
 
     pub(crate) fn held<'a>(&self, state: &'a mut State, name: &str) -> Result<Rows<'a>, Error> {
         let relation = self.relation(name)?;
+        DeviceError::unless_live(&self.app()[relation])?;
         let holder = state.core()?.holder();
         let rows = holder.read(relation).ok_or_else(|| Error::NotHeld(name.into()))?;
         holder.withheld(relation).map_or(Ok(rows), |why| Err(why.into()))

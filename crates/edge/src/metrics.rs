@@ -182,6 +182,13 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
     for (name, help, total) in [
         ("edits_seen", "Edits of tables merged since the cluster began", status.progress.edits),
         ("updates_seen", "The sum of all counters, and sets' changes", status.progress.updates),
+        ("export_waiting_updates", "Updates that wait for the exporter", status.export.updates),
+        ("export_waiting_bytes", "The room that they take on disk", status.export.bytes),
+        (
+            "export_waited_seconds",
+            "How long the oldest has waited, at least",
+            status.export.waited_s,
+        ),
     ] {
         registry.register(name, help, ConstGauge::new(total as f64));
     }
@@ -216,7 +223,7 @@ fn register_ledgers(registry: &mut Registry, ledgers: &[LedgerStatus]) {
     gauge("silent_keepers", "Other keepers that do not answer", |it| it.silent.len());
     gauge("behind_keepers", "Keepers that lack what was folded without them", |it| it.behind.len());
     gauge("recovering", "1 while this keeper's own copy is in doubt", |it| {
-        (!it.awaited.is_empty()).into()
+        (!it.awaited.is_empty() || it.copying_export).into()
     });
     gauge("folding", "0 while batches can only pile up", |it| it.folding.into());
     gauge("unfolded_bytes", "About the size of the batches held whole", |it| it.unfolded_bytes);

@@ -2,6 +2,7 @@
 
 mod draft;
 mod error;
+mod export;
 mod identity;
 
 use std::{
@@ -17,6 +18,7 @@ pub(crate) use self::identity::digest;
 pub use self::{
     draft::Draft,
     error::AppError,
+    export::Export,
     identity::{ByRelation, RelationId},
 };
 use crate::{Claim, Edition, Plan, Precision, TallyKind, Type, Value, view::edition};
@@ -35,6 +37,8 @@ pub struct App {
     /// The roles and views that are granted `WITH UNMATCHED ROWS`. That changes nothing that is
     /// sent, so it is no part of the digest.
     pub(crate) unmatched_grants: BTreeSet<(String, RelationId)>,
+    /// The roles that are granted `EXPORT`.
+    exporters: BTreeSet<String>,
     /// Filled on first use, once the application is finished.
     digest: OnceLock<u64>,
 }
@@ -50,6 +54,9 @@ pub struct Relation {
     pub key_len: usize,
     /// Where its rows come from.
     pub definition: Definition,
+    /// Whether it is exported. Only a tally can be.
+    #[serde(skip_serializing_if = "Export::is_never")]
+    pub export: Export,
     /// The ids of the columns after the key.
     #[serde(skip)]
     pub(crate) heading: Heading,
@@ -195,7 +202,7 @@ impl App {
 
     /// The roles that are granted anything.
     pub fn roles(&self) -> BTreeSet<&str> {
-        self.grants.iter().map(|grant| grant.role.as_str()).collect()
+        self.grants.iter().map(|it| &it.role).chain(&self.exporters).map(String::as_str).collect()
     }
 
     /// Whether `role` may read `relation`.
@@ -252,7 +259,10 @@ impl App {
 
     /// Identifies the application with its grants. Files that differ only in style have the same.
     pub fn digest(&self) -> u64 {
-        *self.digest.get_or_init(|| digest(&(self.fingerprint(), &self.grants)))
+        *self.digest.get_or_init(|| {
+            let plain = digest(&(self.fingerprint(), &self.grants));
+            self.exporters.iter().fold(plain, |hash, role| digest(&(hash, "export", role)))
+        })
     }
 
     /// Makes it stand for the application with this [`digest`](Self::digest), of which it is the
@@ -288,7 +298,9 @@ impl App {
 
 impl PartialEq for App {
     fn eq(&self, other: &Self) -> bool {
-        self.relations == other.relations && self.grants == other.grants
+        self.relations == other.relations
+            && self.grants == other.grants
+            && self.exporters == other.exporters
     }
 }
 
@@ -311,7 +323,16 @@ impl Relation {
     ) -> Self {
         let heading = columns.iter().skip(key_len).map(Column::id).collect();
         let claims = if let Definition::View(plan) = &definition { plan.claims() } else { vec![] };
-        Self { name: name.into(), columns, key_len, definition, heading, form: 0, claims }
+        Self {
+            name: name.into(),
+            columns,
+            key_len,
+            definition,
+            export: Export::Never,
+            heading,
+            form: 0,
+            claims,
+        }
     }
 
     /// The position of the column with this name.

@@ -22,7 +22,7 @@ mod view;
 mod why;
 
 pub use app::{
-    App, AppError, ByRelation, Column, Concurrent, Definition, Draft, Grant, Limits, Merge,
+    App, AppError, ByRelation, Column, Concurrent, Definition, Draft, Export, Grant, Limits, Merge,
     Relation, RelationId, Right,
 };
 pub use claims::Claims;

@@ -17,6 +17,7 @@ mod grant;
 mod known_part;
 mod misread;
 mod new_file;
+mod options;
 mod query;
 mod scope;
 mod statement;
@@ -80,12 +81,15 @@ enum Declaration {
 fn compile(source: &str) -> Outcome<App> {
     FILE.check(source.len())?;
     let (mut declarations, mut grants, mut keys) = (Vec::new(), Vec::new(), Vec::new());
+    let mut exporters = Vec::new();
     for tokens in statement::split(source)? {
         let mut statement = Statement::new(tokens)?;
         if dump::declares_nothing(&mut statement) {
             continue;
         }
-        if statement.eat("GRANT") {
+        if statement.eat("GRANT EXPORT") {
+            exporters.extend(grant::parse_exporters(&mut statement)?);
+        } else if statement.eat("GRANT") {
             grants.push(Grant::parse(&mut statement)?);
         } else if statement.eat("ALTER TABLE") {
             keys.push(AddedKey::parse(&mut statement)?);
@@ -104,6 +108,7 @@ fn compile(source: &str) -> Outcome<App> {
     keys.into_iter().try_for_each(|key| add_key(key, &mut declarations))?;
     let mut draft = declare_in_order(&declarations)?;
     grants.iter().try_for_each(|grant| grant.apply(&mut draft))?;
+    exporters.iter().for_each(|role| draft.grant_export(&name_of(role)));
     let mut app = draft.finish();
     app.source = source.into();
     Ok(app)

@@ -46,6 +46,8 @@ pub enum Combine {
     Sum,
     /// The greatest stands.
     Max,
+    /// The number stays 0. No kind combines so: it is for keys whose totals an edge does not hold.
+    Discard,
 }
 
 /// A write that does not suit the tally.
@@ -60,6 +62,7 @@ impl Combine {
         match self {
             Self::Sum => total.saturating_add(amount).min(i64::MAX as u64),
             Self::Max => total.max(amount),
+            Self::Discard => 0,
         }
     }
 }

@@ -167,6 +167,12 @@ fn check_relation<'a>(old: &App, was: &'a Relation, new: &'a App) -> Result<(), 
     if was.is_view() {
         return check_view(was, now);
     }
+    if was.export != now.export {
+        // Folded updates are only totals, so no spool could supply the counts from before the change.
+        let problem = "cannot change its `export`: what has been counted would be in one place, \
+                       and what follows in another";
+        return Err(Unsafe::new(now, problem, ANOTHER));
+    }
     if was.columns[..was.key_len] != now.columns[..now.key_len] {
         return Err(Unsafe::new(now, "cannot change its key, which names what is stored", ANOTHER));
     }

@@ -1,8 +1,9 @@
 //! Real edges, on a perfect network and a clock that the caller moves.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
+use driftwood_flow::App;
 use driftwood_protocol::{
     Caller, Edge, EdgeId, Layout, MemoryStorage, Millis, OpenError, Output, Refusal, RelayKeys,
     Request, RequestId, Response, Start, Tuning, download::PackId,
@@ -18,6 +19,7 @@ pub struct Cluster {
     size: u16,
     /// For the edges that start from now on.
     pub tuning: Tuning,
+    pub app: Arc<App>,
     /// The edge whose messages, both ways, are lost.
     pub cut_off: Option<u16>,
     now_ms: Millis,
@@ -50,6 +52,7 @@ impl Cluster {
         Self {
             size,
             tuning,
+            app: APP.clone(),
             cut_off: None,
             now_ms: 0,
             starts: 0,
@@ -72,7 +75,7 @@ impl Cluster {
         self.starts += 1;
         let entropy = self.starts * 0x9e37_79b9_7f4a_7c15_f39c_c061;
         let start = Start { vouched: !disk.0.is_empty(), entropy };
-        let (app, layout, id) = (APP.clone(), Layout::for_edges(self.size), EdgeId(seat));
+        let (app, layout, id) = (self.app.clone(), Layout::for_edges(self.size), EdgeId(seat));
         let mut edge =
             Edge::open_tuned(app, layout, id, start, self.tuning, &mut disk, self.now_ms)?;
         edge.set_relay_keys(&RelayKeys::new(["the cluster's secret"]));
@@ -103,6 +106,17 @@ impl Cluster {
 
     /// Flushes every edge and delivers what it sends, until all are quiet.
     pub fn exchange(&mut self) {
+        self.exchange_until(|_| false);
+    }
+
+    /// Runs until `is_reached` holds after a flush. What that flush sent is still delivered.
+    pub fn run_until(&mut self, is_reached: impl Fn(&Self) -> bool) {
+        while !self.exchange_until(&is_reached) {
+            self.now_ms += TICK_MS;
+        }
+    }
+
+    fn exchange_until(&mut self, is_reached: impl Fn(&Self) -> bool) -> bool {
         for _ in 0..HOPS_PER_TICK {
             let first = self.traffic.len();
             for (&seat, (edge, disk)) in &mut self.edges {
@@ -117,14 +131,16 @@ impl Cluster {
                     }
                 }
             }
-            if first == self.traffic.len() {
-                return;
-            }
+            let is_reached = is_reached(self);
             for at in first..self.traffic.len() {
                 let (from, to, message) = self.traffic[at].clone();
                 self.deliver(from, to, message);
             }
+            if is_reached || first == self.traffic.len() {
+                return is_reached;
+            }
         }
+        false
     }
 
     pub fn ask(&mut self, seat: u16, request: Request) -> Result<Response, Refusal> {

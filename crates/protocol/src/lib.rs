@@ -11,6 +11,7 @@ mod check;
 pub mod device;
 pub mod download;
 mod edge;
+pub mod export;
 mod layout;
 mod migration;
 mod ranges;

@@ -90,6 +90,10 @@ pub(crate) enum Space {
     Overlaid = 31,
     /// The large debts of subjects that write fast.
     Debts = 40,
+    /// The folded updates that wait for the exporter: see `edge/spool/log.rs`.
+    Spool = 50,
+    /// Where they are exported to.
+    Destination = 51,
     /// The second copy of a device's record. It sorts far from the first, so it is on another page.
     SpareRecord = 60,
 }

@@ -209,7 +209,11 @@ impl Updates {
         let (ones, others) = self.tally(ranges);
         let (mut totals, mut ends) = (Vec::with_capacity(ones.len()), Vec::new());
         for &(count, combine) in combines {
-            let most = if combine == Combine::Sum { u16::MAX } else { 1 };
+            let most = match combine {
+                Combine::Sum => u16::MAX,
+                Combine::Max => 1,
+                Combine::Discard => 0,
+            };
             totals.extend(ones[totals.len()..][..count].iter().map(|&n| u64::from(n.min(most))));
             ends.push(totals.len());
         }
@@ -218,6 +222,25 @@ impl Updates {
             totals[at] = combine.apply(totals[at], amount);
         }
         totals
+    }
+
+    /// How many of the updates in `ranges` are to the tallies that `is_wanted` picks.
+    pub(crate) fn count_of(
+        &self,
+        ranges: &[Range<usize>],
+        is_wanted: impl Fn(RelationId) -> bool,
+    ) -> u64 {
+        let (ones, others) = self.tally(ranges);
+        let (mut wanted, mut first) = (Vec::new(), 0);
+        for group in self.cells().groups() {
+            wanted.extend(is_wanted(group.tally).then(|| first..first + group.len()));
+            first += group.len();
+        }
+        let others = others.filter(|(at, _)| {
+            wanted.get(wanted.partition_point(|it| it.end <= *at)).is_some_and(|it| it.contains(at))
+        });
+        let sum = |cells: &Range<usize>| ones[cells.clone()].iter().sum::<u16>();
+        wanted.iter().map(sum).map(u64::from).sum::<u64>() + others.count() as u64
     }
 
     /// The updates as bytes.

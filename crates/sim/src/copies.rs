@@ -129,6 +129,10 @@ impl Copies {
         if self.was_alone { 1 } else { 2 }
     }
 
+    pub fn was_ever_lost(&self) -> bool {
+        !self.lost_at.is_empty()
+    }
+
     /// Whether enough edges have had it, though perhaps not at once: an edge cannot know that the
     /// sender's disk went while a message was on its way.
     pub fn has_been_safe(&self) -> bool {

@@ -42,6 +42,7 @@ pub(super) enum Source {
     ClientLink(EdgeId),
     Aims,
     Silences,
+    Export,
 }
 
 pub(super) struct Dice {

@@ -115,6 +115,11 @@ impl Disk {
         self.has_met_damage = false;
     }
 
+    #[cfg(test)]
+    pub fn bytes(&self) -> usize {
+        self.data.0.iter().map(|(key, value)| key.len() + value.len()).sum()
+    }
+
     pub fn is_rotten(&self) -> bool {
         self.rot.is_some()
     }

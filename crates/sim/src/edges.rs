@@ -389,6 +389,7 @@ impl World {
                 self.digest.add(token.encode().as_ref());
             }
             Ok(Response::Prepared(stamp)) => self.digest.add(stamp.encode().as_ref()),
+            Ok(Response::Drained(page)) => self.digest.add(&page.encode()),
             // These are made from what is stored, and have no encoding of their own.
             Ok(Response::Reached | Response::Doubts(_) | Response::Amended(_)) => {}
             Err(refusal) => self.digest.add(refusal.to_string().as_bytes()),
@@ -420,8 +421,8 @@ impl World {
         if let Some(process) = node.process.as_ref().filter(|_| node.is_damaged || !node.was_whole)
         {
             let status = process.edge.status(0);
-            let is_waiting =
-                status.catching_up || status.ledgers.iter().any(|l| !l.awaited.is_empty());
+            let is_waiting = status.catching_up
+                || status.ledgers.iter().any(|l| !l.awaited.is_empty() || l.is_copying_export);
             node.is_damaged &= is_waiting || node.disk.is_rotten();
             node.was_whole |= !is_waiting && status.ledgers.iter().all(|l| !l.destroyed);
         }

@@ -125,7 +125,11 @@ impl World {
         keepers.all(|&keeper| {
             self.edge(keeper).is_some_and(|it| {
                 it.charter().layout == self.layout
-                    && it.status(self.now).ledgers.iter().all(|book| book.awaited.is_empty())
+                    && it
+                        .status(self.now)
+                        .ledgers
+                        .iter()
+                        .all(|it| it.awaited.is_empty() && !it.is_copying_export)
             })
         })
     }

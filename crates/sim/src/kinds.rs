@@ -19,6 +19,7 @@ const KINDS: &[&str] = &[
     "--upgrades",
     "--slow-links",
     "--healing",
+    "--export",
 ];
 
 /// What `--sweep` plays `--pairs` of.
@@ -46,6 +47,16 @@ const PAIRS: &[&str] = &[
     "--healing --double-losses",
     "--healing --aimed 2",
     "--healing --forks",
+    "--export --absences",
+    "--export --seals",
+    "--export --changes",
+    "--export --restores",
+    "--export --double-losses",
+    "--export --aimed 2",
+    "--export --forks",
+    "--export --upgrades",
+    "--export --slow-links",
+    "--export --healing",
 ];
 
 // The options that choose what a seed plays. A doc comment would replace the command's help.
@@ -89,6 +100,9 @@ pub(super) struct Kind {
     /// Set `replace-after` to a few seconds, and have edges, racks and pairs of keepers silent for longer.
     #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "restores"])]
     healing: bool,
+    /// Export the tallies, with two exporters that are killed and stay away.
+    #[arg(long)]
+    export: bool,
     /// Keep the shipped sizes of packs, which no simulated view reaches, and cut no download.
     #[arg(long)]
     no_packs: bool,
@@ -127,7 +141,7 @@ impl Kind {
                 None => Mix::draw(seed),
             },
         };
-        let mix = Mix { has_upgrades: self.upgrades, ..mix };
+        let mix = Mix { has_upgrades: self.upgrades, has_export: self.export, ..mix };
         let mix = if self.healing { mix.with_healing(seed) } else { mix };
         let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };
         let mix = if self.large_summaries { mix.with_large_summaries(seed) } else { mix };

@@ -13,6 +13,7 @@ mod digest;
 mod disk;
 mod double_losses;
 mod edges;
+mod export;
 mod faults;
 mod ghosts;
 mod healing;

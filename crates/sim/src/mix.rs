@@ -32,6 +32,8 @@ pub(super) struct Mix {
     pub is_calm: bool,
     /// New SQL files are applied, and games updated.
     pub has_upgrades: bool,
+    /// The tallies are exported, by two exporters that come and go.
+    pub has_export: bool,
     /// Keepers are away for long, and in the end one is gone for good.
     pub has_absences: bool,
     /// In the end a ledger loses all its disks, and is sealed.
@@ -85,6 +87,7 @@ impl Mix {
             tuning: Tuning::default(),
             is_calm: false,
             has_upgrades: false,
+            has_export: false,
             has_absences: false,
             has_a_seal: false,
             change_gap_ms: None,

@@ -1,20 +1,52 @@
 //! The simulated application, and random writes to it.
 
-use std::sync::{Arc, LazyLock};
+use std::{
+    cell::Cell,
+    ops::Deref,
+    sync::{Arc, OnceLock},
+};
 
 use driftwood_flow::{App, Edit, RelationId, Row, TallyOp, Value};
 use rand::RngExt;
 
-use super::{dice::Rng, upgrades::Shape};
+use super::{dice::Rng, export, upgrades::Shape};
 
 /// Few keys, so that writes collide.
 pub(super) const KEYS: i64 = 5;
 
-pub(super) static APP: LazyLock<Arc<App>> =
-    LazyLock::new(|| Arc::new(App::from_sql(include_str!("app.sql")).expect("app.sql is valid")));
+pub(super) static APP: PerKind = PerKind::new(|| {
+    let plain = include_str!("app.sql");
+    let sql = if HAS_EXPORT.get() { export::with_exports(plain) } else { plain.into() };
+    Arc::new(App::from_sql(&sql).expect("app.sql is valid"))
+});
 
 /// With all that any upgrade adds.
-pub(super) static WIDEST: LazyLock<Arc<App>> = LazyLock::new(|| Shape::WIDEST.app());
+pub(super) static WIDEST: PerKind = PerKind::new(|| Shape::WIDEST.app());
+
+thread_local! {
+    /// Whether the history that this thread plays exports its tallies, which gives them other ids.
+    pub(super) static HAS_EXPORT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// An application, in the form that suits this thread's history.
+pub(super) struct PerKind {
+    make: fn() -> Arc<App>,
+    made: [OnceLock<Arc<App>>; 2],
+}
+
+impl PerKind {
+    const fn new(make: fn() -> Arc<App>) -> Self {
+        Self { make, made: [OnceLock::new(), OnceLock::new()] }
+    }
+}
+
+impl Deref for PerKind {
+    type Target = Arc<App>;
+
+    fn deref(&self) -> &Arc<App> {
+        self.made[usize::from(HAS_EXPORT.get())].get_or_init(self.make)
+    }
+}
 
 pub(super) fn relation(name: &str) -> RelationId {
     APP.find(name).expect("app.sql has it")

@@ -184,9 +184,11 @@ impl World {
         version.filter(is_everywhere).map_or_else(|| APP.clone(), |version| version.app)
     }
 
-    /// Sometimes a write to `clicks`, if `app` has it.
+    /// Sometimes a write to `clicks` or `billing`, if `app` has those.
     pub fn random_click(&mut self, app: &App) -> Option<(RelationId, i64, TallyOp)> {
-        let clicks = app.find("clicks").filter(|_| self.rng.random_bool(0.3))?;
+        let Some(clicks) = app.find("clicks").filter(|_| self.rng.random_bool(0.3)) else {
+            return self.random_bill();
+        };
         Some((clicks, self.rng.random_range(0..KEYS), TallyOp::Add(1)))
     }
 

@@ -11,7 +11,7 @@ use super::{
     copies::Name,
     mix::Weather,
     record::{Claim, Effect, Place, Probe, Reading},
-    schema::relation,
+    schema::{WIDEST, relation},
     world::World,
 };
 
@@ -77,6 +77,9 @@ impl World {
                 Err(_) => {}
             }
         };
+        if self.mix.has_export {
+            self.judge_export(&lost)?;
+        }
         self.count_fates()?;
         self.layout.edges().for_each(|edge| self.kill(edge));
         if lost.iter().any(|&ledger| Some(ledger) != self.record.sealed) {
@@ -180,7 +183,10 @@ impl World {
         let is_waiting = status.catching_up
             || ledgers.any(|ledger| {
                 let is_short = ledger.partner.is_some() || !ledger.behind.is_empty();
-                is_short || !ledger.awaited.is_empty() || ledger.destroyed
+                is_short
+                    || !ledger.awaited.is_empty()
+                    || ledger.destroyed
+                    || ledger.is_copying_export
             });
         ensure!(!is_waiting && status.unsafe_batches + status.unsafe_edits == 0, "{status:?}");
         ensure!(edge.charter().layout == self.layout, "edge {} has an old layout", status.id);
@@ -254,6 +260,10 @@ impl World {
         let mut sums = BTreeMap::<_, Level>::new();
         for claim in required {
             let survives = match claim.effect {
+                // No edge may show it. `judge_export` looks for it.
+                Effect::Adds(place, _) if !WIDEST[place.0].is_live() => {
+                    reading.levels[&place] == Level::default()
+                }
                 Effect::Adds(place, added) => {
                     let sum = sums.entry(place).or_default();
                     *sum = Level { up: sum.up + added.up, down: sum.down + added.down };
@@ -322,6 +332,7 @@ impl World {
                 due.forked |= added.up;
             }
         }
+        all.retain(|(_, place), _| WIDEST[place.0].is_live());
         for (&(ledger, place @ (tally, key)), Due { sum, forked }) in &all {
             for edge in edges {
                 let total = |lane| edge.counted(ledger, &Cell { tally, lane, key: key.into() });

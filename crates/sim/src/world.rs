@@ -13,6 +13,7 @@ use super::{
     dice::{Dice, Rng, Source},
     digest::Digest,
     edges::EdgeNode,
+    export::Export,
     faults::Undo,
     ghosts::Ghost,
     mix::Mix,
@@ -21,6 +22,7 @@ use super::{
     packs::Packs,
     phones::{Attempt, OpenSync, Phone},
     record::Record,
+    schema::HAS_EXPORT,
     upgrades::Upgrades,
 };
 
@@ -50,6 +52,7 @@ pub(super) struct World {
     pub packs_made: Packs,
     pub record: Record,
     pub upgrades: Upgrades,
+    pub export: Export,
     pub calls: BTreeMap<RequestId, Call>,
     /// What happened, for a person to read.
     pub story: Vec<String>,
@@ -87,6 +90,8 @@ pub(super) enum Event {
     /// This administrator ends a round of questions.
     Round(u64),
     Undo(Undo),
+    /// Some exporter asks an edge, commits, or is killed.
+    Export,
 }
 
 /// Who waits for a reply.
@@ -95,10 +100,13 @@ pub(super) enum Call {
     Operator(Job),
     /// With its number, and the round.
     Administrator(u64, u64),
+    /// With its number, and the edge that it asks.
+    Exporter(usize, EdgeId),
 }
 
 impl World {
     pub fn new(seed: u64, mix: Mix) -> Self {
+        HAS_EXPORT.set(mix.has_export);
         let layout = Layout::for_edges(mix.edges);
         let node = |_| EdgeNode { file: layout.clone().into(), ..EdgeNode::default() };
         let mut dice = Dice::new(seed);
@@ -117,6 +125,7 @@ impl World {
             packs_made: Packs::new(),
             record: Record::default(),
             upgrades: Upgrades::default(),
+            export: Export::default(),
             calls: BTreeMap::new(),
             story: Vec::new(),
             faults: Counts::new(),
@@ -135,6 +144,9 @@ impl World {
     pub fn play(&mut self) -> Result<u64> {
         self.install_phones()?;
         self.act_and_strike();
+        if self.mix.has_export {
+            self.after(0, Event::Export);
+        }
         if self.mix.has_upgrades {
             self.after(1000, Event::Upgrade);
         }
@@ -194,6 +206,7 @@ impl World {
             Event::Strike => Source::Faults,
             Event::Aim(_) => Source::Aims,
             Event::Upgrade => Source::Upgrades,
+            Event::Export => Source::Export,
             Event::Absence => Source::Absences,
             Event::Silence | Event::Flap(..) => Source::Silences,
             Event::Change => Source::Changes,
@@ -202,6 +215,7 @@ impl World {
             Event::Reply(id, _) | Event::GiveUp(id) => match self.calls.get(id)? {
                 Call::Phone(sync) => Source::Download(sync.attempt.phone),
                 Call::Operator(_) | Call::Administrator(..) => Source::Operators,
+                Call::Exporter(..) => Source::Export,
             },
             Event::Message(..) | Event::Request(..) | Event::Wake(_) | Event::Undo(_) => {
                 return None;
@@ -220,6 +234,7 @@ impl World {
             Event::GiveUp(id) => self.conclude(id, None)?,
             Event::Part(attempt) => self.on_part(*attempt)?,
             Event::Undo(undo) => self.undo(undo),
+            Event::Export => self.move_an_exporter()?,
             Event::Round(administrator) => self.turn_round(administrator)?,
             Event::Act | Event::Upgrade | Event::Strike | Event::Change | Event::Aim(_)
                 if self.now >= self.mix.duration_ms => {}
@@ -258,6 +273,7 @@ impl World {
         match self.calls.remove(&id) {
             Some(Call::Phone(sync)) => self.on_synced(*sync, response),
             Some(Call::Operator(job)) => self.on_answered(job, response),
+            Some(Call::Exporter(number, edge)) => self.on_drained(number, edge, response),
             Some(Call::Administrator(number, round)) => {
                 response.into_iter().flatten().for_each(|it| self.on_testimony(number, round, it));
                 Ok(())

@@ -68,6 +68,7 @@ const NEEDS: &[(Tests, Need)] = &[
     ),
     (tests(SERVERS, &["the_rivals"]), POSTGRESQL),
     (tests(POSTGRES, &[]), POSTGRESQL),
+    (tests(CLI, &["exporter::postgresql"]), POSTGRESQL),
     (tests(SERVERS, &[]), Need::VarTmpOnDisk),
     (tests(LAB, &["audit::", "cluster_faults::"]), Need::TargetOnDisk),
     (tests(LAB, &["phone::"]), Need::VarTmpOnDisk),

@@ -12,7 +12,7 @@ use driftwood_edge::cluster::ClusterFolder;
 use crate::{cluster::LOCAL_FOLDERS, text::seconds};
 
 /// Which cluster, as whom, and in what form.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection and output")]
 pub struct Access {
     /// The edges, the CA and a token [default: the operator's, of a cluster started in this folder].
@@ -36,7 +36,7 @@ pub struct Connection {
     read_token: Option<String>,
     /// For how long to keep trying when edges fail.
     #[arg(long, global = true, value_name = "SECONDS", default_value = "5", value_parser = seconds)]
-    patience: Duration,
+    pub patience: Duration,
 }
 
 impl Access {

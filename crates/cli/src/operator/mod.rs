@@ -14,7 +14,7 @@ mod watch;
 mod why;
 mod write;
 
-use connection::Connection;
+pub use connection::{Access, Connection};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -32,7 +32,7 @@ pub enum Command {
     Read(read::Options),
     /// Write the rows of a file of CSV or JSON lines into a variable.
     Import(bulk::import::Options),
-    /// Write every row of a variable or view to a file of CSV or JSON lines.
+    /// Write every row of a variable or view to a file, or keep the exported tallies in a database.
     Export(bulk::export::Options),
     /// Say why a row is in a view, or is not.
     Why(why::Options),

@@ -187,11 +187,11 @@ fn choose_sources(
         let whole = books.iter().filter(|(edge, book)| {
             book.ledger == id
                 && has_arrived(*edge, book)
-                && (book.folding || anyway)
+                && (book.folding && !book.copying_export || anyway)
                 && !ledger.behind.contains(edge)
         });
         let best = whole.max_by_key(|(edge, book)| {
-            (book.folding, book.writers > 0, sources.contains_key(edge))
+            (book.folding, !book.copying_export, book.writers > 0, sources.contains_key(edge))
         });
         let (edge, _) = best.with_context(|| {
             format!("no keeper is known to have all of ledger {id}; see `driftwood status`, or use --anyway")

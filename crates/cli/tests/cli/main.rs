@@ -11,6 +11,7 @@ mod demo;
 mod deploy;
 mod device;
 mod explain;
+mod exporter;
 mod failover;
 mod files;
 mod harness;

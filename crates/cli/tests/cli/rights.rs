@@ -14,7 +14,8 @@ fn roles_of(method: &str, path: &str) -> Option<&'static [&'static str]> {
             "/v1/charter" | "/v1/credentials" | "/v1/ledgers/seal" | "/v1/stop"
             | "/v1/stop-waiting",
         )
-        | ("get", "/v1/backup") => &["administrator"],
+        | ("get", "/v1/backup")
+        | (_, "/v1/export") => &["administrator"],
         (_, "/v1/charter" | "/v1/cluster" | "/v1/graph" | "/v1/ledgers/doubts" | "/v1/status") => {
             &["operator", "administrator"]
         }

@@ -47,7 +47,9 @@ pub(super) async fn require_token(
     let pass = verify(&service, &visitor, token).await;
     let pass = pass.map_err(|error| unauthorized(&error.to_string()))?;
     let claims = &pass.claims;
-    let is_trusted = is_operator(&claims.role) || service.app.may_write_tables(&claims.role);
+    let is_trusted = is_operator(&claims.role)
+        || service.app.may_write_tables(&claims.role)
+        || service.app.may_export(&claims.role);
     let charges = Charges::default();
     charges.add(visitor.admit((!is_trusted).then_some(&claims.sub))?);
     if !ROUTES_WITHOUT_SEAL.contains(&request.uri().path()) {

@@ -12,7 +12,10 @@ use serde::Deserialize;
 
 use super::{Service, Shared, auth::require_operator, body};
 use crate::{
-    api::{Digest, Digests, EdgeStatus, Health, LedgerStatus, Progress, Schema, Traffic, list},
+    api::{
+        Digest, Digests, EdgeStatus, ExportBacklog, Health, LedgerStatus, Progress, Schema,
+        Traffic, list,
+    },
     cluster::MONITOR_ROLE,
     failure::Failure,
 };
@@ -152,6 +155,7 @@ impl Service {
             awaits_seal: ledger.destroyed,
             sealed: ledger.sealed,
             destroyed: ledger.destroyed,
+            copying_export: ledger.is_copying_export,
         });
         let is_alone = self.charter.borrow().layout.is_alone(self.seat);
         let (wire, batches) = (&self.metrics.link_wire, &self.metrics.link_batches);
@@ -185,6 +189,11 @@ impl Service {
             stray_batches: core.stray_batches,
             unsafe_batches: core.unsafe_batches,
             unsafe_edits: core.unsafe_edits,
+            export: ExportBacklog {
+                updates: core.export.updates,
+                bytes: core.export.bytes,
+                waited_s: core.export.waited_ms / 1000,
+            },
             progress,
             syncs: self.metrics.answered("/v1/device/sync"),
             devices_by_sdk: self.metrics.sdks.by_label(),
@@ -230,8 +239,10 @@ fn advise(status: &Status, is_alone: bool) -> Option<String> {
 
 /// A sliced view has no rows of its own, and is left out. Edges that agree on its inputs agree on it.
 fn digests_of(replica: &Replica, is_wanted: impl Fn(RelationId) -> bool) -> Vec<Digest> {
-    let relations =
-        replica.app().relations().filter(|(id, _)| is_wanted(*id) && !replica.app().is_sliced(*id));
+    let relations = replica
+        .app()
+        .relations()
+        .filter(|(id, it)| it.is_live() && is_wanted(*id) && !replica.app().is_sliced(*id));
     let digests = relations.map(|(id, relation)| {
         let rows = replica.read(id);
         let digest = format!("{:016x}", rows.digest());

@@ -13,6 +13,7 @@ mod cipher;
 mod console;
 mod device;
 mod explain;
+mod export;
 mod inspect;
 mod listener;
 mod origins;
@@ -44,7 +45,7 @@ use axum::{
 pub(crate) use backup::Snapshots;
 pub(crate) use cipher::Cipher;
 use driftwood_flow::RelationId;
-use driftwood_protocol::{Caller, Charter, EdgeId, Refusal, Version};
+use driftwood_protocol::{Caller, Charter, EdgeId, Refusal, Version, device::DeviceError};
 pub(crate) use listener::accept_clients;
 pub(crate) use origins::allow_origins;
 use pinned::Pinned;
@@ -139,6 +140,7 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(administer::stop))
         .routes(routes!(administer::stop_waiting))
         .routes(routes!(backup::backup))
+        .routes(routes!(export::source, export::drain))
         .routes(routes!(sealing::seal))
         .routes(routes!(sealing::doubts))
         .routes(routes!(inspect::openapi))
@@ -221,6 +223,8 @@ impl Pinned {
 
     fn find_readable(&self, caller: &Caller, name: &str) -> Result<RelationId, Failure> {
         let relation = self.find(name)?;
+        DeviceError::unless_live(&self.app[relation])
+            .map_err(|it| Failure::invalid(it.to_string()))?;
         let may_read = self.app.may_read(&caller.role, relation);
         if may_read { Ok(relation) } else { Err(Refusal::MayNotRead(name.to_owned()).into()) }
     }

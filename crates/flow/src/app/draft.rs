@@ -5,8 +5,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::{
-    App, AppError, Column, Concurrent, Definition, Grant, Limits, Merge, Relation, RelationId,
-    Right,
+    App, AppError, Column, Concurrent, Definition, Export, Grant, Limits, Merge, Relation,
+    RelationId, Right,
 };
 use crate::{
     Expr, Plan, TallyKind, TooLarge, TypeError, Value,
@@ -33,6 +33,11 @@ pub struct Draft {
 type Fault = (&'static str, &'static str);
 
 const SAME_ID: Fault = ("has by rare chance the same id as another", "give it another name");
+
+const NOT_LIVE: Fault = (
+    "has export = 'only', so no edge holds it and nothing can read it",
+    "read it where it is exported to, or declare it WITH (export = 'also')",
+);
 
 impl App {
     /// Starts an application with nothing in it.
@@ -64,9 +69,28 @@ impl Draft {
         columns: Vec<Column>,
         kind: TallyKind,
     ) -> Result<RelationId, AppError> {
+        self.exported_tally(name, columns, kind, Export::Never)
+    }
+
+    /// As [`Self::tally`], for one that may be exported.
+    pub fn exported_tally(
+        &mut self,
+        name: &str,
+        columns: Vec<Column>,
+        kind: TallyKind,
+        export: Export,
+    ) -> Result<RelationId, AppError> {
+        if kind == TallyKind::Set && export != Export::Never {
+            let advice = "export a GROW ONLY SET, or copy this one with `driftwood export NAME`";
+            return Err(refuse(name, ("has removals, which the export does not follow", advice)));
+        }
+        if name.to_ascii_lowercase().starts_with("driftwood_") && export != Export::Never {
+            let problem = "starts as the export's own tables do";
+            return Err(refuse(name, (problem, "give it another name")));
+        }
         let key_len = columns.len().saturating_sub(usize::from(!kind.is_set()));
         let definition = Definition::Tally(kind);
-        self.add(Relation::new(name, columns, key_len, definition))
+        self.add(Relation { export, ..Relation::new(name, columns, key_len, definition) })
     }
 
     /// Declares a view, and optimises its plan. The plan may scan earlier views.
@@ -117,6 +141,9 @@ impl Draft {
                 let advice = "grant the right to write the variables that it reads";
                 return Err(refuse(&relation.name, ("is a view, which nobody writes", advice)));
             }
+            (Right::Read, _) if !relation.is_live() => {
+                return Err(refuse(&relation.name, NOT_LIVE));
+            }
             (Right::Write(_), Definition::Table(_)) => Right::Write(Limits::NONE),
             _ => right,
         };
@@ -136,6 +163,11 @@ impl Draft {
     /// Says that `role` is meant to receive the [unmatched rows](App::unmatched) of `view`.
     pub fn grant_unmatched(&mut self, role: &str, view: RelationId) {
         self.app.unmatched_grants.insert((role.into(), view));
+    }
+
+    /// Lets `role` drain the export.
+    pub fn grant_export(&mut self, role: &str) {
+        self.app.exporters.insert(role.into());
     }
 
     /// The application so far.
@@ -158,7 +190,10 @@ impl Draft {
         let plan = self.inline_views(plan);
         plan.size()?;
         plan.domains(&self.app)?;
-        Ok(plan)
+        match plan.variables().into_iter().find(|&id| !self.app[id].is_live()) {
+            Some(id) => Err(refuse(&self.app[id].name, NOT_LIVE)),
+            None => Ok(plan),
+        }
     }
 
     fn inline_views(&self, plan: &Arc<Plan>) -> Arc<Plan> {

@@ -70,7 +70,8 @@ impl Grant {
             let id = find(draft, relation)?;
             let definition = &draft.app()[id].definition;
             let all = self.privileges.contains(&Privilege::All);
-            let reads = all || self.privileges.contains(&Privilege::Select);
+            let reads =
+                all && draft.app()[id].is_live() || self.privileges.contains(&Privilege::Select);
             let writes = self.privileges.contains(&Privilege::Insert)
                 || all && !matches!(definition, Definition::View(_));
             limits_apply |= writes && matches!(definition, Definition::Tally(_));
@@ -100,6 +101,13 @@ impl Grant {
             _ => Ok(()),
         }
     }
+}
+
+/// Reads what follows `GRANT EXPORT`, and returns the roles.
+pub(super) fn parse_exporters(statement: &mut Statement) -> Outcome<Vec<Ident>> {
+    let help = "the export is drained as a whole: write GRANT EXPORT TO role";
+    statement.expect("TO").map_err(|fault| fault.with_help(help))?;
+    statement.list(parse_role)
 }
 
 fn find(draft: &Draft, relation: &Ident) -> Outcome<RelationId> {

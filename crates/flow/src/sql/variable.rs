@@ -9,9 +9,10 @@ use sqlparser::{
 use super::{
     Fault, Outcome, coercion, dump,
     expression::default_value,
+    options::Options,
     statement::{Statement, is_word, name_of},
 };
-use crate::{Column, Concurrent, Draft, Merge, Precision, TallyKind, Type};
+use crate::{Column, Concurrent, Draft, Export, Merge, Precision, TallyKind, Type};
 
 const TALLIES: &[(&str, TallyKind)] = &[
     ("COUNTER", TallyKind::Counter),
@@ -35,6 +36,7 @@ pub(super) struct Variable {
     key: Option<Vec<Ident>>,
     /// Where `ON CONFLICT KEEP ALL` is.
     keep_all: Option<Span>,
+    options: Options,
 }
 
 struct Field {
@@ -80,11 +82,19 @@ impl Variable {
     pub fn parse(statement: &mut Statement) -> Outcome<Option<Self>> {
         let Some(set) = statement.choose(OPENINGS) else { return Ok(None) };
         let name = declared_name(statement)?;
-        let mut variable = Self { name, set, fields: Vec::new(), key: None, keep_all: None };
+        let mut variable = Self {
+            name,
+            set,
+            fields: Vec::new(),
+            key: None,
+            keep_all: None,
+            options: Options::default(),
+        };
         statement.expect("(")?;
         statement.closed_list(|statement| variable.parse_element(statement))?;
         let span = statement.span();
         variable.keep_all = statement.eat("ON CONFLICT KEEP ALL").then_some(span);
+        variable.options = Options::parse(statement)?;
         Ok(Some(variable))
     }
 
@@ -172,7 +182,14 @@ impl Variable {
                 let message = "a tally merges its writes, so they never conflict";
                 return Err(Fault::new(message, "remove ON CONFLICT KEEP ALL").or_at(span));
             }
-            (Some(kind), None) => draft.tally(&name, columns, kind),
+            (Some(kind), None) => {
+                let export = self.options.export.unwrap_or(Export::Never);
+                draft.exported_tally(&name, columns, kind, export)
+            }
+            (None, _) if self.options.export.is_some() => {
+                let help = "remove its WITH: `driftwood export NAME` copies the rows of a table";
+                return Err(Fault::new(format!("`{name}` is no tally, so it has no export"), help));
+            }
             (None, _) if key_len == 0 => {
                 let help = "mark the column that identifies a row, as in `id BIGINT PRIMARY KEY`";
                 return Err(Fault::new(format!("`{name}` has no primary key"), help));

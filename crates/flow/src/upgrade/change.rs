@@ -26,6 +26,8 @@ pub enum Change {
     Grant { role: String, relation: String, right: Right, before: Option<Limits> },
     /// A `role` loses a `right`.
     Revoke { role: String, relation: String, right: Right },
+    /// A `role` gains the right to drain the export, or loses it.
+    GrantExport { role: String, is_granted: bool },
 }
 
 pub(super) fn list(old: &App, new: &App) -> Vec<Change> {
@@ -50,6 +52,12 @@ pub(super) fn list(old: &App, new: &App) -> Vec<Change> {
                 relation: name.clone(),
                 right: *right,
             });
+        }
+    }
+    for role in &old.roles() | &new.roles() {
+        let is_granted = new.may_export(role);
+        if is_granted != old.may_export(role) {
+            changes.push(Change::GrantExport { role: role.into(), is_granted });
         }
     }
     changes
@@ -137,6 +145,8 @@ impl fmt::Display for Change {
             Self::Grant { role, relation, right, .. } => {
                 write!(f, "let {role} {} {relation}", verb(right))
             }
+            Self::GrantExport { role, is_granted: true } => write!(f, "let {role} export"),
+            Self::GrantExport { role, .. } => write!(f, "no longer let {role} export"),
             Self::Revoke { role, relation, right } => {
                 write!(f, "no longer let {role} {} {relation}", verb(right))
             }

@@ -33,8 +33,10 @@ impl App {
             }
         }
         let mut vocabulary = Self::default();
-        for (Relation { name, key_len, definition, .. }, columns) in variables.into_values() {
-            vocabulary.push(Relation::new(name, columns, *key_len, definition.clone()));
+        for (Relation { name, key_len, definition, export, .. }, columns) in variables.into_values()
+        {
+            let relation = Relation::new(name, columns, *key_len, definition.clone());
+            vocabulary.push(Relation { export: *export, ..relation });
         }
         vocabulary.grants.extend(limits.into_iter().map(|((role, relation), limits)| Grant {
             role: role.clone(),

@@ -3,6 +3,7 @@
 mod against_sqlite;
 mod declarations;
 mod drafts;
+mod exports;
 mod expressions;
 mod hostile;
 mod joins;

@@ -2,6 +2,7 @@
 
 mod device;
 mod edge;
+mod export;
 mod files;
 mod flow;
 mod lattice;
@@ -21,12 +22,16 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 18] = [
+pub static TARGETS: [Target; 22] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
     Target { name: "read-token", run: edge::read_token, samples: edge::read_tokens },
     Target { name: "edge-disk", run: edge::disk, samples: edge::disks },
+    Target { name: "drain-request", run: export::request, samples: export::requests },
+    Target { name: "export-page", run: export::page, samples: export::pages },
+    Target { name: "spool-message", run: export::message, samples: export::messages },
+    Target { name: "spool-disk", run: export::disk, samples: export::disks },
     Target { name: "sync-reply", run: device::reply, samples: device::replies },
     Target { name: "pack", run: device::pack, samples: device::packs },
     Target { name: "resumed-reply", run: device::resumed, samples: device::resumed_replies },

@@ -7,6 +7,7 @@ pub mod attached;
 mod cache;
 mod census;
 pub mod cluster;
+mod export;
 mod faults;
 mod gate;
 mod gossip;
@@ -115,6 +116,14 @@ pub struct Options {
     #[arg(long, value_name = "TIME")]
     replace_after: Option<driftwood_edge::cluster::ReplaceAfter>,
 
+    /// Also exports the impressions to this empty PostgreSQL database, and checks its table.
+    #[arg(long, value_name = "URL")]
+    export: Option<String>,
+
+    /// Kills the exporter so many times during the load.
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "export")]
+    exporter_kills: u32,
+
     /// Plants an error, to show that the checks find it.
     #[arg(long, value_name = "KIND")]
     sabotage: Option<Sabotage>,
@@ -129,6 +138,9 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let cache = options.cache.then(Cache::prepare).transpose()?;
     raise_file_limit()?;
     let mut setup = Setup { cache: cache.clone(), ..Setup::for_plan(&plan) };
+    if options.export.is_some() {
+        setup.app_sql = export::app_sql();
+    }
     if let Some(program) = &options.edge_program {
         setup.program =
             program.canonicalize().with_context(|| format!("cannot find {}", program.display()))?;
@@ -186,6 +198,8 @@ async fn phases(
         None => None,
     };
     let mut watch = watch::Watch::start(run).await?;
+    let exporter = options.export.as_ref().map(|url| export::Exporter::new(run.clone(), url));
+    let exporter = exporter.transpose()?.map(|it| it.start(options.exporter_kills));
     let before_load = Census::take(run, &watch.gossip).await?;
     let played = play::load(run, phones).await?;
     let cache_cpu_s = cache.as_mut().map(Cache::cpu_s).transpose()?;
@@ -194,6 +208,9 @@ async fn phases(
         settle::settle(run, played.phones, played.last_write_at, &watch)
     )?;
     watch.stop().await;
+    if let Some(exporter) = exporter {
+        println!("{}", tokio::task::spawn_blocking(|| exporter.finish()).await??);
+    }
     let mut phases =
         vec![("history", before_load.since(&blank)), ("load", after_load.since(&before_load))];
     if !idle.is_zero() {

@@ -70,8 +70,9 @@ impl Run {
         sabotage: Option<Sabotage>,
         setup: Setup,
     ) -> anyhow::Result<Self> {
+        let app = Pinecrest::compile(&setup.app_sql)?;
         let cluster = Cluster::start(setup, scratch.clone(), cores.clone())?;
-        Self::on(cluster, plan, scratch, cores, sabotage)
+        Self::on(cluster, app, plan, scratch, cores, sabotage)
     }
 
     /// Uses the edges that `folder` describes, which somebody else runs.
@@ -82,12 +83,14 @@ impl Run {
         sabotage: Option<Sabotage>,
     ) -> anyhow::Result<Self> {
         let cores = Cores::split(0)?;
+        let app = Pinecrest::compile(APP_SQL)?;
         let cluster = Cluster::attach(folder, scratch.clone(), cores.clone());
-        Ok(Self { gate: Gate::narrow(), ..Self::on(cluster, plan, scratch, cores, sabotage)? })
+        Ok(Self { gate: Gate::narrow(), ..Self::on(cluster, app, plan, scratch, cores, sabotage)? })
     }
 
     fn on(
         cluster: Cluster,
+        app: Pinecrest,
         plan: Plan,
         scratch: Arc<Scratch>,
         cores: Cores,
@@ -97,7 +100,6 @@ impl Run {
         let https = Arc::new(Https::new(cluster.folder())?);
         let signer = cluster.folder().signer()?;
         let token = signer.mint("operator", OPERATOR_ROLE, 0, TOKEN_LIFETIME);
-        let app = Pinecrest::compile()?;
         Ok(Self {
             model: Model::new(plan.clone()),
             score: Score::new(&plan),
@@ -155,8 +157,8 @@ impl Run {
 }
 
 impl Pinecrest {
-    fn compile() -> anyhow::Result<Self> {
-        let app = Arc::new(App::from_sql(APP_SQL)?);
+    fn compile(sql: &str) -> anyhow::Result<Self> {
+        let app = Arc::new(App::from_sql(sql)?);
         let find = |name| app.find(name).with_context(|| format!("Pinecrest has no `{name}`"));
         let (ads, impressions) = (find("ads")?, find("impressions")?);
         let limits =

@@ -35,7 +35,7 @@ impl Device {
             let safe = lanewise(|lane| match combine(&self.app, place.0) {
                 Combine::Sum => own.level.lane(lane).saturating_sub(pending.lane(lane)),
                 Combine::Max if own.level.lane(lane) > pending.lane(lane) => own.level.lane(lane),
-                Combine::Max => 0,
+                Combine::Max | Combine::Discard => 0,
             });
             levels.entry(place).or_default().merge(&safe);
         })?;

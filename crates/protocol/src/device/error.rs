@@ -1,6 +1,6 @@
 //! Why a device turns a call down.
 
-use driftwood_flow::TallyOpError;
+use driftwood_flow::{Relation, TallyOpError};
 
 use crate::{OpenError, download::DownloadError};
 
@@ -22,6 +22,11 @@ pub enum DeviceError {
     /// The role may not read the relation.
     #[error("this role may not read `{0}`; use another token, or GRANT SELECT in the SQL file")]
     MayNotRead(String),
+    /// The tally is declared `WITH (export = 'only')`.
+    #[error(
+        "`{0}` has export = 'only', so no edge or device holds it; read it where it is exported to"
+    )]
+    OnlyExported(String),
     /// The key does not suit the tally.
     #[error("this is no key of `{0}`: give each key column a value of its type, 512 bytes in all")]
     WrongKey(String),
@@ -46,6 +51,13 @@ pub enum DeviceError {
     /// What is on disk cannot be used.
     #[error(transparent)]
     Disk(#[from] OpenError),
+}
+
+impl DeviceError {
+    /// Refuses to read what nothing in the cluster holds.
+    pub fn unless_live(relation: &Relation) -> Result<(), Self> {
+        if relation.is_live() { Ok(()) } else { Err(Self::OnlyExported(relation.name.clone())) }
+    }
 }
 
 /// Why no sync can make a device current. Its writes, and its other subscriptions, still go through.

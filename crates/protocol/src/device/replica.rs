@@ -127,6 +127,7 @@ impl Device {
             let apps = [&*self.app, self.subscriptions.followed()];
             let writes = Writes::of_call(updates, apps, &self.identity.role);
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
+            levels.retain(|&(tally, _), _| self.app[tally].is_live());
             for ((tally, key), level) in levels {
                 OwnLevel::new(level).save(disk, tally, &key);
                 self.subscriptions.holder_mut().raise(tally, &key, level);
@@ -142,6 +143,7 @@ impl Device {
         disk: &mut dyn Storage,
         relation: RelationId,
     ) -> Result<(), DeviceError> {
+        DeviceError::unless_live(&self.app[relation])?;
         if ![&self.app, self.subscriptions.followed()]
             .iter()
             .any(|app| app.may_read(&self.identity.role, relation))

@@ -651,7 +651,7 @@ impl Device {
             let in_doubt = reply.in_doubt.iter().filter(|run| run.upload == place);
             let in_doubt = in_doubt.map(|run| (run.after, run.last));
             if let Some(stream) = outbox.stream(upload.nonce) {
-                self.unreflected.note(disk, stream, end, &receipt)?;
+                self.unreflected.note(disk, &self.app, stream, end, &receipt)?;
             }
             // The edge shows only what this session has sent it, and only once a keeper has answered.
             session.has_unshown |= receipt.standing.is_none_or(|it| end < it.folded.last);

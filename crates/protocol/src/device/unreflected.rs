@@ -3,6 +3,7 @@
 //! Invariant: an update is noted in the commit that makes it safe, and stays noted until a sync ends
 //! with every download finished. Cost: nothing is stored if one reply does both.
 
+use driftwood_flow::{App, Relation};
 use serde::{Deserialize, Serialize};
 
 use super::{outbox::Outbox, stream::Stream};
@@ -42,6 +43,7 @@ impl UnreflectedLedgers {
     pub fn note(
         &mut self,
         disk: &mut dyn Storage,
+        app: &App,
         stream: &Stream,
         end: u64,
         receipt: &Receipt,
@@ -51,8 +53,9 @@ impl UnreflectedLedgers {
         let last = if receipt.safe { end.max(folded) } else { folded }.min(stream.head.seq);
         let mut next = stream.safe;
         while next < last {
-            let updates = stream.read(disk, next, last)?.1.updates;
+            let mut updates = stream.read(disk, next, last)?.1.updates;
             next += updates.len() as u64;
+            updates.retain(|it| app.get(it.cell.tally).is_none_or(Relation::is_live));
             self.entry(stream.ledger).extend(updates);
         }
         Ok(())

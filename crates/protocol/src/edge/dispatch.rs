@@ -216,6 +216,10 @@ impl Edge {
             Message::Marks(ledger, message) => {
                 ledgers.on_marks_message(from, ledger, message, tree, io)
             }
+            Message::SpoolAsk(ask) => {
+                ask.answer(from, || ledgers.backlog_of(ask.ledger), self.tuning.page_bytes, io)
+            }
+            Message::SpoolPage(page) => ledgers.on_spool_page(from, &page, io),
             Message::OrphanedTotals(question) => ledgers.on_orphans(from, &question, tree, io),
             Message::Evidence(answer) => ledgers.on_evidence(from, &answer, tree, io),
             Message::Report(report) => self.reports.on_report(from, &report, tree, io),

@@ -21,6 +21,7 @@ use super::{
     quorum::Absences,
     repair::RepairMessage,
     roll_call::CallStage,
+    spool::{SpoolAsk, SpoolPage},
     tree::{Buckets, Entries, Node, Report, Watch},
 };
 use crate::{
@@ -166,6 +167,11 @@ pub(super) enum Message {
     /// About giving a silent edge's ledgers to others.
     Repair(RepairMessage),
 
+    /// "I have adopted totals without their batches. Send what you still have to export."
+    SpoolAsk(SpoolAsk),
+    /// The answer.
+    SpoolPage(SpoolPage),
+
     /// From a later release. It is counted and ignored, as if it had been lost.
     Unknown,
 }
@@ -304,6 +310,7 @@ pub(super) enum Topic {
     Counted,
     OrphanedTotals(LedgerId),
     Evidence(LedgerId),
+    Spool(LedgerId),
     Lookup,
     /// From a later release.
     Unknown {
@@ -335,6 +342,7 @@ impl Message {
             Self::Marks(ledger, MarksMessage::Folded(_)) => Some(Topic::GivenUp(*ledger)),
             Self::Summary(ledger, _) => Some(Topic::Summary(*ledger)),
             Self::Gathered(_) => Some(Topic::Gathered),
+            Self::SpoolPage(page) => Some(Topic::Spool(page.ledger)),
             _ => None,
         }
     }
@@ -357,6 +365,7 @@ impl Message {
                 | Self::Noted(_)
                 | Self::Pact(..)
                 | Self::Marks(..)
+                | Self::SpoolPage(_)
                 | Self::TotalsKept(_)
         )
     }
@@ -364,6 +373,7 @@ impl Message {
     pub fn is_batches(&self) -> bool {
         matches!(self, Self::Offer(..) | Self::Have(..) | Self::Marks(..))
             || matches!(self, Self::KeepTotals(..) | Self::KeepBounds(..) | Self::TotalsKept(_))
-            || matches!(self, Self::Piece(Piece { topic: Topic::Offer(_), .. }))
+            || matches!(self, Self::SpoolAsk(_) | Self::SpoolPage(_))
+            || matches!(self, Self::Piece(Piece { topic: Topic::Offer(_) | Topic::Spool(_), .. }))
     }
 }

@@ -30,6 +30,7 @@ mod repair;
 mod request;
 mod restoring;
 mod roll_call;
+mod spool;
 mod state;
 mod status;
 mod tree;
@@ -102,6 +103,7 @@ pub struct Edge {
     clients: Clients,
     recipients: Recipients,
     repairs: Repairs,
+    spool_waits: spool::Waits,
     tuning: Tuning,
     counts: Counts,
     /// The cluster has been restored from a backup, and this disk is from before that.
@@ -215,6 +217,7 @@ impl Edge {
             clients: Clients::open(disk, now)?,
             recipients: Recipients::default(),
             repairs: Repairs::default(),
+            spool_waits: spool::Waits::default(),
             tuning,
             counts,
             is_outlived: false,
@@ -253,6 +256,7 @@ impl Edge {
             _ if self.is_replaced() => Some(Err(Refusal::Departed)),
             Request::Amend(charter) => Some(self.take_amendment(charter, now, disk)),
             &Request::Seal { ledger, anyway } => Some(self.seal(ledger, anyway, now, disk)),
+            Request::Drain(request) => Some(Ok(Response::Drained(self.drain(request, now, disk)))),
             Request::StopWaiting => Some(self.stop_waiting(disk)),
             _ => self.is_retired().then_some(Err(Refusal::Departed)),
         };

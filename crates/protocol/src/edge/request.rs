@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::own_adds::Priors;
 use crate::{
     Cell, Charter, Doubts, EdgeId, LedgerId, ReadToken, Refusal, SyncRequest, Testimony, WireError,
-    WriterId, batch::Batch, stored,
+    WriterId,
+    batch::Batch,
+    export::{DrainRequest, Page},
+    stored,
 };
 
 /// The shell's name for a request, to match it with its reply.
@@ -72,6 +75,8 @@ pub enum Request {
     /// Merges a charter into the edge's. The shell must know that the caller is an administrator.
     /// Answered by [`Response::Amended`].
     Amend(Box<Charter>),
+    /// Drains the spool. The shell must know that the caller may export. Answered by [`Response::Drained`].
+    Drain(DrainRequest),
 }
 
 impl Request {
@@ -178,6 +183,8 @@ pub enum Response {
     Doubts(Doubts),
     /// The edge's charter now, and how the edge stands under it.
     Amended(Box<Testimony>),
+    /// The next page of the spool.
+    Drained(Page),
 }
 
 /// Something for the shell to do, *after* it has committed the storage transaction.

@@ -19,7 +19,8 @@ use crate::{
     storage::Space,
 };
 
-const LEDGER_SPACES: [Space; 4] = [Space::Ledgers, Space::Marks, Space::Batches, Space::Copied];
+const LEDGER_SPACES: [Space; 5] =
+    [Space::Ledgers, Space::Marks, Space::Batches, Space::Copied, Space::Spool];
 
 /// The merge of what the snapshots of a backup hold, apart from what their ledgers have folded.
 #[derive(Default)]

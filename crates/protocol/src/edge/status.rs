@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use driftwood_flow::LargeJoin;
 
 use super::{Edge, Millis, RepairWait};
-use crate::{Cell, EdgeId, LedgerId, WriterId};
+use crate::{Cell, EdgeId, LedgerId, WriterId, export::ExportStatus};
 
 /// How an edge is doing.
 #[derive(Clone, Debug)]
@@ -40,6 +40,8 @@ pub struct Status {
     pub unsafe_batches: usize,
     /// Edits that are on no other edge's disk yet.
     pub unsafe_edits: usize,
+    /// What waits for the exporter.
+    pub export: ExportStatus,
     /// Bytes of batches, and of receipts for them, received since it started.
     pub batch_bytes_in: u64,
     /// Bytes of all other messages received since it started.
@@ -86,6 +88,8 @@ pub struct LedgerStatus {
     pub sealed: bool,
     /// All its disks were lost: other edges have totals from it that no keeper can account for.
     pub destroyed: bool,
+    /// It may lack updates that wait for the exporter, and is fetching them from its mates.
+    pub is_copying_export: bool,
 }
 
 impl LedgerStatus {
@@ -146,6 +150,7 @@ impl Edge {
             repairs_await: self.repairs_await(),
             unsafe_batches,
             unsafe_edits: self.state.edits.lone_count(),
+            export: self.spool_waits.status(now),
             batch_bytes_in: self.counts.batch_bytes_in,
             gossip_bytes_in: self.counts.gossip_bytes_in,
             events: self.counts.events.clone(),

@@ -76,6 +76,7 @@ impl Edge {
             self.say_hellos(now);
             self.hand_over_stamps(now, *disk);
             self.mind_repairs(now, *disk);
+            self.measure_spool(now, *disk);
         }
         self.regain_vote(now, *disk);
         if self.charter().layout.is_alone(self.identity.seat) && !self.identity.catching_up {

@@ -9,6 +9,7 @@ mod confirmed;
 mod counts;
 mod dice;
 mod excuses;
+mod export;
 mod gaps;
 mod healing;
 mod losses;

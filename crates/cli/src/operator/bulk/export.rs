@@ -16,6 +16,7 @@ use serde_json::json;
 use super::{Format, PAGE_ROWS, csv, destination};
 use crate::{
     answer::Answer,
+    exporter,
     operator::{Connection, schema},
     text::counted,
 };
@@ -23,20 +24,24 @@ use crate::{
 #[derive(clap::Args)]
 pub struct Options {
     /// The variable or view.
-    name: String,
+    #[arg(required_unless_present = "to", conflicts_with = "continuous")]
+    name: Option<String>,
     /// The file, which is replaced only once it is complete [default: standard output].
     file: Option<PathBuf>,
     /// [default: as the file's name ends, and otherwise jsonl]
-    #[arg(long)]
+    #[arg(long, conflicts_with = "to")]
     format: Option<Format>,
     /// In CSV, write a NULL of text or bytes as \N, as version 9cbd458 did [default: an empty field].
-    #[arg(long, value_name = "TEXT", value_parser = [csv::BACKSLASH_N])]
+    #[arg(long, value_name = "TEXT", value_parser = [csv::BACKSLASH_N], conflicts_with = "to")]
     null: Option<String>,
+    #[command(flatten)]
+    continuous: exporter::Options,
     #[command(flatten)]
     connection: Connection,
 }
 
-pub fn run(Options { name, file, format, null, connection }: &Options) -> Result<()> {
+pub fn run(Options { name, file, format, null, continuous, connection }: &Options) -> Result<()> {
+    let Some(name) = name else { return exporter::run(continuous, connection) };
     let mut client = connection.client()?;
     let relation = schema::find(&mut client, name)?;
     let separator = match Format::choose(*format, file.as_deref()) {

@@ -110,10 +110,15 @@ impl Model {
         }
     }
 
+    /// Each campaign's impressions that are safe, and that no fault holds up.
+    pub fn safe_counts(&self) -> Vec<u64> {
+        self.confirmed.iter().map(|count| count.load(SeqCst)).collect()
+    }
+
     /// Takes a snapshot. The time between two is added to the allowance, so call it often.
     pub fn tick(&self) -> Instant {
         self.release_impressions(|from| from <= clock::now());
-        let counts = self.confirmed.iter().map(|count| count.load(SeqCst)).collect();
+        let counts = self.safe_counts();
         let snapshot = Snapshot::take(&self.edits.read(), counts);
         let at = snapshot.at;
         self.past.lock().push(snapshot);

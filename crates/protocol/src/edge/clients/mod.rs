@@ -288,6 +288,7 @@ impl Open {
                 Ok(Open::Settled(doubts.map(Response::Doubts)))
             }
             Request::Amend(_)
+            | Request::Drain(_)
             | Request::Seal { .. }
             | Request::StopWaiting
             | Request::Under(..) => {

@@ -234,6 +234,9 @@ fn usage(
     {
         let used = usage.entry(group.tally).or_default();
         used.amount = used.amount.saturating_add(spent);
+        if !tree.cells.is_live(group.tally) {
+            continue;
+        }
         used.keys += tree.cells.count_unknown(group) as u64;
         if let Keys::Any(_) = group.keys {
             let unknown = group.cells().filter(|cell| tree.cells.find(cell).is_none());

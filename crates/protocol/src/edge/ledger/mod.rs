@@ -13,6 +13,7 @@ mod book;
 mod loss;
 mod recovery;
 mod replication;
+mod spooling;
 mod visibility;
 mod wire;
 
@@ -585,6 +586,7 @@ impl Ledgers {
             left_out: book.left_out(),
             sealed: self.is_sealed(book.id),
             destroyed: book.is_destroyed(),
+            is_copying_export: book.refill.has_gaps(),
         };
         self.books.values().map(status).collect()
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use driftwood_flow::{App, ByRelation, Combine, RelationId, TallyKind, Value};
+use driftwood_flow::{App, ByRelation, Combine, Relation, RelationId, TallyKind, Value};
 use driftwood_lattice::Lane;
 use foldhash::{SharedSeed, fast::SeedableRandomState};
 
@@ -33,6 +33,9 @@ pub(in crate::edge) struct Cells {
     combines: Vec<Combine>,
     /// The slots of `other_slots`, which are put in the order of their cells before each use.
     others: Vec<Slot>,
+    /// The one slot of all the cells that are not [live](Self::is_live). Its numbers are always 0.
+    discarding: Option<Slot>,
+    has_exports: bool,
 }
 
 impl Cells {
@@ -46,13 +49,31 @@ impl Cells {
             fingerprints: Vec::new(),
             combines: Vec::new(),
             others: Vec::new(),
+            discarding: None,
+            has_exports: app.has_exports(),
             app,
         }
     }
 
     /// Takes the cells of `app` from now on, which has every tally that was known before.
     pub fn widen(&mut self, app: Arc<App>) {
+        self.has_exports = app.has_exports();
         self.app = app;
+    }
+
+    /// Whether updates to `tally` are counted in the edges' totals. If not, its keys take no room.
+    pub fn is_live(&self, tally: RelationId) -> bool {
+        !self.has_exports || self.app.get(tally).is_none_or(Relation::is_live)
+    }
+
+    /// Whether updates to `tally` go to the [spool](crate::edge::spool).
+    pub fn is_exported(&self, tally: RelationId) -> bool {
+        self.app.get(tally).is_some_and(Relation::is_exported)
+    }
+
+    /// Whether those of any tally do.
+    pub fn has_exports(&self) -> bool {
+        self.has_exports
     }
 
     pub fn len(&self) -> usize {
@@ -87,7 +108,7 @@ impl Cells {
     /// The slot of a cell, a new one if need be; `None` if the application lacks it.
     pub fn slot_of(&mut self, cell: Cell) -> Option<Slot> {
         let combine = cell.kind(&self.app)?.combine();
-        Some(self.slot(cell, combine))
+        self.is_live(cell.tally).then(|| self.slot(cell, combine))
     }
 
     /// How many of these cells have no slot.
@@ -111,10 +132,23 @@ impl Cells {
     fn push_slots(&mut self, group: &Group, slots: &mut Vec<Slot>) -> Option<TallyKind> {
         let kind = group.kind(&self.app)?;
         match &group.keys {
+            _ if !self.is_live(group.tally) => {
+                slots.resize(slots.len() + group.len(), self.discarding_slot(group.tally));
+            }
             Keys::Ints(keys) => self.push_int_slots(group.tally, group.lane, kind, keys, slots),
             Keys::Any(_) => slots.extend(group.cells().map(|cell| self.slot(cell, kind.combine()))),
         }
         Some(kind)
+    }
+
+    fn discarding_slot(&mut self, tally: RelationId) -> Slot {
+        *self.discarding.get_or_insert_with(|| {
+            // No index has this cell, so it is never found, listed or sent.
+            self.cells.push(Cell { tally, lane: Lane::Up, key: 0.into() });
+            self.fingerprints.push(0);
+            self.combines.push(Combine::Discard);
+            self.cells.len() as Slot - 1
+        })
     }
 
     /// Finds the keys that have slots first, in a loop that does nothing else.
@@ -197,7 +231,8 @@ impl Cells {
         let (mut slots, mut totals) = (Vec::new(), Vec::new());
         for (names, numbers) in &entries.0 {
             if let Some(kind) = self.push_named(names, numbers.capacity(), &mut slots) {
-                let most = kind.total_max();
+                let is_discarded = slots.last() == self.discarding.as_ref();
+                let most = if is_discarded { 0 } else { kind.total_max() };
                 totals.extend(numbers.iter().map(|total| if total <= most { total } else { 0 }));
                 totals.resize(slots.len(), 0);
             }
@@ -216,6 +251,7 @@ impl Cells {
             Names::Listed(ref group) => self.push_slots(group, slots),
             Names::Marked { tally, lane, ref bits } => {
                 let kind = Cell { tally, lane, key: 0.into() }.kind(&self.app)?;
+                self.is_live(tally).then_some(())?;
                 let count = bits.iter().map(|byte| byte.count_ones() as usize).sum::<usize>();
                 (count <= most && bits.len() <= SMALL_KEYS as usize / 4).then_some(())?;
                 let mut keys = Vec::with_capacity(count);

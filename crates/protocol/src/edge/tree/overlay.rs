@@ -203,6 +203,7 @@ impl Tree {
                 self.overlay.bound_mut(slot, Scope::All).raise_level(amount);
                 self.overlay.unreleased.insert(slot);
             }
+            Combine::Discard => return,
         }
         self.overlay.changes += 1;
         self.save_bounds(slot, disk);
@@ -293,6 +294,7 @@ impl Tree {
         match self.cells.combine(slot) {
             Combine::Sum => self.show_add(slot, 0, [(scope, total)].into_iter(), disk),
             Combine::Max => self.show_add(slot, total, std::iter::empty(), disk),
+            Combine::Discard => {}
         }
     }
 

@@ -142,6 +142,8 @@ impl Wire for Message {
                     health: needed::write(health),
                 })
             }
+            Self::SpoolAsk(it) => Kind::SpoolAsk(write(it)),
+            Self::SpoolPage(it) => Kind::SpoolPage(write(it)),
             Self::Unknown => return None,
         })
     }
@@ -232,6 +234,8 @@ impl Wire for Message {
                 election: maybe_opaque::read(it.election)?,
                 health: needed::read(it.health)?,
             }),
+            Kind::SpoolAsk(it) => Self::SpoolAsk(read(it)?),
+            Kind::SpoolPage(it) => Self::SpoolPage(read(it)?),
             Kind::Evidence(it) => Self::Evidence(read(it)?),
         })
     }

@@ -36,6 +36,7 @@ impl Wire for Topic {
             Self::OrphanedTotals(ledger) => (Kind::OrphanedTotals, ledger.to_wire().into()),
             Self::Evidence(ledger) => (Kind::Evidence, ledger.to_wire().into()),
             Self::Lookup => (Kind::Lookup, 0),
+            Self::Spool(ledger) => (Kind::Spool, ledger.to_wire().into()),
             Self::Unknown { kind, subject } => return proto::Topic { kind, subject },
         };
         proto::Topic { kind: kind.into(), subject }
@@ -63,6 +64,7 @@ impl Wire for Topic {
             Ok(Kind::OrphanedTotals) => Self::OrphanedTotals(read_subject(subject)?),
             Ok(Kind::Evidence) => Self::Evidence(read_subject(subject)?),
             Ok(Kind::Lookup) => Self::Lookup,
+            Ok(Kind::Spool) => Self::Spool(read_subject(subject)?),
             Ok(Kind::Unspecified) | Err(_) => Self::Unknown { kind, subject },
         })
     }

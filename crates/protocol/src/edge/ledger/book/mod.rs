@@ -30,6 +30,7 @@ use super::{
     loss::unproven::Unproven,
     recovery::adoption::Closing,
     recovery::pact::{Pact, Talks},
+    spooling::spool_folded,
     visibility::showing::Unshown,
     visibility::withheld::Withheld,
 };
@@ -38,6 +39,7 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
+        spool::Refill,
         tree::{Cells, Entries, Slot, Tree, Vector},
     },
     ranges::Runs,
@@ -100,6 +102,7 @@ pub(super) struct Book {
     pub held_back: HeldBack,
     pub unproven: Unproven,
     pub comparison: Comparison,
+    pub refill: Refill,
     recent: RecentSlices,
     /// Batches with nothing more to fold, which stay until others that they overlap are folded.
     lingering: BTreeSet<BatchId>,
@@ -245,6 +248,7 @@ impl Book {
             held_back: HeldBack::default(),
             unproven: Unproven::default(),
             comparison: Comparison::default(),
+            refill: Refill::open(id, io.disk),
             recent: RecentSlices::default(),
             lingering: BTreeSet::new(),
             unsaved: Unsaved::default(),
@@ -515,14 +519,17 @@ impl Book {
             held.counted_by.len() == self.mates.len()
                 || partner.is_some_and(|partner| held.counted_by.contains(&partner))
         });
+        let mut folded = Vec::new();
         for id in group {
             if let Some(held) =
                 pending.get_mut(id).filter(|held| is_agreed || held.counted.is_empty())
             {
-                self.fold_counted(id, &std::mem::take(&mut held.counted), cells, io);
+                let slice = self.fold_counted(id, &std::mem::take(&mut held.counted), cells, io);
+                folded.extend(slice.filter(|_| cells.has_exports()).map(|slice| (id, slice)));
                 self.lingering.insert(id);
             }
         }
+        spool_folded(&folded, io.disk);
         let is_spent = |it: &BatchId| self.folded_marks.covers(it.writer, it.run());
         let spent = self.lingering.extract_if(BatchId::all_of(self.id, id.writer), is_spent);
         let spent = Vec::from_iter(spent.filter(|&id| pending.remove(id).is_some()));
@@ -533,23 +540,30 @@ impl Book {
         spent
     }
 
-    fn fold_counted(&mut self, id: BatchId, runs: &Runs, cells: &mut Cells, io: &mut Io) {
+    fn fold_counted(
+        &mut self,
+        id: BatchId,
+        runs: &Runs,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) -> Option<Arc<Slice>> {
         if runs.is_empty() {
-            return;
+            return None;
         }
         let load = || Slice::load(id, runs, self.seal.as_deref(), cells, io.disk).map(Arc::new);
-        let Some(slice) = self.recent.take(id, runs).or_else(load) else { return };
+        let slice = self.recent.take(id, runs).or_else(load)?;
         slice.spans.iter().for_each(|&span| self.add_folded(id.writer, span));
         self.set_doubts(id.writer, self.doubts_of(id.writer) + u64::from(slice.updates_in_doubt));
         slice.add_doubts_to(&mut self.folded_doubts);
         if slice.is_note() {
             self.plan_comparison();
         }
-        self.folded_totals.add(slice);
+        self.folded_totals.add(slice.clone());
         if let Some(partner) = self.sole_witness() {
             io.note("batches_folded_at_two");
             self.leave_behind(self.mates.iter().copied().find(|&mate| mate != partner));
         }
+        Some(slice)
     }
 
     pub fn add_folded(&mut self, writer: WriterId, span: Span) {

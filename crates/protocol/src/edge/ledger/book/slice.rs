@@ -32,6 +32,8 @@ pub(in crate::edge::ledger) struct Slice {
     /// In a sealed ledger, what is recorded for each cell instead of being counted. Else empty.
     doubts: Vec<u64>,
     pub updates_in_doubt: u32,
+    /// How many of the updates in `whole` go to the export.
+    pub exported: u64,
 }
 
 /// The slices that were counted lately. Most are folded within a second, and need not be read and
@@ -84,9 +86,13 @@ impl Slice {
             first += group.len();
             (group.len(), cells.combine(slots[first - group.len()]))
         }));
+        let exported = match cells.has_exports() {
+            true => updates.count_of(&ranges, |tally| cells.is_exported(tally)),
+            false => 0,
+        };
         let Some(seal) = seal else {
             let amounts = updates.totals(&ranges, &combines);
-            return Self { spans, whole, amounts, slots, combines, ..Self::default() };
+            return Self { spans, whole, amounts, slots, combines, exported, ..Self::default() };
         };
         let (mut amounts, mut doubts) = (vec![0; slots.len()], vec![0; slots.len()]);
         let mut updates_in_doubt = 0;
@@ -101,7 +107,7 @@ impl Slice {
                 *total = cells.combine(slots[position]).apply(*total, amount);
             });
         }
-        Self { spans, whole, slots, amounts, combines, doubts, updates_in_doubt }
+        Self { spans, whole, slots, amounts, combines, doubts, updates_in_doubt, exported }
     }
 
     pub fn load(

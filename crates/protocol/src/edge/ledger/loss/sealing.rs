@@ -301,6 +301,7 @@ impl Book {
             *totals.entry(slot) = total.max(totals.get(slot));
         }
         self.set_folded_totals(totals);
+        self.spool_adopted(&marks, pending, &mut tree.cells, io);
         for &(writer, span) in spans {
             let new = self.folded_marks().lacking(writer, &span.run().into());
             let known = span.run().len() - new.iter().map(Run::len).sum::<u64>();

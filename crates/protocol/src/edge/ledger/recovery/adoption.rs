@@ -290,6 +290,7 @@ impl Book {
             true => self.totals_at(&answer.marks, pending, &mut tree.cells, io),
             false => self.folded_totals(),
         };
+        self.spool_adopted(&answer.marks, pending, &mut tree.cells, io);
         for (writer, span) in answer.marks.iter() {
             self.add_folded(writer, span);
             self.set_doubts(writer, answer.doubts_by_writer.get(&writer).copied().unwrap_or(0));

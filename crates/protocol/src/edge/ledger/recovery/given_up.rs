@@ -128,11 +128,14 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) {
+        self.books.entry(ledger).and_modify(|book| book.refill.hear_former_keeper(from, io.now));
         let is_unfounded = self.is_unfounded();
         let kept = self.books.get_mut(&ledger).filter(|_| !is_unfounded);
         let given_up = self.given_up.get_mut(&ledger);
         let checked = given_up.and_then(|it| Some((&it.book, it.checks.get_mut(&from)?)));
         match (message, kept, checked) {
+            // The former keeper may have the only copy of what this one lacks for the export.
+            (MarksMessage::Ask { .. }, Some(book), _) if book.refill.has_gaps() => {}
             (MarksMessage::Ask { nonce, marks }, Some(book), _) => {
                 if marks.iter().all(|&(writer, run)| book.has_counted(writer, run)) {
                     io.send(from, Message::Marks(ledger, MarksMessage::Reached { nonce }));

@@ -118,6 +118,7 @@ impl Ledgers {
             book.past,
             book.awaited.is_empty() && book.behind.is_empty() && book.talks.pursued.is_empty(),
         ) {
+            (Past::Known | Past::Sealed, _) if book.refill.has_gaps() => LedgerCopy::Unconfirmed,
             (Past::Known | Past::Missing | Past::Sealed, true) => LedgerCopy::Whole,
             (Past::Known | Past::Sealed, false) => LedgerCopy::Unconfirmed,
             _ => LedgerCopy::Empty,

@@ -391,6 +391,7 @@ impl Ledgers {
         }
         for book in self.books.values_mut() {
             book.forget_old_slices(io.now);
+            book.refill.poll(&book.mates, io);
             if book.is_checkpoint_due(io.now) {
                 book.checkpoint(&mut tree.cells, io.disk);
             }

@@ -1,0 +1,61 @@
+//! What an exporter needs to know of a cluster, and how much waits for it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::ClusterStatus;
+
+/// After which `status` fails. A running exporter takes a second or two.
+const OVERDUE_S: u64 = 300;
+
+/// The cluster, as one edge knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ExportSource {
+    /// The cluster's id.
+    pub cluster: u64,
+    /// Grows whenever an edge comes, goes or moves.
+    pub revision: u64,
+    /// The URL of each edge that has not retired, by seat.
+    pub edges: BTreeMap<u16, String>,
+    /// The SQL file in force, and any that was applied apart from it.
+    pub files: Vec<String>,
+}
+
+/// What waits for the exporter on one edge's disk. Each keeper of a ledger has its own copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ExportBacklog {
+    /// Updates to exported tallies.
+    pub updates: u64,
+    /// The room that they take.
+    pub bytes: u64,
+    /// The oldest has waited at least this long. It counts from the start of the edge's process at most.
+    pub waited_s: u64,
+}
+
+/// The most at any one edge.
+fn worst(survey: &ClusterStatus) -> ExportBacklog {
+    let all = || survey.edges.iter().flat_map(|edge| &edge.status).map(|it| it.export);
+    let most = |part: fn(ExportBacklog) -> u64| all().map(part).max().unwrap_or(0);
+    ExportBacklog {
+        updates: most(|it| it.updates),
+        bytes: most(|it| it.bytes),
+        waited_s: most(|it| it.waited_s),
+    }
+}
+
+pub(super) fn note(survey: &ClusterStatus) -> Option<String> {
+    let ExportBacklog { updates, bytes, waited_s } = worst(survey);
+    (bytes > 0).then(|| {
+        format!(
+            "Updates that wait for the exporter, at the edge with the most: {updates}, in {:.1} MB. \
+             The oldest has waited {waited_s} s.",
+            bytes as f64 / 1e6
+        )
+    })
+}
+
+pub(super) fn is_overdue(survey: &ClusterStatus) -> bool {
+    worst(survey).waited_s >= OVERDUE_S
+}

@@ -1,0 +1,192 @@
+//! `driftwood export --to`: keeps tables in a database equal to the totals of the exported tallies.
+//!
+//! A [`drainer`] for each edge fetches a page, and waits. The main thread commits all the pages that have
+//! come to the [`sink`] in one transaction, and lets their drainers go on. So a silent edge holds up no
+//! other, and rounds grow with the backlog. [`driftwood_protocol::export`] says why each update counts once.
+
+mod drainer;
+mod folder;
+mod once;
+mod postgresql;
+mod sink;
+mod sql;
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::mpsc::{self, Sender},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow};
+use driftwood_client::{Client, api::ExportSource};
+use driftwood_flow::App;
+use driftwood_protocol::export::{Destination, ExportError};
+use serde_json::json;
+
+use self::{
+    drainer::{Drainer, Fetched},
+    once::Progress,
+    sink::Sink,
+};
+use crate::{answer::Answer, operator::Connection, text::counted};
+
+/// Between two questions to an edge that had nothing more. It bounds the lag, and the rate of commits.
+const PAUSE: Duration = Duration::from_secs(1);
+const PAUSE_IF_ONCE: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+#[group(id = "continuous")]
+pub struct Options {
+    /// Keep each tally that is declared WITH (export = …) in a table of this PostgreSQL database, or of
+    /// export.sqlite in this folder, until interrupted.
+    #[arg(long, value_name = "postgres://… | FOLDER")]
+    to: Option<String>,
+    /// End once all that was written before the start is exported.
+    #[arg(long, requires = "to")]
+    once: bool,
+    /// Take the export over from another destination. This one never gets what that one was given.
+    #[arg(long, requires = "to")]
+    take_over: bool,
+}
+
+struct Exporter<'a> {
+    options: &'a Options,
+    connection: &'a Connection,
+    sink: Sink,
+    /// What the drainers tell their edges. Its generation is 0 until a majority of those is claimed.
+    destination: Destination,
+    /// The generation that each edge has named until then.
+    claimed: BTreeMap<u16, u64>,
+    /// Every SQL file that an edge has had, and all their tallies.
+    files: BTreeMap<String, App>,
+    vocabulary: App,
+    revision: u64,
+    drainers: BTreeMap<u16, Drainer>,
+    pages: Sender<Fetched>,
+    exported: u64,
+}
+
+pub fn run(options: &Options, connection: &Connection) -> Result<()> {
+    let advice = |error: &ExportError| match error {
+        ExportError::OtherDestination => {
+            "export to that one, or copy its database to here. To go on here without what it was \
+             given, run this once with --take-over"
+        }
+        ExportError::WentBack => {
+            "recover its latest commits. To go on without them, run this once with --take-over"
+        }
+        ExportError::Malformed => "use the release of `driftwood` that the edges run",
+    };
+    export(options, connection).map_err(|error| match error.downcast_ref() {
+        Some(cause) => anyhow!("{cause}; {}", advice(cause)),
+        None => error,
+    })
+}
+
+fn export(options: &Options, connection: &Connection) -> Result<()> {
+    let client = Client::new(&connection.access.administrator()?)?;
+    let source = client.with_patience(connection.patience).export_source()?;
+    let has_exports = |sql: &String| App::from_sql(sql).map_or(true, |app| app.has_exports());
+    anyhow::ensure!(
+        source.files.iter().any(has_exports),
+        "this application exports nothing; declare a tally WITH (export = 'only') or 'also'"
+    );
+    let to = options.to.as_deref().context("give a name, or --to")?;
+    let mut sink = Sink::new(to, source.cluster, options.once.then_some(connection.patience))?;
+    let mut destination = sink.destination()?;
+    if options.take_over {
+        destination.generation = 0;
+    }
+    let (pages, arrivals) = mpsc::channel();
+    let (claimed, files, vocabulary, drainers) = Default::default();
+    let mut exporter = Exporter {
+        options,
+        connection,
+        sink,
+        destination,
+        claimed,
+        files,
+        vocabulary,
+        revision: 0,
+        drainers,
+        pages,
+        exported: 0,
+    };
+    exporter.learn(source)?;
+    let mut progress = options.once.then(|| Progress::new(connection.patience));
+    loop {
+        let first = arrivals.recv_timeout(PAUSE).ok();
+        let mut fetched = Vec::from_iter(first.into_iter().chain(arrivals.try_iter()));
+        exporter.take(&mut fetched)?;
+        if let Some(progress) = &mut progress
+            && progress.is_done(&fetched, exporter.drainers.keys())?
+        {
+            let (count, sink) = (exporter.exported, &exporter.sink);
+            let text = format!("Exported {} to {sink}.", counted(count, "update"));
+            return Answer::new(text, json!({ "updates": count })).print(connection.access.json);
+        }
+        fetched.into_iter().for_each(|it| it.acknowledge(exporter.destination));
+    }
+}
+
+impl Exporter<'_> {
+    /// Once this has succeeded, the edges may drop the pages.
+    fn take(&mut self, fetched: &mut [Fetched]) -> Result<()> {
+        fetched.iter_mut().filter_map(|it| it.source.take()).try_for_each(|it| self.learn(it))?;
+        // While it takes over, an edge that was asked with generation 0 still names the other destination.
+        let is_refused = |it: &Fetched| {
+            it.page.destination.id != self.destination.id
+                && !(self.options.take_over && it.is_claim)
+        };
+        if fetched.iter().any(is_refused) {
+            return Err(ExportError::OtherDestination.into());
+        }
+        if self.destination.generation == 0 {
+            return self.claim(fetched);
+        }
+        let pages = Vec::from_iter(fetched.iter().filter(|it| !it.is_claim).map(|it| &it.page));
+        // An edge may know of later commits, as another exporter's. Only the database can tell.
+        if pages.iter().any(|page| !page.is_empty() || self.destination.check(page).is_err())
+            || self.sink.lacks_a_table(&self.vocabulary)
+        {
+            let commit = self.sink.commit(&self.vocabulary, &pages)?;
+            self.destination = commit.destination;
+            self.exported += commit.updates;
+        }
+        Ok(())
+    }
+
+    fn claim(&mut self, fetched: &[Fetched]) -> Result<()> {
+        self.claimed.extend(fetched.iter().map(|it| (it.seat, it.page.destination.generation)));
+        if self.claimed.len() > self.drainers.len() / 2 {
+            let others = self.claimed.values().filter(|_| self.options.take_over);
+            let generation = others.max().map_or(1, |it| it.saturating_add(1));
+            self.destination = self.sink.raise_generation(generation)?;
+        }
+        Ok(())
+    }
+
+    /// Follows new SQL files, and edges that have come, gone or moved.
+    fn learn(&mut self, ExportSource { revision, edges, files, .. }: ExportSource) -> Result<()> {
+        for sql in files {
+            if let Entry::Vacant(unknown) = self.files.entry(sql) {
+                let app = App::from_sql(unknown.key()).context(
+                    "the cluster's SQL file needs a later release of `driftwood` than this one",
+                )?;
+                unknown.insert(app);
+                self.vocabulary = App::vocabulary(self.files.values(), []);
+            }
+        }
+        if revision >= self.revision {
+            self.revision = revision;
+            self.drainers.retain(|seat, drainer| edges.get(seat) == Some(&drainer.url));
+            let pause = if self.options.once { PAUSE_IF_ONCE } else { PAUSE };
+            for (seat, url) in edges {
+                let (access, pages) = (&self.connection.access, &self.pages);
+                let start = || Drainer::start(seat, url, access, self.destination, pause, pages);
+                self.drainers.entry(seat).or_insert_with(start);
+            }
+        }
+        Ok(())
+    }
+}

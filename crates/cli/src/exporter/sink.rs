@@ -1,0 +1,165 @@
+//! The destination's side of a round, whichever database it is.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt, thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use driftwood_flow::{App, Key, Relation, Value};
+use driftwood_protocol::export::{Destination, Page, Round, WriterKey};
+use serde::{Deserialize, Serialize};
+
+use super::{folder::Folder, postgresql::Postgresql};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// A database whose transactions are durable, and run one at a time among all exporters.
+pub trait Database: fmt::Display {
+    /// Connects if need be, and commits `work` if that succeeds.
+    fn transact(&mut self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()>;
+
+    /// Whether trying again may help.
+    fn is_transient(&self, error: &anyhow::Error) -> bool;
+}
+
+pub trait Transaction {
+    /// The [`State`], as JSON.
+    fn state(&mut self) -> Result<Option<String>>;
+    fn set_state(&mut self, state: &str) -> Result<()>;
+    /// Creates the tally's table unless it exists, and says whether it is empty.
+    fn prepare_table(&mut self, tally: &Relation) -> Result<bool>;
+    fn marks(&mut self, writers: &[&[u8]]) -> Result<BTreeMap<WriterKey, Vec<u8>>>;
+    fn set_marks(&mut self, marks: &[(&[u8], &[u8])]) -> Result<()>;
+    fn merge(&mut self, tally: &Relation, rows: &[(Key, Value)]) -> Result<()>;
+}
+
+/// The one row of the table `driftwood_export`.
+#[derive(Serialize, Deserialize)]
+struct State {
+    cluster: u64,
+    destination: Destination,
+    /// The tables that are the export's. One that is dropped is not made again, since it would be short.
+    tables: BTreeSet<String>,
+}
+
+pub struct Sink {
+    database: Box<dyn Database>,
+    cluster: u64,
+    /// For how long a transaction is tried again. `None` for ever.
+    patience: Option<Duration>,
+    tables: BTreeSet<String>,
+}
+
+pub struct Commit {
+    pub destination: Destination,
+    /// How many updates were new.
+    pub updates: u64,
+}
+
+impl Sink {
+    pub fn new(to: &str, cluster: u64, patience: Option<Duration>) -> Result<Self> {
+        let database: Box<dyn Database> = if driftwood_postgres::Database::is_url(to) {
+            Box::new(Postgresql::new(to)?)
+        } else {
+            ensure!(!to.contains("://"), "--to takes a postgres:// URL, or a folder");
+            Box::new(Folder::new(to.as_ref()))
+        };
+        Ok(Self { database, cluster, patience, tables: BTreeSet::new() })
+    }
+
+    pub fn destination(&mut self) -> Result<Destination> {
+        self.raise_generation(0)
+    }
+
+    pub fn raise_generation(&mut self, generation: u64) -> Result<Destination> {
+        self.transact(|State { destination, .. }, _| {
+            destination.generation = generation.max(destination.generation);
+            Ok(*destination)
+        })
+    }
+
+    pub fn lacks_a_table(&self, app: &App) -> bool {
+        app.relations().any(|(_, it)| it.is_exported() && !self.tables.contains(&it.name))
+    }
+
+    /// Adds what is new in `pages`. If a commit's outcome is unknown, to repeat it adds nothing twice.
+    pub fn commit(&mut self, app: &App, pages: &[&Page]) -> Result<Commit> {
+        self.transact(|state, transaction| {
+            let round = Round::new(state.destination, pages.iter().copied())?;
+            for (_, tally) in app.relations().filter(|(_, it)| it.is_exported()) {
+                ensure!(
+                    !state.tables.insert(tally.name.clone()) || transaction.prepare_table(tally)?,
+                    "its table `{}` has rows that are not the export's; rename or empty that table",
+                    tally.name
+                );
+            }
+            let marks = transaction.marks(&Vec::from_iter(round.writers().map(|it| &it[..])))?;
+            let additions = round.sum(app, &marks)?;
+            for (&tally, rows) in &additions.rows {
+                let failure = || format!("cannot add to its table `{}`", app[tally].name);
+                transaction.merge(&app[tally], rows).with_context(failure)?;
+            }
+            let marks = additions.marks.iter().map(|(writer, mark)| (&writer[..], &mark[..]));
+            transaction.set_marks(&Vec::from_iter(marks))?;
+            state.destination.commits += u64::from(!additions.marks.is_empty());
+            Ok(Commit { destination: state.destination, updates: additions.updates })
+        })
+    }
+
+    fn transact<T>(
+        &mut self,
+        mut work: impl FnMut(&mut State, &mut dyn Transaction) -> Result<T>,
+    ) -> Result<T> {
+        let mut failed_at = None;
+        loop {
+            let error = match self.attempt(&mut work) {
+                Ok(outcome) => {
+                    failed_at.inspect(|_| eprintln!("{self} takes the export again."));
+                    return Ok(outcome);
+                }
+                Err(error) => error,
+            };
+            let waited = failed_at.map_or(Duration::ZERO, |at: Instant| at.elapsed());
+            if !self.database.is_transient(&error) || self.patience.is_some_and(|it| it <= waited) {
+                return Err(error.context(format!("cannot export to {self}")));
+            }
+            if failed_at.is_none() {
+                eprintln!("{self} cannot take the export, and is tried again: {error:#}");
+                failed_at = Some(Instant::now());
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    fn attempt<T>(
+        &mut self,
+        work: &mut impl FnMut(&mut State, &mut dyn Transaction) -> Result<T>,
+    ) -> Result<T> {
+        let (cluster, mut done) = (self.cluster, None);
+        self.database.transact(&mut |transaction| {
+            let stored = transaction.state()?.map(|json| serde_json::from_str(&json)).transpose();
+            let destination = Destination { id: rand::random(), generation: 0, commits: 0 };
+            let mut state = (stored.context("its table `driftwood_export` is damaged")?)
+                .unwrap_or(State { cluster, destination, tables: BTreeSet::new() });
+            ensure!(
+                state.cluster == cluster,
+                "it has the export of another cluster; give each cluster a destination of its own"
+            );
+            let outcome = work(&mut state, transaction)?;
+            transaction.set_state(&serde_json::to_string(&state)?)?;
+            done = Some((outcome, state.tables));
+            Ok(())
+        })?;
+        let (outcome, tables) = done.expect("the work was committed");
+        self.tables = tables;
+        Ok(outcome)
+    }
+}
+
+impl fmt::Display for Sink {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.database.fmt(out)
+    }
+}

@@ -1,0 +1,62 @@
+//! The statements about a tally's table, in what PostgreSQL and SQLite have in common.
+//!
+//! Names are plain letters, digits and underscores, so quotes only keep their case and allow keywords.
+
+use driftwood_flow::{Column, Relation, TallyKind, Type};
+
+/// A tally without a key gets this column, since an upsert needs one.
+const NO_KEY: &str = "driftwood_row";
+
+pub fn create_table(tally: &Relation, type_name: impl Fn(Type) -> String) -> String {
+    let column = |it: &Column| format!("\"{}\" {} NOT NULL", it.name, type_name(it.ty));
+    let constant = (tally.key_len == 0).then(|| format!("{NO_KEY} BOOLEAN DEFAULT TRUE"));
+    let columns = list(tally.columns.iter().map(column).chain(constant));
+    format!(
+        "CREATE TABLE IF NOT EXISTS \"{}\" ({columns}, PRIMARY KEY ({}))",
+        tally.name,
+        key(tally)
+    )
+}
+
+pub fn is_empty(tally: &Relation) -> String {
+    format!("SELECT NOT EXISTS (SELECT 1 FROM \"{}\")", tally.name)
+}
+
+/// Merges the rows that `source` gives, which have the tally's columns, into its table.
+pub fn upsert(tally: &Relation, source: &str) -> String {
+    let action = match tally.columns.get(tally.key_len) {
+        Some(Column { name, .. }) if tally.tally_kind() != Some(TallyKind::Flag) => {
+            let (old, new) = (format!("t.\"{name}\""), format!("excluded.\"{name}\""));
+            let value = match tally.tally_kind() {
+                Some(TallyKind::Max) => format!("{new} WHERE {new} > {old}"),
+                Some(TallyKind::Min) => format!("{new} WHERE {new} < {old}"),
+                _ => saturating_sum(&old, &new),
+            };
+            format!("UPDATE SET \"{name}\" = {value}")
+        }
+        _ => "NOTHING".into(),
+    };
+    let (table, columns, key) = (&tally.name, names(&tally.columns), key(tally));
+    format!("INSERT INTO \"{table}\" AS t ({columns}) {source} ON CONFLICT ({key}) DO {action}")
+}
+
+/// A counter stops at the limit of a `BIGINT`, as at an edge. An overflow would stop the export for good.
+fn saturating_sum(old: &str, new: &str) -> String {
+    let most = i64::MAX;
+    format!(
+        "CASE WHEN {new} > 0 THEN CASE WHEN {old} > {most} - {new} THEN {most} ELSE {old} + {new} END \
+         WHEN {old} < -{most} - {new} THEN -{most} ELSE {old} + {new} END"
+    )
+}
+
+pub fn list(items: impl Iterator<Item = String>) -> String {
+    Vec::from_iter(items).join(", ")
+}
+
+fn key(tally: &Relation) -> String {
+    if tally.key_len == 0 { NO_KEY.into() } else { names(&tally.columns[..tally.key_len]) }
+}
+
+fn names(columns: &[Column]) -> String {
+    list(columns.iter().map(|column| format!("\"{}\"", column.name)))
+}

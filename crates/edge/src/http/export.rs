@@ -1,0 +1,72 @@
+//! The routes that `driftwood export --to` speaks.
+
+use axum::{Extension, Json, body::Body, extract::State};
+use bytes::Bytes;
+use driftwood_protocol::{Caller, Refusal, Request, Response, Stage, export::DrainRequest};
+
+use super::{
+    Pinned, Shared,
+    body::{self, Charged},
+};
+use crate::{
+    api::{ErrorCode, ExportSource},
+    cluster::ADMINISTRATOR_ROLE,
+    failure::Failure,
+};
+
+/// The edges to drain, and the SQL files
+///
+/// Needs the role `administrator`, or one that is granted `EXPORT`.
+#[utoipa::path(
+    get, path = "/v1/export", tag = "operate",
+    responses((status = OK, description = "The cluster", body = ExportSource)),
+)]
+pub(super) async fn source(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<ExportSource>, Failure> {
+    require_exporter(&service, &caller)?;
+    let charter = service.charter.borrow().clone();
+    let edges =
+        charter.roster.iter().filter(|it| charter.layout.stage(it.0) != Some(Stage::Retired));
+    Ok(Json(ExportSource {
+        cluster: service.cluster,
+        revision: charter.revision(),
+        edges: edges.map(|(edge, member)| (edge.0, format!("https://{}", member.client))).collect(),
+        files: charter.versions.standing().map(|it| it.app.source().to_owned()).collect(),
+    }))
+}
+
+/// Drop what has been exported, and get the next page of this edge's spool
+///
+/// Needs the role `administrator`, or one that is granted `EXPORT`. It may be repeated.
+#[utoipa::path(
+    post, path = "/v1/export", tag = "operate",
+    request_body(description = "An encoded `DrainRequest`", content(("application/octet-stream"))),
+    responses((status = OK, description = "An encoded `Page`", content(("application/octet-stream")))),
+)]
+pub(super) async fn drain(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Bytes, Failure> {
+    require_exporter(&service, &caller)?;
+    let request = service.receive(body, body::SMALL_BYTES).await?;
+    let request = DrainRequest::decode(&request).map_err(Refusal::from)?;
+    let Response::Drained(page) = service.inbox.request(Request::Drain(request)).await? else {
+        unreachable!("a drain is answered by Drained");
+    };
+    let page = page.encode();
+    let share = body::charge_reply(&service.buffers, page.len())?;
+    Ok(Bytes::from_owner(Charged(page, share)))
+}
+
+fn require_exporter(service: &Pinned, caller: &Caller) -> Result<(), Failure> {
+    if caller.role == ADMINISTRATOR_ROLE || service.app.may_export(&caller.role) {
+        return Ok(());
+    }
+    let message = format!(
+        "this role may not export; use an `{ADMINISTRATOR_ROLE}`'s token, or GRANT EXPORT TO a role in the SQL file"
+    );
+    Err(Failure::new(ErrorCode::Forbidden, message))
+}

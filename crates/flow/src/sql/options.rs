@@ -1,0 +1,53 @@
+//! `WITH (…)` after the columns of a variable.
+
+use sqlparser::tokenizer::Token;
+
+use super::{
+    Fault, Outcome,
+    statement::{Statement, name_of},
+};
+use crate::Export;
+
+const EXPORTS: &[(&str, Export)] =
+    &[("'only'", Export::Only), ("'also'", Export::Also), ("'never'", Export::Never)];
+
+/// Each is `None` if it is not given.
+#[derive(Default)]
+pub(super) struct Options {
+    pub export: Option<Export>,
+}
+
+impl Options {
+    pub fn parse(statement: &mut Statement) -> Outcome<Self> {
+        let mut options = Self::default();
+        if statement.eat("WITH (") {
+            statement.closed_list(|statement| options.parse_one(statement))?;
+        }
+        Ok(options)
+    }
+
+    fn parse_one(&mut self, statement: &mut Statement) -> Outcome<()> {
+        let ident = statement.name()?;
+        let name = name_of(&ident);
+        let is_repeated = match name.as_str() {
+            "export" => self.export.replace(parse_export(statement)?).is_some(),
+            _ => return Err(Fault::unknown("option", &name, ["export"]).or_at(ident.span)),
+        };
+        if is_repeated {
+            let fault = Fault::new(format!("`{name}` is given twice"), "keep one");
+            return Err(fault.or_at(ident.span));
+        }
+        Ok(())
+    }
+}
+
+fn parse_export(statement: &mut Statement) -> Outcome<Export> {
+    statement.expect("=")?;
+    statement.choose(EXPORTS).ok_or_else(|| {
+        let help = match statement.next() {
+            Token::Word(_) => "put it in single quotes",
+            _ => "'only' keeps the totals off the edges, and 'also' lets views read them too",
+        };
+        statement.expected("'only', 'also' or 'never'").with_help(help)
+    })
+}

@@ -1,0 +1,126 @@
+//! One ledger's spool on disk: a queue of entries, and for some writers the stamps that it may lack.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    LedgerId, Storage, WriterId,
+    export::{Entry, Offset},
+    ranges::Runs,
+    storage::{Space, require},
+    stored,
+};
+
+const HEADER: &[u8] = b"h";
+const ENTRIES: &[u8] = b"e";
+const GAPS: &[u8] = b"g";
+
+/// It is read afresh for each use, and each change is written at once.
+pub(in crate::edge) struct Log {
+    ledger: LedgerId,
+    header: Header,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Header {
+    /// All before this has been exported.
+    start: Offset,
+    end: Offset,
+    writers_with_gaps: u64,
+}
+
+impl Log {
+    pub fn open(ledger: LedgerId, disk: &mut dyn Storage) -> Self {
+        let mut log = Self { ledger, header: Header::default() };
+        if let Some(record) = disk.get(&log.key(HEADER, &[])) {
+            let header = stored::decode(&record).ok().filter(|it: &Header| it.end.covers(it.start));
+            log.header = require(header, "spool", disk).unwrap_or_default();
+        }
+        log
+    }
+
+    pub fn start(&self) -> Offset {
+        self.header.start
+    }
+
+    pub fn end(&self) -> Offset {
+        self.header.end
+    }
+
+    pub fn append(&mut self, entry: &Entry, disk: &mut dyn Storage) {
+        let record = stored::encode(entry);
+        disk.put(&self.key(ENTRIES, &self.end().entries.to_be_bytes()), &record);
+        self.header.end = self.end().after(&record);
+        self.save(disk);
+    }
+
+    /// The encoded entry with this number, which must lie between the start and the end.
+    pub fn read(&self, number: u64, disk: &mut dyn Storage) -> Option<Bytes> {
+        let record = disk.get(&self.key(ENTRIES, &number.to_be_bytes()));
+        let sound = record.filter(|record| stored::decode::<Entry>(record).is_ok());
+        require(sound.map(Bytes::from), "spool", disk)
+    }
+
+    /// Drops all before `offset`, unless that is no place in the log.
+    pub fn trim(&mut self, offset: Offset, disk: &mut dyn Storage) {
+        if offset.covers(self.start()) && self.end().covers(offset) {
+            for number in self.start().entries..offset.entries {
+                disk.delete(&self.key(ENTRIES, &number.to_be_bytes()));
+            }
+            self.header.start = offset;
+            self.save(disk);
+        }
+    }
+
+    pub fn has_gaps(&self) -> bool {
+        self.header.writers_with_gaps > 0
+    }
+
+    /// Each of a writer's items costs as much as all its gaps, unless they follow one another.
+    pub fn add_gaps(&mut self, gaps: &[(WriterId, Runs)], disk: &mut dyn Storage) {
+        for items in gaps.chunk_by(|one, next| one.0 == next.0) {
+            let (writer, before) = (items[0].0, self.gaps_of(items[0].0, disk));
+            let all = items.iter().flat_map(|(_, runs)| runs.iter()).chain(before.iter());
+            disk.put(&self.key(GAPS, &writer.0), &stored::encode(&Runs::from_iter(all)));
+            let count = &mut self.header.writers_with_gaps;
+            *count = count.saturating_add(before.is_empty().into());
+        }
+        self.save(disk);
+    }
+
+    /// Appends a mate's entry, if it has some stamp that is in a gap. Says whether it has.
+    pub fn fill_gap(&mut self, entry: &Entry, disk: &mut dyn Storage) -> bool {
+        let before = self.gaps_of(entry.writer, disk);
+        let (left, key) = (before.without(entry.stamps.iter()), self.key(GAPS, &entry.writer.0));
+        if left == before {
+            return false;
+        }
+        if left.is_empty() {
+            disk.delete(&key);
+            self.header.writers_with_gaps = self.header.writers_with_gaps.saturating_sub(1);
+        } else {
+            disk.put(&key, &stored::encode(&left));
+        }
+        self.append(entry, disk);
+        true
+    }
+
+    pub fn forget_gaps(&mut self, disk: &mut dyn Storage) {
+        disk.delete_prefix(&self.key(GAPS, &[]));
+        self.header.writers_with_gaps = 0;
+        self.save(disk);
+    }
+
+    fn gaps_of(&self, writer: WriterId, disk: &mut dyn Storage) -> Runs {
+        let record = disk.get(&self.key(GAPS, &writer.0));
+        record.and_then(|it| require(stored::decode(&it).ok(), "spool", disk)).unwrap_or_default()
+    }
+
+    fn save(&self, disk: &mut dyn Storage) {
+        disk.put(&self.key(HEADER, &[]), &stored::encode(&self.header));
+    }
+
+    fn key(&self, part: &[u8], name: &[u8]) -> Vec<u8> {
+        Space::Spool.key(&[&self.ledger.0.to_be_bytes(), part, name])
+    }
+}
