@@ -104,9 +104,24 @@ impl State {
 
     /// Gives back the room that a large download took: the next write may be days away.
     pub(crate) fn trim_disk(&mut self) {
+        if let Err(error) = self.scrub_disk() {
+            tracing::debug!(%error, "cannot scrub the database; the next sync tries again");
+        }
         if let Some(Err(error)) = self.store.as_mut().map(|store| store.trim(SPARE_KIB)) {
             tracing::debug!(%error, "cannot trim the database");
         }
+    }
+
+    /// Overwrites what is left of an erased slice in the database's free space.
+    fn scrub_disk(&mut self) -> Result<(), Error> {
+        if self.transact(Commit::WhenThereIsRoom, |_, disk| Ok(Core::needs_scrub(disk)))? {
+            self.store()?.scrub()?;
+            self.transact(Commit::WhenThereIsRoom, |_, disk| {
+                Core::note_scrubbed(disk);
+                Ok(())
+            })?;
+        }
+        Ok(())
     }
 
     pub(crate) fn limit_disk(&mut self, bytes: u64) -> Result<(), Error> {

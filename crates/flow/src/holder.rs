@@ -12,8 +12,8 @@ use std::{
 use driftwood_lattice::Level;
 
 use crate::{
-    App, Claims, Definition, Key, LargeJoin, Likeness, Relation, RelationId, Row, Rows, Step,
-    ViewState,
+    App, Claims, Definition, Derivation, Key, LargeJoin, Likeness, Relation, RelationId, Row, Rows,
+    Step, ViewState,
     graph::{Batch, PASS_CHANGES_MAX, Purpose, Sign},
     inputs::tallies::Tallies,
     read::{Form, Watches},
@@ -175,6 +175,18 @@ impl Holder {
         self.hold(relation);
         state.bounds().iter().for_each(|((tally, key), level)| self.raise(*tally, key, *level));
         self.change(relation, |held, tallies, listener| held.merge(state, tallies, listener))
+    }
+
+    /// Takes derivations, each with its carrier, out of a relation that is held. Their dots do not die,
+    /// so a later merge may bring them back. That is how a row leaves a slice.
+    pub fn remove<'a>(
+        &mut self,
+        relation: RelationId,
+        derivations: impl IntoIterator<Item = (usize, &'a Derivation)>,
+    ) {
+        self.change(relation, |held, tallies, listener| {
+            held.remove(derivations, tallies, listener)
+        });
     }
 
     /// Changes a held relation, and passes that on to its watchers and to the views computed from it.

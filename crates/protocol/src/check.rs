@@ -7,7 +7,10 @@
 //! An edge that lacks one may only be behind a partition. It says [`Verdict::Lost`] only once it has
 //! gathered what *every* edge holds, in a roll call that began after the device had the claim.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
+use driftwood_flow::{App, RelationId};
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
@@ -54,4 +57,17 @@ pub enum Verdict {
     Lost,
     /// This edge cannot tell yet. Ask again with the ticket.
     Pending(Ticket),
+    /// As `Held`, but the edge has passed over totals that are outside the device's slices.
+    HeldWithinSlices,
+}
+
+/// The variables that `role` reads only through sliced views. A check covers only those slices' keys.
+pub(crate) fn sliced_tallies(app: &App, role: &str) -> BTreeSet<RelationId> {
+    let under = |are_sliced: bool| {
+        let relations = app.relations().map(|(id, _)| id);
+        let read =
+            relations.filter(|&id| app.may_read(role, id) && app.is_sliced(id) == are_sliced);
+        BTreeSet::from_iter(read.flat_map(|id| app.variables_of(id)))
+    };
+    &under(true) - &under(false)
 }

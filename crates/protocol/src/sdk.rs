@@ -32,6 +32,7 @@ pub(crate) fn features() -> Features {
         Feature::PacksV1,
         Feature::RelayV1,
         Feature::ChunksV1,
+        Feature::SlicesV1,
     ])
 }
 

@@ -201,9 +201,11 @@ impl World {
 
     /// After a sync that `began` then, and ended current.
     pub fn check_rows_are_fresh(&self, phone: usize, began: Millis) -> Result<()> {
-        let reading = &self.phones[phone].folder.reading;
+        let Phone { device, folder, .. } = &self.phones[phone];
+        let has_all_tracers = device.subscribed().any(|id| id == relation("tracers"));
         for effect in self.old_effects(began).filter(|_| self.mix.is_calm) {
-            ensure!(self.record.shows_edit(reading, effect), "phone {phone} misses {effect:?}");
+            let is_shown = !has_all_tracers || self.record.shows_edit(&folder.reading, effect);
+            ensure!(is_shown && self.slice_shows(phone, effect), "phone {phone} misses {effect:?}");
         }
         Ok(())
     }

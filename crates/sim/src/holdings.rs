@@ -126,12 +126,16 @@ impl World {
     ) -> Result<()> {
         let Some(mut replica) = self.replica_that_served(number, served) else { return Ok(()) };
         let (device, catalog) = (&self.phones[number].device, replica.catalog());
-        let tables = ["contracts", "campaigns", "tracers"].map(|it| catalog.table(relation(it)));
+        let tables =
+            ["contracts", "campaigns", "tracers", "offers"].map(|it| catalog.table(relation(it)));
         let dead = DotSet::join_all(tables.map(|table| table.dead()));
         let seen = catalog.seen().clone();
         // In these, a row and its derivations begin with the same key.
-        let keyed = ["campaigns", "tracers", "live", "ads"].map(relation);
-        for id in device.subscribed().filter(|id| keyed.contains(id)) {
+        let keyed = ["campaigns", "tracers", "live", "ads", "offered", "own_tracers"].map(relation);
+        let is_sliced = |id| served.iter().flatten().any(|it| it.app.is_sliced(id));
+        // No edge tells a phone anything of the slice of its earlier claims.
+        let is_moving = |id| is_sliced(id) && self.phones[number].folder.slices.is_moving();
+        for id in device.subscribed().filter(|&id| keyed.contains(&id) && !is_moving(id)) {
             let (published, ended) = (replica.publish(id), device.holder().state(id).dead());
             let derivations = device.holder().state(id).carriers().flatten();
             let alive = derivations.filter(|it| {
@@ -139,10 +143,11 @@ impl World {
                     || it.support.iter().any(|dot| !seen.contains(dot))
             });
             // It is no removal if the edge hides a row for a contest of inserts that the phone has seen ended.
+            // The holder of a slice cannot tell which those are.
             let stale = published
                 .shadows()
                 .iter()
-                .filter(|it| ended.contains(it.0) || ended.contains(it.1));
+                .filter(|it| is_sliced(id) || ended.contains(it.0) || ended.contains(it.1));
             let stale = DotSet::from_iter(stale.map(|&(loser, _)| loser));
             let hidden = published
                 .carriers()
@@ -164,16 +169,17 @@ impl World {
     }
 
     /// The tables that `served` a whole sync, under the phone's counts.
-    fn replica_that_served(&self, number: usize, served: &[Option<Tables>]) -> Option<Replica> {
+    fn replica_that_served(&mut self, number: usize, served: &[Option<Tables>]) -> Option<Replica> {
         let Tables { app, catalog } = served.last()?.as_ref()?;
         let is_same =
             |it: &Tables| it.catalog.seen() == catalog.seen() && it.app.digest() == app.digest();
+        let model = self.model_for(number, app);
         let Phone { device, folder, .. } = &self.phones[number];
         let follows = device.subscribed().all(|id| app.get(id).is_some());
         if !follows || !served.iter().all(|it| it.as_ref().is_some_and(is_same)) {
             return None;
         }
-        let mut replica = Replica::new(app.clone());
+        let mut replica = Replica::new(model);
         replica.merge(catalog);
         for &(tally, key) in folder.reading.levels.keys().filter(|it| app.get(it.0).is_some()) {
             replica.raise(tally, &key.into(), device.holder().level(tally, &key.into()));
@@ -194,19 +200,22 @@ impl World {
     /// A phone that has synced with edges that agree equals them, whatever was lost before, but for
     /// its own updates that are still on their way.
     pub fn judge_phone(
-        &self,
+        &mut self,
         number: usize,
         edges: &Reading,
         on_the_way: &BTreeSet<usize>,
     ) -> Result<()> {
-        let first = self.layout.edges().find_map(|edge| self.edge(edge));
-        let replica = first.context("every edge is down")?.replica();
+        let sliced = self.mix.has_slices.then(|| self.model_of_edges(number, edges)).transpose()?;
+        let replica = sliced.as_ref().map_or_else(|| self.first_replica(), Ok)?;
         let Phone { device, folder, .. } = &self.phones[number];
         let on_the_way = on_the_way.iter().map(|&claim| self.record.claims[claim].effect);
         let ceilings = raised(edges.levels.clone(), on_the_way);
         let mut ahead = BTreeSet::new();
         for (place @ &(tally, key), level) in &folder.reading.levels {
             let (name, theirs) = (&WIDEST[tally].name, edges.levels[place]);
+            if self.phones[number].is_outside_slices(*place) {
+                continue;
+            }
             let is_explained = ceilings[place].covers(level);
             ensure!(is_explained, "its {name}[{key}] is {level:?}, and the edges' {theirs:?}");
             ahead.extend((!theirs.covers(level)).then_some(tally));
@@ -219,6 +228,21 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    fn first_replica(&self) -> Result<&Replica> {
+        let first = self.layout.edges().find_map(|edge| self.edge(edge));
+        Ok(first.context("every edge is down")?.replica())
+    }
+
+    /// What the edges' tables and counts give for the phone's claims.
+    fn model_of_edges(&mut self, number: usize, edges: &Reading) -> Result<Replica> {
+        let app = self.first_replica()?.app().clone();
+        let mut model = Replica::new(self.model_for(number, &app));
+        model.merge(self.first_replica()?.catalog());
+        edges.levels.iter().for_each(|(&(tally, key), &it)| model.raise(tally, &key.into(), it));
+        model.step();
+        Ok(model)
     }
 }
 

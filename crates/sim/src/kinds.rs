@@ -20,6 +20,7 @@ const KINDS: &[&str] = &[
     "--slow-links",
     "--healing",
     "--export",
+    "--slices",
 ];
 
 /// What `--sweep` plays `--pairs` of.
@@ -57,6 +58,17 @@ const PAIRS: &[&str] = &[
     "--export --upgrades",
     "--export --slow-links",
     "--export --healing",
+    "--slices --calm",
+    "--slices --absences",
+    "--slices --seals",
+    "--slices --changes",
+    "--slices --restores",
+    "--slices --double-losses",
+    "--slices --aimed 3",
+    "--slices --forks",
+    "--slices --upgrades",
+    "--slices --slow-links",
+    "--slices --healing",
 ];
 
 // The options that choose what a seed plays. A doc comment would replace the command's help.
@@ -79,6 +91,9 @@ pub(super) struct Kind {
     /// Apply new SQL files too, and update the phones' games, among all else.
     #[arg(long)]
     upgrades: bool,
+    /// Have phones hold slices of views too, and change their claims, among all else.
+    #[arg(long)]
+    slices: bool,
     /// Have administrators grow the cluster, retire edges and replace machines, amid the faults.
     #[arg(long, group = "plot")]
     changes: bool,
@@ -142,6 +157,7 @@ impl Kind {
             },
         };
         let mix = Mix { has_upgrades: self.upgrades, has_export: self.export, ..mix };
+        let mix = if self.slices { mix.with_slices(seed) } else { mix };
         let mix = if self.healing { mix.with_healing(seed) } else { mix };
         let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };
         let mix = if self.large_summaries { mix.with_large_summaries(seed) } else { mix };

@@ -30,6 +30,7 @@ mod schema;
 #[cfg(test)]
 mod scripts;
 mod seals;
+mod slices;
 mod spread;
 mod upgrades;
 mod verdict;

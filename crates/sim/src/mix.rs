@@ -34,6 +34,8 @@ pub(super) struct Mix {
     pub has_upgrades: bool,
     /// The tallies are exported, by two exporters that come and go.
     pub has_export: bool,
+    /// Phones hold slices too, and their claims change.
+    pub has_slices: bool,
     /// Keepers are away for long, and in the end one is gone for good.
     pub has_absences: bool,
     /// In the end a ledger loses all its disks, and is sealed.
@@ -88,6 +90,7 @@ impl Mix {
             is_calm: false,
             has_upgrades: false,
             has_export: false,
+            has_slices: false,
             has_absences: false,
             has_a_seal: false,
             change_gap_ms: None,
@@ -209,6 +212,15 @@ impl Mix {
             self.bad_disks = 1;
         }
         self
+    }
+
+    /// The same, with slices. In a third, phones often cross partitions, and can carry few edits.
+    pub fn with_slices(mut self, seed: u64) -> Self {
+        if seed % 3 == 1 && !self.is_calm {
+            self.faults.extend(vec![Fault::Partition; 1 + self.faults.len() / 3]);
+            (self.roaming, self.tuning.relay_bytes) = (1.0, 300);
+        }
+        Self { has_slices: true, ..self }
     }
 
     /// The same, with packs so small that these views fill them, a faulty cache, and links that drop.

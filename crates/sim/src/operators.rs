@@ -42,6 +42,9 @@ pub(super) struct Reader {
 impl World {
     pub fn operate(&mut self) {
         let edge = self.any_edge_likely_in_doubt();
+        if self.operate_slices(edge) {
+            return;
+        }
         let (write, effect) = match self.rng.random_range(0..12) {
             0 | 1 => {
                 // A token that can never be honoured is dropped, and the promise starts anew.

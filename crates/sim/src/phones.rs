@@ -18,7 +18,8 @@ use super::{
     dice::Source,
     disk::Disk,
     record::{Effect, Reading, Told},
-    schema::{APP, WIDEST, random_tally_op, relation},
+    schema::{WIDEST, random_tally_op, relation},
+    slices::SliceHistory,
     world::{Call, World},
 };
 
@@ -85,6 +86,7 @@ pub(super) struct Folder {
     pub knows_seal: bool,
     /// The edits that edges had when they answered it.
     pub offered: DotSet,
+    pub slices: SliceHistory,
 }
 
 /// One phone's sync at one edge.
@@ -124,6 +126,7 @@ impl World {
             let home =
                 self.layout.ledgers_of(keeper).next().context("every edge keeps a ledger")?;
             let identity = Identity::new(&format!("phone {number}"), "phone", home);
+            let identity = self.with_any_game(identity);
             self.add_phone(identity, edge, Folder::default())?;
             for id in self.subscriptions(number) {
                 let Phone { device, folder, .. } = &mut self.phones[number];
@@ -139,8 +142,15 @@ impl World {
         if self.mix.is_scripted() {
             return SCRIPTED_SUBSCRIPTIONS[number % 2].map(relation).to_vec();
         }
-        let readable = APP.relations().map(|(id, _)| id).filter(|&id| APP.may_read("phone", id));
-        readable.filter(|&id| id == relation("tracers") || self.rng.random_bool(0.3)).collect()
+        let app = self.first_app();
+        let readable = app.relations().map(|(id, _)| id).filter(|&id| app.may_read("phone", id));
+        // Every second phone holds only slices, since an edge gives such a phone fewer edits to carry.
+        let holds_whole_views = !self.mix.has_slices || number % 2 == 1;
+        let is_held = |&id: &RelationId| match app.is_sliced(id) {
+            true => id == relation("own_tracers") || self.rng.random_bool(0.7),
+            false => holds_whole_views && (id == relation("tracers") || self.rng.random_bool(0.3)),
+        };
+        readable.filter(is_held).collect()
     }
 
     pub fn add_phone(
@@ -176,7 +186,7 @@ impl World {
     ) -> Result<Device> {
         let entropy = self.rng_of(Source::PhoneStart(number)).random();
         let start = Start { vouched: disk.vouched, entropy };
-        let device = Device::open(app.unwrap_or(APP.clone()), identity, start, disk)?;
+        let device = Device::open(app.unwrap_or(self.first_app()), identity, start, disk)?;
         // A device may be used even if this commit finds the disk full.
         _ = disk.commit();
         Ok(device)
@@ -224,7 +234,8 @@ impl World {
             }
             stage != Stage::Folded
         });
-        reading
+        self.check_slices(number, has_reset)
+            .and(reading)
             .and_then(|it| self.advance_phone(number, it, has_reset))
             .with_context(|| format!("phone {number}"))?;
         let Phone { device, folder, .. } = &mut self.phones[number];
@@ -234,6 +245,9 @@ impl World {
 
     /// Writes a little, or syncs.
     pub fn use_phone(&mut self, number: usize) -> Result<()> {
+        if self.use_slices(number)? {
+            return Ok(());
+        }
         if self.rng.random_bool(0.5) {
             let roams = self.befalls("phone_roamed", self.mix.roaming);
             let edge = if roams { self.any_edge() } else { self.phones[number].edge };
@@ -442,6 +456,9 @@ impl World {
         phone.folder.had_a_loss &= !outcome.current;
         phone.folder.is_past_restore |= self.record.is_restored && outcome.current;
         phone.folder.versions.retain(|_| !outcome.current);
+        if outcome.current {
+            phone.note_slices_arrived();
+        }
         phone.current_from = outcome.current.then_some(began);
         phone.were_on_the_way = phone.on_the_way();
         let status = phone.device.status();

@@ -20,8 +20,11 @@ pub(super) static APP: PerKind = PerKind::new(|| {
     Arc::new(App::from_sql(&sql).expect("app.sql is valid"))
 });
 
-/// With all that any upgrade adds.
-pub(super) static WIDEST: PerKind = PerKind::new(|| Shape::WIDEST.app());
+/// What a history with slices starts from.
+pub(super) static SLICED: PerKind = PerKind::new(|| Shape::default().sliced(true).app());
+
+/// With the slices, and all that any upgrade adds.
+pub(super) static WIDEST: PerKind = PerKind::new(|| Shape::WIDEST.sliced(true).app());
 
 thread_local! {
     /// Whether the history that this thread plays exports its tallies, which gives them other ids.
@@ -49,7 +52,7 @@ impl Deref for PerKind {
 }
 
 pub(super) fn relation(name: &str) -> RelationId {
-    APP.find(name).expect("app.sql has it")
+    WIDEST.find(name).expect("some file has it")
 }
 
 pub(super) fn random_tally_op(rng: &mut Rng) -> (RelationId, i64, TallyOp) {

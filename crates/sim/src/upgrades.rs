@@ -12,7 +12,7 @@ use rand::{RngExt, seq::IteratorRandom};
 
 use super::{
     operators::Job,
-    schema::{APP, KEYS, relation},
+    schema::{APP, KEYS, SLICED, relation},
     world::{Call, World},
 };
 
@@ -32,6 +32,8 @@ pub(super) struct Shape {
     priority_default: u8,
     /// Picks a form of each of several views.
     forms: [u8; 5],
+    /// Whether it has `slices.sql` too.
+    has_slices: bool,
 }
 
 /// Every file that has been proposed, by its digest.
@@ -40,10 +42,15 @@ pub(super) struct Upgrades(BTreeMap<u64, Shape>);
 
 impl Shape {
     /// A file that declares every relation that any file does.
-    pub const WIDEST: Self = Self { additions: EVERYTHING, priority_default: 0, forms: [0; 5] };
+    pub const WIDEST: Self =
+        Self { additions: EVERYTHING, priority_default: 0, forms: [0; 5], has_slices: false };
 
     #[cfg(test)]
     pub const WITH_A_SPARE_VIEW: Self = Self { forms: [0, 0, 0, 0, 1], ..Self::WIDEST };
+
+    pub fn sliced(self, has_slices: bool) -> Self {
+        Self { has_slices, ..self }
+    }
 
     pub fn app(self) -> Arc<App> {
         let has = |addition| self.additions & addition == addition;
@@ -72,6 +79,11 @@ impl Shape {
                 "LEFT JOIN impressions i ON i.id = l.id WHERE i.count < l.cap",
                 "WHERE l.cap > 9",
             ),
+            (
+                ads == 3 && self.has_slices,
+                "i.count < l.cap",
+                "i.count < l.cap AND l.contract % 3 = auth.jwt()->>'game'",
+            ),
             (known == 1 && has(CLICKS), "id FROM liked", "id FROM clicks"),
             (known == 2 && has(AUTHOR), "id FROM notes", "id FROM notes WHERE author IS NULL"),
             (sizes == 1 && has(PRIORITY), "MAX(bid)", "MAX(priority)"),
@@ -86,6 +98,9 @@ impl Shape {
                 GRANT SELECT ON clicked TO phone WITH UNMATCHED ROWS;";
         }
         sql += "GRANT SELECT ON both_ways TO phone WITH UNMATCHED ROWS;";
+        if self.has_slices {
+            sql += include_str!("slices.sql");
+        }
         if spare == 1 {
             sql += "CREATE VIEW spare AS SELECT id, bid FROM campaigns;";
         }
@@ -95,7 +110,8 @@ impl Shape {
 
 impl Upgrades {
     fn shape(&self, version: &Version) -> Shape {
-        self.0.get(&version.app.digest()).copied().unwrap_or_default()
+        let first = Shape::default().sliced(version.app.find("targets").is_some());
+        self.0.get(&version.app.digest()).copied().unwrap_or(first)
     }
 }
 
@@ -181,7 +197,12 @@ impl World {
                 && running.iter().all(|it| it.charter().versions.has(version.app.digest()))
         };
         let version = running.first().and_then(|edge| edge.charter().versions.current());
-        version.filter(is_everywhere).map_or_else(|| APP.clone(), |version| version.app)
+        version.filter(is_everywhere).map_or_else(|| self.first_app(), |version| version.app)
+    }
+
+    /// The file that the history starts with.
+    pub fn first_app(&self) -> Arc<App> {
+        if self.mix.has_slices { SLICED.clone() } else { APP.clone() }
     }
 
     /// Sometimes a write to `clicks` or `billing`, if `app` has those.

@@ -167,7 +167,7 @@ impl World {
         Ok(Some(agreement))
     }
 
-    fn judge_phones(&self, agreement: &Agreement, round: u64, lost: &Ledgers) -> Result<()> {
+    fn judge_phones(&mut self, agreement: &Agreement, round: u64, lost: &Ledgers) -> Result<()> {
         (0..self.phones.len()).try_for_each(|number| {
             self.judge_syncs(number, round, lost)
                 .and_then(|()| {

@@ -23,6 +23,7 @@ use super::{
     phones::{Attempt, OpenSync, Phone},
     record::Record,
     schema::HAS_EXPORT,
+    slices::Models,
     upgrades::Upgrades,
 };
 
@@ -53,6 +54,7 @@ pub(super) struct World {
     pub record: Record,
     pub upgrades: Upgrades,
     pub export: Export,
+    pub models: Models,
     pub calls: BTreeMap<RequestId, Call>,
     /// What happened, for a person to read.
     pub story: Vec<String>,
@@ -126,6 +128,7 @@ impl World {
             record: Record::default(),
             upgrades: Upgrades::default(),
             export: Export::default(),
+            models: Models::default(),
             calls: BTreeMap::new(),
             story: Vec::new(),
             faults: Counts::new(),

@@ -309,6 +309,12 @@ impl Database {
         Ok(())
     }
 
+    /// Builds the database anew in memory, and writes it over the old one.
+    pub(crate) fn scrub(&self) -> Result<(), StoreError> {
+        self.0.execute_batch("VACUUM")?;
+        self.empty_log()
+    }
+
     /// Folds the log into the database, and gives back its room.
     pub(crate) fn empty_log(&self) -> Result<(), StoreError> {
         Ok(self.0.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)

@@ -196,6 +196,12 @@ impl Store {
         self.database.trim(spare_kib)
     }
 
+    /// Leaves nothing in the folder's files of the entries that have been deleted or replaced.
+    /// Call it between transactions. It needs room for a second copy, and failing loses nothing.
+    pub fn scrub(&mut self) -> Result<(), StoreError> {
+        self.database.scrub()
+    }
+
     fn try_commit(&mut self, term: Term) -> Result<(), StoreError> {
         let Transaction { wrote, poison } = std::mem::take(&mut self.transaction);
         if let Some(error) = poison {

@@ -7,4 +7,5 @@ mod listening;
 mod network;
 mod packs;
 mod proxies;
+mod slices;
 mod tokens;

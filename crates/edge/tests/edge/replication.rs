@@ -83,7 +83,7 @@ fn a_roaming_phone_is_counted_once_and_gets_a_list_that_reflects_its_batch() {
     for edge in [4, 3, 0] {
         let (phone, disk) =
             (cluster.client(edge, "phone-1", "phone"), &mut MemoryStorage::default());
-        let mut held = Subscriptions::open(app.clone(), disk).unwrap();
+        let mut held = Subscriptions::open(app.clone(), &Default::default(), disk).unwrap();
         held.subscribe(disk, ads);
         eventually("the phone is safe and has its list", || {
             let mut request = impressions(7, 5);

@@ -11,6 +11,7 @@ use foldhash::{HashMap, HashSet};
 
 use super::{
     branch::{Branch, ListTest},
+    chains::{Chain, Chains},
     interner::Interner,
     postings::Postings,
 };
@@ -32,9 +33,8 @@ struct Posting<T> {
     item: T,
 }
 
-/// The rows of one subquery for one reader. Each says whether some chain of memberships that gives it
-/// lies within the reader's frontier.
-pub(super) type Answer = HashMap<Key, bool>;
+/// The rows of one subquery for one reader, each with the chains of memberships that give it.
+pub(super) type Answer = HashMap<Key, Chains>;
 
 /// Who asks, with the answer of each subquery that has been worked out for them.
 pub(super) struct Reader<'a> {
@@ -49,8 +49,8 @@ pub(super) struct Found<'a, T> {
     pub item: &'a T,
     /// Starts with the values that the index was asked to keep.
     pub profile: &'a [Value],
-    /// Whether the memberships that admit it in this way lie within the reader's frontier.
-    pub is_within: bool,
+    /// The memberships that admit it in this way.
+    pub chain: Chain,
 }
 
 impl<T: Ord + Hash + Clone> ClaimIndex<T> {
@@ -98,39 +98,36 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
     /// Shows `visit` each row that `reader` may see, once for each way in which it may.
     pub fn search(&self, reader: &Reader, mut visit: impl FnMut(Found<T>)) {
         let value = |of_claims: &Expr| of_claims.with_claims(reader.claims).eval(&[]);
+        let always = Chains::unconditional();
         for (branch, postings) in &self.branches {
-            let Some(is_open_within) = passes(&reader.tests(&branch.on_claims), &[]) else {
+            let Some(open) = passes(&reader.tests(&branch.on_claims), &[], &always) else {
                 continue;
             };
             let rest = reader.tests(&branch.rest);
             let start = Key::new(branch.equalities.iter().map(|it| value(&it.of_claims)));
             let (mut tested, mut outcome) = (None, None);
-            let mut look_under = |end: &[Value], is_term_within: bool| {
+            let mut look_under = |end: &[Value], of_term: &Chains| {
                 let Some(term) = term(&start, end) else { return };
                 reader.searched.inspect(|all| _ = all.borrow_mut().insert(term.clone()));
                 postings.each(&term, |Posting { profile: number, item }| {
                     let profile = self.profiles.get(*number);
                     if tested.replace(*number) != Some(*number) {
-                        outcome = passes(&rest, profile);
+                        outcome = passes(&rest, profile, &open);
                     }
-                    if let Some(is_rest_within) = outcome {
-                        let is_within = is_open_within && is_term_within && is_rest_within;
-                        visit(Found { item, profile, is_within });
+                    if let Some(chains) = &outcome {
+                        chains.each_with(of_term, |chain| visit(Found { item, profile, chain }));
                     }
                 });
             };
             match &branch.list {
-                None => look_under(&[], true),
-                Some(ListTest::OfRow { of_claims, .. }) => look_under(&[value(of_claims)], true),
+                None => look_under(&[], &always),
+                Some(ListTest::OfRow { of_claims, .. }) => look_under(&[value(of_claims)], &always),
                 Some(ListTest::OfClaims { list, .. }) => {
                     let values = list.with_claims(reader.claims).eval(&[]);
-                    values.chunks(1).for_each(|end| look_under(end, true));
+                    values.chunks(1).for_each(|end| look_under(end, &always));
                 }
                 Some(ListTest::Subquery { query, .. }) => {
-                    reader
-                        .answer(query)
-                        .iter()
-                        .for_each(|(key, &is_within)| look_under(key, is_within));
+                    reader.answer(query).iter().for_each(|(key, chains)| look_under(key, chains));
                 }
             }
         }
@@ -169,11 +166,11 @@ impl Reader<'_> {
     }
 }
 
-/// If `row` passes all of `tests`: whether the memberships that it used lie within the frontier.
+/// If `row` passes all of `tests`: the memberships that it used, on top of `start`.
 #[inline]
-fn passes(tests: &[Test], row: &[Value]) -> Option<bool> {
-    tests.iter().try_fold(true, |is_within, test| match test {
-        Test::Holds(condition) => condition.holds(row).then_some(is_within),
-        Test::In(key, answer) => Some(is_within & answer.get(&Expr::eval_key(key, row))?),
+fn passes(tests: &[Test], row: &[Value], start: &Chains) -> Option<Chains> {
+    tests.iter().try_fold(start.clone(), |chains, test| match test {
+        Test::Holds(condition) => condition.holds(row).then_some(chains),
+        Test::In(key, answer) => Some(chains.and(answer.get(&Expr::eval_key(key, row))?)),
     })
 }

@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
-use driftwood_lattice::{Actor, Dot, DotSet};
+use driftwood_lattice::{Actor, Dot};
 use smallvec::SmallVec;
 
 use super::{
     Selection,
+    chains::{Chain, join},
     index::{Answer, ClaimIndex, Found, Reader},
     interner::Interner,
 };
@@ -48,20 +49,19 @@ impl Memberships {
     }
 
     /// The rows of the subquery for `reader`, who has the answers of the subqueries inside it.
-    pub fn answer(&self, reader: &Reader, frontier: &DotSet) -> Answer {
+    pub fn answer(&self, reader: &Reader) -> Answer {
         let mut found = Vec::new();
-        self.index.search(reader, |Found { item, profile, is_within }| {
+        self.index.search(reader, |Found { item, profile, chain }| {
             let dot = |&(actor, seq): &(Actor, u64)| Dot {
                 actor,
                 seq: seq.wrapping_add(item.shift.into()),
             };
-            let mut dots = self.patterns.get(item.pattern).iter().map(dot);
-            let is_within = is_within && dots.all(|dot| frontier.contains(dot));
-            found.push((Key::new(profile[..self.key_len].iter().cloned()), is_within));
+            let own = Chain::from_iter(self.patterns.get(item.pattern).iter().map(dot));
+            found.push((Key::new(profile[..self.key_len].iter().cloned()), join(&own, &chain)));
         });
         let mut answer = Answer::with_capacity_and_hasher(found.len(), Default::default());
-        for (key, is_within) in found {
-            *answer.entry(key).or_default() |= is_within;
+        for (key, chain) in found {
+            answer.entry(key).or_default().insert(chain);
         }
         answer
     }

@@ -5,6 +5,7 @@
 //! `journal/slicing-views.md` has the reasons.
 
 mod branch;
+mod chains;
 mod index;
 mod interner;
 mod memberships;

@@ -10,12 +10,13 @@ use std::{
     sync::Arc,
 };
 
-use driftwood_lattice::{DotSet, Level};
+use driftwood_lattice::{Dot, Level};
 use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     Selection,
+    chains::Chain,
     index::{ClaimIndex, Reader},
     interner::Interner,
     memberships::Memberships,
@@ -39,6 +40,7 @@ pub struct Slices {
     born: Vec<Born>,
     /// The ids that have lost a use since the last delta.
     released: BTreeSet<u32>,
+    pub(crate) shadows: BTreeSet<(Dot, Dot)>,
     is_changed: bool,
     scratch: Vec<u8>,
 }
@@ -79,13 +81,23 @@ pub struct Born {
     pub derivation: Derivation,
 }
 
-/// A derivation that is in some slice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A derivation that is in some slice, and one way in which it is.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Member {
     /// Its [id](Born::id).
     pub id: u32,
-    /// Whether it needs no membership, or some that admit it lie within the frontier that was given.
-    pub is_admitted_within: bool,
+    membership: Chain,
+}
+
+impl Member {
+    /// A derivation is at most this many members of one slice, however many memberships admit it.
+    pub const MEMBERSHIPS_MAX: usize = 4;
+
+    /// The sorted dots of the subqueries' rows that admit it. None if its own columns do.
+    #[inline]
+    pub fn membership(&self) -> &[Dot] {
+        &self.membership
+    }
 }
 
 impl Slices {
@@ -100,6 +112,7 @@ impl Slices {
             ids: Interner::default(),
             born: Vec::new(),
             released: BTreeSet::new(),
+            shadows: BTreeSet::new(),
             is_changed: false,
             scratch: Vec::new(),
         };
@@ -120,25 +133,33 @@ impl Slices {
         (slices, inputs)
     }
 
-    /// The derivations in the slice of `claims`, by id, each once.
+    /// The members of the slice of `claims`, by id, each once.
     ///
     /// It costs the memberships of these claims, and the rows that their equalities and lists select.
-    pub fn members(&self, claims: &Claims, frontier: &DotSet) -> Vec<Member> {
+    pub fn members(&self, claims: &Claims) -> Vec<Member> {
         let mut reader = Reader { claims, answers: Vec::new(), searched: None };
         for subquery in &self.subqueries {
-            let answer = subquery.answer(&reader, frontier);
+            let answer = subquery.answer(&reader);
             reader.answers.push((&subquery.query, answer));
         }
         let mut members = Vec::new();
         for Carrier { index, .. } in &self.carriers {
             index.search(&reader, |found| {
-                members.push(Member { id: *found.item, is_admitted_within: found.is_within });
+                members.push(Member { id: *found.item, membership: found.chain });
             });
         }
+        members.sort_unstable();
+        let mut count = 1;
+        members.dedup_by(|next, kept| {
+            count = if next.id == kept.id { count + usize::from(next != kept) } else { 1 };
+            next == kept || count > Member::MEMBERSHIPS_MAX
+        });
         members
-            .sort_unstable_by_key(|it| u64::from(it.id) << 1 | u64::from(!it.is_admitted_within));
-        members.dedup_by_key(|member| member.id);
-        members
+    }
+
+    /// Pairs of presence dots of one key of a table: the second hides whatever would rest on the first.
+    pub fn shadows(&self) -> &BTreeSet<(Dot, Dot)> {
+        &self.shadows
     }
 
     /// The keys whose bounds the holder of this row of `carrier` needs.
@@ -147,8 +168,7 @@ impl Slices {
         carrier: usize,
         row: &[Value],
     ) -> impl Iterator<Item = (RelationId, Key)> {
-        let lookups = self.lookups.iter().filter(move |lookup| lookup.carrier == carrier);
-        lookups.map(|lookup| (lookup.tally, Expr::eval_key(&lookup.key, row)))
+        CarrierLookup::keys(&self.lookups, carrier, row)
     }
 
     /// The written keys that `claims` may see, of the tallies that the view scans. In order, each once.
@@ -204,7 +224,7 @@ impl Slices {
         let (terms, mut ids, mut scanned_keys) = (RefCell::default(), Vec::new(), Vec::new());
         let mut reader = Reader { claims, answers: Vec::new(), searched: Some(&terms) };
         for subquery in &self.subqueries {
-            let answer = subquery.answer(&reader, &DotSet::new());
+            let answer = subquery.answer(&reader);
             reader.answers.push((&subquery.query, answer));
         }
         self.carriers.iter().for_each(|it| it.index.search(&reader, |found| ids.push(*found.item)));

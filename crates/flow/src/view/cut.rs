@@ -13,7 +13,7 @@ use std::{
 
 use super::factors::Factors;
 use crate::{
-    App, Expr, Plan, RelationId,
+    App, Expr, Key, Plan, RelationId, Value,
     operators::{GatePlan, Limit},
     plan::conjunction,
     slice::Selection,
@@ -45,6 +45,18 @@ pub(crate) struct CarrierLookup {
     /// Whether no operator lies between the two.
     #[serde(skip)]
     pub is_direct: bool,
+}
+
+impl CarrierLookup {
+    /// The keys that `lookups` read for this row of `carrier`.
+    pub fn keys(
+        lookups: &[Self],
+        carrier: usize,
+        row: &[Value],
+    ) -> impl Iterator<Item = (RelationId, Key)> {
+        let lookups = lookups.iter().filter(move |lookup| lookup.carrier == carrier);
+        lookups.map(|lookup| (lookup.tally, Expr::eval_key(&lookup.key, row)))
+    }
 }
 
 /// For each table, the columns that matter.

@@ -56,6 +56,22 @@ impl Held {
         Some(Withheld::LargeJoin(join.into()))
     }
 
+    pub fn remove<'a>(
+        &mut self,
+        derivations: impl IntoIterator<Item = (usize, &'a Derivation)>,
+        tallies: &mut Tallies,
+        listener: &mut dyn Listener,
+    ) {
+        for (carrier, derivation) in derivations {
+            let was_fed =
+                self.state.remove(carrier, derivation) && !is_hidden(derivation, &self.losers);
+            if was_fed && self.view.feed(carrier, &derivation.row, Sign::Removed) {
+                self.view.run(tallies, &[], listener);
+            }
+        }
+        self.view.run(tallies, &[], listener);
+    }
+
     /// Merges `other`, whose bounds are already in `tallies`.
     pub fn merge(
         &mut self,

@@ -120,11 +120,12 @@ impl Publication {
                 }
                 None => {}
             }
-        } else if let (true, None, Some(born)) = (scan.relation.picks_one(), before, after) {
+        }
+        if let (true, None, Some(born)) = (scan.relation.picks_one(), before, after) {
             let rivals = transition.table.rivals(presence, born.row());
-            self.delta
-                .shadows
-                .extend(rivals.map(|(rival, _)| (rival.min(presence), rival.max(presence))));
+            let shadows =
+                self.slices.as_mut().map_or(&mut self.delta.shadows, |it| &mut it.shadows);
+            shadows.extend(rivals.map(|(rival, _)| (rival.min(presence), rival.max(presence))));
         }
         self.feed(scan.source, removed, added, tallies);
     }
@@ -146,8 +147,9 @@ impl Publication {
     /// Finishes the merge of one table.
     pub fn table_merged(&mut self, table: RelationId, died: &DotSet, tallies: &mut Tallies) {
         if self.scans.contains_key(&table) {
-            if self.slices.is_none() {
-                self.delta.dead.merge(died);
+            match &mut self.slices {
+                Some(it) => it.shadows.retain(|&(a, b)| !died.contains(a) && !died.contains(b)),
+                None => _ = self.delta.dead.merge(died),
             }
             self.run(tallies);
         }

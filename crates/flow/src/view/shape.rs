@@ -1,7 +1,7 @@
 //! What a state of one view may hold, so that one can be checked before it is built.
 
-use super::cut::Cut;
-use crate::{App, Key, Plan, RelationId, Type, Value, plan::Keys};
+use super::cut::{CarrierLookup, Cut};
+use crate::{App, Claims, Expr, Key, Plan, RelationId, Type, Value, plan::Keys};
 
 /// The carriers and tallies of one view.
 pub struct ViewShape<'a> {
@@ -47,6 +47,22 @@ impl<'a> ViewShape<'a> {
     pub fn fits_column(&self, carrier: usize, column: usize, found: Option<Type>) -> bool {
         let expected = self.carriers.get(carrier).and_then(|columns| columns.get(column));
         expected.is_some_and(|expected| expected.zip(found).is_none_or(|(a, b)| a == b))
+    }
+
+    /// The keys whose bounds the holder of this row of `carrier` needs.
+    pub fn looked_up(
+        &self,
+        carrier: usize,
+        row: &[Value],
+    ) -> impl Iterator<Item = (RelationId, Key)> {
+        CarrierLookup::keys(&self.cut.lookups, carrier, row)
+    }
+
+    /// Whether a holder with these `claims` is sent this key of `tally`, whichever rows it has.
+    pub fn scans(&self, claims: &Claims, tally: RelationId, key: &Key) -> bool {
+        let holds = |condition: &Expr| condition.with_claims(claims).holds(key);
+        let mut conditions = self.cut.whole_tallies.get(&tally).into_iter().flatten();
+        self.fits_bound(tally, key) && conditions.any(|it| it.as_ref().is_none_or(holds))
     }
 
     /// Whether the view reads `tally`, and this is a key of it.

@@ -100,6 +100,13 @@ impl ViewState {
         require(self.bounds.keys().all(fits), "it has a level that the view does not read")
     }
 
+    /// Says whether the derivation was there. It is no operation of the lattice.
+    pub(crate) fn remove(&mut self, carrier: usize, derivation: &Derivation) -> bool {
+        let was_there = self.carriers.get_mut(carrier).is_some_and(|all| all.remove(derivation));
+        while self.carriers.pop_if(|last| last.is_empty()).is_some() {}
+        was_there
+    }
+
     /// Merges `other`, and tells `observe` of each derivation that comes or goes, with its carrier.
     pub(crate) fn merge_observed(
         &mut self,

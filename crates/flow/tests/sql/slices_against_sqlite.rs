@@ -245,10 +245,13 @@ impl Reader {
         let (mut carriers, mut keys) =
             (vec![BTreeSet::new(); 100], slices.scanned_keys(&self.claims));
         let had = self.held.entry(view).or_default();
-        for member in slices.members(&self.claims, &self.frontier) {
-            let Born { carrier, derivation, .. } = &feed.live[&member.id];
+        for members in slices.members(&self.claims).chunk_by(|a, b| a.id == b.id) {
+            let Born { carrier, derivation, .. } = &feed.live[&members[0].id];
             let is_old = derivation.support.iter().all(|dot| self.frontier.contains(dot));
-            if is_old && member.is_admitted_within && !self.has_met_rivals {
+            let mut memberships = members.iter().map(|member| member.membership());
+            let was_admitted =
+                memberships.any(|it| it.iter().all(|&dot| self.frontier.contains(dot)));
+            if is_old && was_admitted && !self.has_met_rivals {
                 let was_sent =
                     had.carriers().nth(*carrier).is_some_and(|it| it.contains(derivation));
                 assert!(was_sent, "a row that has just entered the slice passes for an old one");

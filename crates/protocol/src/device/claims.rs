@@ -21,13 +21,8 @@ const SMALL_CHECK_DIVISOR: usize = 16;
 pub(super) type Levels = BTreeMap<(RelationId, Key), Level>;
 
 impl Device {
-    /// All that the device has been shown, has made safe or has in doubt, in as many checks as that takes.
-    pub(super) fn checks(
-        &self,
-        disk: &mut dyn Storage,
-        are_small: bool,
-    ) -> Result<Vec<Check>, OpenError> {
-        let divisor = if are_small { SMALL_CHECK_DIVISOR } else { 1 };
+    /// The levels that the device has been shown, has made safe or has in doubt.
+    pub(super) fn claimed_levels(&self, disk: &mut dyn Storage) -> Result<Levels, OpenError> {
         let (mut levels, unsafe_totals) =
             (self.subscriptions.shown_levels(disk), self.unsafe_totals(disk)?);
         OwnLevel::scan(disk, &self.app, |place, own| {
@@ -39,6 +34,12 @@ impl Device {
             });
             levels.entry(place).or_default().merge(&safe);
         })?;
+        Ok(levels)
+    }
+
+    /// These `levels` and the edits that the device has been shown, in as many checks as that takes.
+    pub(super) fn checks(&self, levels: Levels, are_small: bool) -> Vec<Check> {
+        let divisor = if are_small { SMALL_CHECK_DIVISOR } else { 1 };
         let mut totals = Vec::new();
         for ((tally, key), level) in levels {
             for lane in [Lane::Up, Lane::Down].into_iter().filter(|&lane| level.lane(lane) > 0) {
@@ -62,7 +63,7 @@ impl Device {
             let claims = Claims { version, edits, totals: page.encode() };
             checks.push(Check { claims, ticket: None });
         }
-        Ok(checks)
+        checks
     }
 
     /// What the updates that are still on their way come to.

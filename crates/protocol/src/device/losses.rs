@@ -137,7 +137,7 @@ impl Device {
         for relation in self.losses.outdated.take_if(|_| is_over).into_iter().flatten() {
             self.subscriptions.empty(disk, relation);
         }
-        self.subscriptions = Subscriptions::open(self.app.clone(), disk)?;
+        self.subscriptions = Subscriptions::open(self.app.clone(), &self.identity.claims, disk)?;
         if is_over {
             let unsafe_totals = self.unsafe_totals(disk)?;
             OwnLevel::rebuild(disk, &self.app, &unsafe_totals)?;

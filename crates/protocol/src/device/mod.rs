@@ -24,6 +24,7 @@ mod replica;
 mod roles;
 mod salvage;
 mod session;
+mod slices;
 mod status;
 mod stream;
 mod unreflected;

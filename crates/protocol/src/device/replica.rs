@@ -70,7 +70,7 @@ impl Device {
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let stored = DeviceRecord::load(disk, &app, identity.subject())?;
-        let mut subscriptions = Subscriptions::open(app.clone(), disk)?;
+        let mut subscriptions = Subscriptions::open(app.clone(), &identity.claims, disk)?;
         OwnLevel::restore(disk, &app, subscriptions.holder_mut())?;
         subscriptions.holder_mut().step();
 

@@ -28,6 +28,7 @@ impl Device {
         let role = &identity.role;
         if *role == self.identity.role {
             self.identity.clone_from(identity);
+            self.follow_claims(disk);
             return Ok(());
         }
         for stream in self.record.outbox.streams() {
@@ -37,6 +38,7 @@ impl Device {
             }
         }
         self.identity.clone_from(identity);
+        self.follow_claims(disk);
         Ok(self.pass_obstacles(disk)?)
     }
 

@@ -17,6 +17,7 @@ use super::{
     Denial, Device, DeviceError, WriteId, allowance, carried,
     homing::Folding,
     losses,
+    slices::Unchecked,
     stream::Stream,
     writes::{self, Writes},
 };
@@ -67,6 +68,8 @@ pub struct Session {
     /// The last reply may have made updates safe that its edge does not show.
     has_unshown: bool,
     checking: Checking,
+    /// The keys that its checks leave out. `None` if an edge has passed over others.
+    unchecked: Option<Unchecked>,
     /// It has begun a reset. It checks the result, but leaves a second reset to the next sync.
     has_reset: bool,
     /// How many more packs it may give up. It asks for none if that is 0.
@@ -260,6 +263,7 @@ impl Device {
             must_ask_again: false,
             shown_by: if self.unreflected.is_empty() { ShownBy::Any } else { ShownBy::Unknown },
             checking: Checking::NotBegun,
+            unchecked: None,
             has_reset: false,
             pack_chances: 0,
             has_small_pieces: false,
@@ -590,11 +594,14 @@ impl Device {
         session: &mut Session,
         epoch: Epoch,
     ) -> Result<bool, DeviceError> {
-        let is_due = self.losses.epoch.is_none() && !self.losses.is_resetting();
-        if is_due && matches!(session.checking, Checking::NotBegun) {
-            let mut checks = self.checks(disk, session.has_small_pieces)?;
+        if matches!(session.checking, Checking::NotBegun)
+            && !self.losses.is_resetting()
+            && let Some((levels, unchecked)) = self.levels_to_check(disk)?
+        {
+            let mut checks = self.checks(levels, session.has_small_pieces);
             checks.extend(losses::pending_check(disk)?);
             session.checking = Checking::Asking(checks, epoch);
+            session.unchecked = Some(unchecked);
         }
         Ok(matches!(session.checking, Checking::Asking(..)))
     }
@@ -608,13 +615,17 @@ impl Device {
         let Checking::Asking(checks, epoch) = &mut session.checking else { return };
         let Some(check) = checks.pop() else { return };
         match reply.verdict {
-            Some(Verdict::Held) => {
+            Some(verdict @ (Verdict::Held | Verdict::HeldWithinSlices)) => {
                 losses::set_pending_check(disk, None);
+                // The slice has changed since it was fetched.
+                session.unchecked.take_if(|_| verdict == Verdict::HeldWithinSlices);
                 if checks.is_empty() {
                     // Updates that were sent and are not safe may be in a total twice over, and staged
                     // pieces were in no claim. So then the next sync checks again.
                     let is_whole = self.record.outbox.is_settled_through(session.goal)
+                        && session.unchecked.is_some()
                         && !session.is_edge_behind;
+                    session.unchecked.iter().for_each(|keys| keys.save(disk));
                     self.losses.epoch = (is_whole && *epoch == reply.epoch).then_some(*epoch);
                     session.checking = Checking::Held;
                 }

@@ -45,6 +45,13 @@ pub enum Next {
     Restart,
 }
 
+/// How much of a view a device holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Extent {
+    WholeView,
+    Slice,
+}
+
 /// The pieces of a round so far.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Round {
@@ -106,6 +113,21 @@ impl DownloadState {
     /// At the end of a round it calls `lacking` for the names of the values that the device does
     /// not have, and that this download's derivations need, unless one of their dots has died.
     pub fn advance(&mut self, piece: &Piece<'_>, lacking: impl FnOnce() -> Vec<Dot>) -> Next {
+        self.advance_as(Extent::WholeView, piece, lacking)
+    }
+
+    /// The same for a piece of a [slice](super::slice). After an edge that is behind, the cursor is
+    /// that edge's, so the caller can tell that the download lacks what it has shown.
+    pub fn advance_slice(&mut self, piece: &Piece<'_>, lacking: impl FnOnce() -> Vec<Dot>) -> Next {
+        self.advance_as(Extent::Slice, piece, lacking)
+    }
+
+    fn advance_as(
+        &mut self,
+        extent: Extent,
+        piece: &Piece<'_>,
+        lacking: impl FnOnce() -> Vec<Dot>,
+    ) -> Next {
         let Some(reached) = piece.reached(&self.from) else {
             self.from = abridge(std::mem::take(&mut self.from), Request::TOLD_BYTES_MAX);
             self.request.cursor.frontier = Told::Whole(self.from.clone());
@@ -123,14 +145,14 @@ impl DownloadState {
         }
         if piece.is_from_pack() {
             // What is lacking can be told only after the tail, which may bring it or kill its row.
-            return self.end_round(round, &[], false);
+            return self.end_round(extent, round, &[], false);
         }
         let mut lacking = lacking();
         lacking.sort_unstable();
         lacking.dedup();
         // If the pieces' bounds differ, some are old. The download may have been resumed days later.
         let has_current_bounds = round.least.bounds.is_some();
-        self.end_round(round, &lacking, has_current_bounds)
+        self.end_round(extent, round, &lacking, has_current_bounds)
     }
 
     /// The frontier that this round's requests tell.
@@ -145,7 +167,13 @@ impl DownloadState {
         self.begin_round(self.cursor.clone());
     }
 
-    fn end_round(&mut self, round: Round, lacking: &[Dot], is_current: bool) -> Next {
+    fn end_round(
+        &mut self,
+        extent: Extent,
+        round: Round,
+        lacking: &[Dot],
+        is_current: bool,
+    ) -> Next {
         let Round { least: mut cursor, most, refused } = round;
         let steady = cursor.frontier == most;
         let stuck = || refused.iter().any(|name| lacking.binary_search(name).is_ok());
@@ -164,7 +192,9 @@ impl DownloadState {
             self.begin_round(self.cursor.clone());
             return Next::Restart;
         }
-        if self.from != cursor.frontier && self.from.covers(&cursor.frontier) {
+        // An edge that is behind takes nothing from a whole view. From a slice it takes the rows that it lacks.
+        let is_behind = self.from != cursor.frontier && self.from.covers(&cursor.frontier);
+        if is_behind && extent == Extent::WholeView {
             (cursor.frontier, cursor.position) = (self.from.clone(), None);
         }
         if steady && is_current && lacking.is_empty() {

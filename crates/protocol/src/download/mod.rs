@@ -14,12 +14,15 @@
 //! A download is one or more *rounds*, each of one or more bounded [`Piece`]s. [`DownloadState`]
 //! decides what to ask next, and when the pieces add up to a state that an edge really had. The
 //! pieces of a large download come as the parts of a pack, which many devices share: see [`Fetch`].
+//!
+//! A view that reads a token's claims goes the same way, but without removed dots or packs: see [`slice`](mod@slice).
 
 mod download_state;
 mod format;
 mod pack;
 mod publisher;
 mod request;
+pub mod slice;
 mod subscriptions;
 mod wire;
 

@@ -7,6 +7,7 @@ use driftwood_lattice::{Actor, Dot, DotSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::slice::SliceCursor;
 use crate::{stored, wire};
 
 /// A request for one piece of a relation. A [`DownloadState`](super::DownloadState) makes them.
@@ -23,6 +24,9 @@ pub struct Request {
     pub(super) wanted: Wanted,
     /// About how large the piece may be.
     pub(super) piece_bytes: u32,
+    /// Present if the view is sliced. It follows from the rows that a device has, so it is not stored.
+    #[serde(skip)]
+    pub slice: Option<SliceCursor>,
 }
 
 impl Request {
@@ -83,6 +87,7 @@ impl Request {
             resume: Resume::Start,
             wanted: Wanted::default(),
             piece_bytes,
+            slice: None,
         }
     }
 }

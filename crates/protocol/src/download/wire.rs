@@ -9,6 +9,7 @@ use super::{
     Cursor, PackId, Request,
     pack::{Manifest, PartName},
     request::{Position, Resume, Told, Wanted},
+    slice::{BUCKETS_MAX, SliceCursor},
 };
 use crate::wire::{Wire, WireError, or_default, required, unless_default};
 
@@ -33,6 +34,7 @@ impl Wire for Request {
             },
             wanted: unless_default(&self.wanted),
             piece_bytes: self.piece_bytes,
+            slice: self.slice.to_wire(),
         }
     }
 
@@ -57,7 +59,21 @@ impl Wire for Request {
             },
             wanted: or_default(proto.wanted)?,
             piece_bytes: proto.piece_bytes,
+            slice: Wire::from_wire(proto.slice)?,
         })
+    }
+}
+
+impl Wire for SliceCursor {
+    type Proto = proto::SliceCursor;
+
+    fn to_wire(&self) -> Self::Proto {
+        proto::SliceCursor { id: self.id, checksums: self.checksums.clone() }
+    }
+
+    fn from_wire(proto::SliceCursor { id, checksums }: Self::Proto) -> Result<Self, WireError> {
+        let fits = checksums.len() <= BUCKETS_MAX;
+        fits.then_some(Self { id, checksums }).ok_or(WireError::Malformed)
     }
 }
 

@@ -17,5 +17,6 @@ mod reading;
 mod releases;
 mod resumed;
 mod sealed;
+mod slices;
 mod upgrades;
 mod whole;

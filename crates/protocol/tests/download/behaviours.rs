@@ -369,7 +369,7 @@ fn a_damaged_disk_is_reported() {
     for key in phone.disk.0.keys() {
         let mut disk = phone.disk.clone();
         disk.0.get_mut(key).unwrap().pop();
-        let opened = Subscriptions::open(scene.app.clone(), &mut disk);
+        let opened = Subscriptions::open(scene.app.clone(), &Default::default(), &mut disk);
         assert!(matches!(opened, Err(OpenError::Damaged(_))));
     }
 }

@@ -151,7 +151,7 @@ impl Phone {
     }
 
     pub fn open(app: &Arc<App>, relation: RelationId, mut disk: MemoryStorage) -> Self {
-        let mut views = Subscriptions::open(app.clone(), &mut disk).unwrap();
+        let mut views = Subscriptions::open(app.clone(), &Default::default(), &mut disk).unwrap();
         views.holder_mut().step();
         Self { app: app.clone(), relation, disk, views }
     }

@@ -10,6 +10,7 @@ use super::{
     record::{Kind, NEAR, Shape, Tag},
     varint::{self, Reader, Source},
 };
+use crate::download::slice::MEMBERSHIP_CARRIER;
 
 /// Text and bytes longer than this are named, so that they need not travel again.
 const LARGE_BYTES: usize = 32;
@@ -25,7 +26,12 @@ pub struct Codebook {
     shapes: Vec<Known>,
     shape_numbers: HashMap<Shape, u32>,
     last_value_bytes: usize,
+    /// The shapes of memberships, by the codes of their dots.
+    membership_shapes: HashMap<DotCodes, u32>,
 }
+
+/// See [`Shape::dots`].
+type DotCodes = SmallVec<[u32; 4]>;
 
 /// What is kept of a shape.
 #[derive(Debug)]
@@ -34,6 +40,7 @@ struct Known {
     encoded: SmallVec<[u8; 24]>,
     actors: SmallVec<[u32; 4]>,
     packed_dots: Option<usize>,
+    padding_bytes: usize,
 }
 
 /// Some numbers of shapes, or of actors, as bits.
@@ -65,6 +72,24 @@ impl Codebook {
             equal.filter_map(|(dot, _)| support.binary_search(&dot).ok()).min()
         };
         self.record(Kind::Derivation { carrier: carrier as u16 }, support, row, name)
+    }
+
+    /// Appends the record of a [membership](crate::download::slice) to `out`, and gives its shape.
+    /// One without dots has no record. It is encoded for each answer, so it allocates nothing.
+    pub fn membership(&mut self, dots: &[Dot], out: &mut Vec<u8>) -> Option<u32> {
+        dots.first()?;
+        let start = out.len();
+        let codes: DotCodes = self.put_dots(out, dots);
+        let shape = self.membership_shapes.get(&codes).copied().unwrap_or_else(|| {
+            let kind = Kind::Derivation { carrier: MEMBERSHIP_CARRIER as u16 };
+            let shape = self.shape_number(Shape { kind, dots: codes.to_vec(), fields: Vec::new() });
+            *self.membership_shapes.entry(codes).or_insert(shape)
+        });
+        let body_bytes = out.len() - start;
+        varint::put(out, code(shape));
+        out.resize(out.len() + self.shapes[shape as usize].padding_bytes, 0);
+        out[start..].rotate_left(body_bytes);
+        Some(shape)
     }
 
     pub fn shadow<'a>(&mut self, loser: Dot, winner: Dot) -> EncodedRecord<'a> {
@@ -180,7 +205,7 @@ impl Codebook {
         EncodedRecord { shape, bytes, named }
     }
 
-    fn put_dots(&mut self, body: &mut Vec<u8>, dots: &[Dot]) -> Vec<u32> {
+    fn put_dots<Codes: FromIterator<u32>>(&mut self, body: &mut Vec<u8>, dots: &[Dot]) -> Codes {
         let mut previous: Option<Dot> = None;
         let code = |&dot: &Dot| {
             let before = previous.replace(dot).filter(|p| p.actor == dot.actor && p.seq < dot.seq);
@@ -201,7 +226,8 @@ impl Codebook {
             let encoded = postcard::to_stdvec(&(code(number), shape)).expect("shapes serialize");
             let actors = shape.dots.iter().filter_map(|code| code.checked_sub(NEAR));
             let (encoded, packed_dots) = (encoded.into(), shape.packed_dots());
-            self.shapes.push(Known { encoded, actors: actors.collect(), packed_dots });
+            let (actors, padding_bytes) = (actors.collect(), shape.padding_bytes());
+            self.shapes.push(Known { encoded, actors, packed_dots, padding_bytes });
             number
         })
     }

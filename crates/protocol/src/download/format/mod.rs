@@ -3,7 +3,7 @@
 //! ```text
 //! header   postcard: see `Header`
 //! shapes        postcard: the shapes that the records use, and the actors that those use, with their numbers
-//! removed dots  runs of dots, about a byte each
+//! removed dots  runs of dots, about a byte each; in a piece of a slice, its `Listing`
 //! answers       the wanted values
 //! records       large values, then derivations, shadows and bounds: a shape's number, and what it leaves open
 //! ```

@@ -18,6 +18,7 @@ use crate::download::{
     DownloadError::{self, Malformed},
     Request,
     request::{Position, Resume, Told},
+    slice::Listing,
 };
 
 /// An edge's answer to one [`Request`].
@@ -169,7 +170,25 @@ impl<'a> Piece<'a> {
         })
     }
 
-    /// The same, but leaves each [`Bundle`] for `step` to read, and stops at its first error.
+    /// As [`Self::visit`], for a piece of a [slice](crate::download::slice), which has a
+    /// [listing](Self::listing) where others have removed dots.
+    pub fn visit_without_removed_dots(
+        &self,
+        visit: impl FnMut(Item<'_, 'a>),
+    ) -> Result<(), DownloadError> {
+        Self { removed_dots: Reader(&[]), ..self.clone() }.visit(visit)
+    }
+
+    /// Which members of a slice stay, if the piece ends a round.
+    pub fn listing(&self) -> Result<Option<Listing>, DownloadError> {
+        match (&self.header.seen, self.header.resume) {
+            (Seen::Also(_) | Seen::Only(_), None) => { self.removed_dots }.postcard().map(Some),
+            (Seen::FromPack(_), _) => Err(Malformed),
+            _ => Ok(None),
+        }
+    }
+
+    /// As [`Self::visit`], but leaves each [`Bundle`] for `step` to read, and stops at its first error.
     pub fn walk<E: From<DownloadError>>(
         &self,
         mut step: impl FnMut(Part<'_, 'a>) -> Result<(), E>,

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use driftwood_flow::Value;
 
 use super::{Codebook, Header, Numbers, block, string, varint};
+use crate::download::slice::Listing;
 
 /// Fewer bytes than this are copied, which costs less than a chunk of their own.
 const CHUNK_BYTES_MIN: usize = 4 << 10;
@@ -31,6 +32,11 @@ impl Writer {
     /// A piece that begins with these encoded removed dots.
     pub fn new(removed_dots: Vec<Bytes>) -> Self {
         Self { removed_dots, ..Self::default() }
+    }
+
+    /// Puts the listing of a slice in place of removed dots.
+    pub fn set_listing(&mut self, listing: &Listing) {
+        self.removed_dots = vec![postcard::to_stdvec(listing).expect("it serializes").into()];
     }
 
     /// About how large the piece is so far.
@@ -87,6 +93,11 @@ impl Section {
         self.shapes.insert(shape);
         self.copied.extend_from_slice(own);
         self.copied.extend_from_slice(tail);
+    }
+
+    /// Has the piece carry the shape of a record that is copied as the tail of another.
+    pub fn declare(&mut self, shape: u32) {
+        self.shapes.insert(shape);
     }
 
     /// Adds records, each with its shape, in as few bytes as may be.

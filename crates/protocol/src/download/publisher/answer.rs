@@ -15,7 +15,7 @@ use super::{
 };
 use crate::download::{
     Request,
-    format::{Header, Seen, Writer, string},
+    format::{Codebook, Header, Seen, Writer, string},
     request::{Position, Resume},
 };
 
@@ -69,7 +69,7 @@ pub(super) fn answer(
 }
 
 /// How to tell `seen` to a device that has `known`.
-fn tell(seen: &DotSet, known: &DotSet) -> Seen {
+pub(super) fn tell(seen: &DotSet, known: &DotSet) -> Seen {
     if seen == known {
         Seen::Also(DotSet::new())
     } else if seen.covers(known) {
@@ -128,42 +128,10 @@ impl<'a> Needs<'a> {
 
     /// Writes what the device lacks from the step `first` on, and returns the first that was left out.
     fn write(&self, writer: &mut Writer, first: u16, room_bytes: usize) -> Option<u16> {
-        let mut records = self.select();
-        records.retain(|record| record.step >= first);
-        let end = end_of_piece(&records, room_bytes);
-        if let Some(end) = end {
-            records.retain(|record| record.step < end);
-        }
-        let rows = records.iter().filter(|record| !record.is_value()).count();
         // Packing rows into bits saves a third, but takes far longer than copying them. So it is only
         // for the rare large download that has no pack, and not for each small sync after a bulk edit.
-        let is_packed = rows >= self.feed.rows.len() / 2;
-        let stops = Vec::from_iter(cuts(&records, STOP_BYTES.min(room_bytes / 2)));
-        let stops_before =
-            |record: &SelectedRecord| stops.partition_point(|&stop| stop <= record.step);
-        if !stops.is_empty() {
-            records.sort_by_cached_key(stops_before);
-        }
-        let (values, rows) = records.split_at(records.partition_point(SelectedRecord::is_value));
-        writer.values.reserve(length(values) + STOP_LENGTH_MAX * stops.len());
-        writer.records.reserve(length(rows) + STOP_LENGTH_MAX * stops.len());
-        let mut rest = &records[..];
-        for stop in stops.into_iter().map(Some).chain([None]) {
-            let before = rest.partition_point(|record| stop.is_none_or(|stop| record.step < stop));
-            let stretch = rest.split_off(..before).expect("it is within the records");
-            let (values, rows) =
-                stretch.split_at(stretch.partition_point(SelectedRecord::is_value));
-            values.iter().for_each(|value| writer.values.copy(value.shape, value.bytes));
-            if is_packed {
-                let rows = rows.iter().map(|row| (row.shape, row.bytes[0]));
-                writer.records.pack(rows.collect(), &self.feed.codebook);
-            } else {
-                rows.iter().for_each(|row| writer.records.copy(row.shape, row.bytes));
-            }
-            let section = if rows.is_empty() { &mut writer.values } else { &mut writer.records };
-            stop.inspect(|&step| section.stop(step));
-        }
-        end
+        let packing = |rows| (rows >= self.feed.rows.len() / 2).then_some(&self.feed.codebook);
+        write_records(writer, self.select(), first, room_bytes, packing)
     }
 
     /// All that the device lacks, with the large values first.
@@ -183,6 +151,47 @@ impl<'a> Needs<'a> {
         feed.select_bounds(&mut records, self.bounds_tick);
         records
     }
+}
+
+/// Writes as many as fit of `records`, whose large values come first, from the step `first` on. Returns
+/// the first step that was left out. `packing` is told how many rows fit, and may give a codebook to pack them.
+pub(super) fn write_records<'a>(
+    writer: &mut Writer,
+    mut records: Vec<SelectedRecord>,
+    first: u16,
+    room_bytes: usize,
+    packing: impl FnOnce(usize) -> Option<&'a Codebook>,
+) -> Option<u16> {
+    records.retain(|record| record.step >= first);
+    let end = end_of_piece(&records, room_bytes);
+    if let Some(end) = end {
+        records.retain(|record| record.step < end);
+    }
+    let packing = packing(records.iter().filter(|record| !record.is_value()).count());
+    let stops = Vec::from_iter(cuts(&records, STOP_BYTES.min(room_bytes / 2)));
+    let stops_before = |record: &SelectedRecord| stops.partition_point(|&stop| stop <= record.step);
+    if !stops.is_empty() {
+        records.sort_by_cached_key(stops_before);
+    }
+    let (values, rows) = records.split_at(records.partition_point(SelectedRecord::is_value));
+    writer.values.reserve(length(values) + STOP_LENGTH_MAX * stops.len());
+    writer.records.reserve(length(rows) + STOP_LENGTH_MAX * stops.len());
+    let mut rest = &records[..];
+    for stop in stops.into_iter().map(Some).chain([None]) {
+        let before = rest.partition_point(|record| stop.is_none_or(|stop| record.step < stop));
+        let stretch = rest.split_off(..before).expect("it is within the records");
+        let (values, rows) = stretch.split_at(stretch.partition_point(SelectedRecord::is_value));
+        values.iter().for_each(|value| writer.values.copy(value.shape, value.bytes));
+        if let Some(codebook) = packing {
+            let rows = rows.iter().map(|row| (row.shape, row.bytes[0]));
+            writer.records.pack(rows.collect(), codebook);
+        } else {
+            rows.iter().for_each(|row| writer.records.copy(row.shape, row.bytes));
+        }
+        let section = if rows.is_empty() { &mut writer.values } else { &mut writer.records };
+        stop.inspect(|&step| section.stop(step));
+    }
+    end
 }
 
 fn length(records: &[SelectedRecord]) -> usize {

@@ -12,6 +12,7 @@ mod packs;
 mod past_frontiers;
 mod removed_dots;
 mod selection;
+mod slices;
 mod values;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -24,6 +25,7 @@ use self::{
     checkpoints::Checkpoints,
     feed::Feed,
     packs::{Packer, Packs, Source},
+    slices::SliceFeed,
 };
 use super::{PackId, PackSizes, Request, format::Seen, request::Told};
 use crate::Storage;
@@ -37,6 +39,8 @@ pub struct Publisher {
     /// For each of those, and for others that were published before a restart.
     packs: BTreeMap<RelationId, Packs>,
     packer: Packer,
+    /// The sliced views that are published. They have no packs.
+    slice_feeds: BTreeMap<RelationId, SliceFeed>,
     /// Of editions that are no more, and still on disk.
     outdated: Vec<Checkpoints>,
     /// Whether edits were merged since the last step.
@@ -54,6 +58,7 @@ impl Publisher {
             feeds: BTreeMap::new(),
             packs: BTreeMap::new(),
             packer: Packer::new(PackSizes::default()),
+            slice_feeds: BTreeMap::new(),
             outdated: Vec::new(),
             edited: false,
             dropped_tick: 0,
@@ -129,12 +134,13 @@ impl Publisher {
 
     /// A number that changes whenever something that is published does.
     pub fn ticks(&self) -> u64 {
-        self.feeds.values().fold(0, |sum, feed| sum.wrapping_add(feed.tick))
+        let of_slices = self.slice_feeds.values().map(|feed| feed.tick);
+        self.feeds.values().map(|feed| feed.tick).chain(of_slices).fold(0, u64::wrapping_add)
     }
 
     /// Whether `relation` is published yet.
     pub fn publishes(&self, relation: RelationId) -> bool {
-        self.feeds.contains_key(&relation)
+        self.feeds.contains_key(&relation) || self.slice_feeds.contains_key(&relation)
     }
 
     /// The edits that have been merged.
@@ -157,11 +163,13 @@ impl Publisher {
 
     /// Publishes everything merged and raised since the last step, as one update.
     pub fn step(&mut self) {
-        let Step { deltas, interrupted, .. } = self.replica.step();
+        let Step { deltas, slice_deltas, interrupted, .. } = self.replica.step();
         // To devices that looks like a restart, once the view can be published again.
         for feed in interrupted.iter().filter_map(|view| self.feeds.remove(view)) {
             self.dropped_tick = self.dropped_tick.max(feed.tick);
         }
+        self.drop_slice_feeds(|view| interrupted.contains(&view));
+        slice_deltas.iter().for_each(|(view, delta)| self.merge_slices(*view, delta));
         for (relation, delta) in deltas {
             let Some(feed) = self.feeds.get_mut(&relation) else { continue };
             feed.merge(&delta, self.replica.catalog());
@@ -174,6 +182,7 @@ impl Publisher {
         }
         if std::mem::take(&mut self.edited) {
             let frontier = Arc::new(self.replica.catalog().seen().clone());
+            self.slice_feeds.values_mut().for_each(|feed| feed.mark(frontier.clone()));
             for (relation, feed) in &mut self.feeds {
                 feed.mark(frontier.clone());
                 let (packs, gap) =
@@ -193,7 +202,7 @@ impl Publisher {
         let app = self.replica.app().clone();
         for (view, _) in app.relations().filter(|(id, it)| it.is_view() && app.is_for_devices(*id))
         {
-            self.publish(view);
+            _ = if app.is_sliced(view) { self.publish_slices(view) } else { self.publish(view) };
         }
     }
 
@@ -210,6 +219,7 @@ impl Publisher {
         let is_outdated = |&id: &RelationId, _: &mut Feed| !app.has_edition(old.edition(id));
         let dropped = self.feeds.extract_if(.., is_outdated);
         self.dropped_tick = dropped.fold(self.dropped_tick, |tick, (_, feed)| tick.max(feed.tick));
+        self.drop_slice_feeds(|view| !app.has_edition(old.edition(view)));
         let outdated =
             self.packs.extract_if(.., |_, it| !app.has_edition(it.checkpoints.edition()));
         self.outdated.extend(outdated.map(|(_, packs)| packs.checkpoints));

@@ -17,7 +17,7 @@ use super::{
 use crate::download::format::{EncodedRecord, string};
 
 /// How many absences of one value are remembered. A device that last synced in an earlier one asks.
-const ABSENCES_MAX: usize = 5;
+pub(super) const ABSENCES_MAX: usize = 5;
 
 type Absences = SmallVec<[Range<u64>; 1]>;
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use driftwood_flow::{Edition, RelationId};
 use serde::{Deserialize, Serialize};
 
-use super::{source, withdrawn::Withdrawn};
+use super::{slice::Slice, source, withdrawn::Withdrawn};
 use crate::{
     OpenError, Storage,
     download::{Cursor, DownloadError, DownloadState, Piece, Request},
@@ -182,6 +182,7 @@ impl Archive {
         source::erase(disk, self.relation);
         OldOverlay::erase(disk, self.relation);
         Withdrawn::erase(disk, self.relation);
+        Slice::erase(disk, self.relation);
     }
 
     pub fn relation(&self) -> RelationId {

@@ -1,8 +1,10 @@
 //! The device's side: what it holds, what it asks for, and both on its disk.
 
 mod archive;
+mod keys_read;
 mod migration;
 mod names;
+mod slice;
 mod snapshot;
 mod source;
 mod subscription;
@@ -13,17 +15,20 @@ mod withdrawn;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Holder, Key, RelationId};
+use driftwood_flow::{App, Claims, Holder, Key, RelationId};
 use driftwood_lattice::{DotSet, Lattice, Level};
 
 pub(crate) use self::migration::migrate_views;
-use self::{archive::Archive, subscription::Subscription};
+use self::{archive::Archive, keys_read::KeysRead, slice::Levels, subscription::Subscription};
 use super::{DownloadError, Request};
 use crate::{OpenError, SqlFile, Storage, Version, storage::Space, stored};
 
 const VERSION: &[u8] = &[3];
 /// The cluster's whole file, if the stored version is only its known part.
 const WHOLE_FILE: &[u8] = &[9];
+
+/// Present from the erasure of a slice until the store has been scrubbed.
+const SCRUB: &[u8] = &[20];
 
 /// The views and variables that a device holds.
 ///
@@ -34,6 +39,10 @@ pub struct Subscriptions {
     each: BTreeMap<RelationId, Subscription>,
     /// The cluster's, once an edge has told it.
     version: Option<Version>,
+    /// Those of the device's token.
+    claims: Claims,
+    /// The levels of earlier claims' slices. They have left the disk, but a holder cannot forget.
+    erased: Levels,
 }
 
 /// Where a download stands after a piece.
@@ -52,11 +61,12 @@ impl Subscriptions {
     /// Reads every subscription from `disk`, with any download that was under way.
     ///
     /// Each reads in the columns that `app` gives it. One that `app` lacks is erased.
-    pub fn open(app: Arc<App>, disk: &mut dyn Storage) -> Result<Self, OpenError> {
+    pub fn open(app: Arc<App>, claims: &Claims, disk: &mut dyn Storage) -> Result<Self, OpenError> {
         let version = disk.get(&Space::Views.key(&[VERSION])).map(|record| stored::decode(&record));
         let version: Option<Version> =
             version.transpose().map_err(|_| OpenError::Damaged("version"))?;
         let (mut holder, mut each) = (Holder::new(app.clone()), BTreeMap::new());
+        holder.set_claims(claims);
         let followed = version.as_ref().map_or(&app, |version| &version.app);
         for (archive, download_state) in Archive::list(disk)? {
             let relation = archive.relation();
@@ -68,7 +78,9 @@ impl Subscriptions {
                 Subscription::restore(disk, &mut holder, followed, archive, download_state);
             each.insert(relation, subscription.map_err(|_| OpenError::Damaged("view"))?);
         }
-        let mut subscriptions = Self { holder, each, version };
+        let mut subscriptions =
+            Self { holder, each, version, claims: claims.clone(), erased: Levels::new() };
+        subscriptions.set_claims(disk, claims);
         if let Some(record) = disk.get(&Space::Views.key(&[WHOLE_FILE])) {
             // The game may have been updated since, and understand more of it.
             let file: SqlFile = stored::decode(&record).or(Err(OpenError::Damaged("version")))?;
@@ -98,6 +110,7 @@ impl Subscriptions {
         disk.put(&Space::Views.key(&[VERSION]), &stored::encode(&version));
         for subscription in self.each.values_mut() {
             subscription.follow(disk, &mut self.holder, &version.app);
+            subscription.set_claims(disk, &self.claims);
         }
         self.version = Some(version);
     }
@@ -108,7 +121,28 @@ impl Subscriptions {
         let app = if has_it { self.followed() } else { self.holder.app() }.clone();
         self.each
             .entry(relation)
-            .or_insert_with(|| Subscription::new(disk, &mut self.holder, app, relation));
+            .or_insert_with(|| Subscription::new(disk, &mut self.holder, app, relation))
+            .set_claims(disk, &self.claims);
+    }
+
+    /// Fetches the slices of `claims` from now on. Each old one shows until the new one is whole.
+    pub fn set_claims(&mut self, disk: &mut dyn Storage, claims: &Claims) {
+        self.claims = claims.clone();
+        self.holder.set_claims(claims);
+        self.each.values_mut().for_each(|it| it.set_claims(disk, claims));
+        self.keep_levels_in_use(disk);
+    }
+
+    /// The claims whose slices are fetched.
+    pub fn claims(&self) -> &Claims {
+        &self.claims
+    }
+
+    /// An erased level that some row shows must be on the disk again, or the next start would go back.
+    fn keep_levels_in_use(&mut self, disk: &mut dyn Storage) {
+        for subscription in self.each.values().filter(|_| !self.erased.is_empty()) {
+            subscription.keep_levels(disk, &mut self.holder, &self.erased);
+        }
     }
 
     /// Removes `relation` from `disk`. A holder cannot forget, so open the rest again.
@@ -148,7 +182,7 @@ impl Subscriptions {
 
     /// The highest bound that edges have sent for each key.
     pub fn shown_levels(&self, disk: &mut dyn Storage) -> BTreeMap<(RelationId, Key), Level> {
-        let mut levels = BTreeMap::<_, Level>::new();
+        let mut levels = self.erased.clone();
         for relation in self.relations() {
             let bounds = self.holder.state(relation).bounds().clone();
             for (place, level) in bounds.into_iter().chain(source::levels(disk, relation)) {
@@ -156,6 +190,16 @@ impl Subscriptions {
             }
         }
         levels
+    }
+
+    /// For each slice that is held, the keys of tallies that it depends on.
+    pub(crate) fn keys_of_slices(&self) -> Vec<KeysRead<'_>> {
+        let sliced = self.each.values().filter(|it| it.is_sliced());
+        sliced.map(|it| it.keys_read(&self.holder)).collect()
+    }
+
+    pub(crate) fn scrub_key() -> Vec<u8> {
+        Space::Views.key(&[SCRUB])
     }
 
     /// The relation whose download is stored under `key`, if any is.
@@ -219,7 +263,7 @@ impl Subscriptions {
     /// # Panics
     /// If the relation is not subscribed to.
     pub fn request(&self, relation: RelationId) -> Request {
-        self.each[&relation].request().clone()
+        self.each[&relation].request()
     }
 
     /// Takes an edge's answer to `request`. Commit `disk` before showing the result.
@@ -230,7 +274,13 @@ impl Subscriptions {
         bytes: Bytes,
     ) -> Result<Progress, DownloadError> {
         let subscription = self.each.get_mut(&request.relation);
-        let current = subscription.filter(|subscription| subscription.request() == request);
-        current.ok_or(DownloadError::Stale)?.receive(disk, &mut self.holder, request, &bytes)
+        let current = subscription.filter(|subscription| subscription.request() == *request);
+        let subscription = current.ok_or(DownloadError::Stale)?;
+        let progress =
+            subscription.receive(disk, &mut self.holder, request, &bytes, &mut self.erased)?;
+        if progress == Progress::Done {
+            self.keep_levels_in_use(disk);
+        }
+        Ok(progress)
     }
 }

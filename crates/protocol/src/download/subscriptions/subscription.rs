@@ -13,7 +13,12 @@
 //! Cost: the removed dots are merged before any new row is built, so old and new rows never meet in
 //! memory.
 
-use std::{collections::BTreeMap, sync::Arc};
+mod sliced;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use driftwood_flow::{App, Holder, RelationId, ViewShape, ViewState};
 use driftwood_lattice::{DotProbe, DotSet, Lattice};
@@ -22,10 +27,11 @@ use super::{
     Progress,
     archive::Archive,
     names::Names,
+    slice::{Levels, Slice},
     snapshot, source,
     survey::{Holdings, Survey},
     update::Update,
-    withdrawn::{Removals, Withdrawn},
+    withdrawn::{Digest, Removals, Withdrawn},
 };
 use crate::{
     Storage,
@@ -49,6 +55,7 @@ pub(super) struct Subscription {
     /// What to ask next of an edge that has another edition. It is kept apart from the download,
     /// which must skip none of its own pieces, and lasts only for one sync.
     removals_request: Option<Request>,
+    slice: Slice,
 }
 
 impl Subscription {
@@ -76,6 +83,7 @@ impl Subscription {
             staged,
             withdrawn,
             removals_request: None,
+            slice: Slice::new(relation),
         }
     }
 
@@ -101,7 +109,7 @@ impl Subscription {
         let shape = ViewShape::of(&source, relation).ok_or(DownloadError::Malformed)?;
         if !source.has_edition(download_state.request().edition()) {
             // An earlier release was in the middle of a download, of an edition that no edge has now.
-            if !archive.is_empty() {
+            if !archive.is_empty() || Slice::is_stored(disk, relation) {
                 archive.erase(disk);
                 return Ok(Self::new(disk, holder, source, relation));
             }
@@ -122,9 +130,13 @@ impl Subscription {
         merge_rows(holder, &app, relation, removed_dots, &mut names, |update| {
             archive.read(disk, archive.applied(), |piece| update.read(piece))
         })?;
+        let mut slice = Slice::load(disk, holder, &app, relation)?;
         let held =
             Holdings { shape: &shape, names: &names, dead: removed_dots_kept(&archive, holder) };
-        archive.read(disk, archive.staged(), |piece| staged.add(piece, held))?;
+        archive.read(disk, archive.staged(), |piece| match source.is_sliced(relation) {
+            true => slice.stage(piece, &shape, archive.left_at.is_some()),
+            false => staged.add(piece, held),
+        })?;
         let withdrawn = Withdrawn::load(disk, relation)?;
         let mut subscription = Self {
             source,
@@ -136,6 +148,7 @@ impl Subscription {
             staged,
             withdrawn,
             removals_request: None,
+            slice,
         };
         if let Some(overlay) = OldOverlay::load(disk, relation)? {
             subscription.show_old_overlay(disk, holder, &overlay)?;
@@ -182,7 +195,7 @@ impl Subscription {
                 false => (Cursor::default(), (!is_bare).then_some(shown)),
             };
             self.download_state =
-                self.download_state.moved_to(edition, cursor, !is_held && self.names.len() > 0);
+                self.download_state.moved_to(edition, cursor, !is_held && self.has_values());
             self.archive.left_at = left_at;
             self.start_over(disk);
         }
@@ -202,7 +215,7 @@ impl Subscription {
         self.archive.left_at.get_or_insert_with(|| self.download_state.cursor().clone());
         let edition = self.download_state.request().edition();
         self.download_state =
-            self.download_state.moved_to(edition, Cursor::default(), self.names.len() > 0);
+            self.download_state.moved_to(edition, Cursor::default(), self.has_values());
         self.start_over(disk);
     }
 
@@ -221,8 +234,9 @@ impl Subscription {
         self.archive.erase(disk);
     }
 
-    pub fn request(&self) -> &Request {
-        self.removals_request.as_ref().unwrap_or(self.download_state.request())
+    pub fn request(&self) -> Request {
+        let request = self.removals_request.as_ref().unwrap_or(self.download_state.request());
+        Request { slice: self.slice.cursor(self.is_replacing()), ..request.clone() }
     }
 
     pub fn begin_sync(&mut self) {
@@ -234,13 +248,15 @@ impl Subscription {
         self.start_over(disk);
     }
 
-    /// Takes the answer to `request`, which is [`Self::request`].
+    /// Takes the answer to `request`, which is [`Self::request`]. If that replaces the slice of other
+    /// claims, its levels leave the disk, and are added to `erased`.
     pub fn receive(
         &mut self,
         disk: &mut dyn Storage,
         holder: &mut Holder,
         request: &Request,
         bytes: &[u8],
+        erased: &mut Levels,
     ) -> Result<Progress, DownloadError> {
         let piece = Piece::decode(request, bytes)?;
         if let Some(edits) = piece.edits_of_other_edition() {
@@ -259,6 +275,9 @@ impl Subscription {
         if self.removals_request.take().is_some() {
             // The edge now has the edition, so the download goes on from where it was.
             return Ok(Progress::More);
+        }
+        if request.slice.is_some() {
+            return self.receive_slice(disk, holder, &piece, bytes, erased);
         }
         let shape = ViewShape::of(&self.source, request.relation).expect("it is held");
         let dead = removed_dots_kept(&self.archive, holder);
@@ -318,7 +337,44 @@ impl Subscription {
         read(last)?;
 
         // The counts come first, since they decide whether a row with another cap is still listed.
-        let mut levels = std::mem::take(&mut removals.levels);
+        self.take_counts(disk, holder, std::mem::take(&mut removals.levels));
+
+        let lacking = self.shown_frontier().difference(edits);
+        let digests = removals.select(holder, app, relation, &lacking, |it| self.names.get(it));
+        self.hide(disk, holder, edits, digests);
+        Ok(())
+    }
+
+    /// Withdraws derivations, on the word of an edge with `edits`.
+    fn hide(
+        &mut self,
+        disk: &mut dyn Storage,
+        holder: &mut Holder,
+        edits: &DotSet,
+        mut digests: BTreeSet<Digest>,
+    ) {
+        if !digests.is_empty() {
+            let (shown, relation) = (self.shown_frontier().clone(), self.archive.relation());
+            let withdrawn = self.withdrawn.get_or_insert_default();
+            withdrawn.shown = shown.joined(edits);
+            withdrawn.digests.append(&mut digests);
+            withdrawn.save(disk, relation);
+            withdrawn.hide(holder, &self.held, relation);
+        }
+    }
+
+    /// Shows the counts of a download that cannot be applied.
+    fn take_counts(&self, disk: &mut dyn Storage, holder: &mut Holder, mut levels: Levels) {
+        if self.is_sliced() {
+            let keys = self.keys_read(holder);
+            levels.retain(|place, _| keys.contains(place));
+        }
+        self.store_levels(disk, holder, levels);
+    }
+
+    /// Shows those of `levels` that are news, and keeps them beside the state.
+    fn store_levels(&self, disk: &mut dyn Storage, holder: &mut Holder, mut levels: Levels) {
+        let (app, relation) = (&self.held, self.archive.relation());
         for known in
             [holder.state(relation).bounds(), &source::levels(disk, relation).into_iter().collect()]
         {
@@ -328,17 +384,6 @@ impl Subscription {
             levels.iter().for_each(|((tally, key), level)| holder.raise(*tally, key, *level));
             source::save(disk, relation, app, levels);
         }
-
-        let lacking = self.shown_frontier().difference(edits);
-        let mut digests = removals.select(holder, app, relation, &lacking, |it| self.names.get(it));
-        if !digests.is_empty() {
-            let withdrawn = self.withdrawn.get_or_insert_default();
-            withdrawn.shown = lacking.joined(edits);
-            withdrawn.digests.append(&mut digests);
-            withdrawn.save(disk, relation);
-            withdrawn.hide(holder, app, relation);
-        }
-        Ok(())
     }
 
     /// Gives the holder back what was withdrawn, for the download that is being applied to judge.
@@ -400,6 +445,7 @@ impl Subscription {
         let relation = self.archive.relation();
         let mut levels = holder.state(relation).bounds().clone();
         OldOverlay::erase(disk, relation);
+        self.slice.erase_held(disk);
         holder.hold_as(relation, &self.source);
         self.held = self.source.clone();
         self.staged.dead.merge(&dead);
@@ -446,6 +492,7 @@ impl Subscription {
 
     fn unstage(&mut self, disk: &mut dyn Storage) {
         self.staged = Survey::default();
+        self.slice.unstage();
         self.archive.unstage(disk);
     }
 

@@ -38,7 +38,7 @@ pub(super) struct Withdrawn {
 }
 
 /// Names a derivation.
-type Digest = [u8; 16];
+pub(super) type Digest = [u8; 16];
 
 /// What the pieces of a download that cannot be applied say of the rows that are held.
 #[derive(Default)]
@@ -181,7 +181,7 @@ impl Removals {
     }
 }
 
-fn digest(carrier: usize, Derivation { row, support }: &Derivation) -> Digest {
+pub(super) fn digest(carrier: usize, Derivation { row, support }: &Derivation) -> Digest {
     let bytes = postcard::to_stdvec(&(carrier, row, &support.dots()[..]));
     xxh3_128(&bytes.expect("a derivation serializes")).to_le_bytes()
 }

@@ -2,14 +2,17 @@
 //!
 //! A verdict says one bit about totals that the role may know only coarsely, or under other keys. So
 //! claims on tallies that it cannot read at all are ignored, and claims that are not held are paced.
+//! Of a tally that it reads only through slices, the keys of other slices are ignored too.
 
 use std::collections::BTreeSet;
 
 use driftwood_lattice::Lattice;
+use driftwood_wire::{Features, device::Feature};
 
 use super::debts::{Account, AccountId, Debts};
 use crate::{
     Caller, Check, Claims, Millis, Ticket, Update, Updates, Verdict,
+    check::sliced_tallies,
     edge::{Io, State},
 };
 
@@ -24,6 +27,8 @@ pub(super) struct OpenCheck {
     totals: Vec<Update>,
     verdict: Verdict,
     is_paced: bool,
+    /// It has ignored totals that are outside the caller's slices.
+    has_passed_over: bool,
 }
 
 impl OpenCheck {
@@ -45,9 +50,10 @@ impl OpenCheck {
         let mut totals = if is_paced { Vec::new() } else { claimed.unpack() };
         totals
             .retain(|claim| visible.contains(&claim.cell.tally) && claim.cell.kind(app).is_some());
+        let has_passed_over = keep_within_slices(&mut totals, caller, state);
 
         let verdict = Verdict::Pending(state.roll_call.renew(ticket));
-        let mut check = Self { claims, totals, verdict, is_paced };
+        let mut check = Self { claims, totals, verdict, is_paced, has_passed_over };
         if !is_paced {
             state.ledgers.show_all(&mut state.tree);
         }
@@ -94,7 +100,27 @@ impl OpenCheck {
         self.is_paced || !matches!(self.verdict, Verdict::Pending(_))
     }
 
-    pub fn verdict(&self) -> Verdict {
-        self.verdict
+    /// For a device that has these `features`.
+    pub fn verdict(&self, features: Features) -> Verdict {
+        match self.verdict {
+            Verdict::Held if self.has_passed_over && features.has(Feature::SlicesV1) => {
+                Verdict::HeldWithinSlices
+            }
+            verdict => verdict,
+        }
     }
+}
+
+/// Drops the totals that only other claims' slices depend on. Says whether there were any.
+fn keep_within_slices(totals: &mut Vec<Update>, caller: &Caller, state: &State) -> bool {
+    let (app, count) = (&state.amendments.safe_version.app, totals.len());
+    let views =
+        app.relations().filter(|&(id, _)| app.is_sliced(id) && app.may_read(&caller.role, id));
+    let slices =
+        Vec::from_iter(views.map(|(id, _)| state.edits.safe.slice_reads(id, &caller.claims)));
+    let tallies = sliced_tallies(app, &caller.role);
+    totals.retain(|Update { cell, .. }| {
+        !tallies.contains(&cell.tally) || slices.iter().any(|reads| reads(cell.tally, &cell.key))
+    });
+    totals.len() < count
 }

@@ -1,6 +1,9 @@
 //! The return: a device's updates are taken, made safe, and answered with its views.
 
+use std::cell::LazyCell;
+
 use bytes::Bytes;
+use driftwood_flow::Claims;
 use driftwood_lattice::{DotSet, Lattice};
 use driftwood_wire::{Features, device::Feature};
 
@@ -12,8 +15,8 @@ use super::{
     pace::{Pace, Price, excess_ms},
 };
 use crate::{
-    Caller, Coverage, InDoubt, Millis, Refusal, RelayReply, RelayRequest, SyncReply, SyncRequest,
-    Updates, Upload, VersionId, WriterId,
+    Caller, Cell, Coverage, InDoubt, Millis, Refusal, RelayReply, RelayRequest, SyncReply,
+    SyncRequest, Updates, Upload, VersionId, WriterId,
     batch::Batch,
     download,
     edge::{Io, State, ledger::Ledgers, tuning::DETOUR_MS},
@@ -36,6 +39,7 @@ pub(super) struct OpenSync {
     relay: RelayRequest,
     pub check: Option<OpenCheck>,
     role: String,
+    claims: Claims,
     version: VersionId,
     /// Until when to wait for edits that the device has and this edge lacks.
     patient_until: Millis,
@@ -120,6 +124,7 @@ impl OpenSync {
             relay,
             check,
             role: caller.role.clone(),
+            claims: caller.claims.clone(),
             version: request.version,
             patient_until: io.now + DETOUR_MS,
         })
@@ -170,6 +175,11 @@ impl OpenSync {
         let reads = self.downloads.iter().any(|it| app.may_read(&self.role, it.relation));
         let is_served = reads && !matches!(coverage, Coverage::Wants(_));
         let (given, has_more) = match is_served && *room_bytes > 0 {
+            true if self.downloads.iter().all(|it| app.is_sliced(it.relation)) => {
+                // Most edits are of other slices, so it is given only those that it may have to carry.
+                let spared = edits.unsettled.spreading(io).joined(carried);
+                edits.unsettled.encrypt(&spared, *room_bytes as usize, amendments)
+            }
             true => edits.unsettled.encrypt(carried, *room_bytes as usize, amendments),
             false => Default::default(),
         };
@@ -202,6 +212,7 @@ impl OpenSync {
     ) -> Vec<Bytes> {
         let relay = if has_lists { self.relay(state, io) } else { RelayReply::default() };
         let wants_edits = matches!(relay.coverage, Coverage::Wants(_));
+        let is_ahead = relay.coverage == Coverage::Lacking;
         let version = &state.amendments.safe_version;
         let is_news = self.version != version.id();
         let mut reply = SyncReply {
@@ -221,7 +232,7 @@ impl OpenSync {
             restoration: state.amendments.charter.restoration,
             sealed: state.ledgers.sealed(),
             epoch: state.roll_call.epoch(),
-            verdict: self.check.as_ref().filter(|_| has_lists).map(OpenCheck::verdict),
+            verdict: self.check.as_ref().filter(|_| has_lists).map(|it| it.verdict(self.features)),
             catching_up: !has_lists,
             relay,
             may_be_stale,
@@ -236,16 +247,22 @@ impl OpenSync {
         let takes_removals = self.relay.takes_part();
         let answer = |download: &download::Request| {
             let safe = &mut state.edits.safe;
+            let is_sliced = app.is_sliced(download.relation);
             let is_served = self.features.has(Feature::PiecesV1)
+                && (!is_sliced || self.features.has(Feature::SlicesV1))
                 && app.get(download.relation).is_some()
                 && app.may_read(&self.role, download.relation)
                 && !wants_edits
                 && (takes_removals || !safe.has_diverged(download));
             let piece = match app.has_edition(download.edition()) {
                 _ if !is_served => return Vec::new(),
+                true if is_sliced => safe.answer_slice(download, &self.claims, is_ahead),
                 true if self.takes_packs => safe.answer_with_pack(download),
                 true => safe.answer(download),
-                false if lacks_file && takes_removals => safe.answer_in_other_edition(download),
+                false if lacks_file && takes_removals => match is_sliced {
+                    true => safe.answer_slice(download, &self.claims, is_ahead),
+                    false => safe.answer_in_other_edition(download),
+                },
                 false => return Vec::new(),
             };
             if piece.is_empty() && state.edits.safe.large_join(download.relation).is_some() {
@@ -260,13 +277,18 @@ impl OpenSync {
 
     /// Whether its lists may change once a keeper counts the device's own updates. No total here has a
     /// batch that no keeper has answered for. Other devices are not told so, or one could deny them all.
-    fn has_uncounted_news(&self, State { ledgers, edits, .. }: &State, io: &mut Io) -> bool {
-        let is_changed_by = |cell: &_, amount| {
-            self.downloads.iter().any(|it| edits.safe.is_sensitive(it.relation, cell, amount))
-        };
-        let mut uncounted = self.deliveries.iter().filter(|it| it.is_unanswered(ledgers));
-        !self.downloads.is_empty()
-            && uncounted.any(|it| ledgers.may_change(it.id, is_changed_by, io.disk))
+    fn has_uncounted_news(&self, state: &State, io: &mut Io) -> bool {
+        let State { ledgers, edits, amendments, .. } = state;
+        self.downloads.iter().any(|&download::Request { relation, .. }| {
+            let in_slice = LazyCell::new(|| edits.safe.slice_reads(relation, &self.claims));
+            let is_whole = !amendments.safe_version.app.is_sliced(relation);
+            let is_changed_by = |cell: &Cell, amount| {
+                edits.safe.is_sensitive(relation, cell, amount)
+                    && (is_whole || in_slice(cell.tally, &cell.key))
+            };
+            let mut uncounted = self.deliveries.iter().filter(|it| it.is_unanswered(ledgers));
+            uncounted.any(|it| ledgers.may_change(it.id, is_changed_by, io.disk))
+        })
     }
 }
 

@@ -45,6 +45,8 @@ pub(in crate::edge) struct Unsettled {
     rounds: VecDeque<Arc<DotSet>>,
     calm: u8,
     calm_of_links: BTreeMap<EdgeId, u8>,
+    /// Its links, if the cluster has been calm for as long as an edit takes to settle.
+    calm_links: Option<Vec<EdgeId>>,
     files: Files,
 }
 
@@ -102,6 +104,14 @@ impl Unsettled {
     /// Those of the `carried` edits that every edge has.
     pub fn settled(&self, carried: &DotSet) -> DotSet {
         carried.intersection(&self.settled)
+    }
+
+    /// The edits that every link has confirmed, while no edge has trouble. Those are all but settled.
+    pub fn spreading(&self, io: &Io) -> DotSet {
+        let Some(links) = &self.calm_links else { return DotSet::new() };
+        let is_confirmed =
+            |dots: &&DotSet| links.iter().all(|&link| io.links.confirmations.has_edits(link, dots));
+        DotSet::join_all(self.edits.iter().map(|edit| &edit.dots).filter(is_confirmed))
     }
 
     /// Those of the `carried` SQL files that every edge has.
@@ -183,10 +193,11 @@ impl Unsettled {
         // An edge that is away may be alive beyond a split, and devices may go there.
         let away = neighbours.departed.iter().filter(|&&it| amendments.charter.layout.is_away(it));
         let links = neighbours.members.iter().chain(&neighbours.guests).chain(away);
-        self.calm = links.map(calm_at).fold(self.calm.saturating_add(1), u8::min);
+        self.calm = links.clone().map(calm_at).fold(self.calm.saturating_add(1), u8::min);
 
         // At each hop an edit may take all the patience, and word of trouble a round to come back.
         let span = usize::from(neighbours.hops + 1) * (PATIENCE_ROUNDS + 1);
+        self.calm_links = (usize::from(self.calm) >= span).then(|| links.copied().collect());
         self.files.follow(amendments);
         self.files.on_round(self.calm, span, io.disk);
         self.rounds.truncate(span + 1);

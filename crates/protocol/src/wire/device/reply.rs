@@ -51,6 +51,7 @@ impl SyncReply {
         let (verdict, ticket) = match self.verdict {
             None => (proto::Verdict::Unspecified, None),
             Some(Verdict::Held) => (proto::Verdict::Held, None),
+            Some(Verdict::HeldWithinSlices) => (proto::Verdict::HeldWithinSlices, None),
             Some(Verdict::Lost) => (proto::Verdict::Lost, None),
             Some(Verdict::Pending(ticket)) => (proto::Verdict::Pending, Some(ticket.to_wire())),
         };
@@ -89,6 +90,7 @@ impl SyncReply {
         let verdict = match proto.verdict() {
             proto::Verdict::Unspecified => None,
             proto::Verdict::Held => Some(Verdict::Held),
+            proto::Verdict::HeldWithinSlices => Some(Verdict::HeldWithinSlices),
             proto::Verdict::Lost => Some(Verdict::Lost),
             proto::Verdict::Pending => Some(Verdict::Pending(required(proto.ticket)?)),
         };

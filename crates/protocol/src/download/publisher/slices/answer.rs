@@ -1,0 +1,237 @@
+//! Choosing what one device lacks of its slice.
+//!
+//! Invariant: each row, value and bound in an answer belongs to the slice of the caller's claims,
+//! whatever the request says. Cost: a pass over that slice, and a copy of what is sent.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use driftwood_flow::{Claims, Key, RelationId, Slices};
+use driftwood_lattice::DotSet;
+
+use super::{Row, SliceFeed, values::LargeValue};
+use crate::download::{
+    Request,
+    format::{Header, Seen, Writer},
+    publisher::{
+        answer::{tell, write_records},
+        frontier::Frontier,
+        ordered_log::BUCKETS,
+        past_frontiers::Moment,
+        selection::SelectedRecord,
+    },
+    request::{Position, Resume},
+    slice::{Listing, checksum, member_hash},
+};
+
+/// Whose slice is asked for, and of what.
+#[derive(Clone, Copy)]
+pub(super) struct Asked<'a> {
+    pub claims: &'a Claims,
+    pub slices: &'a Slices,
+    /// The edits that the feed shows.
+    pub seen: &'a DotSet,
+    pub run: u64,
+    /// Whether the device has shown edits beyond those.
+    pub is_ahead: bool,
+}
+
+/// The members of one slice.
+#[derive(Default)]
+struct Members {
+    all: Vec<Member>,
+    /// The records of their memberships, one after another.
+    memberships: Vec<u8>,
+}
+
+struct Member {
+    id: u32,
+    hash: u64,
+    /// Whether the device's frontier has the dots of its membership.
+    was_admitted: bool,
+    /// Where its membership's record is, and that record's shape.
+    membership: Option<(Range<u32>, u32)>,
+}
+
+/// What can be told about a device from its request.
+struct Device<'a> {
+    frontier: Frontier<'a>,
+    moment: Option<Moment>,
+}
+
+impl SliceFeed {
+    /// The piece that answers `request`. In another edition than the device's, it has only bounds.
+    pub(super) fn answer(
+        &mut self,
+        request: &Request,
+        asked: Asked,
+        is_same_edition: bool,
+    ) -> Vec<Bytes> {
+        let position = request.cursor.position.filter(|position| position.run == asked.run);
+        let tick =
+            position.map(|it| it.tick).filter(|it| (self.first_tick..=self.tick).contains(it));
+        let Some((known, moment)) = self.past_frontiers.locate(&request.cursor.frontier, tick)
+        else {
+            let header = Header::bare(request.relation, Seen::Unplaced);
+            return Writer::default().finish(&header, &self.codebook);
+        };
+
+        // The rows lie all over the array. Loops that each do one thing let the misses overlap.
+        let mut members = Members::default();
+        for member in asked.slices.members(asked.claims) {
+            let (id, dots) = (member.id, member.membership());
+            let start = members.memberships.len() as u32;
+            let shape = self.codebook.membership(dots, &mut members.memberships);
+            members.all.push(Member {
+                id,
+                hash: member_hash(self.rows[id as usize].hash, dots),
+                was_admitted: dots.iter().all(|&dot| known.contains(dot)),
+                membership: shape.map(|shape| (start..members.memberships.len() as u32, shape)),
+            });
+        }
+        let bounds = self.bounds_of(members.all.iter().map(|member| member.id), asked);
+        let bounds = Vec::from_iter(bounds.filter(|&slot| self.bounds.digest(slot) != 0));
+        let digest = checksum(bounds.iter().map(|&slot| self.bounds.digest(slot))).to_le_bytes();
+
+        let budget_bytes = request.piece_bytes.min(Request::PIECE_BYTES_MAX) as usize;
+        let mut writer = Writer::default();
+        let answers = self.answer_wanted(&mut writer, request, &members, budget_bytes);
+        let frontier = Frontier::new(known, asked.seen, self.codebook.actors());
+        let device = Device { frontier, moment };
+        let has = |member: &&Member| member.was_admitted && device.has_row(self.row(member));
+        let (unsent, sent): (Vec<_>, Vec<_>) = members.all.iter().partition(has);
+        let mut records = Vec::new();
+        if is_same_edition {
+            if !request.has_values {
+                records = self.select_values(&sent, &device);
+            }
+            records
+                .extend(sent.iter().map(|it| self.record(it, &members.memberships, &mut writer)));
+        }
+        // A row that has just entered may have an old count, so it is all of the bounds or none.
+        if request.cursor.bounds != Some(digest) {
+            records.extend(distinct(bounds).into_iter().map(|slot| self.bounds.record(slot)));
+        }
+
+        // However many values are wanted, leave room to end the round with the latest changes.
+        let room_bytes = budget_bytes.saturating_sub(writer.bytes()).max(budget_bytes / 4);
+        let first_step = if let Resume::Records(step) = request.resume { step } else { 0 };
+        let end = write_records(&mut writer, records, first_step, room_bytes, |_| None);
+        if let Some(cursor) = request.slice.as_ref().filter(|_| is_same_edition && end.is_none()) {
+            let unsent = Vec::from_iter(unsent.iter().map(|member| member.hash));
+            let whole = checksum(members.all.iter().map(|member| member.hash));
+            let listing = Listing::new(cursor, &unsent, whole);
+            let shadows = asked.is_ahead.then(|| asked.slices.shadows());
+            writer.set_listing(&listing.with_shadows(shadows));
+        }
+        let header = Header {
+            relation: request.relation,
+            seen: match is_same_edition {
+                true => tell(asked.seen, known),
+                false => Seen::OtherEdition(asked.seen.clone()),
+            },
+            position: Some(Position { run: asked.run, tick: self.tick }),
+            bounds: Some(digest),
+            resume: end.map(Resume::Records),
+            answers,
+            unused: Vec::new(),
+        };
+        writer.finish(&header, &self.codebook)
+    }
+
+    /// Tells whether a row of the slice looks up a key.
+    pub(super) fn looks_up<'a>(
+        &'a self,
+        slices: &Slices,
+        claims: &Claims,
+    ) -> impl Fn(&(RelationId, Key)) -> bool + use<'a> {
+        // Between two steps, the index may have rows that the feed does not.
+        let bounds = |id| self.rows.get(id as usize).map_or(&[][..], Row::bounds);
+        let members = slices.members(claims);
+        let slots = distinct(members.iter().flat_map(|it| bounds(it.id)).copied().collect());
+        move |place| self.bounds.find(place).is_some_and(|it| slots.binary_search(&it).is_ok())
+    }
+
+    /// The slots of the bounds of the slice with these rows. Some may repeat.
+    fn bounds_of(&self, ids: impl Iterator<Item = u32>, asked: Asked) -> impl Iterator<Item = u32> {
+        let looked_up = ids.flat_map(|id| self.rows[id as usize].bounds()).copied();
+        let scanned = asked.slices.scanned_keys(asked.claims).into_iter();
+        looked_up.chain(scanned.filter_map(|place| self.bounds.find(&place)))
+    }
+
+    /// Answers at least one wanted name, and says how many. Names can be guessed, so one of another
+    /// slice gets the same answer as one that nothing has.
+    fn answer_wanted(
+        &self,
+        writer: &mut Writer,
+        request: &Request,
+        members: &Members,
+        budget_bytes: usize,
+    ) -> usize {
+        if request.wanted.0.is_empty() {
+            return 0;
+        }
+        let own = members.all.iter().flat_map(|member| self.row(member).values());
+        let (own, mut answers) = (distinct(own.copied().collect()), 0);
+        for name in request.wanted.iter() {
+            let slot = self.values.find(name, &self.codebook);
+            let slot = slot.filter(|slot| own.binary_search(slot).is_ok());
+            writer.answer(slot.map(|slot| &self.values.get(slot).value));
+            answers += 1;
+            if writer.bytes() >= budget_bytes {
+                break;
+            }
+        }
+        answers
+    }
+
+    /// The values of the `sent` members that the device lacks. When in doubt one stays behind, as the
+    /// device can ask.
+    fn select_values(&self, sent: &[&Member], device: &Device) -> Vec<SelectedRecord<'_>> {
+        let mut slots = Vec::new();
+        for member in sent {
+            let lacks = |&&slot: &&u32| !member.was_admitted || device.lacks(self.values.get(slot));
+            slots.extend(self.row(member).values().iter().filter(lacks));
+        }
+        distinct(slots).into_iter().map(|slot| self.values.record(slot)).collect()
+    }
+
+    /// A member's row, followed by its membership.
+    fn record<'a>(
+        &'a self,
+        member: &Member,
+        memberships: &'a [u8],
+        writer: &mut Writer,
+    ) -> SelectedRecord<'a> {
+        let membership = member.membership.as_ref().map_or(&[][..], |(range, shape)| {
+            writer.records.declare(*shape);
+            &memberships[range.start as usize..range.end as usize]
+        });
+        let (row, step) = (self.row(member), BUCKETS + member.hash as u16 % BUCKETS);
+        SelectedRecord { step, shape: row.shape, bytes: [&row.bytes, membership] }
+    }
+
+    #[inline]
+    fn row(&self, member: &Member) -> &Row {
+        &self.rows[member.id as usize]
+    }
+}
+
+impl Device<'_> {
+    #[inline]
+    fn has_row(&self, row: &Row) -> bool {
+        self.moment.is_some_and(|moment| row.tick <= moment.had)
+            || row.dots.iter().all(|&dot| self.frontier.contains(dot))
+    }
+
+    fn lacks(&self, value: &LargeValue) -> bool {
+        let was_absent = |moment: Moment| value.absences.iter().any(|it| moment.is_in(it));
+        !self.frontier.contains(value.name) || self.moment.is_some_and(was_absent)
+    }
+}
+
+fn distinct(mut slots: Vec<u32>) -> Vec<u32> {
+    slots.sort_unstable();
+    slots.dedup();
+    slots
+}

@@ -1,0 +1,73 @@
+//! The bounds of all slices of a view. A row points to those that it looks up by their slots.
+
+use driftwood_flow::{Key, RelationId};
+use driftwood_lattice::{Lattice, Level};
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::download::{
+    format::Codebook,
+    publisher::{ordered_log::BUCKETS, selection::SelectedRecord},
+};
+
+/// A slot is never given back, as a key's level outlives its rows.
+#[derive(Default)]
+pub(super) struct Bounds {
+    slots: HashMap<(RelationId, Key), u32>,
+    /// For each slot, a hash of its key and level, or 0 while it is at the bottom. They lie apart
+    /// because every sync reads them.
+    digests: Vec<u64>,
+    records: Vec<Bound>,
+}
+
+#[derive(Default)]
+struct Bound {
+    level: Level,
+    /// Its place in a round: the same on every edge.
+    step: u16,
+    shape: u32,
+    bytes: SmallVec<[u8; 16]>,
+}
+
+impl Bounds {
+    pub fn len(&self) -> usize {
+        self.digests.len()
+    }
+
+    /// The slot of a key, which is given one if need be.
+    pub fn slot(&mut self, place: (RelationId, Key)) -> u32 {
+        *self.slots.entry(place).or_insert_with(|| {
+            self.digests.push(0);
+            self.records.push(Bound::default());
+            self.digests.len() as u32 - 1
+        })
+    }
+
+    pub fn find(&self, place: &(RelationId, Key)) -> Option<u32> {
+        self.slots.get(place).copied()
+    }
+
+    pub fn raise(&mut self, place: &(RelationId, Key), level: Level, codebook: &mut Codebook) {
+        let slot = self.slot(place.clone()) as usize;
+        let level = level.joined(&self.records[slot].level);
+        let digest = |level: Level| {
+            xxh3_64(&postcard::to_stdvec(&(place, level)).expect("a bound serializes"))
+        };
+        let record = codebook.bound(place.0, &place.1, level);
+        let step = BUCKETS + digest(Level::default()) as u16 % BUCKETS;
+        let bytes = record.bytes.as_slice().into();
+        self.records[slot] = Bound { level, step, shape: record.shape, bytes };
+        self.digests[slot] = digest(level).max(1);
+    }
+
+    #[inline]
+    pub fn digest(&self, slot: u32) -> u64 {
+        self.digests[slot as usize]
+    }
+
+    pub fn record(&self, slot: u32) -> SelectedRecord<'_> {
+        let Bound { step, shape, bytes, .. } = &self.records[slot as usize];
+        SelectedRecord { step: *step, shape: *shape, bytes: [bytes, &[]] }
+    }
+}

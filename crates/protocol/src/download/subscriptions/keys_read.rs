@@ -1,0 +1,33 @@
+//! Which keys of tallies a held relation depends on. Cost: a pass over its rows.
+
+use std::collections::BTreeSet;
+
+use driftwood_flow::{App, Claims, Holder, Key, RelationId, ViewShape};
+
+/// The keys that one relation's rows look up, and those that it lists.
+pub(crate) struct KeysRead<'a> {
+    shape: ViewShape<'a>,
+    claims: &'a Claims,
+    looked_up: BTreeSet<(RelationId, Key)>,
+}
+
+impl<'a> KeysRead<'a> {
+    /// For `relation`, which `holder` holds as `app` defines it.
+    pub(super) fn new(
+        app: &'a App,
+        relation: RelationId,
+        holder: &Holder,
+        claims: &'a Claims,
+    ) -> Self {
+        let shape = ViewShape::of(app, relation).expect("it is held");
+        let mut looked_up = BTreeSet::new();
+        for (carrier, derivations) in holder.state(relation).carriers().enumerate() {
+            looked_up.extend(derivations.iter().flat_map(|it| shape.looked_up(carrier, &it.row)));
+        }
+        Self { shape, claims, looked_up }
+    }
+
+    pub fn contains(&self, place: &(RelationId, Key)) -> bool {
+        self.looked_up.contains(place) || self.shape.scans(self.claims, place.0, &place.1)
+    }
+}
