@@ -47,6 +47,9 @@ pub struct RelationSchema {
     pub readable: bool,
     /// Whether the caller may write it.
     pub writable: bool,
+    /// If it is a sliced view, the claims that decide which rows a reader gets.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sliced_by: Vec<String>,
 }
 
 /// What a relation is, and so which operations it takes.
@@ -152,6 +155,7 @@ impl RelationSchema {
             key_len: relation.key_len,
             readable: app.may_read(role, id),
             writable: app.may_write(role, id).is_some(),
+            sliced_by: app.claims_read(id).iter().map(ToString::to_string).collect(),
         }
     }
 }

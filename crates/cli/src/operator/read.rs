@@ -52,6 +52,9 @@ pub fn run(
     let key = parse_key(&relation, key.as_deref());
     let limit = Some(if all { ALL_PAGE_ROWS } else { limit });
     let claims = reader.to_json()?;
+    if claims.is_none() {
+        schema::note_own_slice(&relation);
+    }
     let request =
         ReadRequest { relation: name, key, search, after, limit, token: None, stale, claims };
     if !all {

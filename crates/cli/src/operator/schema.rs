@@ -38,6 +38,17 @@ pub fn cells(relation: &RelationSchema) -> [String; 4] {
     [relation.name.clone(), kind, list(key), list(rest)]
 }
 
+/// Or an operator might take its own slice, which is often empty, for the whole view.
+pub(super) fn note_own_slice(RelationSchema { name, sliced_by, .. }: &RelationSchema) {
+    if !sliced_by.is_empty() {
+        eprintln!(
+            "{name} is sliced by {}, and this is your token's slice. For another, an operator can \
+             give `driftwood read` --claim or --subject.",
+            sliced_by.join(" and ")
+        );
+    }
+}
+
 pub(super) fn find(client: &mut Client, name: &str) -> Result<RelationSchema> {
     let relations = client.schema()?.relations;
     if let Some(relation) = relations.iter().find(|relation| relation.name == name) {

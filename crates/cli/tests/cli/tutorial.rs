@@ -1,4 +1,4 @@
-//! Runs `docs/building/tutorial.md`, and checks that it prints what it says.
+//! Runs the tutorial and the example of slices, and checks that each prints what it says.
 
 use std::{fs, path::Path};
 
@@ -9,13 +9,23 @@ const ANYTHING: char = '…';
 
 #[test]
 fn the_tutorial_prints_what_it_says() {
+    follow(TUTORIAL, "shops", &["app.sql", "lines.csv", "products.csv", "stock.csv"]);
+}
+
+#[test]
+fn the_example_of_targeted_ads_prints_what_it_says() {
+    let guide = include_str!("../../../../examples/targeted-ads/README.md");
+    follow(guide, "targeted-ads", &["app.sql", "campaigns.csv", "contracts.csv", "targets.csv"]);
+}
+
+fn follow(guide: &str, example: &str, files: &[&str]) {
     let desk = Desk::new("");
-    let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/shops");
-    for file in ["app.sql", "lines.csv", "products.csv", "stock.csv"] {
+    let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples").join(example);
+    for file in files {
         fs::copy(example.join(file), desk.path(file)).unwrap();
     }
     let mut cluster = None;
-    for (command, expected) in steps() {
+    for (command, expected) in steps(guide) {
         let printed = match command.strip_prefix("driftwood ") {
             Some(line) if line.starts_with("cluster up") => {
                 let up = cluster.insert(desk.start(line));
@@ -47,8 +57,8 @@ fn only_an_ellipsis_excuses_a_difference() {
 }
 
 /// Each command of the `console` blocks, with what follows it.
-fn steps() -> impl Iterator<Item = (&'static str, &'static str)> {
-    let blocks = TUTORIAL.split("```console").skip(1).flat_map(|rest| rest.split("```").next());
+fn steps(guide: &str) -> impl Iterator<Item = (&str, &str)> {
+    let blocks = guide.split("```console").skip(1).flat_map(|rest| rest.split("```").next());
     let steps = blocks.flat_map(|block| block.split("\n$ ").skip(1));
     steps.map(|step| step.split_once('\n').unwrap_or((step, "")))
 }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use super::selection::Unsliceable;
-use crate::{BinaryOp, Claims, Expr, Function, Plan, Value, expr::split};
+use crate::{BinaryOp, Claims, Expr, Function, Plan, Row, Value, expr::split};
 
 /// The most branches that an `AND` of `OR`s is multiplied out to. Further `OR`s are tested row by row.
 const PRODUCT_MAX: usize = 16;
@@ -177,19 +177,25 @@ impl List {
         }
     }
 
-    /// Its values for `row`, each once.
-    pub fn eval(&self, row: &[Value]) -> Vec<Value> {
-        let mut values: Vec<_> = match self {
-            Self::Candidates(all) => all.iter().map(|candidate| candidate.eval(row)).collect(),
-            Self::Split { text, separator } => match (text.eval(row), separator.eval(row)) {
-                (Value::Text(text), Value::Text(separator)) => {
-                    split(&text, &separator).map(Value::from).collect()
-                }
-                _ => Vec::new(),
-            },
+    /// The values of `row` that it is made from.
+    pub fn sources(&self, row: &[Value]) -> Row {
+        match self {
+            Self::Candidates(all) => Expr::eval_row(all, row),
+            Self::Split { text, separator } => Row::new([text.eval(row), separator.eval(row)]),
+        }
+    }
+
+    /// Its elements, each once, given its [sources](Self::sources).
+    pub fn elements(&self, sources: &[Value]) -> Vec<Value> {
+        let mut elements = match (self, sources) {
+            (Self::Candidates(_), _) => sources.to_vec(),
+            (_, [Value::Text(text), Value::Text(separator)]) => {
+                split(text, separator).map(Value::from).collect()
+            }
+            _ => Vec::new(),
         };
-        values.sort_unstable();
-        values.dedup();
-        values
+        elements.sort_unstable();
+        elements.dedup();
+        elements
     }
 }

@@ -3,7 +3,7 @@
 //! Of a row it keeps an item that stands for it, and the number of its *profile*: the few values
 //! that are needed once it is found. Rows with equal profiles share one.
 //!
-//! Cost: a change costs the row's terms. A search costs the terms of the claims, and the rows under them.
+//! Cost: a change costs a term for each branch. A search costs the terms of the claims, and the rows under them.
 
 use std::{cell::RefCell, hash::Hash, sync::Arc};
 
@@ -13,17 +13,27 @@ use super::{
     branch::{Branch, ListTest},
     chains::{Chain, Chains},
     interner::Interner,
+    lists::Lists,
     postings::Postings,
 };
 use crate::{Claims, Expr, Key, Plan, Value, graph::Sign};
 
 pub(super) struct ClaimIndex<T> {
-    branches: Vec<(Branch, Postings<Posting<T>>)>,
+    branches: Vec<BranchIndex<T>>,
     /// What makes a profile of a row. The `rest` of each branch is over profiles.
     profile: Vec<Expr>,
     profiles: Interner<Key>,
-    /// The terms under which something has changed, if anyone needs to know.
-    pub touched: Option<HashSet<Key>>,
+    pub touched: Touched,
+}
+
+/// The terms under which something has changed, if anyone needs to know.
+pub(super) type Touched = Option<HashSet<Key>>;
+
+struct BranchIndex<T> {
+    branch: Branch,
+    postings: Postings<Posting<T>>,
+    /// Empty, unless the branch looks for a claim in a list of the row's.
+    lists: Lists,
 }
 
 /// Ordered by profile, so that each is tested once under a term.
@@ -67,30 +77,34 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
                 profile.iter().position(|held| held == part).map(Expr::Column)
             });
         }
-        let branches = branches.into_iter().map(|branch| (branch, Postings::default())).collect();
+        let index =
+            |branch| BranchIndex { branch, postings: Postings::default(), lists: Lists::default() };
+        let branches = branches.into_iter().map(index).collect();
         Self { branches, profile, profiles: Interner::default(), touched: None }
     }
 
-    /// Files `item` under each term of `row`, or takes it out.
+    /// Files `item` under the term of `row` in each branch, or takes it out.
     pub fn apply(&mut self, row: &[Value], item: T, sign: Sign) {
         let profile = self.profiles.apply(Expr::eval_key(&self.profile, row), sign);
         let posting = Posting { profile, item };
-        for (branch, postings) in &mut self.branches {
+        for BranchIndex { branch, postings, lists } in &mut self.branches {
             if !branch.on_row.iter().all(|test| test.holds(row)) {
                 continue;
             }
             let start = Key::new(branch.equalities.iter().map(|it| it.of_row.eval(row)));
-            let mut file = |end: &[Value]| {
-                if let Some(term) = term(&start, end) {
-                    self.touched.iter_mut().for_each(|all| _ = all.insert(term.clone()));
-                    postings.apply(term, posting.clone(), sign);
+            let term = match &branch.list {
+                None => term(&start, &[]),
+                Some(ListTest::OfRow { list, .. }) => {
+                    Some(lists.apply(list, start, row, sign, &mut self.touched))
+                }
+                Some(ListTest::OfClaims { of_row, .. }) => term(&start, &[of_row.eval(row)]),
+                Some(ListTest::Subquery { of_row, .. }) => {
+                    term(&start, &Expr::eval_key(of_row, row))
                 }
             };
-            match &branch.list {
-                None => file(&[]),
-                Some(ListTest::OfRow { list, .. }) => list.eval(row).chunks(1).for_each(file),
-                Some(ListTest::OfClaims { of_row, .. }) => file(&[of_row.eval(row)]),
-                Some(ListTest::Subquery { of_row, .. }) => file(&Expr::eval_key(of_row, row)),
+            if let Some(term) = term {
+                self.touched.iter_mut().for_each(|all| _ = all.insert(term.clone()));
+                postings.apply(term, posting.clone(), sign);
             }
         }
     }
@@ -99,16 +113,16 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
     pub fn search(&self, reader: &Reader, mut visit: impl FnMut(Found<T>)) {
         let value = |of_claims: &Expr| of_claims.with_claims(reader.claims).eval(&[]);
         let always = Chains::unconditional();
-        for (branch, postings) in &self.branches {
+        for BranchIndex { branch, postings, lists } in &self.branches {
             let Some(open) = passes(&reader.tests(&branch.on_claims), &[], &always) else {
                 continue;
             };
             let rest = reader.tests(&branch.rest);
             let start = Key::new(branch.equalities.iter().map(|it| value(&it.of_claims)));
             let (mut tested, mut outcome) = (None, None);
-            let mut look_under = |end: &[Value], of_term: &Chains| {
-                let Some(term) = term(&start, end) else { return };
-                reader.searched.inspect(|all| _ = all.borrow_mut().insert(term.clone()));
+            let mut look_under = |term: Option<Key>, of_term: &Chains| {
+                let Some(term) = term else { return };
+                reader.note(&term);
                 postings.each(&term, |Posting { profile: number, item }| {
                     let profile = self.profiles.get(*number);
                     if tested.replace(*number) != Some(*number) {
@@ -120,14 +134,22 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
                 });
             };
             match &branch.list {
-                None => look_under(&[], &always),
-                Some(ListTest::OfRow { of_claims, .. }) => look_under(&[value(of_claims)], &always),
+                None => look_under(term(&start, &[]), &always),
+                Some(ListTest::OfRow { of_claims, .. }) => {
+                    let Some(element) = term(&start, &[value(of_claims)]) else { continue };
+                    reader.note(&element);
+                    lists.each(&element, |list| look_under(Some(list), &always));
+                }
                 Some(ListTest::OfClaims { list, .. }) => {
-                    let values = list.with_claims(reader.claims).eval(&[]);
-                    values.chunks(1).for_each(|end| look_under(end, &always));
+                    let list = list.with_claims(reader.claims);
+                    for end in list.elements(&list.sources(&[])).chunks(1) {
+                        look_under(term(&start, end), &always);
+                    }
                 }
                 Some(ListTest::Subquery { query, .. }) => {
-                    reader.answer(query).iter().for_each(|(key, chains)| look_under(key, chains));
+                    for (key, chains) in reader.answer(query) {
+                        look_under(term(&start, key), chains);
+                    }
                 }
             }
         }
@@ -136,7 +158,7 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
 
 /// None if it has a null in it, which equals nothing.
 #[inline]
-fn term(start: &[Value], end: &[Value]) -> Option<Key> {
+pub(super) fn term(start: &[Value], end: &[Value]) -> Option<Key> {
     let value = |at: usize| start.get(at).unwrap_or_else(|| &end[at - start.len()]).clone();
     let term = Key::new((0..start.len() + end.len()).map(value));
     (!term.contains(&Value::Null)).then_some(term)
@@ -149,6 +171,10 @@ enum Test<'a> {
 }
 
 impl Reader<'_> {
+    fn note(&self, term: &Key) {
+        self.searched.inspect(|all| _ = all.borrow_mut().insert(term.clone()));
+    }
+
     fn answer(&self, query: &Arc<Plan>) -> &Answer {
         let found = self.answers.iter().find(|(asked, _)| *asked == query);
         &found.expect("a subquery is answered before those that use it").1

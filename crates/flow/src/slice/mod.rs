@@ -8,6 +8,7 @@ mod branch;
 mod chains;
 mod index;
 mod interner;
+mod lists;
 mod memberships;
 mod postings;
 mod reading;

@@ -116,8 +116,9 @@ impl SlicedView {
         }
     }
 
-    /// Opens the slice of `claims`, or brings it up to date. Call it only after a step.
+    /// Opens the slice of `claims`, or brings it up to date.
     pub fn open(&mut self, app: &App, claims: &Claims, levels: &Tallies) {
+        self.step();
         let (view, name) = (self.view, app.slice_name(self.view, claims));
         if !self.open.contains_key(&name) {
             self.close_idle();

@@ -56,6 +56,7 @@ impl Access {
                     arrows.push((op, right));
                     expr = left;
                 }
+                ast::Expr::Subquery(query) if let Some(inner) = bare_value(query) => expr = inner,
                 ast::Expr::Function(call) => break call,
                 _ => return Ok(None),
             }
@@ -81,6 +82,13 @@ impl Access {
         let is_text = arrows.first().is_some_and(|(op, _)| **op == LongArrow);
         Ok(Some(Self { function, path, is_text }))
     }
+}
+
+/// The value in `(SELECT value)`, which is how policies for PostgreSQL often write `auth.uid()`.
+fn bare_value(query: &Query) -> Option<&ast::Expr> {
+    let select = query.body.as_select().filter(|select| select.from.is_empty())?;
+    let [ast::SelectItem::UnnamedExpr(value)] = &select.projection[..] else { return None };
+    (query.to_string() == format!("SELECT {value}")).then_some(value)
 }
 
 fn step(name: &ast::Expr) -> Outcome<String> {

@@ -225,9 +225,11 @@ fn a_claim_is_cast_to_the_type_of_its_column() {
         ("BIGINT", "007"),
     ];
     for (ty, text) in cases {
-        for test in
-            ["x = auth.uid()", "x = ANY(auth.jwt()->'xs')", "auth.uid() IN (SELECT x FROM t)"]
-        {
+        for test in [
+            "x = (SELECT auth.uid())",
+            "x = ANY(auth.jwt()->'xs')",
+            "auth.uid() IN (SELECT x FROM t)",
+        ] {
             let app = compile(&format!(
                 "CREATE TABLE t (id BIGINT PRIMARY KEY, x {ty} DEFAULT CAST('{text}' AS {ty}));
                  CREATE VIEW v AS SELECT id FROM t WHERE {test}"

@@ -44,6 +44,7 @@ pub fn run(Options { name, file, format, null, continuous, connection }: &Option
     let Some(name) = name else { return exporter::run(continuous, connection) };
     let mut client = connection.client()?;
     let relation = schema::find(&mut client, name)?;
+    schema::note_own_slice(&relation);
     let separator = match Format::choose(*format, file.as_deref()) {
         Format::Csv => Some(b','),
         Format::Tsv => Some(b'\t'),
