@@ -27,3 +27,4 @@ mod status;
 mod tokens;
 mod trust;
 mod tutorial;
+mod types;

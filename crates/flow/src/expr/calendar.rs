@@ -179,9 +179,16 @@ impl Interval {
 
     /// `time`, this much later. The months come first, and stop at the end of a shorter month.
     pub(super) fn after(self, time: Timestamp) -> Option<Timestamp> {
-        let months = Span::new().try_months(self.months).ok()?;
-        let date = Date::from_civil(time.date().civil().checked_add(months).ok()?)?;
-        let moved = time.micros() + (date.days() - time.date().days()) * DAY;
-        Timestamp::from_micros(moved.checked_add(self.micros)?)
+        // The calendar repeats every 400 years. Counting in such cycles lets the months lead
+        // beyond the last year, and the days lead back.
+        const CYCLE_DAYS: i64 = 146_097;
+        const CYCLE_MONTHS: i64 = 4800;
+        let start = Date::from_days(time.date().days() % CYCLE_DAYS)?;
+        let end = start.civil().checked_add(Span::new().months(self.months % CYCLE_MONTHS)).ok()?;
+        let days = (self.months / CYCLE_MONTHS)
+            .checked_mul(CYCLE_DAYS)?
+            .checked_add(Date::from_civil(end)?.days() - start.days())?;
+        let micros = days.checked_mul(DAY)?.checked_add(self.micros)?;
+        Timestamp::from_micros(time.micros().checked_add(micros)?)
     }
 }

@@ -5,7 +5,7 @@
 
 use std::{ops::Range, panic, thread};
 
-use crate::oracle::{History, Reached, play, play_then_damage};
+use crate::oracle::{FIRST_LOGICAL_SEED, History, Reached, play, play_then_damage};
 
 type Play = fn(&History, &Reached) -> anyhow::Result<()>;
 
@@ -15,6 +15,11 @@ const REACHED_AT_LEAST: u64 = 20;
 #[test]
 fn replicas_and_holders_of_any_graph_equal_a_naive_recomputation() {
     play_on_every_core(play, 0..2_000);
+}
+
+#[test]
+fn so_do_those_over_dates_times_exact_numbers_and_uuids() {
+    play_on_every_core(play, FIRST_LOGICAL_SEED..FIRST_LOGICAL_SEED + 1_000);
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod queries;
 mod slices;
 mod slices_against_sqlite;
 mod typed;
+mod types;
 mod upgrades;
 
 use driftwood_flow::{App, Definition, Relation};

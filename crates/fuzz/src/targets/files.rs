@@ -30,6 +30,9 @@ pub fn csv(input: &[u8]) -> Option<()> {
 fn read_as_every_type(text: &str) {
     _ = (cell::boolean(text), cell::bytes(text));
     for decimal in [Decimal::Point, Decimal::Comma, Decimal::LikelyPoint, Decimal::Unknown] {
+        if let (Ok(exact), Ok(real)) = (cell::exact(text, decimal), cell::real(text, decimal)) {
+            assert_eq!(exact.parse(), Ok(real), "{text}");
+        }
         if let (Ok(integer), Ok(real)) = (cell::integer(text, decimal), cell::real(text, decimal)) {
             assert_eq!(integer as f64, real, "{text}");
         }

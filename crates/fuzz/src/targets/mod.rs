@@ -7,6 +7,7 @@ mod files;
 mod flow;
 mod lattice;
 mod sockets;
+mod values;
 
 /// Named inputs.
 pub type Samples = Vec<(String, Vec<u8>)>;
@@ -22,7 +23,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 22] = [
+pub static TARGETS: [Target; 23] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
@@ -41,6 +42,7 @@ pub static TARGETS: [Target; 22] = [
     Target { name: "sql", run: flow::sql, samples: flow::sql_files },
     Target { name: "later-sql", run: flow::later_sql, samples: flow::later_sql_files },
     Target { name: "csv", run: files::csv, samples: files::csv_files },
+    Target { name: "value-text", run: values::text, samples: values::texts },
     Target { name: "lattice", run: lattice::pair, samples: lattice::pairs },
     Target { name: "http", run: sockets::request, samples: sockets::requests },
     Target { name: "link", run: sockets::link, samples: sockets::links },

@@ -170,7 +170,9 @@ impl Graph<'_> {
         let aggregates = self.dice.several(0..=3, |dice| {
             let (column, int) = (dice.random_range(columns.clone()), Type::Int);
             match dice.random_range(0..6) {
-                0 | 1 if input.types[column] == int => (Aggregate::Sum(column), int),
+                0 | 1 if [int, Type::Numeric].contains(&input.types[column]) => {
+                    (Aggregate::Sum(column), input.types[column])
+                }
                 2 => (Aggregate::Min(column), input.types[column]),
                 3 => (Aggregate::Max(column), input.types[column]),
                 4 => (Aggregate::CountOf(column), int),

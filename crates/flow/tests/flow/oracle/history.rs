@@ -53,7 +53,7 @@ pub enum Event {
 impl History {
     pub fn draw(seed: u64) -> Self {
         let mut dice = Dice::new(seed);
-        let variables = schema::app(&[], false);
+        let variables = schema::app(seed, &[], false);
         let views = draw_views(&mut dice, &variables);
         let mut history = Self { seed, optimised: seed % 2 == 1, views, events: Vec::new() };
         let used = history.variables();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use driftwood_flow::{Aggregate, App, BinaryOp, Expr, Function, Plan, UnaryOp, Value};
+use driftwood_flow::{Aggregate, App, BinaryOp, Expr, Function, Plan, Type, UnaryOp, Value};
 
 use super::{model::Inputs, reached::Reached};
 
@@ -103,6 +103,12 @@ impl Naive<'_> {
             Aggregate::CountOf(i) => Value::Int(values(i).count() as i64),
             Aggregate::Min(i) => values(i).min().unwrap_or_default(),
             Aggregate::Max(i) => values(i).max().unwrap_or_default(),
+            // The dice give only quarters, which doubles add exactly.
+            Aggregate::Sum(i) if values(i).any(|v| v.type_of() == Some(Type::Numeric)) => {
+                let terms = values(i).map(|v| v.logical_text().unwrap().parse::<f64>().unwrap());
+                self.reached.note("exact numbers are summed", values(i).count() > 1);
+                Type::Numeric.parse(&terms.sum::<f64>().to_string()).unwrap()
+            }
             Aggregate::Sum(i) => {
                 let sum = values(i).filter_map(|v| v.as_int()).map(i128::from).reduce(|a, b| a + b);
                 sum.map_or(Value::Null, |sum| self.fitted("a sum overflows", sum))

@@ -30,7 +30,7 @@ pub struct Checker<'a> {
 
 impl<'a> Checker<'a> {
     pub fn new(history: &'a History, reached: &'a Reached) -> Self {
-        let app = Arc::new(schema::app(&history.views, history.optimised));
+        let app = Arc::new(schema::app(history.seed, &history.views, history.optimised));
         let views = app.relations().skip(app.relations().len() - history.views.len());
         let written: BTreeMap<_, _> =
             views.zip(&history.views).map(|((id, _), (plan, _))| (id, &**plan)).collect();

@@ -7,9 +7,13 @@ use driftwood_flow::{App, AppError, Column, Concurrent, Draft, Merge, Plan, Tall
 /// A view's plan, and how many columns it has.
 pub type View = (Arc<Plan>, usize);
 
-/// The variables, followed by these views.
-pub fn app(views: &[View], optimised: bool) -> App {
-    let mut draft = variables().expect("the variables are valid");
+/// From this seed on, histories have dates, times, exact numbers and UUIDs.
+pub const FIRST_LOGICAL_SEED: u64 = 1_000_000_000;
+
+/// The variables for this seed, followed by these views.
+pub fn app(seed: u64, views: &[View], optimised: bool) -> App {
+    let variables = if seed < FIRST_LOGICAL_SEED { variables() } else { logical_variables() };
+    let mut draft = variables.expect("the variables are valid");
     for (number, (plan, width)) in views.iter().enumerate() {
         let name = format!("view_{number}");
         let columns: Vec<_> = (0..*width).map(|column| format!("column_{column}")).collect();
@@ -21,6 +25,38 @@ pub fn app(views: &[View], optimised: bool) -> App {
         declared.expect("the generator writes valid plans");
     }
     draft.finish()
+}
+
+fn logical_variables() -> Result<Draft, AppError> {
+    use Concurrent::{KeepAll, PickOne};
+    let day = || Column::new("day", Type::Date);
+    let time = || Column::new("time", Type::Timestamp);
+    let price = || Column::new("price", Type::Numeric);
+    let id = || Column::new("id", Type::Uuid);
+    let count = || Column::new("count", Type::Int);
+    let merged = |column, merge| Column { merge, nullable: true, ..column };
+
+    let mut draft = App::draft();
+    draft.table(
+        "plain",
+        vec![id(), merged(price(), Merge::LastWriter), day(), count()],
+        1,
+        PickOne,
+    )?;
+    draft.table(
+        "extremes",
+        vec![day(), merged(time(), Merge::Max), merged(price(), Merge::Min)],
+        1,
+        PickOne,
+    )?;
+    draft.table("siblings", vec![price(), id(), count()], 1, KeepAll)?;
+    draft.table("pairs", vec![time(), id(), price()], 2, PickOne)?;
+    draft.tally("counter", vec![day(), count()], TallyKind::Counter)?;
+    draft.tally("pair_counter", vec![day(), id(), count()], TallyKind::Counter)?;
+    draft.tally("total", vec![count()], TallyKind::Counter)?;
+    draft.tally("balance", vec![price(), count()], TallyKind::PnCounter)?;
+    draft.tally("present", vec![time()], TallyKind::Set)?;
+    Ok(draft)
 }
 
 fn variables() -> Result<Draft, AppError> {
