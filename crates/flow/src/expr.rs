@@ -90,9 +90,25 @@ impl Expr {
                 Value::Bool(value) => Value::Bool(!value),
                 _ => Value::Null,
             },
-            Self::Binary(op, left, right) => op.apply(&left.eval(row), &right.eval(row)),
+            Self::Binary(op, left, right) => {
+                let (mut computed_left, mut computed_right) = (None, None);
+                op.apply(
+                    left.operand(row, &mut computed_left),
+                    right.operand(row, &mut computed_right),
+                )
+            }
             Self::Call(function, arguments) => function.apply(arguments, row),
             Self::Claim(_) | Self::InQuery(..) => Value::Null,
+        }
+    }
+
+    /// As [`Self::eval`], but a column or a constant is borrowed. Anything else is put in `computed`.
+    #[inline(always)]
+    fn operand<'a>(&'a self, row: &'a [Value], computed: &'a mut Option<Value>) -> &'a Value {
+        match self {
+            Self::Column(index) => &row[*index],
+            Self::Literal(value) => value,
+            _ => computed.insert(self.eval(row)),
         }
     }
 
@@ -184,6 +200,7 @@ impl Expr {
 }
 
 impl BinaryOp {
+    #[inline(always)]
     fn apply(self, left: &Value, right: &Value) -> Value {
         use Value::{Bool, Int, Null, Real};
         let compared = |test: fn(Ordering) -> bool| Bool(test(left.cmp(right)));

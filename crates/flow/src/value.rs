@@ -21,7 +21,8 @@ pub use self::{
 };
 
 /// What one column of one row holds. Sixteen bytes; text and bytes are shared, not copied.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Default, Eq, Hash, Serialize, Deserialize)]
+#[allow(clippy::derived_hash_with_manual_eq, reason = "`logical.rs` compares as a derive would")]
 // With a one-byte tag a value is moved in overlapping pieces, and reading it back stalls.
 #[repr(u64)]
 pub enum Value {

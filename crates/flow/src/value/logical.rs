@@ -6,7 +6,7 @@
 //!
 //! Invariant: equal values have one physical form and one text.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, mem::discriminant, str::FromStr};
 
 use super::{Date, Numeric, Real, Timestamp, Type, Uuid, Value};
 
@@ -139,6 +139,74 @@ macro_rules! logical_types {
             }
         }
 
+        // These three do what derives would. Derived for this many variants they are no longer
+        // inlined, which slows integers: see journal/types.md.
+        impl Clone for Value {
+            #[inline(always)]
+            fn clone(&self) -> Self {
+                match self {
+                    Self::Int(value) => Self::Int(*value),
+                    Self::Text(text) => Self::Text(text.clone()),
+                    Self::Bytes(bytes) => Self::Bytes(bytes.clone()),
+                    _ => self.clone_any(),
+                }
+            }
+        }
+
+        impl Value {
+            #[inline(never)]
+            fn clone_any(&self) -> Self {
+                match self {
+                    Self::Null => Self::Null,
+                    Self::Bool(value) => Self::Bool(*value),
+                    Self::Int(value) => Self::Int(*value),
+                    Self::Real(value) => Self::Real(*value),
+                    Self::Text(text) => Self::Text(text.clone()),
+                    Self::Bytes(bytes) => Self::Bytes(bytes.clone()),
+                    $(Self::$name(value) => Self::$name(value.clone()),)*
+                }
+            }
+        }
+
+        impl PartialEq for Value {
+            #[inline(always)]
+            fn eq(&self, other: &Self) -> bool {
+                match (self, other) {
+                    (Self::Int(a), Self::Int(b)) => a == b,
+                    (Self::Bool(a), Self::Bool(b)) => a == b,
+                    (Self::Text(a), Self::Text(b)) => a == b,
+                    (Self::Bytes(a), Self::Bytes(b)) => a == b,
+                    _ => discriminant(self) == discriminant(other) && self.cmp_any(other).is_eq(),
+                }
+            }
+        }
+
+        impl Ord for Value {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                if let (Self::Int(a), Self::Int(b)) = (self, other) {
+                    return a.cmp(b);
+                }
+                self.cmp_any(other)
+            }
+        }
+
+        impl Value {
+            #[inline(never)]
+            fn cmp_any(&self, other: &Self) -> Ordering {
+                let rank = |value: &Self| value.type_of().map(|ty| ty as u8);
+                match (self, other) {
+                    (Self::Bool(a), Self::Bool(b)) => a.cmp(b),
+                    (Self::Int(a), Self::Int(b)) => a.cmp(b),
+                    (Self::Real(a), Self::Real(b)) => a.cmp(b),
+                    (Self::Text(a), Self::Text(b)) => a.cmp(b),
+                    (Self::Bytes(a), Self::Bytes(b)) => a.cmp(b),
+                    $((Self::$name(a), Self::$name(b)) => a.cmp(b),)*
+                    _ => rank(self).cmp(&rank(other)),
+                }
+            }
+        }
+
         $(
             impl From<$name> for Value {
                 fn from(value: $name) -> Self {
@@ -153,6 +221,13 @@ macro_rules! logical_types {
             }
         )*
     };
+}
+
+impl PartialOrd for Value {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 logical_types!(Date, Timestamp, Numeric, Uuid);
