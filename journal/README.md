@@ -9,6 +9,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [sets](sets.md), [removing-from-maps](removing-from-maps.md), [tables](tables.md): the types
 - [view-metadata](view-metadata.md): views carry dead dots, not pairs of contexts, and what that cost
 - [engine](engine.md), [sql](sql.md): the operators' speed and memory, and the optimiser
+- [types](types.md): dates, times, exact numbers and UUIDs, and what they cost the other types
 - [joins](joins.md): keys inside an `OR`, and refusing a join that would stop the cluster
 - [upgrades](upgrades.md): a new SQL file in a running cluster, with no vote and no migration
 - [files](files.md): reading CSV and SQL that other programs wrote, and refusing what could mean two things
