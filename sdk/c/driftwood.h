@@ -140,20 +140,6 @@ typedef struct DriftwoodWrite {
   int64_t number;
 } DriftwoodWrite;
 
-// Which rows to read. All zeros is every row.
-typedef struct DriftwoodQuery {
-  // Only those that start with these values.
-  const struct DriftwoodValue *key;
-  // How many there are.
-  size_t key_length;
-  // Only those that follow this row: the last of the page before.
-  const struct DriftwoodValue *after;
-  // How many values it has.
-  size_t after_length;
-  // At most this many. Zero is no limit.
-  uint32_t limit;
-} DriftwoodQuery;
-
 // Some rows of a variable or view. They stay as they are until `driftwood_rows_free`.
 typedef struct DriftwoodRows {
   // How many rows there are.
@@ -168,11 +154,25 @@ typedef struct DriftwoodRows {
   void *owner;
 } DriftwoodRows;
 
+// Which rows to read. All zeros is every row.
+typedef struct DriftwoodQuery {
+  // Only those that start with these values.
+  const struct DriftwoodValue *key;
+  // How many there are.
+  size_t key_length;
+  // Only those that follow this row: the last of the page before.
+  const struct DriftwoodValue *after;
+  // How many values it has.
+  size_t after_length;
+  // At most this many. Zero is no limit.
+  uint32_t limit;
+} DriftwoodQuery;
+
 // How far a device's writes have come, over the life of its folder.
 typedef struct DriftwoodStatus {
   // How many writes are on this device's disk, or have been.
   uint64_t saved;
-  // How many of those are on two edges' disks. Writes become safe in order.
+  // How many of those are on two edges' disks. It stops at the first that is still on its way.
   uint64_t safe;
   // When a sync last ended safe and current, in Unix time. Zero if none has.
   uint64_t last_sync_ms;
@@ -182,6 +182,10 @@ typedef struct DriftwoodStatus {
   uint64_t forks;
   // How many writes will never be safe, because their ledger lost all its disks and was sealed.
   uint64_t in_doubt;
+  // How many writes an edge has declined for now. Later ones go on without them.
+  uint64_t waiting;
+  // How many writes are refused for good, and not yet discarded.
+  uint64_t refused;
 } DriftwoodStatus;
 
 // What one write or one download did. Free both lists of rows.
@@ -196,7 +200,8 @@ typedef struct DriftwoodChange {
 
 // How a sync ended, if any edge served it.
 typedef struct DriftwoodSyncReport {
-  // Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt.
+  // Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt,
+  // waiting or refused.
   bool safe;
   // Every subscription is as current as the edge's. If not, the edge is catching up, or see below.
   bool current;
@@ -211,6 +216,10 @@ typedef struct DriftwoodSyncReport {
   uint64_t bytes_down;
   // How many of all the device's writes may not be counted, because their ledger lost all its disks.
   uint64_t in_doubt;
+  // How many writes an edge has declined for now. Later ones go on without them.
+  uint64_t waiting;
+  // How many writes are refused for good, and not yet discarded.
+  uint64_t refused;
 } DriftwoodSyncReport;
 
 #ifdef __cplusplus
@@ -237,6 +246,15 @@ enum DriftwoodResult driftwood_write(const struct DriftwoodDevice *device,
                                      const struct DriftwoodWrite *writes,
                                      size_t count,
                                      uint64_t *saved);
+
+// The first writes after the number `after` that are not safe, one row for each operation. Its columns are
+// `write`, `reason`, `operation`, `variable`, `number`, and `key1` onwards. Empty if there are no more.
+enum DriftwoodResult driftwood_undelivered(const struct DriftwoodDevice *device,
+                                           uint64_t after,
+                                           struct DriftwoodRows *rows);
+
+// Lets go of a write that is refused or waiting. It is never sent again.
+enum DriftwoodResult driftwood_discard(const struct DriftwoodDevice *device, uint64_t write);
 
 // The rows of `name`, in order. With a null `query`, all of them.
 enum DriftwoodResult driftwood_rows(const struct DriftwoodDevice *device,

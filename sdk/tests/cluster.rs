@@ -6,6 +6,7 @@ use driftwood_client::{
     Client,
     api::{Durability, ReadRequest},
 };
+use driftwood_flow::App;
 use driftwood_testkit::{Edges, until};
 use serde_json::Value as Json;
 
@@ -49,6 +50,19 @@ impl Cluster {
     pub fn write(&self, operations: Vec<Json>) {
         let operations = serde_json::from_value(operations.into()).unwrap();
         Client::new(&self.operator_profile()).unwrap().write(operations, Durability::Safe).unwrap();
+    }
+
+    /// Applies the SQL file with `more` at its end. The games keep theirs.
+    pub fn apply(&self, more: &str) {
+        let mut client = Client::new(&self.folder.administrator().unwrap()).unwrap();
+        let (mut charter, app) = (client.charter().unwrap(), App::from_sql(&[SQL, more].concat()));
+        let (versions, app) = (&charter.versions, app.unwrap().into());
+        charter.versions = versions.propose(app, &versions.current().unwrap()).unwrap().versions;
+        client.amend(&charter).unwrap();
+        for seat in 0..EDGES {
+            let mut client = Client::only_at(&self.operator_profile(), seat).unwrap();
+            until(|| client.charter().unwrap().versions == charter.versions, |&has_it| has_it);
+        }
     }
 
     /// Waits until every edge has exactly these rows.

@@ -11,6 +11,8 @@
 //! | `outcome` | Of that sync: `pending`, `done` or `unfinished` |
 //! | `told` | The same, of the last sync that the listener heard of |
 //! | `status` | Writes saved, writes safe, and writers |
+//! | `undelivered` | Each such write, with colons between its columns |
+//! | `discard WRITE` | `ok` |
 //! | `rows`, `heard` | The ads as `ID:HEX`, read by pages or put together from changes |
 
 use std::{

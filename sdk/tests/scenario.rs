@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, net::TcpListener};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use driftwood_testkit::until;
 use serde_json::json;
 
 use crate::{
@@ -31,6 +32,7 @@ pub fn play(programs: &Programs) {
     let game = story.return_with_an_expired_token(confirmed);
     story.renew_and_deliver(game);
     story.use_every_type_and_error();
+    story.meet_a_new_policy();
     story.meet_a_newer_folder();
 }
 
@@ -131,6 +133,22 @@ impl Story<'_> {
         self.cluster.expect_rows("tags", &[tag]);
         self.cluster.expect_rows("online", &[json!({ "player": 2 })]);
         self.cluster.expect_rows("best", &[json!({ "player": 1, "score": 42 })]);
+        self.check_edges();
+    }
+
+    fn meet_a_new_policy(&mut self) {
+        self.cluster
+            .apply("CREATE POLICY p ON impressions FOR INSERT TO phone WITH CHECK (campaign > 1);");
+        let mut game = self.launch(&self.cluster.token(SUBJECT));
+        let [forbidden, allowed] = [1, 2].map(|id| game.ask(&format!("add impressions {id}")));
+        *self.model.counts.entry(2).or_default() += 1;
+        let refused = format!("{forbidden}:refused:add:impressions:1:1");
+        let sync = || (game.sync(), game.ask("undelivered"));
+        until(sync, |(outcome, kept)| outcome == "unfinished" && *kept == refused);
+        assert_eq!(game.ask("add impressions 1"), "Forbidden");
+        assert_eq!(game.ask(&format!("discard {allowed}")), "Invalid");
+        game.order(&format!("discard {forbidden}"));
+        assert_eq!((game.sync(), game.ask("undelivered")), ("done".into(), String::new()));
         self.check_edges();
     }
 

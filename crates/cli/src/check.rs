@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use driftwood::flow::{
-    App, Change, Content, Definition, Grant, JoinName, Limits, RelationId, Right,
+    App, Change, Content, Definition, Grant, JoinName, Limits, Policy, RelationId, Right,
 };
 use driftwood_edge::{api::RelationSchema, cluster::OPERATOR_ROLE};
 use indicatif::HumanCount;
@@ -51,6 +51,7 @@ pub fn run(options: &Options) -> Result<()> {
         table(schema::HEADINGS, relations.iter().map(schema::cells)),
         table(["role", "may", "what", "limits"], grants.iter().map(|it| grant_cells(&app, it))),
     ];
+    sections.extend(policies(&app, |_| true));
     sections.extend(kinds_of_roles(&app));
     let mut json_relations = Vec::new();
     let mut views = 0;
@@ -83,6 +84,7 @@ pub fn run(options: &Options) -> Result<()> {
         "fingerprint": fingerprint,
         "relations": json_relations,
         "grants": grants,
+        "policies": Vec::from_iter(app.policies().iter().map(|policy| policy_json(&app, policy))),
         "warnings": warnings(&app, &[]),
     });
     Answer::new(sections.join("\n\n"), json).print(options.json)
@@ -146,6 +148,27 @@ fn kinds_of_roles(app: &App) -> Option<String> {
     };
     let kinds = [("devices, which write no table", devices), ("servers", servers)];
     Some(Vec::from_iter(kinds.into_iter().filter_map(line)).join("\n")).filter(|it| !it.is_empty())
+}
+
+/// The policies on the `chosen` variables as a table, if there are any.
+pub fn policies(app: &App, chosen: impl Fn(RelationId) -> bool) -> Option<String> {
+    let cells = |policy: &Policy| {
+        let kind = if policy.is_restrictive { " (restrictive)" } else { "" };
+        let (role, relation) = (policy.role.clone(), app[policy.relation].name.clone());
+        [format!("{}{kind}", policy.name), role, relation, app.condition_of(policy)]
+    };
+    let rows = Vec::from_iter(app.policies().iter().filter(|it| chosen(it.relation)).map(cells));
+    (!rows.is_empty()).then(|| table(["policy", "lets", "write", "where"], rows))
+}
+
+fn policy_json(app: &App, policy: &Policy) -> serde_json::Value {
+    json!({
+        "name": policy.name,
+        "role": policy.role,
+        "relation": app[policy.relation].name,
+        "restrictive": policy.is_restrictive,
+        "check": app.condition_of(policy),
+    })
 }
 
 /// The plan of an upgrade, as a table.

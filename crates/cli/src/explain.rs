@@ -32,7 +32,9 @@ pub fn run(options: &Options) -> Result<()> {
     let describe = |&view: &RelationId| {
         let graph = graph_of(&[view]);
         let tree = tree(&graph, graph.nodes.len() - 1).join("\n");
-        format!("{tree}\n\n{}", check::receipt(&app, view))
+        let policies = check::policies(&app, |it| app.variables_of(view).contains(&it));
+        let sections = [tree, check::receipt(&app, view)].into_iter().chain(policies);
+        Vec::from_iter(sections).join("\n\n")
     };
     let text = match options.dot {
         true => dot(&graph_of(&views)),

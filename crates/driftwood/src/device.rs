@@ -158,8 +158,8 @@ impl Device {
         Ok(self.wait(timeout, reached)?.is_some())
     }
 
-    /// Replaces the token, as when it expires. The new one must name the same subject, and its role must not
-    /// leave writes stuck behind one that it may not make.
+    /// Replaces the token, as when it expires. The new one must name the same subject. Its role and
+    /// claims may differ: writes that are already saved are judged by the token that they were saved under.
     pub fn set_token(&self, token: &str) -> Result<(), Error> {
         let mut state = self.state();
         let token = Token::parse(token, Some(&state.token.identity.role))?;

@@ -44,7 +44,7 @@ pub use driftwood_flow::{
     self as flow, App, Changes, Date, Key, Numeric, Row, Rows, TallyOp, Timestamp, Uuid, Value,
 };
 pub use driftwood_lattice as lattice;
-pub use driftwood_protocol::device::{DeviceError, Stage, Status, WriteId};
+pub use driftwood_protocol::device::{DeviceError, Holdup, Stage, Status, Undelivered, WriteId};
 pub use driftwood_protocol::{LedgerId, OpenError};
 pub use driftwood_store::{Options as StoreOptions, StoreError};
 pub use error::Error;

@@ -56,7 +56,10 @@ impl Token {
         };
         let home = LedgerId(u16::deserialize(claims.home).unwrap_or(0));
         let claims = Claims::from_json(&subject, payload);
-        Ok(Self { text: text.into(), identity: Identity { claims, role, home } })
+        Ok(Self {
+            text: text.into(),
+            identity: Identity { claims, role, home, token: text.into() },
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use driftwood_store::Term;
 
 use crate::state::Commit;
-use crate::{Device, Error, Key, StoreError, TallyOp, WriteId};
+use crate::{Device, Error, Key, StoreError, TallyOp, Undelivered, WriteId};
 
 /// One write to one key of a tally, for [`Device::write`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +47,30 @@ impl Device {
     /// Offers `value` to a maximum or a minimum.
     pub fn offer(&self, tally: &str, key: impl Into<Key>, value: i64) -> Result<WriteId, Error> {
         self.write(&[Write::new(tally, key, TallyOp::Offer(value))])
+    }
+
+    /// The first writes after `after` that are not safe, with the reason. Start from `WriteId(0)`, and go
+    /// on from the last one's id until the answer is empty.
+    ///
+    /// ```no_run
+    /// # use driftwood::{Device, Error, Holdup, WriteId};
+    /// # fn example(device: &Device) -> Result<(), Error> {
+    /// for it in device.undelivered(WriteId(0))? {
+    ///     if it.reason == Holdup::Refused {
+    ///         println!("not allowed: {:?} on {:?} of {}", it.op, it.key, it.tally);
+    ///         device.discard(it.write)?;
+    ///     }
+    /// }
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub fn undelivered(&self, after: WriteId) -> Result<Vec<Undelivered>, Error> {
+        self.state().transact(Commit::WhenThereIsRoom, |core, disk| core.undelivered(disk, after))
+    }
+
+    /// Lets go of a write that is refused or waiting. It is never sent again, and its stage is `Refused`.
+    pub fn discard(&self, write: WriteId) -> Result<(), Error> {
+        self.transact(|core, disk| core.discard(disk, write))
     }
 
     /// Saves all of `writes` in one commit, or none of them. Edges may receive them in parts.

@@ -60,7 +60,9 @@ impl From<Refusal> for Failure {
             | Refusal::Unanswered
             | Refusal::Sealed(_) => ErrorCode::Conflict,
             Refusal::UnknownRelation | Refusal::NotAKeeper(_) => ErrorCode::NotFound,
-            Refusal::MayNotRead(_) | Refusal::MayNotWrite(_) => ErrorCode::Forbidden,
+            Refusal::MayNotRead(_) | Refusal::MayNotWrite(_) | Refusal::AgainstPolicy(_) => {
+                ErrorCode::Forbidden
+            }
             Refusal::OverLimit(_) | Refusal::TooLarge => ErrorCode::TooLarge,
             Refusal::CatchingUp | Refusal::Behind => ErrorCode::CatchingUp,
             Refusal::BehindToken

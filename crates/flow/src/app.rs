@@ -4,6 +4,7 @@ mod draft;
 mod error;
 mod export;
 mod identity;
+mod policy;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +21,7 @@ pub use self::{
     error::AppError,
     export::Export,
     identity::{ByRelation, RelationId},
+    policy::{Policy, WriteCheck},
 };
 use crate::{Claim, Edition, Plan, Precision, TallyKind, Type, Value, view::edition};
 
@@ -29,6 +31,7 @@ pub struct App {
     relations: Vec<(RelationId, Relation)>,
     places: ByRelation<usize>,
     pub(crate) grants: Vec<Grant>,
+    pub(crate) policies: Vec<Policy>,
     pub(crate) source: Arc<str>,
     /// The views that [`find_keys`](crate::optimise::find_keys) has planned again, as they were before.
     pub(crate) first_plans: BTreeMap<RelationId, Relation>,
@@ -257,10 +260,11 @@ impl App {
         [wide.as_first_planned(), wide].into_iter().rfind(|app| app.has_edition(edition))
     }
 
-    /// Identifies the application with its grants. Files that differ only in style have the same.
+    /// Identifies the application with its grants and policies. Files that differ only in style have the same.
     pub fn digest(&self) -> u64 {
         *self.digest.get_or_init(|| {
             let plain = digest(&(self.fingerprint(), &self.grants));
+            let plain = self.policies.iter().fold(plain, |hash, policy| digest(&(hash, policy)));
             self.exporters.iter().fold(plain, |hash, role| digest(&(hash, "export", role)))
         })
     }
@@ -301,6 +305,7 @@ impl PartialEq for App {
         self.relations == other.relations
             && self.grants == other.grants
             && self.exporters == other.exporters
+            && self.policies == other.policies
     }
 }
 

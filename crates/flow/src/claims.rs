@@ -51,6 +51,11 @@ impl Claims {
         self.named.as_deref()
     }
 
+    /// A hash of the named claims, which is the same on every machine.
+    pub fn digest(&self) -> u64 {
+        self.named().map_or(0, |named| crate::app::digest(&as_jsonb(&named.clone().into())))
+    }
+
     /// What `auth.jwt()->'a'->>'b'` gives in PostgreSQL, for the path `["a", "b"]`. `None` is `NULL`.
     /// A step into a list is an index, which counts from the end if it is negative.
     pub fn text(&self, path: &[impl AsRef<str>]) -> Option<Cow<'_, str>> {

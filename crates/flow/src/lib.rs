@@ -23,7 +23,7 @@ mod why;
 
 pub use app::{
     App, AppError, ByRelation, Column, Concurrent, Definition, Draft, Export, Grant, Limits, Merge,
-    Relation, RelationId, Right,
+    Policy, Relation, RelationId, Right, WriteCheck,
 };
 pub use claims::Claims;
 pub use expr::{BinaryOp, Builtin, Claim, Expr, Function, TimeField, TypeError, UnaryOp};

@@ -1,6 +1,6 @@
 //! An application as one SQL file. `docs/building/sql.md` describes the language.
 //!
-//! `sqlparser` reads queries and expressions; the three kinds of statement are read here, word by
+//! `sqlparser` reads queries and expressions; the statements are read here, word by
 //! word. Invariant: whatever is not understood is an error, never ignored. No file can overflow the
 //! stack or take exponential time: its length, its nesting and its plans are all bounded.
 
@@ -18,6 +18,7 @@ mod known_part;
 mod misread;
 mod new_file;
 mod options;
+mod policy;
 mod query;
 mod scope;
 mod statement;
@@ -31,6 +32,7 @@ use self::{
     dump::AddedKey,
     error::Fault,
     grant::Grant,
+    policy::Policy,
     statement::{Statement, name_of},
     variable::Variable,
     view::View,
@@ -82,6 +84,7 @@ fn compile(source: &str) -> Outcome<App> {
     FILE.check(source.len())?;
     let (mut declarations, mut grants, mut keys) = (Vec::new(), Vec::new(), Vec::new());
     let mut exporters = Vec::new();
+    let mut policies = Vec::new();
     for tokens in statement::split(source)? {
         let mut statement = Statement::new(tokens)?;
         if dump::declares_nothing(&mut statement) {
@@ -91,6 +94,8 @@ fn compile(source: &str) -> Outcome<App> {
             exporters.extend(grant::parse_exporters(&mut statement)?);
         } else if statement.eat("GRANT") {
             grants.push(Grant::parse(&mut statement)?);
+        } else if statement.eat("CREATE POLICY") {
+            policies.push(Policy::parse(&mut statement)?);
         } else if statement.eat("ALTER TABLE") {
             keys.push(AddedKey::parse(&mut statement)?);
         } else {
@@ -110,6 +115,8 @@ fn compile(source: &str) -> Outcome<App> {
     grants.iter().try_for_each(|grant| grant.apply(&mut draft))?;
     exporters.iter().for_each(|role| draft.grant_export(&name_of(role)));
     let mut app = draft.finish();
+    policies.iter().try_for_each(|policy| policy.apply(&mut app))?;
+    policies.iter().try_for_each(|policy| policy.check_among_all(&app))?;
     app.source = source.into();
     Ok(app)
 }

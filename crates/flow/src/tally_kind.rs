@@ -55,6 +55,26 @@ pub enum Combine {
 #[error("{}", .0.usage())]
 pub struct TallyOpError(pub TallyKind);
 
+impl TallyOp {
+    /// Its name in every interface: `add`, `insert`, `remove` or `offer`.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Add(_) => "add",
+            Self::Insert => "insert",
+            Self::Remove => "remove",
+            Self::Offer(_) => "offer",
+        }
+    }
+
+    /// What it adds or offers.
+    pub fn number(self) -> Option<i64> {
+        match self {
+            Self::Add(number) | Self::Offer(number) => Some(number),
+            Self::Insert | Self::Remove => None,
+        }
+    }
+}
+
 impl Combine {
     /// `total` with one more `amount` in it.
     #[inline]
@@ -118,6 +138,20 @@ impl TallyKind {
             _ => return Err(TallyOpError(self)),
         };
         Ok((Lane::Up, up))
+    }
+
+    /// The operation for which [`Self::amount`] gave this lane and amount.
+    pub fn op(self, lane: Lane, amount: u64) -> TallyOp {
+        match (self, lane) {
+            (Self::Counter | Self::PnCounter, Lane::Up) => TallyOp::Add(amount.cast_signed()),
+            (Self::Counter | Self::PnCounter, Lane::Down) => {
+                TallyOp::Add(amount.cast_signed().wrapping_neg())
+            }
+            (Self::Set, _) if amount.is_multiple_of(2) => TallyOp::Remove,
+            (Self::Set | Self::GrowSet | Self::Flag, _) => TallyOp::Insert,
+            (Self::Max, _) => TallyOp::Offer((amount ^ SIGN).cast_signed()),
+            (Self::Min, _) => TallyOp::Offer((!amount ^ SIGN).cast_signed()),
+        }
     }
 
     /// Whether a lane at `total` can take `amount`. A counter that stops at its limit is still a lower

@@ -21,7 +21,7 @@ pub struct Phone {
 
 /// What a sync waits for.
 pub enum Need {
-    Reply(SyncRequest),
+    Reply(Box<SyncRequest>),
     Part(PackId, Range<usize>),
 }
 
@@ -47,7 +47,7 @@ impl Phone {
     pub fn sync(&mut self, mut answer: impl FnMut(SyncRequest) -> Option<Bytes>) -> Option<()> {
         let session = self.device.begin_sync();
         self.converse(session, &mut |need| match need {
-            Need::Reply(request) => answer(request),
+            Need::Reply(request) => answer(*request),
             Need::Part(..) => None,
         })
     }
@@ -74,7 +74,8 @@ impl Phone {
             } else {
                 let exchange = self.device.request(&mut self.disk, &session).ok()?;
                 let reply =
-                    SyncReply::decode(&answer(Need::Reply(exchange.request.clone()))?).ok()?;
+                    SyncReply::decode(&answer(Need::Reply(exchange.request.clone().into()))?)
+                        .ok()?;
                 self.device.receive(0, &mut self.disk, &mut session, &exchange, &reply).ok()?;
             }
             if session.outcome().is_some() {

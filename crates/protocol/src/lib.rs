@@ -48,7 +48,9 @@ pub use relay::{Coverage, RelayKeys, RelayReply, RelayRequest};
 pub use remnant::Remnant;
 pub use sdk::{Sdk, SdkVersion};
 pub use storage::{MemoryStorage, OpenError, Start, Storage};
-pub use sync::{Home, InDoubt, Receipt, Standing, SyncReply, SyncRequest, Upload};
+pub use sync::{
+    Declined, Home, InDoubt, Receipt, SavedUnder, Standing, SyncReply, SyncRequest, Upload,
+};
 pub use unreflected::{SafePrefix, Unreflected};
 pub use updates::Updates;
 pub use version::{SqlFile, Version, VersionId};

@@ -56,9 +56,49 @@ impl Runs {
         next.is_some_and(|it| !it.within(run).is_empty())
     }
 
+    /// How many updates it has.
+    pub fn len(&self) -> u64 {
+        self.iter().map(Run::len).sum()
+    }
+
+    /// Whether it has the update that ends at `place`.
+    pub fn contains(&self, place: u64) -> bool {
+        self.overlaps(Run { after: place.saturating_sub(1), last: place })
+    }
+
+    /// How far it goes on from `place` without a break.
+    pub fn end_from(&self, place: u64) -> u64 {
+        let next = self.0.get(self.0.partition_point(|it| it.last <= place));
+        next.filter(|it| it.after <= place).map_or(place, |it| it.last)
+    }
+
+    /// Adds `run`, and says whether that changed anything.
+    pub fn insert(&mut self, run: Run) -> bool {
+        let is_news = self.end_from(run.after) < run.last;
+        if is_news {
+            *self = self.with(&run.into());
+        }
+        is_news
+    }
+
+    /// Takes `run` out, and says whether that changed anything.
+    pub fn remove(&mut self, run: Run) -> bool {
+        let is_news = self.overlaps(run);
+        if is_news {
+            *self = self.without([run]);
+        }
+        is_news
+    }
+
     #[must_use]
     pub fn with(&self, other: &Self) -> Self {
         self.iter().chain(other.iter()).collect()
+    }
+
+    /// The updates that both have.
+    #[must_use]
+    pub fn within(&self, other: &Self) -> Self {
+        self.without(self.without(other.iter()).iter())
     }
 
     /// What is left without `others`, which must be in order.

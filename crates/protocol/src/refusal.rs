@@ -34,6 +34,9 @@ pub enum Refusal {
     /// The role may not write the variable of this name.
     #[error("this role may not write `{0}`; use another token, or GRANT it in the SQL file")]
     MayNotWrite(String),
+    /// A policy on the variable of this name does not let the token write some key.
+    #[error("a policy on `{0}` does not let this token write that key; check the token's claims")]
+    AgainstPolicy(String),
     /// More than the SQL file allows for the tally of this name.
     #[error("this adds more to `{0}` than the SQL file allows at once; send it in smaller parts")]
     OverLimit(String),

@@ -8,8 +8,8 @@ use driftwood_flow::RelationId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Run, Sdk, Span, SqlFile, Unreflected,
-    Verdict, VersionId, download,
+    Caller, Check, Epoch, LedgerId, Mark, RelayReply, RelayRequest, Run, Sdk, Span, SqlFile,
+    Unreflected, Verdict, VersionId, download,
 };
 
 /// One request of a sync.
@@ -32,6 +32,35 @@ pub struct SyncRequest {
     pub takes_packs: bool,
     /// The edits that the device takes from edge to edge. It is sent only with downloads.
     pub relay: RelayRequest,
+    /// What the uploads were saved under. With it, the edge may [decline](Declined) single writes.
+    /// Without, one write that is not allowed fails the request.
+    pub saved_under: Option<Box<SavedUnder>>,
+}
+
+/// The token and the SQL file under which all the writes in a request were saved.
+#[derive(Clone, Debug, Default)]
+pub struct SavedUnder {
+    /// Empty if it had the role and the claims of the request's own token.
+    pub token: String,
+    /// The digest of the game's SQL file. `None` if the device cannot be sure of the token, and then
+    /// nothing is refused for good.
+    pub file: Option<u64>,
+    /// Whom `token` names, if the edge's shell has found its signature good. It is never sent.
+    pub caller: Option<Caller>,
+}
+
+/// Whole writes that an edge does not take. It has then taken nothing of their upload, whose receipt
+/// only says how the writer stands at the upload's end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Declined {
+    /// The upload's place in the request.
+    pub upload: usize,
+    /// How many of the writer's updates come before them.
+    pub after: u64,
+    /// The place of their last.
+    pub last: u64,
+    /// The token under which they were saved forbids them, by the SQL file that every edge has.
+    pub is_final: bool,
 }
 
 /// Some of one writer's writes, each whole. With none, it only asks how the writer stands.
@@ -55,6 +84,8 @@ pub struct SyncReply {
     pub receipts: Vec<Receipt>,
     /// The updates for sealed ledgers that may not show in the counts. The others will, once safe.
     pub in_doubt: Vec<InDoubt>,
+    /// The writes that the device must leave out.
+    pub declined: Vec<Declined>,
     /// The ledgers that this edge keeps.
     pub homes: Vec<Home>,
     /// The cluster's sealed ledgers. Devices write elsewhere, and hand over again what they hold.
@@ -86,7 +117,7 @@ pub struct SyncReply {
     pub pieces: Vec<Bytes>,
 }
 
-/// What became of an [`Upload`]. Whatever it says, the updates are on this edge's disk.
+/// What became of an [`Upload`]. Unless some were [`Declined`], the updates are on this edge's disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Receipt {
     /// These updates are on two edges' disks. That says nothing of the writer's earlier ones.

@@ -7,7 +7,7 @@
 use std::{borrow::Cow, cell::LazyCell, collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Combine, RelationId, TallyKind};
+use driftwood_flow::{App, Combine, Limits, RelationId, TallyKind};
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 
@@ -315,6 +315,15 @@ impl Updates {
 
     /// Refuses updates that do not suit `app`, or that go beyond what `role` may write.
     pub(crate) fn check(&self, app: &App, role: &str) -> Result<(), Refusal> {
+        self.check_limits(app, |tally| app.may_write(role, tally))
+    }
+
+    /// The same, for a writer who has `limits` on each tally that it may write.
+    pub(crate) fn check_limits(
+        &self,
+        app: &App,
+        limits: impl Fn(RelationId) -> Option<Limits>,
+    ) -> Result<(), Refusal> {
         let groups = self.cells().groups();
         let kinds: Option<Vec<_>> = groups.iter().map(|group| group.kind(app)).collect();
         let kinds = kinds.ok_or(Refusal::UnknownCell)?;
@@ -329,7 +338,7 @@ impl Updates {
         }
         used.into_iter().try_for_each(|(tally, (amount, [up, down]))| {
             let name = || app[tally].name.clone();
-            let limits = app.may_write(role, tally).ok_or_else(|| Refusal::MayNotWrite(name()))?;
+            let limits = limits(tally).ok_or_else(|| Refusal::MayNotWrite(name()))?;
             let fits = amount <= limits.amount && up.max(down) <= limits.keys;
             if fits { Ok(()) } else { Err(Refusal::OverLimit(name())) }
         })

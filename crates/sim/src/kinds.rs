@@ -21,6 +21,7 @@ const KINDS: &[&str] = &[
     "--healing",
     "--export",
     "--slices",
+    "--tokens",
 ];
 
 /// What `--sweep` plays `--pairs` of.
@@ -69,6 +70,8 @@ const PAIRS: &[&str] = &[
     "--slices --upgrades",
     "--slices --slow-links",
     "--slices --healing",
+    "--tokens --upgrades",
+    "--tokens --seals",
 ];
 
 // The options that choose what a seed plays. A doc comment would replace the command's help.
@@ -94,6 +97,9 @@ pub(super) struct Kind {
     /// Have phones hold slices of views too, and change their claims, among all else.
     #[arg(long)]
     slices: bool,
+    /// Confine writes by policies, and keep changing the phones' roles and claims.
+    #[arg(long, conflicts_with_all = ["slices", "export"])]
+    tokens: bool,
     /// Have administrators grow the cluster, retire edges and replace machines, amid the faults.
     #[arg(long, group = "plot")]
     changes: bool,
@@ -156,7 +162,12 @@ impl Kind {
                 None => Mix::draw(seed),
             },
         };
-        let mix = Mix { has_upgrades: self.upgrades, has_export: self.export, ..mix };
+        let mix = Mix {
+            has_upgrades: self.upgrades,
+            has_tokens: self.tokens,
+            has_export: self.export,
+            ..mix
+        };
         let mix = if self.slices { mix.with_slices(seed) } else { mix };
         let mix = if self.healing { mix.with_healing(seed) } else { mix };
         let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };

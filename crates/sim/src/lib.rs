@@ -32,6 +32,7 @@ mod scripts;
 mod seals;
 mod slices;
 mod spread;
+mod tokens;
 mod upgrades;
 mod verdict;
 mod world;

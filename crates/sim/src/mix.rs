@@ -36,6 +36,8 @@ pub(super) struct Mix {
     pub has_export: bool,
     /// Phones hold slices too, and their claims change.
     pub has_slices: bool,
+    /// The SQL file has policies, and phones' roles and claims keep changing.
+    pub has_tokens: bool,
     /// Keepers are away for long, and in the end one is gone for good.
     pub has_absences: bool,
     /// In the end a ledger loses all its disks, and is sealed.
@@ -91,6 +93,7 @@ impl Mix {
             has_upgrades: false,
             has_export: false,
             has_slices: false,
+            has_tokens: false,
             has_absences: false,
             has_a_seal: false,
             change_gap_ms: None,

@@ -20,6 +20,7 @@ use super::{
     record::{Effect, Reading, Told},
     schema::{WIDEST, random_tally_op, relation},
     slices::SliceHistory,
+    tokens::verify_earlier,
     world::{Call, World},
 };
 
@@ -134,6 +135,9 @@ impl World {
                 device.set_piece_bytes(&mut folder.disk, id, self.mix.download_piece_bytes);
             }
             self.commit_phone(number)?;
+            if self.mix.has_tokens {
+                self.change_token(number)?;
+            }
         }
         Ok(())
     }
@@ -229,6 +233,7 @@ impl World {
             self.record.claims[claim].outlives_seal |= folder.knows_seal && stage >= Stage::Safe;
             match stage {
                 Stage::Saved | Stage::InDoubt => {}
+                Stage::Refused => panic!("a write is refused, though its token allowed it"),
                 Stage::Safe => self.record.tell(claim, Told::Safe, self.now),
                 Stage::Folded => self.record.tell(claim, Told::Folded, self.now),
             }
@@ -247,6 +252,9 @@ impl World {
     pub fn use_phone(&mut self, number: usize) -> Result<()> {
         if self.use_slices(number)? {
             return Ok(());
+        }
+        if self.mix.has_tokens && self.befalls("token_changed", 0.3) {
+            self.change_token(number)?;
         }
         if self.rng.random_bool(0.5) {
             let roams = self.befalls("phone_roamed", self.mix.roaming);
@@ -279,6 +287,9 @@ impl World {
         number: usize,
         ops: &[(RelationId, i64, TallyOp)],
     ) -> Result<()> {
+        if self.refuses_as_forbidden(number, ops)? {
+            return Ok(());
+        }
         let effects =
             Vec::from_iter(ops.iter().map(|&(tally, key, op)| self.record.allow(tally, key, op)));
         let Phone { device, folder, identity, .. } = &mut self.phones[number];
@@ -358,7 +369,8 @@ impl World {
         let caller = identity.caller();
         let body = exchange.request.encode();
         self.digest.add(&body);
-        let request = Request::Sync(caller, SyncRequest::decode(&body)?);
+        let request =
+            Request::Sync(caller, verify_earlier(identity.subject(), SyncRequest::decode(&body)?));
         self.call(
             attempt.edge,
             request,
@@ -396,16 +408,13 @@ impl World {
                 return Ok(());
             }
             Some(Ok(Response::Synced(chunks))) => chunks,
-            // As the library does: the writes must wait, but the views need not.
-            Some(Err(Refusal::BehindVersion)) => {
-                attempt.session = phone.device.begin_download().with_packs();
-                *self.paths.entry("games_ahead_of_their_edge").or_default() += 1;
-                return self.send_exchange(attempt);
-            }
             Some(other) => bail!("a sync was answered with {other:?}"),
         };
         let body = Bytes::from(chunks.concat());
         let reply = SyncReply::decode(&body)?;
+        if !reply.declined.is_empty() {
+            self.note_path("games_ahead_of_their_edge");
+        }
         attempt.has_lists = !reply.catching_up;
         if !reply.pieces.is_empty() && !matches!(reply.relay.coverage, Coverage::Wants(_)) {
             // The edge may still be serving the version before its own.
@@ -452,7 +461,8 @@ impl World {
         };
         let phone = &mut self.phones[number];
         phone.is_syncing = false;
-        phone.synced_from = (outcome.settled && outcome.current).then_some(began);
+        phone.synced_from =
+            (outcome.settled && outcome.waiting == 0 && outcome.current).then_some(began);
         phone.folder.had_a_loss &= !outcome.current;
         phone.folder.is_past_restore |= self.record.is_restored && outcome.current;
         phone.folder.versions.retain(|_| !outcome.current);

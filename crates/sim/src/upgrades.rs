@@ -13,6 +13,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::{
     operators::Job,
     schema::{APP, KEYS, SLICED, relation},
+    tokens::{POLICIES, WITH_POLICIES},
     world::{Call, World},
 };
 
@@ -34,6 +35,7 @@ pub(super) struct Shape {
     forms: [u8; 5],
     /// Whether it has `slices.sql` too.
     has_slices: bool,
+    has_policies: bool,
 }
 
 /// Every file that has been proposed, by its digest.
@@ -42,8 +44,13 @@ pub(super) struct Upgrades(BTreeMap<u64, Shape>);
 
 impl Shape {
     /// A file that declares every relation that any file does.
-    pub const WIDEST: Self =
-        Self { additions: EVERYTHING, priority_default: 0, forms: [0; 5], has_slices: false };
+    pub const WIDEST: Self = Self {
+        additions: EVERYTHING,
+        priority_default: 0,
+        forms: [0; 5],
+        has_slices: false,
+        has_policies: false,
+    };
 
     #[cfg(test)]
     pub const WITH_A_SPARE_VIEW: Self = Self { forms: [0, 0, 0, 0, 1], ..Self::WIDEST };
@@ -91,6 +98,12 @@ impl Shape {
         let changes = changes.into_iter().filter(|&(applies, ..)| applies);
         let mut sql =
             changes.fold(APP.source().to_owned(), |sql, (_, from, to)| sql.replace(from, to));
+        if self.has_policies {
+            sql += POLICIES;
+        }
+        if self.has_policies && has(CLICKS) {
+            sql += "GRANT SELECT ON clicks TO guest; GRANT SELECT ON clicked TO guest WITH UNMATCHED ROWS;";
+        }
         if has(CLICKS) {
             sql += "CREATE TABLE clicks (id BIGINT PRIMARY KEY, count COUNTER);
                 CREATE VIEW clicked AS SELECT l.id, l.payload FROM live l JOIN clicks c ON c.id = l.id;
@@ -157,6 +170,7 @@ impl World {
         let Some(versions) = self.edge(edge).map(|it| &it.charter().versions) else {
             return Ok(());
         };
+        let shape = Shape { has_policies: self.mix.has_tokens, ..shape };
         let (app, base) = (shape.app(), versions.current().expect("an edge has a version"));
         let proposal = versions.propose(app.clone(), &base)?;
         let rivals = versions.rivals().count();
@@ -202,7 +216,11 @@ impl World {
 
     /// The file that the history starts with.
     pub fn first_app(&self) -> Arc<App> {
-        if self.mix.has_slices { SLICED.clone() } else { APP.clone() }
+        match &self.mix {
+            mix if mix.has_slices => SLICED.clone(),
+            mix if mix.has_tokens => WITH_POLICIES.clone(),
+            _ => APP.clone(),
+        }
     }
 
     /// Sometimes a write to `clicks` or `billing`, if `app` has those.

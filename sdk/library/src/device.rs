@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use driftwood::WriteId;
+
 use crate::{
     Listener, Options, Rows, SyncWatch, Value, Write, bell::Bell, error::Result, sync::Syncer,
     values,
@@ -21,7 +23,7 @@ pub struct Device {
 pub struct Status {
     /// How many writes are on this device's disk, or have been.
     pub saved: u64,
-    /// How many of those are on two edges' disks. Writes become safe in order.
+    /// How many of those are on two edges' disks. It stops at the first that is still on its way.
     pub safe: u64,
     /// When a sync last ended safe and current, in Unix time. Zero if none has.
     pub last_sync_ms: u64,
@@ -31,6 +33,10 @@ pub struct Status {
     pub forks: u64,
     /// How many writes will never be safe, because their ledger lost all its disks and was sealed.
     pub in_doubt: u64,
+    /// How many writes an edge has declined for now. Later ones go on without them.
+    pub waiting: u64,
+    /// How many writes are refused for good, and not yet discarded.
+    pub refused: u64,
 }
 
 #[uniffi::export]
@@ -69,6 +75,18 @@ impl Device {
     pub fn write(&self, writes: &[Write]) -> Result<u64> {
         let writes = writes.iter().map(TryInto::try_into).collect::<Result<Vec<_>>>()?;
         Ok(self.device.write(&writes)?.0)
+    }
+
+    /// The first writes after the number `after` that are not safe, one row for each operation. Its columns are
+    /// `write`, `reason`, `operation`, `variable`, `number`, and `key1` onwards. Empty if there are no more.
+    #[uniffi::method(default(after = 0))]
+    pub fn undelivered(&self, after: u64) -> Result<Rows> {
+        Ok(Rows::of_undelivered(&self.device.undelivered(WriteId(after))?))
+    }
+
+    /// Lets go of a write that is refused or waiting. It is never sent again.
+    pub fn discard(&self, write: u64) -> Result<()> {
+        Ok(self.device.discard(WriteId(write))?)
     }
 
     /// The rows of `name` that start with `key`, in order: up to `limit` of them, from the first
@@ -114,8 +132,17 @@ impl Device {
 
     /// How far the writes have come.
     pub fn status(&self) -> Result<Status> {
-        let driftwood::Status { saved, safe, last_sync_ms, writers, forks, in_doubt, .. } =
-            self.device.status()?;
+        let driftwood::Status {
+            saved,
+            safe,
+            last_sync_ms,
+            writers,
+            forks,
+            in_doubt,
+            waiting,
+            refused,
+            ..
+        } = self.device.status()?;
         Ok(Status {
             saved,
             safe,
@@ -123,6 +150,8 @@ impl Device {
             writers,
             forks,
             in_doubt,
+            waiting,
+            refused,
         })
     }
 

@@ -11,7 +11,7 @@ pub enum DriftwoodError {
     /// A mistake in the program: a name, key, option, SQL file or token that does not fit.
     #[error("{0}")]
     Invalid(String),
-    /// The SQL file does not grant this to the token's role.
+    /// The SQL file does not grant this to the token's role, or a policy forbids it.
     #[error("{0}")]
     Forbidden(String),
     /// One write is by itself beyond the SQL file's limits. Make it in smaller parts.
@@ -52,7 +52,7 @@ impl From<Error> for DriftwoodError {
             Error::Device(
                 DeviceError::MayNotRead(_)
                 | DeviceError::MayNotWrite(_)
-                | DeviceError::WouldStrand(_),
+                | DeviceError::AgainstPolicy(_),
             ) => Self::Forbidden,
             Error::Device(DeviceError::OverLimit(_)) => Self::OverLimit,
             Error::Store(StoreError::Full) => Self::DiskFull,

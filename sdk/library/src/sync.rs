@@ -14,7 +14,8 @@ use crate::{bell::Bell, error::Result};
 #[derive(Clone, Copy, uniffi::Record)]
 #[repr(C)]
 pub struct SyncReport {
-    /// Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt.
+    /// Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt,
+    /// waiting or refused.
     pub safe: bool,
     /// Every subscription is as current as the edge's. If not, the edge is catching up, or see below.
     pub current: bool,
@@ -29,6 +30,10 @@ pub struct SyncReport {
     pub bytes_down: u64,
     /// How many of all the device's writes may not be counted, because their ledger lost all its disks.
     pub in_doubt: u64,
+    /// How many writes an edge has declined for now. Later ones go on without them.
+    pub waiting: u64,
+    /// How many writes are refused for good, and not yet discarded.
+    pub refused: u64,
 }
 
 /// The outcomes of a device's syncs. A slow reader is given only the latest.
@@ -165,8 +170,27 @@ impl Board {
 impl From<driftwood::SyncReport> for SyncReport {
     fn from(report: driftwood::SyncReport) -> Self {
         let suspended = report.suspended.is_some();
-        let driftwood::SyncReport { safe, current, denied, bytes_up, bytes_down, in_doubt, .. } =
-            report;
-        Self { safe, current, denied: denied.is_some(), suspended, bytes_up, bytes_down, in_doubt }
+        let driftwood::SyncReport {
+            safe,
+            current,
+            denied,
+            bytes_up,
+            bytes_down,
+            in_doubt,
+            waiting,
+            refused,
+            ..
+        } = report;
+        Self {
+            safe,
+            current,
+            denied: denied.is_some(),
+            suspended,
+            bytes_up,
+            bytes_down,
+            in_doubt,
+            waiting,
+            refused,
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Values, rows and writes, as they cross to another language.
 
-use driftwood::{Date, Key, Row, TallyOp, Timestamp, flow::ParseValueError};
+use driftwood::{Date, Key, Row, TallyOp, Timestamp, Undelivered, flow::ParseValueError};
 
 use crate::error::{DriftwoodError, Result};
 
@@ -70,6 +70,21 @@ impl Rows {
     pub(crate) fn new(columns: &[String], rows: impl IntoIterator<Item = Row>) -> Self {
         let values = rows.into_iter().map(|row| row.iter().map(Value::from).collect());
         Self { columns: columns.to_vec(), values: values.collect() }
+    }
+
+    /// A key that is shorter than the longest is filled up with nulls.
+    pub(crate) fn of_undelivered(writes: &[Undelivered]) -> Self {
+        let key_len = writes.iter().map(|write| write.key.len()).max().unwrap_or(0);
+        let columns = ["write", "reason", "operation", "variable", "number"].map(String::from);
+        let columns = columns.into_iter().chain((1..=key_len).map(|place| format!("key{place}")));
+        let row = |Undelivered { write, reason, tally, key, op }: &Undelivered| {
+            let mut row = vec![Value::Integer(write.0.cast_signed())];
+            row.extend([reason.name(), op.name(), tally].map(|text| Value::Text(text.into())));
+            row.push(op.number().map_or(Value::Null, Value::Integer));
+            row.extend((0..key_len).map(|place| key.get(place).map_or(Value::Null, Value::from)));
+            row
+        };
+        Self { columns: columns.collect(), values: writes.iter().map(row).collect() }
     }
 }
 

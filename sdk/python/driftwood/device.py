@@ -96,6 +96,14 @@ class Device:
         """Offers a number to a maximum or a minimum."""
         return self.write(Write.offer(variable, key, number))
 
+    def undelivered(self, after: int = 0) -> list[tuple]:
+        """The first writes after the number `after` that are not safe, as named tuples."""
+        return from_rows(self._native.undelivered(after))
+
+    def discard(self, write: int) -> None:
+        """Lets go of a write that is refused or waiting. It is never sent again."""
+        self._native.discard(write)
+
     def rows(self, name, key=(), *, after=None, limit=None):
         """The rows that start with `key` and follow the row `after`, in order, as named tuples."""
         last = None if after is None else to_key(after)

@@ -54,6 +54,8 @@ static class Player
             case "status": var status = device.GetStatus(); return $"{status.Saved} {status.Safe} {status.Writers}";
             case "rows": return Show(Rows());
             case "heard": return Show(mirror.OrderBy(row => row.Get<long>("id")));
+            case "undelivered": return string.Join(" ", device.Undelivered().Select(row => string.Join(":", row.Columns.Select(row.Get<object>))));
+            case "discard": device.Discard(long.Parse(words[1])); break;
             case "kinds": Kinds(); break;
             default: throw new ArgumentException(words[0]);
         }

@@ -38,6 +38,8 @@ private class Player(val options: Options, val scope: CoroutineScope) {
             "status" -> device.status().run { "$saved $safe $writers" }
             "rows" -> rows()
             "heard" -> show(mirror.sortedBy { it.long("id") })
+            "undelivered" -> device.undelivered().joinToString(" ") { row -> row.columns.joinToString(":") { "${row[it]}" } }
+            "discard" -> device.discard(words[1].toLong())
             "kinds" -> kinds()
             else -> error(words)
         }

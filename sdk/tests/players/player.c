@@ -106,6 +106,18 @@ static void print_heard(void) {
     if (*mirror[id]) printf("%s ", mirror[id]);
 }
 
+static void print_undelivered(void) {
+  DriftwoodRows rows;
+  OK(driftwood_undelivered(device, 0, &rows));
+  for (size_t place = 0; place < rows.count * rows.width; place++) {
+    DriftwoodValue value = rows.values[place];
+    if (value.type == DRIFTWOOD_TYPE_TEXT) printf("%.*s", (int)value.length, (const char *)value.bytes);
+    else printf("%" PRId64, value.integer);
+    putchar((place + 1) % rows.width ? ':' : ' ');
+  }
+  driftwood_rows_free(&rows);
+}
+
 static void use_every_kind(void) {
   DriftwoodValue value, tag[] = {
       {.type = DRIFTWOOD_TYPE_BOOL, .integer = 1},
@@ -159,6 +171,8 @@ static const char *obey(const char *command, const char *first, const char *seco
   if (IS("status")) return print_status(), "";
   if (IS("rows")) return print_rows(), "";
   if (IS("heard")) return print_heard(), "";
+  if (IS("undelivered")) return print_undelivered(), "";
+  if (IS("discard")) return RESULTS[driftwood_discard(device, atoi(first))];
   if (IS("kinds")) return use_every_kind(), "ok";
   abort();
 }

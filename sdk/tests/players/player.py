@@ -84,6 +84,12 @@ class Player:
             self.mirror = kept | set(change.added)
         return show(sorted(self.mirror))
 
+    def undelivered(self):
+        return " ".join(":".join(map(str, row)) for row in self.device.undelivered())
+
+    def discard(self, write):
+        self.device.discard(int(write))
+
     def kinds(self):
         device = self.device
         device.subscribe("tags")

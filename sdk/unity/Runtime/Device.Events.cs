@@ -100,7 +100,7 @@ namespace Driftwood
                 fail(error);
                 return false;
             }
-            succeed(new SyncReport { Safe = report.Safe != 0, Current = report.Current != 0, Denied = report.Denied != 0, Suspended = report.Suspended != 0, BytesUp = report.BytesUp, BytesDown = report.BytesDown, InDoubt = report.InDoubt });
+            succeed(new SyncReport { Safe = report.Safe != 0, Current = report.Current != 0, Denied = report.Denied != 0, Suspended = report.Suspended != 0, BytesUp = report.BytesUp, BytesDown = report.BytesDown, InDoubt = report.InDoubt, Waiting = report.Waiting, Refused = report.Refused });
             return false;
         }
 

@@ -81,6 +81,16 @@ namespace Driftwood
         /// <summary>Offers a number to a maximum or a minimum.</summary>
         public ulong Offer(string variable, object key, long number) => Write(Driftwood.Write.Offer(variable, key, number));
 
+        /// <summary>The first writes after this number that are not safe, one row for each operation.</summary>
+        public Row[] Undelivered(long after = 0)
+        {
+            Check(driftwood_undelivered(device, (ulong)after, out var rows));
+            return Marshalling.Take(ref rows);
+        }
+
+        /// <summary>Lets go of a write that is refused or waiting. It is never sent again.</summary>
+        public void Discard(long write) => Check(driftwood_discard(device, (ulong)write));
+
         /// <summary>The rows that start with the key and follow the row, in order. A limit of zero is none.</summary>
         public Row[] Rows(string name, object key = null, Row after = null, uint limit = 0)
         {

@@ -46,7 +46,7 @@ namespace Driftwood
 
         internal struct Change { public byte IsReset; public Rows Removed, Added; }
 
-        internal struct SyncReport { public byte Safe, Current, Denied, Suspended; public ulong BytesUp, BytesDown, InDoubt; }
+        internal struct SyncReport { public byte Safe, Current, Denied, Suspended; public ulong BytesUp, BytesDown, InDoubt, Waiting, Refused; }
 #pragma warning restore 649
 
         /// <summary>A pointer that is freed once, and never while a call is using it.</summary>
@@ -74,6 +74,8 @@ namespace Driftwood
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_subscribe(Handle device, IntPtr name);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_unsubscribe(Handle device, IntPtr name);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_write(Handle device, IntPtr writes, IntPtr count, out ulong saved);
+        [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_undelivered(Handle device, ulong after, out Rows rows);
+        [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_discard(Handle device, ulong write);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_rows(Handle device, IntPtr name, ref Query query, out Rows rows);
         [DllImport(Library, CallingConvention = C)] internal static extern void driftwood_rows_free(ref Rows rows);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_count(Handle device, IntPtr name, out ulong count);

@@ -107,7 +107,7 @@ namespace Driftwood
     /// <summary>How a sync ended, if any edge served it.</summary>
     public sealed class SyncReport
     {
-        /// <summary>Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt.</summary>
+        /// <summary>Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt, waiting or refused.</summary>
         public bool Safe { get; internal set; }
         /// <summary>Every subscription is as current as the edge's. If not, the edge is catching up, or see Denied and Suspended.</summary>
         public bool Current { get; internal set; }
@@ -119,12 +119,16 @@ namespace Driftwood
         public ulong BytesDown { get; internal set; }
         /// <summary>How many of all the device's writes may not be counted, because their ledger lost all its disks.</summary>
         public ulong InDoubt { get; internal set; }
+        /// <summary>How many writes an edge has declined for now. Later ones go on without them.</summary>
+        public ulong Waiting { get; internal set; }
+        /// <summary>How many writes are refused for good, and not yet discarded.</summary>
+        public ulong Refused { get; internal set; }
     }
 
     /// <summary>How far a device's writes have come. driftwood.h explains each field.</summary>
     public struct Status
     {
-        public ulong Saved, Safe, LastSyncMs, Writers, Forks, InDoubt;
+        public ulong Saved, Safe, LastSyncMs, Writers, Forks, InDoubt, Waiting, Refused;
     }
 
     /// <summary>What to do about a failure. docs/building/sdk.md explains each.</summary>

@@ -10,7 +10,7 @@ use driftwood_edge::api::{key_from_json, row_to_json, value_from_text, value_to_
 use indicatif::HumanDuration;
 use serde_json::json;
 
-use super::{Folder, sync};
+use super::{Folder, sync, undelivered};
 use crate::answer::Answer;
 use crate::table::{rows_table, table};
 use crate::text::counted;
@@ -71,6 +71,14 @@ pub enum Action {
     },
     /// Show what is saved, safe and folded, and what the device holds.
     Status,
+    /// Print the writes that are not safe, and why: pending, waiting or refused.
+    Undelivered,
+    /// Let go of writes that are refused or waiting. They are never sent again.
+    Discard {
+        /// Their numbers, as `undelivered` prints them [default: every refused write].
+        #[arg(value_name = "WRITE")]
+        writes: Vec<u64>,
+    },
     /// Replace the token.
     Token {
         /// A token for the same device.
@@ -111,6 +119,8 @@ impl Action {
             Self::Get { name, key } => get(device, &name, key.as_deref()),
             Self::Sync { at } => sync::run(folder, at.as_deref()),
             Self::Status => status(device),
+            Self::Undelivered => undelivered::list(device),
+            Self::Discard { writes } => undelivered::discard(device, writes),
             Self::Token { token } => {
                 folder.set_token(token)?;
                 Ok(Answer::new("The token is replaced.", json!({ "replaced": true })))
@@ -186,6 +196,12 @@ fn status(device: &Device) -> Result<Answer> {
         let updates = status.in_doubt;
         text += &format!(
             "\nIn doubt: {updates}. Their ledger lost data, or a clone used their stamps."
+        );
+    }
+    if status.waiting + status.refused > 0 {
+        text += &format!(
+            "\nWaiting: {}. Refused: {}. `undelivered` lists them.",
+            status.waiting, status.refused
         );
     }
     if status.forks > 0 {

@@ -4,6 +4,7 @@ mod action;
 mod folder;
 mod shell;
 mod sync;
+mod undelivered;
 mod watch;
 
 use std::path::PathBuf;

@@ -64,6 +64,13 @@ fn shortfall(report: &SyncReport) -> Option<&'static str> {
             "the writes are saved but not yet safe, as their ledger has lost all its disks; \
              `driftwood status` says what to do",
         ),
+        (false, _) if report.refused > 0 => Some(
+            "the cluster has refused some writes; `undelivered` lists them, and `discard` lets go of them",
+        ),
+        (false, _) if report.waiting > 0 => Some(
+            "the cluster does not take some writes yet, as when it lacks this device's SQL file; \
+             `undelivered` lists them",
+        ),
         (false, _) if report.in_doubt > 0 => Some(
             "the writes are not safe, and some are in doubt, as their ledger lost all its disks; \
              `driftwood ledger doubts` lists those",

@@ -19,6 +19,7 @@ mod login;
 mod mistakes;
 mod old_folders;
 mod operator;
+mod policies;
 mod proxies;
 mod recovery;
 mod rights;

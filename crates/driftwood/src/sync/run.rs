@@ -49,6 +49,14 @@ pub struct SyncReport {
     /// How many of all the device's writes are [in doubt](crate::Stage::InDoubt). Syncing again
     /// does not change them.
     pub in_doubt: u64,
+    /// How many writes the edge has declined for now. Later ones go on without them, and each sync
+    /// offers them again. See [`Device::undelivered`].
+    #[serde(skip_serializing_if = "is_zero")]
+    pub waiting: u64,
+    /// How many writes are [refused for good](crate::Stage::Refused). No sync is safe until the application
+    /// has [discarded](Device::discard) them.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub refused: u64,
     /// The writes are not safe because this ledger has lost all its disks. They wait
     /// until an operator seals it. None is lost meanwhile.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -68,6 +76,10 @@ pub struct SyncReport {
     pub bytes_up: u64,
     /// Bytes received, likewise.
     pub bytes_down: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// How far a sync has come. It is told before each request, and as the parts of a pack arrive.
@@ -115,6 +127,8 @@ pub(super) struct Run<'a> {
     remnant_bytes: usize,
     /// Some edge has answered a request for the views.
     has_asked_for_views: bool,
+    /// The edges that have left writes waiting.
+    decliners: Vec<String>,
 }
 
 impl Network {
@@ -206,6 +220,7 @@ impl<'a> Run<'a> {
             has_advanced: false,
             remnant_bytes: 0,
             has_asked_for_views: false,
+            decliners: Vec::new(),
         }
     }
 
@@ -232,7 +247,11 @@ impl<'a> Run<'a> {
             }
             let is_last_chance = refusers.len() >= REFUSALS_BELIEVED;
             match self.attempt(&edge) {
-                Ok(outcome) if outcome.settled && (outcome.current || outcome.denied) => {
+                Ok(outcome)
+                    if outcome.settled
+                        && (outcome.current || outcome.denied)
+                        && (outcome.waiting == 0 || !self.tries_elsewhere(&edge)) =>
+                {
                     if outcome.stranded {
                         lock(edges).leave(&edge, None);
                     }
@@ -267,6 +286,13 @@ impl<'a> Run<'a> {
                 return Err(error);
             }
         }
+    }
+
+    /// Notes that `edge` has left writes waiting, and says whether to offer them to another.
+    fn tries_elsewhere(&mut self, edge: &str) -> bool {
+        let is_new = !self.decliners.iter().any(|known| known == edge);
+        self.decliners.push(edge.into());
+        is_new && self.decliners.len() <= REFUSALS_BELIEVED
     }
 
     fn attempt(&mut self, edge: &str) -> Result<Outcome, Error> {
@@ -379,14 +405,14 @@ impl<'a> Run<'a> {
         let exchange = device
             .transact_with(Commit::WhenThereIsRoom, |core, disk| core.request(disk, session))?;
         device.state().update_witness()?;
-        let token = device.state().token.text.clone();
         let bytes_up = self.meter.bytes_up();
         let mut remnant = lock(&device.network().remnant);
-        let answer = connection.send(&token, &exchange.request, &mut remnant).inspect_err(|_| {
-            let is_large = self.meter.bytes_up() - bytes_up > LARGE_REQUEST_BYTES;
-            let is_cut = is_large && !connection.turned_uploads_down();
-            device.network().is_dropping.fetch_or(is_cut, Relaxed);
-        });
+        let answer =
+            connection.send(&exchange.token, &exchange.request, &mut remnant).inspect_err(|_| {
+                let is_large = self.meter.bytes_up() - bytes_up > LARGE_REQUEST_BYTES;
+                let is_cut = is_large && !connection.turned_uploads_down();
+                device.network().is_dropping.fetch_or(is_cut, Relaxed);
+            });
         if connection.was_too_large() && !device.network().is_dropping.swap(true, Relaxed) {
             connection.forget_refusal();
             *session = session.clone().with_small_pieces(true);
@@ -453,7 +479,7 @@ impl<'a> Run<'a> {
     }
 
     fn report(&self, edge: String, outcome: Outcome) -> SyncReport {
-        let Outcome { safe, in_doubt, current, denied, .. } = outcome;
+        let Outcome { safe, in_doubt, waiting, refused, current, denied, .. } = outcome;
         let denial = denied.then(|| self.device.state().core().ok()?.denial()).flatten();
         let denied = denial.map(|denial| denial.to_string());
         let (bytes_up, bytes_down) = (self.meter.bytes_up(), self.meter.bytes_down());
@@ -463,6 +489,8 @@ impl<'a> Run<'a> {
             edge,
             safe,
             in_doubt,
+            waiting,
+            refused,
             short_ledger,
             current,
             denied,

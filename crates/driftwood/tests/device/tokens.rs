@@ -46,15 +46,30 @@ fn another_application_is_refused_at_once() {
 }
 
 #[test]
-fn writes_that_an_edge_refuses_do_not_hold_up_the_views() {
+fn a_lesser_role_strands_no_write_even_if_the_earlier_token_has_expired() {
+    let cluster = Cluster::running(1);
+    let phone = cluster.phone("a");
+    phone.set_token(&cluster.expired_token("a")).unwrap();
+    play(&phone, 3);
+    drop(phone);
+    let mut config = cluster.config("a");
+    config.token = cluster.token_as("a", "listener");
+    assert!(cluster.open("a", config).sync().unwrap().safe);
+    cluster.assert_count(3);
+}
+
+#[test]
+fn writes_that_an_edge_declines_do_not_hold_up_the_views() {
     let cluster = Cluster::running(1);
     let (phone, other) = (cluster.phone("a"), cluster.phone("b"));
+    phone.set_token(&Cluster::stopped(1).token("a")).unwrap();
     play(&phone, 1);
     play(&other, 5);
     other.sync().unwrap();
 
     phone.set_token(&cluster.token_as("a", "listener")).unwrap();
-    assert!(matches!(phone.sync(), Err(Error::Refused { .. })));
+    let report = phone.sync().unwrap();
+    assert!(!report.safe && report.current && report.waiting == 1);
     assert_eq!(phone.value("plays", 1).unwrap(), 5.into());
 
     phone.set_token(&cluster.token("a")).unwrap();

@@ -27,6 +27,7 @@ use super::{Service, Shared, admission_control::Turn};
 use crate::{
     api::{EdgeList, ErrorCode},
     failure::Failure,
+    tokens::Pass,
 };
 
 /// Enough for a device to find a live edge, however large the cluster is.
@@ -109,6 +110,12 @@ async fn answer(
         body.split_at_checked(names_bytes).ok_or(Refusal::from(WireError::Malformed))?;
     let mut request = SyncRequest::decode(&body.slice_ref(request)).map_err(Refusal::from)?;
     service.metrics.sdks.count(request.sdk.version, caller.subject());
+    if let Some(saved_under) = request.saved_under.as_mut().filter(|it| !it.token.is_empty()) {
+        let (charter, keys) = (service.charter.borrow().clone(), &service.issuer_keys);
+        let pass = Pass::new(&saved_under.token, &charter, keys).ok();
+        let pass = pass.filter(|pass| pass.check_trust(&charter, keys).is_ok());
+        saved_under.caller = pass.map(|pass| pass.caller());
+    }
     let (wants_lists, features) = (!request.downloads.is_empty(), request.sdk.features);
     // With packs the reply is small as a rule, and needs no room.
     if wants_lists && !request.takes_packs && !service.inbox.replies().has_room() {

@@ -94,10 +94,15 @@ impl Pass {
 
     /// Whether it is good now.
     pub fn check(&self, charter: &Charter, keys: &IssuerKeys) -> Result<(), TokenError> {
-        let Claims { sub, role, .. } = &self.claims;
         if self.claims.time_left().is_zero() {
             return Err(TokenError::Expired);
         }
+        self.check_trust(charter, keys)
+    }
+
+    /// Whether it is good but for its age. That is enough to show what a device could write under it.
+    pub fn check_trust(&self, charter: &Charter, keys: &IssuerKeys) -> Result<(), TokenError> {
+        let Claims { sub, role, .. } = &self.claims;
         match &self.signer {
             Signer::Cluster(signer) if charter.keys.token_keys().any(|key| key == signer) => {}
             Signer::Cluster(_) => return Err(TokenError::Foreign),
@@ -143,7 +148,9 @@ impl TokenVerifier {
         let jwt = Jwt::parse(token)?;
         match jwt.body.has_audience()? {
             true => Err(TokenError::UnknownIssuer),
-            false => self.check(&jwt),
+            false => Some(self.check(&jwt)?)
+                .filter(|it| !it.time_left().is_zero())
+                .ok_or(TokenError::Expired),
         }
     }
 

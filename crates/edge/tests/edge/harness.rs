@@ -263,5 +263,6 @@ pub fn impressions(campaign: i64, count: u64) -> SyncRequest {
         check: None,
         takes_packs: false,
         relay: Default::default(),
+        saved_under: None,
     }
 }

@@ -9,6 +9,7 @@ mod harness;
 mod links;
 mod operating;
 mod packs;
+mod policies;
 mod reads;
 mod replication;
 mod slices;

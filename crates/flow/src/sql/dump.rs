@@ -76,6 +76,11 @@ impl AddedKey {
     pub fn parse(statement: &mut Statement) -> Outcome<Self> {
         statement.eat("ONLY");
         let table = statement.relation_name()?;
+        let span = statement.span();
+        if statement.eat("ENABLE ROW LEVEL SECURITY") || statement.eat("FORCE ROW LEVEL SECURITY") {
+            let help = "remove it: a policy is always in force, and a role without one has all that it is granted";
+            return Err(Fault::unsupported("switching row level security on", help).or_at(span));
+        }
         if statement.eat("ADD") {
             statement.skip_constraint_name()?;
             refuse_constraint(statement)?;

@@ -9,7 +9,7 @@ use super::{
     Fault, Outcome,
     statement::{Statement, name_of},
 };
-use crate::{Definition, Draft, Limits, RelationId, Right};
+use crate::{App, Definition, Draft, Limits, RelationId, Right};
 
 /// A grant, as written.
 pub(super) struct Grant {
@@ -67,7 +67,7 @@ impl Grant {
     pub fn apply(&self, draft: &mut Draft) -> Outcome<()> {
         let mut limits_apply = false;
         for relation in &self.relations {
-            let id = find(draft, relation)?;
+            let id = find(draft.app(), relation)?;
             let definition = &draft.app()[id].definition;
             let all = self.privileges.contains(&Privilege::All);
             let reads =
@@ -110,8 +110,8 @@ pub(super) fn parse_exporters(statement: &mut Statement) -> Outcome<Vec<Ident>> 
     statement.list(parse_role)
 }
 
-fn find(draft: &Draft, relation: &Ident) -> Outcome<RelationId> {
-    let (app, name) = (draft.app(), name_of(relation));
+pub(super) fn find(app: &App, relation: &Ident) -> Outcome<RelationId> {
+    let name = name_of(relation);
     let known = app.relations().map(|(_, relation)| relation.name.as_str());
     app.find(&name)
         .ok_or_else(|| Fault::unknown("table or view", &name, known).or_at(relation.span))

@@ -9,6 +9,7 @@ use super::{
     Declaration, FILE, STACK_BYTES, add_key,
     dump::AddedKey,
     grant::Grant,
+    policy::Policy,
     statement::{self, Statement, is_word, name_of},
 };
 use crate::{App, Draft, TooLarge};
@@ -30,6 +31,7 @@ impl App {
     ///
     /// In place of a declaration that it cannot read, it takes `self`'s of that name, if there is one.
     /// Grants lose their unknown privileges and options. A view of something that is left out is left out.
+    /// The policies are kept only if all are understood.
     pub fn known_part_of(&self, source: &str) -> String {
         stacker::grow(STACK_BYTES, || {
             let texts = split(source);
@@ -41,6 +43,14 @@ impl App {
                     split(sql).first()?.parse("GRANT", Grant::parse)?.apply(&mut draft).ok()
                 };
                 known.extend(grant.into_iter().find(|sql| grants(sql).is_some()));
+            }
+            // Without one of its policies, a role could seem to be allowed less than it is.
+            let (mut app, policies) =
+                (draft.finish(), texts.iter().filter(|text| text.is_policy()));
+            let mut applies =
+                |text: &Text| text.parse("CREATE POLICY", Policy::parse)?.apply(&mut app).ok();
+            if policies.clone().all(|text| applies(text).is_some()) {
+                known.extend(policies.map(|text| text.sql.clone()));
             }
             known.join(";\n")
         })
@@ -121,6 +131,10 @@ impl Text {
         let mut statement = Statement::new(self.tokens.clone()).ok()?;
         let parsed = statement.eat(start).then(|| read(&mut statement))?.ok()?;
         statement.expect_end().is_ok().then_some(parsed)
+    }
+
+    fn is_policy(&self) -> bool {
+        self.tokens.get(1).is_some_and(|second| is_word(&second.token, "POLICY"))
     }
 
     /// Whether it is a `CREATE`, of whatever kind, with `name` before its columns or its query.

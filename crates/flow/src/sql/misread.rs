@@ -78,6 +78,8 @@ fn text_constant(text: &str, before: &Token, after: &[TokenWithSpan]) -> Option<
             format!("the text {text:?} takes a CR from this file's line ends"),
             "save the file with LF line ends, or write a CR that is meant as X'0d'::TEXT",
         ),
+        // It names a claim, and it is the claim that is cast.
+        _ if matches!(before, Token::Arrow | Token::LongArrow) => return None,
         Some(Type::Bytes) if text.contains('\\') => (
             format!("{quoted} is cast to the bytes of those very characters, with no escapes"),
             "write bytes as X'0aff'",

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{App, Grant, Limits, Relation, RelationId, Right};
+use crate::{App, Grant, Limits, Policy, Relation, RelationId, Right};
 
 /// One thing that a new file changes. Its `Display` says what, and [`Self::effect`] what follows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +28,8 @@ pub enum Change {
     Revoke { role: String, relation: String, right: Right },
     /// A `role` gains the right to drain the export, or loses it.
     GrantExport { role: String, is_granted: bool },
+    /// The policies of a `role` on a `relation` change. It `may_confine` the role further unless all are dropped.
+    Policies { role: String, relation: String, may_confine: bool, is_for_devices: bool },
 }
 
 pub(super) fn list(old: &App, new: &App) -> Vec<Change> {
@@ -58,6 +60,19 @@ pub(super) fn list(old: &App, new: &App) -> Vec<Change> {
         let is_granted = new.may_export(role);
         if is_granted != old.may_export(role) {
             changes.push(Change::GrantExport { role: role.into(), is_granted });
+        }
+    }
+    for Grant { role, relation, .. } in new.grants().iter().filter(|it| it.right != Right::Read) {
+        let is_its_own = |it: &&Policy| it.role == *role && it.relation == *relation;
+        let [before, now] =
+            [old, new].map(|app| Vec::from_iter(app.policies().iter().filter(is_its_own)));
+        if before != now {
+            changes.push(Change::Policies {
+                role: role.clone(),
+                relation: new[*relation].name.clone(),
+                may_confine: !now.is_empty() && old.may_write(role, *relation).is_some(),
+                is_for_devices: !new.may_write_tables(role),
+            });
         }
     }
     changes
@@ -124,6 +139,9 @@ impl Change {
             Self::Revoke { right: Right::Read, .. } => {
                 "devices that hold it keep their last rows, and get no more"
             }
+            Self::Policies { may_confine: true, is_for_devices: true, .. } => {
+                "writes that devices still hold are refused if the new policies forbid them"
+            }
             _ => "",
         }
     }
@@ -138,6 +156,9 @@ impl fmt::Display for Change {
             Self::AddColumn { table, column } => write!(f, "add the column {table}.{column}"),
             Self::ReorderColumns(table) => write!(f, "reorder the columns of {table}"),
             Self::ChangeView { view, .. } => write!(f, "change the view {view}"),
+            Self::Policies { role, relation, .. } => {
+                write!(f, "change the policies of {role} on {relation}")
+            }
             Self::DropView(view) => write!(f, "drop the view {view}"),
             Self::Grant { role, relation, before: Some(_), .. } => {
                 write!(f, "change the limits of {role} on {relation}")

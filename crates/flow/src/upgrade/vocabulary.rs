@@ -45,4 +45,16 @@ impl App {
         }));
         vocabulary
     }
+
+    /// Puts each right of a vocabulary under the policies of the first of `apps` that gives that right.
+    #[must_use]
+    pub fn under_policies_of(mut self, apps: &[&Self]) -> Self {
+        for Grant { role, relation, .. } in &self.grants {
+            let app = apps.iter().find(|app| app.may_write(role, *relation).is_some());
+            let policies = app.into_iter().flat_map(|app| app.policies());
+            let own = policies.filter(|it| it.role == *role && it.relation == *relation);
+            self.policies.extend(own.cloned());
+        }
+        self
+    }
 }

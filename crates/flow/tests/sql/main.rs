@@ -10,6 +10,7 @@ mod joins;
 mod mistakes;
 mod new_files;
 mod plans;
+mod policies;
 mod postgresql;
 mod queries;
 mod slices;

@@ -51,7 +51,7 @@ pub fn packs() -> Samples {
             (answers, parts) = (Vec::new(), 0);
             let ended = Phone::open(disk.clone()).unwrap().sync_with_packs(|need| {
                 answers.push(match need {
-                    Need::Reply(request) => cluster.answer(0, request)?,
+                    Need::Reply(request) => cluster.answer(0, *request)?,
                     Need::Part(id, range) => {
                         parts += 1;
                         cluster.packs[&id].slice(range)

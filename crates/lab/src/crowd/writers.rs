@@ -69,5 +69,6 @@ fn request(app: &App, writers: Range<u64>, amount: u64) -> Result<SyncRequest> {
         check: None,
         takes_packs: false,
         relay: Default::default(),
+        saved_under: None,
     })
 }

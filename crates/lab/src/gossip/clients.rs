@@ -177,6 +177,7 @@ impl Clients {
             check: None,
             takes_packs: false,
             relay: Default::default(),
+            saved_under: None,
         };
         let caller = Caller::new(&nonce.to_string(), role);
         cluster.ask(at, Request::Sync(caller, request));

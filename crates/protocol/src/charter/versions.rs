@@ -149,7 +149,7 @@ impl Versions {
     }
 
     /// All that any version lets be written, as [`App::vocabulary`] has it. Servers have only the
-    /// rights of the version in force; devices, any that they ever had.
+    /// rights of the version in force; devices, any that they ever had. The present policies bind both.
     pub fn vocabulary(&self) -> App {
         let current = self.current();
         let apps = self.0.values().filter_map(|entry| match &entry.state {
@@ -160,7 +160,9 @@ impl Versions {
             State::Standing(app) => Vec::from_iter(app.device_grants()),
             State::Superseded(grants) | State::Withdrawn(grants, _) => Vec::from_iter(grants),
         });
+        let in_force_first = Vec::from_iter(current.iter().map(|it| &*it.app).chain(apps.clone()));
         App::vocabulary(apps, of_devices.chain(current.iter().flat_map(|it| it.app.grants())))
+            .under_policies_of(&in_force_first)
     }
 }
 

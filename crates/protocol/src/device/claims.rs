@@ -8,7 +8,7 @@ use driftwood_flow::{App, Combine, Key, RelationId};
 use driftwood_lattice::{Lane, Lattice, Level};
 
 use super::{Device, WriteId, own_levels::OwnLevel};
-use crate::{Cell, Check, Claims, OpenError, Storage, Update, Updates, wire};
+use crate::{Cell, Check, Claims, OpenError, Run, Storage, Update, Updates, wire};
 
 /// About the most bytes of totals in one check.
 const CHECK_BYTES: usize = 256 << 10;
@@ -74,16 +74,18 @@ impl Device {
         let mut totals = Levels::new();
         let outbox = &self.record.outbox;
         for stream in outbox.streams() {
-            let mut next = stream.safe;
-            while next < stream.head.seq {
-                let updates = stream.read(disk, next, stream.head.seq)?.1.updates;
-                for Update { cell: Cell { tally, lane, key }, amount } in updates {
-                    next += 1;
-                    if outbox.is_in_doubt(WriteId(stream.offset + next)) {
-                        continue;
+            let runs = outbox.gaps().undelivered(stream).without(outbox.gaps().refused().iter());
+            for Run { after: mut next, last } in runs.iter().map(|ids| stream.places(ids)) {
+                while next < last {
+                    let updates = stream.read(disk, next, last)?.1.updates;
+                    for Update { cell: Cell { tally, lane, key }, amount } in updates {
+                        next += 1;
+                        if outbox.is_in_doubt(WriteId(stream.offset + next)) {
+                            continue;
+                        }
+                        let total = totals.entry((tally, key)).or_default();
+                        *total = on_top(&self.app, tally, *total, Level::in_lane(lane, amount));
                     }
-                    let total = totals.entry((tally, key)).or_default();
-                    *total = on_top(&self.app, tally, *total, Level::in_lane(lane, amount));
                 }
             }
         }

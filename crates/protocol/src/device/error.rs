@@ -13,12 +13,12 @@ pub enum DeviceError {
     /// The role may not write the tally.
     #[error("this role may not write `{0}`; use another token, or GRANT INSERT in the SQL file")]
     MayNotWrite(String),
-    /// Under a new token's role, writes to the tally would be refused, and hold up later ones.
-    #[error(
-        "this token's role may not write `{0}`, and writes to it are still to be handed over, with \
-         others behind them; sync with the old role first"
-    )]
-    WouldStrand(String),
+    /// A policy on the tally does not let the token write this key.
+    #[error("a policy on `{0}` does not let this token write that key; check the token's claims")]
+    AgainstPolicy(String),
+    /// Only a write that edges have declined can be discarded.
+    #[error("this write is neither refused nor waiting, so it cannot be discarded")]
+    NotDeclined,
     /// The role may not read the relation.
     #[error("this role may not read `{0}`; use another token, or GRANT SELECT in the SQL file")]
     MayNotRead(String),

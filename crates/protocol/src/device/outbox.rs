@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Stage, Strays, WriteId, stream::Stream, writes::Writes};
-use crate::{LedgerId, OpenError, Receipt, Storage};
+use super::{DeviceError, Stage, Strays, WriteId, gaps::Gaps, stream::Stream, writes::Writes};
+use crate::{LedgerId, OpenError, Receipt, Run, Storage, ranges::Runs};
 
 /// The record is rewritten with every write, so beyond this many runs a stream's are joined.
 const DOUBT_RUNS_MAX: usize = 256;
@@ -21,9 +21,16 @@ pub(super) struct Outbox {
     /// The runs of writes in doubt, in order: above one count of `saved`, up to another. The last
     /// may be empty. It ends where `saved` stood when the device last learned of any.
     doubts: Vec<(u64, u64)>,
+    /// They can be many, so they are stored apart from the record, which each write rewrites.
+    #[serde(skip)]
+    gaps: Gaps,
 }
 
 impl Outbox {
+    pub fn load_gaps(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
+        Gaps::load(disk, self.saved).map(|gaps| self.gaps = gaps)
+    }
+
     /// Appends to the open stream. If there is none, takes a fresh writer at `home`.
     pub fn append(
         &mut self,
@@ -57,6 +64,7 @@ impl Outbox {
             self.streams.iter_mut().filter(|it| !it.is_sealed && sealed.contains(&it.ledger))
         {
             stream.note_loss();
+            self.gaps.note_loss(stream);
             (stream.is_sealed, is_news) = (true, true);
         }
         is_news
@@ -66,6 +74,7 @@ impl Outbox {
     pub fn note_restoration(&mut self) {
         for stream in &mut self.streams {
             stream.note_loss();
+            self.gaps.note_loss(stream);
             let (folded, end) = (stream.offset + stream.folded, stream.offset + stream.head.seq);
             for (after, last) in self.doubts.iter_mut().filter(|it| folded < it.1 && it.1 <= end) {
                 *last = folded.max(*after);
@@ -107,7 +116,19 @@ impl Outbox {
         }
         let (offset, safe) = (stream.offset, stream.safe);
         let place = |seq: u64| seq.clamp(safe_before, safe);
-        let mut runs = Vec::from_iter(in_doubt.map(|(after, last)| (place(after), place(last))));
+        let in_doubt = Vec::from_iter(in_doubt);
+        let mut runs = Vec::from_iter(in_doubt.iter().map(|run| (place(run.0), place(run.1))));
+        self.gaps.note_counted(stream.ids(safe_before, safe));
+        // What lies behind a gap is judged as the prefix is, but no hash has verified it.
+        let mut unverified = self.gaps.safe_and_unfolded(stream).without([stream.ids(0, safe)]);
+        if self.gaps.note_receipt(disk, stream, stream.ids(base, end), receipt)? {
+            unverified.insert(stream.ids(base, end));
+            let skipped = receipt.standing.map(|it| (0, it.skipped));
+            let doubts = in_doubt.into_iter().chain(skipped);
+            runs.extend(doubts.map(|(after, last)| (after.max(base), last.min(end))));
+        }
+        let unverified = unverified.iter().filter(|_| stream.forked).map(|it| stream.places(it));
+        runs.extend(unverified.map(|run| (run.after, run.last)));
         // These two may take back a "safe" from an edge that could not ask a keeper.
         if let Some(standing) = receipt.standing {
             // A sealed ledger also skips what its summary has, and judges the rest as it is sent.
@@ -120,6 +141,7 @@ impl Outbox {
             }
         }
         runs.extend(stream.forked.then_some((stream.verified, safe)));
+        self.gaps.close_up(disk, stream);
         let runs = runs.into_iter().filter(|(after, last)| after < last);
         let runs = runs.map(|(after, last)| (offset + after, offset + last));
         // Each receipt repeats them, and only news may make a later sync unsafe.
@@ -127,6 +149,33 @@ impl Outbox {
         if !runs.is_empty() {
             self.add_doubts(offset, runs);
         }
+        Ok(())
+    }
+
+    /// Notes which of the writes `sent` of stream `nonce` an edge has declined, for now or for good.
+    pub fn note_verdict(&mut self, nonce: u64, sent: Run, waiting: &Runs, refused: &Runs) {
+        let Some(stream) = self.streams.iter_mut().find(|stream| stream.nonce == nonce) else {
+            return;
+        };
+        let allowed = Runs::from(sent).without(waiting.with(refused).iter());
+        allowed.iter().for_each(|ids| self.gaps.note_taken(ids));
+        self.gaps.note_declined(stream, waiting, false);
+        // A stream keeps all that follows a refused write until that is discarded, so it must not grow.
+        stream.open &= !self.gaps.note_declined(stream, refused, true);
+    }
+
+    /// Lets go of the declined write that ends at `write`, unless it has already.
+    pub fn discard(&mut self, disk: &mut dyn Storage, write: WriteId) -> Result<(), DeviceError> {
+        let is_kept = |stream: &&mut Stream| self.gaps.undelivered(stream).contains(write.0);
+        let Some(stream) = self.streams.iter_mut().find(is_kept) else { return Ok(()) };
+        let (after, last) = (stream.safe, write.0 - stream.offset);
+        if stream.last_write_end(disk, Run { after, last })? != last {
+            return Err(DeviceError::NotDeclined);
+        }
+        let start = stream.last_write_end(disk, Run { after, last: last - 1 })?;
+        self.gaps.discard(stream.ids(start, last));
+        self.gaps.close_up(disk, stream);
+        stream.open = false;
         Ok(())
     }
 
@@ -167,11 +216,12 @@ impl Outbox {
             lost.extend((kept < end).then_some((stream.offset + kept, stream.offset + end)));
             has_pages || stream.resume(disk)
         });
+        self.gaps.keep_within(&self.streams);
         lost.iter().for_each(|&run| self.add_doubts(run.0, vec![run]));
         !lost.is_empty()
     }
 
-    /// Forgets the streams that are folded, and will take no more writes.
+    /// Forgets the streams that are folded, and will take no more writes. Saves the gaps.
     pub fn sweep(&mut self, disk: &mut dyn Storage) {
         let kept = self.streams.last().filter(|it| it.open).map(|it| it.nonce);
         self.streams.retain_mut(|stream| {
@@ -181,6 +231,7 @@ impl Outbox {
             }
             is_kept
         });
+        self.gaps.save(disk);
     }
 
     pub fn streams(&self) -> &[Stream] {
@@ -199,14 +250,45 @@ impl Outbox {
         last.filter(|it| it.ledger == home && has_last_write(it))
     }
 
-    /// How many updates have come as far as `reached` says of each stream, up to the first that has
-    /// not. A later stream may be ahead, but counting it would vouch for an earlier write.
-    pub fn count(&self, reached: impl Fn(&Stream) -> u64) -> u64 {
-        let mut rests =
-            self.streams.iter().map(|it| (it.offset + reached(it), it.offset + it.head.seq));
-        let first = rests.find(|&(after, last)| self.in_doubt_within(after, last) < last - after);
-        let end = first.map_or(self.saved, |(after, _)| after);
-        end.saturating_sub(self.in_doubt_within(0, end))
+    /// How many updates are safe, up to the first that is only saved.
+    pub fn safe(&self) -> u64 {
+        self.count(Gaps::undelivered)
+    }
+
+    /// How many updates are folded, up to the first that is still to be.
+    pub fn folded(&self) -> u64 {
+        self.count(Gaps::unfolded)
+    }
+
+    /// How many updates come before the first that is `left` of any stream, without those that are in
+    /// doubt or refused. A later stream may be ahead, but counting it would vouch for an earlier write.
+    fn count(&self, left: impl Fn(&Gaps, &Stream) -> Runs) -> u64 {
+        let doubts = self.doubts.iter().map(|&(after, last)| Run { after, last });
+        let uncounted = Runs::from_iter(doubts.chain(self.gaps.refused().iter()));
+        let first = |stream| left(&self.gaps, stream).without(uncounted.iter()).iter().next();
+        let last = self.streams.iter().find_map(first).map_or(self.saved, |run| run.after);
+        Runs::from(Run { after: 0, last }).without(uncounted.iter()).len()
+    }
+
+    /// How many updates are refused, and not yet discarded.
+    pub fn refused(&self) -> u64 {
+        let kept = |stream| self.gaps.undelivered(stream);
+        let refused = |kept: Runs| kept.len() - kept.without(self.gaps.refused().iter()).len();
+        self.streams.iter().map(kept).map(refused).sum()
+    }
+
+    pub fn gaps(&self) -> &Gaps {
+        &self.gaps
+    }
+
+    /// Whether some write that `stream` still holds has been declined, or has overtaken another.
+    pub fn has_gaps(&self, stream: &Stream) -> bool {
+        self.gaps.pending(stream).len() < stream.head.seq - stream.safe
+    }
+
+    /// Whether any of the writes `ids` is still to be folded.
+    pub fn holds_any(&self, ids: Run) -> bool {
+        self.streams.iter().any(|it| !it.ids(it.folded, it.head.seq).within(ids).is_empty())
     }
 
     pub fn in_doubt(&self) -> u64 {
@@ -236,21 +318,22 @@ impl Outbox {
     pub fn stage(&self, write @ WriteId(count): WriteId) -> Stage {
         match self.stream_of(write) {
             _ if count > self.saved => Stage::Saved,
+            _ if self.gaps.refused().contains(count) => Stage::Refused,
             _ if self.is_in_doubt(write) => Stage::InDoubt,
-            Some(stream) if count - stream.offset > stream.safe => Stage::Saved,
-            Some(stream) if count - stream.offset > stream.folded => Stage::Safe,
+            Some(stream) if self.gaps.undelivered(stream).contains(count) => Stage::Saved,
+            Some(stream) if self.gaps.unfolded(stream).contains(count) => Stage::Safe,
             _ => Stage::Folded,
         }
     }
 
-    /// Whether `write` and every write before it is safe, whichever its writer, or is in doubt. A
+    /// Whether `write` and every write before it is safe, whichever its writer, in doubt or declined. A
     /// sealed ledger lists what is in doubt, so there all the keepers must have recorded it.
     pub fn is_settled_through(&self, WriteId(count): WriteId) -> bool {
         self.streams.iter().all(|it| {
             let is_recorded = !it.is_sealed
                 || self.in_doubt_within(it.offset + it.folded, it.offset + it.safe) == 0;
-            let safe = if is_recorded { it.safe } else { it.folded };
-            safe == it.head.seq || it.offset + safe >= count
+            let left = if is_recorded { self.gaps.pending(it) } else { self.gaps.unfolded(it) };
+            !left.overlaps(Run { after: 0, last: count })
         })
     }
 

@@ -55,11 +55,12 @@ impl DeviceRecord {
             disk.scan(&Space::Edge.key(&[]), &mut |_, _| is_an_edge = true);
             return if is_an_edge { Err(OpenError::Foreign("kind of replica")) } else { Ok(None) };
         };
-        let record = Self::decode(&bytes).ok_or(OpenError::Damaged("record of the device"))?;
+        let mut record = Self::decode(&bytes).ok_or(OpenError::Damaged("record of the device"))?;
         if record.variables.iter().all(|&id| app.get(id).is_none()) {
             return Err(OpenError::Foreign("application"));
         }
         record.check_subject(subject)?;
+        record.outbox.load_gaps(disk)?;
         Ok(Some(record))
     }
 
@@ -80,9 +81,8 @@ impl DeviceRecord {
         let is_stray = copy.is_none();
         let strays = keys.iter().filter_map(|key| strays.get(key)).flatten();
         let others = strays.map(Vec::as_slice).chain([spare]);
-        let progress = |Self { outbox, .. }: &Self| {
-            (outbox.saved, outbox.in_doubt(), outbox.count(|stream| stream.folded))
-        };
+        let progress =
+            |Self { outbox, .. }: &Self| (outbox.saved, outbox.in_doubt(), outbox.folded());
         let latest = || others.filter_map(Self::decode).max_by_key(progress);
         if let Some(record) = copy.or_else(latest) {
             disk.put(&keys[0], &stored::encode(&record));

@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_flow::{App, Changes, Claims, Holder, Key, Limits, RelationId, TallyKind, TallyOp};
+use driftwood_flow::{
+    App, Changes, Claims, Holder, Key, Limits, RelationId, TallyKind, TallyOp, WriteCheck,
+};
 use driftwood_lattice::{Lattice, Level};
 
 use super::{
     DeviceError, Stage, Status, WriteId, allowance, losses::Losses, own_levels::OwnLevel,
-    record::DeviceRecord, salvage::note_subscription, unreflected::UnreflectedLedgers,
-    writes::Writes,
+    record::DeviceRecord, salvage::note_subscription, tokens::SavedTokens,
+    unreflected::UnreflectedLedgers, writes::Writes,
 };
 use crate::{
     Caller, Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, download::Subscriptions,
@@ -25,6 +27,9 @@ pub struct Device {
     pub(super) subscriptions: Subscriptions,
     pub(super) losses: Losses,
     pub(super) unreflected: UnreflectedLedgers,
+    pub(super) tokens: SavedTokens,
+    /// The next sync offers every waiting write, since the token or the SQL file may have changed.
+    pub(super) retries_waiting: bool,
     entropy: u128,
     changes: Vec<(RelationId, Changes)>,
 }
@@ -38,12 +43,14 @@ pub struct Identity {
     pub role: String,
     /// The ledger to write to until the device has met an edge.
     pub home: LedgerId,
+    /// The token itself. It is kept with the writes that are saved under it.
+    pub token: String,
 }
 
 impl Identity {
     /// A device whose token has no named claims.
     pub fn new(subject: &str, role: &str, home: LedgerId) -> Self {
-        Self { claims: Claims::new(subject), role: role.into(), home }
+        Self { claims: Claims::new(subject), role: role.into(), home, token: String::new() }
     }
 
     /// The device's name.
@@ -80,7 +87,9 @@ impl Device {
             record.outbox.close();
             record.save(disk);
         }
-        let mut device = Self {
+        Ok(Self {
+            tokens: SavedTokens::open(disk, identity, &record.outbox)?,
+            retries_waiting: true,
             app,
             identity: identity.clone(),
             record,
@@ -89,9 +98,7 @@ impl Device {
             unreflected: UnreflectedLedgers::load(disk)?,
             entropy: start.entropy,
             changes: Vec::new(),
-        };
-        device.pass_obstacles(disk)?;
-        Ok(device)
+        })
     }
 
     /// Makes all of `writes`, or none. Later ones see earlier ones.
@@ -100,11 +107,15 @@ impl Device {
         disk: &mut dyn Storage,
         writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
     ) -> Result<WriteId, DeviceError> {
-        let mut levels = BTreeMap::new();
+        let (mut levels, mut checks) = (BTreeMap::new(), BTreeMap::new());
         let mut updates = Vec::new();
         for (tally, key, op) in writes {
             let name = || self.app[tally].name.clone();
             let (kind, limits) = self.writable(tally, &key)?;
+            let check = checks.entry(tally).or_insert_with(|| self.write_check(tally));
+            if check.as_ref().is_some_and(|check| !check.allows(&key)) {
+                return Err(DeviceError::AgainstPolicy(name()));
+            }
             let level = levels.get(&(tally, key.clone())).copied();
             let level = level.unwrap_or_else(|| self.holder().level(tally, &key));
             let (lane, amount) =
@@ -126,7 +137,9 @@ impl Device {
         if !updates.is_empty() {
             let apps = [&*self.app, self.subscriptions.followed()];
             let writes = Writes::of_call(updates, apps, &self.identity.role);
+            let saved = self.record.outbox.saved;
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
+            self.tokens.note_write(disk, &self.identity, saved);
             levels.retain(|&(tally, _), _| self.app[tally].is_live());
             for ((tally, key), level) in levels {
                 OwnLevel::new(level).save(disk, tally, &key);
@@ -228,9 +241,11 @@ impl Device {
         let DeviceRecord { outbox, homing, last_sync_ms, .. } = &self.record;
         Status {
             saved: outbox.saved,
-            safe: outbox.count(|stream| stream.safe),
-            folded: outbox.count(|stream| stream.folded),
+            safe: outbox.safe(),
+            folded: outbox.folded(),
             in_doubt: outbox.in_doubt(),
+            waiting: outbox.gaps().waiting().len(),
+            refused: outbox.refused(),
             last_sync_ms: *last_sync_ms,
             home: homing.home,
             writers: outbox.writers,
@@ -248,7 +263,16 @@ impl Device {
     /// Ends every call that changes anything.
     pub(super) fn conclude(&mut self, disk: &mut dyn Storage) {
         self.record.save(disk);
+        self.tokens.sweep(disk, &self.record.outbox);
         self.changes.extend(self.subscriptions.holder_mut().step().changes);
+    }
+
+    /// The cluster's policies decide, unless only the game's file lets the role write `tally` at all.
+    fn write_check(&self, tally: RelationId) -> Option<WriteCheck> {
+        let (Identity { role, claims, .. }, followed) =
+            (&self.identity, self.subscriptions.followed());
+        let app = if followed.may_write(role, tally).is_some() { followed } else { &self.app };
+        app.write_check(role, claims, tally)
     }
 
     fn writable(&self, tally: RelationId, key: &Key) -> Result<(TallyKind, Limits), DeviceError> {

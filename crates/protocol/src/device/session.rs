@@ -14,16 +14,16 @@ use driftwood_flow::{Definition, RelationId, Withheld};
 use driftwood_lattice::{DotSet, Lattice};
 
 use super::{
-    Denial, Device, DeviceError, WriteId, allowance, carried,
+    Denial, Device, DeviceError, WriteId, carried,
     homing::Folding,
     losses,
     slices::Unchecked,
     stream::Stream,
-    writes::{self, Writes},
+    uploads::{Deliveries, Extent, Uploads},
 };
 use crate::{
-    Check, Coverage, Epoch, LedgerId, OpenError, Receipt, RelayRequest, Run, SqlFile, Storage,
-    SyncReply, SyncRequest, Update, Updates, Upload, Verdict, Version, VersionId,
+    Check, Coverage, Epoch, LedgerId, RelayRequest, SqlFile, Storage, SyncReply, SyncRequest,
+    Verdict, Version, VersionId,
     download::{self, DownloadError, Fetch, Piece, Progress},
     wire,
 };
@@ -36,16 +36,13 @@ const EDIT_PAGES_MAX: u8 = 16;
 /// About the most that a request says of the edits that were shown, beside its cursors.
 const SHOWN_BYTES_MAX: usize = 128 << 10;
 
-/// With small pieces, a request that has this many bytes of batches takes no other.
-const SMALL_UPLOADS_BYTES: usize = 16 << 10;
-
 /// What is left of one sync. Alternate [`Device::request`] and [`Device::receive`], but whenever
 /// there is a [`Session::fetch`], get that first for [`Device::receive_part`].
 #[derive(Clone, Debug)]
 pub struct Session {
     /// The last write before the sync began. Later ones wait for the next.
     goal: WriteId,
-    deliveries: Vec<Delivery>,
+    deliveries: Deliveries,
     downloads: Vec<RelationId>,
     /// The device's, when `downloads` last had all its subscriptions.
     subscription_mark: u64,
@@ -106,22 +103,15 @@ enum Checking {
     Undecided,
 }
 
-/// What is left to send of one stream. With nothing left, it still asks once what is folded.
-#[derive(Clone, Copy, Debug)]
-struct Delivery {
-    nonce: u64,
-    next: u64,
-    goal: u64,
-    resent: bool,
-}
-
 /// A request, and what the device needs in order to understand the reply.
 #[derive(Clone, Debug)]
 pub struct Exchange {
     /// What to send.
     pub request: SyncRequest,
-    /// Where each upload ends.
-    ends: Vec<u64>,
+    /// The token to send it with. Under a later one, an edge would misjudge its writes.
+    pub token: String,
+    /// One for each upload.
+    extents: Vec<Extent>,
     /// The downloads as their subscriptions asked for them, before any was made smaller.
     downloads: Vec<download::Request>,
 }
@@ -132,10 +122,14 @@ pub struct Outcome {
     /// Every write made before it began is safe. Once some are found in doubt, no sync is safe until
     /// the device has written again, and `safe` then speaks of the writes since.
     pub safe: bool,
-    /// Every write made before it began is safe or in doubt, so another attempt would gain nothing.
+    /// Every write made before it began is safe, in doubt or declined, so another attempt here would gain nothing.
     pub settled: bool,
     /// How many of all the device's writes are [in doubt](super::Stage::InDoubt).
     pub in_doubt: u64,
+    /// How many an edge has declined for now. Another may take them.
+    pub waiting: u64,
+    /// How many are [refused](super::Stage::Refused), and not yet discarded.
+    pub refused: u64,
     /// It is not settled, and this ledger has lost all its disks. The writes wait for an operator.
     pub short_ledger: Option<LedgerId>,
     /// Every subscription is as current as the edge's, and none is known to hold what may be lost.
@@ -184,7 +178,7 @@ impl Session {
 
     /// How many updates are still to be sent.
     pub fn unsent(&self) -> u64 {
-        self.deliveries.iter().map(|delivery| delivery.goal.saturating_sub(delivery.next)).sum()
+        self.deliveries.unsent()
     }
 
     /// Finds out whether the downloads in `reply` reflect the updates that were safe before its request.
@@ -231,15 +225,8 @@ impl Device {
     pub fn begin_sync(&mut self) -> Session {
         self.subscriptions.begin_sync();
         let outbox = &self.record.outbox;
-        let unfolded = outbox.streams().iter().filter(|stream| !stream.is_folded());
-        let delivery = |it: &Stream| Delivery {
-            nonce: it.nonce,
-            next: it.safe,
-            goal: it.head.seq,
-            resent: false,
-        };
         Session {
-            deliveries: unfolded.map(delivery).collect(),
+            deliveries: Deliveries::plan(outbox, self.retries_waiting),
             before: outbox.open_stream(self.record.homing.home).cloned(),
             ..self.begin_download()
         }
@@ -249,7 +236,7 @@ impl Device {
     pub fn begin_download(&self) -> Session {
         Session {
             goal: WriteId(self.record.outbox.saved),
-            deliveries: Vec::new(),
+            deliveries: Deliveries::default(),
             downloads: self.readable(),
             subscription_mark: self.record.subscription_mark,
             only_uploads: false,
@@ -293,70 +280,15 @@ impl Device {
         Some(Denial::MayNotRead { role, relation: self.app[relation].name.clone() })
     }
 
-    fn is_allowed(&self, update: &Update) -> bool {
-        self.subscriptions.followed().may_write(&self.identity.role, update.cell.tally).is_some()
-    }
-
-    /// The first of `writes`, as many as go in one batch, and whether the cluster's version allows them.
-    /// Those that it does not allow yet go apart, so that all before them get through.
-    fn batch(&self, writes: &Writes, is_small: bool) -> (Updates, bool) {
-        let updates = &writes.updates;
-        let allowed = writes.whole(updates.iter().take_while(|it| self.is_allowed(it)).count());
-        let count = match allowed {
-            0 => allowance::fitting(&self.app, &self.identity.role, updates),
-            _ => allowance::fitting(
-                self.subscriptions.followed(),
-                &self.identity.role,
-                &updates[..allowed],
-            ),
-        };
-        let count = if is_small { writes::small_len(&updates[..count]) } else { count };
-        (writes.pack(count), allowed > 0 || updates.is_empty())
-    }
-
     /// The next request of a session that has no outcome yet. Changes nothing.
     pub fn request(
         &self,
         disk: &mut dyn Storage,
         session: &Session,
     ) -> Result<Exchange, DeviceError> {
-        let (mut uploads, mut ends, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let mut is_last = true;
-        // One batch that is refused fails the whole request. So those that may be go last, and alone.
-        let mut forbidden = None;
-        let bytes_max = match session.has_small_pieces {
-            true => SMALL_UPLOADS_BYTES,
-            false => Updates::BYTES_MAX,
-        };
-        for delivery in &session.deliveries {
-            if uploads.len() == SyncRequest::UPLOADS_MAX || bytes >= bytes_max {
-                is_last = false;
-                break;
-            }
-            let Some(stream) = self.record.outbox.stream(delivery.nonce) else { continue };
-            if delivery.goal > stream.head.seq {
-                // The folder has been salvaged since the session began.
-                return Err(OpenError::Damaged("outbox").into());
-            }
-            let from = delivery.next.max(stream.folded);
-            let (base, writes) = stream.read(disk, from, delivery.goal)?;
-            let (batch, is_allowed) = self.batch(&writes, session.has_small_pieces);
-            let (end, updates) = (base.seq + batch.len() as u64, batch.encode());
-            is_last &= end >= delivery.goal;
-            let upload = Upload { ledger: stream.ledger, nonce: stream.nonce, base, updates };
-            if is_allowed {
-                bytes += upload.updates.len();
-                uploads.push(upload);
-                ends.push(end);
-            } else {
-                is_last &= session.deliveries.len() == 1;
-                forbidden.get_or_insert((upload, end));
-            }
-        }
-        if let Some((upload, end)) = forbidden.filter(|_| uploads.is_empty()) {
-            (uploads, ends) = (vec![upload], vec![end]);
-        }
-        is_last &= !session.only_uploads;
+        let Uploads { uploads, extents, saved_under, is_last } =
+            self.uploads(disk, &session.deliveries, session.has_small_pieces)?;
+        let is_last = is_last && !session.only_uploads;
         let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
         let mut downloads =
@@ -392,8 +324,9 @@ impl Device {
             check,
             takes_packs,
             relay,
+            saved_under,
         };
-        Ok(Exchange { request, ends, downloads })
+        Ok(Exchange { request, token: self.identity.token.clone(), extents, downloads })
     }
 
     fn relay_request(
@@ -547,11 +480,14 @@ impl Device {
     ) -> Result<bool, DeviceError> {
         if self.receive_losses(disk, reply)? {
             // The request was made in ignorance, so the reply is of no other use.
-            session.deliveries.iter_mut().for_each(|delivery| delivery.next = 0);
+            session.deliveries.restart();
             (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
             return Ok(false);
         }
-        self.receive_receipts(disk, session, exchange, reply)?;
+        let sent = (&exchange.request, &exchange.extents[..]);
+        let received = self.receive_receipts(disk, &mut session.deliveries, sent, reply)?;
+        session.has_unshown |= received.has_unshown;
+        session.short_ledger = received.short_ledger.or(session.short_ledger);
         session.note_run(&exchange.request, reply, self.unreflected.is_empty());
         if session.only_uploads {
             return Ok(session.deliveries.is_empty());
@@ -643,63 +579,6 @@ impl Device {
         }
     }
 
-    fn receive_receipts(
-        &mut self,
-        disk: &mut dyn Storage,
-        session: &mut Session,
-        exchange: &Exchange,
-        reply: &SyncReply,
-    ) -> Result<(), DeviceError> {
-        let outbox = &mut self.record.outbox;
-        let in_doubt_before = outbox.in_doubt();
-        for (place, ((upload, &end), &receipt)) in
-            exchange.request.uploads.iter().zip(&exchange.ends).zip(&reply.receipts).enumerate()
-        {
-            // An edge that lacks the seal would release the device from what nobody has recorded.
-            let is_sealed = outbox.stream(upload.nonce).is_some_and(|stream| stream.is_sealed);
-            let is_void = is_sealed && !reply.sealed.contains(&upload.ledger);
-            let receipt = if is_void { Receipt::default() } else { receipt };
-            let in_doubt = reply.in_doubt.iter().filter(|run| run.upload == place);
-            let in_doubt = in_doubt.map(|run| (run.after, run.last));
-            if let Some(stream) = outbox.stream(upload.nonce) {
-                self.unreflected.note(disk, &self.app, stream, end, &receipt)?;
-            }
-            // The edge shows only what this session has sent it, and only once a keeper has answered.
-            session.has_unshown |= receipt.standing.is_none_or(|it| end < it.folded.last);
-            outbox.note(disk, upload.nonce, (upload.base.seq, end), receipt, in_doubt)?;
-            let Some(stream) = outbox.stream(upload.nonce) else { continue };
-            // These updates may never count: their ledger is sealed, or a clone had others counted
-            // under their stamps. Once the keeper is past the end of the stream, its hash cannot tell.
-            let is_overtaken =
-                receipt.standing.is_some_and(|it| it.applied.end.seq > stream.head.seq);
-            if stream.is_sealed || stream.forked || is_overtaken {
-                self.losses.epoch = None;
-            }
-            if receipt.is_destroyed {
-                session.short_ledger = Some(stream.ledger);
-            }
-            // What was safe can still be lost, one disk after another. Then only the device has it.
-            let held = Run { after: stream.folded, last: upload.base.seq };
-            let is_lacking = receipt.standing.is_some_and(|it| !it.applied.run().covers(held));
-            session.deliveries.retain_mut(|delivery| {
-                if delivery.nonce != upload.nonce {
-                    return true;
-                }
-                if is_lacking && !delivery.resent {
-                    (delivery.next, delivery.resent) = (stream.folded, true);
-                } else {
-                    delivery.next = end.max(stream.folded);
-                }
-                delivery.next < delivery.goal
-            });
-        }
-        if outbox.in_doubt() > in_doubt_before {
-            self.losses.epoch = None;
-        }
-        session.deliveries.retain(|delivery| outbox.stream(delivery.nonce).is_some());
-        Ok(())
-    }
-
     fn receive_version(
         &mut self,
         disk: &mut dyn Storage,
@@ -725,6 +604,8 @@ impl Device {
         {
             self.losses.epoch = None;
         }
+        self.retries_waiting = true;
+        session.deliveries.retry_waiting();
         self.refetch_outdated(disk);
         (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
         Ok(())
@@ -783,6 +664,7 @@ impl Device {
         // Another edge may have this game's SQL file.
         let lacks_column = |id| matches!(self.holder().withheld(id), Some(Withheld::Column { .. }));
         let is_readable = !self.subscribed().any(lacks_column);
+        let followed = self.followed_id();
         let record = &mut self.record;
         let folding = match (record.outbox.open_stream(record.homing.home), &session.before) {
             (None, _) => Folding::NoWriter,
@@ -796,6 +678,11 @@ impl Device {
         record.homing.observe(now_ms, &reply.homes, folding);
         let settled = record.outbox.is_settled_through(session.goal);
         let safe = settled && !record.outbox.precedes_doubt(session.goal);
+        let (waiting, refused) = (record.outbox.gaps().waiting().len(), record.outbox.refused());
+        let safe = safe && waiting + refused == 0;
+        // An edge that lacks the device's version says nothing of what the others would take.
+        let is_edge_older = reply.version.as_ref().is_some_and(|it| it.id < followed);
+        self.retries_waiting &= !session.deliveries.has_retried() || is_edge_older;
         let is_in_doubt =
             matches!(session.checking, Checking::Undecided) || self.losses.is_resetting();
         let is_served = session.downloads.is_empty() && !session.is_edge_behind && !is_in_doubt;
@@ -804,13 +691,24 @@ impl Device {
         if is_served {
             self.unreflected.clear();
         }
-        if settled && current {
+        if settled && current && waiting == 0 {
             record.last_sync_ms = Some(now_ms);
         }
         let (in_doubt, stranded) =
             (record.outbox.in_doubt(), record.homing.has_long_stalled(now_ms));
         let short_ledger = session.short_ledger.filter(|_| !settled);
         let suspended = session.suspended.filter(|_| !current);
-        Outcome { safe, settled, in_doubt, short_ledger, current, denied, suspended, stranded }
+        Outcome {
+            safe,
+            settled,
+            in_doubt,
+            waiting,
+            refused,
+            short_ledger,
+            current,
+            denied,
+            suspended,
+            stranded,
+        }
     }
 }

@@ -11,10 +11,13 @@ pub struct WriteId(pub u64);
 pub enum Stage {
     /// On the device's disk.
     Saved,
+    /// The cluster's SQL file forbids it to the token under which it was saved, so it does not count.
+    /// The device keeps it for the application to read, until that discards it.
+    Refused,
     /// Whether the counts have the write cannot be known, and it comes no further. Its ledger lost
     /// all its disks or went back to a backup, or a clone of the device has used its stamp.
     InDoubt,
-    /// On two edges' disks, with all that its writer wrote before it.
+    /// On two edges' disks, with all that its writer wrote before it, but for what edges have declined.
     Safe,
     /// With all the keepers of its ledger. The device has let go of it.
     Folded,
@@ -25,13 +28,17 @@ pub enum Stage {
 pub struct Status {
     /// How many updates have been saved.
     pub saved: u64,
-    /// How many of those are safe, up to the first that is only saved. Unless some are in doubt, a write
+    /// How many of those are safe, up to the first that is only saved. Unless some are in doubt or refused, a write
     /// is safe once this reaches its id.
     pub safe: u64,
     /// How many of those are folded, up to the first that is still to be.
     pub folded: u64,
     /// How many of the saved ones are [in doubt](Stage::InDoubt), and so neither safe nor folded.
     pub in_doubt: u64,
+    /// How many of them an edge has declined for now. Later ones go on without them, and `safe` stops at the first.
+    pub waiting: u64,
+    /// How many of them are [refused](Stage::Refused), and not yet discarded.
+    pub refused: u64,
     /// When a sync last ended with the writes safe or in doubt, and the views current, by the caller's clock.
     pub last_sync_ms: Option<u64>,
     /// The ledger that counts the next write.

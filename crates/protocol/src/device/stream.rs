@@ -56,6 +56,17 @@ impl Stream {
         }
     }
 
+    /// The write ids of its updates above the place `after`, up to `last`.
+    pub fn ids(&self, after: u64, last: u64) -> Run {
+        let id = |place: u64| self.offset + place.min(self.head.seq);
+        Run { after: id(after), last: id(last) }
+    }
+
+    /// The places of some of its write `ids`.
+    pub fn places(&self, ids: Run) -> Run {
+        Run { after: ids.after - self.offset, last: ids.last - self.offset }
+    }
+
     /// Stamps `writes` and puts them on disk.
     pub fn append(&mut self, disk: &mut dyn Storage, writes: &Writes) -> Result<(), OpenError> {
         let mut done = 0;
@@ -90,7 +101,7 @@ impl Stream {
     }
 
     /// The last place in `places` that lies between two writes, or else the first of them.
-    fn last_write_end(&self, disk: &mut dyn Storage, places: Run) -> Result<u64, OpenError> {
+    pub fn last_write_end(&self, disk: &mut dyn Storage, places: Run) -> Result<u64, OpenError> {
         let mut place = places.last;
         while places.after < place {
             let page = self.page_at(disk, place - 1)?;

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{outbox::Outbox, stream::Stream};
 use crate::{
-    LedgerId, OpenError, Receipt, SafePrefix, Storage, SyncRequest, Unreflected, storage::Space,
-    stored,
+    LedgerId, OpenError, Receipt, Run, SafePrefix, Storage, SyncRequest, Unreflected, ranges::Runs,
+    storage::Space, stored,
 };
 
 /// One entry for each ledger that the device has lately written to, the latest last.
@@ -38,25 +38,30 @@ impl UnreflectedLedgers {
         self.0.iter().all(Unreflected::is_empty)
     }
 
-    /// Notes the updates that the receipt for an upload up to `end` may make safe. It must come before
+    /// Notes the updates that the receipt for the writes `sent` may make safe. It must come before
     /// the outbox takes the receipt, which may erase them.
     pub fn note(
         &mut self,
         disk: &mut dyn Storage,
         app: &App,
+        outbox: &Outbox,
         stream: &Stream,
-        end: u64,
+        sent: Run,
         receipt: &Receipt,
     ) -> Result<(), OpenError> {
         // An attempt whose reply was lost may have had more folded than this one has sent.
-        let folded = receipt.standing.map_or(0, |standing| standing.folded.last);
-        let last = if receipt.safe { end.max(folded) } else { folded }.min(stream.head.seq);
-        let mut next = stream.safe;
-        while next < last {
-            let mut updates = stream.read(disk, next, last)?.1.updates;
-            next += updates.len() as u64;
-            updates.retain(|it| app.get(it.cell.tally).is_none_or(Relation::is_live));
-            self.entry(stream.ledger).extend(updates);
+        let folded = receipt.standing.unwrap_or_default().folded;
+        let news =
+            [stream.ids(folded.after, folded.last)].into_iter().chain(receipt.safe.then_some(sent));
+        let undelivered = outbox.gaps().undelivered(stream);
+        for ids in undelivered.within(&Runs::from_iter(news)).iter() {
+            let Run { after: mut next, last } = stream.places(ids);
+            while next < last {
+                let mut updates = stream.read(disk, next, last)?.1.updates;
+                next += updates.len() as u64;
+                updates.retain(|it| app.get(it.cell.tally).is_none_or(Relation::is_live));
+                self.entry(stream.ledger).extend(updates);
+            }
         }
         Ok(())
     }
@@ -75,9 +80,11 @@ impl UnreflectedLedgers {
     pub fn to_request(&self, outbox: &Outbox) -> Vec<Unreflected> {
         let with_writers = |noted: &Unreflected| {
             let streams = outbox.streams().iter().rev();
-            let unfolded = streams.filter(|it| it.ledger == noted.ledger && it.folded < it.safe);
-            let unfolded =
-                unfolded.map(|it| SafePrefix { nonce: it.nonce, after: it.folded, last: it.safe });
+            let unfolded = streams.filter(|it| it.ledger == noted.ledger).flat_map(|stream| {
+                let prefix = |Run { after, last }| SafePrefix { nonce: stream.nonce, after, last };
+                let runs = outbox.gaps().safe_and_unfolded(stream);
+                Vec::from_iter(runs.iter().map(|ids| prefix(stream.places(ids))))
+            });
             let unfolded = unfolded.take(SyncRequest::UPLOADS_MAX).collect();
             Unreflected { unfolded, ..noted.clone() }
         };

@@ -214,6 +214,7 @@ mod tests {
                     check,
                     takes_packs,
                     relay,
+                    saved_under: None,
                 }
                 .encode(),
             )

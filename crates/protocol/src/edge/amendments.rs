@@ -210,6 +210,7 @@ impl Edge {
     /// No stored data changes with the application, and nothing that peers have said stops being true.
     fn take_up_versions(&mut self, era_before: u64, disk: &mut dyn Storage) {
         *self.counts.events.entry("versions_taken_up").or_default() += 1;
+        self.state.ledgers.note_new_files();
         let State { amendments, edits, tree, .. } = &mut self.state;
         let Amendments { charter, version, safe_version, subsumed_eras, .. } = amendments;
         *version = charter.versions.current().expect("a merge leaves the greatest standing");

@@ -70,7 +70,11 @@ impl Edge {
         if is_new_round {
             self.links.on_round(self.lag.note_round(), now);
             let io = &mut Io { now, disk: *disk, links: &mut self.links, counts: &mut self.counts };
-            let State { edits, amendments, roll_call, .. } = &mut self.state;
+            let State { edits, amendments, roll_call, ledgers, .. } = &mut self.state;
+            // No edge may refuse a write for good while this one may have taken it before a policy came.
+            if !edits.vocabulary.policies().is_empty() && ledgers.holds_batch_from_before_files() {
+                edits.unsettled.disturb();
+            }
             edits.on_round(amendments, &self.neighbours, roll_call, io);
             self.state.ledgers.date_arrivals(now);
             self.say_hellos(now);

@@ -215,7 +215,11 @@ impl Cluster {
     pub fn sync(&mut self, seat: u16, caller: Caller, request: &SyncRequest) -> SyncReply {
         let bytes = request.encode();
         assert!(bytes.len() <= SyncRequest::BYTES_MAX);
-        match self.ask(seat, Request::Sync(caller, SyncRequest::decode(&bytes).unwrap())) {
+        let mut decoded = SyncRequest::decode(&bytes).unwrap();
+        for (decoded, sent) in decoded.saved_under.iter_mut().zip(&request.saved_under) {
+            decoded.caller.clone_from(&sent.caller);
+        }
+        match self.ask(seat, Request::Sync(caller, decoded)) {
             Response::Synced(chunks) => SyncReply::decode(&Bytes::from(chunks.concat())).unwrap(),
             other => panic!("{other:?} answers no sync"),
         }

@@ -50,6 +50,7 @@ fn sync(uploads: impl IntoIterator<Item = Upload>) -> Request {
             check: None,
             takes_packs: false,
             relay: Default::default(),
+            saved_under: None,
         },
     )
 }
@@ -711,6 +712,7 @@ fn a_small_request_cannot_ask_for_one_view_many_times() {
         check: None,
         takes_packs: false,
         relay: Default::default(),
+        saved_under: None,
     };
     assert_eq!(SyncRequest::decode(&request.encode()).unwrap_err(), WireError::Malformed);
 }
@@ -732,6 +734,7 @@ fn a_cursor_that_would_decode_to_millions_of_runs_is_refused() {
             check: None,
             takes_packs: false,
             relay: Default::default(),
+            saved_under: None,
         }
         .encode()
     };

@@ -3,7 +3,7 @@
 use driftwood_flow::TallyOp::{self, Add};
 use driftwood_protocol::{
     Updates,
-    device::{DeviceError, Identity, Stage},
+    device::{DeviceError, Stage},
 };
 
 use crate::{
@@ -109,42 +109,21 @@ fn losing_the_right_to_read_does_not_block_the_writes() {
     assert!(phone.sync(&mut cluster, 0).safe);
 }
 
+/// These phones have no token to show for their earlier writes, like those of an earlier release.
 #[test]
-fn a_write_that_the_new_role_may_not_make_holds_up_none_that_is_made_later() {
+fn a_write_that_the_new_role_may_not_make_holds_up_no_other() {
     let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("a"));
     phone.show(1, 1);
-    phone.write("likes", 1, TallyOp::Insert).unwrap();
-    let visitor = Identity { role: "visitor".into(), ..phone.identity.clone() };
-    let refusal = phone.device.identify(&mut phone.disk, &visitor);
-    assert_eq!(refusal, Err(DeviceError::WouldStrand("impressions".into())));
-
-    // Opening cannot refuse the token, since the game may have no other.
-    phone.identity = visitor;
+    let behind = phone.write("likes", 1, TallyOp::Insert).unwrap();
+    phone.identity.role = "visitor".into();
     phone.restart();
-    let write = phone.write("likes", 2, TallyOp::Insert).unwrap();
-    let mut session = phone.device.begin_sync();
-    phone.exchange(&mut cluster, 0, &mut session);
-    assert!(phone.device.stage(write) >= Stage::Safe && session.unsent() == 2);
+    let later = phone.write("likes", 2, TallyOp::Insert).unwrap();
+    let outcome = phone.sync(&mut cluster, 0);
+    assert!(!outcome.safe && outcome.waiting == 1);
+    assert!([behind, later].iter().all(|&write| phone.device.stage(write) >= Stage::Safe));
 
     phone.identity.role = "phone".into();
     phone.restart();
     assert!(phone.sync(&mut cluster, 0).safe);
     assert_eq!(cluster.settled_count(1), 1);
-}
-
-#[test]
-#[should_panic(expected = "it waits behind the forbidden write")]
-fn known_issue_a_write_waits_behind_one_that_the_role_of_a_reopened_game_may_not_make() {
-    let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("a"));
-    phone.show(1, 1);
-    let write = phone.write("likes", 1, TallyOp::Insert).unwrap();
-    phone.identity.role = "visitor".into();
-    phone.restart();
-    for _ in 0..3 {
-        let mut session = phone.device.begin_sync();
-        while session.outcome().is_none()
-            && phone.try_exchange(&mut cluster, 0, &mut session).is_ok()
-        {}
-    }
-    assert!(phone.device.stage(write) >= Stage::Safe, "it waits behind the forbidden write");
 }

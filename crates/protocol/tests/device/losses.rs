@@ -70,6 +70,7 @@ impl Cluster {
             check,
             takes_packs: false,
             relay: Default::default(),
+            saved_under: None,
         };
         let caller = Caller::new("mallory", "phone");
         self.sync(0, caller, &request).verdict.unwrap()

@@ -13,6 +13,7 @@ mod identity;
 mod limits;
 mod losses;
 mod phone;
+mod policies;
 mod reading;
 mod releases;
 mod resumed;

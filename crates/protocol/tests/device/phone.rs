@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use driftwood_flow::{App, Key, TallyOp};
+use driftwood_flow::{App, Claims, Key, TallyOp};
 use driftwood_protocol::{
     LedgerId, MemoryStorage, Refusal, Request, Response, Start, SyncReply,
     device::{Device, DeviceError, Exchange, Identity, Outcome, Session, WriteId},
@@ -14,6 +14,8 @@ pub struct Phone {
     pub device: Device,
     pub disk: MemoryStorage,
     pub identity: Identity,
+    /// The tokens that edges can verify.
+    pub tokens: Vec<Identity>,
     pub requests: usize,
     entropy: u128,
 }
@@ -36,7 +38,7 @@ impl Phone {
 
     fn open(app: Arc<App>, identity: Identity, mut disk: MemoryStorage, start: Start) -> Self {
         let device = Device::open(app, &identity, start, &mut disk).unwrap();
-        Self { device, disk, identity, requests: 0, entropy: start.entropy }
+        Self { device, disk, identity, tokens: Vec::new(), requests: 0, entropy: start.entropy }
     }
 
     /// A second phone on a copy of the disk. If it is `vouched`, the witness was copied too.
@@ -61,12 +63,31 @@ impl Phone {
     }
 
     fn start_on(&mut self, disk: MemoryStorage, vouched: bool) {
+        let tokens = std::mem::take(&mut self.tokens);
         *self = Self::open(
             APP.clone(),
             self.identity.clone(),
             disk,
             Start { vouched, entropy: self.entropy + 1 },
         );
+        self.tokens = tokens;
+    }
+
+    pub fn take_token(&mut self, role: &str, claims: Claims) {
+        let token = format!("token {role} {claims:?}");
+        self.identity = Identity { role: role.into(), claims, token, home: self.identity.home };
+        self.tokens.push(self.identity.clone());
+        self.device.identify(&mut self.disk, &self.identity).unwrap();
+    }
+
+    /// The next request, with its earlier token verified as an edge's shell would.
+    fn request(&mut self, session: &Session) -> Exchange {
+        let mut exchange = self.device.request(&mut self.disk, session).unwrap();
+        if let Some(saved_under) = &mut exchange.request.saved_under {
+            saved_under.caller =
+                self.tokens.iter().find(|it| it.token == saved_under.token).map(Identity::caller);
+        }
+        exchange
     }
 
     pub fn subscribe(&mut self, name: &str) -> Result<(), DeviceError> {
@@ -138,7 +159,7 @@ impl Phone {
         seat: u16,
         session: &mut Session,
     ) -> Result<(), Refusal> {
-        let exchange = self.device.request(&mut self.disk, session).unwrap();
+        let exchange = self.request(session);
         let request = Request::Sync(self.identity.caller(), exchange.request.clone());
         let Response::Synced(chunks) = cluster.try_ask(seat, request)? else { unreachable!() };
         let reply = SyncReply::decode(&chunks.concat().into()).unwrap();
@@ -154,7 +175,7 @@ impl Phone {
         session: &Session,
     ) -> (Exchange, SyncReply) {
         self.requests += 1;
-        let exchange = self.device.request(&mut self.disk, session).unwrap();
+        let exchange = self.request(session);
         let reply = cluster.sync(seat, self.identity.caller(), &exchange.request);
         (exchange, reply)
     }

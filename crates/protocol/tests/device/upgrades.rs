@@ -160,7 +160,9 @@ fn a_game_that_is_ahead_of_its_edge_delivers_all_before_its_first_new_write_and_
 
     let mut session = game.device.begin_sync();
     game.exchange(&mut cluster, 0, &mut session);
-    let request = game.device.request(&mut game.disk, &session).unwrap().request;
+    let mut request = game.device.request(&mut game.disk, &session).unwrap().request;
+    // As a game of an earlier release sends it.
+    request.saved_under = None;
     let caller = Caller::new("a", "phone");
     assert_eq!(
         cluster.try_ask(0, Request::Sync(caller, request)).err(),
@@ -362,8 +364,7 @@ fn a_new_game_is_not_current_at_an_edge_whose_rows_cannot_fill_its_view() {
 }
 
 #[test]
-#[should_panic(expected = "it waits behind the write to a new variable")]
-fn known_issue_a_game_that_is_ahead_of_the_cluster_holds_back_its_later_writes() {
+fn a_game_that_is_ahead_of_the_cluster_holds_back_only_its_writes_to_new_variables() {
     let (mut cluster, mut game) = (Cluster::with_campaigns(), Phone::new("a"));
     game.sync(&mut cluster, 0);
     let app = file("-- Pinecrest", "--", CLICKS);
@@ -380,6 +381,13 @@ fn known_issue_a_game_that_is_ahead_of_the_cluster_holds_back_its_later_writes()
     }
     assert!(game.device.stage(before) >= Stage::Safe);
     assert!(game.device.stage(after) >= Stage::Safe, "it waits behind the write to a new variable");
+    assert_eq!((game.device.status().waiting, cluster.settled_count(1)), (1, 2));
+
+    cluster.apply(0, app.clone());
+    assert!(game.sync(&mut cluster, 1).safe);
+    game.drain(&mut cluster, 1);
+    assert_eq!(cluster.settled_count(1), 2);
+    assert_eq!(cluster.edge(0).replica().level(app.find("clicks").unwrap(), &1.into()).up, 1);
 }
 
 #[test]

@@ -47,6 +47,7 @@ impl World {
             check,
             takes_packs,
             relay,
+            saved_under: None,
         };
         let (script, replies) = std::sync::mpsc::channel();
         // The reply needs an open channel, whenever it comes.

@@ -19,6 +19,7 @@ mod own_adds;
 mod packs;
 mod pacts;
 mod passing;
+mod policies;
 mod removals;
 mod safe;
 mod sealed;

@@ -28,6 +28,7 @@ impl World {
             check,
             takes_packs,
             relay,
+            saved_under: None,
         };
         let Response::Synced(chunks) = self.request(edge, Request::Sync(operator(), request))?
         else {

@@ -143,6 +143,26 @@ pub unsafe extern "C" fn driftwood_write(
     })
 }
 
+/// The first writes after the number `after` that are not safe, one row for each operation. Its columns are
+/// `write`, `reason`, `operation`, `variable`, `number`, and `key1` onwards. Empty if there are no more.
+#[unsafe(no_mangle)]
+pub extern "C" fn driftwood_undelivered(
+    device: Option<&Device>,
+    after: u64,
+    rows: Option<&mut MaybeUninit<DriftwoodRows>>,
+) -> DriftwoodResult {
+    call(|| {
+        given(rows)?.write(given(device)?.undelivered(after)?.into());
+        Ok(())
+    })
+}
+
+/// Lets go of a write that is refused or waiting. It is never sent again.
+#[unsafe(no_mangle)]
+pub extern "C" fn driftwood_discard(device: Option<&Device>, write: u64) -> DriftwoodResult {
+    call(|| given(device)?.discard(write))
+}
+
 /// The rows of `name`, in order. With a null `query`, all of them.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn driftwood_rows(

@@ -115,6 +115,7 @@ impl Installed {
                 check: None,
                 takes_packs: false,
                 relay: Default::default(),
+                saved_under: None,
             };
             let body = Some(("application/octet-stream", request.encode()));
             let call = Call { path: "/v1/device/sync", token: &token, body };

@@ -261,6 +261,7 @@ impl OpenSync {
             check: None,
             takes_packs: false,
             relay: Default::default(),
+            saved_under: None,
         }
     }
 }

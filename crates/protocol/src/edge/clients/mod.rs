@@ -3,6 +3,7 @@
 //! Invariant: none waits longer than [`REQUEST_MS`], and none is refused for lack of peers. When
 //! time is up, or there is nobody to wait for, the client is told how far its request has come.
 
+mod admission;
 mod check;
 mod debts;
 mod delivery;

@@ -36,6 +36,8 @@ const GAP_MS: Millis = 10_000;
 /// A batch costs at least 1 ms for this many bytes, since an edge that is cut off holds it whole.
 /// For an unknown ledger that is growth too.
 const BATCH_BYTES_PER_MS: usize = 64;
+/// An upload that is declined costs 1 ms for this many updates.
+const SIFTED_UPDATES_PER_MS: usize = 10;
 /// As growth, keys that are not integers also cost 1 ms for this many bytes, which all edges hold.
 const KEY_BYTES_PER_MS: usize = 16;
 
@@ -54,6 +56,14 @@ pub(super) struct Pace<'a> {
 }
 
 impl Pace<'_> {
+    /// Refuses a subject that owes too much.
+    pub fn check_credit(&self, caller: &Caller, now: Millis) -> Result<(), Refusal> {
+        match excess_ms(self.debts, AccountId::of(caller, Account::Writes), now) {
+            0 => Ok(()),
+            wait_ms => Err(too_fast(wait_ms)),
+        }
+    }
+
     /// Charges `price`, unless the subject already owes too much. What is free is always let in.
     pub fn admit(
         &mut self,
@@ -102,9 +112,14 @@ impl Price {
     /// Of a writer, whose mark three keepers hold for ever.
     pub const WRITER: Self = Self { now_ms: 1000, gap_ms: 0, growth_ms: BATCH_MS };
 
+    /// Of finding which of so many `updates` to decline.
+    pub fn of_sifting(updates: usize) -> Self {
+        Self { now_ms: BATCH_MS + (updates / SIFTED_UPDATES_PER_MS) as Millis, ..Self::default() }
+    }
+
     /// Sending again what this edge already has is free.
     pub fn of_upload(
-        role: &str,
+        roles: &[&str],
         batch: &Batch,
         updates: &Updates,
         state: &State,
@@ -117,7 +132,7 @@ impl Price {
         let (applied, is_folded) = (standing.applied.run(), standing.folded.covers(id.run()));
         let follows = applied.after <= id.after && id.after <= applied.last;
         let counted = if follows { applied.within(id.run()).len() } else { 0 };
-        let price = Self::of_updates(role, updates, batch.body.len(), counted as usize, state)?;
+        let price = Self::of_updates(roles, updates, batch.body.len(), counted as usize, state)?;
         let Some(mut price) = price.filter(|it| !is_folded || it.growth_ms > 0) else {
             return Ok(Self::default());
         };
@@ -138,8 +153,9 @@ impl Price {
 
     /// Of checked `updates` of so many `bytes`, without the amounts of the first `counted`. `None` if
     /// the role is trusted: it has no limits on these tallies, or could fill a table instead.
+    /// `roles` has the token's role, and then any under which the updates were saved.
     pub fn of_updates(
-        role: &str,
+        roles: &[&str],
         updates: &Updates,
         bytes: usize,
         counted: usize,
@@ -152,7 +168,9 @@ impl Price {
         let (mut dearest, size_ms) = (None, (bytes / BATCH_BYTES_PER_MS) as Millis);
         for (tally, used) in usage(vocabulary, updates, counted, &state.tree)? {
             // A limit that has been lowered no longer refuses a batch, but it does set its price.
-            let limits = app.may_write(role, tally).or(vocabulary.may_write(role, tally));
+            let limits_of =
+                |role: &&str| app.may_write(role, tally).or(vocabulary.may_write(role, tally));
+            let limits = roles.iter().find_map(limits_of);
             let Some(limits) = limits.filter(|&limits| limits != Limits::NONE) else { continue };
             let keys_ms = share_ms(used.keys, limits.keys);
             let price: &mut Self =
@@ -162,7 +180,7 @@ impl Price {
             price.growth_ms = price.growth_ms.max(keys_ms).max(bytes_ms);
         }
         let batch = Self { now_ms: BATCH_MS, ..Self::default() };
-        Ok(dearest.filter(|_| !app.may_write_tables(role)).map(|price| price + batch))
+        Ok(dearest.filter(|_| !app.may_write_tables(roles[0])).map(|price| price + batch))
     }
 
     /// How many of a request's uploads are taken: about one allowance, and at least one that has a

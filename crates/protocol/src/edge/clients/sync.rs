@@ -8,6 +8,7 @@ use driftwood_lattice::{DotSet, Lattice};
 use driftwood_wire::{Features, device::Feature};
 
 use super::{
+    admission::{Admitted, Rights},
     check::OpenCheck,
     debts::{Account, AccountId, Debts},
     delivery::{Delivery, Reflection},
@@ -15,10 +16,8 @@ use super::{
     pace::{Pace, Price, excess_ms},
 };
 use crate::{
-    Caller, Cell, Coverage, InDoubt, Millis, Refusal, RelayReply, RelayRequest, SyncReply,
-    SyncRequest, Updates, Upload, VersionId, WriterId,
-    batch::Batch,
-    download,
+    Caller, Cell, Coverage, Declined, InDoubt, Millis, Refusal, RelayReply, RelayRequest, Run,
+    SyncReply, SyncRequest, Updates, VersionId, download,
     edge::{Io, State, ledger::Ledgers, tuning::DETOUR_MS},
 };
 
@@ -30,6 +29,7 @@ pub(super) struct OpenSync {
     pub deliveries: Vec<Delivery>,
     /// One for each delivery.
     prices: Vec<Price>,
+    declined: Vec<Declined>,
     pub lookups: Vec<Lookup>,
     account: AccountId,
     downloads: Vec<download::Request>,
@@ -64,24 +64,44 @@ impl OpenSync {
         }
         let claimed = request.check.as_ref().map(|it| Updates::decode(&it.claims.totals));
         let claimed = claimed.transpose()?;
-        let stamp = |upload| stamp(upload, caller, state);
-        let batches = request.uploads.into_iter().map(stamp).collect::<Result<Vec<_>, _>>();
-        let mut batches = batches.map_err(|refusal| match refusal {
-            Refusal::MayNotWrite(_) | Refusal::OverLimit(_) if request.version > version => {
+        let rights = Rights::new(caller, request.saved_under.as_deref());
+        let admit = |upload| rights.admit(upload, state, || pace.check_credit(caller, io.now));
+        let admitted = request.uploads.into_iter().map(admit).collect::<Result<Vec<_>, _>>();
+        let mut admitted = admitted.map_err(|refusal| match refusal {
+            Refusal::MayNotWrite(_) | Refusal::OverLimit(_) | Refusal::AgainstPolicy(_)
+                if request.version > version =>
+            {
                 Refusal::BehindVersion
             }
             refusal => refusal,
         })?;
-        let price = |(batch, updates): &_| Price::of_upload(&caller.role, batch, updates, state);
-        let mut prices = batches.iter().map(price).collect::<Result<Vec<_>, _>>()?;
+        let roles = rights.roles();
+        let price = |it: &Admitted| match it.declined.is_empty() {
+            true => Price::of_upload(&roles, &it.batch, &it.updates, state),
+            false => Ok(Price::of_sifting(it.offered)),
+        };
+        let mut prices = admitted.iter().map(price).collect::<Result<Vec<_>, _>>()?;
         prices.truncate(Price::count_taken(&prices));
-        batches.truncate(prices.len());
+        admitted.truncate(prices.len());
         if let Err(refusal) = pace.admit(caller, prices.iter().copied().sum(), state, io) {
             if pace.unapproved_ms.is_none() {
                 io.note("uploads_delayed");
             }
             return Err(refusal);
         }
+        let mut declined = Vec::new();
+        for (upload, it) in admitted.iter().enumerate().filter(|it| !it.1.declined.is_empty()) {
+            let is_final = rights.is_final(it, request.version, state);
+            let runs = it.declined.iter();
+            declined.extend(runs.map(|Run { after, last }| Declined {
+                upload,
+                after,
+                last,
+                is_final,
+            }));
+            io.note("uploads_declined");
+        }
+        let batches = Vec::from_iter(admitted.into_iter().map(|it| (it.batch, it.updates)));
         let check = request.check.zip(claimed).map(|(check, claimed)| {
             OpenCheck::start(*check, &claimed, caller, pace.debts, state, io)
         });
@@ -116,6 +136,7 @@ impl OpenSync {
         Ok(Self {
             deliveries,
             prices,
+            declined,
             lookups,
             account: AccountId::of(caller, Account::Writes),
             downloads: request.downloads,
@@ -228,6 +249,7 @@ impl OpenSync {
                     }))
                 })
                 .collect(),
+            declined: self.declined.clone(),
             homes: state.ledgers.homes(io.links, io.now),
             restoration: state.amendments.charter.restoration,
             sealed: state.ledgers.sealed(),
@@ -242,6 +264,7 @@ impl OpenSync {
             version: (is_news && has_lists).then(|| version.into()),
             pieces: Vec::new(),
         };
+        self.declined.iter().for_each(|it| reply.receipts[it.upload].safe = false);
         let downloads = self.downloads.iter().filter(|_| has_lists);
         let (app, lacks_file) = (version.app.clone(), self.version > version.id());
         let takes_removals = self.relay.takes_part();
@@ -294,19 +317,4 @@ impl OpenSync {
 
 pub(super) fn may_relay(caller: &Caller, debts: &Debts, now: Millis) -> bool {
     excess_ms(debts, AccountId::of(caller, Account::Relays), now) == 0
-}
-
-fn stamp(upload: Upload, caller: &Caller, state: &State) -> Result<(Batch, Updates), Refusal> {
-    let Upload { ledger, nonce, base, updates: body } = upload;
-    let (app, ledgers) = (&state.edits.vocabulary, &state.ledgers);
-    if !ledgers.has_room_for(ledger) {
-        return Err(Refusal::UnknownLedger(ledger));
-    }
-    let updates = Updates::decode(&body)?;
-    if updates.cells().groups().iter().any(|group| app.get(group.tally).is_none()) {
-        return Err(Refusal::BehindVersion);
-    }
-    updates.check(app, &caller.role)?;
-    let writer = WriterId::of_device(caller.subject(), nonce);
-    Ok((Batch::stamp(ledger, writer, base, &updates, body)?.with_digest(), updates))
 }

@@ -94,7 +94,7 @@ pub(super) fn stamp(
         let body = packed.encode();
         // Without the padding, the price would tell a writer the lengths in a set.
         let bytes = body.len() + packed.padding();
-        if let Some(price) = Price::of_updates(&caller.role, &packed, bytes, 0, state)? {
+        if let Some(price) = Price::of_updates(&[&caller.role], &packed, bytes, 0, state)? {
             let price = if commit == Commit::Now { price } else { price + Price::WRITER };
             pace.admit(caller, price, state, io)?;
         }
@@ -148,7 +148,7 @@ fn sort(
     state: &State,
 ) -> Result<(Vec<Edit>, Vec<Update>), Refusal> {
     let app = state.edits.latest.app();
-    let (mut edits, mut updates) = (Vec::new(), Vec::new());
+    let (mut edits, mut updates, mut checks) = (Vec::new(), Vec::new(), BTreeMap::new());
     for write in writes {
         let variable = match &write {
             Write::Table(edit) => edit.table(),
@@ -157,6 +157,24 @@ fn sort(
         let relation = app.get(variable).ok_or(Refusal::UnknownRelation)?;
         if app.may_write(&caller.role, variable).is_none() {
             return Err(Refusal::MayNotWrite(relation.name.clone()));
+        }
+        let check = (checks.entry(variable))
+            .or_insert_with(|| app.write_check(&caller.role, &caller.claims, variable));
+        if let Some(check) = check {
+            let key = match &write {
+                Write::Table(Edit::Insert { row, .. }) => {
+                    row.get(..relation.key_len).unwrap_or(&[])
+                }
+                Write::Table(Edit::Update { key, .. } | Edit::Delete { key, .. })
+                | Write::Tally(_, key, _) => &key[..],
+            };
+            if !relation.accepts_key(key) {
+                return Err(Refusal::Invalid(
+                    DeviceError::WrongKey(relation.name.clone()).to_string(),
+                ));
+            } else if !check.allows(key) {
+                return Err(Refusal::AgainstPolicy(relation.name.clone()));
+            }
         }
         if catching_up && needs_past(relation.tally_kind()) {
             return Err(Refusal::CatchingUp);

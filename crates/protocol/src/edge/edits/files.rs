@@ -49,7 +49,7 @@ pub(super) struct Files {
     /// The name of those that every edge has.
     settled: Option<u64>,
     /// Whether every edge has these and no others, as of the last round.
-    are_agreed: bool,
+    pub are_agreed: bool,
     /// The names of those that devices have handed over. To read them again would compile them again.
     taken: BTreeSet<u64>,
 }

@@ -119,6 +119,11 @@ impl Unsettled {
         self.files.settled(carried)
     }
 
+    /// Whether every edge has this one's SQL files, and no others.
+    pub fn are_files_agreed(&self) -> bool {
+        self.files.are_agreed
+    }
+
     /// Those of the `carried` SQL files that this edge may lack.
     pub fn wanted_files(&self, carried: &DotSet) -> DotSet {
         self.files.wanted(carried)
@@ -169,6 +174,11 @@ impl Unsettled {
 
     pub fn calm(&self) -> u8 {
         self.calm
+    }
+
+    /// Counts calm rounds from nothing again, so that no edge takes the cluster to be settled.
+    pub fn disturb(&mut self) {
+        self.calm = 0;
     }
 
     pub fn on_hello(&mut self, from: EdgeId, calm: u8) {

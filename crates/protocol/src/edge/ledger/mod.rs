@@ -101,6 +101,8 @@ pub(super) struct Ledgers {
     /// For each peer, how many batches had come here when its present run was first heard.
     arrivals_before_run: BTreeMap<EdgeId, u64>,
     arrivals_by_round: ArrivalsByRound,
+    /// How many batches had come when the present SQL files did. Zero once all of those have left.
+    arrivals_before_files: u64,
 }
 
 /// What other edges have just said about batches, for the clients that wait on them.
@@ -176,6 +178,7 @@ impl Ledgers {
             undrained: BTreeSet::new(),
             arrivals_before_run: BTreeMap::new(),
             arrivals_by_round: ArrivalsByRound::default(),
+            arrivals_before_files: u64::MAX,
         };
         ledgers.load_former(tree, io.disk);
         ledgers.open_barrier(io);
@@ -203,6 +206,28 @@ impl Ledgers {
 
     pub fn holds(&self, id: BatchId) -> bool {
         self.pending.get(id).is_some()
+    }
+
+    /// Whether it holds a batch with any of these stamps.
+    pub fn holds_part_of(&self, id: BatchId) -> bool {
+        self.pending.overlapping(id).any(|(held, _)| !held.run().within(id.run()).is_empty())
+    }
+
+    /// The SQL files have changed.
+    pub fn note_new_files(&mut self) {
+        self.arrivals_before_files = self.pending.arrivals;
+    }
+
+    /// Whether it holds a batch that it may have taken under an earlier SQL file, and that a keeper may lack.
+    pub fn holds_batch_from_before_files(&mut self) -> bool {
+        // After a start, that is so of every batch on its disk.
+        let before = self.arrivals_before_files.min(self.pending.arrivals);
+        let is_earlier = |id: BatchId| {
+            self.can_count(id.ledger) && self.pending.get(id).is_some_and(|it| it.arrival < before)
+        };
+        let holds_any = before > 0 && self.pending.ids().any(is_earlier);
+        self.arrivals_before_files = if holds_any { before } else { 0 };
+        holds_any
     }
 
     pub fn exists(&self, ledger: LedgerId) -> bool {

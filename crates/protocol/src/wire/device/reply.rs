@@ -8,8 +8,8 @@ use driftwood_wire::{Limits, common, device as proto};
 
 use super::check_required;
 use crate::{
-    Coverage, Epoch, Home, InDoubt, LedgerId, PROTOCOL_VERSION, Receipt, RelayReply, SqlFile,
-    Standing, SyncReply, Verdict, sdk,
+    Coverage, Declined, Epoch, Home, InDoubt, LedgerId, PROTOCOL_VERSION, Receipt, RelayReply,
+    SqlFile, Standing, SyncReply, Verdict, sdk,
     wire::{self, Wire, WireError, or_default, required, unless_default},
 };
 
@@ -64,6 +64,7 @@ impl SyncReply {
             required_features: 0,
             receipts: self.receipts.to_wire(),
             in_doubt: self.in_doubt.to_wire(),
+            declined: self.declined.to_wire(),
             homes: self.homes.to_wire(),
             sealed_ledgers: self.sealed.to_wire(),
             restoration: self.restoration,
@@ -98,6 +99,7 @@ impl SyncReply {
             may_be_stale: proto.freshness() != proto::Freshness::Current,
             receipts: Wire::from_wire(proto.receipts)?,
             in_doubt: Wire::from_wire(proto.in_doubt)?,
+            declined: Wire::from_wire(proto.declined)?,
             homes: Wire::from_wire(proto.homes)?,
             sealed: Wire::from_wire(proto.sealed_ledgers)?,
             restoration: proto.restoration,
@@ -158,6 +160,20 @@ impl Wire for RelayReply {
         };
         let settled = or_default(proto.settled)?;
         Ok(Self { coverage, settled, edits: Bytes::new(), has_more: proto.has_more })
+    }
+}
+
+impl Wire for Declined {
+    type Proto = proto::Declined;
+
+    fn to_wire(&self) -> Self::Proto {
+        let Self { upload, after, last, is_final } = *self;
+        proto::Declined { upload: upload as u32, after, last, is_final }
+    }
+
+    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
+        let proto::Declined { upload, after, last, is_final } = proto;
+        Ok(Self { upload: upload as usize, after, last, is_final })
     }
 }
 

@@ -8,8 +8,8 @@ use prost::Message;
 
 use super::check_required;
 use crate::{
-    Check, Claims, LedgerId, PROTOCOL_VERSION, RelayRequest, SafePrefix, Sdk, SdkVersion,
-    SyncRequest, Unreflected, Upload,
+    Check, Claims, LedgerId, PROTOCOL_VERSION, RelayRequest, SafePrefix, SavedUnder, Sdk,
+    SdkVersion, SyncRequest, Unreflected, Upload,
     wire::{self, Wire, WireError, or_default, unless_default},
 };
 
@@ -60,6 +60,8 @@ impl Wire for SyncRequest {
             unreflected: self.unreflected.to_wire(),
             check: self.check.to_wire(),
             takes_packs: self.takes_packs,
+            saved_under: (self.saved_under.as_ref())
+                .map(|it| proto::SavedUnder { token: it.token.clone(), file: it.file }),
             relay: (!self.downloads.is_empty()).then(|| self.relay.to_wire()),
         }
     }
@@ -77,6 +79,8 @@ impl Wire for SyncRequest {
             unreflected: Wire::from_wire(proto.unreflected)?,
             check: Wire::from_wire(proto.check)?,
             takes_packs: proto.takes_packs,
+            saved_under: (proto.saved_under)
+                .map(|it| Box::new(SavedUnder { token: it.token, file: it.file, caller: None })),
         })
     }
 }

@@ -59,6 +59,12 @@ class Device private constructor(private val native: NativeDevice) : AutoCloseab
     /** Offers a number to a maximum or a minimum. */
     suspend fun offer(variable: String, key: Any, number: Long) = write(listOf(Write.offer(variable, key, number)))
 
+    /** The first writes after the number [after] that are not safe, one row for each operation. */
+    suspend fun undelivered(after: Long = 0): List<Row> = onDisk { undelivered(after.toULong()).toRows() }
+
+    /** Lets go of a write that is refused or waiting. It is never sent again. */
+    suspend fun discard(write: Long) = onDisk { discard(write.toULong()) }
+
     /** The rows that start with [key] and follow the row [after], in order. */
     suspend fun rows(name: String, key: Any = emptyList<Any>(), after: Row? = null, limit: Int? = null): List<Row> =
         onDisk { rows(name, toKey(key), after?.values, limit?.toUInt()).toRows() }

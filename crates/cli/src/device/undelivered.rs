@@ -1,0 +1,58 @@
+//! `undelivered` and `discard`: the writes that are not safe.
+
+use anyhow::Result;
+use driftwood::{Device, Holdup, Undelivered, WriteId};
+use driftwood_edge::api::value_to_json;
+use serde_json::json;
+
+use crate::{answer::Answer, table::table, text::counted};
+
+pub fn list(device: &Device) -> Result<Answer> {
+    let writes = all(device)?;
+    let cells = |Undelivered { write, reason, tally, key, op }: &Undelivered| {
+        let key = Vec::from_iter(key.iter().map(ToString::to_string)).join(",");
+        let number = op.number().map(|number| number.to_string()).unwrap_or_default();
+        [write.0.to_string(), reason.name().into(), op.name().into(), tally.clone(), key, number]
+    };
+    let json = |Undelivered { write, reason, tally, key, op }: &Undelivered| {
+        json!({
+            "write": write.0,
+            "reason": reason.name(),
+            "operation": op.name(),
+            "variable": tally,
+            "key": Vec::from_iter(key.iter().map(value_to_json)),
+            "number": op.number(),
+        })
+    };
+    let text = match writes.is_empty() {
+        true => "No write is undelivered.".into(),
+        false => table(
+            ["write", "reason", "operation", "variable", "key", "number"],
+            writes.iter().map(cells),
+        ),
+    };
+    Ok(Answer::new(text, json!({ "writes": Vec::from_iter(writes.iter().map(json)) })))
+}
+
+/// Discards the writes with these ids, or if there are none, every refused one.
+pub fn discard(device: &Device, mut writes: Vec<u64>) -> Result<Answer> {
+    if writes.is_empty() {
+        let refused = all(device)?.into_iter().filter(|it| it.reason == Holdup::Refused);
+        writes.extend(refused.map(|it| it.write.0));
+    }
+    writes.dedup();
+    writes.iter().try_for_each(|&write| device.discard(WriteId(write)))?;
+    let text = format!("Discarded {}.", counted(writes.len(), "write"));
+    Ok(Answer::new(text, json!({ "discarded": writes.len() })))
+}
+
+fn all(device: &Device) -> Result<Vec<Undelivered>> {
+    let mut writes = Vec::<Undelivered>::new();
+    loop {
+        let page = device.undelivered(writes.last().map_or(WriteId(0), |last| last.write))?;
+        if page.is_empty() {
+            return Ok(writes);
+        }
+        writes.extend(page);
+    }
+}

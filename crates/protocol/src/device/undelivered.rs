@@ -1,0 +1,114 @@
+//! The writes that are not safe, for the application to read, and to discard if edges decline them.
+
+use driftwood_flow::{Key, RelationId, TallyKind, TallyOp};
+
+use super::{Device, DeviceError, WriteId};
+use crate::{Run, Storage, Update};
+
+/// One call reads about this many updates.
+const PAGE_UPDATES: usize = 1000;
+
+/// One operation of a write that is not safe.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Undelivered {
+    /// The write. All its operations have the same id.
+    pub write: WriteId,
+    /// Why it is not safe.
+    pub reason: Holdup,
+    /// The variable's name.
+    pub tally: String,
+    /// The key.
+    pub key: Key,
+    /// What it does.
+    pub op: TallyOp,
+}
+
+/// Why a write is not safe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holdup {
+    /// No sync has made it safe yet. The writes of a revoked subject stay so.
+    Pending,
+    /// An edge has declined it, and a later sync may get it taken. The cluster may lack the game's SQL
+    /// file, or the key of the token under which it was saved.
+    Waiting,
+    /// It is [refused for good](super::Stage::Refused).
+    Refused,
+}
+
+impl Holdup {
+    /// Its name in the command and the SDKs.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Pending => "pending",
+            Self::Waiting => "waiting",
+            Self::Refused => "refused",
+        }
+    }
+}
+
+impl Device {
+    /// The first writes after `after` that are not safe, each whole. Empty if there are no more.
+    pub fn undelivered(
+        &self,
+        disk: &mut dyn Storage,
+        WriteId(after): WriteId,
+    ) -> Result<Vec<Undelivered>, DeviceError> {
+        let (outbox, mut found) = (&self.record.outbox, Vec::new());
+        for stream in outbox.streams() {
+            let runs = outbox.gaps().undelivered(stream).without([Run { after: 0, last: after }]);
+            for Run { after: mut next, last } in runs.iter().map(|ids| stream.places(ids)) {
+                let mut write = Vec::new();
+                while next < last {
+                    let writes = stream.read(disk, next, last.min(next + PAGE_UPDATES as u64))?.1;
+                    for (update, goes_on) in writes.updates.into_iter().zip(writes.continued) {
+                        next += 1;
+                        write.push(update);
+                        if goes_on {
+                            continue;
+                        }
+                        let id = WriteId(stream.offset + next);
+                        found.extend(write.drain(..).map(|update| self.describe(id, update)));
+                        if found.len() >= PAGE_UPDATES {
+                            return Ok(found);
+                        }
+                    }
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// Lets go of a write that is refused or waiting. It is never sent again.
+    pub fn discard(&mut self, disk: &mut dyn Storage, write: WriteId) -> Result<(), DeviceError> {
+        match self.holdup(write) {
+            Holdup::Pending => return Err(DeviceError::NotDeclined),
+            // The device's own numbers still have it, so the next sync must check them.
+            Holdup::Waiting => {
+                self.losses.epoch = None;
+                self.losses.save(disk);
+            }
+            Holdup::Refused => {}
+        }
+        let discarded = self.record.outbox.discard(disk, write);
+        self.conclude(disk);
+        discarded
+    }
+
+    fn holdup(&self, WriteId(id): WriteId) -> Holdup {
+        match self.record.outbox.gaps() {
+            gaps if gaps.refused().contains(id) => Holdup::Refused,
+            gaps if gaps.waiting().contains(id) => Holdup::Waiting,
+            _ => Holdup::Pending,
+        }
+    }
+
+    fn describe(&self, write: WriteId, Update { cell, amount }: Update) -> Undelivered {
+        let relation = self.app.get(cell.tally).or(self.subscriptions.followed().get(cell.tally));
+        // Of a variable that only an earlier game had, the name and the kind are lost.
+        let RelationId(number) = cell.tally;
+        let tally = relation.map_or_else(|| format!("#{number}"), |it| it.name.clone());
+        let kind = relation.and_then(|it| it.tally_kind());
+        let op = kind.unwrap_or(TallyKind::PnCounter).op(cell.lane, amount);
+        Undelivered { write, reason: self.holdup(write), tally, key: cell.key, op }
+    }
+}
