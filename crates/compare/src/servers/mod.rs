@@ -165,6 +165,10 @@ impl<'a> Comparison<'a> {
         let workload = Workload::read(&options.file);
         let workload = workload.with_context(|| format!("in {}", options.file.display()))?;
         let whole = Plan::new(&workload, Overrides { seed: options.seed, ..Overrides::default() })?;
+        anyhow::ensure!(
+            whole.targeting().is_none(),
+            "only `load` plays a workload with [targeting]"
+        );
         let syncs = whole.phones().map(|phone| phone.syncs.len() as f64).sum();
         let window_s = options.window.min(whole.duration_s());
         anyhow::ensure!(syncs * window_s > 0.0, "the workload has no rate of syncs to scale");

@@ -16,17 +16,13 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use driftwood_postgres::Database;
 
-use super::{
-    cluster::{APP_SQL, Usage},
-    run::Run,
-    score::Waits,
-};
+use super::{cluster::Usage, run::Run, score::Waits};
 
 /// Between two looks at the table. Each lag is overstated by up to this much.
 const POLL: Duration = Duration::from_millis(250);
 
-pub fn app_sql() -> String {
-    APP_SQL.replace("count COUNTER)", "count COUNTER) WITH (export = 'also')")
+pub fn app_sql(sql: &str) -> String {
+    sql.replace("count COUNTER)", "count COUNTER) WITH (export = 'also')")
 }
 
 /// Runs `driftwood export --to`, which must lie beside this program.

@@ -6,7 +6,7 @@
 //! phone gets the last view from before its true time. So its list is never newer than it should be.
 //!
 //! The edits go on while phones upload and download, until the next stop. So a real phone comes one
-//! stop earlier than a light one.
+//! stop earlier than a light one. So does each phone that holds a slice, since it too downloads for itself.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -25,7 +25,7 @@ use super::{
     operator::{new_contract, operation},
     phone::{Errand, Outcome, Phone, SavedView},
     run::Run,
-    settle,
+    settle, targeting,
 };
 use crate::workload::{Change, PhoneId, Plan, PlannedEdit, PlannedSync, Row};
 
@@ -81,7 +81,7 @@ pub async fn play(
         editor.play_until(-(offline_s as f64)).await?;
         let views = send_scouts(run, &mut scouts, &visitors, editor.token().await?).await?;
         let is_done = |phone: &&Phone| next_stop_s(run, phone, offline_s).is_none();
-        let leavers = visitors.iter().filter(|phone| !phone.is_real()).filter(is_done);
+        let leavers = visitors.iter().filter(|phone| !downloads(run, phone)).filter(is_done);
         let last_syncs = Vec::from_iter(leavers.map(|phone| last_sync(run, phone)));
         let visit = |phone| visit(run.clone(), phone, offline_s, views.clone());
         let (visitors, trails) = tokio::try_join!(
@@ -177,19 +177,24 @@ pub fn stop_s(offline_s: f64) -> u64 {
     stop_s.ceil() as u64
 }
 
+/// Whether a phone fetches its own list in the history, and is not given a scout's.
+fn downloads(run: &Run, phone: &Phone) -> bool {
+    phone.is_real() || run.plan.targeting().is_some()
+}
+
 /// The stop at which a phone makes one of its syncs of the history.
-fn stop_of(phone: &Phone, sync: &PlannedSync) -> u64 {
+fn stop_of(run: &Run, phone: &Phone, sync: &PlannedSync) -> u64 {
     let offline_s = match -sync.due_s {
         last_s if sync.before_last == 0 => last_s,
         earlier_s => (earlier_s / EARLIER_STOP_GAP_S).ceil() * EARLIER_STOP_GAP_S,
     };
     // A real phone's download may bring edits from as late as the next stop.
-    stop_s(if phone.is_real() { (stop_s(offline_s) + 1) as f64 } else { offline_s })
+    stop_s(if downloads(run, phone) { (stop_s(offline_s) + 1) as f64 } else { offline_s })
 }
 
 fn next_stop_s(run: &Run, phone: &Phone, after_s: u64) -> Option<u64> {
     let planned = run.plan.phone(phone.id());
-    planned.past_syncs().map(|sync| stop_of(phone, sync)).find(|&stop_s| stop_s < after_s)
+    planned.past_syncs().map(|sync| stop_of(run, phone, sync)).find(|&stop_s| stop_s < after_s)
 }
 
 /// Makes the history's edits, many in a request.
@@ -219,6 +224,14 @@ impl<'a> Editor<'a> {
 
     pub async fn load_catalog(run: &'a Run) -> anyhow::Result<Self> {
         let mut editor = Self::new(run);
+        let mut targets = targeting::inserts(&run.plan).peekable();
+        while targets.peek().is_some() {
+            let page = targets.by_ref().take(WRITE_ROWS_MAX).collect();
+            run.operator
+                .write(0, page, Durability::Safe)
+                .await
+                .context("cannot load the targets")?;
+        }
         let contracts = (0..).zip(run.plan.contracts());
         let contracts =
             contracts.map(|(id, &on)| (Change::SetActive(id, on), new_contract(id, on)));
@@ -479,11 +492,11 @@ async fn visit(
 ) -> anyhow::Result<Phone> {
     let planned = run.plan.phone(phone.id());
     for sync in planned.past_syncs() {
-        if stop_of(&phone, sync) != offline_s {
+        if stop_of(&run, &phone, sync) != offline_s {
             continue;
         }
         let next = planned.syncs.first().filter(|_| sync.before_last == 0);
-        let errand = Errand { fetch: phone.is_real(), ..Errand::before(next) };
+        let errand = Errand { fetch: downloads(&run, &phone), ..Errand::before(next) };
         finished(phone.sync(&run, sync, errand).await?)?;
     }
     if let Some(view) = phone.view_mut() {

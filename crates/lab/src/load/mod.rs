@@ -25,6 +25,7 @@ pub mod run;
 mod sabotage;
 pub mod score;
 pub mod settle;
+mod targeting;
 mod timeline;
 pub mod watch;
 
@@ -139,7 +140,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     raise_file_limit()?;
     let mut setup = Setup { cache: cache.clone(), ..Setup::for_plan(&plan) };
     if options.export.is_some() {
-        setup.app_sql = export::app_sql();
+        setup.app_sql = export::app_sql(&setup.app_sql);
     }
     if let Some(program) = &options.edge_program {
         setup.program =

@@ -11,6 +11,7 @@ use serde_json::{Value as Json, json};
 use super::{
     https::{Call, CallError, Connection, Https, Spares, broken},
     model::{List, Model, Tables, Wrong, by_id},
+    targeting,
 };
 use crate::workload::{Campaign, CampaignId, Change, PayloadId, Plan};
 
@@ -109,7 +110,10 @@ pub fn operation(plan: &Plan, change: Change) -> Json {
     match change {
         Change::Insert(id, Campaign { contract, cap, payload }) => {
             let payload = BASE64_STANDARD.encode(plan.payload(payload));
-            let row = json!({ "id": id, "contract": contract, "cap": cap, "payload": payload });
+            let mut row = json!({ "id": id, "contract": contract, "cap": cap, "payload": payload });
+            if let Some(games) = targeting::games_column(plan, id) {
+                row["games"] = games.into();
+            }
             json!({ "op": "insert", "variable": "campaigns", "row": row })
         }
         Change::Remove(id) => json!({ "op": "delete", "variable": "campaigns", "key": [id] }),

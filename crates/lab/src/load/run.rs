@@ -13,9 +13,10 @@ use super::{
     https::{Https, Spares},
     model::Model,
     operator::Operator,
-    phone::{Facts, Packer, Shelf},
+    phone::{Facts, Members, Packer, Shelf},
     sabotage::Sabotage,
     score::Score,
+    targeting,
 };
 use crate::workload::Plan;
 
@@ -46,6 +47,7 @@ pub struct Run {
     pub packer: Packer,
     pub facts: Facts,
     pub shelf: Shelf,
+    pub members: Members,
     pub sabotage: Option<Sabotage>,
     /// Tells syncs that are still retrying to stop.
     pub give_up: CancellationToken,
@@ -55,6 +57,7 @@ pub struct Run {
 pub struct Pinecrest {
     pub app: Arc<App>,
     pub version: driftwood_protocol::VersionId,
+    /// The view that phones hold.
     pub ads: RelationId,
     pub impressions: RelationId,
     /// What one batch of a phone's may add to those.
@@ -82,6 +85,10 @@ impl Run {
         scratch: Arc<Scratch>,
         sabotage: Option<Sabotage>,
     ) -> anyhow::Result<Self> {
+        anyhow::ensure!(
+            plan.targeting().is_none(),
+            "only `load` plays a workload with [targeting]"
+        );
         let cores = Cores::split(0)?;
         let app = Pinecrest::compile(APP_SQL)?;
         let cluster = Cluster::attach(folder, scratch.clone(), cores.clone());
@@ -110,6 +117,7 @@ impl Run {
             app,
             facts: Facts::default(),
             shelf: Shelf::default(),
+            members: Members::default(),
             give_up: CancellationToken::new(),
             plan,
             cluster,
@@ -160,7 +168,7 @@ impl Pinecrest {
     fn compile(sql: &str) -> anyhow::Result<Self> {
         let app = Arc::new(App::from_sql(sql)?);
         let find = |name| app.find(name).with_context(|| format!("Pinecrest has no `{name}`"));
-        let (ads, impressions) = (find("ads")?, find("impressions")?);
+        let (ads, impressions) = (find(targeting::VIEW).or(find("ads"))?, find("impressions")?);
         let limits =
             app.may_write("phone", impressions).context("phones may not write impressions")?;
         Ok(Self {

@@ -136,7 +136,8 @@ pub async fn read_tables(run: &Run, edge: usize) -> anyhow::Result<Tables> {
 
 async fn last_sync(run: Arc<Run>, mut phone: Phone, list: Arc<List>) -> anyhow::Result<()> {
     let planned = run.plan.phone(phone.id());
-    let edges = run.cluster.running();
+    let slice = run.plan.targeting().map(|it| Arc::new(list.only(it.slice_of(phone.id()))));
+    let (list, edges) = (slice.unwrap_or(list), run.cluster.running());
     let edge = edges[phone.id() as usize % edges.len()];
     let sync = PlannedSync::empty(phone.id(), planned.syncs.len() as u32 + 1, edge);
     match phone.sync(&run, &sync, Errand::before(None)).await? {

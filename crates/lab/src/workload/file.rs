@@ -15,6 +15,7 @@ pub struct Workload {
     pub(super) edges: usize,
     pub(super) catalog: Catalog,
     pub(super) traffic: Traffic,
+    pub(super) targeting: Option<Targeting>,
     #[serde(rename = "cohort")]
     pub(super) cohorts: Vec<Cohort>,
     pub(super) edits: Vec<EditStream>,
@@ -62,6 +63,16 @@ pub(super) struct Traffic {
     pub edge_skew: f64,
     pub hot_set: usize,
     pub shift_every_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Targeting {
+    pub games: u32,
+    pub held: f64,
+    pub phone_skew: f64,
+    pub size_skew: f64,
+    pub table: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -176,6 +187,7 @@ impl Workload {
         top.require("cohort.name", names.len() == self.cohorts.len(), "different in each cohort")?;
         self.catalog.check(&Table("catalog.".into()))?;
         self.traffic.check(&Table("traffic.".into()))?;
+        self.targeting.iter().try_for_each(|it| it.check(&Table("targeting.".into())))?;
         for (index, cohort) in self.cohorts.iter().enumerate() {
             cohort.check(&Table(format!("cohort[{index}].")))?;
         }
@@ -207,6 +219,14 @@ impl Traffic {
             ("edge_skew", self.edge_skew),
             ("shift_every_s", self.shift_every_s),
         ])
+    }
+}
+
+impl Targeting {
+    fn check(&self, table: &Table) -> Result<(), WorkloadError> {
+        table.require("games", self.games > 0, "at least 1")?;
+        table.shares([("held", self.held)])?;
+        table.amounts([("phone_skew", self.phone_skew), ("size_skew", self.size_skew)])
     }
 }
 
@@ -330,6 +350,7 @@ impl Default for Workload {
             edges: 5,
             catalog: Catalog::default(),
             traffic: Traffic::default(),
+            targeting: None,
             cohorts: Vec::new(),
             edits: Vec::new(),
             faults: Vec::new(),
@@ -356,6 +377,12 @@ impl Default for Catalog {
 impl Default for Traffic {
     fn default() -> Self {
         Self { campaign_skew: 1.0, edge_skew: 0.5, hot_set: 100, shift_every_s: 0.0 }
+    }
+}
+
+impl Default for Targeting {
+    fn default() -> Self {
+        Self { games: 10_000, held: 0.05, phone_skew: 1.0, size_skew: 0.5, table: false }
     }
 }
 

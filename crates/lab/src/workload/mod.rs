@@ -11,6 +11,7 @@ mod links;
 mod phones;
 mod plan;
 mod shorten;
+mod targeting;
 mod traffic;
 
 pub use edits::{Campaign, CampaignId, Change, ContractId, PayloadId, PlannedEdit, Row};
@@ -19,3 +20,4 @@ pub use file::{Workload, WorkloadError};
 pub use links::{Cuts, PlannedLink};
 pub use phones::{PhoneId, PlannedPhone, PlannedSync};
 pub use plan::{Overrides, Plan};
+pub use targeting::{GameId, Targeting};

@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::{
     Campaign, CampaignId, PayloadId, PhoneId, PlannedEdit, PlannedFault, PlannedLink, PlannedPhone,
-    PlannedSync, Workload, WorkloadError,
+    PlannedSync, Targeting, Workload, WorkloadError,
     draws::{draws, share_rounded_up},
     edits::Timeline,
     faults,
@@ -23,6 +23,7 @@ pub struct Plan {
     workload: Workload,
     timeline: Timeline,
     traffic: Traffic,
+    targeting: Option<Targeting>,
     cohorts: Vec<Range<PhoneId>>,
     /// Every payload, end to end.
     payloads: Vec<u8>,
@@ -53,7 +54,11 @@ impl Plan {
         let uncapped = Timeline::draw(&workload, &|_| 1);
         let traffic = Traffic::new(uncapped.ranks.clone(), workload.traffic.campaign_skew);
         let (payloads, stretch) = (Vec::new(), 1.0);
-        let mut plan = Self { workload, timeline: uncapped, traffic, cohorts, payloads, stretch };
+        let targeting = workload
+            .targeting
+            .map(|it| Targeting::draw(it, workload.seed, uncapped.campaign_count));
+        let mut plan =
+            Self { workload, timeline: uncapped, traffic, targeting, cohorts, payloads, stretch };
         let caps = plan.first_caps();
         plan.timeline = Timeline::draw(&plan.workload, &|id| caps[id as usize]);
         plan.payloads = vec![0; plan.payload_count() * plan.workload.catalog.payload_bytes];
@@ -109,6 +114,11 @@ impl Plan {
     /// The campaigns at the start of the history.
     pub fn campaigns(&self) -> &[Campaign] {
         &self.timeline.campaigns
+    }
+
+    /// The games, if each phone holds only the campaigns of its own.
+    pub fn targeting(&self) -> Option<&Targeting> {
+        self.targeting.as_ref()
     }
 
     /// The number of campaigns that ever exist.

@@ -76,6 +76,11 @@ impl DownloadState {
         download_state
     }
 
+    /// The same from nothing, for a device that keeps its large values and asks for any that it lacks.
+    pub fn anew_with_values(&self) -> Self {
+        self.moved_to(self.request.edition(), Cursor::default(), true)
+    }
+
     /// The download state of the same device, from `cursor` in another edition.
     pub(super) fn moved_to(&self, edition: Edition, cursor: Cursor, has_values: bool) -> Self {
         let mut download_state =

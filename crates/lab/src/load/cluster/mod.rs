@@ -86,7 +86,7 @@ impl Setup {
     /// For a cluster that plays `plan`, ready for its faults only.
     pub fn for_plan(plan: &Plan) -> Self {
         let faults = plan.faults().iter().map(|fault| fault.kind).collect();
-        Self { faults, ..Self::new(plan.edges(), APP_SQL) }
+        Self { faults, ..Self::new(plan.edges(), &super::targeting::app_sql(plan)) }
     }
 
     /// For a cluster that `driftwood-lab` itself starts, ready for every kind of fault.

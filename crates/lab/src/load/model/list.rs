@@ -33,6 +33,13 @@ impl List {
         self.0[campaign as usize] = payload.unwrap_or(ABSENT);
     }
 
+    /// Its rows of these campaigns.
+    pub fn only(&self, campaigns: &[CampaignId]) -> Self {
+        let mut part = Self(vec![ABSENT; self.0.len()]);
+        campaigns.iter().for_each(|&campaign| part.set(campaign, self.get(campaign)));
+        part
+    }
+
     /// Checks that this list is exactly the one that the tables give.
     pub fn check_equals(&self, expected: &Self) -> Result<(), Wrong> {
         self.differences(expected).next().map_or(Ok(()), |id| {

@@ -11,6 +11,17 @@ use crate::workload::{Campaign, CampaignId, Change, PayloadId};
 impl Model {
     /// Checks a phone's list, just after the sync that handed over `own`, and before that is confirmed.
     pub fn check_list(&self, list: &List, floor: &Floor, own: &Impressions) -> Result<(), Wrong> {
+        self.check_slice(list, None, floor, own)
+    }
+
+    /// The same for a phone that must hold only the campaigns of `slice`, which is in order, if it has one.
+    pub fn check_slice(
+        &self,
+        list: &List,
+        slice: Option<&[CampaignId]>,
+        floor: &Floor,
+        own: &Impressions,
+    ) -> Result<(), Wrong> {
         // The latest snapshot lies between the floor and now. So wherever the list agrees with it,
         // it is right, unless the phone's own batch takes the campaign to its cap.
         let latest = self.latest();
@@ -19,9 +30,15 @@ impl Model {
             (cap > 0 && floor.count(id) + count >= cap).then_some(id)
         });
         let unsure = latest.unsure.iter().copied();
-        let mut in_doubt = list.differences(&latest.list).chain(capped_by_own).chain(unsure);
+        let sliced = slice.map(|slice| latest.list.only(slice));
+        let expected = sliced.as_ref().unwrap_or(&latest.list);
+        let mut in_doubt = list.differences(expected).chain(capped_by_own).chain(unsure);
         let (edits, window) = (self.edits.read(), floor.window());
         in_doubt.try_for_each(|id| {
+            if slice.is_some_and(|slice| slice.binary_search(&id).is_err()) {
+                let foreign = |_| Err(Wrong(format!("campaign {id} is of another game")));
+                return list.get(id).map_or(Ok(()), foreign);
+            }
             let least = floor.count(id) + own.count(id);
             self.check_shown(&edits, id, list.get(id), least, window)
         })

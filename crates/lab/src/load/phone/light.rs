@@ -18,6 +18,7 @@ use super::{
     merging::{Reader, Received, open_part},
     outbox::{Delivery, Outbox},
     packing::impression,
+    slice::{SavedSlice, SliceDownload},
     token,
     transfer::Transfer,
 };
@@ -46,6 +47,8 @@ pub(super) struct Light {
 struct Disk {
     outbox: Outbox,
     view: SavedView,
+    /// In place of the view, if the workload has targeting.
+    slice: SavedSlice,
 }
 
 /// The view that a phone holds, and its cursor, encoded to save room. Clones share it.
@@ -67,6 +70,8 @@ pub(super) struct Download {
     /// The pieces so far, and the floor from before the first of them.
     staged: Option<(Received, Floor)>,
     has_advanced: bool,
+    /// In place of `staged`, for a slice. It has no floor until its first piece.
+    slice: Option<(SliceDownload, Option<Floor>)>,
 }
 
 impl Light {
@@ -92,9 +97,11 @@ impl Light {
         download.is_some_and(|download| std::mem::take(&mut download.has_advanced))
     }
 
-    pub fn list(&self, run: &Run) -> List {
-        let Some((_, holding)) = self.disk.view.0.as_deref() else { return List::empty(&run.plan) };
-        run.shelf.list(holding, &run.facts.numberer().known, &run.plan)
+    pub fn list(&self, run: &Run) -> Result<List, Wrong> {
+        let Some((_, holding)) = self.disk.view.0.as_deref() else {
+            return self.disk.slice.list(run);
+        };
+        Ok(run.shelf.list(holding, &run.facts.numberer().known, &run.plan))
     }
 
     pub fn begin(
@@ -111,7 +118,7 @@ impl Light {
         sabotage_batch(run, sync, &mut batch);
         self.disk.outbox.record(sync, batch.len());
         self.backup = errand.back_up.then(|| Box::new(self.disk.clone()));
-        let download = errand.fetch.then(|| Download::new(run, self.disk.view.cursor()));
+        let download = errand.fetch.then(|| Download::of_disk(run, sync.phone, &self.disk));
         self.open = Some(Box::new(OpenSync { sync: *sync, batch, download, was_cut: false }));
     }
 
@@ -191,12 +198,15 @@ impl Light {
                     piece = fetch.tail(download.download_state.request());
                 }
                 if let Some(piece) = piece {
-                    fetched = download.receive(run, sync, view, &piece, floor)?;
+                    fetched = match download.slice {
+                        Some(_) => download.receive_slice(run, &mut disk.slice, &piece, floor)?,
+                        None => download.receive(run, sync, view, &piece, floor)?,
+                    };
                 }
             }
             // As a real phone does, it keeps a list that is not called current, and tries another edge.
             if let Some((list, floor)) = fetched.take_if(|_| reply.may_be_stale || is_stale) {
-                sync.download = Some(Download::new(run, disk.view.cursor()));
+                sync.download = Some(Download::of_disk(run, id, disk));
                 let (edge, floor) = (attempt.edge, floor.or_older(oldest_floor));
                 let is_safe = deliveries.is_empty() && disk.outbox.is_safe() && !is_stale;
                 return Err(Setback::NotCurrent(StaleList { edge, list, floor, is_safe }));
@@ -251,7 +261,11 @@ impl OpenSync {
         let is_last =
             uploads.len() == deliveries.len() && deliveries.iter().all(|it| outbox.is_last(it));
         let download = self.download.as_ref().filter(|_| is_last);
-        let downloads = download.map(|download| download.download_state.request().clone());
+        let downloads = download.map(|download| {
+            let mut request = download.download_state.request().clone();
+            request.slice = download.slice.as_ref().map(|(slice, _)| slice.cursor());
+            request
+        });
         SyncRequest {
             sdk: Default::default(),
             version: run.app.version,
@@ -272,7 +286,35 @@ impl Download {
             download_state: DownloadState::new(run.app.app.edition(run.app.ads), cursor),
             staged: None,
             has_advanced: false,
+            slice: None,
         }
+    }
+
+    fn of_disk(run: &Run, phone: PhoneId, disk: &Disk) -> Self {
+        if run.plan.targeting().is_none() {
+            return Self::new(run, disk.view.cursor());
+        }
+        let slice = Some((SliceDownload::new(run, phone, &disk.slice), None));
+        Self { slice, ..Self::new(run, disk.slice.cursor()) }
+    }
+
+    /// Takes a piece of a slice. If that ends the download, saves the slice and gives its list.
+    fn receive_slice(
+        &mut self,
+        run: &Run,
+        saved: &mut SavedSlice,
+        bytes: &[u8],
+        floor: Floor,
+    ) -> Result<Fetched, Wrong> {
+        let (slice, first_floor) = self.slice.as_mut().expect("it fetches a slice");
+        let floor = first_floor.take().into_iter().fold(floor, Floor::or_older);
+        let piece = Piece::decode(self.download_state.request(), bytes)?;
+        let Some(whole) = slice.receive(run, &mut self.download_state, &piece)? else {
+            (*first_floor, self.has_advanced) = (Some(floor), true);
+            return Ok(None);
+        };
+        *saved = whole;
+        Ok(Some((saved.list(run)?, floor)))
     }
 
     /// Merges a piece. If that ends the download, saves the view and gives its list.

@@ -14,6 +14,7 @@ mod outbox;
 mod packing;
 mod process;
 mod real;
+mod slice;
 mod transfer;
 
 use std::{
@@ -32,6 +33,7 @@ pub use self::{
     light::SavedView,
     packing::Packer,
     process::serve as serve_process,
+    slice::Members,
 };
 use self::{light::Light, process::Process, real::Real};
 use super::{
@@ -39,6 +41,7 @@ use super::{
     link::Link,
     model::{Floor, Impressions, List, Via, Wrong},
     run::{Run, TOKEN_LIFETIME},
+    targeting,
 };
 use crate::workload::{CampaignId, PhoneId, PlannedLink, PlannedSync};
 
@@ -153,7 +156,7 @@ impl Phone {
     /// The campaigns that the phone would show now.
     pub async fn list(&self, run: &Arc<Run>) -> anyhow::Result<Result<List, Wrong>> {
         match &self.kind {
-            Kind::Light(light) => Ok(Ok(light.list(run))),
+            Kind::Light(light) => Ok(light.list(run)),
             Kind::Real(real) => real.list(run).await,
             Kind::Process(process) => process.list(run).await,
         }
@@ -181,9 +184,10 @@ impl Phone {
         let (link, mut edges) = (Link::new(errand.link), Vec::new());
         // Each list must go forward from all that the phone has shown.
         let (mut shown, nothing) = (Vec::from_iter(last), Impressions::default());
+        let slice = run.plan.targeting().map(|it| it.slice_of(self.id));
         let mut check = |reader: fmt::Arguments, list: List, floor: &Floor, must_show| {
             let forward = |(old, at): &(List, _)| run.model.check_forward(old, &list, *at);
-            if let Err(wrong) = run.model.check_list(&list, floor, must_show) {
+            if let Err(wrong) = run.model.check_slice(&list, slice, floor, must_show) {
                 run.score.wrong(reader, wrong);
             } else if let Err(wrong) = shown.iter().try_for_each(forward) {
                 run.score.backward(reader, wrong);
@@ -409,5 +413,5 @@ fn home_ledger(run: &Run, id: PhoneId, home: usize) -> LedgerId {
 }
 
 fn token(run: &Run, id: PhoneId, home: LedgerId) -> String {
-    run.signer.mint(&format!("phone-{id}"), "phone", home.0, TOKEN_LIFETIME)
+    run.signer.mint_with(&targeting::claims(&run.plan, id), "phone", home.0, TOKEN_LIFETIME)
 }

@@ -41,6 +41,7 @@ pub(super) struct Real {
 struct Home {
     folder: PathBuf,
     config: Config,
+    view: String,
 }
 
 impl Real {
@@ -51,7 +52,8 @@ impl Real {
         config.retry.silence = SILENCE;
         let relay = run.plan.has_link(id).then(Relay::start).transpose()?;
         config.proxy = relay.as_ref().map(Relay::url);
-        let home = Home { folder: run.scratch.disk(&format!("phone-{id}")), config };
+        let view = run.app.app[run.app.ads].name.clone();
+        let home = Home { folder: run.scratch.disk(&format!("phone-{id}")), config, view };
         Ok(Self { home, device: None, relay, floor: None })
     }
 
@@ -128,7 +130,7 @@ impl Real {
 impl Home {
     fn open(&self) -> Result<Device, Error> {
         let device = Device::open(&self.folder, self.config.clone())?;
-        device.subscribe("ads")?;
+        device.subscribe(self.view.as_str())?;
         Ok(device)
     }
 }
@@ -144,7 +146,7 @@ impl From<Error> for Setback {
 }
 
 fn list(run: &Run, device: &Device) -> Result<Result<List, Wrong>, Error> {
-    device.read("ads", |rows| list_of(run, rows.iter()))
+    device.read(run.app.app[run.app.ads].name.as_str(), |rows| list_of(run, rows.iter()))
 }
 
 /// The list that the library's rows of `ads` show.
